@@ -1,0 +1,1 @@
+//! Groth16 verification on BLS12-381.

@@ -1,0 +1,1 @@
+//! Rate-limiting nullifiers: circuit, prover and membership tree.
