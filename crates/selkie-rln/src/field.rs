@@ -1,0 +1,45 @@
+//! The scalar field of BLS12-381 and its canonical encoding.
+
+pub use ark_bls12_381::Fr;
+use ark_ff::{BigInt, PrimeField, Zero};
+use rand::CryptoRng;
+use zeroize::Zeroizing;
+
+/// Length of an encoded scalar.
+pub const SCALAR_BYTES: usize = 32;
+
+/// Returns the canonical little-endian encoding of `scalar`.
+pub fn encode_scalar(scalar: Fr) -> [u8; SCALAR_BYTES] {
+    let mut bytes = [0; SCALAR_BYTES];
+    for (chunk, limb) in bytes.as_chunks_mut().0.iter_mut().zip(scalar.into_bigint().0) {
+        *chunk = limb.to_le_bytes();
+    }
+    bytes
+}
+
+/// Decodes a little-endian scalar, or returns `None` if it is not below the modulus.
+pub fn decode_scalar(bytes: &[u8; SCALAR_BYTES]) -> Option<Fr> {
+    Fr::from_bigint(decode_integer(bytes))
+}
+
+/// Reports whether the little-endian integer in `bytes` is below the modulus.
+pub fn is_canonical(bytes: &[u8; SCALAR_BYTES]) -> bool {
+    decode_integer(bytes) < Fr::MODULUS
+}
+
+/// Draws a uniform non-zero scalar by rejection sampling.
+pub fn sample_scalar(rng: &mut (impl CryptoRng + ?Sized)) -> Fr {
+    let mut bytes = Zeroizing::new([0; SCALAR_BYTES]);
+    loop {
+        rng.fill_bytes(bytes.as_mut());
+        bytes[SCALAR_BYTES - 1] &= 0x7f;
+        if let Some(scalar) = decode_scalar(&bytes).filter(|scalar| !scalar.is_zero()) {
+            return scalar;
+        }
+    }
+}
+
+fn decode_integer(bytes: &[u8; SCALAR_BYTES]) -> BigInt<4> {
+    let chunks = bytes.as_chunks().0;
+    BigInt::new(std::array::from_fn(|index| u64::from_le_bytes(chunks[index])))
+}
