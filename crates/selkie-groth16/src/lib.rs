@@ -7,6 +7,7 @@ mod encoding;
 mod error;
 mod key;
 mod proof;
+pub mod snarkjs;
 mod verifier;
 
 pub use encoding::{G1_BYTES, G1Bytes, G2_BYTES, G2Bytes, PublicInput};
