@@ -1,0 +1,146 @@
+//! Frames in both directions over one byte stream.
+
+use std::{
+    future::poll_fn,
+    mem::{self, MaybeUninit},
+    pin::Pin,
+    task::{Context, Poll, ready},
+};
+
+use bytes::{Buf, Bytes};
+use prost::Message;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::{FrameDecoder, FrameLimits, FrameSender, TransportError, send_queue::QueueStatus};
+
+/// The largest TLS record. The buffer is on the stack, so an idle connection holds none.
+const READ_CHUNK_BYTES: usize = 16 * 1024;
+
+/// A framed connection. One task owns it, and any number of [`FrameSender`]s queue frames on it.
+///
+/// Queued frames are written while one of the async methods is awaited. All of them are cancel-safe.
+pub struct Connection<S> {
+    stream: S,
+    decoder: FrameDecoder,
+    sender: FrameSender,
+    /// The unwritten part of the batch that was last taken from the send queue.
+    batch: Bytes,
+    needs_flush: bool,
+    received_bytes: u64,
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
+    /// Frames `stream`, which is usually the result of a TLS handshake.
+    pub fn new(stream: S, limits: FrameLimits) -> Self {
+        let sender = FrameSender::new(limits);
+        Self {
+            stream,
+            decoder: FrameDecoder::default(),
+            sender,
+            batch: Bytes::new(),
+            needs_flush: false,
+            received_bytes: 0,
+        }
+    }
+
+    /// The handle that queues frames. Clone it to send from elsewhere.
+    pub fn sender(&self) -> &FrameSender {
+        &self.sender
+    }
+
+    /// Plaintext bytes read from the stream so far.
+    pub fn received_bytes(&self) -> u64 {
+        self.received_bytes
+    }
+
+    /// Waits for the next frame. Returns `None` once either end has closed the connection.
+    pub async fn receive_frame<M: Message + Default>(&mut self) -> Result<Option<M>, TransportError> {
+        let body = poll_fn(|context| match self.poll_closed(context) {
+            Poll::Ready(result) => Poll::Ready(result.map(|()| None)),
+            Poll::Pending => self.poll_frame(context),
+        });
+        Ok(body.await?.map(M::decode).transpose()?)
+    }
+
+    /// Waits until the stream has accepted every queued frame.
+    pub async fn flush(&mut self) -> Result<(), TransportError> {
+        poll_fn(|context| self.poll_flush(context)).await
+    }
+
+    /// Writes queued frames, without reading, until this end is closed. Use it to apply backpressure to the remote.
+    pub async fn write_until_closed(&mut self) -> Result<(), TransportError> {
+        poll_fn(|context| self.poll_closed(context)).await
+    }
+
+    fn poll_closed(&mut self, context: &mut Context<'_>) -> Poll<Result<(), TransportError>> {
+        let mut queue = self.sender.lock_queue();
+        let (status, is_idle) = (queue.status, queue.bytes.is_empty() && !self.needs_flush);
+        match status {
+            QueueStatus::Aborted => return Poll::Ready(Ok(())),
+            QueueStatus::Overflowed => {
+                return Poll::Ready(Err(TransportError::SendQueueFull { maximum: queue.limits.max_queued_bytes }));
+            }
+            QueueStatus::Open | QueueStatus::Closing => queue.waker = Some(context.waker().clone()),
+        }
+        drop(queue);
+        if !is_idle {
+            ready!(self.poll_flush(context))?;
+        }
+        if status == QueueStatus::Open {
+            return Poll::Pending;
+        }
+        Pin::new(&mut self.stream).poll_shutdown(context).map_err(Into::into)
+    }
+
+    fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<Result<(), TransportError>> {
+        while !self.batch.is_empty() || self.take_batch() {
+            match ready!(Pin::new(&mut self.stream).poll_write(context, &self.batch))? {
+                0 => return Poll::Ready(Err(TransportError::Closed)),
+                written_bytes => self.batch.advance(written_bytes),
+            }
+        }
+        ready!(Pin::new(&mut self.stream).poll_flush(context))?;
+        self.needs_flush = false;
+        Poll::Ready(Ok(()))
+    }
+
+    /// Moves everything that is queued into `batch`, and returns whether there was anything.
+    fn take_batch(&mut self) -> bool {
+        let mut queue = self.sender.lock_queue();
+        self.batch = mem::take(&mut queue.bytes).into();
+        queue.batch_bytes = self.batch.len();
+        self.needs_flush |= !self.batch.is_empty();
+        !self.batch.is_empty()
+    }
+
+    fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>, TransportError>> {
+        let max_frame_bytes = self.sender.lock_queue().limits.max_inbound_frame_bytes;
+        loop {
+            if let Some(body) = self.decoder.pop_frame(max_frame_bytes)? {
+                return Poll::Ready(Ok(Some(body)));
+            }
+            let mut storage = [const { MaybeUninit::uninit() }; READ_CHUNK_BYTES];
+            let mut chunk = ReadBuf::uninit(&mut storage);
+            match ready!(Pin::new(&mut self.stream).poll_read(context, &mut chunk)) {
+                // Frames delimit themselves, so a missing TLS close_notify hides no truncation.
+                Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => {}
+                result => result?,
+            }
+            if chunk.filled().is_empty() {
+                return Poll::Ready(if self.decoder.is_empty() {
+                    Ok(None)
+                } else {
+                    Err(TransportError::TruncatedFrame)
+                });
+            }
+            self.received_bytes += chunk.filled().len() as u64;
+            self.decoder.push_bytes(chunk.filled());
+        }
+    }
+}
+
+impl<S> Drop for Connection<S> {
+    fn drop(&mut self) {
+        self.sender.abort();
+    }
+}

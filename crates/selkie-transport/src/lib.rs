@@ -1,0 +1,33 @@
+//! Framed, authenticated connections between phones and relays.
+//!
+//! A connection has two layers, and each is generic over the byte stream below it:
+//!
+//! - TLS 1.3 with Ed25519 raw public keys ([`connect_as_phone`], [`Endpoint`]). A relay serves phones and other relays
+//!   on one port and tells them apart by ALPN. Phones are anonymous and never resume a session.
+//! - Length-prefixed Protocol Buffers frames ([`Connection`]).
+
+mod connection;
+mod error;
+mod frame;
+mod handshake;
+mod raw_key;
+mod send_queue;
+
+pub use connection::Connection;
+pub use error::TransportError;
+pub use frame::{FrameDecoder, FrameLimits, encode_frame};
+pub use handshake::{
+    ClientStream, Endpoint, PHONE_ALPN, RELAY_ALPN, Remote, ServerStream, connect_as_phone, connect_tcp,
+};
+pub use raw_key::PublicKey;
+pub use send_queue::FrameSender;
+
+use tokio::io::{AsyncRead, AsyncWrite};
+
+/// Any bidirectional byte stream.
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for S {}
+
+/// A type-erased [`ByteStream`].
+pub type BoxedStream = Box<dyn ByteStream>;
