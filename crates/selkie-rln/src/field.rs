@@ -1,9 +1,22 @@
 //! The scalar field of BLS12-381 and its canonical encoding.
 
-pub use ark_bls12_381::Fr;
-use ark_ff::{BigInt, PrimeField, Zero};
+use ark_ff::{BigInt, Fp256, MontBackend, MontConfig, MontFp, PrimeField, Zero};
 use rand::CryptoRng;
 use zeroize::Zeroizing;
+
+/// Parameters of the scalar field. Roots of unity are powers of 5, as in snarkjs; arkworks' own definition uses 7, which
+/// orders the evaluation domain differently and would not match a ceremony's key.
+pub struct FrConfig;
+
+impl MontConfig<4> for FrConfig {
+    const MODULUS: BigInt<4> = BigInt!("52435875175126190479447740508185965837690552500527637822603658699938581184513");
+    const GENERATOR: Fr = MontFp!("5");
+    const TWO_ADIC_ROOT_OF_UNITY: Fr =
+        MontFp!("937917089079007706106976984802249742464848817460758522850752807661925904159");
+}
+
+/// An element of the scalar field.
+pub type Fr = Fp256<MontBackend<FrConfig, 4>>;
 
 /// Length of an encoded scalar.
 pub const SCALAR_BYTES: usize = 32;

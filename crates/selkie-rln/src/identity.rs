@@ -61,7 +61,7 @@ impl IdentitySecret {
         field::decode_scalar(&self.0).expect("a secret is canonical by construction")
     }
 
-    fn compute_slope(&self, external_nullifier: &ExternalNullifier, message_id: u16) -> Fr {
+    pub(crate) fn compute_slope(&self, external_nullifier: &ExternalNullifier, message_id: u16) -> Fr {
         formulas::compute_slope(self.expose_scalar(), (*external_nullifier).into(), message_id.into())
     }
 }

@@ -114,7 +114,7 @@ define_value! {
     /// A leaf or inner node of the membership tree.
     TreeNode, name: "tree node", allows_zero: true, is_private: true
 }
-define_from_scalar!(Commitment, Nullifier, ShareValue);
+define_from_scalar!(Commitment, Nullifier, ShareValue, TreeNode);
 
 impl Signal {
     /// Hashes `parts` under `domain`. Every part is length-prefixed, so bytes cannot move between parts.
@@ -138,6 +138,12 @@ impl TreeNode {
 impl From<Commitment> for TreeNode {
     fn from(commitment: Commitment) -> Self {
         Self(commitment.0)
+    }
+}
+
+impl From<TreeNode> for MerkleRoot {
+    fn from(node: TreeNode) -> Self {
+        Self(node.0)
     }
 }
 
