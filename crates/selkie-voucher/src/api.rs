@@ -1,0 +1,47 @@
+//! The issuer's HTTP API. Bodies are JSON, and byte strings are hexadecimal.
+
+use serde::{Deserialize, Serialize};
+
+/// `POST` an [`IssueRequest`] here.
+pub const VOUCHERS_PATH: &str = "/v1/vouchers";
+/// `POST` a [`RefundRequest`] here.
+pub const REFUNDS_PATH: &str = "/v1/refunds";
+
+/// Asks for a voucher. Repeating a request returns the same signature.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct IssueRequest {
+    /// The result of [`crate::BlindedVoucher::get_message`].
+    #[serde(with = "hex")]
+    pub blinded_message: Vec<u8>,
+    /// An invitation code, or a token for the operator's check. An open issuer needs none.
+    pub credential: Option<String>,
+}
+
+/// Exchanges a withdrawn stake for a new voucher. Repeating a request returns the same signature.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RefundRequest {
+    /// The blinded message of the new voucher.
+    #[serde(with = "hex")]
+    pub blinded_message: Vec<u8>,
+    /// The registry's encoded `RefundCertificate`.
+    #[serde(with = "hex")]
+    pub certificate: Vec<u8>,
+    /// The withdrawn owner key's signature of [`crate::Statement::Refund`].
+    #[serde(with = "hex")]
+    pub signature: Vec<u8>,
+}
+
+/// The body of a successful response.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct IssueResponse {
+    /// The argument for [`crate::BlindedVoucher::finalize`].
+    #[serde(with = "hex")]
+    pub blind_signature: Vec<u8>,
+}
+
+/// The body of a failed response. A 4xx status is final, except for 429; any other failure may be retried.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ErrorResponse {
+    /// The cause, for display.
+    pub error: String,
+}

@@ -1,0 +1,103 @@
+//! An async client of the issuer's HTTP API.
+
+use std::time::Duration;
+
+use reqwest::StatusCode;
+use serde::Serialize;
+
+use crate::api::{ErrorResponse, IssueRequest, IssueResponse, REFUNDS_PATH, RefundRequest, VOUCHERS_PATH};
+use crate::{BlindedVoucher, IssuerPublicKey, NetworkId, OwnerKey, Statement, Voucher, VoucherError};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Why the issuer gave no voucher.
+#[derive(Debug, thiserror::Error)]
+pub enum IssuerError {
+    /// The request did not reach the issuer, or its response was unreadable.
+    #[error("request to the issuer failed")]
+    Http(#[from] reqwest::Error),
+    /// The issuer answered with an error.
+    #[error("issuer refused with status {status}: {reason}")]
+    Refused { status: StatusCode, reason: String },
+    /// The issuer's signature does not match the key in the network file.
+    #[error(transparent)]
+    Voucher(#[from] VoucherError),
+}
+
+impl IssuerError {
+    /// Returns whether the same request can succeed later.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Http(error) => !error.is_builder(),
+            Self::Refused { status, .. } => !status.is_client_error() || *status == StatusCode::TOO_MANY_REQUESTS,
+            Self::Voucher(_) => false,
+        }
+    }
+}
+
+/// Obtains vouchers from one network's issuer. Clones share a connection pool.
+#[derive(Clone)]
+pub struct IssuerClient {
+    http: reqwest::Client,
+    url: String,
+    issuer_key: IssuerPublicKey,
+    network_id: NetworkId,
+}
+
+impl IssuerClient {
+    /// Creates a client of the issuer at `url`, whose DER-encoded public key is `issuer_key`.
+    pub fn new(url: &str, issuer_key: &[u8], network_id: &NetworkId) -> Result<Self, IssuerError> {
+        Ok(Self {
+            http: reqwest::Client::builder().timeout(REQUEST_TIMEOUT).build()?,
+            url: url.trim_end_matches('/').to_owned(),
+            issuer_key: IssuerPublicKey::from_der(issuer_key)?,
+            network_id: *network_id,
+        })
+    }
+
+    /// Obtains the voucher of `owner_key`. Store the key first: with it, a retry does not use up `credential` again.
+    pub async fn request_voucher(
+        &self,
+        owner_key: &OwnerKey,
+        credential: Option<&str>,
+    ) -> Result<Voucher, IssuerError> {
+        let blinded = BlindedVoucher::new(&self.issuer_key, &self.network_id, owner_key)?;
+        let request =
+            IssueRequest { blinded_message: blinded.get_message().to_vec(), credential: credential.map(str::to_owned) };
+        self.post_request(VOUCHERS_PATH, &request, &blinded).await
+    }
+
+    /// Exchanges the stake of `withdrawn_key` for the voucher of `new_key`. Store `new_key` first: the issuer pays
+    /// the refund to no other.
+    pub async fn request_refund(
+        &self,
+        withdrawn_key: &OwnerKey,
+        certificate: &[u8],
+        new_key: &OwnerKey,
+    ) -> Result<Voucher, IssuerError> {
+        let blinded = BlindedVoucher::new(&self.issuer_key, &self.network_id, new_key)?;
+        let blinded_message = blinded.get_message();
+        let request = RefundRequest {
+            blinded_message: blinded_message.to_vec(),
+            certificate: certificate.to_vec(),
+            signature: withdrawn_key.sign_statement(&self.network_id, Statement::Refund { blinded_message }).to_vec(),
+        };
+        self.post_request(REFUNDS_PATH, &request, &blinded).await
+    }
+
+    async fn post_request(
+        &self,
+        path: &str,
+        request: &impl Serialize,
+        blinded: &BlindedVoucher,
+    ) -> Result<Voucher, IssuerError> {
+        let response = self.http.post(format!("{}{path}", self.url)).json(request).send().await?;
+        let status = response.status();
+        if !status.is_success() {
+            let body = response.json::<ErrorResponse>().await;
+            let reason = body.map_or_else(|_| "the response has no error body".to_owned(), |body| body.error);
+            return Err(IssuerError::Refused { status, reason });
+        }
+        Ok(blinded.finalize(&response.json::<IssueResponse>().await?.blind_signature)?)
+    }
+}
