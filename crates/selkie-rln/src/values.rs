@@ -187,6 +187,11 @@ impl PublicInputs {
         [self.y.0, self.root.0, self.nullifier.0, self.x.0, self.external_nullifier.0, limit]
     }
 
+    /// Returns the inputs as field elements, in the order of the verifying key.
+    pub fn to_field_elements(&self) -> [Fr; Self::COUNT] {
+        self.to_scalars().map(|bytes| field::decode_scalar(&bytes).expect("values are canonical by construction"))
+    }
+
     /// Returns the share that the statement discloses.
     pub fn get_share(&self) -> Share {
         Share { x: self.x, y: self.y }

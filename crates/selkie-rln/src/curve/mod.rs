@@ -14,6 +14,11 @@ pub trait CurveGroup: Curve<Scalar = Scalar> {
     /// Converts `points` to affine coordinates with one field inversion.
     fn normalize_points(points: &[Self]) -> Vec<Self::Affine>;
 
+    /// Returns `scalar` times the generator.
+    fn multiply_generator(scalar: Fr) -> Self {
+        Self::generator() * convert_scalar(scalar)
+    }
+
     /// Returns the sum of `scalars[i] * bases[i]`, in variable time.
     fn multiply_sum(bases: &[Self::Affine], scalars: &[Fr]) -> Self;
 }

@@ -4,6 +4,7 @@
 //! All three are persistent: `clone` takes constant time, and versions share the nodes that they have in common.
 
 mod path;
+mod snapshot;
 mod subtree;
 mod views;
 
@@ -24,6 +25,9 @@ pub(crate) const ARITIES: [usize; 9] = [8, 8, 4, 4, 8, 8, 8, 8, 4];
 const BUCKET_LEVELS: Range<usize> = 0..4;
 const UPPER_LEVELS: Range<usize> = BUCKET_LEVELS.end..ARITIES.len();
 const ALL_LEVELS: Range<usize> = 0..ARITIES.len();
+
+/// The first byte of encoded paths and snapshots.
+const FORMAT_VERSION: u8 = 1;
 
 /// The number of leaves in the tree.
 pub const LEAF_COUNT: u32 = count_nodes(ALL_LEVELS);
@@ -54,9 +58,21 @@ pub enum TreeError {
     /// An encoding starts with an unknown version byte.
     #[error("tree format version {0} is not supported")]
     UnsupportedVersion(u8),
+    /// A snapshot is truncated, damaged or of another part of the tree.
+    #[error("the tree snapshot is corrupt")]
+    CorruptSnapshot,
     /// An encoding has the wrong length or a non-canonical node.
     #[error(transparent)]
     Decode(#[from] DecodeError),
+}
+
+/// Returns what follows the version byte of an encoding, which is nothing if `bytes` is empty.
+fn strip_version(bytes: &[u8]) -> Result<&[u8], TreeError> {
+    match bytes.split_first() {
+        Some((&FORMAT_VERSION, rest)) => Ok(rest),
+        Some((&version, _)) => Err(TreeError::UnsupportedVersion(version)),
+        None => Ok(bytes),
+    }
 }
 
 /// The shape of the membership tree.

@@ -4,11 +4,12 @@ use std::fmt;
 use std::ops::Range;
 
 use super::subtree::{Shape, check_index};
-use super::{ALL_LEVELS, ARITIES, BUCKET_LEAF_COUNT, Membership, TreeError, UPPER_LEVELS};
+use super::{
+    ALL_LEVELS, ARITIES, BUCKET_LEAF_COUNT, FORMAT_VERSION, Membership, TreeError, UPPER_LEVELS, strip_version,
+};
 use crate::field::SCALAR_BYTES;
 use crate::{Commitment, DecodeError, MerkleRoot, TreeNode};
 
-const FORMAT_VERSION: u8 = 1;
 const HEADER_BYTES: usize = 1 + size_of::<u32>();
 
 /// The siblings of a node and of its ancestors, lowest level first and in order within a level.
@@ -25,14 +26,9 @@ impl Path {
     }
 
     fn decode(name: &'static str, levels: Range<usize>, bytes: &[u8]) -> Result<Self, TreeError> {
-        if let Some(&version) = bytes.first().filter(|&&version| version != FORMAT_VERSION) {
-            return Err(TreeError::UnsupportedVersion(version));
-        }
         let sibling_count: usize = ARITIES[levels.clone()].iter().map(|arity| arity - 1).sum();
         let (expected, actual) = (HEADER_BYTES + sibling_count * SCALAR_BYTES, bytes.len());
-        let Some((&[_, index @ ..], siblings)) =
-            bytes.split_first_chunk::<HEADER_BYTES>().filter(|_| actual == expected)
-        else {
+        let Some((&index, siblings)) = strip_version(bytes)?.split_first_chunk().filter(|_| actual == expected) else {
             return Err(DecodeError::Length { name, expected, actual }.into());
         };
         let index = u32::from_le_bytes(index);

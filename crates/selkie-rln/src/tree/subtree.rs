@@ -90,6 +90,11 @@ impl<S: Shape> Subtree<S> {
         Ok(subtree)
     }
 
+    /// Returns the levels from the base nodes to the root.
+    pub fn get_levels(&self) -> Range<usize> {
+        self.levels.clone()
+    }
+
     /// Returns the node at the top.
     pub fn get_root(&self) -> S::Node {
         self.root
@@ -125,6 +130,28 @@ impl<S: Shape> Subtree<S> {
         let mut nodes = Vec::new();
         self.collect_nodes(level, 0, &mut nodes);
         nodes
+    }
+
+    /// Reports the nodes in pre-order, skipping the descendants of empty ones.
+    pub fn visit_preorder(&self, visit: &mut impl FnMut(S::Node)) {
+        visit(self.root);
+        if self.branch.is_some() {
+            (0..self.get_arity()).for_each(|position| self.get_child(position).visit_preorder(visit));
+        }
+    }
+
+    /// Rebuilds a subtree from the nodes that [`visit_preorder`](Self::visit_preorder) reported, without hashing.
+    pub fn from_preorder<E>(
+        levels: Range<usize>,
+        read_node: &mut impl FnMut() -> Result<S::Node, E>,
+    ) -> Result<Self, E> {
+        let root = read_node()?;
+        if levels.is_empty() || root == S::get_empty_node(levels.end) {
+            return Ok(Self { levels, root, branch: None });
+        }
+        let children =
+            (0..S::ARITIES[levels.end - 1]).map(|_| Self::from_preorder(levels.start..levels.end - 1, read_node));
+        Ok(Self::from_children(levels.clone(), children.collect::<Result<_, _>>()?, |_| root))
     }
 
     fn collect_nodes(&self, level: usize, index: usize, nodes: &mut Vec<S::Node>) {

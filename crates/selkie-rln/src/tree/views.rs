@@ -3,6 +3,7 @@
 use std::fmt;
 
 use super::path::Path;
+use super::snapshot;
 use super::subtree::Subtree;
 use super::{ALL_LEVELS, BUCKET_LEAF_COUNT, BUCKET_LEVELS, Membership, MerklePath, TreeError, UPPER_LEVELS, UpperPath};
 use crate::{MerkleRoot, TreeNode};
@@ -17,6 +18,17 @@ macro_rules! define_view {
             /// Returns the value whose leaves are all empty.
             pub fn new() -> Self {
                 Self(Subtree::new($levels))
+            }
+
+            /// Returns a snapshot with the inner nodes: 37 bytes a leaf if the leaves are contiguous.
+            pub fn to_bytes(&self) -> Vec<u8> {
+                snapshot::encode_snapshot(&self.0)
+            }
+
+            /// Loads a snapshot without hashing its nodes. A checksum detects corruption, but not forgery: build the
+            /// value from its lowest nodes if the source is not trusted.
+            pub fn from_trusted_bytes(bytes: &[u8]) -> Result<Self, TreeError> {
+                snapshot::decode_snapshot($levels, bytes).map(Self)
             }
         }
 

@@ -1,0 +1,3 @@
+//! Load, faults and history checking for test networks.
+
+pub mod trapdoor;
