@@ -1,0 +1,17 @@
+//! Generates the wire types from `proto/`.
+
+/// Messages that hold nothing private. Every other message has no `Debug`, so it cannot be printed.
+const PRINTABLE_MESSAGES: [&str; 3] = ["Refusal", "RelayEntry", "Heartbeat"];
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("cargo::rerun-if-changed=proto");
+    let mut paths = std::fs::read_dir("proto")?.map(|entry| entry.map(|e| e.path())).collect::<Result<Vec<_>, _>>()?;
+    paths.sort();
+    let descriptors = protox::compile(paths, ["proto"])?;
+    let private_messages: Vec<String> = (descriptors.file.iter().flat_map(|file| &file.message_type))
+        .filter(|message| !PRINTABLE_MESSAGES.contains(&message.name()))
+        .map(|message| format!(".selkie.v1.{}", message.name()))
+        .collect();
+    prost_build::Config::new().bytes(["."]).skip_debug(private_messages).compile_fds(descriptors)?;
+    Ok(())
+}

@@ -1,0 +1,161 @@
+//! Votes, and the certificates made of them. A nullifier gets a certificate for at most one signal.
+
+use crate::batch_signature::sign_batch;
+use crate::{Ballot, Envelope, Hash, Rejection, RejectionCode, RelayKeys, Roster, SignatureChecker, hash_parts, wire};
+
+fn reject_certificate(detail: String) -> Rejection {
+    Rejection::new(RejectionCode::BadCertificate, detail)
+}
+
+/// A vote that is not signed yet.
+pub struct VoteStatement {
+    digest: Hash,
+    signer_index: u32,
+    incarnations: Vec<u64>,
+}
+
+impl VoteStatement {
+    /// `incarnations` holds the newest one that the signer knows of each validator, in group order.
+    pub fn new(roster: &Roster, ballot: &Ballot, signer_index: usize, incarnations: Vec<u64>) -> Self {
+        Self { digest: hash_vote(roster, ballot, &incarnations), signer_index: signer_index as u32, incarnations }
+    }
+}
+
+fn hash_vote(roster: &Roster, ballot: &Ballot, incarnations: &[u64]) -> Hash {
+    let incarnations: Vec<u8> = incarnations.iter().flat_map(|number| number.to_le_bytes()).collect();
+    let epoch = ballot.epoch.0.to_le_bytes();
+    hash_parts(
+        "selkie vote v1",
+        &[roster.hash(), &epoch, ballot.nullifier.as_bytes(), ballot.x.as_bytes(), &incarnations],
+    )
+}
+
+/// Signs `statements` as one batch, and returns the votes in the same order.
+pub fn sign_votes(keys: &RelayKeys, checker: &SignatureChecker, statements: Vec<VoteStatement>) -> Vec<wire::Vote> {
+    let digests: Vec<Hash> = statements.iter().map(|statement| statement.digest).collect();
+    (statements.into_iter().zip(sign_batch(keys, checker, &digests)))
+        .map(|(VoteStatement { signer_index, incarnations, .. }, signature)| wire::Vote {
+            signer_index,
+            incarnations,
+            signature: Some(signature),
+        })
+        .collect()
+}
+
+/// A vote with a valid signature by a member of its ballot's group.
+#[derive(Clone)]
+pub struct CheckedVote(wire::Vote);
+
+impl CheckedVote {
+    /// Verifies `vote` against the `roster` of the ballot's epoch.
+    pub fn new(
+        vote: wire::Vote,
+        ballot: &Ballot,
+        roster: &Roster,
+        checker: &SignatureChecker,
+    ) -> Result<Self, Rejection> {
+        let group = roster.get_validators(&ballot.nullifier);
+        let is_valid = vote.incarnations.len() == group.size()
+            && group.get_member(vote.signer_index as usize).is_some_and(|signer| {
+                let digest = hash_vote(roster, ballot, &vote.incarnations);
+                checker.has_signed(&signer.public_key, digest, vote.signature.as_ref())
+            });
+        match is_valid {
+            true => Ok(Self(vote)),
+            false => Err(reject_certificate(format!("the vote with signer_index {} is invalid", vote.signer_index))),
+        }
+    }
+
+    fn signer_index(&self) -> usize {
+        self.0.signer_index as usize
+    }
+
+    /// Whether this vote comes from an incarnation that the signer of `other` knows to be over.
+    fn is_outdated_by(&self, other: &Self) -> bool {
+        self.0.incarnations[self.signer_index()] < other.0.incarnations[self.signer_index()]
+    }
+}
+
+/// The votes for one ballot so far: the latest of each validator.
+#[derive(Clone, Default)]
+pub struct VoteSet(Vec<CheckedVote>);
+
+impl VoteSet {
+    /// Adds a vote that was checked against this set's ballot.
+    pub fn insert(&mut self, vote: CheckedVote) {
+        self.0.retain(|known| known.signer_index() != vote.signer_index());
+        self.0.push(vote);
+    }
+
+    /// Finds `quorum` votes of which none outdates another. It searches the subsets, at most 2^8, because a liar's vote
+    /// may claim to outdate all the honest ones.
+    fn select_quorum(&self, quorum: usize) -> Option<Vec<wire::Vote>> {
+        let select = |mask: u32| {
+            self.0.iter().enumerate().filter(move |(index, _)| mask >> index & 1 == 1).map(|(_, vote)| vote)
+        };
+        let is_consistent =
+            |&mask: &u32| select(mask).all(|vote| select(mask).all(|other| !vote.is_outdated_by(other)));
+        let mask = (0..1u32 << self.0.len()).filter(|mask| mask.count_ones() as usize == quorum).find(is_consistent)?;
+        Some(select(mask).map(|vote| vote.0.clone()).collect())
+    }
+
+    /// Makes the certificate of `envelope`, the message of this set's ballot, if the votes suffice.
+    pub fn certify(&self, envelope: &Envelope, roster: &Roster) -> Option<CertifiedMessage> {
+        let votes = self.select_quorum(roster.get_validators(&envelope.ballot().nullifier).vote_quorum())?;
+        Some(CertifiedMessage { envelope: envelope.clone(), votes })
+    }
+}
+
+/// A message with a valid certificate. Stores, fanouts and phones take nothing else.
+#[derive(Clone)]
+pub struct CertifiedMessage {
+    envelope: Envelope,
+    votes: Vec<wire::Vote>,
+}
+
+impl CertifiedMessage {
+    /// Verifies `votes` against the `roster` of the envelope's epoch.
+    pub fn new(
+        envelope: Envelope,
+        votes: Vec<wire::Vote>,
+        roster: &Roster,
+        checker: &SignatureChecker,
+    ) -> Result<Self, Rejection> {
+        let quorum = roster.get_validators(&envelope.ballot().nullifier).vote_quorum();
+        if votes.len() != quorum {
+            return Err(reject_certificate(format!("certificate has {} votes, expected {quorum}", votes.len())));
+        }
+        let mut vote_set = VoteSet::default();
+        for vote in votes {
+            vote_set.insert(CheckedVote::new(vote, envelope.ballot(), roster, checker)?);
+        }
+        let certified = vote_set.certify(&envelope, roster);
+        certified.ok_or_else(|| reject_certificate("certificate repeats a signer or has an outdated vote".into()))
+    }
+
+    /// Validates a wire message against the `roster` of its epoch, which [`wire::CertifiedEnvelope::epoch`] gives.
+    pub fn from_wire(
+        message: wire::CertifiedEnvelope,
+        roster: &Roster,
+        checker: &SignatureChecker,
+    ) -> Result<Self, Rejection> {
+        Self::new(Envelope::from_wire(message.envelope)?, message.votes, roster, checker)
+    }
+
+    /// Encodes the message.
+    pub fn to_wire(&self) -> wire::CertifiedEnvelope {
+        wire::CertifiedEnvelope { envelope: Some(self.envelope.to_wire()), votes: self.votes.clone() }
+    }
+
+    /// The message.
+    pub fn envelope(&self) -> &Envelope {
+        &self.envelope
+    }
+}
+
+impl wire::CertifiedEnvelope {
+    /// The epoch that the envelope claims, or epoch 0 if there is no envelope.
+    pub fn epoch(&self) -> crate::Epoch {
+        crate::Epoch(self.envelope.as_ref().map_or(0, |envelope| envelope.epoch))
+    }
+}

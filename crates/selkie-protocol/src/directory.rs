@@ -1,0 +1,185 @@
+//! The relays of a network over time, and the roster of each epoch.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use prost::Message;
+
+use crate::{
+    Checkpoint, Epoch, Hash, NetworkId, PublicKey, Rejection, RejectionCode, RelayId, ReplicaSet, Roster, SealingKey,
+    hash_bytes, wire,
+};
+
+/// The longest name, address or region of a relay.
+const MAX_LABEL_BYTES: usize = 255;
+
+/// A validated directory entry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RelayInfo {
+    /// Derived from `public_key`.
+    pub id: RelayId,
+    /// Verifies the relay's TLS handshakes and signatures.
+    pub public_key: PublicKey,
+    /// Phones seal requests to it.
+    pub sealing_key: SealingKey,
+    /// A label for operators.
+    pub name: String,
+    /// `host:port`.
+    pub address: String,
+    /// Relays of one region are spread over the ring.
+    pub region: String,
+    /// The first epoch whose roster has the relay.
+    pub first_epoch: Epoch,
+    /// The first epoch whose roster no longer has it.
+    pub end_epoch: Option<Epoch>,
+}
+
+impl RelayInfo {
+    /// Validates an entry. Its labels must be printable ASCII without spaces, so that they are safe to print.
+    pub fn from_wire(entry: wire::RelayEntry) -> Result<Self, Rejection> {
+        for (key, label) in [("name", &entry.name), ("address", &entry.address), ("region", &entry.region)] {
+            if !(1..=MAX_LABEL_BYTES).contains(&label.len()) || !label.bytes().all(|byte| byte.is_ascii_graphic()) {
+                let expected = format!("1 to {MAX_LABEL_BYTES} ASCII characters without spaces");
+                return Err(Rejection::malformed(format!("relay {key} {label:.80?} is not {expected}")));
+            }
+        }
+        if !entry.address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok()) {
+            return Err(Rejection::malformed(format!("relay address {:?} is not host:port", entry.address)));
+        }
+        let public_key = PublicKey::from_bytes(&entry.public_key)?;
+        Ok(Self {
+            id: public_key.relay_id(),
+            public_key,
+            sealing_key: SealingKey::from_bytes(&entry.sealing_key)?,
+            name: entry.name,
+            address: entry.address,
+            region: entry.region,
+            first_epoch: Epoch(entry.first_epoch),
+            end_epoch: entry.end_epoch.map(Epoch),
+        })
+    }
+
+    /// Encodes the entry.
+    pub fn to_wire(&self) -> wire::RelayEntry {
+        wire::RelayEntry {
+            public_key: Bytes::copy_from_slice(self.public_key.as_bytes()),
+            sealing_key: Bytes::copy_from_slice(&self.sealing_key.to_bytes()),
+            name: self.name.clone(),
+            address: self.address.clone(),
+            region: self.region.clone(),
+            first_epoch: self.first_epoch.0,
+            end_epoch: self.end_epoch.map(|epoch| epoch.0),
+        }
+    }
+
+    /// Whether the roster of `epoch` has the relay.
+    pub fn is_active(&self, epoch: Epoch) -> bool {
+        self.first_epoch <= epoch && self.end_epoch.is_none_or(|end_epoch| epoch < end_epoch)
+    }
+}
+
+/// A decoded directory whose replica handovers lead back to the network file. Its relays are authentic once a
+/// checkpoint names its hash, which [`Directory::verify_head`] checks.
+#[derive(Debug)]
+pub struct Directory {
+    network_id: NetworkId,
+    encoded: Bytes,
+    hash: Hash,
+    relays: BTreeMap<RelayId, Arc<RelayInfo>>,
+    /// By version; never empty.
+    replica_sets: Vec<ReplicaSet>,
+    /// The roster from each epoch at which it changes, laid out on first use.
+    rosters: BTreeMap<Epoch, OnceLock<Option<Arc<Roster>>>>,
+}
+
+impl Directory {
+    /// Decodes a directory of `network`.
+    pub fn decode(network: &crate::Network, encoded: Bytes) -> Result<Self, Rejection> {
+        Self::decode_from_genesis(network.id, network.genesis.replica_sets[0].clone(), encoded)
+    }
+
+    pub(crate) fn decode_from_genesis(
+        network_id: NetworkId,
+        mut replicas: ReplicaSet,
+        encoded: Bytes,
+    ) -> Result<Self, Rejection> {
+        let directory = wire::Directory::decode(encoded.clone())?;
+        let mut replica_sets = vec![replicas.clone()];
+        for handover in &directory.handovers {
+            replicas = replicas.apply_handover(handover)?;
+            replica_sets.push(replicas.clone());
+        }
+        let mut relays = BTreeMap::new();
+        for entry in directory.relays {
+            let relay = RelayInfo::from_wire(entry)?;
+            if let Some(duplicate) = relays.insert(relay.id, Arc::new(relay)) {
+                return Err(Rejection::malformed(format!("relay id {} occurs twice", duplicate.id)));
+            }
+        }
+        let changes = relays.values().flat_map(|relay| [Some(relay.first_epoch), relay.end_epoch]).flatten();
+        let rosters = changes.map(|epoch| (epoch, OnceLock::new())).collect();
+        Ok(Self { network_id, hash: hash_bytes(&encoded), encoded, relays, replica_sets, rosters })
+    }
+
+    /// The bytes that [`Directory::hash`] covers.
+    pub fn encoded(&self) -> &Bytes {
+        &self.encoded
+    }
+
+    /// The `directory_hash` of the checkpoints that publish this directory.
+    pub fn hash(&self) -> &Hash {
+        &self.hash
+    }
+
+    /// Every relay, past and future ones included, sorted by id.
+    pub fn relays(&self) -> impl Iterator<Item = &Arc<RelayInfo>> + Clone {
+        self.relays.values()
+    }
+
+    /// The relay with `relay_id`.
+    pub fn get_relay(&self, relay_id: RelayId) -> Option<&Arc<RelayInfo>> {
+        self.relays.get(&relay_id)
+    }
+
+    /// The newest replica set.
+    pub fn replicas(&self) -> &ReplicaSet {
+        &self.replica_sets[self.replica_sets.len() - 1]
+    }
+
+    /// The roster of `epoch`. It is final only below the `lease_end_epoch` of a checkpoint that names this directory.
+    pub fn get_roster(&self, epoch: Epoch) -> Option<&Arc<Roster>> {
+        let (_, roster) = self.rosters.range(..=epoch).next_back()?;
+        let active_relays = self.relays().filter(|relay| relay.is_active(epoch)).cloned();
+        roster.get_or_init(|| Roster::new(&self.network_id, active_relays).map(Arc::new)).as_ref()
+    }
+
+    /// The roster of `epoch`, if `head`, a checkpoint that names this directory, has fixed it.
+    pub fn get_leased_roster(&self, head: &Checkpoint, epoch: Epoch) -> Result<&Arc<Roster>, Rejection> {
+        self.get_roster(epoch).filter(|_| epoch < head.lease_end_epoch).ok_or_else(|| {
+            let detail = format!("epoch {epoch} has no roster; lease_end_epoch is {}", head.lease_end_epoch);
+            Rejection::new(RejectionCode::NotReady, detail)
+        })
+    }
+
+    /// Authenticates a checkpoint that a majority of any of this directory's replica sets has signed.
+    pub fn verify_checkpoint(&self, signed: &wire::SignedCheckpoint) -> Result<Checkpoint, Rejection> {
+        let checkpoint = Checkpoint::decode(&signed.checkpoint)?;
+        let replicas = self.replica_sets.get(checkpoint.replica_set_version as usize).ok_or_else(|| {
+            let detail = format!("replica_set_version {} is not in the directory", checkpoint.replica_set_version);
+            Rejection::new(RejectionCode::NotReady, detail)
+        })?;
+        replicas.verify_checkpoint(signed)?;
+        Ok(checkpoint)
+    }
+
+    /// Authenticates a checkpoint and, by its `directory_hash`, this directory.
+    pub fn verify_head(&self, signed: &wire::SignedCheckpoint) -> Result<Checkpoint, Rejection> {
+        let checkpoint = self.verify_checkpoint(signed)?;
+        if checkpoint.directory_hash != self.hash {
+            let detail = format!("the checkpoint at height {} names another directory", checkpoint.height);
+            return Err(Rejection::new(RejectionCode::BadCertificate, detail));
+        }
+        Ok(checkpoint)
+    }
+}

@@ -1,0 +1,194 @@
+//! Messages and their identities.
+
+use std::fmt;
+
+use bytes::Bytes;
+use selkie_rln::{Nullifier, Signal};
+
+use crate::hash::take_prefix;
+use crate::{Epoch, Rejection, RejectionCode, hash_parts, to_array, wire};
+
+/// The largest message that a member can send.
+pub const MAX_PAYLOAD_BYTES: usize = 65_536;
+/// Room in every size class for the client's framing, nonce and authentication tag.
+pub const PAYLOAD_OVERHEAD_BYTES: usize = 64;
+/// The plaintext capacity of each size class.
+pub const SIZE_CLASSES: [usize; 5] = [256, 1024, 4096, 16_384, MAX_PAYLOAD_BYTES];
+
+/// The ciphertext length, overhead included, of a message of `plaintext_bytes`.
+pub fn get_size_class(plaintext_bytes: usize) -> Result<usize, Rejection> {
+    let capacity = SIZE_CLASSES.into_iter().find(|&capacity| plaintext_bytes <= capacity).ok_or_else(|| {
+        let detail = format!("payload has {plaintext_bytes} bytes, above max_payload_bytes {MAX_PAYLOAD_BYTES}");
+        Rejection::new(RejectionCode::PayloadTooLarge, detail)
+    })?;
+    Ok(capacity + PAYLOAD_OVERHEAD_BYTES)
+}
+
+macro_rules! define_private_bytes {
+    ($(#[$documentation:meta])* $type:ident, $name:literal, $length:literal) => {
+        $(#[$documentation])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $type([u8; $length]);
+
+        impl $type {
+            /// The encoded length.
+            pub const BYTES: usize = $length;
+
+            /// Decodes a wire field.
+            pub fn from_bytes(bytes: &[u8]) -> Result<Self, Rejection> {
+                to_array($name, bytes).map(Self)
+            }
+
+            /// Decodes a wire field that concatenates several values.
+            pub fn decode_list(bytes: &[u8]) -> Result<Vec<Self>, Rejection> {
+                Ok(crate::split_chunks($name, bytes)?.iter().copied().map(Self).collect())
+            }
+
+            /// Concatenates `values` into one wire field.
+            pub fn encode_list(values: impl IntoIterator<Item = Self>) -> Bytes {
+                values.into_iter().flat_map(|value| value.0).collect()
+            }
+
+            /// The encoding.
+            pub fn as_bytes(&self) -> &[u8; $length] {
+                &self.0
+            }
+        }
+
+        impl From<[u8; $length]> for $type {
+            fn from(bytes: [u8; $length]) -> Self {
+                Self(bytes)
+            }
+        }
+
+        impl fmt::Debug for $type {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.write_str(concat!(stringify!($type), "(redacted)"))
+            }
+        }
+    };
+}
+
+define_private_bytes! {
+    /// A channel's address for one epoch.
+    Tag, "tag", 16
+}
+define_private_bytes! {
+    /// The start of a tag, which alone decides the tag's stores.
+    TagPrefix, "tag prefix", 8
+}
+define_private_bytes! {
+    /// A hash of `(nullifier, x)`. It does not depend on the proof, which anyone can re-randomize.
+    MessageId, "message id", 16
+}
+
+impl Tag {
+    /// The tag's first eight bytes.
+    pub fn prefix(&self) -> TagPrefix {
+        TagPrefix(take_prefix(&self.0))
+    }
+}
+
+/// What validators vote on: that `x` is the signal of `nullifier`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ballot {
+    /// The epoch in the proof.
+    pub epoch: Epoch,
+    /// One of the sender's nullifiers for the epoch.
+    pub nullifier: Nullifier,
+    /// The hash of the envelope's tag, epoch and payload.
+    pub x: Signal,
+}
+
+impl Ballot {
+    /// Validates a required wire field.
+    pub fn from_wire(ballot: Option<&wire::Ballot>) -> Result<Self, Rejection> {
+        let ballot = crate::require_field("ballot", ballot)?;
+        let nullifier = Nullifier::from_bytes(&ballot.nullifier)?;
+        Ok(Self { epoch: Epoch(ballot.epoch), nullifier, x: Signal::from_bytes(&ballot.x)? })
+    }
+
+    /// Encodes the ballot.
+    pub fn to_wire(&self) -> wire::Ballot {
+        let nullifier = Bytes::copy_from_slice(self.nullifier.as_bytes());
+        wire::Ballot { epoch: self.epoch.0, nullifier, x: Bytes::copy_from_slice(self.x.as_bytes()) }
+    }
+
+    /// The id of the message.
+    pub fn compute_message_id(&self) -> MessageId {
+        MessageId(take_prefix(&hash_parts("selkie message id v1", &[self.nullifier.as_bytes(), self.x.as_bytes()])))
+    }
+}
+
+/// A well-formed message, whose signal and id were computed from its contents.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Envelope {
+    ballot: Ballot,
+    id: MessageId,
+    tag: Tag,
+    payload: Bytes,
+}
+
+impl Envelope {
+    /// Refuses a `payload` whose length is not a size class.
+    pub fn new(epoch: Epoch, tag: Tag, payload: Bytes, nullifier: Nullifier) -> Result<Self, Rejection> {
+        let size_class = get_size_class(payload.len().saturating_sub(PAYLOAD_OVERHEAD_BYTES))?;
+        if payload.len() != size_class {
+            return Err(Rejection::malformed(format!("payload has {} bytes, expected {size_class}", payload.len())));
+        }
+        let ballot = Ballot { epoch, nullifier, x: Self::compute_signal(epoch, &tag, &payload) };
+        Ok(Self { ballot, id: ballot.compute_message_id(), tag, payload })
+    }
+
+    /// The signal `x`. It omits the root, so a retry on a newer root reveals the same share.
+    pub fn compute_signal(epoch: Epoch, tag: &Tag, payload: &[u8]) -> Signal {
+        Signal::derive("selkie signal v1", &[tag.as_bytes(), &epoch.0.to_le_bytes(), payload])
+    }
+
+    /// Validates a required wire field.
+    pub fn from_wire(envelope: Option<wire::Envelope>) -> Result<Self, Rejection> {
+        let wire::Envelope { epoch, tag, payload, nullifier } = crate::require_field("envelope", envelope)?;
+        Self::new(Epoch(epoch), Tag::from_bytes(&tag)?, payload, Nullifier::from_bytes(&nullifier)?)
+    }
+
+    /// Encodes the envelope.
+    pub fn to_wire(&self) -> wire::Envelope {
+        wire::Envelope {
+            epoch: self.ballot.epoch.0,
+            tag: Bytes::copy_from_slice(self.tag.as_bytes()),
+            payload: self.payload.clone(),
+            nullifier: Bytes::copy_from_slice(self.ballot.nullifier.as_bytes()),
+        }
+    }
+
+    /// The epoch, nullifier and signal.
+    pub fn ballot(&self) -> &Ballot {
+        &self.ballot
+    }
+
+    /// The epoch in the proof.
+    pub fn epoch(&self) -> Epoch {
+        self.ballot.epoch
+    }
+
+    /// The message's identity.
+    pub fn id(&self) -> MessageId {
+        self.id
+    }
+
+    /// The channel's tag for the epoch.
+    pub fn tag(&self) -> Tag {
+        self.tag
+    }
+
+    /// The padded ciphertext.
+    pub fn payload(&self) -> &Bytes {
+        &self.payload
+    }
+}
+
+impl fmt::Debug for Envelope {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Envelope(epoch {}, {} bytes)", self.epoch(), self.payload.len())
+    }
+}

@@ -1,0 +1,108 @@
+//! Relay identities.
+
+use std::fmt;
+
+use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey};
+use rand::CryptoRng;
+
+use crate::hash::take_prefix;
+use crate::sealing::OpeningKey;
+use crate::{Hash, Rejection, SealingKey, hash_parts, to_array};
+
+/// The first four bytes of a relay's public key, big-endian. The registry admits no two relays with one id.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RelayId(pub u32);
+
+impl fmt::Display for RelayId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:08x}", self.0)
+    }
+}
+
+impl fmt::Debug for RelayId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// The Ed25519 public key of a relay or of the operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct PublicKey(VerifyingKey);
+
+impl PublicKey {
+    /// Decodes a key, and refuses one of small order.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Rejection> {
+        match VerifyingKey::from_bytes(&to_array("public_key", bytes)?) {
+            Ok(key) if !key.is_weak() => Ok(Self(key)),
+            _ => Err(Rejection::malformed("public_key is not a valid Ed25519 key")),
+        }
+    }
+
+    /// The compressed point.
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        self.0.as_bytes()
+    }
+
+    /// The id of the relay with this key.
+    pub fn relay_id(&self) -> RelayId {
+        RelayId(u32::from_be_bytes(take_prefix(self.as_bytes())))
+    }
+
+    /// Whether `signature` signs `digest`, a domain-separated hash from [`hash_parts`].
+    pub fn has_signed(&self, digest: &Hash, signature: &[u8]) -> bool {
+        Signature::from_slice(signature).is_ok_and(|signature| self.0.verify(digest, &signature).is_ok())
+    }
+}
+
+/// The private keys of a relay, derived from one 32-byte seed. The operator's key has the same form.
+#[derive(Clone)]
+pub struct RelayKeys {
+    signing_key: SigningKey,
+    pub(crate) opening_key: OpeningKey,
+}
+
+impl RelayKeys {
+    /// Makes keys from a random seed.
+    pub fn generate(rng: &mut impl CryptoRng) -> Self {
+        let mut seed = zeroize::Zeroizing::new([0; 32]);
+        rng.fill_bytes(&mut *seed);
+        Self::from_seed(&seed)
+    }
+
+    /// Derives the keys. `seed` is also the Ed25519 private key.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        let opening_key = OpeningKey::derive(&hash_parts("selkie sealing key v1", &[seed]));
+        Self { signing_key: SigningKey::from_bytes(seed), opening_key }
+    }
+
+    /// The seed, for the key file and for TLS. The caller must not leak its copy.
+    pub fn expose_seed(&self) -> &[u8; 32] {
+        self.signing_key.as_bytes()
+    }
+
+    /// The key that verifies this relay's signatures.
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey(self.signing_key.verifying_key())
+    }
+
+    /// The key to which phones seal requests for this relay.
+    pub fn sealing_key(&self) -> SealingKey {
+        self.opening_key.sealing_key()
+    }
+
+    /// This relay's id.
+    pub fn relay_id(&self) -> RelayId {
+        self.public_key().relay_id()
+    }
+
+    /// Signs `digest`, a domain-separated hash from [`hash_parts`].
+    pub fn sign_digest(&self, digest: &Hash) -> bytes::Bytes {
+        self.signing_key.sign(digest).to_bytes().to_vec().into()
+    }
+}
+
+impl fmt::Debug for RelayKeys {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "RelayKeys({})", self.relay_id())
+    }
+}

@@ -1,0 +1,48 @@
+//! What phones, relays and registry replicas must agree on: the wire schema, epochs, placement, certificates,
+//! checkpoints, sealed requests and the network file. `docs/protocol.md` describes it for other implementations.
+
+mod batch_signature;
+mod certificate;
+mod checkpoint;
+mod directory;
+mod envelope;
+mod evidence;
+mod hash;
+mod keys;
+mod network;
+mod placement;
+mod rate_limit;
+mod receipt;
+mod rejection;
+mod sealing;
+pub mod testing;
+mod time;
+
+/// The types generated from `proto/`. They are unvalidated, and those that can hold a private value have no `Debug`.
+#[allow(clippy::large_enum_variant, clippy::enum_variant_names)]
+pub mod wire {
+    include!(concat!(env!("OUT_DIR"), "/selkie.v1.rs"));
+}
+
+pub use batch_signature::SignatureChecker;
+pub use certificate::{CertifiedMessage, CheckedVote, VoteSet, VoteStatement, sign_votes};
+pub use checkpoint::{Checkpoint, EPOCH_ROOT_AGE, ReplicaSet, sign_checkpoint, sign_handover};
+pub use directory::{Directory, RelayInfo};
+pub use envelope::{
+    Ballot, Envelope, MAX_PAYLOAD_BYTES, MessageId, PAYLOAD_OVERHEAD_BYTES, SIZE_CLASSES, Tag, TagPrefix,
+    get_size_class,
+};
+pub use evidence::Evidence;
+pub use hash::{Hash, hash_bytes, hash_parts, split_chunks, to_array};
+pub use keys::{PublicKey, RelayId, RelayKeys};
+pub use network::{
+    IssuerSection, NETWORK_FILE_VERSION, Network, NetworkError, NetworkFile, NetworkId, PROOF_SYSTEM, Parameters,
+    ProofSection, RelaySection,
+};
+pub use placement::{Group, MIN_RELAY_COUNT, Roster, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, WRITE_QUORUM};
+pub use rate_limit::{ADMISSION_LIMIT, AdmissionScope, MESSAGE_LIMIT, MembershipProof};
+pub use receipt::{ReceiptStatement, sign_receipts};
+pub use rejection::{Rejection, RetryClass, require_field};
+pub use sealing::{ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
+pub use time::{EPOCH_DURATION, Epoch, Timestamp};
+pub use wire::{RejectionCode, RequestKind};

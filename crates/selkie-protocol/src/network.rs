@@ -1,0 +1,304 @@
+//! The network file: everything that a phone or relay trusts before it has seen a checkpoint.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use data_encoding::{BASE64, HEXLOWER, HEXLOWER_PERMISSIVE};
+use prost::Message;
+use selkie_rln::{PublicInputs, VerifyingKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Directory, Hash, MIN_RELAY_COUNT, PublicKey, Rejection, RelayKeys, ReplicaSet, hash_parts, to_array, wire,
+};
+
+/// The `version` of the network files that this release reads and writes.
+pub const NETWORK_FILE_VERSION: u32 = 1;
+/// The proof system and circuit of this release.
+pub const PROOF_SYSTEM: &str = "rln-v2-groth16-bls12-381";
+
+/// A hash of the network file's keys and parameters. Proofs and signatures are bound to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct NetworkId(pub Hash);
+
+/// `network.toml` as written. Keys and hashes are hexadecimal unless stated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NetworkFile {
+    /// Always [`NETWORK_FILE_VERSION`].
+    pub version: u32,
+    /// A label for people.
+    pub name: String,
+    /// The Ed25519 key that authorizes roster and replica changes.
+    pub operator_key: String,
+    /// The proof system and its keys.
+    pub proof: ProofSection,
+    /// The service that sells stake.
+    pub issuer: IssuerSection,
+    /// Periods that all relays must agree on.
+    #[serde(default)]
+    pub parameters: Parameters,
+    /// The first roster. Later ones come from checkpoints.
+    pub relays: Vec<RelaySection>,
+}
+
+/// The `[proof]` table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProofSection {
+    /// Always [`PROOF_SYSTEM`].
+    pub system: String,
+    /// Set if one party made the key and could forge proofs. A relay runs it only if its own configuration agrees.
+    pub is_test_key: bool,
+    /// The encoded verifying key, in Base64.
+    pub verifying_key: String,
+    /// The proving key's path, relative to the network file.
+    pub proving_key_file: PathBuf,
+    /// The BLAKE3 hash of that file.
+    pub proving_key_hash: String,
+}
+
+/// The `[issuer]` table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct IssuerSection {
+    /// The base URL of its HTTP API.
+    pub url: String,
+    /// The key that verifies vouchers, as `selkie-voucher` encodes it.
+    pub public_key: String,
+}
+
+/// The `[parameters]` table.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Parameters {
+    /// How far ahead checkpoints fix the roster, and so how long messages flow without the registry.
+    pub lease_s: u32,
+    /// How long stores keep messages.
+    pub retention_s: u32,
+    /// How long validators keep shares: the longest partition after which an offender is still found.
+    pub evidence_retention_s: u32,
+    /// How long a withdrawn stake can still be slashed. Must exceed `evidence_retention_s`.
+    pub unbonding_s: u32,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        const DAY_S: u32 = 86_400;
+        Self { lease_s: 3600, retention_s: 7 * DAY_S, evidence_retention_s: DAY_S, unbonding_s: 2 * DAY_S }
+    }
+}
+
+impl Parameters {
+    /// `lease_s` as a duration.
+    pub fn lease(&self) -> Duration {
+        Duration::from_secs(self.lease_s.into())
+    }
+
+    /// `retention_s` as a duration.
+    pub fn retention(&self) -> Duration {
+        Duration::from_secs(self.retention_s.into())
+    }
+
+    /// `evidence_retention_s` as a duration.
+    pub fn evidence_retention(&self) -> Duration {
+        Duration::from_secs(self.evidence_retention_s.into())
+    }
+
+    /// `unbonding_s` as a duration.
+    pub fn unbonding(&self) -> Duration {
+        Duration::from_secs(self.unbonding_s.into())
+    }
+}
+
+/// One `[[relays]]` table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelaySection {
+    /// A label for operators.
+    pub name: String,
+    /// `host:port`.
+    pub address: String,
+    /// Relays of one region are spread over the ring.
+    pub region: String,
+    /// The relay's Ed25519 key.
+    pub public_key: String,
+    /// The relay's X25519 key.
+    pub sealing_key: String,
+    /// Whether the relay is in the first replica set of the registry.
+    #[serde(default)]
+    pub is_replica: bool,
+}
+
+impl RelaySection {
+    /// Describes the relay that has `keys`.
+    pub fn new(keys: &RelayKeys, name: &str, address: &str, region: &str, is_replica: bool) -> Self {
+        Self {
+            name: name.into(),
+            address: address.into(),
+            region: region.into(),
+            public_key: HEXLOWER.encode(keys.public_key().as_bytes()),
+            sealing_key: HEXLOWER.encode(&keys.sealing_key().to_bytes()),
+            is_replica,
+        }
+    }
+
+    /// The relay's directory entry, active from epoch 0.
+    pub fn to_wire(&self) -> Result<wire::RelayEntry, Rejection> {
+        Ok(wire::RelayEntry {
+            public_key: decode_hex("public_key", &self.public_key)?.to_vec().into(),
+            sealing_key: decode_hex("sealing_key", &self.sealing_key)?.to_vec().into(),
+            name: self.name.clone(),
+            address: self.address.clone(),
+            region: self.region.clone(),
+            first_epoch: 0,
+            end_epoch: None,
+        })
+    }
+}
+
+fn decode_hex(key: &str, text: &str) -> Result<[u8; 32], Rejection> {
+    let bytes = HEXLOWER_PERMISSIVE.decode(text.trim().as_bytes());
+    to_array(key, &bytes.map_err(|error| Rejection::malformed(format!("{key} is not hexadecimal: {error}")))?)
+}
+
+/// Why a network file is unusable.
+#[derive(Debug, thiserror::Error)]
+pub enum NetworkError {
+    /// The file cannot be read.
+    #[error("cannot read network file {}: {cause}", path.display())]
+    Read {
+        /// The file.
+        path: PathBuf,
+        /// The operating system's error.
+        cause: std::io::Error,
+    },
+    /// The file is not TOML of the expected shape. The message names the line.
+    #[error("network file: {0}")]
+    Syntax(toml::de::Error),
+    /// A value is invalid.
+    #[error("network file: {0}")]
+    Invalid(String),
+}
+
+impl From<Rejection> for NetworkError {
+    fn from(rejection: Rejection) -> Self {
+        Self::Invalid(rejection.detail.into_owned())
+    }
+}
+
+/// A validated network file.
+pub struct Network {
+    /// Covers the keys and parameters, but no address, URL or path: those can be edited.
+    pub id: NetworkId,
+    /// The file as written.
+    pub file: NetworkFile,
+    /// Verifies message and admission proofs.
+    pub verifying_key: VerifyingKey,
+    /// The hash that the proving key file must have.
+    pub proving_key_hash: Hash,
+    /// Authorizes roster and replica changes.
+    pub operator_key: PublicKey,
+    /// The first roster and replica set.
+    pub genesis: Arc<Directory>,
+}
+
+impl Network {
+    /// Reads and validates the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, NetworkError> {
+        Self::parse(&std::fs::read_to_string(path).map_err(|cause| NetworkError::Read { path: path.into(), cause })?)
+    }
+
+    /// Validates the text of a network file.
+    pub fn parse(text: &str) -> Result<Self, NetworkError> {
+        Self::new(toml::from_str(text).map_err(NetworkError::Syntax)?)
+    }
+
+    /// Validates `file`.
+    pub fn new(file: NetworkFile) -> Result<Self, NetworkError> {
+        file.check_values().map_err(NetworkError::Invalid)?;
+        let verifying_key = decode_verifying_key(&file.proof.verifying_key)
+            .map_err(|cause| NetworkError::Invalid(format!("proof.verifying_key: {cause}")))?;
+        let proving_key_hash = decode_hex("proof.proving_key_hash", &file.proof.proving_key_hash)?;
+        let operator_key = PublicKey::from_bytes(&decode_hex("operator_key", &file.operator_key)?)?;
+        let relays = file.relays.iter().map(RelaySection::to_wire).collect::<Result<Vec<_>, _>>()?;
+        let replica_keys = (file.relays.iter().zip(&relays).filter(|(section, _)| section.is_replica))
+            .map(|(_, entry)| PublicKey::from_bytes(&entry.public_key))
+            .collect::<Result<Vec<_>, _>>()?;
+
+        let Parameters { lease_s, retention_s, evidence_retention_s, unbonding_s } = file.parameters;
+        let id = NetworkId(hash_parts(
+            "selkie network v1",
+            &[
+                &verifying_key.to_bytes(),
+                &[u8::from(file.proof.is_test_key)],
+                operator_key.as_bytes(),
+                file.issuer.public_key.trim().as_bytes(),
+                [lease_s, retention_s, evidence_retention_s, unbonding_s].map(u32::to_le_bytes).as_flattened(),
+                &replica_keys.iter().flat_map(|key| *key.as_bytes()).collect::<Vec<u8>>(),
+            ],
+        ));
+        let encoded = wire::Directory { relays, handovers: Vec::new() }.encode_to_vec().into();
+        let genesis = Directory::decode_from_genesis(id, ReplicaSet::new(id, 0, replica_keys)?, encoded)?;
+        Ok(Self { id, file, verifying_key, proving_key_hash, operator_key, genesis: Arc::new(genesis) })
+    }
+
+    /// The periods that all relays agree on.
+    pub fn parameters(&self) -> &Parameters {
+        &self.file.parameters
+    }
+
+    /// The text of the network file.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(&self.file).expect("a network file holds only values that TOML can express")
+    }
+}
+
+impl std::fmt::Debug for Network {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Network({:?})", self.file.name)
+    }
+}
+
+fn decode_verifying_key(text: &str) -> Result<VerifyingKey, Box<dyn std::error::Error>> {
+    let key = VerifyingKey::from_bytes(&BASE64.decode(text.trim().as_bytes())?)?;
+    match key.public_input_count() {
+        PublicInputs::COUNT => Ok(key),
+        count => Err(format!("the key has {count} public inputs, expected {}", PublicInputs::COUNT).into()),
+    }
+}
+
+impl ProofSection {
+    /// Describes a key pair. `proving_key` is the content of `proving_key_file`.
+    pub fn new(verifying_key: &VerifyingKey, proving_key: &[u8], proving_key_file: &Path, is_test_key: bool) -> Self {
+        Self {
+            system: PROOF_SYSTEM.into(),
+            is_test_key,
+            verifying_key: BASE64.encode(&verifying_key.to_bytes()),
+            proving_key_file: proving_key_file.into(),
+            proving_key_hash: HEXLOWER.encode(&crate::hash_bytes(proving_key)),
+        }
+    }
+}
+
+impl NetworkFile {
+    fn check_values(&self) -> Result<(), String> {
+        let Parameters { lease_s, retention_s, evidence_retention_s, unbonding_s } = self.parameters;
+        if self.version != NETWORK_FILE_VERSION {
+            Err(format!("version {} is not supported, expected {NETWORK_FILE_VERSION}", self.version))
+        } else if self.proof.system != PROOF_SYSTEM {
+            Err(format!("proof.system {:?} is not supported, expected {PROOF_SYSTEM:?}", self.proof.system))
+        } else if self.relays.len() < MIN_RELAY_COUNT {
+            Err(format!("relays has {} entries, expected at least {MIN_RELAY_COUNT}", self.relays.len()))
+        } else if !self.relays.iter().any(|relay| relay.is_replica) {
+            Err("no entry of relays has is_replica = true".into())
+        } else if lease_s == 0 || retention_s < 120 || evidence_retention_s < 120 {
+            Err("parameters: lease_s must be positive, and retention_s and evidence_retention_s at least 120".into())
+        } else if unbonding_s <= evidence_retention_s {
+            Err(format!("parameters.unbonding_s {unbonding_s} must exceed evidence_retention_s {evidence_retention_s}"))
+        } else {
+            Ok(())
+        }
+    }
+}

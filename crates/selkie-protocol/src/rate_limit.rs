@@ -1,0 +1,90 @@
+//! The two statements that members prove: the right to send a message, and the right to connect.
+
+use bytes::Bytes;
+use selkie_rln::{ExternalNullifier, MerkleRoot, Nullifier, Proof, PublicInputs, ShareValue, Signal};
+
+use crate::{Ballot, Epoch, NetworkId, Rejection, RelayId, require_field, wire};
+
+/// Messages per member and epoch.
+pub const MESSAGE_LIMIT: u16 = 20;
+/// Live connections per member and relay.
+pub const ADMISSION_LIMIT: u16 = 2;
+
+impl NetworkId {
+    /// The external nullifier of the messages in `epoch`.
+    pub fn derive_external_nullifier(&self, epoch: Epoch) -> ExternalNullifier {
+        ExternalNullifier::derive("selkie message scope v1", &[&self.0, &epoch.0.to_le_bytes()])
+    }
+
+    /// The statement that admits a member to `relay_id` during `hour`.
+    pub fn derive_admission_scope(&self, relay_id: RelayId, hour: u64) -> AdmissionScope {
+        let parts: [&[u8]; 3] = [&self.0, &relay_id.0.to_le_bytes(), &hour.to_le_bytes()];
+        AdmissionScope {
+            external_nullifier: ExternalNullifier::derive("selkie admission scope v1", &parts),
+            x: Signal::derive("selkie admission signal v1", &parts),
+        }
+    }
+}
+
+/// Both values are fixed for a relay and an hour, so an admission nullifier never has a second share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AdmissionScope {
+    /// The external nullifier of the admission proof.
+    pub external_nullifier: ExternalNullifier,
+    /// The signal of the admission proof.
+    pub x: Signal,
+}
+
+/// An unverified proof, with the public inputs that its verifier cannot derive.
+#[derive(Clone)]
+pub struct MembershipProof {
+    /// The Groth16 proof.
+    pub proof: Proof,
+    /// The root of the membership tree.
+    pub root: MerkleRoot,
+    /// The share's value at `x`.
+    pub y: ShareValue,
+}
+
+impl MembershipProof {
+    /// Takes the prover's output.
+    pub fn new(public_inputs: &PublicInputs, proof: Proof) -> Self {
+        Self { proof, root: public_inputs.root, y: public_inputs.y }
+    }
+
+    /// Validates a required wire field.
+    pub fn from_wire(proof: Option<&wire::MembershipProof>) -> Result<Self, Rejection> {
+        let wire::MembershipProof { proof, root, y } = require_field("proof", proof)?;
+        let proof = Proof::from_bytes(proof).map_err(|error| Rejection::malformed(error.to_string()))?;
+        Ok(Self { proof, root: MerkleRoot::from_bytes(root)?, y: ShareValue::from_bytes(y)? })
+    }
+
+    /// Encodes the proof.
+    pub fn to_wire(&self) -> wire::MembershipProof {
+        wire::MembershipProof {
+            proof: Bytes::copy_from_slice(self.proof.as_bytes()),
+            root: Bytes::copy_from_slice(self.root.as_bytes()),
+            y: Bytes::copy_from_slice(self.y.as_bytes()),
+        }
+    }
+
+    /// What the verifier checks for a message.
+    pub fn to_message_statement(&self, network_id: &NetworkId, ballot: &Ballot) -> (PublicInputs, Proof) {
+        self.to_statement(network_id.derive_external_nullifier(ballot.epoch), ballot.nullifier, ballot.x, MESSAGE_LIMIT)
+    }
+
+    /// What the verifier checks for an admission.
+    pub fn to_admission_statement(&self, scope: &AdmissionScope, nullifier: Nullifier) -> (PublicInputs, Proof) {
+        self.to_statement(scope.external_nullifier, nullifier, scope.x, ADMISSION_LIMIT)
+    }
+
+    fn to_statement(
+        &self,
+        external_nullifier: ExternalNullifier,
+        nullifier: Nullifier,
+        x: Signal,
+        limit: u16,
+    ) -> (PublicInputs, Proof) {
+        (PublicInputs { y: self.y, root: self.root, nullifier, x, external_nullifier, limit }, self.proof.clone())
+    }
+}

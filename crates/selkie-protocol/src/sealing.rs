@@ -1,0 +1,158 @@
+//! Requests that only their target relay can read (HPKE, RFC 9180), and the stream of replies to each.
+
+use bytes::Bytes;
+use chacha20poly1305::aead::Aead;
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
+use hpke::{Deserializable, HpkeError, Kem as _, OpModeR, OpModeS, Serializable};
+use prost::Message;
+use rand::CryptoRng;
+use zeroize::Zeroizing;
+
+use crate::{Rejection, RelayKeys, RequestKind, hash_parts, wire};
+
+type Kem = hpke::kem::X25519HkdfSha256;
+type Kdf = hpke::kdf::HkdfSha256;
+type RequestAead = hpke::aead::ChaCha20Poly1305;
+
+const ENCAPSULATED_KEY_BYTES: usize = 32;
+const REQUEST_INFO: &[u8] = b"selkie request v1";
+const REPLY_EXPORT_CONTEXT: &[u8] = b"selkie reply v1";
+/// The first reply starts with a random salt, so that a replayed request never reuses a key and nonce.
+const SALT_BYTES: usize = 16;
+
+/// A relay's X25519 public key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SealingKey(<Kem as hpke::Kem>::PublicKey);
+
+impl SealingKey {
+    /// Decodes a key.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Rejection> {
+        Deserializable::from_bytes(bytes)
+            .map(Self)
+            .map_err(|error| Rejection::malformed(format!("sealing_key: {error}")))
+    }
+
+    /// Encodes the key.
+    pub fn to_bytes(&self) -> [u8; 32] {
+        self.0.to_bytes().into()
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct OpeningKey(<Kem as hpke::Kem>::PrivateKey);
+
+impl OpeningKey {
+    pub(crate) fn derive(seed: &[u8]) -> Self {
+        Self(Kem::derive_keypair(seed).0)
+    }
+
+    pub(crate) fn sealing_key(&self) -> SealingKey {
+        SealingKey(Kem::sk_to_pk(&self.0))
+    }
+}
+
+/// Encrypts `request` for the relay with `key`. Fails only if `key` has small order.
+pub fn seal_request(
+    key: &SealingKey,
+    kind: RequestKind,
+    request: &impl Message,
+    rng: &mut impl CryptoRng,
+) -> Result<(Bytes, ReplyOpener), Rejection> {
+    let (encapsulated_key, mut context) =
+        hpke::setup_sender_with_rng::<RequestAead, Kdf, Kem>(&OpModeS::Base, &key.0, REQUEST_INFO, rng)?;
+    let ciphertext = context.seal(&request.encode_to_vec(), &[kind as u8])?;
+    let mut secret = Zeroizing::new([0; 32]);
+    context.export(REPLY_EXPORT_CONTEXT, &mut *secret)?;
+    Ok(([&encapsulated_key.to_bytes()[..], &ciphertext].concat().into(), ReplyOpener { secret, cipher: None }))
+}
+
+/// Decrypts and decodes a request of the given `kind`.
+pub fn open_request<T: Message + Default>(
+    keys: &RelayKeys,
+    kind: RequestKind,
+    sealed: &[u8],
+    rng: &mut impl CryptoRng,
+) -> Result<(T, ReplySealer), Rejection> {
+    let (encapsulated_key, ciphertext) = sealed.split_at_checked(ENCAPSULATED_KEY_BYTES).ok_or(HpkeError::OpenError)?;
+    let encapsulated_key = Deserializable::from_bytes(encapsulated_key)?;
+    let mut context = hpke::setup_receiver::<RequestAead, Kdf, Kem>(
+        &OpModeR::Base,
+        &keys.opening_key.0,
+        &encapsulated_key,
+        REQUEST_INFO,
+    )?;
+    let request = T::decode(Bytes::from(context.open(ciphertext, &[kind as u8])?))?;
+    let mut secret = Zeroizing::new([0; 32]);
+    context.export(REPLY_EXPORT_CONTEXT, &mut *secret)?;
+    let mut salt = [0; SALT_BYTES];
+    rng.fill_bytes(&mut salt);
+    Ok((request, ReplySealer { cipher: ReplyCipher::new(&secret, &salt), unsent_salt: Some(salt) }))
+}
+
+impl From<HpkeError> for Rejection {
+    fn from(error: HpkeError) -> Self {
+        Self::malformed(format!("sealed request: {error}"))
+    }
+}
+
+/// The nonce counts replies, so a proxy can neither drop nor reorder one unnoticed.
+struct ReplyCipher {
+    aead: ChaCha20Poly1305,
+    reply_count: u64,
+}
+
+impl ReplyCipher {
+    fn new(secret: &[u8; 32], salt: &[u8]) -> Self {
+        let key = hash_parts("selkie reply key v1", &[secret, salt]);
+        Self { aead: ChaCha20Poly1305::new(&key.into()), reply_count: 0 }
+    }
+
+    fn take_nonce(&mut self) -> Nonce {
+        let mut nonce = Nonce::default();
+        nonce[..8].copy_from_slice(&self.reply_count.to_le_bytes());
+        self.reply_count += 1;
+        nonce
+    }
+}
+
+/// The relay's end of a reply stream.
+pub struct ReplySealer {
+    cipher: ReplyCipher,
+    unsent_salt: Option<[u8; SALT_BYTES]>,
+}
+
+impl ReplySealer {
+    /// Encrypts the next reply.
+    pub fn seal_reply(&mut self, body: wire::reply::Body) -> Bytes {
+        let nonce = self.cipher.take_nonce();
+        let plaintext = wire::Reply { body: Some(body) }.encode_to_vec();
+        let ciphertext = self.cipher.aead.encrypt(&nonce, &*plaintext).expect("a reply is far below the AEAD's limit");
+        match self.unsent_salt.take() {
+            Some(salt) => [&salt[..], &ciphertext].concat().into(),
+            None => ciphertext.into(),
+        }
+    }
+}
+
+/// The phone's end of a reply stream.
+pub struct ReplyOpener {
+    secret: Zeroizing<[u8; 32]>,
+    cipher: Option<ReplyCipher>,
+}
+
+impl ReplyOpener {
+    /// Decrypts the next reply. After an error the stream is unusable.
+    pub fn open_reply(&mut self, mut ciphertext: &[u8]) -> Result<wire::reply::Body, Rejection> {
+        let undecryptable = || Rejection::malformed("sealed reply does not decrypt");
+        let cipher = match &mut self.cipher {
+            Some(cipher) => cipher,
+            unset => {
+                let salt = ciphertext.split_off(..SALT_BYTES).ok_or_else(undecryptable)?;
+                unset.insert(ReplyCipher::new(&self.secret, salt))
+            }
+        };
+        let nonce = cipher.take_nonce();
+        let plaintext = cipher.aead.decrypt(&nonce, ciphertext).map_err(|_| undecryptable())?;
+        crate::require_field("reply body", wire::Reply::decode(Bytes::from(plaintext))?.body)
+    }
+}

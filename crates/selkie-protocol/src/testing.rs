@@ -1,0 +1,120 @@
+//! An in-memory network with known keys, for the tests of this workspace's crates.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use data_encoding::HEXLOWER;
+use prost::Message;
+use selkie_rln::{IdentitySecret, VerifyingKey};
+
+use crate::{
+    CertifiedMessage, Envelope, Epoch, IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters,
+    ProofSection, RelayId, RelayKeys, RelaySection, Roster, SignatureChecker, Tag, VoteStatement, get_size_class,
+    hash_parts, sign_checkpoint, sign_votes, wire,
+};
+
+/// The generators of G1 and G2 stand for every point of the default verifying key, which no proof satisfies.
+fn make_placeholder_key() -> VerifyingKey {
+    let decode = |text: &str| HEXLOWER.decode(text.as_bytes()).expect("the constant is hexadecimal");
+    let g1 = decode(G1_GENERATOR).try_into().expect("a G1 point has 96 bytes");
+    let g2 = decode(G2_GENERATOR).try_into().expect("a G2 point has 192 bytes");
+    VerifyingKey::from_points(&g1, &g2, &g2, &g2, &[g1; 7]).expect("the generators are valid points")
+}
+
+const G1_GENERATOR: &str = "17f1d3a73197d7942695638c4fa9ac0fc3688c4f9774b905a14e3a3f171bac586c55e83ff97a1aeffb3af00adb22c6bb\
+    08b3f481e3aaa0f1a09e30ed741d8ae4fcf5e095d5d00af600db18cb2c04b3edd03cc744a2888ae40caa232946c5e7e1";
+const G2_GENERATOR: &str = "13e02b6052719f607dacd3a088274f65596bd0d09920b61ab5da61bbdc7f5049334cf11213945d57e5ac7d055d042b7e\
+    024aa2b2f08f0a91260805272dc51051c6e47ad4fa403b02b4510b647ae3d1770bac0326a805bbefd48056c8c121bdb8\
+    0606c4a02ea734cc32acd2b02bc28b99cb3e287e85a763af267492ab572e99ab3f370d275cec1da1aaa9075ff05f79be\
+    0ce5d527727d6e118cc9cdc6da2e351aadfd9baa8cbdd3a76d429a695160d12c923ac9cc3baca289e193548608b82801";
+
+/// A network whose private keys are all known. The first five relays are the replicas.
+pub struct TestNetwork {
+    /// The validated network file.
+    pub network: Arc<Network>,
+    /// The relays' keys, in the order of the network file.
+    pub relay_keys: Vec<RelayKeys>,
+    /// The operator's key.
+    pub operator_keys: RelayKeys,
+}
+
+impl TestNetwork {
+    /// A network of `relay_count` relays in three regions, with placeholder proof and issuer keys.
+    pub fn new(relay_count: usize) -> Self {
+        Self::with_edit(relay_count, |_| {})
+    }
+
+    /// The same, after `edit` has changed the network file.
+    pub fn with_edit(relay_count: usize, edit: impl FnOnce(&mut NetworkFile)) -> Self {
+        let derive_keys = |index: u64| RelayKeys::from_seed(&hash_parts("selkie test key", &[&index.to_le_bytes()]));
+        let relay_keys: Vec<_> = (0..relay_count as u64).map(derive_keys).collect();
+        let operator_keys = derive_keys(u64::MAX);
+        let describe_relay = |(index, keys)| {
+            let (name, region) = (format!("relay-{index}"), format!("region-{}", index % 3));
+            RelaySection::new(keys, &name, &format!("{name}.invalid:7400"), &region, index < 5)
+        };
+        let mut file = NetworkFile {
+            version: NETWORK_FILE_VERSION,
+            name: "test".into(),
+            operator_key: HEXLOWER.encode(operator_keys.public_key().as_bytes()),
+            proof: ProofSection::new(&make_placeholder_key(), &[], Path::new("proving.key"), true),
+            issuer: IssuerSection { url: "http://issuer.invalid".into(), public_key: String::new() },
+            parameters: Parameters::default(),
+            relays: relay_keys.iter().enumerate().map(describe_relay).collect(),
+        };
+        edit(&mut file);
+        Self { network: Arc::new(Network::new(file).expect("the test network is valid")), relay_keys, operator_keys }
+    }
+
+    /// The first roster.
+    pub fn roster(&self) -> &Arc<Roster> {
+        self.network.genesis.get_roster(Epoch(0)).expect("a valid network has a first roster")
+    }
+
+    /// The keys of `relay_id`.
+    pub fn get_keys(&self, relay_id: RelayId) -> &RelayKeys {
+        self.relay_keys.iter().find(|keys| keys.relay_id() == relay_id).expect("relay_id is in the test network")
+    }
+
+    /// Signs `checkpoint` with the first replica set.
+    pub fn sign_checkpoint(&self, checkpoint: &wire::Checkpoint) -> wire::SignedCheckpoint {
+        let encoded = checkpoint.encode_to_vec();
+        let sign = |(signer_index, relay_id)| {
+            let signature = sign_checkpoint(self.get_keys(relay_id), &self.network.id, &encoded);
+            wire::ReplicaSignature { signer_index, signature }
+        };
+        let signatures = (0..).zip(self.network.genesis.replicas().ids()).map(sign).collect();
+        wire::SignedCheckpoint { checkpoint: encoded.into(), signatures }
+    }
+
+    /// An envelope of `text`, padded with zeros, under the nullifier `message_id` of `secret`.
+    pub fn make_envelope(
+        &self,
+        secret: &IdentitySecret,
+        message_id: u16,
+        epoch: Epoch,
+        tag: Tag,
+        text: &[u8],
+    ) -> Envelope {
+        let mut payload = text.to_vec();
+        payload.resize(get_size_class(text.len()).expect("text fits a size class"), 0);
+        let nullifier = secret.compute_nullifier(&self.network.id.derive_external_nullifier(epoch), message_id);
+        Envelope::new(epoch, tag, payload.into(), nullifier).expect("the payload is padded")
+    }
+
+    /// The vote for `envelope` of the validator at `signer_index`.
+    pub fn sign_vote(&self, envelope: &Envelope, signer_index: usize, incarnations: Vec<u64>) -> wire::Vote {
+        let group = self.roster().get_validators(&envelope.ballot().nullifier);
+        let keys = self.get_keys(group.get_member(signer_index).expect("signer_index is in the group").id);
+        let statement = VoteStatement::new(self.roster(), envelope.ballot(), signer_index, incarnations);
+        sign_votes(keys, &SignatureChecker::default(), vec![statement]).remove(0)
+    }
+
+    /// Certifies `envelope` with the votes of the first validators of its group.
+    pub fn certify(&self, envelope: Envelope) -> CertifiedMessage {
+        let group = self.roster().get_validators(&envelope.ballot().nullifier);
+        let votes =
+            (0..group.vote_quorum()).map(|index| self.sign_vote(&envelope, index, vec![1; group.size()])).collect();
+        CertifiedMessage::new(envelope, votes, self.roster(), &SignatureChecker::default()).expect("a quorum has voted")
+    }
+}
