@@ -27,6 +27,8 @@ mod prover;
 mod proving_key;
 mod qap;
 pub mod setup;
+#[cfg(test)]
+mod tests;
 mod tree;
 mod values;
 mod verifier;

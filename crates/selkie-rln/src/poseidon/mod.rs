@@ -9,7 +9,7 @@ use ark_crypto_primitives::sponge::poseidon::find_poseidon_ark_and_mds;
 use ark_ff::PrimeField;
 
 use crate::field::Fr;
-use matrix::Matrix;
+pub(crate) use matrix::Matrix;
 use partial_rounds::PartialRounds;
 
 const FULL_ROUND_COUNT: usize = 8;
@@ -102,7 +102,7 @@ impl<F: PrimeField> Poseidon<F> {
 }
 
 /// Returns the constants of every round and the MDS matrix.
-fn generate_parameters<F: PrimeField>(width: usize, partial_round_count: usize) -> (Vec<Vec<F>>, Matrix<F>) {
+pub(crate) fn generate_parameters<F: PrimeField>(width: usize, partial_round_count: usize) -> (Vec<Vec<F>>, Matrix<F>) {
     let (constants, rows) = find_poseidon_ark_and_mds(
         F::MODULUS_BIT_SIZE.into(),
         width - 1,

@@ -5,7 +5,7 @@
 
 mod path;
 mod snapshot;
-mod subtree;
+pub(crate) mod subtree;
 mod views;
 
 use std::ops::Range;
