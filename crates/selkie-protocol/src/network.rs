@@ -30,6 +30,8 @@ pub struct NetworkFile {
     pub version: u32,
     /// A label for people.
     pub name: String,
+    /// The epoch in which the network was created. No earlier epoch has a roster or messages.
+    pub first_epoch: u64,
     /// The Ed25519 key that authorizes roster and replica changes.
     pub operator_key: String,
     /// The proof system and its keys.
@@ -222,7 +224,9 @@ impl Network {
             .map_err(|cause| NetworkError::Invalid(format!("proof.verifying_key: {cause}")))?;
         let proving_key_hash = decode_hex("proof.proving_key_hash", &file.proof.proving_key_hash)?;
         let operator_key = PublicKey::from_bytes(&decode_hex("operator_key", &file.operator_key)?)?;
-        let relays = file.relays.iter().map(RelaySection::to_wire).collect::<Result<Vec<_>, _>>()?;
+        let to_entry =
+            |section: &RelaySection| Ok(wire::RelayEntry { first_epoch: file.first_epoch, ..section.to_wire()? });
+        let relays = file.relays.iter().map(to_entry).collect::<Result<Vec<_>, Rejection>>()?;
         let replica_keys = (file.relays.iter().zip(&relays).filter(|(section, _)| section.is_replica))
             .map(|(_, entry)| PublicKey::from_bytes(&entry.public_key))
             .collect::<Result<Vec<_>, _>>()?;
@@ -233,6 +237,7 @@ impl Network {
             &[
                 &verifying_key.to_bytes(),
                 &[u8::from(file.proof.is_test_key)],
+                &file.first_epoch.to_le_bytes(),
                 operator_key.as_bytes(),
                 file.issuer.public_key.trim().as_bytes(),
                 [lease_s, retention_s, evidence_retention_s, unbonding_s].map(u32::to_le_bytes).as_flattened(),

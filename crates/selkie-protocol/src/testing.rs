@@ -56,6 +56,7 @@ impl TestNetwork {
         let mut file = NetworkFile {
             version: NETWORK_FILE_VERSION,
             name: "test".into(),
+            first_epoch: 0,
             operator_key: HEXLOWER.encode(operator_keys.public_key().as_bytes()),
             proof: ProofSection::new(&make_placeholder_key(), &[], Path::new("proving.key"), true),
             issuer: IssuerSection { url: "http://issuer.invalid".into(), public_key: String::new() },
@@ -68,7 +69,10 @@ impl TestNetwork {
 
     /// The first roster.
     pub fn roster(&self) -> &Arc<Roster> {
-        self.network.genesis.get_roster(Epoch(0)).expect("a valid network has a first roster")
+        self.network
+            .genesis
+            .get_roster(Epoch(self.network.file.first_epoch))
+            .expect("a valid network has a first roster")
     }
 
     /// The keys of `relay_id`.

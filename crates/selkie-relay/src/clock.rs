@@ -1,0 +1,81 @@
+//! Network time: the median of the peers' clocks, carried forward by the monotonic clock.
+
+use std::time::Duration;
+
+use selkie_protocol::Timestamp;
+
+use crate::Now;
+
+const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
+/// The time that a relay reports leans this far toward its wall clock. A majority of wall clocks therefore steers the
+/// network, while one that is wrong or jumps moves nothing.
+const MAX_WALL_PULL_MS: i64 = 50;
+/// A smaller correction backward makes the clock stand still instead.
+const MAX_STANDSTILL: Duration = Duration::from_secs(5);
+/// With this many peers the first median is trusted at once.
+const AMPLE_SAMPLE_COUNT: usize = 4;
+/// The fewest peers that outvote one wrong clock. They are trusted after [`SPARSE_SAMPLE_DELAY`].
+const MIN_SAMPLE_COUNT: usize = 2;
+const SPARSE_SAMPLE_DELAY: Duration = Duration::from_secs(2);
+
+pub(crate) struct NetworkClock {
+    /// Network time minus uptime. `None` until peers have been heard: the wall clock serves until then.
+    offset_ms: Option<i64>,
+    start_time: Duration,
+    update_time: Duration,
+    last_reading: Timestamp,
+}
+
+impl NetworkClock {
+    pub fn new(now: Now) -> Self {
+        Self { offset_ms: None, start_time: now.uptime, update_time: now.uptime, last_reading: Timestamp(0) }
+    }
+
+    pub fn is_checked(&self) -> bool {
+        self.offset_ms.is_some()
+    }
+
+    /// The network time.
+    pub fn read_time(&mut self, now: Now) -> Timestamp {
+        let Some(offset_ms) = self.offset_ms else { return now.wall_time };
+        let time = add_offset(now.uptime, offset_ms);
+        if time > self.last_reading || self.last_reading.duration_since(time) > MAX_STANDSTILL {
+            self.last_reading = time;
+        }
+        self.last_reading
+    }
+
+    /// The time to put in heartbeats.
+    pub fn get_reported_time(&self, now: Now) -> Timestamp {
+        add_offset(now.uptime, self.get_reported_offset(now))
+    }
+
+    /// Moves to the median of this relay's and its peers' reports. `list_offsets` gives the peers'.
+    pub fn handle_tick(&mut self, now: Now, list_offsets: impl FnOnce() -> Vec<i64>) {
+        if self.is_checked() && now.uptime < self.update_time + UPDATE_INTERVAL {
+            return;
+        }
+        let mut offsets = list_offsets();
+        let has_waited = now.uptime >= self.start_time + SPARSE_SAMPLE_DELAY;
+        if offsets.len() < if has_waited { MIN_SAMPLE_COUNT } else { AMPLE_SAMPLE_COUNT } {
+            return;
+        }
+        let own_offset = self.get_reported_offset(now);
+        offsets.push(own_offset);
+        offsets.sort_unstable();
+        // An even count has two medians; any value between them is one too.
+        self.offset_ms = Some(own_offset.clamp(offsets[(offsets.len() - 1) / 2], offsets[offsets.len() / 2]));
+        self.update_time = now.uptime;
+    }
+
+    fn get_reported_offset(&self, now: Now) -> i64 {
+        let wall_offset = now.wall_time.0 as i64 - now.uptime.as_millis() as i64;
+        self.offset_ms.map_or(wall_offset, |offset| {
+            wall_offset.clamp(offset.saturating_sub(MAX_WALL_PULL_MS), offset.saturating_add(MAX_WALL_PULL_MS))
+        })
+    }
+}
+
+fn add_offset(uptime: Duration, offset_ms: i64) -> Timestamp {
+    Timestamp((uptime.as_millis() as u64).saturating_add_signed(offset_ms))
+}

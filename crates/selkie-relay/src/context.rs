@@ -1,0 +1,74 @@
+//! What all roles share: identity, time, randomness, peer health and the queue of actions.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::ChaCha12Rng;
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::{Network, RejectionCode, RelayId, RelayKeys, SignatureChecker, Timestamp, wire};
+
+use crate::peers::Peers;
+use crate::task::RoleCompletion;
+use crate::{Action, ClientAction, Completion, Lane, Services};
+
+/// Totals since the relay started. They hold nothing about a single member, phone or channel.
+#[derive(Clone, Debug, Default)]
+pub struct Counters {
+    /// Message and admission proofs verified, valid or not.
+    pub verified_proofs: u64,
+    /// Messages that this relay coordinated to acceptance.
+    pub accepted_messages: u64,
+    /// Messages written to this relay's store.
+    pub stored_messages: u64,
+    /// Messages sent to subscribers and readers.
+    pub deliveries: u64,
+    /// Phones' requests refused.
+    pub rejections: BTreeMap<RejectionCode, u64>,
+}
+
+impl Counters {
+    pub(crate) fn count_rejection(&mut self, code: RejectionCode) {
+        *self.rejections.entry(code).or_default() += 1;
+    }
+}
+
+pub(crate) struct Context {
+    pub id: RelayId,
+    pub keys: Arc<RelayKeys>,
+    pub network: Arc<Network>,
+    /// Network time, for epochs. It jumps when the clock is corrected.
+    pub now: Timestamp,
+    /// False until `now` has been compared with the peers' clocks. Seal and delete nothing before that.
+    pub is_clock_checked: bool,
+    /// Monotonic time, for timeouts.
+    pub uptime: Duration,
+    pub rng: ChaCha12Rng,
+    pub peers: Peers,
+    pub checker: Arc<SignatureChecker>,
+    pub counters: Counters,
+    pub actions: VecDeque<Action>,
+    /// Frames from one role to another of the same relay.
+    pub loopback: VecDeque<Body>,
+}
+
+impl Context {
+    /// Sends a frame to any relay, this one included. Without a link the frame is dropped.
+    pub fn send(&mut self, relay_id: RelayId, body: Body) {
+        if relay_id == self.id && !matches!(body, Body::Registry(_)) {
+            self.loopback.push_back(body);
+        } else if relay_id == self.id || self.peers.record_send(relay_id, self.uptime) {
+            self.actions.push_back(Action::Send(relay_id, wire::PeerFrame { body: Some(body) }));
+        }
+    }
+
+    /// Acts on a phone's connection.
+    pub fn act_on_client(&mut self, action: ClientAction) {
+        self.actions.push_back(Action::Client(action));
+    }
+
+    /// Runs `task` on `lane`. Its result comes back to the `handle_completion` of the role whose type it has.
+    pub fn spawn<C: Into<RoleCompletion>>(&mut self, lane: Lane, task: impl FnOnce(&Services) -> C + Send + 'static) {
+        self.actions.push_back(Action::Spawn(lane, Box::new(|services| Completion(task(services).into()))));
+    }
+}

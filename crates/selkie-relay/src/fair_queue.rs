@@ -1,0 +1,99 @@
+//! A bounded queue that serves its sources in turn.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+
+/// A FIFO for each source, served round-robin. When full it sheds from the longest one.
+pub(crate) struct FairQueue<K, T> {
+    queues: BTreeMap<K, VecDeque<T>>,
+    last_served: Option<K>,
+    length: usize,
+    capacity: usize,
+}
+
+impl<K: Ord + Copy, T> FairQueue<K, T> {
+    pub fn new(capacity: usize) -> Self {
+        Self { queues: BTreeMap::new(), last_served: None, length: 0, capacity }
+    }
+
+    pub fn len(&self) -> usize {
+        self.length
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.length == 0
+    }
+
+    /// Queues `item`. If that exceeds the capacity, returns the newest item of the longest queue, which the caller
+    /// must refuse.
+    #[must_use]
+    pub fn push(&mut self, source: K, item: T) -> Option<T> {
+        self.queues.entry(source).or_default().push_back(item);
+        self.length += 1;
+        if self.length <= self.capacity {
+            return None;
+        }
+        let (&longest, _) = self.queues.iter().max_by_key(|&(&key, queue)| (queue.len(), key == source))?;
+        self.take_from(longest, VecDeque::pop_back)
+    }
+
+    /// Takes the oldest item of the next source.
+    pub fn pop(&mut self) -> Option<T> {
+        let start = self.last_served.map_or(Bound::Unbounded, Bound::Excluded);
+        let (&source, _) = self.queues.range((start, Bound::Unbounded)).chain(&self.queues).next()?;
+        self.last_served = Some(source);
+        self.take_from(source, VecDeque::pop_front)
+    }
+
+    /// Takes, from the front of each source's queue, the items for which `is_expired` holds.
+    pub fn take_expired(&mut self, is_expired: impl Fn(&T) -> bool) -> Vec<T> {
+        let mut expired = Vec::new();
+        self.queues.retain(|_, queue| {
+            expired.extend(queue.drain(..queue.iter().take_while(|item| is_expired(item)).count()));
+            !queue.is_empty()
+        });
+        self.length -= expired.len();
+        expired
+    }
+
+    /// Drops the items of `source`.
+    pub fn remove_source(&mut self, source: K) {
+        self.length -= self.queues.remove(&source).map_or(0, |queue| queue.len());
+    }
+
+    fn take_from(&mut self, source: K, take: fn(&mut VecDeque<T>) -> Option<T>) -> Option<T> {
+        let queue = self.queues.get_mut(&source)?;
+        let item = take(queue)?;
+        self.length -= 1;
+        if queue.is_empty() {
+            self.queues.remove(&source);
+        }
+        Some(item)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flooding_source_loses_its_own_items_and_delays_nobody() {
+        let mut queue = FairQueue::new(4);
+        let shed: Vec<_> = (0..6).filter_map(|item| queue.push('a', item)).collect();
+        assert_eq!(shed, [4, 5]);
+        assert_eq!(queue.push('b', 100), Some(3));
+        assert_eq!(std::iter::from_fn(|| queue.pop()).collect::<Vec<_>>(), [0, 100, 1, 2]);
+        assert!(queue.is_empty());
+    }
+
+    #[test]
+    fn expiry_takes_the_oldest_items_of_every_source() {
+        let mut queue = FairQueue::new(8);
+        for (source, item) in [('a', 1), ('b', 2), ('a', 7), ('c', 9)] {
+            assert_eq!(queue.push(source, item), None);
+        }
+        assert_eq!(queue.take_expired(|&item| item < 5), [1, 2]);
+        queue.remove_source('c');
+        assert_eq!((queue.len(), queue.pop()), (1, Some(7)));
+    }
+}

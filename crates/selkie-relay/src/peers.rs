@@ -1,0 +1,182 @@
+//! Failure detection: which relays answer, how fast, and what they say about themselves.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use selkie_protocol::{RelayId, wire};
+
+/// Ring neighbors share groups with this relay, so it needs their state before it has traffic for them.
+const NEIGHBOR_PING_INTERVAL: Duration = Duration::from_millis(500);
+/// A ping travels with the next frame to a peer once the last one is this old.
+const ACTIVE_PING_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_PING_INTERVAL: Duration = Duration::from_secs(5);
+/// A peer is unreachable after a ping has waited for twice its round trip plus this.
+const PONG_SLACK: Duration = Duration::from_millis(300);
+/// A peer whose other frames still arrive is busy, or cannot hear this relay. Its pong gets this long.
+const BUSY_PONG_TIMEOUT: Duration = Duration::from_secs(2);
+/// A tick counts for at most this long against a ping, so that a stall of this relay blames no peer.
+const MAX_TICK_GAP: Duration = Duration::from_millis(75);
+/// A slower round trip measures a pause, not the path or the peer's clock.
+const MAX_SAMPLE_ROUND_TRIP: Duration = Duration::from_secs(1);
+const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(300);
+
+struct Ping {
+    sequence: u64,
+    send_time: Duration,
+    waited: Duration,
+    /// The part of `waited` since the peer's last frame.
+    silence: Duration,
+}
+
+#[derive(Default)]
+struct Peer {
+    is_reachable: bool,
+    round_trip: Option<Duration>,
+    /// The peer's network time minus this relay's uptime, in milliseconds.
+    clock_offset_ms: Option<i64>,
+    heartbeat: wire::Heartbeat,
+    ping: Option<Ping>,
+    last_ping_time: Option<Duration>,
+}
+
+impl Peer {
+    fn is_ping_due(&self, uptime: Duration, interval: Duration) -> bool {
+        self.ping.is_none() && self.last_ping_time.is_none_or(|time| uptime >= time + interval)
+    }
+}
+
+/// The linked relays. Queries about this relay's own id describe it as reachable and at distance zero.
+pub(crate) struct Peers {
+    own_id: RelayId,
+    /// What this relay says about itself.
+    pub own_heartbeat: wire::Heartbeat,
+    linked: BTreeMap<RelayId, Peer>,
+    /// Peers and sequence numbers of the pings to send.
+    due_pings: Vec<(RelayId, u64)>,
+    ping_count: u64,
+    last_tick_time: Duration,
+}
+
+impl Peers {
+    pub fn new(own_id: RelayId) -> Self {
+        Self {
+            own_id,
+            own_heartbeat: wire::Heartbeat::default(),
+            linked: BTreeMap::new(),
+            due_pings: Vec::new(),
+            ping_count: 0,
+            last_tick_time: Duration::ZERO,
+        }
+    }
+
+    /// Whether `relay_id` answers pings.
+    pub fn is_reachable(&self, relay_id: RelayId) -> bool {
+        relay_id == self.own_id || self.linked.get(&relay_id).is_some_and(|peer| peer.is_reachable)
+    }
+
+    /// The other relays that answer pings, sorted by id.
+    pub fn list_reachable(&self) -> impl Iterator<Item = RelayId> + Clone + '_ {
+        self.linked.iter().filter(|(_, peer)| peer.is_reachable).map(|(&relay_id, _)| relay_id)
+    }
+
+    /// The last heartbeat of `relay_id`, if it is reachable.
+    pub fn get_heartbeat(&self, relay_id: RelayId) -> Option<&wire::Heartbeat> {
+        if relay_id == self.own_id {
+            return Some(&self.own_heartbeat);
+        }
+        self.linked.get(&relay_id).filter(|peer| peer.is_reachable).map(|peer| &peer.heartbeat)
+    }
+
+    /// The smoothed round-trip time to `relay_id`.
+    pub fn get_round_trip(&self, relay_id: RelayId) -> Duration {
+        if relay_id == self.own_id {
+            return Duration::ZERO;
+        }
+        self.linked.get(&relay_id).and_then(|peer| peer.round_trip).unwrap_or(UNKNOWN_ROUND_TRIP)
+    }
+
+    pub fn list_clock_offsets(&self) -> Vec<i64> {
+        self.linked.values().filter(|peer| peer.is_reachable).filter_map(|peer| peer.clock_offset_ms).collect()
+    }
+
+    pub fn handle_link_up(&mut self, relay_id: RelayId, uptime: Duration) {
+        self.linked.insert(relay_id, Peer::default());
+        self.record_send(relay_id, uptime);
+    }
+
+    pub fn handle_link_down(&mut self, relay_id: RelayId) {
+        self.linked.remove(&relay_id);
+    }
+
+    /// Notes a frame for `relay_id`, and returns whether there is a link to carry it.
+    pub fn record_send(&mut self, relay_id: RelayId, uptime: Duration) -> bool {
+        let Some(peer) = self.linked.get(&relay_id) else { return false };
+        if peer.is_ping_due(uptime, ACTIVE_PING_INTERVAL) {
+            self.start_ping(relay_id, uptime);
+        }
+        true
+    }
+
+    pub fn record_frame(&mut self, relay_id: RelayId) {
+        if let Some(Peer { ping: Some(ping), .. }) = self.linked.get_mut(&relay_id) {
+            ping.silence = Duration::ZERO;
+        }
+    }
+
+    pub fn handle_ping(&mut self, relay_id: RelayId, heartbeat: wire::Heartbeat) {
+        if let Some(peer) = self.linked.get_mut(&relay_id) {
+            peer.heartbeat = heartbeat;
+        }
+    }
+
+    pub fn handle_pong(&mut self, relay_id: RelayId, heartbeat: wire::Heartbeat, uptime: Duration) {
+        let Some(peer) = self.linked.get_mut(&relay_id) else { return };
+        let Some(ping) = peer.ping.take_if(|ping| ping.sequence == heartbeat.sequence) else { return };
+        let sample = uptime - ping.send_time;
+        if sample <= MAX_SAMPLE_ROUND_TRIP {
+            // Queueing only ever adds to a sample, so the estimate falls at once and rises slowly.
+            peer.round_trip = Some(peer.round_trip.map_or(sample, |estimate| sample.min((estimate * 7 + sample) / 8)));
+            let midpoint_ms = (ping.send_time + sample / 2).as_millis() as i64;
+            peer.clock_offset_ms = i64::try_from(heartbeat.time_ms).ok().map(|time_ms| time_ms - midpoint_ms);
+        }
+        peer.is_reachable = true;
+        peer.heartbeat = heartbeat;
+    }
+
+    /// Starts the periodic pings, and returns the peers that have just become unreachable. `neighbors` is sorted.
+    pub fn handle_tick(&mut self, uptime: Duration, neighbors: &[RelayId]) -> Vec<RelayId> {
+        let tick_gap = (uptime - std::mem::replace(&mut self.last_tick_time, uptime)).min(MAX_TICK_GAP);
+        let (mut to_ping, mut unreachable) = (Vec::new(), Vec::new());
+        for (&relay_id, peer) in &mut self.linked {
+            if let Some(ping) = &mut peer.ping {
+                ping.waited += tick_gap;
+                ping.silence += tick_gap;
+                let timeout = peer.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) * 2 + PONG_SLACK;
+                if peer.is_reachable && (ping.silence > timeout || ping.waited > BUSY_PONG_TIMEOUT) {
+                    peer.is_reachable = false;
+                    unreachable.push(relay_id);
+                }
+            } else if peer.is_ping_due(uptime, NEIGHBOR_PING_INTERVAL)
+                && (peer.is_ping_due(uptime, IDLE_PING_INTERVAL) || neighbors.binary_search(&relay_id).is_ok())
+            {
+                to_ping.push(relay_id);
+            }
+        }
+        to_ping.into_iter().for_each(|relay_id| self.start_ping(relay_id, uptime));
+        unreachable
+    }
+
+    /// Takes the peers and sequence numbers of the pings to send now.
+    pub fn take_due_pings(&mut self) -> Vec<(RelayId, u64)> {
+        std::mem::take(&mut self.due_pings)
+    }
+
+    fn start_ping(&mut self, relay_id: RelayId, uptime: Duration) {
+        let Some(peer) = self.linked.get_mut(&relay_id) else { return };
+        self.ping_count += 1;
+        let sequence = self.ping_count;
+        peer.ping = Some(Ping { sequence, send_time: uptime, waited: Duration::ZERO, silence: Duration::ZERO });
+        peer.last_ping_time = Some(uptime);
+        self.due_pings.push((relay_id, sequence));
+    }
+}

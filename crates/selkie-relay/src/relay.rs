@@ -1,0 +1,240 @@
+//! Routes events to the roles.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::rngs::ChaCha12Rng;
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::{Directory, Network, Rejection, RelayId, RelayKeys, RequestKind, Timestamp, wire};
+use selkie_storage::{Storage, StorageError};
+
+use crate::chain::Chain;
+use crate::clock::NetworkClock;
+use crate::context::Context;
+use crate::coordinator::Coordinator;
+use crate::fanout::Fanout;
+use crate::peers::Peers;
+use crate::proxy::Proxy;
+use crate::role::Role;
+use crate::store::Store;
+use crate::stream::{SealedRequest, StreamKey};
+use crate::task::RoleCompletion;
+use crate::validator::Validator;
+use crate::{Action, Counters, Event, Now};
+
+/// What a relay is made from.
+pub struct RelaySetup {
+    /// The network that it serves.
+    pub network: Arc<Network>,
+    /// Its identity.
+    pub keys: Arc<RelayKeys>,
+    /// Seeds all its randomness. Secret, and different at every start.
+    pub random_seed: [u8; 32],
+    /// How many tasks of [`crate::Lane::MessageProofs`] run at once.
+    pub verifier_threads: usize,
+}
+
+/// The protocol logic of a relay. Its driver passes in events, calls [`Relay::flush`] when none is waiting, and
+/// carries out the actions.
+pub struct Relay {
+    context: Context,
+    clock: NetworkClock,
+    local_time: Now,
+    chain: Chain,
+    proxy: Proxy,
+    coordinator: Coordinator,
+    validator: Validator,
+    store: Store,
+    fanout: Fanout,
+}
+
+impl Relay {
+    /// Loads the relay's state from `storage`.
+    pub fn new(setup: RelaySetup, storage: &Storage, now: Now) -> Result<Self, StorageError> {
+        let id = setup.keys.relay_id();
+        let mut context = Context {
+            id,
+            keys: setup.keys.clone(),
+            network: setup.network.clone(),
+            now: now.wall_time,
+            is_clock_checked: false,
+            uptime: now.uptime,
+            rng: ChaCha12Rng::from_seed(setup.random_seed),
+            peers: Peers::new(id),
+            checker: Arc::default(),
+            counters: Counters::default(),
+            actions: VecDeque::new(),
+            loopback: VecDeque::new(),
+        };
+        let chain = Chain::load(&mut context, storage)?;
+        Ok(Self {
+            clock: NetworkClock::new(now),
+            local_time: now,
+            proxy: Proxy::new(&setup),
+            coordinator: Coordinator::new(),
+            validator: Validator::load(&mut context, storage, setup.verifier_threads)?,
+            store: Store::load(&mut context, &chain, storage)?,
+            fanout: Fanout::new(),
+            chain,
+            context,
+        })
+    }
+
+    /// The network time at the last event.
+    pub fn get_time(&self) -> Timestamp {
+        self.context.now
+    }
+
+    /// The newest directory. The driver keeps a link to each of its relays.
+    pub fn get_directory(&self) -> &Arc<Directory> {
+        self.chain.get_directory()
+    }
+
+    /// What the relay tells its peers about itself.
+    pub fn get_heartbeat(&self) -> &wire::Heartbeat {
+        &self.context.peers.own_heartbeat
+    }
+
+    /// Totals since the start.
+    pub fn get_counters(&self) -> &Counters {
+        &self.context.counters
+    }
+
+    /// Takes the next action.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.context.actions.pop_front()
+    }
+
+    /// Handles one event.
+    pub fn handle_event(&mut self, now: Now, event: Event) {
+        self.set_time(now);
+        match event {
+            Event::Tick => self.handle_tick(),
+            Event::LinkUp(peer) => {
+                self.context.peers.handle_link_up(peer, now.uptime);
+                self.chain.handle_link_up(&mut self.context, peer);
+                self.for_each_role(|role, context, chain| role.handle_link_up(context, chain, peer));
+            }
+            Event::LinkDown(peer) => {
+                self.context.peers.handle_link_down(peer);
+                self.chain.handle_link_down(&mut self.context, peer);
+                self.for_each_role(|role, context, chain| role.handle_link_down(context, chain, peer));
+                self.for_each_role(|role, context, chain| role.handle_unreachable(context, chain, peer));
+            }
+            Event::Frame(peer, frame) => {
+                self.context.peers.record_frame(peer);
+                frame.body.into_iter().for_each(|body| self.handle_frame(peer, body));
+            }
+            Event::Client(event) => self.proxy.handle_client_event(&mut self.context, &self.chain, event),
+            Event::Completed(completion) => self.handle_completion(completion.0),
+        }
+    }
+
+    /// Starts the work that the events since the last call have queued. Nothing waits for a batch to fill: batches
+    /// grow because events accumulate while the relay is busy.
+    pub fn flush(&mut self, now: Now) {
+        self.set_time(now);
+        loop {
+            while let Some(body) = self.context.loopback.pop_front() {
+                self.handle_frame(self.context.id, body);
+            }
+            self.chain.flush(&mut self.context);
+            self.for_each_role(|role, context, chain| role.flush(context, chain));
+            if self.context.loopback.is_empty() {
+                break;
+            }
+        }
+        for (peer, sequence) in self.context.peers.take_due_pings() {
+            self.context.send(peer, Body::Ping(self.make_heartbeat(sequence)));
+        }
+    }
+
+    fn set_time(&mut self, now: Now) {
+        self.local_time = now;
+        self.context.uptime = now.uptime;
+        self.context.now = self.clock.read_time(now);
+        self.context.is_clock_checked = self.clock.is_checked();
+    }
+
+    fn for_each_role(&mut self, mut visit: impl FnMut(&mut dyn Role, &mut Context, &Chain)) {
+        let roles: [&mut dyn Role; 5] =
+            [&mut self.proxy, &mut self.coordinator, &mut self.validator, &mut self.store, &mut self.fanout];
+        roles.into_iter().for_each(|role| visit(role, &mut self.context, &self.chain));
+    }
+
+    fn make_heartbeat(&self, sequence: u64) -> wire::Heartbeat {
+        wire::Heartbeat { sequence, time_ms: self.clock.get_reported_time(self.local_time).0, ..*self.get_heartbeat() }
+    }
+
+    fn handle_tick(&mut self) {
+        self.clock.handle_tick(self.local_time, || self.context.peers.list_clock_offsets());
+        self.set_time(self.local_time);
+        for peer in self.context.peers.handle_tick(self.context.uptime, self.validator.get_neighbors()) {
+            self.for_each_role(|role, context, chain| role.handle_unreachable(context, chain, peer));
+        }
+        self.chain.handle_tick(&mut self.context);
+        for nullifier in self.chain.take_blocked_admissions() {
+            self.proxy.handle_slashed_admission(&mut self.context, nullifier);
+        }
+        self.for_each_role(|role, context, chain| role.handle_tick(context, chain));
+        self.context.peers.own_heartbeat = wire::Heartbeat {
+            chain_height: self.chain.get_height(),
+            is_voting: self.validator.is_voting(&self.context, &self.chain),
+            is_storing: self.store.is_storing(&self.context),
+            ..wire::Heartbeat::default()
+        };
+    }
+
+    fn handle_frame(&mut self, peer: RelayId, body: Body) {
+        let (context, chain) = (&mut self.context, &mut self.chain);
+        match body {
+            Body::Ping(heartbeat) => {
+                context.peers.handle_ping(peer, heartbeat);
+                chain.handle_peer_height(context, peer, heartbeat.chain_height);
+                self.context.send(peer, Body::Pong(self.make_heartbeat(heartbeat.sequence)));
+            }
+            Body::Pong(heartbeat) => {
+                context.peers.handle_pong(peer, heartbeat, context.uptime);
+                chain.handle_peer_height(context, peer, heartbeat.chain_height);
+            }
+            Body::StreamOpen(open) => self.handle_request(peer, open),
+            Body::StreamCancel(wire::StreamCancel { stream_id }) => {
+                self.for_each_role(|role, context, _| {
+                    role.handle_cancel(context, StreamKey { proxy: peer, stream_id })
+                });
+            }
+            Body::StreamReply(reply) => self.proxy.handle_stream_reply(context, peer, reply),
+            Body::Validation(_) | Body::Write(_) | Body::WriteResult(_) => {}
+            Body::Store(message) => self.store.handle_message(context, chain, peer, message),
+            Body::Fanout(message) => self.fanout.handle_message(context, chain, peer, message),
+            Body::Chain(message) => chain.handle_message(context, peer, message),
+            // The driver passes these to the registry replica.
+            Body::Registry(_) => {}
+        }
+    }
+
+    fn handle_request(&mut self, proxy: RelayId, open: wire::StreamOpen) {
+        let (context, chain) = (&mut self.context, &mut self.chain);
+        let key = StreamKey { proxy, stream_id: open.stream_id };
+        let request = SealedRequest { key, kind: open.kind(), arrival_time: context.uptime, sealed: open.sealed };
+        match request.kind {
+            RequestKind::Publish => self.coordinator.handle_request(context, request),
+            RequestKind::Subscribe => self.fanout.handle_request(context, chain, request),
+            RequestKind::Read => self.store.handle_request(context, chain, request),
+            RequestKind::Tree | RequestKind::Registry => chain.handle_request(context, request),
+            RequestKind::Unspecified => request.refuse(context, Rejection::malformed("request kind is unknown")),
+        }
+    }
+
+    fn handle_completion(&mut self, completion: RoleCompletion) {
+        let (context, chain) = (&mut self.context, &mut self.chain);
+        match completion {
+            RoleCompletion::Chain(completion) => chain.handle_completion(context, completion),
+            RoleCompletion::Fanout(completion) => self.fanout.handle_completion(context, chain, completion),
+            RoleCompletion::Proxy(completion) => self.proxy.handle_completion(context, chain, completion),
+            RoleCompletion::Store(completion) => self.store.handle_completion(context, chain, completion),
+            RoleCompletion::Validator(completion) => self.validator.handle_completion(context, chain, completion),
+        }
+    }
+}

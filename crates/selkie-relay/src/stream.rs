@@ -1,0 +1,92 @@
+//! The target's end of a phone's sealed request.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::wire::{reply, stream_reply};
+use selkie_protocol::{Rejection, RelayId, ReplySealer, RequestKind, open_request, wire};
+
+use crate::context::Context;
+
+/// Identifies a request. It names the proxy, so it stays in this relay's memory and cannot be printed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct StreamKey {
+    pub proxy: RelayId,
+    pub stream_id: u64,
+}
+
+impl StreamKey {
+    fn send(self, context: &mut Context, body: stream_reply::Body) {
+        context.send(self.proxy, Body::StreamReply(wire::StreamReply { stream_id: self.stream_id, body: Some(body) }));
+    }
+
+    /// Ends the stream with a refusal that the proxy can read.
+    fn refuse_openly(self, context: &mut Context, rejection: Rejection) {
+        context.counters.count_rejection(rejection.code);
+        self.send(context, stream_reply::Body::Refusal(rejection.into()));
+    }
+}
+
+/// A request that has cost no cryptography yet.
+pub(crate) struct SealedRequest {
+    pub key: StreamKey,
+    pub kind: RequestKind,
+    /// The uptime at which it arrived.
+    pub arrival_time: Duration,
+    pub sealed: Bytes,
+}
+
+impl SealedRequest {
+    /// Refuses the request without opening it.
+    pub fn refuse(self, context: &mut Context, rejection: Rejection) {
+        self.key.refuse_openly(context, rejection);
+    }
+
+    /// Decrypts and decodes the request, or refuses it and returns `None`.
+    pub fn open<T: prost::Message + Default>(self, context: &mut Context) -> Option<(T, Responder)> {
+        match open_request(&context.keys, self.kind, &self.sealed, &mut context.rng) {
+            Ok((request, sealer)) => Some((request, Responder { key: self.key, sealer })),
+            Err(rejection) => {
+                self.refuse(context, rejection);
+                None
+            }
+        }
+    }
+}
+
+/// Sends sealed replies to the phone.
+pub(crate) struct Responder {
+    pub key: StreamKey,
+    sealer: ReplySealer,
+}
+
+impl Responder {
+    /// Sends a reply that is not the last.
+    pub fn send(&mut self, context: &mut Context, body: reply::Body) {
+        self.send_reply(context, body, false);
+    }
+
+    /// Sends the last reply.
+    pub fn finish(mut self, context: &mut Context, body: reply::Body) {
+        self.send_reply(context, body, true);
+    }
+
+    /// Ends the stream with a refusal that only the phone can read.
+    pub fn refuse(self, context: &mut Context, rejection: Rejection) {
+        context.counters.count_rejection(rejection.code);
+        self.finish(context, reply::Body::Refusal(rejection.into()));
+    }
+
+    /// Ends the stream with a refusal that the proxy acts on. `rejection` must hold nothing from the plaintext.
+    pub fn refuse_openly(self, context: &mut Context, rejection: Rejection) {
+        self.key.refuse_openly(context, rejection);
+    }
+
+    fn send_reply(&mut self, context: &mut Context, body: reply::Body, is_last: bool) {
+        context.counters.deliveries += u64::from(matches!(body, reply::Body::Delivery(_)));
+        let is_deferrable = matches!(body, reply::Body::Subscribed(_) | reply::Body::EpochComplete(_));
+        let reply = wire::SealedReply { ciphertext: self.sealer.seal_reply(body), is_last, is_deferrable };
+        self.key.send(context, stream_reply::Body::Reply(reply));
+    }
+}

@@ -1,0 +1,71 @@
+//! Work that blocks or takes long: disk access and proof verification.
+
+use selkie_rln::{Proof, PublicInputs, RlnVerifier};
+use selkie_storage::Storage;
+
+use crate::{chain, fanout, proxy, store, validator};
+
+/// Decides which proofs are valid.
+pub trait ProofVerifier: Send + Sync {
+    /// Returns one verdict for each proof, in order.
+    fn verify_proofs(&self, batch: &[(PublicInputs, Proof)]) -> Vec<bool>;
+}
+
+impl ProofVerifier for RlnVerifier {
+    fn verify_proofs(&self, batch: &[(PublicInputs, Proof)]) -> Vec<bool> {
+        self.verify_batch(batch).iter().map(Result::is_ok).collect()
+    }
+}
+
+/// What tasks can use.
+pub struct Services {
+    /// The relay's data directory.
+    pub storage: Storage,
+    /// The verifier for the network's key.
+    pub verifier: Box<dyn ProofVerifier>,
+}
+
+/// A queue of tasks. Lanes never wait for each other, and each but `MessageProofs` runs one task at a time, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Verifies members' messages, on up to [`crate::RelaySetup::verifier_threads`] threads.
+    MessageProofs,
+    /// Verifies admission proofs, which anyone can send.
+    AdmissionProofs,
+    /// The validator's writes.
+    Records,
+    /// The store's writes.
+    Messages,
+    /// The chain's writes and hashing.
+    Chain,
+    /// Reads of old segments.
+    Reads,
+}
+
+impl Lane {
+    /// Every lane.
+    pub const ALL: [Self; 6] =
+        [Self::MessageProofs, Self::AdmissionProofs, Self::Records, Self::Messages, Self::Chain, Self::Reads];
+}
+
+/// A closure that owns its input.
+pub type Task = Box<dyn FnOnce(&Services) -> Completion + Send>;
+
+/// The result of a [`Task`], which only the role that spawned it can read.
+pub struct Completion(pub(crate) RoleCompletion);
+
+macro_rules! define_role_completion {
+    ($($variant:ident($module:ident)),*) => {
+        pub(crate) enum RoleCompletion {
+            $($variant($module::Completion)),*
+        }
+
+        $(impl From<$module::Completion> for RoleCompletion {
+            fn from(completion: $module::Completion) -> Self {
+                Self::$variant(completion)
+            }
+        })*
+    };
+}
+
+define_role_completion!(Chain(chain), Fanout(fanout), Proxy(proxy), Store(store), Validator(validator));
