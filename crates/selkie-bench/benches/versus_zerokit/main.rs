@@ -3,6 +3,7 @@
 //! The last line of output is a JSON object of speedups: zerokit's CPU time divided by ours.
 //! `cargo bench --bench versus_zerokit -- verify` runs one section alone.
 
+mod proving;
 mod timing;
 mod zerokit;
 
@@ -12,7 +13,7 @@ use zerokit::Zerokit;
 /// Measures one group of operations and records their speedups.
 type Section = fn(&Zerokit, &mut Report);
 
-const SECTIONS: &[(&str, Section)] = &[];
+const SECTIONS: &[(&str, Section)] = &[("prove", proving::run)];
 
 fn main() {
     let filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));

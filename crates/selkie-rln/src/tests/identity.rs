@@ -15,7 +15,8 @@ fn compute_share(secret: &IdentitySecret, message_id: u16, text: &str) -> Share 
 
 #[test]
 fn only_canonical_encodings_decode() {
-    let decoders: [fn(&[u8]) -> Option<DecodeError>; 8] = [
+    type Decoder = fn(&[u8]) -> Option<DecodeError>;
+    let decoders: [Decoder; 8] = [
         |bytes| Commitment::from_bytes(bytes).err(),
         |bytes| ExternalNullifier::from_bytes(bytes).err(),
         |bytes| IdentitySecret::from_bytes(bytes).err(),
