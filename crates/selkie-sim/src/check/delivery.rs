@@ -1,0 +1,88 @@
+//! P4: an accepted message is on three disks and reaches each subscriber exactly once. A rejected one reaches nobody.
+
+use super::outages::Node;
+use super::{Check, Context, Verdict};
+use crate::history::{MemberIndex, MessageKey, Origin, Outcome, SentMessage};
+
+const MIN_REPLICA_COUNT: u32 = 3;
+
+pub(super) fn check_deliveries(context: &Context, verdict: &mut Verdict) {
+    let replica_counts = count_replicas(context);
+    let sends = context.history.sends.iter().zip(replica_counts);
+    let accepted: Vec<_> = sends.filter(|(send, _)| send.is_accepted()).collect();
+    check_replicas(&accepted, verdict);
+    check_completeness(context, &accepted, verdict);
+    check_duplicates(context, verdict);
+    verdict.checks.push(check_rejections(context));
+}
+
+/// Returns, for each send, the number of disks that hold it.
+fn count_replicas(context: &Context) -> Vec<u32> {
+    let history = context.history;
+    let mut counts = vec![0; history.sends.len()];
+    let keys = history.disks.iter().flat_map(|disk| &disk.keys);
+    keys.filter_map(|key| history.find_send(*key)).for_each(|index| counts[index] += 1);
+    counts
+}
+
+fn check_replicas(accepted: &[(&SentMessage, u32)], verdict: &mut Verdict) {
+    let mut check = Check::new("P4", "stored_on_three");
+    for (SentMessage { key, scheduled_ms, .. }, count) in accepted {
+        check.judge_case(*count >= MIN_REPLICA_COUNT, || {
+            format!("{key}, sent at {scheduled_ms} ms, is on {count} disks")
+        });
+    }
+    verdict.min_replicas = accepted.iter().map(|(_, count)| *count).min();
+    verdict.checks.push(check);
+}
+
+fn check_completeness(context: &Context, accepted: &[(&SentMessage, u32)], verdict: &mut Verdict) {
+    let mut check = Check::new("P4", "delivered_to_all");
+    for &(&SentMessage { key, channel, origin, scheduled_ms, .. }, replica_count) in accepted {
+        let deliveries = context.history.get_deliveries(key);
+        for &member in &context.topology.subscribers[channel as usize] {
+            let is_delivered = deliveries.binary_search_by_key(&member, |delivery| delivery.member).is_ok();
+            if !is_delivered && replica_count > 0 && !reaches_copy(context, member, key) {
+                verdict.unreachable_deliveries += 1;
+                continue;
+            }
+            verdict.missing_deliveries += u64::from(!is_delivered && origin == Origin::Honest);
+            check.judge_case(is_delivered, || format!("member {member} never got {key}, sent at {scheduled_ms} ms"));
+        }
+    }
+    verdict.checks.push(check);
+}
+
+/// Returns whether, at the end of the run, a serving relay on the phone's side holds the message.
+fn reaches_copy(context: &Context, member: MemberIndex, key: MessageKey) -> bool {
+    let Context { history, outages, .. } = context;
+    let mut holders = history.disks.iter().filter(|disk| disk.keys.binary_search(&key).is_ok());
+    holders.any(|disk| {
+        outages.is_serving(disk.relay, history.end_ms)
+            && outages.are_connected(Node::Phone(member), disk.relay, history.end_ms)
+    })
+}
+
+fn check_duplicates(context: &Context, verdict: &mut Verdict) {
+    let history = context.history;
+    let mut check = Check::new("P4", "delivered_once");
+    for copies in history.deliveries.chunk_by(|left, right| (left.key, left.member) == (right.key, right.member)) {
+        let (key, member, count) = (copies[0].key, copies[0].member, copies.len());
+        if count > 1 && history.find_send(key).is_some_and(|index| history.sends[index].origin == Origin::Honest) {
+            verdict.duplicate_deliveries += count as u64 - 1;
+        }
+        check.judge_case(count == 1, || format!("member {member} got {key} {count} times"));
+    }
+    verdict.checks.push(check);
+}
+
+fn check_rejections(context: &Context) -> Check {
+    let mut check = Check::new("P4", "rejected_not_delivered");
+    for send in context.history.sends.iter().filter(|send| send.origin == Origin::Honest) {
+        if let Outcome::Rejected { reason, .. } = &send.outcome {
+            let is_kept = context.history.get_deliveries(send.key).is_empty();
+            check.judge_case(is_kept, || format!("{} was rejected as {reason}, and delivered", send.key));
+        }
+    }
+    check
+}

@@ -1,0 +1,186 @@
+//! Judges a history against each promise. The checks read what clients saw and what is on disk, never relay metrics.
+
+mod delivery;
+mod outages;
+mod rate_cap;
+mod registration;
+mod removal;
+#[cfg(test)]
+mod tests;
+mod validity;
+
+use std::collections::BTreeMap;
+
+use outages::Outages;
+use serde::{Deserialize, Serialize};
+
+use crate::history::{Event, History, RelayIndex, TimeMs, Topology};
+
+/// A check lists this many violations in full, and counts the rest.
+const MAX_LISTED_VIOLATIONS: usize = 20;
+
+/// The result of one check.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Check {
+    pub promise: String,
+    pub name: String,
+    /// The number of cases that could have broken the promise.
+    pub judged: u64,
+    pub violated: u64,
+    pub status: CheckStatus,
+    #[serde(skip)]
+    details: Vec<String>,
+}
+
+/// A check that judged no case has shown nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+pub enum CheckStatus {
+    #[serde(rename = "not tested")]
+    NotTested,
+    #[serde(rename = "kept")]
+    Kept,
+    #[serde(rename = "violated")]
+    Violated,
+}
+
+/// One broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
+pub struct Violation {
+    pub promise: String,
+    pub detail: String,
+}
+
+impl Check {
+    fn new(promise: &str, name: &str) -> Self {
+        let status = CheckStatus::NotTested;
+        Self { promise: promise.into(), name: name.into(), judged: 0, violated: 0, status, details: Vec::new() }
+    }
+
+    /// Counts one case, which is a violation unless `is_kept`.
+    fn judge_case(&mut self, is_kept: bool, describe: impl FnOnce() -> String) {
+        self.add_cases(1);
+        if !is_kept {
+            self.add_violation(describe);
+        }
+    }
+
+    fn add_cases(&mut self, count: u64) {
+        self.judged += count;
+        if self.judged > 0 && self.status == CheckStatus::NotTested {
+            self.status = CheckStatus::Kept;
+        }
+    }
+
+    fn add_violation(&mut self, describe: impl FnOnce() -> String) {
+        self.violated += 1;
+        self.status = CheckStatus::Violated;
+        if self.details.len() < MAX_LISTED_VIOLATIONS {
+            self.details.push(describe());
+        }
+    }
+
+    fn list_violations(&self) -> impl Iterator<Item = Violation> {
+        let unlisted_count = self.violated - self.details.len() as u64;
+        let summary = (unlisted_count > 0).then(|| format!("{unlisted_count} more violations"));
+        let details = self.details.iter().cloned().chain(summary);
+        details.map(|detail| Violation { promise: self.promise.clone(), detail: format!("{}: {detail}", self.name) })
+    }
+}
+
+/// All checks of a history, and the figures that they computed.
+#[derive(Clone, Debug, Default)]
+pub struct Verdict {
+    pub checks: Vec<Check>,
+    /// Of honest messages.
+    pub missing_deliveries: u64,
+    /// Of honest messages.
+    pub duplicate_deliveries: u64,
+    /// Deliveries that are not due, because a fault that was never undone separates the subscriber from every copy.
+    pub unreachable_deliveries: u64,
+    pub excess_delivered: u64,
+    pub invalid_delivered: u64,
+    pub offenders: u64,
+    pub offenders_removed: u64,
+    pub honest_slashed: u64,
+    /// `None` if no message was accepted.
+    pub min_replicas: Option<u32>,
+    /// For each registration, the time until the last reachable relay accepted its root.
+    pub registration_visible_ms: Vec<TimeMs>,
+    /// For each offender, the time until the last reachable relay blocked it.
+    pub removal_ms: Vec<TimeMs>,
+    /// Obligations that were unmet at the end of the history although their deadlines had not passed.
+    pub open_obligations: u64,
+}
+
+impl Verdict {
+    /// Returns the violations of all checks.
+    pub fn list_violations(&self) -> Vec<Violation> {
+        self.checks.iter().flat_map(Check::list_violations).collect()
+    }
+}
+
+/// Sorts `history` and runs every check on it.
+pub fn check_history(topology: &Topology, history: &mut History) -> Verdict {
+    history.sort();
+    let context = Context::new(topology, history);
+    let mut verdict = Verdict::default();
+    registration::check_registrations(&context, &mut verdict);
+    rate_cap::check_rate_cap(&context, &mut verdict);
+    removal::check_removals(&context, &mut verdict);
+    delivery::check_deliveries(&context, &mut verdict);
+    validity::check_validity(&context, &mut verdict);
+    verdict.checks.push(check_relay_exits(&context));
+    verdict.checks.extend(collect_external_checks(history));
+    verdict
+}
+
+/// A sorted history, with the indices that several checks share.
+struct Context<'a> {
+    topology: &'a Topology,
+    history: &'a History,
+    outages: Outages,
+    /// For each relay, the heights whose roots it accepted and when, in order of time.
+    accepted_roots: BTreeMap<RelayIndex, Vec<(TimeMs, u64)>>,
+}
+
+impl<'a> Context<'a> {
+    fn new(topology: &'a Topology, history: &'a History) -> Self {
+        let mut accepted_roots: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for event in &history.events {
+            if let Event::RootAccepted { relay, height, time_ms } = *event {
+                accepted_roots.entry(relay).or_default().push((time_ms, height));
+            }
+        }
+        accepted_roots.values_mut().for_each(|roots| roots.sort_unstable());
+        Self { topology, history, outages: Outages::new(topology, history), accepted_roots }
+    }
+
+    /// Returns when `relay` first accepted the root at `height` or a later one.
+    fn find_height_time(&self, relay: RelayIndex, height: u64) -> Option<TimeMs> {
+        let roots = self.accepted_roots.get(&relay)?;
+        roots.iter().find(|(_, accepted_height)| *accepted_height >= height).map(|(time_ms, _)| *time_ms)
+    }
+}
+
+fn check_relay_exits(context: &Context) -> Check {
+    let mut check = Check::new("relays do not crash", "relay_running");
+    check.add_cases(context.outages.list_relays().len() as u64);
+    for event in &context.history.events {
+        if let Event::RelayCrashed { relay, time_ms, detail } = event {
+            check.add_violation(|| format!("relay {relay} ended at {time_ms} ms: {detail}"));
+        }
+    }
+    check
+}
+
+fn collect_external_checks(history: &History) -> impl Iterator<Item = Check> {
+    let mut checks = BTreeMap::new();
+    for event in &history.events {
+        if let Event::ExternalCheck { promise, name, judged_count, violations } = event {
+            let check = checks.entry(name).or_insert_with(|| Check::new(promise, name));
+            check.add_cases(*judged_count);
+            violations.iter().for_each(|detail| check.add_violation(|| detail.clone()));
+        }
+    }
+    checks.into_values()
+}

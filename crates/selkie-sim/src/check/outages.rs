@@ -1,0 +1,185 @@
+//! Which relays were running and reachable when, and what that does to a deadline.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use crate::history::{Event, History, MemberIndex, RelayIndex, TimeMs, Topology};
+use crate::workload::FaultAction;
+
+pub(super) type Interval = Range<TimeMs>;
+
+/// A relay or a phone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Node {
+    Relay(RelayIndex),
+    Phone(MemberIndex),
+}
+
+struct Partition {
+    interval: Interval,
+    isolated: BTreeSet<Node>,
+}
+
+/// The faults of a history, as intervals.
+pub(super) struct Outages {
+    replicas: Range<RelayIndex>,
+    /// Every relay's faults other than partitions.
+    faults: BTreeMap<RelayIndex, Vec<(FaultAction, Interval)>>,
+    partitions: BTreeMap<u32, Partition>,
+    /// The times at which a fault starts or ends, between the two extremes.
+    boundaries: Vec<TimeMs>,
+}
+
+impl Outages {
+    pub fn new(topology: &Topology, history: &History) -> Self {
+        let mut end_times = BTreeMap::new();
+        for event in &history.events {
+            if let Event::FaultEnded { index, time_ms, relays } = event {
+                end_times.extend(relays.iter().map(|relay| ((*index, Some(*relay)), *time_ms)));
+                end_times.insert((*index, None), *time_ms);
+            }
+        }
+        let mut faults: BTreeMap<_, _> = (0..topology.relay_count).map(|relay| (relay, Vec::new())).collect();
+        let mut partitions = BTreeMap::new();
+        for event in &history.events {
+            let Event::FaultStarted { index, action, time_ms, relays, phones } = event else { continue };
+            let get_end = |relay| end_times.get(&(*index, relay)).copied().unwrap_or(TimeMs::MAX);
+            if *action == FaultAction::Partition {
+                let empty = Partition { interval: *time_ms..get_end(None), isolated: BTreeSet::new() };
+                let isolated = &mut partitions.entry(*index).or_insert(empty).isolated;
+                isolated.extend(relays.iter().copied().map(Node::Relay).chain(phones.iter().copied().map(Node::Phone)));
+                continue;
+            }
+            for &relay in relays {
+                let interval = match action {
+                    FaultAction::Join => TimeMs::MIN..get_end(Some(relay)),
+                    FaultAction::Leave => get_end(Some(relay))..TimeMs::MAX,
+                    _ => *time_ms..get_end(Some(relay)),
+                };
+                faults.entry(relay).or_default().push((*action, interval));
+            }
+        }
+        let intervals = faults.values().flatten().map(|(_, interval)| interval);
+        let intervals = intervals.chain(partitions.values().map(|partition| &partition.interval));
+        let boundaries = intervals.flat_map(|interval| [interval.start, interval.end]);
+        let boundaries = BTreeSet::from_iter(boundaries.chain([TimeMs::MIN, TimeMs::MAX])).into_iter().collect();
+        Self { replicas: 0..topology.replica_count, faults, partitions, boundaries }
+    }
+
+    pub fn list_relays(&self) -> impl ExactSizeIterator<Item = RelayIndex> {
+        self.faults.keys().copied()
+    }
+
+    fn has_fault(&self, relay: RelayIndex, time_ms: TimeMs, matches: impl Fn(FaultAction) -> bool) -> bool {
+        let mut faults = self.faults.get(&relay).into_iter().flatten();
+        faults.any(|(action, interval)| matches(*action) && interval.contains(&time_ms))
+    }
+
+    /// Returns whether `relay` runs and follows the protocol. A skewed clock or a full disk excuses nothing.
+    pub fn is_serving(&self, relay: RelayIndex, time_ms: TimeMs) -> bool {
+        !self.has_fault(relay, time_ms, |action| !matches!(action, FaultAction::ClockSkew | FaultAction::DiskFull))
+    }
+
+    pub fn has_ever_lied(&self, relay: RelayIndex) -> bool {
+        self.faults.get(&relay).into_iter().flatten().any(|(action, _)| *action == FaultAction::Lie)
+    }
+
+    pub fn is_partitioned(&self, time_ms: TimeMs) -> bool {
+        self.partitions.values().any(|partition| partition.interval.contains(&time_ms))
+    }
+
+    /// Returns whether `node` and `relay` can exchange messages in both directions.
+    pub fn are_connected(&self, node: Node, relay: RelayIndex, time_ms: TimeMs) -> bool {
+        let mut active = self.partitions.values().filter(|partition| partition.interval.contains(&time_ms));
+        active.all(|Partition { isolated, .. }| isolated.contains(&node) == isolated.contains(&Node::Relay(relay)))
+    }
+
+    /// Returns whether `node` reaches a majority of replicas that can commit.
+    pub fn reaches_registry(&self, node: Node, time_ms: TimeMs) -> bool {
+        let is_down = |action| !matches!(action, FaultAction::ClockSkew | FaultAction::Lie);
+        let replicas = self.replicas.clone().filter(|replica| !self.has_fault(*replica, time_ms, is_down));
+        replicas.filter(|replica| self.are_connected(node, *replica, time_ms)).count() > self.replicas.len() / 2
+    }
+
+    /// Returns the intervals, in order, in which `predicate` holds. It may depend on the time only through faults.
+    pub fn collect_intervals(&self, predicate: impl Fn(TimeMs) -> bool) -> Vec<Interval> {
+        self.boundaries.windows(2).filter(|pair| predicate(pair[0])).map(|pair| pair[0]..pair[1]).collect()
+    }
+}
+
+/// Something that must happen within `limit_ms` of `start_ms`. An outage restarts the clock at its end.
+#[derive(Clone, Copy)]
+pub(super) struct Deadline {
+    pub start_ms: TimeMs,
+    pub limit_ms: TimeMs,
+}
+
+/// How an obligation stands at the end of a history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Progress {
+    /// Done after this many milliseconds on the clock, which may be too many.
+    Done(TimeMs),
+    /// Not done, and the deadline has passed.
+    Overdue,
+    /// Not done, but the deadline has not passed.
+    Open,
+    /// Not done, and an outage that never ends began before the deadline.
+    Excused,
+}
+
+impl Deadline {
+    /// Measures an obligation that was met at `done_ms`, if ever. `outages` are in order of their start.
+    pub fn measure_progress(self, outages: &[Interval], done_ms: Option<TimeMs>, end_ms: TimeMs) -> Progress {
+        let mut start_ms = self.start_ms;
+        for outage in outages {
+            let due_ms = start_ms.saturating_add(self.limit_ms);
+            if outage.start <= due_ms.min(done_ms.unwrap_or(TimeMs::MAX)) {
+                start_ms = start_ms.max(outage.end);
+            }
+        }
+        match done_ms {
+            Some(done_ms) => Progress::Done(done_ms.saturating_sub(start_ms).max(0)),
+            None if start_ms == TimeMs::MAX => Progress::Excused,
+            None if end_ms > start_ms + self.limit_ms => Progress::Overdue,
+            None => Progress::Open,
+        }
+    }
+}
+
+/// The worst progress of one obligation over several relays.
+#[derive(Default)]
+pub(super) struct WorstProgress {
+    slowest: Option<(TimeMs, RelayIndex)>,
+    overdue_relay: Option<RelayIndex>,
+    pub is_open: bool,
+}
+
+impl FromIterator<(RelayIndex, Progress)> for WorstProgress {
+    fn from_iter<I: IntoIterator<Item = (RelayIndex, Progress)>>(relays: I) -> Self {
+        let mut worst = Self::default();
+        for (relay, progress) in relays {
+            match progress {
+                Progress::Done(elapsed_ms) => worst.slowest = worst.slowest.max(Some((elapsed_ms, relay))),
+                Progress::Overdue => worst.overdue_relay = Some(relay),
+                Progress::Open => worst.is_open = true,
+                Progress::Excused => {}
+            }
+        }
+        worst
+    }
+}
+
+impl WorstProgress {
+    /// Returns the slowest relay's time, once every relay that owes the obligation has met it.
+    pub fn get_elapsed_ms(&self) -> Option<TimeMs> {
+        self.slowest.filter(|_| !self.is_open && self.overdue_relay.is_none()).map(|(elapsed_ms, _)| elapsed_ms)
+    }
+
+    /// Describes how a relay missed `limit_ms`, if one did.
+    pub fn describe_miss(&self, limit_ms: TimeMs) -> Option<String> {
+        let late = self.slowest.filter(|(elapsed_ms, _)| *elapsed_ms > limit_ms);
+        let late = late.map(|(elapsed_ms, relay)| format!("took {elapsed_ms} ms at relay {relay}"));
+        let miss = self.overdue_relay.map(|relay| format!("never happened at relay {relay}")).or(late);
+        miss.map(|miss| format!("{miss}; the limit is {limit_ms} ms"))
+    }
+}

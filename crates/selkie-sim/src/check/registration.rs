@@ -1,0 +1,79 @@
+//! P1: a registration is usable at every relay within 10 s, and is never lost.
+
+use std::collections::BTreeMap;
+
+use super::outages::{Deadline, Node, WorstProgress};
+use super::{Check, Context, Verdict};
+use crate::history::{Event, TimeMs};
+
+const VISIBILITY_LIMIT_MS: TimeMs = 10_000;
+
+pub(super) fn check_registrations(context: &Context, verdict: &mut Verdict) {
+    check_visibility(context, verdict);
+    verdict.checks.push(check_leaves(context));
+    verdict.checks.push(check_chain(context));
+}
+
+/// A client cannot see when a majority acknowledged its registration, so the clock starts earlier, at its request.
+fn check_visibility(context: &Context, verdict: &mut Verdict) {
+    let Context { history, outages, .. } = context;
+    let mut check = Check::new("P1", "registration_visible");
+    let list_outages = |relay| {
+        outages.collect_intervals(|time| {
+            !outages.is_serving(relay, time) || !outages.reaches_registry(Node::Relay(relay), time)
+        })
+    };
+    let relay_outages: Vec<_> = outages.list_relays().map(|relay| (relay, list_outages(relay))).collect();
+    let heights = history.events.iter().filter_map(|event| match *event {
+        Event::Registered { member, height, .. } => Some((member, height)),
+        _ => None,
+    });
+    let heights = BTreeMap::from_iter(heights);
+
+    for event in &history.events {
+        let Event::RegistrationStarted { member, time_ms } = *event else { continue };
+        let deadline = Deadline { start_ms: time_ms, limit_ms: VISIBILITY_LIMIT_MS };
+        let phone_outages = outages.collect_intervals(|time| !outages.reaches_registry(Node::Phone(member), time));
+        let progress = WorstProgress::from_iter(relay_outages.iter().map(|(relay, relay_outages)| {
+            let mut both_outages = [&relay_outages[..], &phone_outages].concat();
+            both_outages.sort_unstable_by_key(|outage| outage.start);
+            let done_ms = heights.get(&member).and_then(|height| context.find_height_time(*relay, *height));
+            (*relay, deadline.measure_progress(&both_outages, done_ms, history.end_ms))
+        }));
+        verdict.open_obligations += u64::from(progress.is_open);
+        verdict.registration_visible_ms.extend(progress.get_elapsed_ms());
+        if let Some(miss) = progress.describe_miss(VISIBILITY_LIMIT_MS) {
+            let state = if heights.contains_key(&member) { "answered" } else { "unanswered" };
+            check.judge_case(false, || format!("the {state} registration of member {member} at {time_ms} ms {miss}"));
+        } else {
+            check.add_cases(progress.get_elapsed_ms().is_some().into());
+        }
+    }
+    verdict.checks.push(check);
+}
+
+fn check_leaves(context: &Context) -> Check {
+    let mut check = Check::new("P1", "registration_kept");
+    for event in &context.history.events {
+        if let Event::LeafChecked { member, is_present } = *event {
+            check.judge_case(is_present, || format!("member {member} registered, but is not in the final tree"));
+        }
+    }
+    check
+}
+
+/// Two different checkpoints at one height mean that the registry lost committed entries.
+fn check_chain(context: &Context) -> Check {
+    let mut check = Check::new("P1", "checkpoint_unique");
+    let mut digests: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for event in &context.history.events {
+        if let Event::CheckpointSeen { height, digest, .. } = *event {
+            digests.entry(height).or_default().push(digest);
+        }
+    }
+    for (height, digests) in digests {
+        let is_unique = digests.iter().all(|digest| *digest == digests[0]);
+        check.judge_case(is_unique, || format!("relays served different checkpoints at height {height}"));
+    }
+    check
+}

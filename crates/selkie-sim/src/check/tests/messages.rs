@@ -1,0 +1,81 @@
+//! Planted faults in the cap, storage and delivery.
+
+use super::*;
+
+#[test]
+fn twenty_first_message_violates_p2_even_if_no_subscriber_saw_all() {
+    let mut scenario = Scenario::new();
+    let key = scenario.add_send(SENDER, Origin::Honest, 70, Outcome::Unresolved);
+    scenario.expect_failures(&[]);
+    scenario.add_delivery(key, SUBSCRIBERS[1]);
+    assert_eq!(scenario.expect_failures(&["rate_cap"]).excess_delivered, 1);
+    scenario.history.deliveries.last_mut().unwrap().epoch += 1;
+    scenario.expect_failures(&[]);
+}
+
+#[test]
+fn second_message_in_one_slot_violates_p2_during_a_partition_too() {
+    let mut scenario = Scenario::new();
+    scenario.add_fault(FaultAction::Partition, &[5, 6], 15_000, Some(21_000));
+    scenario.add_accepted(OFFENDER, SLOT, OFFENCE_MS);
+    assert_eq!(scenario.expect_failures(&["rate_cap"]).excess_delivered, 1);
+}
+
+#[test]
+fn two_copies_violate_p4_even_if_one_disk_has_the_message_twice() {
+    let mut scenario = Scenario::new();
+    let key = scenario.history.disks[0].keys.remove(0);
+    scenario.history.disks[1].keys.push(key);
+    assert_eq!(scenario.expect_failures(&["stored_on_three"]).min_replicas, Some(2));
+}
+
+#[test]
+fn missing_delivery_violates_p4_while_a_copy_is_reachable() {
+    let mut scenario = Scenario::new();
+    scenario.history.deliveries.remove(0);
+    scenario.add_fault(FaultAction::Kill, &[0, 1], 100_000, None);
+    assert_eq!(scenario.expect_failures(&["delivered_to_all"]).missing_deliveries, 1);
+    scenario.add_fault(FaultAction::Partition, &[2], 100_000, None);
+    assert_eq!(scenario.expect_failures(&[]).unreachable_deliveries, 1);
+}
+
+#[test]
+fn lost_message_violates_p4_twice() {
+    let mut scenario = Scenario::new();
+    scenario.add_send(9, Origin::Honest, 70, Outcome::Accepted { time_ms: 80 });
+    assert_eq!(scenario.expect_failures(&["stored_on_three", "delivered_to_all"]).missing_deliveries, 2);
+}
+
+#[test]
+fn duplicate_delivery_violates_p4() {
+    let mut scenario = Scenario::new();
+    scenario.add_delivery(MessageKey(3), SUBSCRIBERS[0]);
+    assert_eq!(scenario.expect_failures(&["delivered_once"]).duplicate_deliveries, 1);
+}
+
+#[test]
+fn delivery_after_a_final_rejection_violates_p4() {
+    let mut scenario = Scenario::new();
+    let key = scenario.add_rejected(9, Origin::Honest, 70, "overloaded");
+    scenario.add_delivery(key, SUBSCRIBERS[0]);
+    scenario.expect_failures(&["rejected_not_delivered"]);
+}
+
+#[test]
+fn invalid_unknown_or_misrouted_delivery_is_a_violation() {
+    let mut scenario = Scenario::new();
+    let key = scenario.add_rejected(9, Origin::Invalid, 70, "bad_proof");
+    scenario.add_delivery(key, SUBSCRIBERS[0]);
+    scenario.add_delivery(MessageKey::UNKNOWN, SUBSCRIBERS[0]);
+    scenario.add_delivery(MessageKey(0), JOINER);
+    assert_eq!(scenario.expect_failures(&["invalid_not_delivered"]).invalid_delivered, 3);
+}
+
+#[test]
+fn invalid_message_on_an_honest_disk_is_a_violation() {
+    let mut scenario = Scenario::new();
+    scenario.history.disks[6].keys.push(MessageKey::UNKNOWN);
+    scenario.expect_failures(&["invalid_not_stored"]);
+    scenario.add_fault(FaultAction::Lie, &[6], 100_000, Some(110_000));
+    scenario.expect_failures(&[]);
+}

@@ -1,0 +1,87 @@
+//! The entries of a history other than sends, deliveries and disks.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{MemberIndex, RelayIndex, TimeMs};
+use crate::workload::FaultAction;
+
+/// An observation. Add variants at the end: history files store the position.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub enum Event {
+    /// A subscriber went offline.
+    WentOffline { member: MemberIndex, time_ms: TimeMs },
+    /// A subscriber that came back at `returned_ms` is admitted at a proxy.
+    Reconnected { member: MemberIndex, returned_ms: TimeMs, time_ms: TimeMs },
+    /// A subscriber that came back at `returned_ms` has read what it missed.
+    CaughtUp { member: MemberIndex, returned_ms: TimeMs, time_ms: TimeMs },
+
+    /// A new member asked to register.
+    RegistrationStarted { member: MemberIndex, time_ms: TimeMs },
+    /// The registry answered with the checkpoint at `height`, which contains the member.
+    Registered { member: MemberIndex, time_ms: TimeMs, height: u64 },
+    /// At the end of the run, the member's leaf was read from the newest tree.
+    LeafChecked { member: MemberIndex, is_present: bool },
+    /// The registry told a member that its withdrawal is complete.
+    Removed { member: MemberIndex, time_ms: TimeMs },
+
+    /// A relay served a signed checkpoint. `digest` is a prefix of its hash.
+    CheckpointSeen { height: u64, digest: u64, time_ms: TimeMs, slashed: Vec<MemberIndex> },
+    /// A relay accepted a proof against the root of the checkpoint at `height`.
+    RootAccepted { relay: RelayIndex, height: u64, time_ms: TimeMs },
+    /// A relay refused a member's valid proof because the member is slashed.
+    Blocked { relay: RelayIndex, member: MemberIndex, time_ms: TimeMs },
+
+    /// The fault at `index` in the workload hit `relays`. For a partition, `phones` are on their side.
+    FaultStarted { index: u32, action: FaultAction, time_ms: TimeMs, relays: Vec<RelayIndex>, phones: Vec<MemberIndex> },
+    /// The fault at `index` was undone on `relays`. For `join` their processes started, and for `leave` they stopped.
+    FaultEnded { index: u32, time_ms: TimeMs, relays: Vec<RelayIndex> },
+    /// A relay process ended although no fault stopped it.
+    RelayCrashed { relay: RelayIndex, time_ms: TimeMs, detail: String },
+
+    /// One machine's share of an attack.
+    AttackTotals(AttackTotals),
+    /// One machine's load generator.
+    GeneratorTotals(GeneratorTotals),
+    /// One relay's resources.
+    RelayUsage(RelayUsage),
+    /// The result of a check that ran outside the history checker, such as the privacy audit.
+    ExternalCheck { promise: String, name: String, judged_count: u64, violations: Vec<String> },
+}
+
+/// What an attack did. Floods count here instead of recording each message.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
+pub struct AttackTotals {
+    /// The attack's position in the workload.
+    pub index: u32,
+    /// Distinct source addresses or members that took part.
+    pub source_count: u64,
+    pub attempt_count: u64,
+    /// Attempts that carried a message which no relay may store, and that are not among the history's sends.
+    pub invalid_message_count: u64,
+    /// Attempts by result, such as a rejection code.
+    pub results: BTreeMap<String, u64>,
+}
+
+/// How the load was made.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
+pub struct GeneratorTotals {
+    pub real_proofs: u64,
+    pub simulated_proofs: u64,
+    /// Arrivals for which no phone had quota left.
+    pub not_offered: u64,
+    /// The number of sends by how many milliseconds late they were handed to the client library.
+    pub lag_counts: BTreeMap<u32, u64>,
+    pub cpu_ms: u64,
+}
+
+/// What one relay used during the measured time, over all its processes.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
+pub struct RelayUsage {
+    pub relay: RelayIndex,
+    pub cpu_ms: u64,
+    pub max_rss_bytes: u64,
+    pub bytes_sent: u64,
+    pub verifications: u64,
+}

@@ -1,0 +1,179 @@
+//! The record of a run: what clients sent and saw, which faults were injected, and what is on disk at the end.
+
+mod event;
+mod recorder;
+
+pub use event::{AttackTotals, Event, GeneratorTotals, RelayUsage};
+pub use recorder::{Recorder, SendHandle};
+use serde::{Deserialize, Serialize};
+
+/// Milliseconds since the start of the measured time. Negative during setup.
+pub type TimeMs = i64;
+/// A relay's position in the plan.
+pub type RelayIndex = u32;
+/// A member's position in the plan, which also identifies its phone.
+pub type MemberIndex = u32;
+/// A channel's position in the plan.
+pub type ChannelIndex = u32;
+
+/// Converts a workload's seconds.
+pub fn convert_seconds(seconds: f64) -> TimeMs {
+    (seconds * 1e3).round() as TimeMs
+}
+
+/// Identifies a message across machines. Its payload carries the key, so subscribers and disks reveal it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize, Serialize)]
+pub struct MessageKey(pub u64);
+
+/// A sequence of message keys.
+#[derive(Clone, Copy, Debug)]
+pub enum KeySpace {
+    /// The traffic phases, indexed by position in the schedule.
+    Schedule,
+    /// The messages of one member outside the schedule: a joining, withdrawing or attacking one.
+    Member(MemberIndex),
+    /// The messages of an attack's sources that are not members, by the attack's index in the workload.
+    Attack(usize),
+}
+
+impl MessageKey {
+    /// A payload that no simulated client made.
+    pub const UNKNOWN: Self = Self(u64::MAX);
+
+    /// Returns the key at `index` in `space`.
+    pub fn new(space: KeySpace, index: u32) -> Self {
+        let prefix = match space {
+            KeySpace::Schedule => 0,
+            KeySpace::Member(member) => 1 << 30 | u64::from(member),
+            KeySpace::Attack(attack_index) => 1 << 31 | attack_index as u64,
+        };
+        Self(prefix << 32 | u64::from(index))
+    }
+}
+
+impl std::fmt::Display for MessageKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match *self {
+            Self::UNKNOWN => write!(formatter, "an unknown message"),
+            Self(key) if key >> 32 == 0 => write!(formatter, "message {key}"),
+            Self(key) => write!(formatter, "message {key:#x}"),
+        }
+    }
+}
+
+/// The facts about a network that the checker needs beside its history.
+#[derive(Clone, Debug, Default)]
+pub struct Topology {
+    /// The relays that exist at the start have the indices `0..relay_count`. Those that join come after.
+    pub relay_count: u32,
+    /// The registry replicas are the relays `0..replica_count`.
+    pub replica_count: u32,
+    /// Each channel's subscribers, in ascending order.
+    pub subscribers: Vec<Vec<MemberIndex>>,
+}
+
+/// Everything that one machine, or after [`History::merge`] the whole run, observed.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
+pub struct History {
+    /// When observation stopped.
+    pub end_ms: TimeMs,
+    pub sends: Vec<SentMessage>,
+    pub deliveries: Vec<Delivery>,
+    /// The disks that exist at the end.
+    pub disks: Vec<DiskContents>,
+    pub events: Vec<Event>,
+}
+
+/// One message that a client offered.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub struct SentMessage {
+    pub key: MessageKey,
+    pub member: MemberIndex,
+    pub channel: ChannelIndex,
+    pub origin: Origin,
+    /// When the send was due, which may be before the generator got to it.
+    pub scheduled_ms: TimeMs,
+    pub outcome: Outcome,
+}
+
+/// How a message was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
+pub enum Origin {
+    /// By the client library, with its retries.
+    Honest,
+    /// By a single attempt with a valid proof for a chosen slot, as attackers and withdrawn members make them.
+    Raw { epoch: u32, message_id: u16 },
+    /// With a proof that no relay may accept.
+    Invalid,
+}
+
+/// What the sender was told.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub enum Outcome {
+    Unresolved,
+    Accepted {
+        time_ms: TimeMs,
+    },
+    /// Final for an honest message. `reason` is a rejection code in lower case, such as `no_quorum`.
+    Rejected {
+        time_ms: TimeMs,
+        reason: Box<str>,
+    },
+}
+
+impl SentMessage {
+    /// Returns whether the sender was told that the message is stored.
+    pub fn is_accepted(&self) -> bool {
+        matches!(self.outcome, Outcome::Accepted { .. })
+    }
+}
+
+/// One message that the client library handed to a subscriber's application.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
+pub struct Delivery {
+    pub key: MessageKey,
+    pub member: MemberIndex,
+    pub time_ms: TimeMs,
+    /// The epoch in the message's proof.
+    pub epoch: u32,
+}
+
+/// The messages in one relay's data directory.
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
+pub struct DiskContents {
+    pub relay: RelayIndex,
+    pub keys: Vec<MessageKey>,
+}
+
+impl History {
+    /// Adds another machine's observations. The result ends when the first of the two stopped observing.
+    pub fn merge(&mut self, other: Self) {
+        self.end_ms = self.end_ms.min(other.end_ms);
+        self.sends.extend(other.sends);
+        self.deliveries.extend(other.deliveries);
+        self.disks.extend(other.disks);
+        self.events.extend(other.events);
+    }
+
+    /// Orders sends, deliveries and disk contents by key, as the lookups below need.
+    pub fn sort(&mut self) {
+        self.sends.sort_unstable_by_key(|send| send.key);
+        self.deliveries.sort_unstable();
+        self.disks.sort_unstable_by_key(|disk| disk.relay);
+        for disk in &mut self.disks {
+            disk.keys.sort_unstable();
+            disk.keys.dedup();
+        }
+    }
+
+    /// Returns the position of `key` in the sorted `sends`.
+    pub fn find_send(&self, key: MessageKey) -> Option<usize> {
+        self.sends.binary_search_by_key(&key, |send| send.key).ok()
+    }
+
+    /// Returns the sorted deliveries of `key`.
+    pub fn get_deliveries(&self, key: MessageKey) -> &[Delivery] {
+        let rest = &self.deliveries[self.deliveries.partition_point(|delivery| delivery.key < key)..];
+        &rest[..rest.iter().take_while(|delivery| delivery.key == key).count()]
+    }
+}

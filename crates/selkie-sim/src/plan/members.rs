@@ -1,0 +1,101 @@
+//! Members: their roles, regions, leaves, and when they join, withdraw and go offline.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use rand::RngExt;
+
+use super::{derive_rng, draw_arrivals};
+use crate::history::{MemberIndex, TimeMs, convert_seconds};
+use crate::workload::Workload;
+use crate::world::{self, RegionIndex};
+
+/// A subscriber's time offline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Absence {
+    pub member: MemberIndex,
+    pub start_ms: TimeMs,
+    pub end_ms: TimeMs,
+}
+
+/// The members that act during a run. The roles are consecutive ranges, in the order of the fields.
+#[derive(Debug)]
+pub struct Members {
+    seed: u64,
+    /// The subscribers, which send the scheduled traffic.
+    pub online: Range<MemberIndex>,
+    /// Each withdrawing member, and when it withdraws.
+    pub withdrawals: Vec<(MemberIndex, TimeMs)>,
+    /// The members of each attack. Empty for the kinds without stake.
+    pub attackers: Vec<Range<MemberIndex>>,
+    /// The member whose connections observe the relays. It is the last one that is bulk-loaded.
+    pub probe: MemberIndex,
+    /// Each new member, and when it registers.
+    pub joins: Vec<(MemberIndex, TimeMs)>,
+    /// The size of the bulk load: `members.registered`, or more if the roles need more.
+    pub loaded_count: u32,
+    /// In order of time.
+    pub absences: Vec<Absence>,
+}
+
+impl Members {
+    pub(super) fn new(workload: &Workload) -> Self {
+        let Workload { seed, members, duration_s, .. } = workload;
+        let draw_times = |purpose, rate| draw_arrivals(derive_rng(*seed, purpose, 0), rate, 0.0..*duration_s);
+        let withdrawals: Vec<_> =
+            (members.online..).zip(draw_times("withdrawals", members.withdrawals_per_s)).collect();
+        let mut next_member = members.online + withdrawals.len() as u32;
+        let mut attackers = Vec::new();
+        for attack in &workload.attacks {
+            let count = if attack.kind.needs_members() { attack.sources } else { 0 };
+            attackers.push(next_member..next_member + count);
+            next_member += count;
+        }
+        Self {
+            seed: *seed,
+            online: 0..members.online,
+            withdrawals,
+            attackers,
+            probe: next_member,
+            joins: (next_member + 1..).zip(draw_times("joins", members.joins_per_s)).collect(),
+            loaded_count: members.registered.max(next_member + 1),
+            absences: draw_absences(workload, draw_times("reconnects", members.reconnects_per_s)),
+        }
+    }
+
+    /// Returns the indices of all members that act.
+    pub fn list_all(&self) -> Range<MemberIndex> {
+        0..self.probe + 1 + self.joins.len() as u32
+    }
+
+    /// Returns the leaf of a bulk-loaded member. Acting members are spread evenly over the loaded leaves.
+    pub fn get_leaf_index(&self, member: MemberIndex) -> u32 {
+        assert!(member <= self.probe, "member {member} is not bulk-loaded");
+        member * (self.loaded_count / (self.probe + 1))
+    }
+
+    /// Returns the region of a member's phone.
+    pub fn get_region(&self, member: MemberIndex) -> RegionIndex {
+        world::select_region(derive_rng(self.seed, "region", member.into()).random())
+    }
+}
+
+/// Takes a random online phone offline at each of `times`, unless all are offline.
+fn draw_absences(workload: &Workload, times: impl Iterator<Item = TimeMs>) -> Vec<Absence> {
+    let mut rng = derive_rng(workload.seed, "absences", 0);
+    let mut online: Vec<_> = (0..workload.members.online).collect();
+    let mut offline = VecDeque::<Absence>::new();
+    let mut absences = Vec::new();
+    for start_ms in times {
+        while let Some(absence) = offline.pop_front_if(|absence| absence.end_ms < start_ms) {
+            online.push(absence.member);
+        }
+        if !online.is_empty() {
+            let member = online.swap_remove(rng.random_range(0..online.len() as u32) as usize);
+            let absence = Absence { member, start_ms, end_ms: start_ms + convert_seconds(workload.members.offline_s) };
+            offline.push_back(absence);
+            absences.push(absence);
+        }
+    }
+    absences
+}

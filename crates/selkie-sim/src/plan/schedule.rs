@@ -1,0 +1,113 @@
+//! The open-loop message schedule.
+
+use rand::distr::weighted::WeightedIndex;
+use rand::{Rng, RngExt};
+
+use super::{Plan, derive_rng, draw_arrivals};
+use crate::history::{ChannelIndex, MemberIndex, TimeMs};
+
+const EPOCH_MS: TimeMs = 60_000;
+const MESSAGES_PER_EPOCH: u8 = 20;
+/// A user sends nothing this shortly before going offline.
+const OFFLINE_MARGIN_MS: TimeMs = 2_000;
+
+/// One arrival of the traffic phases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PlannedMessage {
+    pub time_ms: TimeMs,
+    pub channel: ChannelIndex,
+    /// `None` if no phone has quota left, so that the message is not offered.
+    pub sender: Option<MemberIndex>,
+    pub size: u32,
+}
+
+impl Plan {
+    /// Returns all arrivals in order of time. Quotas reset with the epoch, so senders depend on `start_unix_ms`.
+    pub fn build_schedule(&self, start_unix_ms: u64) -> Vec<PlannedMessage> {
+        let workload = &self.workload;
+        let traffic = &workload.traffic;
+        let sizes =
+            WeightedIndex::new(traffic.payload_bytes.iter().map(|(_, share)| *share)).expect("a share is positive");
+        let mut message_rng = derive_rng(workload.seed, "messages", 0);
+        let mut sender_rng = derive_rng(workload.seed, "senders", 0);
+        let mut senders = SenderPool::new(self, start_unix_ms as TimeMs % EPOCH_MS);
+        let mut schedule = Vec::new();
+        for (index, phase) in traffic.phases.iter().enumerate() {
+            let end_s = traffic.phases.get(index + 1).map_or(f64::MAX, |next| next.at_s).min(workload.duration_s);
+            let arrival_rng = derive_rng(workload.seed, "arrivals", index as u64);
+            for time_ms in draw_arrivals(arrival_rng, phase.messages_per_s, phase.at_s..end_s) {
+                let channel = self.channels.draw_channel(&mut message_rng);
+                let size = traffic.payload_bytes[message_rng.sample(&sizes)].0;
+                let sender =
+                    senders.take_sender(time_ms, &self.topology.subscribers[channel as usize], &mut sender_rng);
+                schedule.push(PlannedMessage { time_ms, channel, sender, size });
+            }
+        }
+        schedule
+    }
+}
+
+/// Tracks which phones are online and have quota left.
+struct SenderPool {
+    epoch_offset_ms: TimeMs,
+    epoch: TimeMs,
+    used_counts: Vec<u8>,
+    absence_counts: Vec<i32>,
+    /// Changes of `absence_counts`, latest first.
+    changes: Vec<(TimeMs, MemberIndex, i32)>,
+    /// Every available phone, and some that no longer are.
+    candidates: Vec<MemberIndex>,
+}
+
+impl SenderPool {
+    fn new(plan: &Plan, epoch_offset_ms: TimeMs) -> Self {
+        let changes = plan.members.absences.iter().flat_map(|absence| {
+            [(absence.start_ms - OFFLINE_MARGIN_MS, absence.member, 1), (absence.end_ms, absence.member, -1)]
+        });
+        let mut changes: Vec<_> = changes.collect();
+        changes.sort_unstable_by(|left, right| right.cmp(left));
+        let phone_count = plan.members.online.len();
+        let (used_counts, absence_counts) = (vec![0; phone_count], vec![0; phone_count]);
+        Self { epoch_offset_ms, epoch: -1, used_counts, absence_counts, changes, candidates: Vec::new() }
+    }
+
+    /// Spends the quota of one of `subscribers`, or else of any phone.
+    fn take_sender(&mut self, time_ms: TimeMs, subscribers: &[MemberIndex], rng: &mut impl Rng) -> Option<MemberIndex> {
+        self.advance_time(time_ms);
+        let (before, after) = subscribers.split_at(rng.random_range(0..subscribers.len().max(1) as u32) as usize);
+        let subscriber = after.iter().chain(before).copied().find(|member| self.is_available(*member));
+        let sender = subscriber.or_else(|| self.draw_candidate(rng))?;
+        self.used_counts[sender as usize] += 1;
+        Some(sender)
+    }
+
+    fn advance_time(&mut self, time_ms: TimeMs) {
+        let epoch = (time_ms + self.epoch_offset_ms) / EPOCH_MS;
+        if epoch != self.epoch {
+            self.epoch = epoch;
+            self.used_counts.fill(0);
+            self.candidates = (0..self.used_counts.len() as MemberIndex).collect();
+        }
+        while let Some((_, member, change)) = self.changes.pop_if(|change| change.0 <= time_ms) {
+            self.absence_counts[member as usize] += change;
+            if change < 0 {
+                self.candidates.push(member);
+            }
+        }
+    }
+
+    fn is_available(&self, member: MemberIndex) -> bool {
+        self.used_counts[member as usize] < MESSAGES_PER_EPOCH && self.absence_counts[member as usize] == 0
+    }
+
+    fn draw_candidate(&mut self, rng: &mut impl Rng) -> Option<MemberIndex> {
+        while !self.candidates.is_empty() {
+            let index = rng.random_range(0..self.candidates.len() as u32) as usize;
+            if self.is_available(self.candidates[index]) {
+                return Some(self.candidates[index]);
+            }
+            self.candidates.swap_remove(index);
+        }
+        None
+    }
+}

@@ -1,0 +1,88 @@
+use std::collections::HashMap;
+
+use super::*;
+
+/// 50 phones can send 1,000 messages per epoch, and 30 per second are offered.
+const WORKLOAD: &str = "
+name = 'test'
+duration_s = 120
+network = { relays = 20 }
+members = { registered = 1000, online = 50, joins_per_s = 1, withdrawals_per_s = 1, reconnects_per_s = 0.3 }
+attacks = [{ kind = 'invalid_proof', sources = 9, rate_per_s = 1 }, { kind = 'over_limit', sources = 3, rate_per_s = 1 }]
+[traffic]
+payload_bytes = [[200, 0.9], [1000, 0.1]]
+phases = [{ at_s = 0, messages_per_s = 30 }, { at_s = 100, messages_per_s = 0 }]
+channel_classes = [
+    { name = 'direct', channels = 100, subscribers = 2, share = 0.8, zipf = 1.0 },
+    { name = 'broadcast', channels = 1, subscribers = 2000, share = 0.2 },
+]";
+
+fn build_plan(seed: u64) -> Plan {
+    Plan::new(Workload { seed, ..Workload::parse(WORKLOAD).unwrap() })
+}
+
+#[test]
+fn plan_depends_only_on_the_workload() {
+    assert_eq!(build_plan(1).build_schedule(7), build_plan(1).build_schedule(7));
+    assert_ne!(build_plan(1).build_schedule(7), build_plan(2).build_schedule(7));
+}
+
+#[test]
+fn schedule_follows_the_rates_and_shares() {
+    let plan = build_plan(1);
+    let schedule = plan.build_schedule(0);
+    let count_messages = |filter: fn(&&PlannedMessage) -> bool| schedule.iter().filter(filter).count();
+    assert!((2_800..3_200).contains(&schedule.len()));
+    assert!(schedule.is_sorted_by_key(|message| message.time_ms) && schedule.last().unwrap().time_ms < 100_000);
+    assert!((240..360).contains(&count_messages(|message| message.size == 1_000)));
+    assert!((520..680).contains(&count_messages(|message| message.channel == 100)));
+    assert!((390..540).contains(&count_messages(|message| message.channel == 0)));
+    assert_eq!((plan.channels.list_busiest(2), plan.topology.subscribers[100].len()), (vec![100, 0], 50));
+}
+
+#[test]
+fn senders_are_online_subscribers_with_quota_if_there_are_any() {
+    let plan = build_plan(1);
+    let mut used_counts = HashMap::new();
+    let schedule = plan.build_schedule(15_000);
+    for &PlannedMessage { time_ms, channel, sender, .. } in &schedule {
+        let epoch = (time_ms + 15_000) / 60_000;
+        let is_available = |member: &u32| {
+            let mut absences = plan.members.absences.iter().filter(|absence| absence.member == *member);
+            used_counts.get(&(*member, epoch)) < Some(&20)
+                && !absences.any(|absence| (absence.start_ms - 2_000..absence.end_ms).contains(&time_ms))
+        };
+        let subscribers = &plan.topology.subscribers[channel as usize];
+        let Some(sender) = sender else {
+            assert!(!plan.members.online.clone().any(|member| is_available(&member)));
+            continue;
+        };
+        assert!(is_available(&sender));
+        assert!(subscribers.contains(&sender) || !subscribers.iter().any(is_available));
+        *used_counts.entry((sender, epoch)).or_insert(0) += 1;
+    }
+    assert!(schedule.iter().any(|message| message.sender.is_none()));
+}
+
+#[test]
+fn roles_do_not_overlap() {
+    let members = build_plan(1).members;
+    let mut indices: Vec<_> = members.online.clone().collect();
+    indices.extend(members.withdrawals.iter().map(|(member, _)| member));
+    indices.extend(members.attackers.iter().cloned().flatten().chain([members.probe]));
+    indices.extend(members.joins.iter().map(|(member, _)| member));
+    assert!(indices.into_iter().eq(members.list_all()));
+    assert_eq!(members.attackers.iter().map(Range::len).collect::<Vec<_>>(), [0, 3]);
+    assert!((500..1_000).contains(&members.get_leaf_index(members.probe)));
+}
+
+#[test]
+fn targets_select_the_stated_relays() {
+    let plan = build_plan(1);
+    let relays: Vec<_> = (0..20).collect();
+    let select = |text: &str| plan.select_targets(&text.parse().unwrap(), &relays, &mut derive_rng(1, "test", 0));
+    let counts = ["all", "random:3", "random:99", "random:10%", "random:0.1%", "region:eu-west,eu-east"];
+    assert_eq!(counts.map(|text| select(text).unwrap().len()), [20, 3, 20, 2, 1, 7]);
+    assert_eq!(select("registry:5"), Some(vec![0, 1, 2, 3, 4]));
+    assert_eq!(select("busiest:1"), None);
+}

@@ -1,0 +1,147 @@
+//! The JSON report of a run. `docs/simulator.md` defines each key.
+
+mod percentiles;
+mod resources;
+mod summary;
+#[cfg(test)]
+mod tests;
+mod traffic;
+
+use std::collections::{BTreeMap, HashMap};
+
+pub use percentiles::Percentiles;
+pub use resources::ResourceFigures;
+use serde::{Deserialize, Serialize};
+pub use traffic::{TimelineEntry, TrafficFigures};
+
+use crate::check::{self, Check, Violation};
+use crate::history::{AttackTotals, Event, History, KeySpace, MessageKey, Outcome, RelayIndex, TimeMs, Topology};
+use crate::workload::{FaultAction, Workload};
+
+const REPORT_VERSION: u32 = 1;
+
+/// The figures and the verdict of a run.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Report {
+    pub version: u32,
+    /// The workload after scaling.
+    pub workload: Workload,
+    pub violations: Vec<Violation>,
+    pub checks: Vec<Check>,
+    pub missing_deliveries: u64,
+    pub duplicate_deliveries: u64,
+    pub unreachable_deliveries: u64,
+    pub excess_delivered: u64,
+    pub invalid_delivered: u64,
+    pub offenders: u64,
+    pub offenders_removed: u64,
+    pub honest_slashed: u64,
+    /// Zero if no message was accepted.
+    pub min_replicas: u32,
+    /// Registrations and removals that were incomplete, but not yet late, when the run ended.
+    pub open_obligations: u64,
+    pub registration_visible_ms: Percentiles,
+    pub removal_ms: Percentiles,
+    /// From a new member's request to register until its first message is accepted.
+    pub join_to_accept_ms: Percentiles,
+    pub connect_ms: Percentiles,
+    pub catch_up_ms: Percentiles,
+    pub faults: Vec<FaultRecord>,
+    pub attacks: Vec<AttackTotals>,
+    #[serde(flatten)]
+    pub resources: ResourceFigures,
+    #[serde(flatten)]
+    pub traffic: TrafficFigures,
+}
+
+/// A fault as it was injected.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct FaultRecord {
+    pub action: FaultAction,
+    pub start_ms: TimeMs,
+    /// Absent if the fault was never undone.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub end_ms: Option<TimeMs>,
+    pub relays: Vec<RelayIndex>,
+}
+
+impl Report {
+    /// Sorts, checks and summarizes `history`.
+    pub fn new(workload: &Workload, topology: &Topology, history: &mut History) -> Self {
+        let verdict = check::check_history(topology, history);
+        let measure_events =
+            |measure: fn(&Event) -> Option<TimeMs>| history.events.iter().filter_map(measure).collect();
+        Self {
+            version: REPORT_VERSION,
+            workload: workload.clone(),
+            violations: verdict.list_violations(),
+            checks: verdict.checks,
+            missing_deliveries: verdict.missing_deliveries,
+            duplicate_deliveries: verdict.duplicate_deliveries,
+            unreachable_deliveries: verdict.unreachable_deliveries,
+            excess_delivered: verdict.excess_delivered,
+            invalid_delivered: verdict.invalid_delivered,
+            offenders: verdict.offenders,
+            offenders_removed: verdict.offenders_removed,
+            honest_slashed: verdict.honest_slashed,
+            min_replicas: verdict.min_replicas.unwrap_or(0),
+            open_obligations: verdict.open_obligations,
+            registration_visible_ms: verdict.registration_visible_ms.into_iter().collect(),
+            removal_ms: verdict.removal_ms.into_iter().collect(),
+            join_to_accept_ms: measure_joins(history),
+            connect_ms: measure_events(|event| match event {
+                Event::Reconnected { returned_ms, time_ms, .. } => Some(time_ms - returned_ms),
+                _ => None,
+            }),
+            catch_up_ms: measure_events(|event| match event {
+                Event::CaughtUp { returned_ms, time_ms, .. } => Some(time_ms - returned_ms),
+                _ => None,
+            }),
+            faults: collect_faults(history),
+            attacks: collect_attacks(history),
+            resources: ResourceFigures::new(topology, history, workload.duration_s),
+            traffic: TrafficFigures::new(history, workload.duration_s),
+        }
+    }
+}
+
+fn measure_joins(history: &History) -> Percentiles {
+    let measure_join = |event: &Event| {
+        let Event::RegistrationStarted { member, time_ms: start_ms } = *event else { return None };
+        match history.sends[history.find_send(MessageKey::new(KeySpace::Member(member), 0))?].outcome {
+            Outcome::Accepted { time_ms } => Some(time_ms - start_ms),
+            _ => None,
+        }
+    };
+    history.events.iter().filter_map(measure_join).collect()
+}
+
+fn collect_faults(history: &History) -> Vec<FaultRecord> {
+    let mut end_times = HashMap::new();
+    let mut records = BTreeMap::new();
+    for event in &history.events {
+        match event {
+            Event::FaultStarted { index, action, time_ms, relays, .. } => {
+                let empty = FaultRecord { action: *action, start_ms: *time_ms, end_ms: None, relays: Vec::new() };
+                records.entry(*index).or_insert(empty).relays.extend(relays);
+            }
+            Event::FaultEnded { index, time_ms, .. } => _ = end_times.insert(*index, *time_ms),
+            _ => {}
+        }
+    }
+    records.into_iter().map(|(index, record)| FaultRecord { end_ms: end_times.remove(&index), ..record }).collect()
+}
+
+/// Sums each attack's totals over the machines.
+fn collect_attacks(history: &History) -> Vec<AttackTotals> {
+    let mut attacks = BTreeMap::new();
+    for event in &history.events {
+        let Event::AttackTotals(part) = event else { continue };
+        let sum = attacks.entry(part.index).or_insert_with(|| AttackTotals { index: part.index, ..Default::default() });
+        sum.source_count += part.source_count;
+        sum.attempt_count += part.attempt_count;
+        sum.invalid_message_count += part.invalid_message_count;
+        part.results.iter().for_each(|(result, count)| *sum.results.entry(result.clone()).or_default() += count);
+    }
+    attacks.into_values().collect()
+}

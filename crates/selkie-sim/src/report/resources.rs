@@ -1,0 +1,66 @@
+//! What the relays used, and how the load was made.
+
+use serde::{Deserialize, Serialize};
+
+use super::percentiles::{Histogram, Percentiles};
+use crate::history::{Event, History, RelayUsage, Topology};
+
+/// Resource figures over the measured time. Each maximum is the mean of one relay, except for memory.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct ResourceFigures {
+    pub relay_cpu_s: f64,
+    pub relay_bytes_sent: u64,
+    pub verifications: u64,
+    pub relay_max_cpu_percent: f64,
+    pub relay_max_rss_mb: f64,
+    /// Without the registry replicas, which hold the whole membership tree.
+    pub ordinary_relay_max_rss_mb: f64,
+    pub relay_max_mbit_s: f64,
+    pub real_proofs: u64,
+    pub simulated_proofs: u64,
+    /// The latest that a send was handed to the client library.
+    pub generator_lag_ms: i64,
+    pub generator_lag_percentiles_ms: Percentiles,
+    pub generator_cpu_s: f64,
+    /// Arrivals for which no phone had quota left.
+    pub not_offered: u64,
+    pub relays: Vec<RelayUsage>,
+}
+
+impl ResourceFigures {
+    pub(super) fn new(topology: &Topology, history: &History, duration_s: f64) -> Self {
+        let mut figures = Self::default();
+        let mut lags = Histogram::default();
+        for event in &history.events {
+            match event {
+                Event::RelayUsage(usage) => figures.add_relay(usage, usage.relay < topology.replica_count, duration_s),
+                Event::GeneratorTotals(totals) => {
+                    figures.real_proofs += totals.real_proofs;
+                    figures.simulated_proofs += totals.simulated_proofs;
+                    figures.not_offered += totals.not_offered;
+                    figures.generator_cpu_s += totals.cpu_ms as f64 / 1e3;
+                    totals.lag_counts.iter().for_each(|(lag_ms, count)| lags.add_samples((*lag_ms).into(), *count));
+                }
+                _ => {}
+            }
+        }
+        figures.relays.sort_by_key(|usage| usage.relay);
+        figures.generator_lag_percentiles_ms = lags.compute_percentiles();
+        figures.generator_lag_ms = figures.generator_lag_percentiles_ms.max;
+        figures
+    }
+
+    fn add_relay(&mut self, usage: &RelayUsage, is_replica: bool, duration_s: f64) {
+        let (cpu_s, rss_mb) = (usage.cpu_ms as f64 / 1e3, usage.max_rss_bytes as f64 / 1e6);
+        self.relay_cpu_s += cpu_s;
+        self.relay_bytes_sent += usage.bytes_sent;
+        self.verifications += usage.verifications;
+        self.relay_max_cpu_percent = self.relay_max_cpu_percent.max(100.0 * cpu_s / duration_s);
+        self.relay_max_mbit_s = self.relay_max_mbit_s.max(8e-6 * usage.bytes_sent as f64 / duration_s);
+        self.relay_max_rss_mb = self.relay_max_rss_mb.max(rss_mb);
+        if !is_replica {
+            self.ordinary_relay_max_rss_mb = self.ordinary_relay_max_rss_mb.max(rss_mb);
+        }
+        self.relays.push(usage.clone());
+    }
+}

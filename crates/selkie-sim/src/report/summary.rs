@@ -1,0 +1,66 @@
+//! The few lines of a report that a terminal shows.
+
+use std::fmt;
+
+use super::{Percentiles, Report};
+use crate::check::CheckStatus;
+
+impl fmt::Display for Percentiles {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { p50, p99, p999, max, count } = self;
+        write!(formatter, "p50 {p50}, p99 {p99}, p99.9 {p999}, max {max} ms ({count} samples)")
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { traffic, resources, .. } = self;
+        writeln!(
+            formatter,
+            "{:<24}{} offered, {} accepted ({:.3}%), {} rejected, {} unresolved, {:.1} accepted/s",
+            "messages",
+            traffic.offered,
+            traffic.accepted,
+            100.0 * traffic.accepted as f64 / traffic.offered.max(1) as f64,
+            traffic.rejected.values().sum::<u64>(),
+            traffic.unresolved,
+            traffic.accepted_per_s,
+        )?;
+        let latencies = [
+            ("delivery", traffic.delivery_ms),
+            ("acceptance", traffic.accept_ms),
+            ("connect", self.connect_ms),
+            ("catch-up", self.catch_up_ms),
+            ("registration", self.registration_visible_ms),
+            ("removal", self.removal_ms),
+            ("generator lag", resources.generator_lag_percentiles_ms),
+        ];
+        for (name, percentiles) in latencies.iter().filter(|(_, percentiles)| percentiles.count > 0) {
+            writeln!(formatter, "{name:<24}{percentiles}")?;
+        }
+        writeln!(
+            formatter,
+            "{:<24}{:.1} CPU s in all; at most {:.0}% of a core, {:.0} MB and {:.1} Mbit/s each",
+            "relays",
+            resources.relay_cpu_s,
+            resources.relay_max_cpu_percent,
+            resources.relay_max_rss_mb,
+            resources.relay_max_mbit_s,
+        )?;
+        writeln!(
+            formatter,
+            "{:<24}{} real, {} simulated",
+            "proofs", resources.real_proofs, resources.simulated_proofs
+        )?;
+        for check in &self.checks {
+            match check.status {
+                CheckStatus::NotTested => writeln!(formatter, "{:<24}not tested", check.name),
+                CheckStatus::Kept => writeln!(formatter, "{:<24}kept in {} cases", check.name, check.judged),
+                CheckStatus::Violated => {
+                    writeln!(formatter, "{:<24}VIOLATED {} times in {} cases", check.name, check.violated, check.judged)
+                }
+            }?;
+        }
+        self.violations.iter().try_for_each(|violation| writeln!(formatter, "violation: {}", violation.detail))
+    }
+}

@@ -1,0 +1,117 @@
+//! Checks of a workload's values, beyond their types.
+
+use std::fmt::Display;
+use std::ops::RangeInclusive;
+
+use anyhow::{Context, Result, ensure};
+
+use super::{Attack, Fault, FaultAction, Target, Workload};
+
+const RELAY_COUNTS: RangeInclusive<u32> = 5..=4_000;
+const POPULATIONS: RangeInclusive<u32> = 1..=1 << 24;
+const SECONDS: RangeInclusive<f64> = 0.0..=86_400.0;
+const RATES: RangeInclusive<f64> = 0.0..=1e7;
+const SHARES: RangeInclusive<f64> = 0.0..=1.0;
+const MAX_PAYLOAD_BYTES: u32 = 65_536;
+const MAX_ENTRY_COUNT: usize = 1_000;
+
+fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusive<T>) -> Result<()> {
+    ensure!(range.contains(&value), "{key} = {value} is outside {}..={}", range.start(), range.end());
+    Ok(())
+}
+
+impl Workload {
+    pub(super) fn validate(&self) -> Result<()> {
+        check_range("duration_s", self.duration_s, 1.0..=*SECONDS.end())?;
+        self.validate_network()?;
+        self.validate_members()?;
+        self.validate_traffic()?;
+        check_range("the number of attacks", self.attacks.len(), 0..=MAX_ENTRY_COUNT)?;
+        check_range("the number of faults", self.faults.len(), 0..=MAX_ENTRY_COUNT)?;
+        for (index, attack) in self.attacks.iter().enumerate() {
+            self.validate_attack(attack).with_context(|| format!("attacks[{index}]"))?;
+        }
+        for (index, fault) in self.faults.iter().enumerate() {
+            self.validate_fault(fault).with_context(|| format!("faults[{index}]"))?;
+        }
+        Ok(())
+    }
+
+    fn validate_network(&self) -> Result<()> {
+        let network = &self.network;
+        check_range("network.relays", network.relays, RELAY_COUNTS)?;
+        check_range("network.registry_replicas", network.registry_replicas, 1..=network.relays)?;
+        check_range("network.loss_percent", network.loss_percent, 0.0..=50.0)?;
+        check_range("network.relay_cores", network.relay_cores.unwrap_or(1), 1..=1_024)
+    }
+
+    fn validate_members(&self) -> Result<()> {
+        let members = &self.members;
+        check_range("members.registered", members.registered, POPULATIONS)?;
+        check_range("members.online", members.online, 1..=members.registered)?;
+        check_range("members.joins_per_s", members.joins_per_s, RATES)?;
+        check_range("members.withdrawals_per_s", members.withdrawals_per_s, RATES)?;
+        check_range("members.reconnects_per_s", members.reconnects_per_s, RATES)?;
+        check_range("members.offline_s", members.offline_s, SECONDS)
+    }
+
+    fn validate_traffic(&self) -> Result<()> {
+        let traffic = &self.traffic;
+        for &(size, share) in &traffic.payload_bytes {
+            check_range("a size in traffic.payload_bytes", size, 0..=MAX_PAYLOAD_BYTES)?;
+            check_range("a share in traffic.payload_bytes", share, SHARES)?;
+        }
+        ensure!(traffic.payload_bytes.iter().any(|entry| entry.1 > 0.0), "traffic.payload_bytes has no positive share");
+        let mut previous_at_s = 0.0;
+        for (index, phase) in traffic.phases.iter().enumerate() {
+            check_range(&format!("traffic.phases[{index}].at_s"), phase.at_s, previous_at_s..=*SECONDS.end())?;
+            check_range(&format!("traffic.phases[{index}].messages_per_s"), phase.messages_per_s, RATES)?;
+            previous_at_s = phase.at_s;
+        }
+        for (index, class) in traffic.channel_classes.iter().enumerate() {
+            let get_key = |name| format!("traffic.channel_classes[{index}].{name}");
+            check_range(&get_key("channels"), class.channels, POPULATIONS)?;
+            check_range(&get_key("share"), class.share, SHARES)?;
+            check_range(&get_key("zipf"), class.zipf, 0.0..=10.0)?;
+        }
+        let has_messages = traffic.phases.iter().any(|phase| phase.messages_per_s > 0.0);
+        let has_channels = traffic.channel_classes.iter().any(|class| class.share > 0.0);
+        ensure!(has_channels || !has_messages, "traffic.phases needs a traffic.channel_classes entry with share > 0");
+        Ok(())
+    }
+
+    fn validate_attack(&self, attack: &Attack) -> Result<()> {
+        check_range("sources", attack.sources, POPULATIONS)?;
+        check_range("rate_per_s", attack.rate_per_s, RATES)?;
+        self.validate_timing(attack.at_s, attack.for_s)?;
+        self.validate_target(&attack.target)
+    }
+
+    fn validate_fault(&self, fault: &Fault) -> Result<()> {
+        let check_presence = |key: &str, is_present: bool, is_expected: bool| {
+            ensure!(is_present || !is_expected, "this action needs the key `{key}`");
+            ensure!(is_expected || !is_present, "the key `{key}` does not apply to this action");
+            Ok(())
+        };
+        check_presence("target", fault.target.is_some(), fault.action != FaultAction::Join)?;
+        check_presence("count", fault.count.is_some(), fault.action == FaultAction::Join)?;
+        check_presence("skew_s", fault.skew_s.is_some(), fault.action == FaultAction::ClockSkew)?;
+        check_presence("one_way", fault.one_way, fault.one_way && fault.action == FaultAction::Partition)?;
+        check_range("count", fault.count.unwrap_or(1), 1..=*RELAY_COUNTS.end())?;
+        check_range("skew_s", fault.skew_s.unwrap_or(0.0), -1e9..=1e9)?;
+        self.validate_timing(fault.at_s, fault.for_s)?;
+        fault.target.iter().try_for_each(|target| self.validate_target(target))
+    }
+
+    fn validate_timing(&self, at_s: f64, for_s: Option<f64>) -> Result<()> {
+        check_range("at_s", at_s, 0.0..=self.duration_s)?;
+        check_range("for_s", for_s.unwrap_or(0.0), SECONDS)
+    }
+
+    fn validate_target(&self, target: &Target) -> Result<()> {
+        match target {
+            Target::Registry(count) => check_range("the N of registry:N", *count, 1..=self.network.registry_replicas),
+            _ => Ok(()),
+        }
+    }
+}
