@@ -6,9 +6,13 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
 use selkie_protocol::wire::peer_frame::Body;
-use selkie_protocol::{Directory, Network, Rejection, RelayId, RelayKeys, RequestKind, Timestamp, wire};
+use selkie_protocol::wire::validation_message::Body as Validation;
+use selkie_protocol::{
+    Ballot, CheckedVote, Directory, Network, Rejection, RelayId, RelayKeys, RequestKind, Timestamp, require_field, wire,
+};
 use selkie_storage::{Storage, StorageError};
 
+use crate::assembly::{Assembly, CertifiedWrite};
 use crate::chain::Chain;
 use crate::clock::NetworkClock;
 use crate::context::Context;
@@ -20,7 +24,7 @@ use crate::role::Role;
 use crate::store::Store;
 use crate::stream::{SealedRequest, StreamKey};
 use crate::task::RoleCompletion;
-use crate::validator::Validator;
+use crate::validator::{Finding, Validator};
 use crate::{Action, Counters, Event, Now};
 
 /// What a relay is made from.
@@ -45,8 +49,15 @@ pub struct Relay {
     proxy: Proxy,
     coordinator: Coordinator,
     validator: Validator,
+    assembly: Assembly,
     store: Store,
     fanout: Fanout,
+}
+
+fn log_refused_frame(result: Result<(), Rejection>) {
+    if let Err(rejection) = result {
+        tracing::debug!(%rejection, "dropped a peer's frame");
+    }
 }
 
 impl Relay {
@@ -75,6 +86,7 @@ impl Relay {
             coordinator: Coordinator::new(),
             validator: Validator::load(&mut context, storage, setup.verifier_threads)?,
             store: Store::load(&mut context, &chain, storage)?,
+            assembly: Assembly::default(),
             fanout: Fanout::new(),
             chain,
             context,
@@ -129,6 +141,7 @@ impl Relay {
             Event::Client(event) => self.proxy.handle_client_event(&mut self.context, &self.chain, event),
             Event::Completed(completion) => self.handle_completion(completion.0),
         }
+        self.route_findings();
     }
 
     /// Starts the work that the events since the last call have queued. Nothing waits for a batch to fill: batches
@@ -139,7 +152,9 @@ impl Relay {
             while let Some(body) = self.context.loopback.pop_front() {
                 self.handle_frame(self.context.id, body);
             }
+            self.route_findings();
             self.chain.flush(&mut self.context);
+            self.coordinator.start_attempts(&mut self.context, &self.chain, &mut self.validator);
             self.for_each_role(|role, context, chain| role.flush(context, chain));
             if self.context.loopback.is_empty() {
                 break;
@@ -174,6 +189,7 @@ impl Relay {
             self.for_each_role(|role, context, chain| role.handle_unreachable(context, chain, peer));
         }
         self.chain.handle_tick(&mut self.context);
+        self.assembly.handle_tick(&self.context);
         for nullifier in self.chain.take_blocked_admissions() {
             self.proxy.handle_slashed_admission(&mut self.context, nullifier);
         }
@@ -205,12 +221,57 @@ impl Relay {
                 });
             }
             Body::StreamReply(reply) => self.proxy.handle_stream_reply(context, peer, reply),
-            Body::Validation(_) | Body::Write(_) | Body::WriteResult(_) => {}
+            Body::Validation(message) => log_refused_frame(self.handle_validation(peer, message)),
+            Body::Write(write) => {
+                let write = self.assembly.handle_write(context, chain, peer, write);
+                log_refused_frame(write.map(|write| self.store_write(write)));
+            }
+            Body::WriteResult(result) => log_refused_frame(self.coordinator.handle_write_result(context, peer, result)),
             Body::Store(message) => self.store.handle_message(context, chain, peer, message),
             Body::Fanout(message) => self.fanout.handle_message(context, chain, peer, message),
             Body::Chain(message) => chain.handle_message(context, peer, message),
             // The driver passes these to the registry replica.
             Body::Registry(_) => {}
+        }
+    }
+
+    fn handle_validation(&mut self, peer: RelayId, message: wire::ValidationMessage) -> Result<(), Rejection> {
+        match require_field("body", message.body)? {
+            Validation::Vote(cast) => self.handle_vote(peer, cast),
+            Validation::VoteRefusal(refusal) => self.coordinator.handle_vote_refusal(&mut self.context, peer, refusal),
+            body => self.validator.handle_message(&mut self.context, &self.chain, peer, body),
+        }
+    }
+
+    /// A vote is for this relay as the coordinator, as a store, or as both.
+    fn handle_vote(&mut self, voter: RelayId, cast: wire::CastVote) -> Result<(), Rejection> {
+        let ballot = Ballot::from_wire(cast.ballot.as_ref())?;
+        let roster = self.chain.get_roster(ballot.epoch)?;
+        let vote = CheckedVote::new(require_field("vote", cast.vote)?, &ballot, roster, &self.context.checker)?;
+        let message_id = ballot.compute_message_id();
+        let is_coordinator = self.coordinator.is_coordinating(message_id);
+        if is_coordinator {
+            self.coordinator.handle_vote(&mut self.context, voter, message_id, vote.clone());
+        }
+        if !is_coordinator || self.assembly.is_waiting_for(&ballot) {
+            let write = self.assembly.handle_vote(&self.context, roster, ballot, vote);
+            self.store_write(write);
+        }
+        Ok(())
+    }
+
+    fn store_write(&mut self, write: Option<CertifiedWrite>) {
+        if let Some(CertifiedWrite { coordinator, message, stores }) = write {
+            self.store.handle_write(&mut self.context, &self.chain, coordinator, message, &stores);
+        }
+    }
+
+    fn route_findings(&mut self) {
+        for finding in self.validator.take_findings() {
+            match finding {
+                Finding::Examined(ballot) => self.coordinator.handle_examined(&mut self.context, &ballot),
+                Finding::Offense(evidence) => self.chain.report_evidence(&mut self.context, evidence),
+            }
         }
     }
 

@@ -96,3 +96,13 @@ pub fn recover_secret(first: Share, second: Share) -> Result<IdentitySecret, Rec
     let secret = formulas::interpolate_secret(first, second).ok_or(RecoveryError::EqualSignals)?;
     Ok(IdentitySecret(field::encode_scalar(secret)))
 }
+
+impl Nullifier {
+    /// Whether the slope of the line through the two shares hashes to this nullifier, which shows that both are genuine.
+    pub fn has_shares(&self, first: Share, second: Share) -> bool {
+        let run = ark_ff::Field::inverse(&(Fr::from(first.x) - Fr::from(second.x)));
+        run.is_some_and(|run| {
+            *self == Self::from_scalar(formulas::compute_nullifier((Fr::from(first.y) - Fr::from(second.y)) * run))
+        })
+    }
+}

@@ -1,27 +1,327 @@
-//! Votes.
-#![allow(unused)]
+//! The validator: verifies a proof, durably records its share, and votes for the first signal of each nullifier.
+
+mod handoff;
+mod incarnations;
+mod intake;
+mod ledger;
+mod peer_messages;
+mod records;
+mod recovery;
+
+use std::collections::BTreeSet;
+
+use selkie_protocol::wire::validation_message::Body as Validation;
+use selkie_protocol::{
+    Ballot, Epoch, Evidence, Rejection, RejectionCode, RelayId, Timestamp, VALIDATOR_GROUP_SIZE, VoteStatement,
+    sign_votes, wire,
+};
+use selkie_rln::Share;
+use selkie_storage::{Storage, StorageError};
+
+use self::handoff::Handoff;
+use self::incarnations::Incarnations;
+use self::intake::Intake;
+pub(crate) use self::intake::{VoteRequest, send_validation};
+use self::ledger::{Commit, Ledger, StoredState};
+use self::records::{Insertion, Record};
+use self::recovery::{Answer, Recovery};
+use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::role::Role;
-use crate::stream::SealedRequest;
-use selkie_protocol::*;
-use selkie_rln::*;
-use selkie_storage::{Storage, StorageError};
-use std::sync::Arc;
-pub(crate) enum Completion {}
-pub(crate) struct Validator;
+
+pub(crate) enum Completion {
+    Loaded(Timestamp, Result<StoredState, StorageError>),
+    Verified(Vec<(VoteRequest, bool)>),
+    Committed(Commit, Result<(), StorageError>),
+    BacklogLoaded(Epoch, Result<Vec<Record>, StorageError>),
+    /// A peer's handoff has been matched against a closed epoch's segment.
+    Matched {
+        peer: RelayId,
+        handoff_id: u64,
+        evidence: Result<Vec<Evidence>, StorageError>,
+    },
+    /// A write or deletion that nothing waits for.
+    Maintained(Result<(), StorageError>),
+}
+
+/// What follows a group commit.
+#[allow(clippy::large_enum_variant)]
+pub(crate) enum Waiter {
+    Vote(VoteRequest),
+    SendPage(RelayId, wire::MergeRequest),
+    CountAnswer(Answer),
+}
+
+/// What the validator tells the relay's other roles.
+pub(crate) enum Finding {
+    /// The proof of this relay's own request is valid, and its share is the nullifier's first.
+    Examined(Ballot),
+    Offense(Evidence),
+}
+
+pub(crate) struct Validator {
+    intake: Intake,
+    /// `None` until the clock is checked and the open epochs are read.
+    ledger: Option<Ledger>,
+    is_loading: bool,
+    recovery: Recovery,
+    handoff: Handoff,
+    /// The relays that share a group with this one in an open epoch or the next, sorted by id.
+    neighbors: Vec<RelayId>,
+    /// The chain height and epoch for which `neighbors` was computed.
+    neighbors_version: (u64, Epoch),
+    /// The peers whose handoff is being matched on disk.
+    matching_peers: BTreeSet<RelayId>,
+    findings: Vec<Finding>,
+}
+
+fn reject_not_ready(detail: &'static str) -> Rejection {
+    Rejection::new(RejectionCode::NotReady, detail)
+}
+
+fn reject_second_share() -> Rejection {
+    Rejection::new(RejectionCode::NullifierUsed, "the nullifier is bound to another signal")
+}
+
+fn reject_disk_failure() -> Rejection {
+    Rejection::new(RejectionCode::DiskFailure, "the validator cannot write its records")
+}
+
+fn log_failure<T>(result: Result<T, StorageError>) -> Option<T> {
+    result.inspect_err(|error| tracing::warn!(%error, "validator storage failed")).ok()
+}
+
 impl Validator {
     pub fn load(context: &mut Context, storage: &Storage, verifier_threads: usize) -> Result<Self, StorageError> {
-        todo!()
+        Ok(Self {
+            intake: Intake::new(verifier_threads),
+            ledger: None,
+            is_loading: false,
+            recovery: Recovery::new(Incarnations::load(context, storage)?),
+            handoff: Handoff::default(),
+            neighbors: Vec::new(),
+            neighbors_version: Default::default(),
+            matching_peers: BTreeSet::new(),
+            findings: Vec::new(),
+        })
     }
+
     pub fn get_neighbors(&self) -> &[RelayId] {
-        todo!()
+        &self.neighbors
     }
+
+    pub fn get_spare_capacity(&self) -> usize {
+        self.intake.get_spare_capacity()
+    }
+
+    pub fn take_findings(&mut self) -> Vec<Finding> {
+        std::mem::take(&mut self.findings)
+    }
+
+    /// Whether any request in the current epoch could get a vote.
     pub fn is_voting(&self, context: &Context, chain: &Chain) -> bool {
-        todo!()
+        let epoch = context.now.epoch();
+        chain.is_caught_up()
+            && self.ledger.as_ref().is_some_and(|ledger| !ledger.is_disk_failing())
+            && chain.get_roster(epoch).is_ok_and(|roster| {
+                roster
+                    .list_groups_of(context.id, VALIDATOR_GROUP_SIZE)
+                    .any(|group| self.recovery.may_vote(epoch, group))
+            })
     }
-    pub fn handle_completion(&mut self, context: &mut Context, chain: &Chain, completion: Completion) {}
+
+    /// Refuses a vote on `ballot` for reasons that lie with this validator.
+    pub fn check_ready(&self, chain: &Chain, ballot: &Ballot) -> Result<(), Rejection> {
+        if !self.recovery.may_vote(ballot.epoch, chain.get_roster(ballot.epoch)?.get_validators(&ballot.nullifier)) {
+            return Err(reject_not_ready("the validator is recovering its records"));
+        }
+        if !chain.is_caught_up() {
+            return Err(reject_not_ready("the validator lags the checkpoint chain"));
+        }
+        if self.ledger.as_ref().is_none_or(Ledger::is_disk_failing) { Err(reject_disk_failure()) } else { Ok(()) }
+    }
+
+    /// Examines a proof. This relay's own coordinator gets a [`Finding::Examined`] even if no vote can follow.
+    pub fn submit(&mut self, context: &mut Context, chain: &Chain, request: VoteRequest) {
+        let admission = match self.ledger {
+            None => Err(reject_not_ready("the validator is starting")),
+            Some(_) => request.ballot.epoch.check_within(&context.now.open_epochs()),
+        };
+        let is_own = request.coordinator == context.id;
+        match admission.and_then(|()| if is_own { Ok(()) } else { self.check_ready(chain, &request.ballot) }) {
+            Ok(()) => self.intake.submit(context, chain, request),
+            Err(rejection) => request.refuse(context, rejection),
+        }
+    }
+
+    pub fn handle_completion(&mut self, context: &mut Context, chain: &Chain, completion: Completion) {
+        match completion {
+            Completion::Loaded(load_time, stored) => {
+                self.is_loading = false;
+                log_failure(stored).into_iter().for_each(|stored| self.start(context, stored, load_time));
+            }
+            Completion::Verified(verdicts) => {
+                self.intake.finish_batch();
+                context.counters.verified_proofs += verdicts.len() as u64;
+                verdicts
+                    .into_iter()
+                    .for_each(|(request, is_valid)| self.handle_verdict(context, chain, request, is_valid));
+            }
+            Completion::Committed(commit, result) => {
+                self.finish_commit(context, chain, commit, log_failure(result).is_some())
+            }
+            Completion::BacklogLoaded(epoch, records) => {
+                self.handoff.handle_backlog(context, chain, epoch, log_failure(records).unwrap_or_default());
+            }
+            Completion::Matched { peer, handoff_id, evidence } => {
+                self.matching_peers.remove(&peer);
+                log_failure(evidence)
+                    .into_iter()
+                    .for_each(|evidence| self.finish_handoff(context, peer, handoff_id, evidence));
+            }
+            Completion::Maintained(result) => drop(log_failure(result)),
+        }
+    }
+
+    fn start(&mut self, context: &Context, mut stored: StoredState, load_time: Timestamp) {
+        self.recovery.start(context);
+        self.handoff.resume(std::mem::take(&mut stored.backlog_epochs));
+        stored.undecided.drain(..).for_each(|(epoch, record)| self.handoff.watch(context, epoch, record));
+        self.ledger = Some(Ledger::new(stored, load_time));
+    }
+
+    fn handle_verdict(&mut self, context: &mut Context, chain: &Chain, request: VoteRequest, is_valid: bool) {
+        if !is_valid {
+            return request.refuse(context, Rejection::new(RejectionCode::BadProof, "the proof does not verify"));
+        }
+        if let Err(rejection) = self.record_share(context, &request).and_then(|()| request.check(context, chain)) {
+            return request.refuse(context, rejection);
+        }
+        if request.coordinator == context.id {
+            self.findings.push(Finding::Examined(request.ballot));
+        }
+        match self.ledger.as_mut().filter(|ledger| !ledger.is_disk_failing()) {
+            Some(ledger) => ledger.wait_for_commit(Waiter::Vote(request)),
+            None => request.refuse(context, reject_disk_failure()),
+        }
+    }
+
+    /// Records a verified share, and refuses it unless it is the only one of its nullifier.
+    fn record_share(&mut self, context: &Context, request: &VoteRequest) -> Result<(), Rejection> {
+        let Ballot { epoch, nullifier, x } = request.ballot;
+        let records = self.ledger.as_mut().and_then(|ledger| ledger.get_records(context.now, epoch));
+        let records =
+            records.ok_or_else(|| Rejection::new(RejectionCode::BadEpoch, format!("epoch {epoch} is closed")))?;
+        let record = Record { nullifier, share: Share { x, y: request.proof.y } };
+        match records.insert(record) {
+            Insertion::First => self.handoff.watch(context, epoch, record),
+            Insertion::Repeated => {}
+            Insertion::Conflict(evidence) => {
+                self.findings.extend(evidence.map(Finding::Offense));
+                return Err(reject_second_share());
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_commit(&mut self, context: &mut Context, chain: &Chain, commit: Commit, is_durable: bool) {
+        let Some(ledger) = &mut self.ledger else { return };
+        let mut votes = Vec::new();
+        for waiter in ledger.finish_commit(context, &mut self.recovery.incarnations, commit, is_durable) {
+            match (waiter, is_durable) {
+                (Waiter::Vote(request), true) => votes.push(request),
+                (Waiter::Vote(request), false) => request.refuse(context, reject_disk_failure()),
+                (Waiter::SendPage(peer, request), true) => self.send_page(context, chain, peer, request),
+                (Waiter::CountAnswer(answer), true) => self.recovery.count_answer(context.id, chain, answer),
+                // The merge asks again.
+                (Waiter::SendPage(..) | Waiter::CountAnswer(_), false) => {}
+            }
+        }
+        self.cast_votes(context, chain, votes);
+    }
+
+    /// Signs one batch for `requests`, whose shares are on disk.
+    fn cast_votes(&mut self, context: &mut Context, chain: &Chain, requests: Vec<VoteRequest>) {
+        let (mut statements, mut granted) = (Vec::new(), Vec::new());
+        for request in requests {
+            match self.make_statement(context, chain, &request) {
+                Ok(statement) => {
+                    statements.push(statement);
+                    granted.push(request);
+                }
+                Err(rejection) => request.refuse(context, rejection),
+            }
+        }
+        for (request, vote) in granted.into_iter().zip(sign_votes(&context.keys, &context.checker, statements)) {
+            let cast = wire::CastVote { ballot: Some(request.ballot.to_wire()), vote: Some(vote) };
+            let stores = request.stores.into_iter().flatten().filter(|&store| store != request.coordinator);
+            for relay_id in stores.chain([request.coordinator]) {
+                send_validation(context, relay_id, Validation::Vote(cast.clone()));
+            }
+        }
+    }
+
+    fn make_statement(
+        &self,
+        context: &Context,
+        chain: &Chain,
+        request: &VoteRequest,
+    ) -> Result<VoteStatement, Rejection> {
+        let ballot = &request.ballot;
+        if request.stores.is_none() {
+            return Err(Rejection::new(RejectionCode::NoQuorum, "too few validators or stores are reachable"));
+        }
+        self.check_ready(chain, ballot)?;
+        // A merge can have brought another share since this one was recorded.
+        let records = self.ledger.as_ref().and_then(|ledger| ledger.epochs.get(&ballot.epoch));
+        if !records.is_some_and(|records| records.has_one_share(&ballot.nullifier)) {
+            return Err(reject_second_share());
+        }
+        let roster = chain.get_roster(ballot.epoch)?;
+        let group = roster.get_validators(&ballot.nullifier);
+        let signer_index = group.get_index(context.id).ok_or_else(|| reject_not_ready("the roster has changed"))?;
+        Ok(VoteStatement::new(roster, ballot, signer_index, self.recovery.incarnations.list_numbers(group)))
+    }
+
+    fn update_neighbors(&mut self, context: &Context, chain: &Chain) {
+        let epoch = context.now.epoch();
+        if std::mem::replace(&mut self.neighbors_version, (chain.get_height(), epoch)) != (chain.get_height(), epoch) {
+            let rosters = epoch.previous().through(epoch.next()).filter_map(|epoch| chain.get_roster(epoch).ok());
+            let neighbors: BTreeSet<_> =
+                rosters.flat_map(|roster| roster.list_neighbors(context.id, VALIDATOR_GROUP_SIZE)).collect();
+            self.neighbors = neighbors.into_iter().collect();
+        }
+    }
 }
+
 impl Role for Validator {
-    fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {}
+    fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {
+        self.update_neighbors(context, chain);
+        self.intake.handle_tick(context);
+        if let Some(ledger) = &mut self.ledger {
+            ledger.expire_epochs(context);
+            self.handoff.handle_tick(context, chain, &ledger.epochs);
+            self.recovery.send_requests(context, chain, &self.neighbors);
+        } else if context.is_clock_checked
+            && !self.neighbors.is_empty()
+            && !std::mem::replace(&mut self.is_loading, true)
+        {
+            let now = context.now;
+            context.spawn(Lane::Records, move |services| {
+                Completion::Loaded(now, StoredState::load(&services.storage, now))
+            });
+        }
+    }
+
+    fn flush(&mut self, context: &mut Context, chain: &Chain) {
+        self.intake.start_batches(context, chain);
+        if let Some(ledger) = &mut self.ledger {
+            ledger.start_commit(context, &mut self.recovery.incarnations);
+        }
+    }
+
+    fn handle_link_up(&mut self, _context: &mut Context, _chain: &Chain, peer: RelayId) {
+        self.recovery.handle_link_up(peer);
+    }
 }

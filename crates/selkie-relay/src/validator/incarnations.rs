@@ -1,0 +1,101 @@
+//! The newest start of each neighbor that this validator knows of (its crash vector).
+
+use std::collections::BTreeMap;
+
+use prost::Message;
+use rand::Rng;
+use selkie_protocol::{Directory, Group, Hash, NetworkId, RelayId, hash_parts, wire};
+use selkie_storage::{SegmentId, Storage, StorageError};
+
+use crate::context::Context;
+
+const SEGMENT: SegmentId = SegmentId { kind: "incarnations-v1", number: 0 };
+
+fn hash_claim(network_id: &NetworkId, claim: &wire::Incarnation) -> Hash {
+    let numbers = [claim.relay_id.into(), claim.number, claim.boot_nonce].map(u64::to_le_bytes);
+    hash_parts("selkie incarnation v1", &[&network_id.0, numbers.as_flattened()])
+}
+
+/// What [`Incarnations::learn`] made of a claim.
+#[derive(PartialEq, Eq)]
+pub enum Lesson {
+    Nothing,
+    /// An earlier start of this relay used its current number or a higher one. It has taken a new number.
+    Renumbered,
+}
+
+pub struct Incarnations {
+    claims: BTreeMap<RelayId, wire::Incarnation>,
+    /// Set while `claims` differs from what is on disk or being written.
+    pub is_dirty: bool,
+}
+
+impl Incarnations {
+    /// Loads the known claims, and claims the number after this relay's last. The disk may be old: peers correct that.
+    pub fn load(context: &mut Context, storage: &Storage) -> Result<Self, StorageError> {
+        let stored = storage.scan(SEGMENT)?.into_iter().filter_map(|(_, bytes)| wire::Incarnation::decode(bytes).ok());
+        let mut incarnations =
+            Self { claims: stored.map(|claim| (RelayId(claim.relay_id), claim)).collect(), is_dirty: true };
+        incarnations.claim_number(context, incarnations.get_number(context.id) + 1);
+        Ok(incarnations)
+    }
+
+    pub fn store(storage: &Storage, claims: &[wire::Incarnation]) -> Result<(), StorageError> {
+        storage.replace(SEGMENT, claims.iter().map(Message::encode_to_vec)).map(drop)
+    }
+
+    fn claim_number(&mut self, context: &mut Context, number: u64) {
+        let mut claim = wire::Incarnation {
+            relay_id: context.id.0,
+            number,
+            boot_nonce: context.rng.next_u64(),
+            ..Default::default()
+        };
+        claim.signature = context.keys.sign_digest(&hash_claim(&context.network.id, &claim));
+        self.claims.insert(context.id, claim);
+        self.is_dirty = true;
+    }
+
+    /// The newest known incarnation of `relay_id`, or 0.
+    pub fn get_number(&self, relay_id: RelayId) -> u64 {
+        self.claims.get(&relay_id).map_or(0, |claim| claim.number)
+    }
+
+    pub fn get_claim(&self, relay_id: RelayId) -> Option<&wire::Incarnation> {
+        self.claims.get(&relay_id)
+    }
+
+    pub fn list_claims(&self) -> Vec<wire::Incarnation> {
+        self.claims.values().cloned().collect()
+    }
+
+    /// The vector that goes into a vote.
+    pub fn list_numbers(&self, group: Group<'_>) -> Vec<u64> {
+        group.ids().map(|relay_id| self.get_number(relay_id)).collect()
+    }
+
+    /// Adopts `claim` if it is newer than the known one and signed by the relay that it is about.
+    pub fn learn(&mut self, context: &mut Context, directory: &Directory, claim: &wire::Incarnation) -> Lesson {
+        let relay_id = RelayId(claim.relay_id);
+        let is_own = relay_id == context.id;
+        let is_news = self.claims.get(&relay_id).is_none_or(|known| {
+            claim.number > known.number
+                || (is_own && claim.number == known.number && claim.boot_nonce != known.boot_nonce)
+        });
+        let is_signed = || {
+            let digest = hash_claim(&context.network.id, claim);
+            directory.get_relay(relay_id).is_some_and(|relay| relay.public_key.has_signed(&digest, &claim.signature))
+        };
+        if !is_news || !is_signed() {
+            return Lesson::Nothing;
+        }
+        if is_own {
+            self.claim_number(context, claim.number + 1);
+            return Lesson::Renumbered;
+        }
+        // The copy frees the receive buffer that the signature points into.
+        self.claims.insert(relay_id, wire::Incarnation { signature: claim.signature.to_vec().into(), ..*claim });
+        self.is_dirty = true;
+        Lesson::Nothing
+    }
+}

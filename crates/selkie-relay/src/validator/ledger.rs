@@ -1,0 +1,161 @@
+//! The records of the open epochs, and the group commit that makes them durable.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use selkie_protocol::{Epoch, Timestamp};
+use selkie_storage::{Storage, StorageError};
+
+use super::handoff::HANDOFF_DELAY;
+use super::incarnations::Incarnations;
+use super::records::{EpochRecords, Record, RecordLog};
+use super::{Completion, Waiter};
+use crate::Lane;
+use crate::context::Context;
+
+/// Records stay in memory this long after their epoch closes, for requests that were queued at the last instant.
+const CLOSED_EPOCH_GRACE: Duration = Duration::from_secs(5);
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What a starting validator reads from its disk.
+pub struct StoredState {
+    epochs: BTreeMap<Epoch, EpochRecords>,
+    /// The last records before the stop, which may not have been handed off.
+    pub undecided: Vec<(Epoch, Record)>,
+    /// The epochs with unfinished handoffs.
+    pub backlog_epochs: Vec<Epoch>,
+}
+
+impl StoredState {
+    pub fn load(storage: &Storage, now: Timestamp) -> Result<Self, StorageError> {
+        let stored_epochs = RecordLog::ALL.list_epochs(storage)?;
+        let (mut epochs, mut undecided) = (BTreeMap::new(), Vec::new());
+        for (age, &epoch) in stored_epochs.iter().rev().enumerate() {
+            // At most two epochs were open at the stop.
+            let (was_open, is_kept) = (age < 2, epoch >= get_first_kept_epoch(now));
+            if !was_open && !is_kept {
+                break;
+            }
+            let pages = RecordLog::ALL.read_pages(storage, epoch)?;
+            if let Some(&(last_time, _)) = pages.last().filter(|_| was_open) {
+                let last_pages = pages.iter().filter(|(time, _)| *time + 2 * HANDOFF_DELAY >= last_time);
+                undecided.extend(last_pages.flat_map(|(_, records)| records).map(|&record| (epoch, record)));
+            }
+            if is_kept {
+                epochs
+                    .insert(epoch, EpochRecords::restore(pages.into_iter().flat_map(|(_, records)| records).collect()));
+            }
+        }
+        Ok(Self { epochs, undecided, backlog_epochs: RecordLog::UNCERTIFIED.list_epochs(storage)? })
+    }
+}
+
+fn get_first_kept_epoch(now: Timestamp) -> Epoch {
+    *(now - CLOSED_EPOCH_GRACE).open_epochs().start()
+}
+
+/// One group commit: how far it writes each epoch, and what waits for it.
+pub struct Commit {
+    record_counts: Vec<(Epoch, usize)>,
+    has_incarnations: bool,
+    waiters: Vec<Waiter>,
+}
+
+pub struct Ledger {
+    pub epochs: BTreeMap<Epoch, EpochRecords>,
+    /// Earlier epochs have left memory. They stay closed even if the clock goes back.
+    first_epoch: Epoch,
+    waiters: Vec<Waiter>,
+    is_writing: bool,
+    /// Set after a failed write, until one succeeds.
+    retry_time: Option<Duration>,
+}
+
+impl Ledger {
+    /// `load_time` is the time that [`StoredState::load`] was given.
+    pub fn new(stored: StoredState, load_time: Timestamp) -> Self {
+        let first_epoch = get_first_kept_epoch(load_time);
+        Self { epochs: stored.epochs, first_epoch, waiters: Vec::new(), is_writing: false, retry_time: None }
+    }
+
+    pub fn is_disk_failing(&self) -> bool {
+        self.retry_time.is_some()
+    }
+
+    /// The records of `epoch`, unless it has left memory or is not about to open.
+    pub fn get_records(&mut self, now: Timestamp, epoch: Epoch) -> Option<&mut EpochRecords> {
+        (self.first_epoch..=now.open_epochs().end().next())
+            .contains(&epoch)
+            .then(|| self.epochs.entry(epoch).or_default())
+    }
+
+    pub fn has_closed(&self, epoch: Epoch) -> bool {
+        epoch < self.first_epoch
+    }
+
+    /// Makes `waiter` wait until all the records and incarnations known now are on disk.
+    pub fn wait_for_commit(&mut self, waiter: Waiter) {
+        self.waiters.push(waiter);
+    }
+
+    /// Drops closed epochs from memory, and expired ones from the disk.
+    pub fn expire_epochs(&mut self, context: &mut Context) {
+        let first_epoch = get_first_kept_epoch(context.now);
+        if first_epoch > self.first_epoch {
+            self.first_epoch = first_epoch;
+            self.epochs = self.epochs.split_off(&first_epoch);
+            let first_stored = (first_epoch.start_time() - context.network.parameters().evidence_retention()).epoch();
+            context.spawn(Lane::Records, move |services| {
+                Completion::Maintained(RecordLog::ALL.remove_before(&services.storage, first_stored))
+            });
+        }
+    }
+
+    pub fn start_commit(&mut self, context: &mut Context, incarnations: &mut Incarnations) {
+        let has_unwritten = |records: &EpochRecords| records.written_count < records.as_slice().len();
+        let is_due = match self.retry_time {
+            Some(retry_time) => context.uptime >= retry_time,
+            None => !self.waiters.is_empty() || incarnations.is_dirty || self.epochs.values().any(has_unwritten),
+        };
+        if self.is_writing || !is_due {
+            return;
+        }
+        self.is_writing = true;
+        let unwritten: Vec<(Epoch, Vec<Record>)> = (self.epochs.iter().filter(|(_, records)| has_unwritten(records)))
+            .map(|(&epoch, records)| (epoch, records.as_slice()[records.written_count..].to_vec()))
+            .collect();
+        // A retry always writes something, so that its success shows a working disk.
+        let claims =
+            (std::mem::take(&mut incarnations.is_dirty) || self.is_disk_failing()).then(|| incarnations.list_claims());
+        let commit = Commit {
+            record_counts: self.epochs.iter().map(|(&epoch, records)| (epoch, records.as_slice().len())).collect(),
+            has_incarnations: claims.is_some(),
+            waiters: std::mem::take(&mut self.waiters),
+        };
+        let time = context.now;
+        context.spawn(Lane::Records, move |services| {
+            let storage = &services.storage;
+            let result = claims.map_or(Ok(()), |claims| Incarnations::store(storage, &claims)).and_then(|()| {
+                unwritten.iter().try_for_each(|(epoch, records)| RecordLog::ALL.append(storage, *epoch, time, records))
+            });
+            Completion::Committed(commit, result)
+        });
+    }
+
+    /// Returns the waiters of `commit`.
+    pub fn finish_commit(
+        &mut self,
+        context: &Context,
+        incarnations: &mut Incarnations,
+        commit: Commit,
+        is_durable: bool,
+    ) -> Vec<Waiter> {
+        self.is_writing = false;
+        self.retry_time = (!is_durable).then(|| context.uptime + WRITE_RETRY_INTERVAL);
+        incarnations.is_dirty |= commit.has_incarnations && !is_durable;
+        for (epoch, record_count) in commit.record_counts.into_iter().filter(|_| is_durable) {
+            self.epochs.get_mut(&epoch).into_iter().for_each(|records| records.written_count = record_count);
+        }
+        commit.waiters
+    }
+}

@@ -1,0 +1,141 @@
+//! What a validator does with each message from another relay.
+
+use selkie_protocol::wire::validation_message::Body as Validation;
+use selkie_protocol::{
+    Ballot, Epoch, Evidence, MembershipProof, Rejection, RelayId, STORE_GROUP_SIZE, require_field, split_chunks, wire,
+};
+use selkie_rln::Nullifier;
+
+use super::records::{EpochRecords, Insertion, Record, RecordLog};
+use super::{Completion, Finding, Validator, VoteRequest, Waiter, send_validation};
+use crate::Lane;
+use crate::chain::Chain;
+use crate::context::Context;
+
+impl Validator {
+    /// Handles everything but votes and refusals, which are for the coordinator. An error blames `peer`.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        peer: RelayId,
+        body: Validation,
+    ) -> Result<(), Rejection> {
+        match body {
+            Validation::VoteRequest(request) => {
+                let request = VoteRequest {
+                    coordinator: peer,
+                    ballot: Ballot::from_wire(request.ballot.as_ref())?,
+                    proof: MembershipProof::from_wire(request.proof.as_ref())?,
+                    stores: Some(request.stores.into_iter().take(STORE_GROUP_SIZE).map(RelayId).collect()),
+                    arrival_time: context.uptime,
+                };
+                self.submit(context, chain, request);
+            }
+            Validation::Certified(notice) => {
+                if let Some(records) = self.get_records(context, Epoch(notice.epoch)) {
+                    for nullifier in split_chunks::<32>("nullifiers", &notice.nullifiers)? {
+                        records.mark_certified(&Nullifier::from_bytes(nullifier)?);
+                    }
+                }
+            }
+            Validation::Handoff(handoff) => self.handle_handoff(context, peer, &handoff)?,
+            Validation::HandoffAck(acknowledgement) => {
+                self.handoff.handle_acknowledgement(peer, acknowledgement.handoff_id)
+            }
+            Validation::MergeRequest(request) => self.handle_merge_request(context, chain, peer, request)?,
+            Validation::MergePage(page) => self.handle_merge_page(context, chain, peer, &page)?,
+            Validation::Vote(_) | Validation::VoteRefusal(_) => {}
+        }
+        Ok(())
+    }
+
+    fn get_records(&mut self, context: &Context, epoch: Epoch) -> Option<&mut EpochRecords> {
+        self.ledger.as_mut()?.get_records(context.now, epoch)
+    }
+
+    fn handle_handoff(
+        &mut self,
+        context: &mut Context,
+        peer: RelayId,
+        handoff: &wire::Handoff,
+    ) -> Result<(), Rejection> {
+        let (epoch, handoff_id, handed) =
+            (Epoch(handoff.epoch), handoff.handoff_id, Record::decode_list(&handoff.records)?);
+        let match_records =
+            move |records: &mut EpochRecords| handed.into_iter().filter_map(|record| records.witness(record)).collect();
+        if let Some(records) = self.get_records(context, epoch) {
+            let evidence = match_records(records);
+            self.finish_handoff(context, peer, handoff_id, evidence);
+        } else if self.ledger.as_ref().is_some_and(|ledger| ledger.has_closed(epoch))
+            && self.matching_peers.insert(peer)
+        {
+            context.spawn(Lane::Reads, move |services| {
+                let stored = RecordLog::ALL.read_records(&services.storage, epoch);
+                let evidence = stored.map(|records| match_records(&mut EpochRecords::restore(records)));
+                Completion::Matched { peer, handoff_id, evidence }
+            });
+        }
+        Ok(())
+    }
+
+    pub(super) fn finish_handoff(
+        &mut self,
+        context: &mut Context,
+        peer: RelayId,
+        handoff_id: u64,
+        evidence: Vec<Evidence>,
+    ) {
+        self.findings.extend(evidence.into_iter().map(Finding::Offense));
+        send_validation(context, peer, Validation::HandoffAck(wire::HandoffAck { handoff_id }));
+    }
+
+    fn handle_merge_request(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        peer: RelayId,
+        request: wire::MergeRequest,
+    ) -> Result<(), Rejection> {
+        let claim =
+            require_field("incarnation", request.incarnation.as_ref().filter(|claim| claim.relay_id == peer.0))?;
+        if let Some(ledger) = self.ledger.as_mut().filter(|ledger| !ledger.is_disk_failing()) {
+            self.recovery.incarnations.learn(context, chain.get_directory(), claim);
+            ledger.wait_for_commit(Waiter::SendPage(peer, request));
+        }
+        Ok(())
+    }
+
+    pub(super) fn send_page(&self, context: &mut Context, chain: &Chain, peer: RelayId, request: wire::MergeRequest) {
+        let epoch = Epoch(request.epoch);
+        let Some(ledger) = self.ledger.as_ref().filter(|ledger| !ledger.has_closed(epoch)) else { return };
+        let records = ledger.epochs.get(&epoch).map(EpochRecords::as_slice).unwrap_or_default();
+        // The lease may not reach the epoch of a request that only announces an incarnation.
+        let Some(roster) = chain.get_directory().get_roster(epoch) else { return };
+        let page = self.recovery.make_page(context.id, peer, request, roster, records);
+        send_validation(context, peer, Validation::MergePage(page));
+    }
+
+    fn handle_merge_page(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        peer: RelayId,
+        page: &wire::MergePage,
+    ) -> Result<(), Rejection> {
+        let merged = Record::decode_list(&page.records)?;
+        let epoch = Epoch(require_field("request", page.request.as_ref())?.epoch);
+        let Some(ledger) = &mut self.ledger else { return Ok(()) };
+        let Some(answer) = self.recovery.handle_page(context, chain, &self.neighbors, peer, page) else {
+            return Ok(());
+        };
+        let Some(records) = ledger.get_records(context.now, epoch) else { return Ok(()) };
+        for record in merged {
+            if let Insertion::Conflict(Some(evidence)) = records.insert(record) {
+                self.findings.push(Finding::Offense(evidence));
+            }
+        }
+        answer.into_iter().for_each(|answer| ledger.wait_for_commit(Waiter::CountAnswer(answer)));
+        Ok(())
+    }
+}

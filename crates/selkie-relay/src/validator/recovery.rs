@@ -1,0 +1,213 @@
+//! When a validator may vote after a start. It cannot tell an old disk from a current one, so it abstains in the
+//! epochs that were open at its start until it has merged its peers' records.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use selkie_protocol::wire::validation_message::Body as Validation;
+use selkie_protocol::{Epoch, Group, RelayId, Roster, VALIDATOR_GROUP_SIZE, wire};
+
+use super::incarnations::{Incarnations, Lesson};
+use super::intake::send_validation;
+use super::records::{MAX_PAGE_RECORDS, Record};
+use crate::chain::Chain;
+use crate::context::Context;
+
+/// How soon a peer is asked again while its answer does not complete a quorum.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// An earlier start may have voted by a clock that was this far ahead.
+const CLOCK_MARGIN: Duration = Duration::from_secs(5);
+/// Bounds the records that one peer can make this validator hold for one epoch.
+const MAX_MERGE_PAGES: usize = 1024;
+/// The cursor of a request that only announces an incarnation.
+const END_CURSOR: u64 = u64::MAX;
+
+/// A peer's state when it sent its last page.
+pub struct Answer {
+    peer: RelayId,
+    epoch: Epoch,
+    own_number: u64,
+    peer_number: u64,
+    recovered_groups: Vec<u32>,
+}
+
+/// The progress with one peer for one epoch.
+#[derive(Default)]
+struct Merge {
+    cursor: u64,
+    /// The peer's incarnation that `cursor` belongs to.
+    peer_number: u64,
+    full_page_count: usize,
+    next_request_time: Duration,
+    answer: Option<Answer>,
+}
+
+pub struct Recovery {
+    pub incarnations: Incarnations,
+    /// The last epoch in which an earlier start can have voted. `None` until the clock is checked.
+    horizon: Option<Epoch>,
+    merges: BTreeMap<(Epoch, RelayId), Merge>,
+    /// Epochs up to `horizon` and ring positions of the groups whose records are complete.
+    recovered: BTreeSet<(Epoch, usize)>,
+    /// The peers that have recorded this incarnation.
+    witnesses: BTreeSet<RelayId>,
+}
+
+impl Recovery {
+    pub fn new(incarnations: Incarnations) -> Self {
+        Self {
+            incarnations,
+            horizon: None,
+            merges: BTreeMap::new(),
+            recovered: BTreeSet::new(),
+            witnesses: BTreeSet::new(),
+        }
+    }
+
+    /// Fixes the epochs that need a merge. Call it once, with a checked clock.
+    pub fn start(&mut self, context: &Context) {
+        self.horizon = Some(*(context.now + CLOCK_MARGIN).open_epochs().end());
+    }
+
+    fn is_recovered(&self, epoch: Epoch, group: Group<'_>) -> bool {
+        self.horizon.is_some_and(|horizon| epoch > horizon) || self.recovered.contains(&(epoch, group.position()))
+    }
+
+    /// Even in an epoch that needs no merge, enough peers must know this incarnation that the next start's merge quorum
+    /// reports it. Otherwise that start could take the same number, and the votes of this one would stay valid.
+    pub fn may_vote(&self, epoch: Epoch, group: Group<'_>) -> bool {
+        self.is_recovered(epoch, group)
+            && group.ids().filter(|relay_id| self.witnesses.contains(relay_id)).count() + 1 >= group.vote_quorum()
+    }
+
+    /// Asks every reachable neighbor whose records or acknowledgement is still needed.
+    pub fn send_requests(&mut self, context: &mut Context, chain: &Chain, neighbors: &[RelayId]) {
+        let Some(horizon) = self.horizon else { return };
+        let first_open = *context.now.open_epochs().start();
+        self.merges.retain(|&(epoch, _), _| epoch >= first_open);
+        for epoch in first_open.through(horizon) {
+            let Ok(roster) = chain.get_roster(epoch) else { continue };
+            let groups = roster.list_groups_of(context.id, VALIDATOR_GROUP_SIZE);
+            let peers: BTreeSet<_> =
+                groups.filter(|&group| !self.is_recovered(epoch, group)).flat_map(Group::ids).collect();
+            peers.into_iter().for_each(|peer| self.send_request(context, peer, epoch));
+        }
+        for &peer in neighbors {
+            if !self.witnesses.contains(&peer) {
+                self.send_request(context, peer, context.now.epoch().max(horizon.next()));
+            }
+        }
+    }
+
+    fn send_request(&mut self, context: &mut Context, peer: RelayId, epoch: Epoch) {
+        if peer == context.id || !context.peers.is_reachable(peer) {
+            return;
+        }
+        let merge = self.merges.entry((epoch, peer)).or_default();
+        if context.uptime >= merge.next_request_time && merge.full_page_count < MAX_MERGE_PAGES {
+            merge.next_request_time = context.uptime + REQUEST_TIMEOUT;
+            let cursor = if Some(epoch) > self.horizon { END_CURSOR } else { merge.cursor };
+            let incarnation = self.incarnations.get_claim(context.id).cloned();
+            let request = wire::MergeRequest { incarnation, epoch: epoch.0, cursor };
+            send_validation(context, peer, Validation::MergeRequest(request));
+        }
+    }
+
+    /// A request on the old link may be lost.
+    pub fn handle_link_up(&mut self, peer: RelayId) {
+        let merges = self.merges.iter_mut().filter(|((_, relay_id), _)| *relay_id == peer);
+        merges.for_each(|(_, merge)| merge.next_request_time = Duration::ZERO);
+    }
+
+    /// Answers `peer` from `records`, this validator's for the requested epoch. The requester's incarnation must be on
+    /// disk by now: every later vote names it, and every earlier one has its record in this or an earlier page.
+    pub fn make_page(
+        &self,
+        own_id: RelayId,
+        peer: RelayId,
+        request: wire::MergeRequest,
+        roster: &Roster,
+        records: &[Record],
+    ) -> wire::MergePage {
+        let unread = usize::try_from(request.cursor).ok().and_then(|cursor| records.get(cursor..)).unwrap_or_default();
+        let page = &unread[..unread.len().min(MAX_PAGE_RECORDS)];
+        let shared = page.iter().filter(|record| roster.get_validators(&record.nullifier).contains(peer));
+        let groups = roster.list_groups_of(own_id, VALIDATOR_GROUP_SIZE);
+        let recovered_groups = groups.filter(|&group| self.is_recovered(Epoch(request.epoch), group));
+        wire::MergePage {
+            records: Record::encode_list(shared),
+            next_cursor: request.cursor.saturating_add(page.len() as u64),
+            is_last: page.len() == unread.len(),
+            incarnations: self.incarnations.list_claims(),
+            recovered_groups: recovered_groups.map(|group| group.position() as u32).collect(),
+            request: Some(request),
+        }
+    }
+
+    /// Takes in a page, whose records the caller merges if this returns `Some`. The answer of a last page counts once
+    /// they are on disk.
+    pub fn handle_page(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        neighbors: &[RelayId],
+        peer: RelayId,
+        page: &wire::MergePage,
+    ) -> Option<Option<Answer>> {
+        let request = page.request.as_ref()?;
+        let epoch = Epoch(request.epoch);
+        self.merges.get(&(epoch, peer))?;
+        let find_claim = |relay_id: RelayId| page.incarnations.iter().find(|claim| claim.relay_id == relay_id.0);
+        for claim in neighbors.iter().chain([&context.id.clone()]).filter_map(|&relay_id| find_claim(relay_id)) {
+            if self.incarnations.learn(context, chain.get_directory(), claim) == Lesson::Renumbered {
+                self.merges.clear();
+                self.witnesses.clear();
+                return None;
+            }
+        }
+        let own_claim = self.incarnations.get_claim(context.id)?;
+        if request.incarnation.as_ref() != Some(own_claim) || find_claim(context.id) != Some(own_claim) {
+            return None;
+        }
+        self.witnesses.insert(peer);
+
+        let peer_number = find_claim(peer)?.number;
+        let merge = self.merges.get_mut(&(epoch, peer)).filter(|merge| merge.cursor == request.cursor)?;
+        if std::mem::replace(&mut merge.peer_number, peer_number) != peer_number && merge.cursor != 0 {
+            *merge = Merge { full_page_count: merge.full_page_count, ..Merge::default() };
+            return None;
+        }
+        merge.cursor = page.next_cursor;
+        if !page.is_last {
+            merge.full_page_count += 1;
+            merge.next_request_time = Duration::ZERO;
+            self.send_request(context, peer, epoch);
+            return Some(None);
+        }
+        merge.next_request_time = context.uptime + POLL_INTERVAL;
+        let recovered_groups = page.recovered_groups.iter().copied().take(VALIDATOR_GROUP_SIZE).collect();
+        Some(Some(Answer { peer, epoch, own_number: own_claim.number, peer_number, recovered_groups }))
+    }
+
+    /// Counts an answer whose records are on disk, and marks the groups that it completes.
+    pub fn count_answer(&mut self, own_id: RelayId, chain: &Chain, answer: Answer) {
+        let epoch = answer.epoch;
+        let (Some(merge), Ok(roster)) = (self.merges.get_mut(&(epoch, answer.peer)), chain.get_roster(epoch)) else {
+            return;
+        };
+        merge.answer = Some(answer);
+        for group in roster.list_groups_of(own_id, VALIDATOR_GROUP_SIZE) {
+            let answers: Vec<&Answer> = (group.ids())
+                .filter_map(|peer| self.merges.get(&(epoch, peer))?.answer.as_ref())
+                .filter(|answer| answer.own_number == self.incarnations.get_number(own_id))
+                .filter(|answer| answer.peer_number == self.incarnations.get_number(answer.peer))
+                .collect();
+            let recovered_peers =
+                answers.iter().filter(|answer| answer.recovered_groups.contains(&(group.position() as u32)));
+            if recovered_peers.count() >= group.merge_quorum() || answers.len() == group.size() - 1 {
+                self.recovered.insert((epoch, group.position()));
+            }
+        }
+    }
+}
