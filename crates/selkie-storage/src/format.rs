@@ -91,7 +91,7 @@ fn compute_checksum(location: Location, record: &[u8]) -> u32 {
 }
 
 /// Decodes a segment's records through a read-ahead buffer.
-pub(crate) struct SegmentReader<'a> {
+pub struct SegmentReader<'a> {
     disk: &'a dyn Disk,
     segment: SegmentId,
     file_name: String,
@@ -105,6 +105,16 @@ impl<'a> SegmentReader<'a> {
     pub(crate) fn new(disk: &'a dyn Disk, segment: SegmentId, file_bytes: u64, read_ahead_bytes: usize) -> Self {
         let file_name = segment.to_string();
         Self { disk, segment, file_name, file_bytes, read_ahead_bytes, buffer: Bytes::new(), buffer_offset: 0 }
+    }
+
+    /// Returns whether the segment is missing or has no bytes.
+    pub fn is_empty(&self) -> bool {
+        self.file_bytes == 0
+    }
+
+    /// Returns the record at `location`.
+    pub fn read(&mut self, location: Location) -> Result<Bytes, StorageError> {
+        self.read_record(location)?.ok_or(StorageError::Corrupt { segment: self.segment, offset: location.0 })
     }
 
     /// Returns whether the file header is intact. A header of another version is an error.

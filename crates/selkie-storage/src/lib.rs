@@ -24,6 +24,6 @@ mod storage;
 pub use disk::Disk;
 pub use error::StorageError;
 pub use file_disk::FileDisk;
-pub use format::{Location, MAX_RECORD_BYTES, SegmentId};
+pub use format::{Location, MAX_RECORD_BYTES, SegmentId, SegmentReader};
 pub use memory_disk::{DiskFault, MemoryDisk};
 pub use storage::Storage;

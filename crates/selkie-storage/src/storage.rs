@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::format::{SegmentReader, encode_records, parse_file_name};
 use crate::{Disk, FileDisk, Location, SegmentId, StorageError};
@@ -16,7 +16,7 @@ const TEMPORARY_SUFFIX: &str = ".tmp";
 
 /// The segments of one data directory. Clones share their state, and any thread may call any method.
 ///
-/// Writes and scans of one segment run one at a time. [`Storage::read`] never waits for them.
+/// Writes and scans of one segment run one at a time. Reads never wait for an append or a scan.
 #[derive(Clone)]
 pub struct Storage {
     shared: Arc<Shared>,
@@ -34,6 +34,8 @@ struct Segment {
     /// The file's length until the first scan, then the length of its intact records.
     length: AtomicU64,
     state: Mutex<SegmentState>,
+    /// Shared by readers, and held exclusively while the file is renamed over or removed.
+    file_lock: RwLock<()>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -54,7 +56,8 @@ impl Storage {
         for (name, length) in disk.list_files().map_err(StorageError::List)? {
             if parse_file_name(&name).is_some() {
                 used_bytes += length;
-                let segment = Segment { length: length.into(), state: SegmentState::Unscanned.into() };
+                let segment =
+                    Segment { length: length.into(), state: SegmentState::Unscanned.into(), ..Segment::default() };
                 segments.insert(name, Arc::new(segment));
             } else if name.strip_suffix(TEMPORARY_SUFFIX).and_then(parse_file_name).is_some() {
                 remove_temporary_file(&*disk, &name);
@@ -137,6 +140,7 @@ impl Storage {
             remove_temporary_file(disk, &temporary_name);
             return Err(segment.wrap_error()(error));
         }
+        let _file_lock = entry.file_lock.write();
         if let Err(error) = disk.rename(&temporary_name, &name) {
             // Either file may now have the name. The next scan finds the true length.
             if entry.length.load(Relaxed) > 0 {
@@ -159,8 +163,11 @@ impl Storage {
 
     /// Calls `visit` with each record in order. If the scan succeeds, all of them are durable.
     ///
-    /// The segment ends at its first damaged record. Records share 256 KiB read buffers, so copy any that you keep for
-    /// long. `visit` must not write to or scan the same segment.
+    /// The segment ends at its first damaged record. Damage to records that this process has seen intact is reported
+    /// once, as [`StorageError::Corrupt`].
+    ///
+    /// Records share 256 KiB read buffers, so copy any that you keep for long.
+    /// `visit` must not write to or scan the same segment.
     pub fn scan_with(&self, segment: SegmentId, visit: impl FnMut(Location, Bytes)) -> Result<(), StorageError> {
         match self.get_segment(segment) {
             Some(entry) => self.scan_locked(segment, &entry, &mut entry.state.lock(), visit),
@@ -170,9 +177,16 @@ impl Storage {
 
     /// Returns the record at `location`.
     pub fn read(&self, segment: SegmentId, location: Location) -> Result<Bytes, StorageError> {
-        SegmentReader::new(&*self.shared.disk, segment, self.get_length(segment), RECORD_READ_AHEAD_BYTES)
-            .read_record(location)?
-            .ok_or(StorageError::Corrupt { segment, offset: location.0 })
+        self.read_with(segment, |reader| reader.read(location))
+    }
+
+    /// Calls `read` with a reader that sees one version of the segment, even if another thread replaces it.
+    ///
+    /// `read` must not replace, remove or open a second reader on the same segment.
+    pub fn read_with<T>(&self, segment: SegmentId, read: impl FnOnce(&mut SegmentReader) -> T) -> T {
+        let entry = self.get_segment(segment).unwrap_or_default();
+        let _file_lock = entry.file_lock.read();
+        read(&mut SegmentReader::new(&*self.shared.disk, segment, entry.length.load(Relaxed), RECORD_READ_AHEAD_BYTES))
     }
 
     /// Returns the segment's length in bytes, or 0 if it is missing. It does not touch the disk.
@@ -194,6 +208,7 @@ impl Storage {
         let Some(entry) = self.get_segment(segment) else { return Ok(()) };
         let name = segment.to_string();
         let mut state = entry.state.lock();
+        let _file_lock = entry.file_lock.write();
         *state = SegmentState::DirtyTail;
         self.set_length(&entry, 0);
         self.shared.disk.remove(&name).map_err(segment.wrap_error())?;
@@ -225,8 +240,12 @@ impl Storage {
             }
         }
         if *state != SegmentState::Unscanned {
+            if end.0 == length {
+                return Ok(());
+            }
             // These bytes were intact once, so this is damage and not a torn write.
-            return if end.0 == length { Ok(()) } else { Err(StorageError::Corrupt { segment, offset: end.0 }) };
+            *state = SegmentState::Unscanned;
+            return Err(StorageError::Corrupt { segment, offset: end.0 });
         }
         if end.0 < length {
             tracing::warn!(%segment, intact_bytes = end.0, file_bytes = length, "segment ends in a torn record");

@@ -121,6 +121,8 @@ fn damaged_record_is_an_error_and_never_data() {
     disk.write_at(FILE_NAME, 17, b"X").unwrap();
     assert!(matches!(storage.read(SEGMENT, Location::FIRST), Err(StorageError::Corrupt { offset: 8, .. })));
     assert!(matches!(storage.scan(SEGMENT), Err(StorageError::Corrupt { offset: 8, .. })));
+    storage.append(SEGMENT, ["new"]).unwrap();
+    assert_eq!(scan_text(&storage), ["new"]);
 }
 
 #[test]
