@@ -4,11 +4,13 @@
 mod batch_signature;
 mod certificate;
 mod checkpoint;
+mod custody;
 mod directory;
 mod envelope;
 mod evidence;
 mod hash;
 mod keys;
+mod limits;
 mod network;
 mod placement;
 mod rate_limit;
@@ -35,6 +37,7 @@ pub use envelope::{
 pub use evidence::Evidence;
 pub use hash::{Hash, hash_bytes, hash_parts, split_chunks, to_array};
 pub use keys::{PublicKey, RelayId, RelayKeys};
+pub use limits::{COMPLETE_STORE_QUORUM, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MAX_SUBSCRIBE_TAGS};
 pub use network::{
     IssuerSection, NETWORK_FILE_VERSION, Network, NetworkError, NetworkFile, NetworkId, PROOF_SYSTEM, Parameters,
     ProofSection, RelaySection,

@@ -1,0 +1,89 @@
+//! Which relays keep a sealed epoch's messages after some of its stores have left the network.
+
+use std::sync::Arc;
+
+use crate::hash::take_prefix;
+use crate::{Directory, Epoch, Group, RelayInfo, TagPrefix, hash_parts};
+
+impl Directory {
+    /// The relays that hold the messages of `prefix` in `epoch`, as of `current_epoch`. Readers ask these.
+    pub fn get_custodians(&self, epoch: Epoch, prefix: TagPrefix, current_epoch: Epoch) -> Vec<&Arc<RelayInfo>> {
+        let group = self.get_roster(epoch).map(|roster| roster.get_stores(prefix));
+        group.map_or_else(Vec::new, |group| self.get_group_custodians(epoch, group, current_epoch))
+    }
+
+    /// The members of `group`, with each one that has left by `current_epoch` replaced by its successor.
+    ///
+    /// Departures apply in order of `end_epoch`, then of group index. A successor comes from the first roster without
+    /// the departed relay, so later joins move no data. It is the first relay that is not yet a custodian, clockwise
+    /// from a position that depends on the epoch and group; one departure therefore spreads its repair over all relays.
+    pub fn get_group_custodians<'a>(
+        &'a self,
+        epoch: Epoch,
+        group: Group<'a>,
+        current_epoch: Epoch,
+    ) -> Vec<&'a Arc<RelayInfo>> {
+        let mut custodians: Vec<_> = group.members().collect();
+        loop {
+            let departures = custodians.iter().enumerate().filter_map(|(index, relay)| Some((relay.end_epoch?, index)));
+            let Some((end_epoch, index)) = departures.min().filter(|&(end_epoch, _)| end_epoch <= current_epoch) else {
+                return custodians;
+            };
+            let seed = [epoch.0, group.position() as u64, custodians[index].id.0.into()].map(u64::to_le_bytes);
+            let draw = u64::from_le_bytes(take_prefix(&hash_parts("selkie successor v1", &[seed.as_flattened()])));
+            let ring = self.get_roster(end_epoch).map_or(&[][..], |roster| roster.relays());
+            let (before, after) = ring.split_at(draw.checked_rem(ring.len() as u64).unwrap_or(0) as usize);
+            match after.iter().chain(before).find(|relay| custodians.iter().all(|other| other.id != relay.id)) {
+                Some(successor) => custodians[index] = successor,
+                None => drop(custodians.remove(index)),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use prost::Message;
+
+    use super::*;
+    use crate::testing::TestNetwork;
+    use crate::{RelayId, wire};
+
+    /// Relay `index` is active from `first_epoch` until `end_epoch`, for each `(index, first_epoch, end_epoch)`.
+    fn make_directory(relay_count: usize, changes: &[(usize, u64, Option<u64>)]) -> Directory {
+        let network = TestNetwork::new(relay_count).network;
+        let mut relays: Vec<_> = network.genesis.relays().map(|relay| relay.to_wire()).collect();
+        for &(index, first_epoch, end_epoch) in changes {
+            (relays[index].first_epoch, relays[index].end_epoch) = (first_epoch, end_epoch);
+        }
+        Directory::decode(&network, wire::Directory { relays, handovers: Vec::new() }.encode_to_vec().into()).unwrap()
+    }
+
+    fn list_custodians(directory: &Directory, key: u8, current_epoch: u64) -> BTreeSet<RelayId> {
+        let custodians = directory.get_custodians(Epoch(5), [key; 8].into(), Epoch(current_epoch));
+        custodians.iter().map(|relay| relay.id).collect()
+    }
+
+    #[test]
+    fn departures_keep_seven_active_custodians_and_joins_move_nothing() {
+        let directory = make_directory(12, &[(0, 0, Some(10)), (1, 0, Some(10)), (2, 0, Some(20)), (3, 30, None)]);
+        for key in 0..50 {
+            let mut previous = list_custodians(&directory, key, 5);
+            for current_epoch in 6..40 {
+                let is_active = |id: &RelayId| directory.get_relay(*id).unwrap().is_active(Epoch(current_epoch));
+                let custodians = list_custodians(&directory, key, current_epoch);
+                assert_eq!(custodians.iter().filter(|id| is_active(id)).count(), 7);
+                assert!(previous.difference(&custodians).all(|id| !is_active(id)));
+                previous = custodians;
+            }
+        }
+    }
+
+    #[test]
+    fn group_shrinks_when_no_successor_exists() {
+        let directory = make_directory(7, &[(0, 0, Some(10))]);
+        assert_eq!(list_custodians(&directory, 1, 10).len(), 6);
+    }
+}

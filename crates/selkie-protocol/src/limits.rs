@@ -1,0 +1,10 @@
+//! The limits of Subscribe and Read requests. Relays refuse anything larger as malformed.
+
+/// Tags in one Subscribe, padding included.
+pub const MAX_SUBSCRIBE_TAGS: usize = 1024;
+/// Prefixes in one Read, over all its epochs.
+pub const MAX_READ_PREFIXES: usize = 32_768;
+/// Entries of `known_ids` in one Subscribe or Read.
+pub const MAX_KNOWN_IDS: usize = 16_384;
+/// Complete stores that a reader must hear from, so that one liar hides nothing.
+pub const COMPLETE_STORE_QUORUM: usize = 2;
