@@ -79,6 +79,11 @@ impl Peers {
         self.linked.iter().filter(|(_, peer)| peer.is_reachable).map(|(&relay_id, _)| relay_id)
     }
 
+    /// The other relays that answer pings, with their last heartbeats.
+    pub fn list_heartbeats(&self) -> impl Iterator<Item = (RelayId, &wire::Heartbeat)> {
+        self.linked.iter().filter(|(_, peer)| peer.is_reachable).map(|(&relay_id, peer)| (relay_id, &peer.heartbeat))
+    }
+
     /// The last heartbeat of `relay_id`, if it is reachable.
     pub fn get_heartbeat(&self, relay_id: RelayId) -> Option<&wire::Heartbeat> {
         if relay_id == self.own_id {

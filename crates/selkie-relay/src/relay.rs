@@ -130,7 +130,7 @@ impl Relay {
             }
             Event::LinkDown(peer) => {
                 self.context.peers.handle_link_down(peer);
-                self.chain.handle_link_down(&mut self.context, peer);
+                self.chain.handle_link_down(peer);
                 self.for_each_role(|role, context, chain| role.handle_link_down(context, chain, peer));
                 self.for_each_role(|role, context, chain| role.handle_unreachable(context, chain, peer));
             }
@@ -207,12 +207,10 @@ impl Relay {
         match body {
             Body::Ping(heartbeat) => {
                 context.peers.handle_ping(peer, heartbeat);
-                chain.handle_peer_height(context, peer, heartbeat.chain_height);
                 self.context.send(peer, Body::Pong(self.make_heartbeat(heartbeat.sequence)));
             }
             Body::Pong(heartbeat) => {
                 context.peers.handle_pong(peer, heartbeat, context.uptime);
-                chain.handle_peer_height(context, peer, heartbeat.chain_height);
             }
             Body::StreamOpen(open) => self.handle_request(peer, open),
             Body::StreamCancel(wire::StreamCancel { stream_id }) => {
@@ -278,7 +276,8 @@ impl Relay {
     fn handle_request(&mut self, proxy: RelayId, open: wire::StreamOpen) {
         let (context, chain) = (&mut self.context, &mut self.chain);
         let key = StreamKey { proxy, stream_id: open.stream_id };
-        let request = SealedRequest { key, kind: open.kind(), arrival_time: context.uptime, sealed: open.sealed };
+        let (kind, is_from_member) = (open.kind(), open.is_from_member);
+        let request = SealedRequest { key, kind, arrival_time: context.uptime, sealed: open.sealed, is_from_member };
         match request.kind {
             RequestKind::Publish => self.coordinator.handle_request(context, request),
             RequestKind::Subscribe => self.fanout.handle_request(context, chain, request),

@@ -35,6 +35,8 @@ pub(crate) struct SealedRequest {
     /// The uptime at which it arrived.
     pub arrival_time: Duration,
     pub sealed: Bytes,
+    /// The proxy's claim, for a request that needs no admission.
+    pub is_from_member: bool,
 }
 
 impl SealedRequest {

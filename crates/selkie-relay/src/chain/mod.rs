@@ -1,57 +1,253 @@
-//! Follows the registry's checkpoints.
-#![allow(unused)]
-use crate::context::Context;
-use crate::role::Role;
-use crate::stream::SealedRequest;
-use selkie_protocol::*;
-use selkie_rln::*;
-use selkie_storage::{Storage, StorageError};
+//! A relay's view of the registry: the checkpoint chain, what follows from it, and the ways to reach the replicas.
+
+mod blocklist;
+mod broadcast;
+mod bucket_cache;
+mod calls;
+mod evidence_pool;
+mod follower;
+mod gateway;
+mod history;
+mod leaf_log;
+mod ledger;
+mod log_writer;
+mod nodes;
+mod paging;
+mod request_queue;
+mod tree_service;
+
 use std::sync::Arc;
-pub(crate) enum Completion {}
-pub(crate) struct Chain(Arc<Directory>);
+
+use selkie_protocol::wire::{chain_message::Body, peer_frame, registry_message};
+use selkie_protocol::{
+    Directory, Epoch, Evidence, Rejection, RejectionCode, RelayId, RequestKind, Roster, Timestamp, wire,
+};
+use selkie_rln::{MerkleRoot, Nullifier};
+use selkie_storage::{Storage, StorageError};
+
+use self::blocklist::{Blocklist, HashedBatch, OffenderId};
+use self::bucket_cache::BucketLeaves;
+use self::evidence_pool::EvidencePool;
+use self::follower::{Follower, list_peers_above};
+use self::gateway::Gateway;
+use self::ledger::Ledger;
+use self::tree_service::TreeService;
+use crate::Lane;
+use crate::context::Context;
+use crate::stream::SealedRequest;
+
+/// A relay that has caught up may trail its peers by this many checkpoints, which are normally on their way to it.
+const MAX_LAG_HEIGHT: u64 = 2;
+/// A relay compares its height with at least this many peers before it first votes.
+const MIN_COMPARED_PEER_COUNT: usize = 2;
+
+pub(crate) enum Completion {
+    ChainWrite { height: u64, is_written: bool },
+    EvidenceWrite { is_written: bool },
+    Hashing(HashedBatch),
+    BucketVerification { bucket_index: u32, bucket: Option<BucketLeaves> },
+}
+
+pub(crate) struct Chain {
+    follower: Follower,
+    blocklist: Blocklist,
+    evidence: EvidencePool,
+    trees: TreeService,
+    gateway: Gateway,
+    is_caught_up: bool,
+    blocked_admissions: Vec<Nullifier>,
+}
+
 impl Chain {
     pub fn load(context: &mut Context, storage: &Storage) -> Result<Self, StorageError> {
-        todo!()
+        let mut follower = Follower::load(&context.network, storage)?;
+        let mut blocklist = Blocklist::new(context.network.id, context.id);
+        for checkpoint in follower.take_slashings() {
+            checkpoint.slashed_secrets.iter().for_each(|secret| blocklist.add_slashing(secret, checkpoint.time));
+        }
+        Ok(Self {
+            evidence: EvidencePool::load(context, storage, &mut blocklist)?,
+            follower,
+            blocklist,
+            trees: TreeService::new(),
+            gateway: Gateway::new(&context.network),
+            is_caught_up: false,
+            blocked_admissions: Vec::new(),
+        })
     }
+
+    /// The height of the newest checkpoint, or 0.
     pub fn get_height(&self) -> u64 {
-        todo!()
+        self.follower.get_height()
     }
+
+    /// The newest directory, or that of the network file.
     pub fn get_directory(&self) -> &Arc<Directory> {
-        todo!()
+        self.follower.get_directory()
     }
+
     /// The newest checkpoint, which names [`Chain::get_directory`].
     pub fn get_signed_head(&self) -> Option<&wire::SignedCheckpoint> {
-        todo!()
+        self.follower.ledger().map(Ledger::signed_checkpoint)
     }
+
+    /// The roster of `epoch`, if a checkpoint has fixed it.
     pub fn get_roster(&self, epoch: Epoch) -> Result<&Arc<Roster>, Rejection> {
-        todo!()
+        let ledger = self.get_ledger()?;
+        ledger.directory().get_leased_roster(ledger.checkpoint(), epoch)
     }
+
+    /// Whether the root window and the blocklist are as current as the reachable peers'.
     pub fn is_caught_up(&self) -> bool {
-        todo!()
+        self.is_caught_up
     }
+
+    /// Accepts the root of `epoch` and every later one.
     pub fn check_root(&self, epoch: Epoch, root: &MerkleRoot) -> Result<(), Rejection> {
-        todo!()
+        self.get_ledger()?.history.check_root(epoch, root)
     }
+
+    /// Accepts every root of the last 24 hours.
     pub fn check_admission_root(&self, now: Timestamp, root: &MerkleRoot) -> Result<(), Rejection> {
-        todo!()
+        self.get_ledger()?.history.check_admission_root(now, root)
     }
+
+    /// Whether `nullifier` is an offender's in `epoch`, which must be open.
     pub fn is_blocked(&self, epoch: Epoch, nullifier: &Nullifier) -> bool {
-        todo!()
+        self.blocklist.contains_message_nullifier(epoch, nullifier)
     }
+
+    /// Whether `nullifier` admits an offender to this relay in the previous, the current or the next hour.
     pub fn is_admission_blocked(&self, nullifier: &Nullifier) -> bool {
-        todo!()
+        self.blocklist.contains_admission_nullifier(nullifier)
     }
+
+    /// Takes the admission nullifiers that have been blocked since the last call.
     pub fn take_blocked_admissions(&mut self) -> Vec<Nullifier> {
-        todo!()
+        std::mem::take(&mut self.blocked_admissions)
     }
+
     /// The validator has checked that the secret reproduces the nullifier of the two shares.
-    pub fn report_evidence(&mut self, context: &mut Context, evidence: Evidence) {}
-    pub fn handle_tick(&mut self, context: &mut Context) {}
-    pub fn flush(&mut self, context: &mut Context) {}
-    pub fn handle_link_up(&mut self, context: &mut Context, peer: RelayId) {}
-    pub fn handle_link_down(&mut self, context: &mut Context, peer: RelayId) {}
-    pub fn handle_peer_height(&mut self, context: &mut Context, peer: RelayId, height: u64) {}
-    pub fn handle_message(&mut self, context: &mut Context, peer: RelayId, message: wire::ChainMessage) {}
-    pub fn handle_request(&mut self, context: &mut Context, request: SealedRequest) {}
-    pub fn handle_completion(&mut self, context: &mut Context, completion: Completion) {}
+    pub fn report_evidence(&mut self, context: &mut Context, evidence: Evidence) {
+        self.evidence.report_evidence(context, &mut self.blocklist, &evidence);
+    }
+
+    pub fn handle_link_up(&mut self, context: &mut Context, peer: RelayId) {
+        self.follower.handle_link_up(context, peer);
+    }
+
+    pub fn handle_link_down(&mut self, peer: RelayId) {
+        self.evidence.handle_link_down(peer);
+    }
+
+    pub fn handle_request(&mut self, context: &mut Context, request: SealedRequest) {
+        match (request.kind, self.get_ledger()) {
+            (RequestKind::Registry, _) => self.gateway.handle_request(context, request),
+            (_, Ok(_)) => self.trees.handle_request(context, request),
+            (_, Err(rejection)) => request.refuse(context, rejection),
+        }
+    }
+
+    pub fn handle_message(&mut self, context: &mut Context, peer: RelayId, message: wire::ChainMessage) {
+        if let Some(Err(error)) = message.body.map(|body| self.dispatch_message(context, peer, body)) {
+            tracing::debug!(%peer, %error, "refused chain message");
+        }
+        for checkpoint in self.follower.take_slashings() {
+            for secret in &checkpoint.slashed_secrets {
+                self.blocklist.add_slashing(secret, checkpoint.time);
+                self.evidence.remove_report(OffenderId::derive(secret));
+            }
+        }
+    }
+
+    fn dispatch_message(&mut self, context: &mut Context, peer: RelayId, body: Body) -> Result<(), Rejection> {
+        match body {
+            Body::Update(update) => self.follower.handle_update(context, peer, update),
+            Body::Snapshot(snapshot) => {
+                self.follower.handle_page(context, peer, wire::ChainPage { snapshot: Some(snapshot), updates: vec![] });
+            }
+            Body::Page(page) => self.follower.handle_page(context, peer, page),
+            Body::History(history) => self.follower.handle_history(context, history),
+            Body::GetUpdatesAfter(height) => self.follower.serve_updates(context, peer, height),
+            Body::GetHistoryBefore(height) => self.follower.serve_history(context, peer, height),
+            Body::Call(call) => self.trees.handle_call(context, self.follower.ledger_mut(), peer, call),
+            Body::Reply(reply) => {
+                self.gateway.handle_reply(context, peer, &reply);
+                self.evidence.handle_reply(context, peer, &reply);
+                self.trees.cache.handle_reply(context, peer, &reply);
+            }
+            Body::Evidence(wire::EvidenceReports { reports }) => {
+                self.evidence.handle_reports(context, self.follower.get_directory(), &mut self.blocklist, &reports)?;
+            }
+            Body::GetEvidence(request) => self.evidence.serve_pull(context, peer, &request)?,
+        }
+        Ok(())
+    }
+
+    pub fn handle_completion(&mut self, context: &mut Context, completion: Completion) {
+        match completion {
+            Completion::ChainWrite { height, is_written } => self.follower.finish_write(context, height, is_written),
+            Completion::EvidenceWrite { is_written } => self.evidence.finish_write(context, is_written),
+            Completion::Hashing(batch) => self.blocked_admissions.extend(self.blocklist.finish_batch(batch)),
+            Completion::BucketVerification { bucket_index, bucket } => {
+                self.trees.cache.finish_verification(context, bucket_index, bucket);
+            }
+        }
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        let head_time = self.follower.ledger().map(|ledger| ledger.checkpoint().time).unwrap_or_default();
+        self.follower.handle_tick(context);
+        if context.is_clock_checked {
+            self.blocklist.advance_time(context.now);
+        }
+        self.evidence.handle_tick(context, self.follower.get_directory(), &mut self.blocklist, head_time);
+        self.trees.handle_tick(context);
+        self.gateway.handle_tick(context);
+        self.is_caught_up = self.judge_caught_up(context);
+    }
+
+    pub fn flush(&mut self, context: &mut Context) {
+        if let Some(batch) = self.blocklist.start_batch() {
+            context.spawn(Lane::Chain, |_| Completion::Hashing(batch.compute_nullifiers()));
+        }
+        self.follower.start_write(context);
+        self.evidence.start_write(context);
+        self.gateway.flush(context, self.follower.get_directory());
+        if let Some(ledger) = self.follower.ledger_mut() {
+            self.trees.flush(context, ledger);
+        }
+    }
+
+    /// Heights in heartbeats are unproven, so it takes over a third of the reachable peers to hold a relay back. Liars
+    /// are at most one in a group of seven.
+    fn judge_caught_up(&self, context: &Context) -> bool {
+        let peer_count = context.peers.list_reachable().count();
+        let is_behind = |height| list_peers_above(context, height).count() > (peer_count / 3).max(1);
+        if self.is_caught_up {
+            !is_behind(self.get_height() + MAX_LAG_HEIGHT)
+        } else {
+            self.get_height() > 0
+                && context.is_clock_checked
+                && peer_count >= MIN_COMPARED_PEER_COUNT
+                && !is_behind(self.get_height())
+                && !self.blocklist.has_slashing_backlog()
+        }
+    }
+
+    fn get_ledger(&self) -> Result<&Ledger, Rejection> {
+        self.follower.ledger().ok_or_else(refuse_without_checkpoint)
+    }
+}
+
+fn refuse_without_checkpoint() -> Rejection {
+    Rejection::new(RejectionCode::NotReady, "this relay has no checkpoint yet")
+}
+
+fn send_chain_message(context: &mut Context, peer: RelayId, body: Body) {
+    context.send(peer, peer_frame::Body::Chain(wire::ChainMessage { body: Some(body) }));
+}
+
+fn send_registry_message(context: &mut Context, replica: RelayId, body: registry_message::Body) {
+    context.send(replica, peer_frame::Body::Registry(wire::RegistryMessage { body: Some(body) }));
 }

@@ -1,0 +1,179 @@
+//! Verified buckets of the membership tree, fetched on demand and kept current with the leaf log.
+//!
+//! Each bucket has one *home* relay, which fetches it from a replica. Other relays fetch it from there, so the
+//! replicas serve a bucket about once however many phones ask for it.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+
+use bytes::Bytes;
+use lru::LruCache;
+use selkie_protocol::wire::{registry_request, registry_response};
+use selkie_protocol::{RelayId, wire};
+use selkie_rln::{BUCKET_LEAF_COUNT, Bucket, TreeNode};
+
+use super::Completion;
+use super::calls::{Calls, Target, list_replicas};
+use super::leaf_log::LeafLog;
+use super::ledger::Ledger;
+use super::nodes::{decode_nodes, encode_nodes};
+use crate::Lane;
+use crate::context::Context;
+
+/// 32 MiB: every bucket of a million members.
+const MAX_CACHED_COUNT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+/// How many ticks a bucket from a source that is ahead on the chain waits for its checkpoint.
+const MAX_AHEAD_TICK_COUNT: u32 = 60;
+
+/// A bucket's leaves at one height, without trailing empty ones.
+pub struct BucketLeaves {
+    height: u64,
+    leaves: Vec<TreeNode>,
+}
+
+impl BucketLeaves {
+    /// Returns `None`, and changes nothing, if the log does not cover the heights in between.
+    fn move_to_height(&mut self, leaf_log: &LeafLog, bucket_index: u32, height: u64) -> Option<()> {
+        for (leaf_index, value) in leaf_log.compute_difference(bucket_index, self.height, height)? {
+            let offset = (leaf_index % BUCKET_LEAF_COUNT) as usize;
+            self.leaves.resize(self.leaves.len().max(offset + 1), TreeNode::EMPTY_LEAF);
+            self.leaves[offset] = value;
+        }
+        while self.leaves.pop_if(|leaf| *leaf == TreeNode::EMPTY_LEAF).is_some() {}
+        self.height = height;
+        Some(())
+    }
+}
+
+struct Fetch {
+    /// The targets that have not given a wrong answer.
+    targets: Vec<Target>,
+    /// Who gave the answer that is being checked.
+    source: Option<RelayId>,
+    /// An answer that has not been checked, and for how many ticks it has waited.
+    answer: Option<(BucketLeaves, u32)>,
+}
+
+pub struct BucketCache {
+    buckets: LruCache<u32, BucketLeaves>,
+    fetches: BTreeMap<u32, Fetch>,
+    calls: Calls<u32>,
+    /// Buckets whose fetch has ended, with or without success.
+    finished: Vec<u32>,
+}
+
+impl BucketCache {
+    pub fn new() -> Self {
+        let buckets = LruCache::new(MAX_CACHED_COUNT);
+        Self { buckets, fetches: BTreeMap::new(), calls: Calls::new(), finished: Vec::new() }
+    }
+
+    /// The encoded leaves of a cached bucket at `height`.
+    pub fn get_leaves(&mut self, leaf_log: &LeafLog, bucket_index: u32, height: u64) -> Option<Bytes> {
+        let bucket = self.buckets.get_mut(&bucket_index)?;
+        bucket.move_to_height(leaf_log, bucket_index, height)?;
+        Some(encode_nodes(&bucket.leaves))
+    }
+
+    pub fn is_fetching(&self, bucket_index: u32) -> bool {
+        self.fetches.contains_key(&bucket_index)
+    }
+
+    /// Fetches a bucket from a replica, or first from its home relay if `uses_home` is set.
+    pub fn start_fetch(&mut self, context: &mut Context, ledger: &Ledger, bucket_index: u32, uses_home: bool) {
+        let roster = ledger.directory().get_roster(context.now.epoch()).filter(|_| uses_home);
+        let home = roster.map(|roster| roster.relays()[bucket_index as usize % roster.relays().len()].id);
+        let mut targets = Vec::from_iter(home.filter(|&home| home != context.id).map(Target::Cache));
+        targets.extend(list_replicas(context, ledger.directory()));
+        self.fetches.insert(bucket_index, Fetch { targets, source: None, answer: None });
+        self.call_remaining_targets(context, bucket_index);
+    }
+
+    fn call_remaining_targets(&mut self, context: &mut Context, bucket_index: u32) {
+        let Some(fetch) = self.fetches.get_mut(&bucket_index) else { return };
+        fetch.targets.retain(|target| Some(target.relay_id()) != fetch.source);
+        let request = registry_request::Body::GetBucket(wire::GetBucket { bucket_index });
+        self.calls.start_call(context, bucket_index, request, fetch.targets.clone());
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, peer: RelayId, reply: &wire::RegistryReply) {
+        self.calls.handle_reply(context, peer, reply);
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.calls.handle_tick(context);
+        self.fetches
+            .values_mut()
+            .filter_map(|fetch| fetch.answer.as_mut())
+            .for_each(|(_, tick_count)| *tick_count += 1);
+    }
+
+    /// Advances the fetches, and returns the buckets whose fetch has ended.
+    pub fn flush(&mut self, context: &mut Context, ledger: &mut Ledger) -> Vec<u32> {
+        while let Some((bucket_index, outcome)) = self.calls.poll_finished() {
+            match outcome {
+                Ok((source, body)) => self.handle_answer(context, bucket_index, source, body),
+                Err(_) => self.end_fetch(bucket_index),
+            }
+        }
+        let height = ledger.checkpoint().height;
+        let is_due = |(bucket, tick_count): &mut (BucketLeaves, u32)| {
+            bucket.height <= height || *tick_count > MAX_AHEAD_TICK_COUNT
+        };
+        let answers =
+            self.fetches.iter_mut().filter_map(|(&index, fetch)| Some((index, fetch.answer.take_if(is_due)?.0)));
+        for (bucket_index, bucket) in answers.collect::<Vec<_>>() {
+            if start_verification(context, ledger, bucket_index, bucket).is_none() {
+                self.call_remaining_targets(context, bucket_index);
+            }
+        }
+        std::mem::take(&mut self.finished)
+    }
+
+    fn handle_answer(
+        &mut self,
+        context: &mut Context,
+        bucket_index: u32,
+        source: RelayId,
+        body: registry_response::Body,
+    ) {
+        let Some(fetch) = self.fetches.get_mut(&bucket_index) else { return };
+        fetch.source = Some(source);
+        if let registry_response::Body::Bucket(wire::Bucket { height, leaves, .. }) = body
+            && let Ok(leaves) = decode_nodes("leaves", &leaves)
+        {
+            fetch.answer = Some((BucketLeaves { height, leaves }, 0));
+        } else {
+            self.call_remaining_targets(context, bucket_index);
+        }
+    }
+
+    /// `bucket` is `None` if the leaves do not hash to the bucket's root.
+    pub fn finish_verification(&mut self, context: &mut Context, bucket_index: u32, bucket: Option<BucketLeaves>) {
+        let Some(bucket) = bucket else { return self.call_remaining_targets(context, bucket_index) };
+        self.buckets.put(bucket_index, bucket);
+        self.end_fetch(bucket_index);
+    }
+
+    fn end_fetch(&mut self, bucket_index: u32) {
+        self.fetches.remove(&bucket_index);
+        self.finished.push(bucket_index);
+    }
+}
+
+/// Moves `bucket` to the head and hashes it off the core thread. Returns `None` if it cannot be moved.
+fn start_verification(
+    context: &mut Context,
+    ledger: &mut Ledger,
+    bucket_index: u32,
+    mut bucket: BucketLeaves,
+) -> Option<()> {
+    let height = Some(ledger.checkpoint().height).filter(|&height| bucket.height <= height)?;
+    bucket.move_to_height(&ledger.leaf_log, bucket_index, height)?;
+    let expected_root = ledger.get_hashed_head().tree.get_bucket_root(bucket_index).ok()?;
+    context.spawn(Lane::Reads, move |_| {
+        let is_valid = Bucket::from_leaves(&bucket.leaves).is_ok_and(|hashed| hashed.get_root() == expected_root);
+        Completion::BucketVerification { bucket_index, bucket: is_valid.then_some(bucket) }
+    });
+    Some(())
+}

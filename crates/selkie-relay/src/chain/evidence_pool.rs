@@ -1,0 +1,327 @@
+//! Evidence that no checkpoint has acted on yet.
+//!
+//! The relay that finds two shares, the *origin*, stores the evidence, sends it to every relay that is or becomes
+//! reachable, and submits it to the registry. In case the origin fails, relays also pull what they lack from random
+//! peers, and slowly submit what they hold.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use selkie_protocol::wire::{chain_message::Body, registry_request};
+use selkie_protocol::{
+    Directory, Evidence, Hash, NetworkId, Rejection, RejectionCode, RelayId, Timestamp, hash_parts, require_field,
+    split_chunks, wire,
+};
+use selkie_rln::IdentitySecret;
+use selkie_storage::{SegmentId, Storage, StorageError};
+
+use super::blocklist::{Blocklist, OffenderId};
+use super::calls::{Calls, Outcome, list_replicas};
+use super::log_writer::LogWriter;
+use super::{Completion, send_chain_message};
+use crate::context::Context;
+
+const SEGMENT: SegmentId = SegmentId { kind: "evidence", number: 0 };
+/// The most reports that one other relay can make this one hold.
+pub const MAX_REPORTS_PER_ORIGIN: usize = 2048;
+/// The limit for all other relays' reports together, and separately for this relay's own.
+const MAX_REPORT_COUNT: usize = 16_384;
+/// 54 KB per frame.
+const MAX_PAGE_REPORT_COUNT: usize = 256;
+/// Stretched by the same again for each [`IDS_PER_PULL_INTERVAL`] ids in the request, which bounds the bandwidth.
+const PULL_INTERVAL: Duration = Duration::from_millis(500);
+const IDS_PER_PULL_INTERVAL: usize = 1024;
+const MAX_CALL_COUNT: usize = 128;
+/// Before a report is submitted again. A checkpoint normally ends it sooner.
+const RESUBMIT_DELAY: Duration = Duration::from_secs(3);
+/// Another origin's report is submitted after one to two times this delay.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
+const TAKEOVER_INTERVAL: Duration = Duration::from_secs(1);
+/// The final answers of this many replicas settle a report, so that one liar cannot suppress it.
+const SETTLING_ANSWER_COUNT: usize = 2;
+/// A settled report is dropped once the chain has advanced this far, and so has passed the slashing if there was one.
+const SETTLED_LIFETIME: Duration = Duration::from_secs(600);
+
+struct Entry {
+    report: wire::EvidenceReport,
+    /// How many reports of the same origin were held before this one.
+    rank: usize,
+    answered_by: Vec<RelayId>,
+}
+
+impl Entry {
+    fn is_settled(&self) -> bool {
+        self.answered_by.len() >= SETTLING_ANSWER_COUNT
+    }
+}
+
+pub struct EvidencePool {
+    own_id: RelayId,
+    entries: BTreeMap<OffenderId, Entry>,
+    origin_counts: BTreeMap<RelayId, usize>,
+    writer: LogWriter<wire::EvidenceReport>,
+    /// This relay's own reports by sequence number, and how many of them each peer has been sent on its current link.
+    own_reports: BTreeMap<u64, OffenderId>,
+    own_report_count: u64,
+    sent_counts: BTreeMap<RelayId, u64>,
+    /// Due times of the submissions of own reports, and of others' reports.
+    submissions: BTreeSet<(Duration, OffenderId)>,
+    takeovers: BTreeSet<(Duration, OffenderId)>,
+    calls: Calls<OffenderId>,
+    settled: VecDeque<(Timestamp, OffenderId)>,
+    pull_time: Duration,
+    takeover_time: Duration,
+}
+
+impl EvidencePool {
+    /// Restores this relay's own reports, except those that `blocklist` shows to be done.
+    pub fn load(context: &mut Context, storage: &Storage, blocklist: &mut Blocklist) -> Result<Self, StorageError> {
+        let (writer, reports) = LogWriter::<wire::EvidenceReport>::open(storage, SEGMENT)?;
+        let mut pool = Self {
+            own_id: context.id,
+            entries: BTreeMap::new(),
+            origin_counts: BTreeMap::new(),
+            writer,
+            own_reports: BTreeMap::new(),
+            own_report_count: 0,
+            sent_counts: BTreeMap::new(),
+            submissions: BTreeSet::new(),
+            takeovers: BTreeSet::new(),
+            calls: Calls::new(),
+            settled: VecDeque::new(),
+            pull_time: Duration::ZERO,
+            takeover_time: Duration::ZERO,
+        };
+        for evidence in reports.iter().filter_map(|report| decode_evidence(report).ok()) {
+            pool.insert_own_report(context, blocklist, &evidence);
+        }
+        Ok(pool)
+    }
+
+    /// Takes evidence that this relay has found.
+    pub fn report_evidence(&mut self, context: &mut Context, blocklist: &mut Blocklist, evidence: &Evidence) {
+        if let Some(report) = self.insert_own_report(context, blocklist, evidence) {
+            self.writer.append_record(report);
+        }
+    }
+
+    fn insert_own_report(
+        &mut self,
+        context: &Context,
+        blocklist: &mut Blocklist,
+        evidence: &Evidence,
+    ) -> Option<wire::EvidenceReport> {
+        let id = OffenderId::derive(evidence.secret());
+        let is_reported = self.entries.get(&id).is_some_and(|entry| entry.report.origin == self.own_id.0);
+        if is_reported || blocklist.is_slashed(id) || self.count_reports(self.own_id) >= MAX_REPORT_COUNT {
+            return None;
+        }
+        let signature = context.keys.sign_digest(&hash_report(&context.network.id, evidence.secret()));
+        let report = wire::EvidenceReport { evidence: Some(evidence.to_wire()), origin: self.own_id.0, signature };
+        self.remove_report(id);
+        self.insert_report(blocklist, evidence.secret(), report.clone());
+        self.own_reports.insert(self.own_report_count, id);
+        self.own_report_count += 1;
+        self.submissions.insert((context.uptime, id));
+        Some(report)
+    }
+
+    pub fn handle_reports(
+        &mut self,
+        context: &mut Context,
+        directory: &Directory,
+        blocklist: &mut Blocklist,
+        reports: &[wire::EvidenceReport],
+    ) -> Result<(), Rejection> {
+        for report in reports.iter().take(MAX_PAGE_REPORT_COUNT) {
+            let Some(origin) = directory.get_relay(RelayId(report.origin)) else { continue };
+            let foreign_count = self.entries.len() - self.count_reports(self.own_id);
+            if self.count_reports(origin.id) >= MAX_REPORTS_PER_ORIGIN || foreign_count >= MAX_REPORT_COUNT {
+                continue;
+            }
+            let evidence = decode_evidence(report)?;
+            let id = OffenderId::derive(evidence.secret());
+            if self.entries.contains_key(&id) || blocklist.is_slashed(id) {
+                continue;
+            }
+            if !origin.public_key.has_signed(&hash_report(&context.network.id, evidence.secret()), &report.signature) {
+                return Err(Rejection::new(RejectionCode::BadCertificate, "the report is not signed by its origin"));
+            }
+            if origin.id == self.own_id {
+                self.report_evidence(context, blocklist, &evidence);
+                continue;
+            }
+            let (evidence_copy, signature) = (Some(evidence.to_wire()), Bytes::copy_from_slice(&report.signature));
+            let report = wire::EvidenceReport { evidence: evidence_copy, origin: origin.id.0, signature };
+            self.insert_report(blocklist, evidence.secret(), report);
+            self.takeovers.insert((context.uptime + context.rng.random_range(TAKEOVER_DELAY..2 * TAKEOVER_DELAY), id));
+        }
+        Ok(())
+    }
+
+    fn insert_report(&mut self, blocklist: &mut Blocklist, secret: &IdentitySecret, report: wire::EvidenceReport) {
+        let rank = self.count_reports(RelayId(report.origin));
+        self.origin_counts.insert(RelayId(report.origin), rank + 1);
+        blocklist.add_suspect(secret, rank);
+        self.entries.insert(OffenderId::derive(secret), Entry { report, rank, answered_by: Vec::new() });
+    }
+
+    /// Forgets a report. The schedules skip its id when they reach it.
+    pub fn remove_report(&mut self, id: OffenderId) {
+        if let Some(entry) = self.entries.remove(&id) {
+            self.origin_counts.entry(RelayId(entry.report.origin)).and_modify(|count| *count -= 1);
+        }
+    }
+
+    fn count_reports(&self, origin: RelayId) -> usize {
+        self.origin_counts.get(&origin).copied().unwrap_or(0)
+    }
+
+    fn get_open_report(&self, id: &OffenderId) -> Option<&wire::EvidenceReport> {
+        self.entries.get(id).filter(|entry| !entry.is_settled()).map(|entry| &entry.report)
+    }
+
+    /// Sends `peer` the reports that it lacks, those of origins with few reports first.
+    pub fn serve_pull(
+        &self,
+        context: &mut Context,
+        peer: RelayId,
+        request: &wire::GetEvidence,
+    ) -> Result<(), Rejection> {
+        let known_ids: BTreeSet<_> = split_chunks("known_ids", &request.known_ids)?.iter().collect();
+        let missing = self.entries.iter().filter(|(id, entry)| !entry.is_settled() && !known_ids.contains(&id.0));
+        let mut missing: Vec<_> = missing.map(|(_, entry)| entry).collect();
+        missing.sort_by_key(|entry| entry.rank);
+        send_reports(
+            context,
+            peer,
+            missing.iter().take(MAX_PAGE_REPORT_COUNT).map(|entry| entry.report.clone()).collect(),
+        );
+        Ok(())
+    }
+
+    pub fn handle_link_down(&mut self, peer: RelayId) {
+        self.sent_counts.remove(&peer);
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, peer: RelayId, reply: &wire::RegistryReply) {
+        self.calls.handle_reply(context, peer, reply);
+    }
+
+    pub fn handle_tick(
+        &mut self,
+        context: &mut Context,
+        directory: &Directory,
+        blocklist: &mut Blocklist,
+        head_time: Timestamp,
+    ) {
+        self.calls.handle_tick(context);
+        while let Some((id, outcome)) = self.calls.poll_finished() {
+            self.handle_outcome(context, id, outcome);
+        }
+        while let Some((_, id)) = self.settled.pop_front_if(|(time, _)| *time + SETTLED_LIFETIME <= head_time) {
+            if self.get_open_report(&id).is_none() {
+                self.remove_report(id);
+                blocklist.remove_suspect(id);
+            }
+        }
+        self.push_own_reports(context);
+        self.pull_reports(context);
+        self.submit_reports(context, directory);
+    }
+
+    fn push_own_reports(&mut self, context: &mut Context) {
+        self.own_reports.retain(|_, id| self.entries.get(id).is_some_and(|entry| !entry.is_settled()));
+        if self.own_reports.is_empty() {
+            return;
+        }
+        for peer in context.peers.list_reachable().collect::<Vec<_>>() {
+            let sent_count = self.sent_counts.entry(peer).or_default();
+            let mut reports = Vec::new();
+            for (sequence, id) in self.own_reports.range(*sent_count..).take(MAX_PAGE_REPORT_COUNT) {
+                reports.push(self.entries[id].report.clone());
+                *sent_count = sequence + 1;
+            }
+            send_reports(context, peer, reports);
+        }
+    }
+
+    fn pull_reports(&mut self, context: &mut Context) {
+        if context.uptime >= self.pull_time
+            && let Some(peer) = context.peers.list_reachable().choose(&mut context.rng)
+        {
+            self.pull_time = context.uptime + PULL_INTERVAL * (1 + self.entries.len() / IDS_PER_PULL_INTERVAL) as u32;
+            let known_ids = self.entries.keys().flat_map(|id| id.0).collect();
+            send_chain_message(context, peer, Body::GetEvidence(wire::GetEvidence { known_ids }));
+        }
+    }
+
+    fn submit_reports(&mut self, context: &mut Context, directory: &Directory) {
+        while self.calls.len() < MAX_CALL_COUNT
+            && let Some(id) = pop_due(&mut self.submissions, context.uptime)
+        {
+            self.submit_report(context, directory, id);
+        }
+        while let Some(&(due_time, id)) = self.takeovers.first()
+            && due_time <= context.uptime
+            && (context.uptime >= self.takeover_time || self.get_open_report(&id).is_none())
+        {
+            self.takeovers.pop_first();
+            if self.submit_report(context, directory, id).is_some() {
+                self.takeover_time = context.uptime + TAKEOVER_INTERVAL;
+            }
+        }
+    }
+
+    fn submit_report(&mut self, context: &mut Context, directory: &Directory, id: OffenderId) -> Option<()> {
+        let evidence = self.get_open_report(&id)?.evidence.clone()?;
+        let mut replicas = list_replicas(context, directory);
+        replicas.retain(|replica| !self.entries[&id].answered_by.contains(&replica.relay_id()));
+        self.calls.start_call(context, id, registry_request::Body::Slash(evidence), replicas);
+        Some(())
+    }
+
+    fn handle_outcome(&mut self, context: &Context, id: OffenderId, outcome: Outcome) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        entry.answered_by.extend(outcome.ok().map(|(replica, _)| replica).filter(|id| !entry.answered_by.contains(id)));
+        if entry.is_settled() {
+            self.settled.push_back((context.now, id));
+        } else {
+            let schedule =
+                if entry.report.origin == self.own_id.0 { &mut self.submissions } else { &mut self.takeovers };
+            schedule.insert((context.uptime + RESUBMIT_DELAY, id));
+        }
+    }
+
+    pub fn start_write(&mut self, context: &mut Context) {
+        let entries = self.entries.values().filter(|entry| entry.report.origin == self.own_id.0);
+        let export_state = || entries.map(|entry| entry.report.clone()).collect();
+        self.writer.start_write(context, export_state, |is_written| Completion::EvidenceWrite { is_written });
+    }
+
+    pub fn finish_write(&mut self, context: &Context, is_written: bool) {
+        self.writer.finish_write(context, is_written);
+    }
+}
+
+fn pop_due(schedule: &mut BTreeSet<(Duration, OffenderId)>, uptime: Duration) -> Option<OffenderId> {
+    schedule.first().filter(|(due_time, _)| *due_time <= uptime)?;
+    schedule.pop_first().map(|(_, id)| id)
+}
+
+fn decode_evidence(report: &wire::EvidenceReport) -> Result<Evidence, Rejection> {
+    Evidence::from_wire(require_field("evidence", report.evidence.as_ref())?)
+}
+
+pub fn hash_report(network_id: &NetworkId, secret: &IdentitySecret) -> Hash {
+    hash_parts("selkie evidence report v1", &[&network_id.0, secret.expose_bytes()])
+}
+
+fn send_reports(context: &mut Context, peer: RelayId, reports: Vec<wire::EvidenceReport>) {
+    if !reports.is_empty() {
+        send_chain_message(context, peer, Body::Evidence(wire::EvidenceReports { reports }));
+    }
+}

@@ -1,0 +1,327 @@
+//! Follows the checkpoint chain: applies, stores, forwards and confirms updates, and fetches those that were missed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use prost::Message;
+use rand::seq::{IteratorRandom, SliceRandom};
+use selkie_protocol::wire::{chain_message::Body, registry_message};
+use selkie_protocol::{Checkpoint, Directory, Hash, Network, Rejection, RelayId, require_field, wire};
+use selkie_storage::{SegmentId, Storage, StorageError};
+
+use super::broadcast::list_recipients;
+use super::ledger::Ledger;
+use super::log_writer::LogWriter;
+use super::paging::take_page;
+use super::{Completion, send_chain_message, send_registry_message};
+use crate::context::Context;
+
+const SEGMENT: SegmentId = SegmentId { kind: "chain", number: 0 };
+/// How long the broadcast tree, or the last peer asked, gets to deliver an update before the next peer is asked.
+const FETCH_INTERVAL: Duration = Duration::from_millis(400);
+/// How long an answer may take if it contains a snapshot.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A peer's snapshot discards the history, so a relay that has one takes none that an update could still replace.
+const MIN_SNAPSHOT_AGE: Duration = Duration::from_secs(10);
+const HISTORY_FETCH_INTERVAL: Duration = Duration::from_secs(2);
+/// How often the replicas are reminded of this relay's height.
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// Older updates are not forwarded: the other relays have them already.
+const MAX_FORWARD_AGE: Duration = Duration::from_secs(10);
+
+pub struct Follower {
+    ledger: Option<Ledger>,
+    genesis: Arc<Directory>,
+    writer: LogWriter<wire::ChainMessage>,
+    durable_height: u64,
+    /// Checkpoints with slashings that [`Follower::take_slashings`] has not returned yet.
+    slashings: Vec<Arc<Checkpoint>>,
+    /// When each peer was last asked for updates.
+    ask_times: BTreeMap<RelayId, Duration>,
+    /// When to ask for updates next; set while some peer claims a greater height.
+    fetch_time: Option<Duration>,
+    history_fetch_time: Duration,
+    report_time: Duration,
+    /// The directory that this relay's own replica has been given.
+    reported_directory_hash: Option<Hash>,
+}
+
+impl Follower {
+    /// Replays the stored chain, with the checks that it passed when it arrived.
+    pub fn load(network: &Network, storage: &Storage) -> Result<Self, StorageError> {
+        let (writer, records) = LogWriter::<wire::ChainMessage>::open(storage, SEGMENT)?;
+        let mut follower = Self {
+            ledger: None,
+            genesis: network.genesis.clone(),
+            writer,
+            durable_height: 0,
+            slashings: Vec::new(),
+            ask_times: BTreeMap::new(),
+            fetch_time: None,
+            history_fetch_time: Duration::ZERO,
+            report_time: Duration::ZERO,
+            reported_directory_hash: None,
+        };
+        let mut bodies = records.into_iter().filter_map(|record| record.body);
+        if let Err(error) = bodies.try_for_each(|body| follower.apply_record(network, &body)) {
+            tracing::warn!(%error, height = follower.get_height(), "the stored chain is invalid above this height");
+            follower.writer.request_rewrite();
+        }
+        follower.durable_height = follower.get_height();
+        Ok(follower)
+    }
+
+    pub fn ledger(&self) -> Option<&Ledger> {
+        self.ledger.as_ref()
+    }
+
+    pub fn ledger_mut(&mut self) -> Option<&mut Ledger> {
+        self.ledger.as_mut()
+    }
+
+    pub fn get_height(&self) -> u64 {
+        self.ledger().map_or(0, |ledger| ledger.checkpoint().height)
+    }
+
+    pub fn get_directory(&self) -> &Arc<Directory> {
+        self.ledger().map_or(&self.genesis, Ledger::directory)
+    }
+
+    /// Takes the checkpoints with slashed secrets that have been added since the last call.
+    pub fn take_slashings(&mut self) -> Vec<Arc<Checkpoint>> {
+        std::mem::take(&mut self.slashings)
+    }
+
+    /// Handles an update that a replica or a peer has pushed.
+    pub fn handle_update(&mut self, context: &mut Context, peer: RelayId, update: wire::ChainUpdate) {
+        let own_height = self.get_height();
+        match read_height(update.checkpoint.as_ref()) {
+            Ok(height) if height > own_height + 1 => self.request_updates(context, peer),
+            _ => self.handle_page(context, peer, wire::ChainPage { snapshot: None, updates: vec![update] }),
+        }
+    }
+
+    pub fn handle_page(&mut self, context: &mut Context, peer: RelayId, page: wire::ChainPage) {
+        let previous_height = self.get_height();
+        let last_update = page.updates.last().cloned();
+        if let Err(error) = self.apply_page(context, peer, page) {
+            tracing::debug!(%peer, %error, "refused chain data");
+        }
+        let height = self.get_height();
+        if height == previous_height {
+            return;
+        }
+        tracing::debug!(height, "applied checkpoint");
+        self.fetch_time = None;
+        if context.peers.get_heartbeat(peer).is_some_and(|heartbeat| heartbeat.chain_height > height) {
+            self.request_updates(context, peer);
+        } else if let Some(update) = last_update.filter(|update| read_height(update.checkpoint.as_ref()) == Ok(height))
+        {
+            self.forward_update(context, peer, &update);
+        }
+    }
+
+    fn apply_page(&mut self, context: &Context, peer: RelayId, page: wire::ChainPage) -> Result<(), Rejection> {
+        if let Some(snapshot) = page.snapshot
+            && self.needs_snapshot(context, peer, &snapshot)?
+        {
+            self.apply_record(&context.network, &Body::Snapshot(snapshot))?;
+            self.writer.request_rewrite();
+            self.history_fetch_time = context.uptime;
+        }
+        for update in page.updates {
+            if read_height(update.checkpoint.as_ref())? == self.get_height() + 1 {
+                self.apply_and_store(&context.network, Body::Update(update))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn needs_snapshot(
+        &self,
+        context: &Context,
+        peer: RelayId,
+        snapshot: &wire::ChainSnapshot,
+    ) -> Result<bool, Rejection> {
+        let checkpoint = Checkpoint::decode(&require_field("checkpoint", snapshot.checkpoint.as_ref())?.checkpoint)?;
+        let was_asked = self.ask_times.get(&peer).is_some_and(|&time| context.uptime < time + SNAPSHOT_TIMEOUT);
+        let is_old_enough = self.ledger.is_none() || checkpoint.time + MIN_SNAPSHOT_AGE <= context.now;
+        Ok(checkpoint.height > self.get_height() && (peer == context.id || was_asked && is_old_enough))
+    }
+
+    pub fn handle_history(&mut self, context: &mut Context, history: wire::ChainHistory) {
+        if !history.checkpoints.is_empty()
+            && self.get_gap_height().is_some()
+            && self.apply_and_store(&context.network, Body::History(history)).is_ok()
+        {
+            self.history_fetch_time = context.uptime;
+        }
+    }
+
+    fn apply_and_store(&mut self, network: &Network, body: Body) -> Result<(), Rejection> {
+        let gap_height = self.get_gap_height();
+        let result = self.apply_record(network, &body);
+        if result.is_ok() {
+            self.writer.append_record(wire::ChainMessage { body: Some(body) });
+        } else if gap_height != self.get_gap_height() {
+            self.writer.request_rewrite();
+        }
+        result
+    }
+
+    /// Verifies and applies a snapshot, an update or a page of history. Of a page, a valid prefix is applied.
+    fn apply_record(&mut self, network: &Network, body: &Body) -> Result<(), Rejection> {
+        let ledger = match (body, &mut self.ledger) {
+            (Body::Snapshot(snapshot), _) => self.ledger.insert(Ledger::from_snapshot(network, snapshot)?),
+            (Body::Update(update), None) => self.ledger.insert(Ledger::from_first_update(network, update)?),
+            (Body::Update(update), Some(ledger)) => ledger.apply_update(network, update).map(|()| ledger)?,
+            (Body::History(history), Some(ledger)) => {
+                for encoded in &history.checkpoints {
+                    let checkpoint = ledger.history.prepend_checkpoint(encoded)?;
+                    self.slashings.extend(Some(Arc::new(checkpoint)).filter(has_slashings));
+                }
+                return Ok(());
+            }
+            _ => return Err(Rejection::malformed("the record is no snapshot, update or history")),
+        };
+        self.slashings.extend(Some(ledger.checkpoint().clone()).filter(has_slashings));
+        Ok(())
+    }
+
+    fn forward_update(&self, context: &mut Context, source: RelayId, update: &wire::ChainUpdate) {
+        let Some(ledger) = self.ledger().filter(|ledger| ledger.checkpoint().time + MAX_FORWARD_AGE > context.now)
+        else {
+            return;
+        };
+        let (directory, own_id) = (ledger.directory(), context.id);
+        let mut recipients =
+            list_recipients(directory, ledger.checkpoint(), own_id, |relay_id| context.peers.is_reachable(relay_id));
+        if source == own_id {
+            // The leader's replica has the signatures first, and a recovering replica may not have them at all.
+            recipients.extend(directory.replicas().ids().filter(|&replica| replica != own_id));
+        }
+        for recipient in recipients {
+            send_chain_message(context, recipient, Body::Update(update.clone()));
+        }
+    }
+
+    pub fn serve_updates(&self, context: &mut Context, peer: RelayId, height: u64) {
+        let Some((snapshot, updates)) = self.ledger().map(|ledger| ledger.export_after(height)) else { return };
+        let used_bytes = snapshot.as_ref().map_or(0, Message::encoded_len);
+        let updates = take_page(&mut updates.cloned().peekable(), used_bytes);
+        if snapshot.is_some() || !updates.is_empty() {
+            send_chain_message(context, peer, Body::Page(wire::ChainPage { snapshot, updates }));
+        }
+    }
+
+    pub fn serve_history(&self, context: &mut Context, peer: RelayId, height: u64) {
+        let Some(ledger) = self.ledger() else { return };
+        let checkpoints = take_page(&mut ledger.history.list_before(height).cloned().peekable(), 0);
+        send_chain_message(context, peer, Body::History(wire::ChainHistory { checkpoints }));
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.fetch_updates(context);
+        if let Some(gap_height) = self.get_gap_height().filter(|_| context.uptime >= self.history_fetch_time)
+            && let Some(peer) = context.peers.list_reachable().choose(&mut context.rng)
+        {
+            self.history_fetch_time = context.uptime + HISTORY_FETCH_INTERVAL;
+            send_chain_message(context, peer, Body::GetHistoryBefore(gap_height));
+        }
+        if context.uptime >= self.report_time {
+            self.request_updates(context, context.id);
+            self.report_height(context);
+        }
+    }
+
+    /// Asks the claimant that was asked longest ago. A peer that always claims a greater height and delivers nothing
+    /// is therefore asked last.
+    fn fetch_updates(&mut self, context: &mut Context) {
+        let mut claimants: Vec<_> = list_peers_above(context, self.get_height()).collect();
+        if claimants.is_empty() {
+            self.fetch_time = None;
+            return;
+        }
+        let is_far_behind = self.ledger.is_none() || list_peers_above(context, self.get_height() + 1).next().is_some();
+        let first_delay = if is_far_behind { Duration::ZERO } else { FETCH_INTERVAL };
+        if context.uptime >= *self.fetch_time.get_or_insert(context.uptime + first_delay) {
+            claimants.shuffle(&mut context.rng);
+            if let Some(peer) = claimants.into_iter().min_by_key(|peer| self.ask_times.get(peer)) {
+                self.request_updates(context, peer);
+            }
+        }
+    }
+
+    fn request_updates(&mut self, context: &mut Context, peer: RelayId) {
+        let height = self.get_height();
+        if peer == context.id {
+            send_registry_message(context, peer, registry_message::Body::GetUpdatesAfter(height));
+        } else {
+            self.ask_times.insert(peer, context.uptime);
+            self.fetch_time = Some(context.uptime + FETCH_INTERVAL);
+            send_chain_message(context, peer, Body::GetUpdatesAfter(height));
+        }
+    }
+
+    /// Confirms only what is on disk, because the registry concludes that this relay will never accept older roots.
+    fn report_height(&mut self, context: &mut Context) {
+        self.report_time = context.uptime + REPORT_INTERVAL;
+        let (directory, own_id) = (self.get_directory().clone(), context.id);
+        if self.reported_directory_hash.replace(*directory.hash()) != Some(*directory.hash()) {
+            send_registry_message(context, own_id, registry_message::Body::Directory(directory.encoded().clone()));
+        }
+        for relay_id in directory.replicas().ids().filter(|&replica| replica != own_id).chain([own_id]) {
+            send_registry_message(context, relay_id, registry_message::Body::ConfirmedHeight(self.durable_height));
+        }
+    }
+
+    /// Tells a replica that may have restarted how far the chain reaches.
+    pub fn handle_link_up(&self, context: &mut Context, peer: RelayId) {
+        if self.get_directory().replicas().ids().any(|replica| replica == peer) {
+            send_registry_message(context, peer, registry_message::Body::ConfirmedHeight(self.durable_height));
+        }
+    }
+
+    pub fn start_write(&mut self, context: &mut Context) {
+        let (ledger, height) = (self.ledger.as_ref(), self.get_height());
+        let export_state = || ledger.map(export_records).unwrap_or_default();
+        self.writer.start_write(context, export_state, move |is_written| Completion::ChainWrite { height, is_written });
+    }
+
+    pub fn finish_write(&mut self, context: &mut Context, height: u64, is_written: bool) {
+        self.writer.finish_write(context, is_written);
+        if is_written && height > self.durable_height {
+            self.durable_height = height;
+            self.report_height(context);
+        }
+    }
+
+    fn get_gap_height(&self) -> Option<u64> {
+        self.ledger()?.history.get_gap_height()
+    }
+}
+
+/// The reachable peers whose last heartbeat claims a height above `height`.
+pub fn list_peers_above(context: &Context, height: u64) -> impl Iterator<Item = RelayId> {
+    context.peers.list_heartbeats().filter(move |(_, heartbeat)| heartbeat.chain_height > height).map(|(peer, _)| peer)
+}
+
+fn has_slashings(checkpoint: &Arc<Checkpoint>) -> bool {
+    !checkpoint.slashed_secrets.is_empty()
+}
+
+/// The height that an unverified checkpoint claims.
+fn read_height(signed: Option<&wire::SignedCheckpoint>) -> Result<u64, Rejection> {
+    Ok(wire::Checkpoint::decode(require_field("checkpoint", signed)?.checkpoint.clone())?.height)
+}
+
+/// The records that rebuild `ledger`: its oldest state, the history before that, and the updates after it.
+fn export_records(ledger: &Ledger) -> Vec<wire::ChainMessage> {
+    let (snapshot, updates) = ledger.export_after(0);
+    let mut checkpoints = ledger.history.list_before(ledger.base_height()).cloned().peekable();
+    let pages = std::iter::from_fn(|| Some(take_page(&mut checkpoints, 0)).filter(|page| !page.is_empty()));
+    let history = pages.map(|checkpoints| Body::History(wire::ChainHistory { checkpoints }));
+    let bodies = snapshot.map(Body::Snapshot).into_iter().chain(history).chain(updates.cloned().map(Body::Update));
+    bodies.map(|body| wire::ChainMessage { body: Some(body) }).collect()
+}

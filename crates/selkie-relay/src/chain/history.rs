@@ -1,0 +1,108 @@
+//! The hash-linked checkpoints of the last day, and the root window that follows from them.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use selkie_protocol::{Checkpoint, EPOCH_ROOT_AGE, Epoch, Hash, Rejection, RejectionCode, Timestamp};
+use selkie_rln::MerkleRoot;
+
+/// An admission proof may use any root that was current this recently.
+pub const ADMISSION_ROOT_AGE: Duration = Duration::from_secs(24 * 3600);
+
+struct Entry {
+    time: Timestamp,
+    root: MerkleRoot,
+    previous_hash: Hash,
+    encoded: Bytes,
+}
+
+/// Consecutive checkpoints that end at the head. Never empty.
+///
+/// A short history is safe: it knows fewer roots, and it holds the slashing of every member under the roots it knows.
+pub struct History {
+    entries: VecDeque<Entry>,
+    first_height: u64,
+    /// The greatest height at which each root was current.
+    root_heights: HashMap<MerkleRoot, u64>,
+}
+
+impl Entry {
+    /// Copies `encoded`, which would otherwise keep its whole frame allocated.
+    fn new(checkpoint: &Checkpoint, encoded: &[u8]) -> Self {
+        let Checkpoint { time, root, previous_hash, .. } = *checkpoint;
+        Self { time, root, previous_hash, encoded: Bytes::copy_from_slice(encoded) }
+    }
+}
+
+impl History {
+    pub fn new(checkpoint: &Checkpoint, encoded: &[u8]) -> Self {
+        let mut history =
+            Self { entries: VecDeque::new(), first_height: checkpoint.height, root_heights: HashMap::new() };
+        history.append_checkpoint(checkpoint, encoded);
+        history
+    }
+
+    /// Adds the successor of the head, and drops the checkpoints whose roots nothing accepts any more.
+    pub fn append_checkpoint(&mut self, checkpoint: &Checkpoint, encoded: &[u8]) {
+        self.entries.push_back(Entry::new(checkpoint, encoded));
+        self.root_heights.insert(checkpoint.root, checkpoint.height);
+        while self.entries.get(1).is_some_and(|second| second.time + ADMISSION_ROOT_AGE <= checkpoint.time) {
+            if let Some(first) = self.entries.pop_front()
+                && self.root_heights.get(&first.root) == Some(&self.first_height)
+            {
+                self.root_heights.remove(&first.root);
+            }
+            self.first_height += 1;
+        }
+    }
+
+    /// Adds the predecessor of the oldest checkpoint, which that checkpoint's `previous_hash` authenticates.
+    pub fn prepend_checkpoint(&mut self, encoded: &[u8]) -> Result<Checkpoint, Rejection> {
+        let checkpoint = Checkpoint::decode(encoded)?;
+        if checkpoint.hash != self.entries[0].previous_hash {
+            let detail = format!("the checkpoint is not the predecessor of height {}", self.first_height);
+            return Err(Rejection::new(RejectionCode::BadCertificate, detail));
+        }
+        self.entries.push_front(Entry::new(&checkpoint, encoded));
+        self.root_heights.entry(checkpoint.root).or_insert(checkpoint.height);
+        self.first_height = checkpoint.height;
+        Ok(checkpoint)
+    }
+
+    /// The height of the oldest checkpoint, unless the history reaches the first checkpoint or the oldest useful root.
+    pub fn get_gap_height(&self) -> Option<u64> {
+        let span = self.entries[self.entries.len() - 1].time.duration_since(self.entries[0].time);
+        (self.first_height > 1 && span < ADMISSION_ROOT_AGE).then_some(self.first_height)
+    }
+
+    /// The encoded checkpoints below `height`, newest first. Empty if the one just below it is not held.
+    pub fn list_before(&self, height: u64) -> impl Iterator<Item = &Bytes> {
+        let count = usize::try_from(height.saturating_sub(self.first_height)).ok();
+        let count = count.filter(|&count| count <= self.entries.len()).unwrap_or(0);
+        self.entries.range(..count).rev().map(|entry| &entry.encoded)
+    }
+
+    /// Accepts the root of `epoch` and every later one.
+    pub fn check_root(&self, epoch: Epoch, root: &MerkleRoot) -> Result<(), Rejection> {
+        self.check_current_after(root, epoch.start_time() - EPOCH_ROOT_AGE)
+    }
+
+    /// Accepts every root that was current within [`ADMISSION_ROOT_AGE`] of `now`.
+    pub fn check_admission_root(&self, now: Timestamp, root: &MerkleRoot) -> Result<(), Rejection> {
+        self.check_current_after(root, now - ADMISSION_ROOT_AGE)
+    }
+
+    /// The details name no root or height, which could single out the sender.
+    fn check_current_after(&self, root: &MerkleRoot, time: Timestamp) -> Result<(), Rejection> {
+        let Some(height) = self.root_heights.get(root) else {
+            return Err(Rejection::new(RejectionCode::UnknownRoot, "root is in no checkpoint that this relay holds"));
+        };
+        match self.entries.get((height + 1 - self.first_height) as usize) {
+            Some(successor) if successor.time <= time => {
+                Err(Rejection::new(RejectionCode::StaleRoot, "root is older than the oldest accepted root"))
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Keeps one segment current by appending, and rewrites it when it has grown long or a write has failed.
+
+use std::mem;
+use std::time::Duration;
+
+use prost::Message;
+use selkie_storage::{SegmentId, Storage, StorageError};
+
+use super::Completion;
+use crate::Lane;
+use crate::context::Context;
+
+/// The segment is rewritten from the current state after this many appended records.
+const MAX_APPENDED_COUNT: usize = 256;
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+pub struct LogWriter<M> {
+    segment: SegmentId,
+    unwritten: Vec<M>,
+    appended_count: usize,
+    needs_rewrite: bool,
+    is_writing: bool,
+    retry_time: Duration,
+}
+
+impl<M: Message + Default + 'static> LogWriter<M> {
+    /// Returns the writer and the records that the segment holds.
+    pub fn open(storage: &Storage, segment: SegmentId) -> Result<(Self, Vec<M>), StorageError> {
+        let records: Vec<_> =
+            storage.scan(segment)?.into_iter().map_while(|(_, bytes)| M::decode(bytes).ok()).collect();
+        let writer = Self {
+            segment,
+            unwritten: Vec::new(),
+            appended_count: records.len(),
+            needs_rewrite: false,
+            is_writing: false,
+            retry_time: Duration::ZERO,
+        };
+        Ok((writer, records))
+    }
+
+    pub fn append_record(&mut self, record: M) {
+        self.appended_count += 1;
+        if self.needs_rewrite || self.appended_count > MAX_APPENDED_COUNT {
+            self.request_rewrite();
+        } else {
+            self.unwritten.push(record);
+        }
+    }
+
+    pub fn request_rewrite(&mut self) {
+        self.needs_rewrite = true;
+        self.unwritten.clear();
+    }
+
+    /// Starts a write if one is due. `export_state` returns the records of a rewritten segment, and `make_completion`
+    /// takes whether the write succeeded.
+    pub fn start_write(
+        &mut self,
+        context: &mut Context,
+        export_state: impl FnOnce() -> Vec<M>,
+        make_completion: impl FnOnce(bool) -> Completion + Send + 'static,
+    ) {
+        if self.is_writing || context.uptime < self.retry_time || !self.needs_rewrite && self.unwritten.is_empty() {
+            return;
+        }
+        self.is_writing = true;
+        let (segment, is_rewrite) = (self.segment, mem::take(&mut self.needs_rewrite));
+        let records = if is_rewrite {
+            self.appended_count = 0;
+            export_state()
+        } else {
+            mem::take(&mut self.unwritten)
+        };
+        context.spawn(Lane::Chain, move |services| {
+            let (storage, records) = (&services.storage, records.iter().map(M::encode_to_vec));
+            let result = if is_rewrite { storage.replace(segment, records) } else { storage.append(segment, records) };
+            make_completion(result.inspect_err(|error| tracing::warn!(%error, "write failed; retrying")).is_ok())
+        });
+    }
+
+    pub fn finish_write(&mut self, context: &Context, is_written: bool) {
+        self.is_writing = false;
+        if !is_written {
+            self.retry_time = context.uptime + RETRY_DELAY;
+            self.request_rewrite();
+        }
+    }
+}
