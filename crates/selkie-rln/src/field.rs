@@ -1,6 +1,8 @@
 //! The scalar field of BLS12-381 and its canonical encoding.
 
-use ark_ff::{BigInt, Fp256, MontBackend, MontConfig, MontFp, PrimeField, Zero};
+use ark_ff::{BigInt, BigInteger, Fp256, MontBackend, MontConfig, MontFp, PrimeField, Zero};
+use blst::blst_fr;
+use blstrs::Scalar;
 use rand::CryptoRng;
 use zeroize::Zeroizing;
 
@@ -50,6 +52,45 @@ pub fn sample_scalar(rng: &mut (impl CryptoRng + ?Sized)) -> Fr {
             return scalar;
         }
     }
+}
+
+/// Returns the inner product of `left` and `right` with one Montgomery reduction instead of one for each term.
+pub fn compute_inner_product(left: &[Fr], right: &[Fr]) -> Fr {
+    // Column sums of the products' 64-bit halves. The bounds below hold for up to 2^16 terms.
+    let mut columns = [0u128; 8];
+    let add_product = |columns: &mut [u128; 8], index: usize, a: u64, b: u64| {
+        let product = u128::from(a) * u128::from(b);
+        columns[index] += product & u128::from(u64::MAX);
+        columns[index + 1] += product >> 64;
+    };
+    for (a, b) in left.iter().zip(right) {
+        for i in 0..4 {
+            (0..4).for_each(|j| add_product(&mut columns, i + j, a.0.0[i], b.0.0[j]));
+        }
+    }
+    for i in 0..4 {
+        let factor = (columns[i] as u64).wrapping_mul(FrConfig::INV);
+        (0..4).for_each(|j| add_product(&mut columns, i + j, factor, Fr::MODULUS.0[j]));
+        columns[i + 1] += columns[i] >> 64;
+    }
+    // The upper columns now hold the result plus a small multiple of the modulus. This quotient is at most one too low.
+    let quotient = (columns[7] >> 32) as u64 / ((Fr::MODULUS.0[3] >> 32) + 1);
+    let mut carry = 0i128;
+    let mut limbs = BigInt::new(std::array::from_fn(|i| {
+        carry += columns[4 + i] as i128 - i128::from(quotient) * i128::from(Fr::MODULUS.0[i]);
+        let limb = carry as u64;
+        carry >>= 64;
+        limb
+    }));
+    if limbs >= Fr::MODULUS {
+        limbs.sub_with_borrow(&Fr::MODULUS);
+    }
+    Fr::new_unchecked(limbs)
+}
+
+/// Converts `scalar` to blst's type. Both are in Montgomery form with radix 2^256.
+pub fn convert_to_blst(scalar: Fr) -> Scalar {
+    blst_fr { l: scalar.0.0 }.into()
 }
 
 fn decode_integer(bytes: &[u8; SCALAR_BYTES]) -> BigInt<4> {

@@ -12,10 +12,10 @@ use crate::qap::DOMAIN_SIZE;
 /// The version covers the circuit too: a key is usable only with the constraints that it was made for.
 const FORMAT_VERSION: u8 = 1;
 const MAGIC: &[u8; 7] = b"selkiep";
-const PRIVATE_VARIABLE_COUNT: usize = VARIABLE_COUNT - PUBLIC_VARIABLE_COUNT;
+const C_BASE_COUNT: usize = VARIABLE_COUNT - PUBLIC_VARIABLE_COUNT + DOMAIN_SIZE;
 const ENCODED_BYTES: usize = MAGIC.len()
     + 1
-    + (1 + VARIABLE_COUNT + PRIVATE_VARIABLE_COUNT + DOMAIN_SIZE) * G1_BYTES
+    + (1 + VARIABLE_COUNT + C_BASE_COUNT) * G1_BYTES
     + (2 + VARIABLE_COUNT) * G2_BYTES
     + blake3::OUT_LEN;
 
@@ -49,10 +49,8 @@ pub struct ProvingKey {
     pub(crate) a_bases: Vec<G1Affine>,
     /// One base for each variable.
     pub(crate) b_bases: Vec<G2Affine>,
-    /// One base for each private variable.
+    /// One base for each private variable, then one for each value of the quotient.
     pub(crate) c_bases: Vec<G1Affine>,
-    /// One base for each row.
-    pub(crate) quotient_bases: Vec<G1Affine>,
 }
 
 impl ProvingKey {
@@ -79,8 +77,7 @@ impl ProvingKey {
             delta: read_point(reader)?,
             a_bases: read_points(reader, VARIABLE_COUNT)?,
             b_bases: read_points(reader, VARIABLE_COUNT)?,
-            c_bases: read_points(reader, PRIVATE_VARIABLE_COUNT)?,
-            quotient_bases: read_points(reader, DOMAIN_SIZE)?,
+            c_bases: read_points(reader, C_BASE_COUNT)?,
         })
     }
 
@@ -93,7 +90,7 @@ impl ProvingKey {
         bytes.extend([self.beta, self.delta].iter().flat_map(G2Affine::to_uncompressed));
         bytes.extend(self.a_bases.iter().flat_map(G1Affine::to_uncompressed));
         bytes.extend(self.b_bases.iter().flat_map(G2Affine::to_uncompressed));
-        bytes.extend(self.c_bases.iter().chain(&self.quotient_bases).flat_map(G1Affine::to_uncompressed));
+        bytes.extend(self.c_bases.iter().flat_map(G1Affine::to_uncompressed));
         bytes.extend(*blake3::hash(&bytes).as_bytes());
         bytes
     }

@@ -55,14 +55,14 @@ impl SetupSecrets {
         let (g1, g2) = rayon::join(tabulate_generator::<G1Projective>, tabulate_generator::<G2Projective>);
         let delta_inverse = self.delta.inverse().expect("sampled scalars are not zero");
         let c_scalars = (PUBLIC_VARIABLE_COUNT..VARIABLE_COUNT).map(|index| self.combine_columns(index));
+        let c_scalars = Zeroizing::new(c_scalars.chain(qap::evaluate_quotient_bases(self.tau)).collect::<Vec<_>>());
         let proving_key = ProvingKey {
             alpha: g1.multiply(self.alpha).into(),
             beta: g2.multiply(self.beta).into(),
             delta: g2.multiply(self.delta).into(),
             a_bases: multiply_all(&g1, &self.columns[0], Fr::ONE),
             b_bases: multiply_all(&g2, &self.columns[1], Fr::ONE),
-            c_bases: multiply_all(&g1, &Zeroizing::new(c_scalars.collect::<Vec<_>>()), delta_inverse),
-            quotient_bases: multiply_all(&g1, &Zeroizing::new(qap::evaluate_quotient_bases(self.tau)), delta_inverse),
+            c_bases: multiply_all(&g1, &c_scalars, delta_inverse),
         };
         let input_bases = multiply_all(&g1, &self.compute_input_scalars(), Fr::ONE);
         let verifying_key = VerifyingKey::from_points(

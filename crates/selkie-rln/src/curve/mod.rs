@@ -1,13 +1,22 @@
 //! Group arithmetic on top of blst.
 
+mod affine;
+mod coordinate;
 mod fixed_base;
+mod msm;
+#[cfg(test)]
+mod tests;
+
+use std::sync::LazyLock;
 
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
-use group::Curve;
+use group::{Curve, CurveAffine};
 
 pub use fixed_base::FixedBaseTable;
 
-use crate::field::{self, Fr};
+use crate::field::{Fr, convert_to_blst};
+use affine::Point;
+use coordinate::Coordinate;
 
 /// G1 or G2, in projective coordinates.
 pub trait CurveGroup: Curve<Scalar = Scalar> {
@@ -16,7 +25,7 @@ pub trait CurveGroup: Curve<Scalar = Scalar> {
 
     /// Returns `scalar` times the generator.
     fn multiply_generator(scalar: Fr) -> Self {
-        Self::generator() * convert_scalar(scalar)
+        Self::generator() * convert_to_blst(scalar)
     }
 
     /// Returns the sum of `scalars[i] * bases[i]`, in variable time.
@@ -36,19 +45,14 @@ macro_rules! implement_curve_group {
             }
 
             fn multiply_sum(bases: &[$affine], scalars: &[Fr]) -> Self {
-                use ark_ff::Zero;
-                use blst::MultiPoint;
-                let pairs = bases
-                    .iter()
-                    .zip(scalars)
-                    .filter(|(base, scalar)| !scalar.is_zero() && **base != <$affine>::default());
-                let (points, scalars): (Vec<_>, Vec<_>) =
-                    pairs.map(|(base, scalar)| (*base.as_ref(), field::encode_scalar(*scalar))).unzip();
-                let mut sum = <Self as group::Group>::identity();
-                if !points.is_empty() {
-                    *sum.as_mut() = points.mult(scalars.as_flattened(), 255);
-                }
-                sum
+                static IMAGE: LazyLock<$affine> =
+                    LazyLock::new(|| <$projective>::multiply_generator(msm::LAMBDA.into()).into());
+                let beta = IMAGE.as_ref().x.multiply(&<$affine>::generator().as_ref().x.invert());
+                let terms = bases.iter().zip(scalars).filter(|(base, _)| !bool::from(base.is_identity()));
+                let terms = terms.map(|(base, scalar)| (Point { x: base.as_ref().x, y: base.as_ref().y }, *scalar));
+                msm::multiply_sum(terms, beta, |Point { x, y }| {
+                    <$affine>::from_raw_unchecked(x.into(), y.into(), false)
+                })
             }
         }
     };
@@ -56,8 +60,3 @@ macro_rules! implement_curve_group {
 
 implement_curve_group!(G1Projective, G1Affine, blst::p1_affines);
 implement_curve_group!(G2Projective, G2Affine, blst::p2_affines);
-
-/// Converts `scalar` for blst's constant-time point multiplication.
-pub fn convert_scalar(scalar: Fr) -> Scalar {
-    Scalar::from_bytes_le(&field::encode_scalar(scalar)).expect("both types have the same modulus")
-}

@@ -1,15 +1,13 @@
 //! Small dense matrices over a prime field.
 
-use ark_ff::PrimeField;
-
-use super::Linear;
+use super::{Linear, PoseidonField};
 
 /// A matrix in row-major order.
 pub struct Matrix<F> {
     pub rows: Vec<Vec<F>>,
 }
 
-impl<F: PrimeField> Matrix<F> {
+impl<F: PoseidonField> Matrix<F> {
     /// Builds the matrix with the given columns.
     pub fn from_columns(columns: &[Vec<F>]) -> Self {
         Self { rows: (0..columns[0].len()).map(|row| columns.iter().map(|column| column[row]).collect()).collect() }

@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 use ark_crypto_primitives::sponge::poseidon::find_poseidon_ark_and_mds;
 use ark_ff::PrimeField;
 
-use crate::field::Fr;
+use crate::field::{self, Fr};
 pub(crate) use matrix::Matrix;
 use partial_rounds::PartialRounds;
 
@@ -25,7 +25,7 @@ pub trait Linear<F>: Clone {
     fn combine(coefficients: &[F], values: &[Self]) -> Self;
 }
 
-impl<F: PrimeField> Linear<F> for F {
+impl<F: PoseidonField> Linear<F> for F {
     fn from_constant(constant: F) -> F {
         constant
     }
@@ -35,7 +35,7 @@ impl<F: PrimeField> Linear<F> for F {
     }
 
     fn combine(coefficients: &[F], values: &[F]) -> F {
-        coefficients.iter().zip(values).map(|(coefficient, value)| *coefficient * value).sum()
+        F::compute_inner_product(coefficients, values)
     }
 }
 
@@ -43,6 +43,11 @@ impl<F: PrimeField> Linear<F> for F {
 pub trait PoseidonField: PrimeField {
     /// Returns the instance of width `input_count + 1`.
     fn get_poseidon(input_count: usize) -> &'static Poseidon<Self>;
+
+    /// Returns the sum of `left[i] * right[i]`, which is most of the work of a hash.
+    fn compute_inner_product(left: &[Self], right: &[Self]) -> Self {
+        left.iter().zip(right).map(|(a, b)| *a * b).sum()
+    }
 
     /// Hashes `inputs` with the instance for their number.
     fn hash_elements(inputs: &[Self]) -> Self {
@@ -57,6 +62,10 @@ impl PoseidonField for Fr {
         let partial_round_count = if input_count <= 4 { 56 } else { 57 };
         INSTANCES[input_count - 1].get_or_init(|| Poseidon::new(input_count + 1, partial_round_count))
     }
+
+    fn compute_inner_product(left: &[Fr], right: &[Fr]) -> Fr {
+        field::compute_inner_product(left, right)
+    }
 }
 
 /// One Poseidon instance. The hash is element 0 of the permutation of `[0, inputs...]`.
@@ -67,7 +76,7 @@ pub struct Poseidon<F> {
     final_constants: Vec<Vec<F>>,
 }
 
-impl<F: PrimeField> Poseidon<F> {
+impl<F: PoseidonField> Poseidon<F> {
     /// Derives the round constants and the Cauchy matrix from the reference Grain LFSR.
     pub fn new(width: usize, partial_round_count: usize) -> Self {
         let (mut initial_constants, mds) = generate_parameters(width, partial_round_count);

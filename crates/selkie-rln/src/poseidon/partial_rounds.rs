@@ -4,9 +4,7 @@
 //! a round maps the tail to `D * tail + c * s`, a linear system with one input. In its controller canonical basis
 //! the tail is the last `n` terms of a sequence, and a round appends one term.
 
-use ark_ff::PrimeField;
-
-use super::{Linear, Matrix};
+use super::{Linear, Matrix, PoseidonField};
 
 /// All partial rounds of one Poseidon instance.
 pub struct PartialRounds<F> {
@@ -24,7 +22,7 @@ pub struct PartialRounds<F> {
     output_constants: Vec<F>,
 }
 
-impl<F: PrimeField> PartialRounds<F> {
+impl<F: PoseidonField> PartialRounds<F> {
     /// Rewrites the rounds that add `round_constants`, apply the S-box to element 0 and multiply by `mds`.
     pub fn new(mds: &Matrix<F>, round_constants: &[Vec<F>]) -> Self {
         let (head_row, tail_rows) = mds.rows.split_first().expect("the MDS matrix is not empty");
@@ -66,7 +64,7 @@ impl<F: PrimeField> PartialRounds<F> {
 }
 
 /// Returns the recurrence coefficients and basis vectors of the system `(transition, input)`, oldest term first.
-fn find_controller_basis<F: PrimeField>(transition: &Matrix<F>, input: Vec<F>) -> (Vec<F>, Vec<Vec<F>>) {
+fn find_controller_basis<F: PoseidonField>(transition: &Matrix<F>, input: Vec<F>) -> (Vec<F>, Vec<Vec<F>>) {
     let size = input.len();
     let krylov = transition.compute_krylov_sequence(input.clone(), size + 1);
     let inverse = Matrix::from_columns(&krylov[..size]).invert().expect("the S-box output reaches the whole state");

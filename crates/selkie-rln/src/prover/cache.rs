@@ -1,9 +1,9 @@
-//! The part of a proof that is linear in the assignment, updated by difference from one proof to the next.
+//! The points of a proof are linear in its scalars, so each proof can be computed as a difference from the last.
 
 use std::fmt;
 
-use ark_ff::AdditiveGroup;
 use blstrs::{G1Projective, G2Affine, G2Projective};
+use group::Group;
 use zeroize::Zeroizing;
 
 use crate::ProvingKey;
@@ -11,13 +11,13 @@ use crate::circuit::{PUBLIC_VARIABLE_COUNT, VARIABLE_COUNT};
 use crate::curve::CurveGroup;
 use crate::field::Fr;
 
-/// What one proof leaves for the next (130 KB). Keep one for each identity.
+/// What one proof leaves for the next (260 KB). Keep one for each identity.
 ///
 /// A proof pays only for the variables that differ from the previous proof's: under the same root none of the Merkle
 /// path, and under a new root only the levels that changed. Any cache gives a correct proof for any witness and key.
 /// It holds the identity secret, and is zeroized on drop.
 #[derive(Clone, Default)]
-pub struct ProofCache(Option<LinearTerms>);
+pub struct ProofCache(Option<PreviousProof>);
 
 /// The three points of a proof, without blinding.
 #[derive(Clone, Copy)]
@@ -28,28 +28,27 @@ pub(super) struct Points {
 }
 
 #[derive(Clone)]
-struct LinearTerms {
+struct PreviousProof {
     /// Identifies the key: every setup and every contribution draws a new delta.
     delta: G2Affine,
-    assignment: Zeroizing<Vec<Fr>>,
+    scalars: Zeroizing<Vec<Fr>>,
     points: Points,
 }
 
 impl ProofCache {
-    /// Returns the points of `assignment` under `key`, without the quotient's term of C, and remembers them.
-    pub(super) fn update(&mut self, key: &ProvingKey, assignment: &[Fr]) -> Points {
-        let mut terms = self.0.take().filter(|terms| terms.delta == key.delta).unwrap_or_else(|| LinearTerms {
-            delta: key.delta,
-            assignment: vec![Fr::ZERO; VARIABLE_COUNT].into(),
-            points: Points { a: key.alpha.into(), b: key.beta.into(), c: group::Group::identity() },
-        });
-        let differences = assignment.iter().zip(terms.assignment.iter()).map(|(new, old)| new - old);
-        let differences = Zeroizing::new(differences.collect::<Vec<_>>());
-        terms.points.a += G1Projective::multiply_sum(&key.a_bases, &differences);
-        terms.points.b += G2Projective::multiply_sum(&key.b_bases, &differences);
-        terms.points.c += G1Projective::multiply_sum(&key.c_bases, &differences[PUBLIC_VARIABLE_COUNT..]);
-        terms.assignment.copy_from_slice(assignment);
-        self.0.insert(terms).points
+    /// Returns the points of `scalars`, which are the assignment and then the quotient, and remembers both.
+    pub(super) fn update(&mut self, key: &ProvingKey, scalars: Zeroizing<Vec<Fr>>) -> Points {
+        let mut differences = scalars.clone();
+        let mut points = Points { a: key.alpha.into(), b: key.beta.into(), c: G1Projective::identity() };
+        if let Some(previous) = self.0.take().filter(|previous| previous.delta == key.delta) {
+            differences.iter_mut().zip(previous.scalars.iter()).for_each(|(new, old)| *new -= old);
+            points = previous.points;
+        }
+        points.a += G1Projective::multiply_sum(&key.a_bases, &differences[..VARIABLE_COUNT]);
+        points.b += G2Projective::multiply_sum(&key.b_bases, &differences[..VARIABLE_COUNT]);
+        points.c += G1Projective::multiply_sum(&key.c_bases, &differences[PUBLIC_VARIABLE_COUNT..]);
+        self.0 = Some(PreviousProof { delta: key.delta, scalars, points });
+        points
     }
 }
 

@@ -18,8 +18,7 @@ pub(crate) use witness::Slot;
 pub use witness::{Witness, WitnessError};
 
 use crate::circuit::Evaluation;
-use crate::curve::{CurveGroup, convert_scalar};
-use crate::field::{Fr, sample_scalar};
+use crate::field::{Fr, convert_to_blst, sample_scalar};
 use crate::{Proof, ProvingKey, PublicInputs, Signal, qap};
 use cache::Points;
 
@@ -80,9 +79,8 @@ impl Prover {
 
     fn compute_points(&self, slot: &Slot, x: Fr, cache: &mut ProofCache) -> Points {
         let evaluation = Evaluation::new(&slot.compute_circuit_inputs(x));
-        let mut points = cache.update(&self.key, &evaluation.assignment);
-        points.c += G1Projective::multiply_sum(&self.key.quotient_bases, &qap::compute_quotient(&evaluation));
-        points
+        let scalars = [&evaluation.assignment[..], &qap::compute_quotient(&evaluation)].concat();
+        cache.update(&self.key, scalars.into())
     }
 }
 
@@ -98,7 +96,7 @@ pub struct PreparedProof {
 impl PreparedProof {
     /// Completes the proof for signal `x`, with two point multiplications.
     pub fn finish(self, x: Signal) -> (PublicInputs, Proof) {
-        let (Points { a, b, c }, scalar) = (self.at_zero, convert_scalar(x.into()));
+        let (Points { a, b, c }, scalar) = (self.at_zero, convert_to_blst(x.into()));
         let points = Points { a: a + self.a_slope * scalar, b, c: c + self.c_slope * scalar };
         (self.slot.compute_public_inputs(x), encode_proof(points))
     }
@@ -123,7 +121,7 @@ impl Blinding {
     }
 
     fn apply(&self, key: &ProvingKey, Points { a, b, c }: Points) -> Points {
-        let [scale, shift] = [self.scale, self.shift].map(convert_scalar);
+        let [scale, shift] = [self.scale, self.shift].map(convert_to_blst);
         let scale_inverse = ff::Field::invert(&scale).expect("sampled scalars are not zero");
         Points { a: a * scale, b: (b + key.delta * shift) * scale_inverse, c: c + a * shift }
     }

@@ -21,7 +21,7 @@ const LIMIT: u16 = 20;
 
 static KEYS: LazyLock<(ProvingKey, VerifyingKey)> = LazyLock::new(|| crate::generate_keys(&mut create_rng(0)));
 
-fn create_rng(seed: u64) -> ChaCha20Rng {
+pub fn create_rng(seed: u64) -> ChaCha20Rng {
     ChaCha20Rng::seed_from_u64(seed)
 }
 

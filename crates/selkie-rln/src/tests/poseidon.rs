@@ -2,6 +2,7 @@
 
 use ark_crypto_primitives::sponge::poseidon::{PoseidonConfig, PoseidonSponge};
 use ark_crypto_primitives::sponge::{CryptographicSponge, FieldBasedCryptographicSponge};
+use ark_ff::{AdditiveGroup, Field, PrimeField};
 use serde_json::Value;
 
 use super::{create_rng, get_cases, parse_decimal, parse_decimals};
@@ -33,6 +34,22 @@ fn the_recurrence_matches_the_unoptimized_permutation_of_arkworks() {
         sponge.absorb(&inputs);
         sponge.squeeze_native_field_elements(1);
         assert_eq!(Fr::hash_elements(&inputs), sponge.state[0], "width {width}");
+    }
+}
+
+#[test]
+fn the_inner_product_matches_separate_multiplications() {
+    let rng = &mut create_rng(2);
+    let mut largest_limbs = Fr::MODULUS;
+    largest_limbs.0[0] -= 1;
+    let edge_values = [Fr::ZERO, Fr::ONE, -Fr::ONE, Fr::new_unchecked(largest_limbs), Fr::new_unchecked(1u64.into())];
+    for length in 0..=40 {
+        let mut vectors: Vec<_> = edge_values.map(|value| vec![value; length]).into();
+        vectors.extend((0..8).map(|_| (0..length).map(|_| sample_scalar(rng)).collect()));
+        for (left, right) in vectors.iter().flat_map(|left| vectors.iter().map(move |right| (left, right))) {
+            let expected: Fr = left.iter().zip(right).map(|(a, b)| a * b).sum();
+            assert_eq!(Fr::compute_inner_product(left, right), expected);
+        }
     }
 }
 
