@@ -37,6 +37,11 @@ impl Timestamp {
         Duration::from_millis(self.0.saturating_sub(earlier.0))
     }
 
+    /// The oldest epoch that is not sealed at this time.
+    pub fn first_unsealed_epoch(self) -> Epoch {
+        (self - SEAL_LAG).epoch()
+    }
+
     /// The one or two epochs that validators accept at this time.
     pub fn open_epochs(self) -> RangeInclusive<Epoch> {
         (self - CLOSE_LAG).epoch()..=(self + OPEN_LEAD).epoch()

@@ -61,6 +61,17 @@ impl<K: Ord + Copy, T> FairQueue<K, T> {
         self.length -= self.queues.remove(&source).map_or(0, |queue| queue.len());
     }
 
+    /// Drops the items of `source` for which `is_kept` does not hold.
+    pub fn retain_from(&mut self, source: K, is_kept: impl Fn(&T) -> bool) {
+        let Some(mut queue) = self.queues.remove(&source) else { return };
+        self.length -= queue.len();
+        queue.retain(is_kept);
+        self.length += queue.len();
+        if !queue.is_empty() {
+            self.queues.insert(source, queue);
+        }
+    }
+
     fn take_from(&mut self, source: K, take: fn(&mut VecDeque<T>) -> Option<T>) -> Option<T> {
         let queue = self.queues.get_mut(&source)?;
         let item = take(queue)?;

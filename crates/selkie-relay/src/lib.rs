@@ -21,4 +21,5 @@ pub use context::Counters;
 pub use event::{Action, Event, Now, TICK_INTERVAL};
 pub use proxy::{ClientAction, ClientEvent};
 pub use relay::{Relay, RelaySetup};
+pub use store::scan_stored_messages;
 pub use task::{Completion, Lane, ProofVerifier, Services, Task};

@@ -85,7 +85,7 @@ impl Relay {
             proxy: Proxy::new(&setup),
             coordinator: Coordinator::new(),
             validator: Validator::load(&mut context, storage, setup.verifier_threads)?,
-            store: Store::load(&mut context, &chain, storage)?,
+            store: Store::load(&mut context, storage)?,
             assembly: Assembly::default(),
             fanout: Fanout::new(),
             chain,
@@ -280,8 +280,8 @@ impl Relay {
         let request = SealedRequest { key, kind, arrival_time: context.uptime, sealed: open.sealed, is_from_member };
         match request.kind {
             RequestKind::Publish => self.coordinator.handle_request(context, request),
-            RequestKind::Subscribe => self.fanout.handle_request(context, chain, request),
-            RequestKind::Read => self.store.handle_request(context, chain, request),
+            RequestKind::Subscribe => self.fanout.handle_request(context, request),
+            RequestKind::Read => self.store.handle_request(context, request),
             RequestKind::Tree | RequestKind::Registry => chain.handle_request(context, request),
             RequestKind::Unspecified => request.refuse(context, Rejection::malformed("request kind is unknown")),
         }
@@ -291,7 +291,6 @@ impl Relay {
         let (context, chain) = (&mut self.context, &mut self.chain);
         match completion {
             RoleCompletion::Chain(completion) => chain.handle_completion(context, completion),
-            RoleCompletion::Fanout(completion) => self.fanout.handle_completion(context, chain, completion),
             RoleCompletion::Proxy(completion) => self.proxy.handle_completion(context, chain, completion),
             RoleCompletion::Store(completion) => self.store.handle_completion(context, chain, completion),
             RoleCompletion::Validator(completion) => self.validator.handle_completion(context, chain, completion),

@@ -3,7 +3,7 @@
 use selkie_rln::{Proof, PublicInputs, RlnVerifier};
 use selkie_storage::Storage;
 
-use crate::{chain, fanout, proxy, store, validator};
+use crate::{chain, proxy, store, validator};
 
 /// Decides which proofs are valid.
 pub trait ProofVerifier: Send + Sync {
@@ -36,6 +36,8 @@ pub enum Lane {
     Records,
     /// The store's writes.
     Messages,
+    /// The store's indexing, repair and expiry of sealed epochs.
+    Archive,
     /// The chain's writes and hashing.
     Chain,
     /// Reads of old segments.
@@ -44,8 +46,15 @@ pub enum Lane {
 
 impl Lane {
     /// Every lane.
-    pub const ALL: [Self; 6] =
-        [Self::MessageProofs, Self::AdmissionProofs, Self::Records, Self::Messages, Self::Chain, Self::Reads];
+    pub const ALL: [Self; 7] = [
+        Self::MessageProofs,
+        Self::AdmissionProofs,
+        Self::Records,
+        Self::Messages,
+        Self::Archive,
+        Self::Chain,
+        Self::Reads,
+    ];
 }
 
 /// A closure that owns its input.
@@ -68,4 +77,4 @@ macro_rules! define_role_completion {
     };
 }
 
-define_role_completion!(Chain(chain), Fanout(fanout), Proxy(proxy), Store(store), Validator(validator));
+define_role_completion!(Chain(chain), Proxy(proxy), Store(store), Validator(validator));

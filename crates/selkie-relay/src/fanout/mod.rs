@@ -1,30 +1,211 @@
-//! Serves one epoch's subscriptions.
-#![allow(unused)]
+//! The fanout: takes a phone's tags for one epoch, and sends it each of their messages once.
+//!
+//! `docs/storage.md` describes pushes, announcements and completion.
+
+mod epochs;
+mod registrar;
+mod source;
+mod subscriptions;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message;
+use rand::RngExt;
+use selkie_protocol::wire::{self, fanout_message, reply, store_response};
+use selkie_protocol::{
+    CertifiedMessage, Envelope, Epoch, MAX_KNOWN_IDS, MAX_SUBSCRIBE_TAGS, MessageId, Rejection, RejectionCode, RelayId,
+    Tag,
+};
+
+use self::epochs::Epochs;
+use self::registrar::Registrar;
+use self::source::{FETCH_HEDGE_DELAY, FetchTimes, Source};
 use crate::chain::Chain;
 use crate::context::Context;
+use crate::fair_queue::FairQueue;
 use crate::role::Role;
-use crate::stream::SealedRequest;
-use selkie_protocol::*;
-use selkie_rln::*;
-use selkie_storage::{Storage, StorageError};
-use std::sync::Arc;
-pub(crate) enum Completion {}
-pub(crate) struct Fanout;
+use crate::store::{CLOCK_SLACK, Entry, MAX_PAGE_ENTRIES, Ranking, check_count};
+use crate::stream::{SealedRequest, StreamKey};
+
+const MAX_QUEUED_REQUESTS: usize = 512;
+/// Each request costs an HPKE decryption, so a burst of them is spread over several flushes.
+const MAX_REQUESTS_PER_FLUSH: usize = 16;
+/// The listings of one round start at random times within this period.
+const LISTING_SPREAD: Duration = Duration::from_secs(3);
+
+pub(crate) struct Fanout {
+    requests: FairQueue<RelayId, SealedRequest>,
+    epochs: Epochs,
+    registrar: Registrar,
+    /// Only the stores that have something to fetch or list.
+    sources: BTreeMap<RelayId, Source>,
+    fetch_times: FetchTimes,
+}
+
 impl Fanout {
     pub fn new() -> Self {
-        todo!()
+        Self {
+            requests: FairQueue::new(MAX_QUEUED_REQUESTS),
+            epochs: Epochs::default(),
+            registrar: Registrar::default(),
+            sources: BTreeMap::new(),
+            fetch_times: FetchTimes::new(),
+        }
     }
+
+    pub fn handle_request(&mut self, context: &mut Context, request: SealedRequest) {
+        if let Some(shed) = self.requests.push(request.key.proxy, request) {
+            let detail = format!("{MAX_QUEUED_REQUESTS} subscriptions are queued");
+            shed.refuse(context, Rejection::new(RejectionCode::Overloaded, detail));
+        }
+    }
+
+    fn subscribe(&mut self, context: &mut Context, chain: &Chain, request: SealedRequest) {
+        let Some((request, mut responder)) = request.open::<wire::Subscribe>(context) else { return };
+        let (epoch, now) = (Epoch(request.epoch), context.now);
+        let validated = decode_subscribe(&request).and_then(|(tags, known_ids)| {
+            let subscriptions = self.epochs.open_epoch(context, epoch)?;
+            subscriptions.check_capacity(responder.key.proxy, &tags)?;
+            Ok((subscriptions, chain.get_roster(epoch)?, tags, known_ids))
+        });
+        let (subscriptions, roster, tags, known_ids) = match validated {
+            Ok(validated) => validated,
+            Err(rejection) => return responder.refuse(context, rejection),
+        };
+        responder.send(context, reply::Body::Subscribed(wire::Subscribed {}));
+        let rank_stores = |prefix| Ranking::new(roster.get_stores(prefix), &context.peers);
+        subscriptions.insert(responder, tags, known_ids, rank_stores, |prefix, ranking, is_new| {
+            // Registering again makes the stores replay what the earlier subscribers have received.
+            if is_new || now >= epoch.open_time() - CLOCK_SLACK {
+                for store in roster.get_stores(prefix).ids() {
+                    self.registrar.queue_prefix(now, epoch, store, prefix, ranking);
+                }
+            }
+        });
+    }
+
     pub fn handle_message(
         &mut self,
         context: &mut Context,
         chain: &Chain,
-        peer: RelayId,
+        store: RelayId,
         message: wire::FanoutMessage,
     ) {
+        match message.body {
+            Some(fanout_message::Body::Push(push)) => return self.deliver_messages(context, chain, push.messages),
+            Some(fanout_message::Body::Announce(announce)) => self.handle_announce(context, store, announce),
+            Some(fanout_message::Body::Response(response)) => self.handle_response(context, chain, store, response),
+            None => return,
+        }
+        if let Some(source) = self.sources.get_mut(&store) {
+            source.advance(context, &mut self.epochs, &mut self.fetch_times);
+        }
     }
-    pub fn handle_request(&mut self, context: &mut Context, chain: &Chain, request: SealedRequest) {}
-    pub fn handle_completion(&mut self, context: &mut Context, chain: &Chain, completion: Completion) {}
+
+    fn handle_announce(&mut self, context: &Context, store: RelayId, announce: wire::Announce) {
+        let epoch = Epoch(announce.epoch);
+        let entries = Entry::decode_list(&announce.entries, MAX_PAGE_ENTRIES).unwrap_or_default();
+        for (entry, pusher) in entries.into_iter().zip(announce.pushers) {
+            if self.epochs.is_needed(epoch, &entry) {
+                self.get_source(store).add_announced(context.uptime, epoch, entry, RelayId(pusher));
+            }
+        }
+    }
+
+    fn handle_response(&mut self, context: &mut Context, chain: &Chain, store: RelayId, response: wire::StoreResponse) {
+        let mut page = None;
+        match response.body {
+            Some(store_response::Body::Messages(push)) => self.deliver_messages(context, chain, push.messages),
+            Some(store_response::Body::PrefixPage(prefix_page)) => page = Some(prefix_page),
+            _ => {}
+        }
+        if let Some(source) = self.sources.get_mut(&store) {
+            source.finish_request(&self.epochs, &mut self.fetch_times, response.request_id, page);
+        }
+    }
+
+    /// An honest store sends no invalid message, so the first one ends the frame.
+    fn deliver_messages(&mut self, context: &mut Context, chain: &Chain, messages: Vec<Bytes>) {
+        if let Err(rejection) =
+            messages.into_iter().try_for_each(|message| self.deliver_message(context, chain, message))
+        {
+            tracing::debug!(%rejection, "message from a store dropped");
+        }
+    }
+
+    /// Only a checked certificate marks an id as delivered, so a forgery cannot displace the real message.
+    fn deliver_message(&mut self, context: &mut Context, chain: &Chain, message: Bytes) -> Result<(), Rejection> {
+        let wire::CertifiedEnvelope { envelope, votes } = wire::CertifiedEnvelope::decode(message)?;
+        let envelope = Envelope::from_wire(envelope)?;
+        if let Some(subscriptions) = self.epochs.get_subscriptions(envelope.epoch())
+            && subscriptions.is_needed(envelope.tag().prefix(), envelope.id())
+        {
+            let roster = chain.get_roster(envelope.epoch())?;
+            let message = CertifiedMessage::new(envelope, votes, roster, &context.checker)?;
+            subscriptions.deliver_message(context, &message);
+        }
+        Ok(())
+    }
+
+    fn get_source(&mut self, store: RelayId) -> &mut Source {
+        self.sources.entry(store).or_insert_with(|| Source::new(store))
+    }
 }
+
+fn decode_subscribe(request: &wire::Subscribe) -> Result<(Vec<Tag>, Vec<MessageId>), Rejection> {
+    check_count("tags", request.tags.len() / Tag::BYTES, MAX_SUBSCRIBE_TAGS)?;
+    check_count("known_ids", request.known_ids.len() / MessageId::BYTES, MAX_KNOWN_IDS)?;
+    if request.tags.is_empty() {
+        return Err(Rejection::malformed("tags is empty"));
+    }
+    Ok((Tag::decode_list(&request.tags)?, MessageId::decode_list(&request.known_ids)?))
+}
+
 impl Role for Fanout {
-    fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {}
+    fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {
+        self.epochs.remove_finished(context);
+        for ((epoch, store), prefixes) in self.epochs.start_rounds(context, chain) {
+            let start_time = context.uptime + LISTING_SPREAD.mul_f64(context.rng.random());
+            self.get_source(store).add_listing(epoch, prefixes, start_time);
+        }
+        self.fetch_times.retain(|_, &mut time| context.uptime < time + FETCH_HEDGE_DELAY);
+        self.sources.retain(|_, source| {
+            source.advance(context, &mut self.epochs, &mut self.fetch_times);
+            !source.is_idle()
+        });
+    }
+
+    fn flush(&mut self, context: &mut Context, chain: &Chain) {
+        for _ in 0..MAX_REQUESTS_PER_FLUSH {
+            let Some(request) = self.requests.pop() else { break };
+            self.subscribe(context, chain, request);
+        }
+        self.epochs.list_subscriptions().for_each(|(_, subscriptions)| subscriptions.shed_largest(context));
+        self.registrar.send_batches(context);
+    }
+
+    /// The store may have restarted, or frames may be lost: registering again also replays what it holds.
+    fn handle_link_up(&mut self, context: &mut Context, chain: &Chain, store: RelayId) {
+        for (epoch, subscriptions) in self.epochs.list_subscriptions() {
+            let Ok(roster) = chain.get_roster(epoch) else { continue };
+            for (prefix, channel) in subscriptions.list_channels() {
+                if roster.get_stores(prefix).contains(store) {
+                    self.registrar.queue_prefix(context.now, epoch, store, prefix, channel.ranking);
+                }
+            }
+        }
+    }
+
+    fn handle_link_down(&mut self, _context: &mut Context, _chain: &Chain, peer: RelayId) {
+        self.sources.remove(&peer);
+        self.requests.remove_source(peer);
+        self.epochs.list_subscriptions().for_each(|(_, subscriptions)| subscriptions.remove_proxy(peer));
+    }
+
+    fn handle_cancel(&mut self, _context: &mut Context, stream: StreamKey) {
+        self.requests.retain_from(stream.proxy, |request| request.key != stream);
+        self.epochs.list_subscriptions().for_each(|(_, subscriptions)| drop(subscriptions.remove(stream)));
+    }
 }

@@ -1,22 +1,102 @@
-//! Stores certified messages.
-#![allow(unused)]
+//! The store: writes certified messages, tells fanouts about them, and keeps sealed epochs complete and readable.
+//!
+//! `docs/storage.md` describes the life of an epoch.
+
+mod archive;
+mod completeness;
+mod entry;
+mod index;
+mod log;
+mod lookup;
+mod merge;
+mod notifier;
+mod open_index;
+mod peer_reads;
+mod phone_reads;
+mod ranking;
+mod reconciler;
+mod schedule;
+mod sealing;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use rand::RngExt;
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::wire::{self, store_message, write_result};
+use selkie_protocol::{CertifiedMessage, Epoch, MIN_RELAY_COUNT, ReceiptStatement, Rejection, RejectionCode, RelayId};
+use selkie_storage::{Storage, StorageError};
+
+use self::archive::Backlog;
+pub(crate) use self::entry::{Entry, MAX_PAGE_ENTRIES, check_count};
+use self::log::Record;
+pub use self::log::scan_stored_messages;
+pub(crate) use self::lookup::MAX_LIST_PREFIXES;
+use self::lookup::{LogGeneration, Lookup, StoreView};
+use self::notifier::Notifier;
+use self::peer_reads::{PeerRead, PeerReads, RequesterRole};
+use self::phone_reads::PhoneReads;
+pub(crate) use self::ranking::Ranking;
+use self::reconciler::Reconciler;
+pub(crate) use self::sealing::CLOCK_SLACK;
+use self::sealing::{Sealing, SealingStep};
+use self::writer::{BatchResult, Write, Writer};
+use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::role::Role;
-use crate::stream::SealedRequest;
-use selkie_protocol::*;
-use selkie_rln::*;
-use selkie_storage::{Storage, StorageError};
-use std::sync::Arc;
-pub(crate) enum Completion {}
-pub(crate) struct Store;
+use crate::stream::{SealedRequest, StreamKey};
+
+/// A phone can subscribe this many epochs ahead.
+pub(crate) const MAX_FUTURE_EPOCHS: u64 = 3;
+
+pub(crate) enum Completion {
+    BatchWritten(BatchResult),
+    DiskProbed(Result<(), StorageError>),
+    PhoneSliceRead(Box<Lookup>, Option<(Epoch, StorageError)>),
+    PeerSliceRead(PeerRead, Option<(Epoch, StorageError)>),
+    BacklogPrepared { epoch: Epoch, was_damaged: bool, result: Result<Backlog, StorageError> },
+    MessagesCopied { epoch: Epoch, position: u32, result: Result<usize, StorageError> },
+    ProgressRecorded { epoch: Epoch, result: Result<(), StorageError> },
+    EpochsExpired(Result<(), StorageError>),
+}
+
+pub(crate) struct Store {
+    sealing: Sealing,
+    writer: Writer,
+    notifier: Notifier,
+    phone_reads: PhoneReads,
+    peer_reads: PeerReads,
+    reconciler: Reconciler,
+    generation: LogGeneration,
+}
+
+pub(crate) fn send_to_store(context: &mut Context, store: RelayId, body: store_message::Body) {
+    context.send(store, Body::Store(wire::StoreMessage { body: Some(body) }));
+}
+
 impl Store {
-    pub fn load(context: &mut Context, chain: &Chain, storage: &Storage) -> Result<Self, StorageError> {
-        todo!()
+    /// Loads the epochs that were not sealed. Sealed ones stay on disk.
+    pub fn load(context: &mut Context, storage: &Storage) -> Result<Self, StorageError> {
+        let indexed_numbers = storage.list(index::INDEX_KIND)?;
+        let log_numbers = storage.list(log::LOG_KIND)?.into_iter();
+        let open_epochs = log_numbers.filter(|number| indexed_numbers.binary_search(number).is_err()).map(Epoch);
+        Ok(Self {
+            sealing: Sealing::new(context, indexed_numbers.last().copied().map(Epoch)),
+            writer: Writer::load(storage, open_epochs)?,
+            notifier: Notifier::default(),
+            phone_reads: PhoneReads::new(),
+            peer_reads: PeerReads::new(),
+            reconciler: Reconciler::default(),
+            generation: LogGeneration(context.rng.random()),
+        })
     }
+
+    /// Whether the store would take a new message for the current epoch.
     pub fn is_storing(&self, context: &Context) -> bool {
-        todo!()
+        self.sealing.check_open(context, context.now.epoch()).is_ok() && self.writer.check_capacity(true).is_ok()
     }
+
     /// Answers `coordinator` with a `WriteResult`. `stores` is the coordinator's unchecked claim.
     pub fn handle_write(
         &mut self,
@@ -26,12 +106,176 @@ impl Store {
         message: CertifiedMessage,
         stores: &[RelayId],
     ) {
+        if let Err(rejection) = self.queue_write(context, chain, coordinator, &message, stores) {
+            let refusal = write_result::Body::Refusal(rejection.into());
+            writer::send_result(context, coordinator, message.envelope().id(), refusal);
+        }
     }
+
+    fn queue_write(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        coordinator: RelayId,
+        message: &CertifiedMessage,
+        stores: &[RelayId],
+    ) -> Result<(), Rejection> {
+        let envelope = message.envelope();
+        let (epoch, prefix, id) = (envelope.epoch(), envelope.tag().prefix(), envelope.id());
+        self.sealing.check_open(context, epoch)?;
+        let roster = chain.get_roster(epoch)?;
+        let statement = ReceiptStatement::new(roster, envelope, context.id)
+            .ok_or(Rejection::new(RejectionCode::WrongRelay, "the relay is not one of the tag's stores"))?;
+        // The push does not depend on the disk: the other stores count on it even if this one refuses.
+        let first_copy = (!self.writer.contains(epoch, id)).then(|| {
+            let record = Record::new(message);
+            let notice =
+                self.notifier.push_message(context, (epoch, prefix), &record, roster.get_stores(prefix), stores);
+            (record, notice)
+        });
+        self.writer.check_capacity(first_copy.is_some())?;
+        self.writer.queue_write(Write { coordinator, epoch, prefix, id, statement, first_copy });
+        Ok(())
+    }
+
     pub fn handle_message(&mut self, context: &mut Context, chain: &Chain, peer: RelayId, message: wire::StoreMessage) {
+        let (role, request) = match message.body {
+            Some(store_message::Body::FanoutRequest(request)) => (RequesterRole::Fanout, request),
+            Some(store_message::Body::StoreRequest(request)) => (RequesterRole::Store, request),
+            Some(store_message::Body::Register(request)) => return self.handle_register(context, chain, peer, request),
+            Some(store_message::Body::Response(response)) => {
+                self.reconciler.handle_response(context, peer, response);
+                return self.reconciler.advance_jobs(context);
+            }
+            None => return,
+        };
+        self.peer_reads.queue_request(context, chain, (peer, role), request, self.generation);
     }
-    pub fn handle_request(&mut self, context: &mut Context, chain: &Chain, request: SealedRequest) {}
-    pub fn handle_completion(&mut self, context: &mut Context, chain: &Chain, completion: Completion) {}
+
+    fn handle_register(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        peer: RelayId,
+        request: wire::RegisterPrefixes,
+    ) {
+        let epoch = Epoch(request.epoch);
+        if can_register(context, epoch) {
+            let roster = chain.get_directory().get_roster(epoch);
+            let relay_count = roster.map_or(MIN_RELAY_COUNT, |roster| roster.relays().len());
+            let result = self.notifier.register_prefixes(context, &self.writer.indexes, peer, request, relay_count);
+            result.unwrap_or_else(|rejection| tracing::debug!(%rejection, "registration ignored"));
+        }
+    }
+
+    pub fn handle_request(&mut self, context: &mut Context, request: SealedRequest) {
+        self.phone_reads.queue_request(context, request);
+    }
+
+    pub fn handle_completion(&mut self, context: &mut Context, chain: &Chain, completion: Completion) {
+        match completion {
+            Completion::BatchWritten(result) => {
+                for (epoch, entry, notice) in self.writer.finish_batch(context, result) {
+                    self.notifier.announce_message(context, epoch, entry, &notice);
+                }
+            }
+            Completion::DiskProbed(result) => self.writer.finish_probe(context, result),
+            Completion::PhoneSliceRead(lookup, failure) => {
+                self.phone_reads.finish_slice(context, lookup);
+                failure.into_iter().for_each(|(epoch, error)| self.handle_disk_error(context, epoch, &error));
+            }
+            Completion::PeerSliceRead(read, failure) => {
+                self.peer_reads.finish_slice(context, read);
+                failure.into_iter().for_each(|(epoch, error)| self.handle_disk_error(context, epoch, &error));
+            }
+            Completion::BacklogPrepared { epoch, was_damaged, result: Ok(backlog) } => {
+                self.writer.remove_epoch(epoch);
+                self.reconciler.handle_backlog(context, epoch, was_damaged, backlog);
+                self.reconcile_epochs(context, chain);
+            }
+            Completion::MessagesCopied { epoch, position, result } => {
+                let count = result.inspect_err(|error| self.handle_disk_error(context, epoch, error)).unwrap_or(0);
+                self.reconciler.handle_copied(context, epoch, position, count);
+                self.reconcile_epochs(context, chain);
+            }
+            Completion::ProgressRecorded { epoch, result: Ok(()) } => {
+                self.reconciler.finish_job(context, epoch, true);
+                self.reconcile_epochs(context, chain);
+            }
+            Completion::BacklogPrepared { epoch, result: Err(error), .. }
+            | Completion::ProgressRecorded { epoch, result: Err(error) } => {
+                self.handle_disk_error(context, epoch, &error);
+                self.reconciler.finish_job(context, epoch, false);
+            }
+            Completion::EpochsExpired(result) => {
+                result.unwrap_or_else(|error| tracing::warn!(%error, "cannot remove expired epochs"));
+            }
+        }
+    }
+
+    fn handle_disk_error(&mut self, context: &mut Context, epoch: Epoch, error: &StorageError) {
+        if self.reconciler.handle_disk_error(&self.sealing, epoch, error) {
+            self.generation = LogGeneration(context.rng.random());
+        }
+    }
+
+    fn reconcile_epochs(&mut self, context: &mut Context, chain: &Chain) {
+        self.reconciler.advance_jobs(context);
+        self.reconciler.start_jobs(context, chain, &self.sealing, |epoch| self.writer.is_writing(epoch));
+    }
+
+    fn apply_sealing_step(&mut self, context: &mut Context, step: SealingStep) {
+        let SealingStep { epochs_to_reconcile: epochs, first_retained_epoch } = step;
+        self.reconciler.schedule.add_epochs(epochs.start.through(epochs.end.previous()));
+        self.reconciler.schedule.remove_expired(first_retained_epoch);
+        let expired_epochs: Vec<_> =
+            self.writer.indexes.range(..first_retained_epoch).map(|(&epoch, _)| epoch).collect();
+        expired_epochs.into_iter().for_each(|epoch| self.writer.remove_epoch(epoch));
+        context.spawn(Lane::Archive, move |services| {
+            Completion::EpochsExpired(archive::remove_expired(&services.storage, first_retained_epoch))
+        });
+    }
 }
+
+/// Fanouts register as soon as a link is up, which may be before a restarted store has checked its clock.
+fn can_register(context: &Context, epoch: Epoch) -> bool {
+    let current_epoch = context.now.epoch();
+    let last_epoch = Epoch(current_epoch.0 + MAX_FUTURE_EPOCHS + 1);
+    !context.is_clock_checked || (current_epoch.previous()..=last_epoch).contains(&epoch)
+}
+
 impl Role for Store {
-    fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {}
+    fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {
+        if let Some(step) = self.sealing.advance(context, chain) {
+            self.apply_sealing_step(context, step);
+        }
+        self.writer.start_probe(context);
+        self.notifier.retain_epochs(|epoch| can_register(context, epoch));
+        self.notifier.handle_tick(context, &self.writer.indexes);
+        self.reconciler.schedule.handle_tick(context);
+        self.reconciler.expire_requests(context.uptime, None);
+        self.reconcile_epochs(context, chain);
+    }
+
+    fn flush(&mut self, context: &mut Context, chain: &Chain) {
+        self.notifier.send_pushes(context);
+        self.writer.start_batch(context);
+        let get_view =
+            || StoreView { directory: chain.get_directory().clone(), open_indexes: self.writer.indexes.clone() };
+        self.peer_reads.start_slice(context, get_view);
+        self.phone_reads.start_slice(context, self.generation, get_view);
+    }
+
+    fn handle_link_down(&mut self, _context: &mut Context, _chain: &Chain, peer: RelayId) {
+        self.peer_reads.remove_peer(peer);
+        self.phone_reads.cancel_reads(peer, |_| true);
+    }
+
+    fn handle_unreachable(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {
+        self.reconciler.expire_requests(context.uptime, Some(peer));
+    }
+
+    fn handle_cancel(&mut self, _context: &mut Context, stream: StreamKey) {
+        self.phone_reads.cancel_reads(stream.proxy, |key| key == stream);
+    }
 }

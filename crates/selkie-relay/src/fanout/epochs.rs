@@ -1,0 +1,92 @@
+//! The epochs that a fanout serves, from their first subscription until each is complete or abandoned.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use selkie_protocol::{COMPLETE_STORE_QUORUM, Epoch, Rejection, RejectionCode, RelayId, TagPrefix};
+
+use super::subscriptions::Subscriptions;
+use crate::chain::Chain;
+use crate::context::Context;
+use crate::store::{Entry, MAX_FUTURE_EPOCHS};
+
+/// The first round of listings starts this long after the seal, by when stores are usually complete.
+const ROUND_INTERVAL: Duration = Duration::from_secs(5);
+/// Subscriptions that are still incomplete this long after the seal end, and their phones read the epoch themselves.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(180);
+
+#[derive(Default)]
+struct EpochState {
+    subscriptions: Subscriptions,
+    /// The uptime of the last round of listings. No subscription is added after the first.
+    round_time: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(super) struct Epochs(BTreeMap<Epoch, EpochState>);
+
+impl Epochs {
+    pub fn contains(&self, epoch: Epoch) -> bool {
+        self.0.contains_key(&epoch)
+    }
+
+    pub fn get_subscriptions(&mut self, epoch: Epoch) -> Option<&mut Subscriptions> {
+        self.0.get_mut(&epoch).map(|state| &mut state.subscriptions)
+    }
+
+    pub fn list_subscriptions(&mut self) -> impl Iterator<Item = (Epoch, &mut Subscriptions)> {
+        self.0.iter_mut().map(|(&epoch, state)| (epoch, &mut state.subscriptions))
+    }
+
+    /// Whether some subscriber lacks the message of `entry`.
+    pub fn is_needed(&self, epoch: Epoch, entry: &Entry) -> bool {
+        self.0.get(&epoch).is_some_and(|state| state.subscriptions.is_needed(entry.prefix, entry.id))
+    }
+
+    /// Returns the subscriptions of `epoch` if it can take another.
+    pub fn open_epoch(&mut self, context: &Context, epoch: Epoch) -> Result<&mut Subscriptions, Rejection> {
+        let listed_epoch = self.0.iter().rev().find(|(_, state)| state.round_time.is_some());
+        let first_unlisted_epoch = listed_epoch.map_or(Epoch(0), |(epoch, _)| epoch.next());
+        let first_epoch = context.now.first_unsealed_epoch().max(first_unlisted_epoch);
+        epoch.check_within(&(first_epoch..=Epoch(context.now.epoch().0 + MAX_FUTURE_EPOCHS)))?;
+        Ok(&mut self.0.entry(epoch).or_default().subscriptions)
+    }
+
+    /// Drops the epochs that have no subscription left, and abandons those that are overdue.
+    pub fn remove_finished(&mut self, context: &mut Context) {
+        let now = context.now;
+        let is_finished = |epoch: &Epoch, state: &mut EpochState| {
+            state.subscriptions.is_empty() || now >= epoch.seal_time() + COMPLETION_TIMEOUT
+        };
+        for (epoch, state) in self.0.extract_if(.., is_finished) {
+            let detail = format!("fewer than {COMPLETE_STORE_QUORUM} complete stores have answered for epoch {epoch}");
+            state.subscriptions.refuse_all(context, &Rejection::new(RejectionCode::NoQuorum, detail));
+        }
+    }
+
+    /// Starts the rounds that are due, and returns the prefixes to list at each store.
+    ///
+    /// The first round asks the two nearest stores of each prefix. Later rounds ask every store that has not confirmed.
+    pub fn start_rounds(&mut self, context: &Context, chain: &Chain) -> BTreeMap<(Epoch, RelayId), Vec<TagPrefix>> {
+        let mut listings = BTreeMap::<_, Vec<_>>::new();
+        for (&epoch, state) in &mut self.0 {
+            let is_waiting = state.round_time.is_some_and(|time| context.uptime < time + ROUND_INTERVAL);
+            if is_waiting || context.now < epoch.seal_time() + ROUND_INTERVAL {
+                continue;
+            }
+            let is_first_round = state.round_time.replace(context.uptime).is_none();
+            let max_store_count = if is_first_round { COMPLETE_STORE_QUORUM } else { usize::MAX };
+            for (prefix, channel) in state.subscriptions.list_channels().filter(|(_, channel)| !channel.is_complete()) {
+                let custodians = chain.get_directory().get_custodians(epoch, prefix, context.now.epoch());
+                let mut stores: Vec<_> = (custodians.into_iter().map(|relay| relay.id))
+                    .filter(|&store| context.peers.is_reachable(store) && !channel.confirming_stores.contains(&store))
+                    .collect();
+                stores.sort_by_cached_key(|&store| context.peers.get_round_trip(store));
+                for store in stores.into_iter().take(max_store_count) {
+                    listings.entry((epoch, store)).or_default().push(prefix);
+                }
+            }
+        }
+        listings
+    }
+}

@@ -1,0 +1,56 @@
+//! Batches the prefixes that a fanout registers with each store.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use selkie_protocol::wire::{self, store_message};
+use selkie_protocol::{Epoch, RelayId, TagPrefix, Timestamp};
+
+use crate::context::Context;
+use crate::store::{Ranking, send_to_store};
+
+/// A registration for a future epoch waits up to this long for others to the same store.
+const MAX_BATCH_DELAY: Duration = Duration::from_secs(10);
+/// It leaves at least this long before validators open the epoch.
+const MIN_LEAD_TIME: Duration = Duration::from_secs(2);
+/// 192 KiB.
+const MAX_FRAME_PREFIXES: usize = 16_384;
+
+struct Batch {
+    /// Sorted by prefix, which hides from the store which of them belong to one phone.
+    rankings: BTreeMap<TagPrefix, Ranking>,
+    send_time: Timestamp,
+}
+
+#[derive(Default)]
+pub(super) struct Registrar {
+    batches: BTreeMap<(Epoch, RelayId), Batch>,
+    /// No batch is due before this time.
+    next_send_time: Timestamp,
+}
+
+impl Registrar {
+    pub fn queue_prefix(&mut self, now: Timestamp, epoch: Epoch, store: RelayId, prefix: TagPrefix, ranking: Ranking) {
+        let send_time = (now + MAX_BATCH_DELAY).min(epoch.open_time() - MIN_LEAD_TIME);
+        let batch = self.batches.entry((epoch, store)).or_insert(Batch { rankings: BTreeMap::new(), send_time });
+        batch.rankings.insert(prefix, ranking);
+        self.next_send_time = self.next_send_time.min(batch.send_time);
+    }
+
+    /// Sends the batches that are due.
+    pub fn send_batches(&mut self, context: &mut Context) {
+        let now = context.now;
+        if now < self.next_send_time {
+            return;
+        }
+        for ((epoch, store), batch) in self.batches.extract_if(.., |_, batch| now >= batch.send_time) {
+            for frame in Vec::from_iter(batch.rankings).chunks(MAX_FRAME_PREFIXES) {
+                let prefixes = TagPrefix::encode_list(frame.iter().map(|&(prefix, _)| prefix));
+                let rankings = frame.iter().map(|(_, ranking)| ranking.0).collect();
+                let request = wire::RegisterPrefixes { epoch: epoch.0, prefixes, rankings };
+                send_to_store(context, store, store_message::Body::Register(request));
+            }
+        }
+        self.next_send_time = self.batches.values().map(|batch| batch.send_time).min().unwrap_or(Timestamp(u64::MAX));
+    }
+}

@@ -1,0 +1,191 @@
+//! One epoch's subscriptions, and what each of them has received.
+
+use std::collections::{BTreeMap, HashSet};
+
+use selkie_protocol::wire::{self, reply};
+use selkie_protocol::{
+    COMPLETE_STORE_QUORUM, CertifiedMessage, MessageId, Rejection, RejectionCode, RelayId, Tag, TagPrefix,
+};
+
+use crate::context::Context;
+use crate::store::Ranking;
+use crate::stream::{Responder, StreamKey};
+
+/// The tags of all subscriptions of one epoch. A proxy can take at most as many as it leaves free.
+const MAX_EPOCH_TAGS: usize = 1 << 18;
+/// The delivered ids of all subscriptions of one epoch. Beyond it, the subscription with the most ids ends.
+const MAX_EPOCH_DELIVERED_IDS: usize = 1 << 21;
+/// A subscription counts as at least this many tags, which bounds the number of subscriptions.
+const MIN_COUNTED_TAGS: usize = 8;
+
+struct Subscription {
+    responder: Responder,
+    /// Sorted and distinct.
+    tags: Vec<Tag>,
+    /// What the phone had, and what it has been sent since.
+    delivered_ids: HashSet<MessageId>,
+    incomplete_count: usize,
+}
+
+/// The subscriptions to one prefix.
+pub(super) struct Channel {
+    subscribers: Vec<StreamKey>,
+    pub ranking: Ranking,
+    /// The complete stores whose every message has been delivered.
+    pub confirming_stores: Vec<RelayId>,
+}
+
+#[derive(Default)]
+pub(super) struct Subscriptions {
+    by_stream: BTreeMap<StreamKey, Subscription>,
+    by_prefix: BTreeMap<TagPrefix, Channel>,
+    proxy_tag_counts: BTreeMap<RelayId, usize>,
+    tag_count: usize,
+    delivered_id_count: usize,
+}
+
+fn count_tags(tags: &[Tag]) -> usize {
+    tags.len().max(MIN_COUNTED_TAGS)
+}
+
+/// The distinct prefixes of sorted `tags`.
+fn list_prefixes(tags: &[Tag]) -> impl Iterator<Item = TagPrefix> {
+    tags.chunk_by(|left, right| left.prefix() == right.prefix()).map(|run| run[0].prefix())
+}
+
+impl Channel {
+    pub fn is_complete(&self) -> bool {
+        self.confirming_stores.len() >= COMPLETE_STORE_QUORUM
+    }
+}
+
+impl Subscriptions {
+    pub fn is_empty(&self) -> bool {
+        self.by_stream.is_empty()
+    }
+
+    pub fn list_channels(&self) -> impl Iterator<Item = (TagPrefix, &Channel)> {
+        self.by_prefix.iter().map(|(&prefix, channel)| (prefix, channel))
+    }
+
+    /// Refuses `tags` if they would exceed the share of `proxy`.
+    pub fn check_capacity(&self, proxy: RelayId, tags: &[Tag]) -> Result<(), Rejection> {
+        let proxy_tag_count = self.proxy_tag_counts.get(&proxy).copied().unwrap_or(0);
+        if proxy_tag_count + count_tags(tags) > MAX_EPOCH_TAGS - self.tag_count {
+            let detail = format!("the epoch has {} tags, of at most {MAX_EPOCH_TAGS}", self.tag_count);
+            return Err(Rejection::new(RejectionCode::Overloaded, detail));
+        }
+        Ok(())
+    }
+
+    /// Adds a subscription. Calls `register` with each prefix, its ranking, and whether it is new at this fanout.
+    pub fn insert(
+        &mut self,
+        responder: Responder,
+        mut tags: Vec<Tag>,
+        known_ids: Vec<MessageId>,
+        rank_stores: impl Fn(TagPrefix) -> Ranking,
+        mut register: impl FnMut(TagPrefix, Ranking, bool),
+    ) {
+        let key = responder.key;
+        self.remove(key);
+        tags.sort_unstable();
+        tags.dedup();
+        for prefix in list_prefixes(&tags) {
+            let channel = self.by_prefix.entry(prefix).or_insert_with(|| Channel {
+                subscribers: Vec::new(),
+                ranking: rank_stores(prefix),
+                confirming_stores: Vec::new(),
+            });
+            register(prefix, channel.ranking, channel.subscribers.is_empty());
+            channel.subscribers.push(key);
+        }
+        let delivered_ids: HashSet<_> = known_ids.into_iter().collect();
+        *self.proxy_tag_counts.entry(key.proxy).or_default() += count_tags(&tags);
+        self.tag_count += count_tags(&tags);
+        self.delivered_id_count += delivered_ids.len();
+        let incomplete_count = list_prefixes(&tags).count();
+        self.by_stream.insert(key, Subscription { responder, tags, delivered_ids, incomplete_count });
+    }
+
+    pub fn remove(&mut self, key: StreamKey) -> Option<Responder> {
+        let Subscription { responder, tags, delivered_ids, .. } = self.by_stream.remove(&key)?;
+        for prefix in list_prefixes(&tags) {
+            let remove_subscriber = |_: &TagPrefix, channel: &mut Channel| {
+                channel.subscribers.retain(|&subscriber| subscriber != key);
+                channel.subscribers.is_empty()
+            };
+            self.by_prefix.extract_if(prefix..=prefix, remove_subscriber).for_each(drop);
+        }
+        *self.proxy_tag_counts.entry(key.proxy).or_default() -= count_tags(&tags);
+        self.tag_count -= count_tags(&tags);
+        self.delivered_id_count -= delivered_ids.len();
+        Some(responder)
+    }
+
+    pub fn remove_proxy(&mut self, proxy: RelayId) {
+        let streams = StreamKey { proxy, stream_id: u64::MIN }..=StreamKey { proxy, stream_id: u64::MAX };
+        for key in self.by_stream.range(streams).map(|(&key, _)| key).collect::<Vec<_>>() {
+            self.remove(key);
+        }
+    }
+
+    pub fn refuse_all(self, context: &mut Context, rejection: &Rejection) {
+        for subscription in self.by_stream.into_values() {
+            subscription.responder.refuse(context, rejection.clone());
+        }
+    }
+
+    /// Ends the largest subscriptions until the delivered ids are within their limit. Their phones read the rest.
+    pub fn shed_largest(&mut self, context: &mut Context) {
+        while self.delivered_id_count > MAX_EPOCH_DELIVERED_IDS
+            && let Some((&key, _)) = self.by_stream.iter().max_by_key(|(_, entry)| entry.delivered_ids.len())
+            && let Some(responder) = self.remove(key)
+        {
+            let detail = format!("the epoch has more than {MAX_EPOCH_DELIVERED_IDS} deliveries");
+            responder.refuse(context, Rejection::new(RejectionCode::Overloaded, detail));
+        }
+    }
+
+    /// Whether some subscriber of `prefix` lacks the message.
+    pub fn is_needed(&self, prefix: TagPrefix, id: MessageId) -> bool {
+        let mut subscribers = self.by_prefix.get(&prefix).into_iter().flat_map(|channel| &channel.subscribers);
+        subscribers.any(|key| self.by_stream.get(key).is_some_and(|entry| !entry.delivered_ids.contains(&id)))
+    }
+
+    /// Sends `message` to each subscriber of its tag that lacks it.
+    pub fn deliver_message(&mut self, context: &mut Context, message: &CertifiedMessage) {
+        let (tag, id) = (message.envelope().tag(), message.envelope().id());
+        for key in self.by_prefix.get(&tag.prefix()).into_iter().flat_map(|channel| &channel.subscribers) {
+            let Some(subscription) = self.by_stream.get_mut(key) else { continue };
+            // A message for another tag with the same prefix is recorded too, so that it is not fetched again.
+            let is_new = subscription.delivered_ids.insert(id);
+            self.delivered_id_count += usize::from(is_new);
+            if is_new && subscription.tags.binary_search(&tag).is_ok() {
+                subscription.responder.send(context, reply::Body::Delivery(message.to_wire()));
+            }
+        }
+    }
+
+    /// Notes that `store` is complete for `prefix` and that all it lists is delivered. Ends the subscriptions whose
+    /// last incomplete prefix this completes.
+    pub fn confirm_prefix(&mut self, context: &mut Context, prefix: TagPrefix, store: RelayId) {
+        let Some(channel) = self.by_prefix.get_mut(&prefix) else { return };
+        if channel.is_complete() || channel.confirming_stores.contains(&store) {
+            return;
+        }
+        channel.confirming_stores.push(store);
+        if !channel.is_complete() {
+            return;
+        }
+        for key in channel.subscribers.clone() {
+            let Some(subscription) = self.by_stream.get_mut(&key) else { continue };
+            subscription.incomplete_count -= 1;
+            if subscription.incomplete_count == 0
+                && let Some(responder) = self.remove(key)
+            {
+                responder.finish(context, reply::Body::EpochComplete(wire::EpochComplete {}));
+            }
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! The disk work on sealed epochs: indexing, copying and expiry. All of it runs in order on [`crate::Lane::Archive`].
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use prost::Message;
+use selkie_protocol::wire::{self, Coverage};
+use selkie_protocol::{
+    CertifiedMessage, Directory, Epoch, MessageId, RelayId, Roster, STORE_GROUP_SIZE, SignatureChecker,
+};
+use selkie_storage::{SegmentId, Storage, StorageError};
+
+use super::entry::Entry;
+use super::index::{INDEX_KIND, IndexBuilder, IndexHeader, get_index_segment, read_index};
+use super::log::{self, LOG_KIND, Record};
+
+/// A sealed epoch, as one store sees it at one time.
+#[derive(Clone)]
+pub(super) struct SealedEpoch {
+    pub store_id: RelayId,
+    pub epoch: Epoch,
+    pub roster: Arc<Roster>,
+    pub directory: Arc<Directory>,
+    pub current_epoch: Epoch,
+}
+
+/// What the store knows about an epoch's log before it reads the index.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LogHistory {
+    /// This process has run since before the epoch opened.
+    Uninterrupted,
+    Unknown,
+    /// A read has found damage, so the index cannot be trusted either.
+    Damaged,
+}
+
+/// The groups of an epoch that the store has yet to complete.
+#[derive(Default)]
+pub(crate) struct Backlog {
+    pub(super) groups: Vec<IncompleteGroup>,
+    pub(super) stored_ids: HashSet<MessageId>,
+}
+
+pub(super) struct IncompleteGroup {
+    pub position: u32,
+    pub coverage: Coverage,
+    pub digest: Bytes,
+}
+
+impl SealedEpoch {
+    pub fn list_members(&self, position: u32) -> impl Iterator<Item = RelayId> + Clone {
+        self.roster.get_group(position as usize, STORE_GROUP_SIZE).ids()
+    }
+
+    pub fn list_custodians(&self, position: u32) -> Vec<RelayId> {
+        let group = self.roster.get_group(position as usize, STORE_GROUP_SIZE);
+        let custodians = self.directory.get_group_custodians(self.epoch, group, self.current_epoch);
+        custodians.into_iter().map(|relay| relay.id).collect()
+    }
+
+    /// Writes the epoch's index if it is missing or stale, which seals the epoch on disk, and returns what is left.
+    pub fn prepare_backlog(&self, storage: &Storage, history: LogHistory) -> Result<Backlog, StorageError> {
+        if history == LogHistory::Damaged {
+            storage.remove(get_index_segment(self.epoch))?;
+        }
+        let header = read_index(storage, self.epoch, |index| Ok(index.header.clone()))?;
+        let mut coverages = header.as_ref().map(list_coverages).unwrap_or_default();
+        if header.is_none() {
+            let coverage = if history == LogHistory::Uninterrupted { Coverage::Intact } else { Coverage::Unknown };
+            let own_groups = self.roster.list_groups_of(self.store_id, STORE_GROUP_SIZE);
+            coverages.extend(own_groups.map(|group| (group.position() as u32, coverage)));
+        }
+        let incomplete_positions: Vec<u32> = (0..self.roster.relays().len() as u32)
+            .filter(|position| coverages.get(position) != Some(&Coverage::Complete))
+            .filter(|&position| self.list_custodians(position).contains(&self.store_id))
+            .collect();
+        if incomplete_positions.is_empty() && (header.is_some() || coverages.is_empty()) {
+            return Ok(Backlog::default());
+        }
+        for &position in &incomplete_positions {
+            coverages.entry(position).or_insert(Coverage::Unknown);
+        }
+
+        let mut stored_ids = HashSet::new();
+        let header = self.update_index(storage, &coverages, |entry| stored_ids.extend([entry.id]))?;
+        let describe_group = |position| IncompleteGroup {
+            position,
+            coverage: coverages[&position],
+            digest: header.groups[&position].digest.clone(),
+        };
+        Ok(Backlog { groups: incomplete_positions.into_iter().map(describe_group).collect(), stored_ids })
+    }
+
+    /// Indexes the copied messages, and marks the groups at `positions` complete.
+    pub fn record_progress(&self, storage: &Storage, positions: &[u32]) -> Result<(), StorageError> {
+        let Some(mut coverages) = read_index(storage, self.epoch, |index| Ok(list_coverages(&index.header)))? else {
+            return Ok(());
+        };
+        coverages.extend(positions.iter().map(|&position| (position, Coverage::Complete)));
+        self.update_index(storage, &coverages, |_| {}).map(drop)
+    }
+
+    /// Indexes the whole log for the groups in `coverages`, and calls `visit` with each entry.
+    fn update_index(
+        &self,
+        storage: &Storage,
+        coverages: &BTreeMap<u32, Coverage>,
+        mut visit: impl FnMut(&Entry),
+    ) -> Result<IndexHeader, StorageError> {
+        let mut entries = BTreeMap::<u32, Vec<Entry>>::new();
+        log::scan_log(storage, self.epoch, |entry, _| {
+            visit(&entry);
+            entries.entry(self.roster.get_stores(entry.prefix).position() as u32).or_default().push(entry);
+        })?;
+        let mut builder = IndexBuilder::new(storage.get_length(log::get_log_segment(self.epoch)));
+        for (&position, &coverage) in coverages {
+            builder.add_group(position, coverage, entries.remove(&position).unwrap_or_default());
+        }
+        // This read also fails if the scan has ended the log at a damaged record that the old index covers.
+        if read_index(storage, self.epoch, |index| Ok(index.header == builder.header))? != Some(true) {
+            builder.write(storage, self.epoch)?;
+        }
+        Ok(builder.header)
+    }
+
+    /// Appends the leading `messages` that have a valid certificate and match `entries`, and returns their count.
+    pub fn copy_messages(
+        &self,
+        storage: &Storage,
+        checker: &SignatureChecker,
+        entries: &[Entry],
+        messages: Vec<Bytes>,
+    ) -> Result<usize, StorageError> {
+        let verify_message = |(entry, message): (&Entry, Bytes)| {
+            let message = wire::CertifiedEnvelope::decode(message).ok()?;
+            let message = CertifiedMessage::from_wire(message, &self.roster, checker).ok()?;
+            let envelope = message.envelope();
+            let is_match =
+                (envelope.epoch(), envelope.tag().prefix(), envelope.id()) == (self.epoch, entry.prefix, entry.id);
+            is_match.then(|| Record::new(&message))
+        };
+        let records: Vec<Record> = entries.iter().zip(messages).map_while(verify_message).collect();
+        if !records.is_empty() {
+            log::append_records(storage, self.epoch, &records)?;
+        }
+        Ok(records.len())
+    }
+}
+
+fn list_coverages(header: &IndexHeader) -> BTreeMap<u32, Coverage> {
+    header.groups.iter().map(|(&position, group)| (position, group.coverage())).collect()
+}
+
+/// Removes every epoch before `first_retained_epoch`. An index goes before its log, so that it never outlives it.
+pub(super) fn remove_expired(storage: &Storage, first_retained_epoch: Epoch) -> Result<(), StorageError> {
+    for kind in [INDEX_KIND, LOG_KIND] {
+        let expired_numbers = storage.list(kind)?.into_iter().take_while(|&number| number < first_retained_epoch.0);
+        expired_numbers.into_iter().try_for_each(|number| storage.remove(SegmentId { kind, number }))?;
+    }
+    Ok(())
+}

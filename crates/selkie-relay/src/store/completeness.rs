@@ -1,0 +1,38 @@
+//! The rule by which a store becomes complete for one group of a sealed epoch.
+//!
+//! An accepted message has four receipts, so at least three honest stores wrote it before they sealed the epoch.
+
+use selkie_protocol::wire::Coverage;
+use selkie_protocol::{COMPLETE_STORE_QUORUM, WRITE_QUORUM};
+
+/// Honest stores that hold an accepted message: four receipts, of which one may be a lie.
+const MIN_HONEST_COPIES: usize = WRITE_QUORUM - 1;
+
+/// Counts the sealed stores whose messages a store has merged in one attempt, itself included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Tally {
+    /// Members of the epoch's group that were intact or complete.
+    pub intact_count: usize,
+    pub complete_count: usize,
+    /// Current custodians, with any coverage.
+    pub custodian_count: usize,
+}
+
+impl Tally {
+    /// Counts a merged store. A member was in the group during the epoch; a custodian is responsible for it now.
+    pub fn add_store(&mut self, coverage: Coverage, is_member: bool, is_custodian: bool) {
+        self.intact_count += usize::from(is_member && coverage != Coverage::Unknown);
+        self.complete_count += usize::from(coverage == Coverage::Complete);
+        self.custodian_count += usize::from(is_custodian);
+    }
+
+    /// Returns whether the merged stores must include a copy of every accepted message.
+    ///
+    /// The first two clauses hold however many disks were lost. The last needs one of the three honest copies to have
+    /// survived; if none did, waiting would not bring it back.
+    pub fn is_complete(&self, member_count: usize, custodian_count: usize) -> bool {
+        self.intact_count + MIN_HONEST_COPIES > member_count
+            || self.complete_count >= COMPLETE_STORE_QUORUM
+            || self.custodian_count >= custodian_count
+    }
+}

@@ -1,0 +1,128 @@
+//! An epoch's message log. A record is a version byte, the tag prefix, the id and the encoded `CertifiedEnvelope`.
+
+use bytes::Bytes;
+use prost::Message;
+use selkie_protocol::{CertifiedMessage, Envelope, Epoch, MessageId, TagPrefix, wire};
+use selkie_storage::{Location, SegmentId, Storage, StorageError};
+
+use super::entry::{Entry, MAX_PAGE_BYTES};
+
+pub(super) const LOG_KIND: &str = "messages";
+const RECORD_VERSION: u8 = 1;
+const RECORD_HEADER_BYTES: usize = 1 + TagPrefix::BYTES + MessageId::BYTES;
+/// Messages leave this fraction of the disk budget to indexes and to the relay's other roles.
+const RESERVED_BUDGET_DIVISOR: u64 = 16;
+
+pub(super) fn get_log_segment(epoch: Epoch) -> SegmentId {
+    SegmentId { kind: LOG_KIND, number: epoch.0 }
+}
+
+/// `storage` with the part of the disk budget that messages may fill.
+pub(super) fn limit_to_message_budget(storage: &Storage) -> Storage {
+    let budget_bytes = storage.get_budget_bytes();
+    storage.clone().with_budget(budget_bytes - budget_bytes / RESERVED_BUDGET_DIVISOR)
+}
+
+/// An encoded record. Only a certified message makes one.
+#[derive(Clone)]
+pub(super) struct Record(Bytes);
+
+impl Record {
+    pub fn new(message: &CertifiedMessage) -> Self {
+        let (envelope, message) = (message.envelope(), message.to_wire());
+        let mut record = Vec::with_capacity(RECORD_HEADER_BYTES + message.encoded_len());
+        record.push(RECORD_VERSION);
+        record.extend_from_slice(envelope.tag().prefix().as_bytes());
+        record.extend_from_slice(envelope.id().as_bytes());
+        message.encode(&mut record).expect("a Vec grows as needed");
+        Self(record.into())
+    }
+
+    /// The encoded `CertifiedEnvelope`.
+    pub fn get_message(&self) -> Bytes {
+        self.0.slice(RECORD_HEADER_BYTES..)
+    }
+
+    fn decode(segment: SegmentId, location: Location, record: Bytes) -> Result<(Entry, Self), StorageError> {
+        let decode_header = || {
+            let (prefix, rest) = record.strip_prefix(&[RECORD_VERSION])?.split_first_chunk()?;
+            Some(Entry { prefix: (*prefix).into(), location, id: (*rest.first_chunk()?).into() })
+        };
+        let entry = decode_header().ok_or(StorageError::Corrupt { segment, offset: location.0 })?;
+        Ok((entry, Self(record)))
+    }
+}
+
+impl AsRef<[u8]> for Record {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// Makes `records` durable with one fsync.
+pub(super) fn append_records<'a>(
+    storage: &Storage,
+    epoch: Epoch,
+    records: impl IntoIterator<Item = &'a Record>,
+) -> Result<Vec<Location>, StorageError> {
+    limit_to_message_budget(storage).append(get_log_segment(epoch), records)
+}
+
+/// Calls `visit` with each record of the log.
+pub(super) fn scan_log(
+    storage: &Storage,
+    epoch: Epoch,
+    mut visit: impl FnMut(Entry, Record),
+) -> Result<(), StorageError> {
+    let segment = get_log_segment(epoch);
+    let mut result = Ok(());
+    storage.scan_with(segment, |location, record| match Record::decode(segment, location, record) {
+        Ok((entry, record)) => visit(entry, record),
+        Err(error) => result = Err(error),
+    })?;
+    result
+}
+
+/// Returns the encoded `CertifiedEnvelope` that `entry` refers to. Knowing a location without its id yields nothing.
+pub(super) fn read_message(storage: &Storage, epoch: Epoch, entry: &Entry) -> Result<Bytes, StorageError> {
+    let segment = get_log_segment(epoch);
+    let (stored_entry, record) = Record::decode(segment, entry.location, storage.read(segment, entry.location)?)?;
+    match stored_entry == *entry {
+        true => Ok(record.get_message()),
+        false => Err(StorageError::Corrupt { segment, offset: entry.location.0 }),
+    }
+}
+
+/// Returns the messages of the first `entries`, up to one page.
+pub(super) fn read_page(storage: &Storage, epoch: Epoch, entries: &[Entry]) -> Result<Vec<Bytes>, StorageError> {
+    let (mut messages, mut page_bytes) = (Vec::new(), 0);
+    for entry in entries {
+        let message = read_message(storage, epoch, entry)?;
+        page_bytes += message.len();
+        messages.push(message);
+        if page_bytes >= MAX_PAGE_BYTES {
+            break;
+        }
+    }
+    Ok(messages)
+}
+
+/// Calls `visit` with every message in a stopped relay's `storage`, oldest epoch first.
+///
+/// Each envelope's id is computed from the stored bytes, and its payload shares a large read buffer.
+pub fn scan_stored_messages(storage: &Storage, mut visit: impl FnMut(Envelope)) -> Result<(), StorageError> {
+    for epoch in storage.list(LOG_KIND)?.into_iter().map(Epoch) {
+        let mut result = Ok(());
+        scan_log(storage, epoch, |entry, record| {
+            let message = wire::CertifiedEnvelope::decode(record.get_message()).ok();
+            match Envelope::from_wire(message.and_then(|message| message.envelope)) {
+                Ok(envelope) => visit(envelope),
+                Err(_) => {
+                    result = Err(StorageError::Corrupt { segment: get_log_segment(epoch), offset: entry.location.0 });
+                }
+            }
+        })?;
+        result?;
+    }
+    Ok(())
+}

@@ -1,0 +1,197 @@
+//! Finds the messages of a list of prefixes, a slice at a time, so that a long request delays no other.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use prost::Message;
+use selkie_protocol::wire::{self, Coverage};
+use selkie_protocol::{Directory, Epoch, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rejection, TagPrefix};
+use selkie_storage::{Location, Storage, StorageError};
+
+use super::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, check_count};
+use super::index::read_index;
+use super::log::read_message;
+use super::open_index::OpenIndexes;
+
+/// The index headers and prefixes that one slice looks up.
+const SLICE_STEPS: usize = 256;
+/// The most prefixes in one `ListPrefixes`.
+pub(crate) const MAX_LIST_PREFIXES: usize = 4096;
+
+/// Identifies this store's logs. It changes whenever they may have lost records, which invalidates all cursors.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct LogGeneration(pub [u8; 8]);
+
+impl LogGeneration {
+    fn encode_cursor(self, location: Location) -> Bytes {
+        [self.0, location.0.to_le_bytes()].concat().into()
+    }
+
+    fn decode_cursor(self, cursor: &[u8]) -> Location {
+        let location = cursor.strip_prefix(&self.0).and_then(|location| location.try_into().ok());
+        location.map_or(Location::FIRST, |location| Location(u64::from_le_bytes(location)))
+    }
+}
+
+/// What a read task needs from the store besides its disk.
+pub(crate) struct StoreView {
+    pub directory: Arc<Directory>,
+    pub open_indexes: OpenIndexes,
+}
+
+/// A `Read` or `ListPrefixes` in progress.
+pub(crate) struct Lookup {
+    queries: Vec<(Epoch, TagPrefix)>,
+    /// The ids whose messages are not sent, or `None` if none is.
+    known_ids: Option<HashSet<MessageId>>,
+    generation: LogGeneration,
+    next_index: usize,
+    next_location: Location,
+    is_truncated: bool,
+    complete: Vec<u8>,
+    entries: Vec<Entry>,
+    prefix_indices: Vec<u32>,
+    messages: Vec<Bytes>,
+    message_bytes: usize,
+}
+
+impl Lookup {
+    /// Validates a phone's request.
+    pub fn from_read(read: wire::Read, generation: LogGeneration) -> Result<Self, Rejection> {
+        let prefix_count = read.queries.iter().map(|query| query.prefixes.len() / TagPrefix::BYTES).sum();
+        check_count("prefixes", prefix_count, MAX_READ_PREFIXES)?;
+        check_count("known_ids", read.known_ids.len() / MessageId::BYTES, MAX_KNOWN_IDS)?;
+        let mut queries = Vec::with_capacity(prefix_count);
+        for query in read.queries {
+            let prefixes = TagPrefix::decode_list(&query.prefixes)?;
+            queries.extend(prefixes.into_iter().map(|prefix| (Epoch(query.epoch), prefix)));
+        }
+        let known_ids = MessageId::decode_list(&read.known_ids)?;
+        Ok(Self {
+            known_ids: (!read.ids_only).then(|| known_ids.into_iter().collect()),
+            generation,
+            next_index: 0,
+            next_location: generation.decode_cursor(&read.cursor),
+            is_truncated: false,
+            complete: vec![0; queries.len().div_ceil(8)],
+            entries: Vec::new(),
+            prefix_indices: Vec::new(),
+            messages: Vec::new(),
+            message_bytes: 0,
+            queries,
+        })
+    }
+
+    /// Validates a fanout's request.
+    pub fn from_list(epoch: Epoch, list: wire::ListPrefixes, generation: LogGeneration) -> Result<Self, Rejection> {
+        check_count("prefixes", list.prefixes.len() / TagPrefix::BYTES, MAX_LIST_PREFIXES)?;
+        let queries = vec![wire::EpochQuery { epoch: epoch.0, prefixes: list.prefixes }];
+        let read = wire::Read { queries, ids_only: true, known_ids: Bytes::new(), cursor: list.cursor };
+        Self::from_read(read, generation)
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.is_truncated || self.next_index == self.queries.len()
+    }
+
+    /// Runs one slice. A prefix that cannot be read stays incomplete; the error and its epoch are returned.
+    pub fn run_slice(&mut self, storage: &Storage, view: &StoreView) -> Result<(), (Epoch, StorageError)> {
+        let mut remaining_steps = SLICE_STEPS;
+        while !self.is_finished() && remaining_steps > 0 {
+            let epoch = self.queries[self.next_index].0;
+            let queries = self.queries[self.next_index..].iter().take(remaining_steps);
+            let prefix_count = queries.take_while(|query| query.0 == epoch).count();
+            remaining_steps = remaining_steps.saturating_sub(1 + prefix_count);
+            let end_index = self.next_index + prefix_count;
+            let result = self.search_epoch(storage, view, epoch, end_index);
+            if !self.is_truncated {
+                (self.next_index, self.next_location) = (end_index, Location::FIRST);
+            }
+            result.map_err(|error| (epoch, error))?;
+        }
+        Ok(())
+    }
+
+    fn search_epoch(
+        &mut self,
+        storage: &Storage,
+        view: &StoreView,
+        epoch: Epoch,
+        end_index: usize,
+    ) -> Result<(), StorageError> {
+        if let Some(index) = view.open_indexes.get(&epoch) {
+            let list_entries = |first, max_count| Ok((index.list_entries(first, max_count), false));
+            return self.search_prefixes(storage, end_index, list_entries);
+        }
+        let Some(roster) = view.directory.get_roster(epoch) else { return Ok(()) };
+        let result = read_index(storage, epoch, |index| {
+            self.search_prefixes(storage, end_index, |first, max_count| {
+                let position = roster.get_stores(first.prefix).position() as u32;
+                let entries = index.list_entries(position, first, max_count, |entry| entry.prefix == first.prefix)?;
+                Ok((entries, index.header.get_coverage(position) == Some(Coverage::Complete)))
+            })
+        });
+        result.map(drop)
+    }
+
+    /// `list_entries` returns a prefix's entries from the given one on, and whether the store is complete for it.
+    fn search_prefixes(
+        &mut self,
+        storage: &Storage,
+        end_index: usize,
+        mut list_entries: impl FnMut(Entry, usize) -> Result<(Vec<Entry>, bool), StorageError>,
+    ) -> Result<(), StorageError> {
+        while self.next_index < end_index {
+            let (epoch, prefix) = self.queries[self.next_index];
+            let first = Entry::make_lower_bound(prefix, self.next_location);
+            let (entries, is_complete) = list_entries(first, MAX_PAGE_ENTRIES + 1 - self.entries.len())?;
+            for entry in entries {
+                if self.entries.len() == MAX_PAGE_ENTRIES || self.message_bytes >= MAX_PAGE_BYTES {
+                    (self.is_truncated, self.next_location) = (true, entry.location);
+                    return Ok(());
+                }
+                if self.known_ids.as_ref().is_some_and(|known_ids| !known_ids.contains(&entry.id)) {
+                    let message = read_message(storage, epoch, &entry)?;
+                    self.message_bytes += message.len();
+                    self.messages.push(message);
+                }
+                self.entries.push(entry);
+                self.prefix_indices.push(self.next_index as u32);
+            }
+            self.complete[self.next_index / 8] |= u8::from(is_complete) << (self.next_index % 8);
+            (self.next_index, self.next_location) = (self.next_index + 1, Location::FIRST);
+        }
+        Ok(())
+    }
+
+    /// Takes the messages that the slices so far have read.
+    pub fn take_messages(&mut self) -> impl Iterator<Item = wire::CertifiedEnvelope> {
+        self.messages.drain(..).filter_map(|message| wire::CertifiedEnvelope::decode(message).ok())
+    }
+
+    fn get_cursor(&self) -> Bytes {
+        if self.is_truncated { self.generation.encode_cursor(self.next_location) } else { Bytes::new() }
+    }
+
+    pub fn into_listing(self) -> wire::Listing {
+        wire::Listing {
+            cursor: self.get_cursor(),
+            ids: MessageId::encode_list(self.entries.iter().map(|entry| entry.id)),
+            prefix_indices: self.prefix_indices,
+            complete: self.complete.into(),
+            truncated: self.is_truncated,
+            next_prefix_index: self.next_index as u32,
+        }
+    }
+
+    pub fn into_prefix_page(self) -> wire::PrefixPage {
+        wire::PrefixPage {
+            cursor: self.get_cursor(),
+            entries: Entry::encode_list(&self.entries),
+            complete: self.complete.into(),
+            truncated: self.is_truncated,
+            next_prefix_index: self.next_index as u32,
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! Serves the requests of fanouts and other stores, fairly among relays.
+
+use bytes::Bytes;
+use selkie_protocol::wire::{self, fanout_message, store_message, store_request, store_response};
+use selkie_protocol::{Epoch, Rejection, RejectionCode, RelayId, STORE_GROUP_SIZE};
+use selkie_storage::{Storage, StorageError};
+
+use super::entry::{Entry, MAX_FETCH_ENTRIES, MAX_PAGE_ENTRIES};
+use super::index::{IndexReader, read_index};
+use super::lookup::{LogGeneration, Lookup, StoreView};
+use super::notifier::send_to_fanout;
+use super::{Completion, log, send_to_store};
+use crate::Lane;
+use crate::chain::Chain;
+use crate::context::Context;
+use crate::fair_queue::FairQueue;
+
+/// An honest relay has at most two requests outstanding: one as fanout and one as store.
+const MAX_QUEUED_REQUESTS: usize = 1024;
+
+/// The role that sent a request, and to which the response goes.
+#[derive(Clone, Copy)]
+pub(super) enum RequesterRole {
+    Fanout,
+    Store,
+}
+
+pub(crate) struct PeerRead {
+    requester: Requester,
+    epoch: Epoch,
+    operation: Operation,
+}
+
+#[derive(Clone, Copy)]
+struct Requester {
+    relay_id: RelayId,
+    role: RequesterRole,
+    request_id: u64,
+}
+
+enum Operation {
+    ListGroup { position: u32, first: Entry, digest: Bytes },
+    ListPrefixes(Box<Lookup>),
+    Fetch(Vec<Entry>),
+    Respond(store_response::Body),
+}
+
+pub(super) struct PeerReads {
+    queue: FairQueue<RelayId, PeerRead>,
+    is_running: bool,
+}
+
+impl Requester {
+    fn respond(self, context: &mut Context, body: store_response::Body) {
+        let response = wire::StoreResponse { request_id: self.request_id, body: Some(body) };
+        match self.role {
+            RequesterRole::Fanout => send_to_fanout(context, self.relay_id, fanout_message::Body::Response(response)),
+            RequesterRole::Store => send_to_store(context, self.relay_id, store_message::Body::Response(response)),
+        }
+    }
+}
+
+fn make_refusal(code: RejectionCode, detail: String) -> store_response::Body {
+    store_response::Body::Refusal(Rejection::new(code, detail).into())
+}
+
+impl PeerReads {
+    pub fn new() -> Self {
+        Self { queue: FairQueue::new(MAX_QUEUED_REQUESTS), is_running: false }
+    }
+
+    pub fn queue_request(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        (relay_id, role): (RelayId, RequesterRole),
+        request: wire::StoreRequest,
+        generation: LogGeneration,
+    ) {
+        let requester = Requester { relay_id, role, request_id: request.request_id };
+        let epoch = Epoch(request.epoch);
+        match validate_request(context, chain, relay_id, request, generation) {
+            Ok(operation) => self.queue_read(context, PeerRead { requester, epoch, operation }),
+            Err(rejection) => requester.respond(context, store_response::Body::Refusal(rejection.into())),
+        }
+    }
+
+    fn queue_read(&mut self, context: &mut Context, read: PeerRead) {
+        if let Some(shed) = self.queue.push(read.requester.relay_id, read) {
+            let detail = format!("{MAX_QUEUED_REQUESTS} store requests are queued");
+            shed.requester.respond(context, make_refusal(RejectionCode::Overloaded, detail));
+        }
+    }
+
+    /// Starts the next slice unless one is running.
+    pub fn start_slice(&mut self, context: &mut Context, get_view: impl FnOnce() -> StoreView) {
+        if !self.is_running
+            && let Some(read) = self.queue.pop()
+        {
+            self.is_running = true;
+            let view = get_view();
+            context.spawn(Lane::Reads, move |services| {
+                let (operation, error) = read.operation.run_slice(&services.storage, &view, read.epoch);
+                Completion::PeerSliceRead(PeerRead { operation, ..read }, error.map(|error| (read.epoch, error)))
+            });
+        }
+    }
+
+    pub fn finish_slice(&mut self, context: &mut Context, read: PeerRead) {
+        self.is_running = false;
+        match read.operation {
+            Operation::Respond(body) => read.requester.respond(context, body),
+            _ => self.queue_read(context, read),
+        }
+    }
+
+    pub fn remove_peer(&mut self, peer: RelayId) {
+        self.queue.remove_source(peer);
+    }
+}
+
+fn validate_request(
+    context: &Context,
+    chain: &Chain,
+    requester: RelayId,
+    request: wire::StoreRequest,
+    generation: LogGeneration,
+) -> Result<Operation, Rejection> {
+    let epoch = Epoch(request.epoch);
+    Ok(match selkie_protocol::require_field("body", request.body)? {
+        store_request::Body::ListGroup(wire::ListGroup { position, first_entry, digest }) => {
+            let group = chain.get_roster(epoch)?.get_group(position as usize, STORE_GROUP_SIZE);
+            let custodians = chain.get_directory().get_group_custodians(epoch, group, context.now.epoch());
+            if !custodians.iter().any(|relay| relay.id == requester) {
+                let detail = format!("relay {requester} is no custodian of group {position} in epoch {epoch}");
+                return Err(Rejection::new(RejectionCode::WrongRelay, detail));
+            }
+            let first = Entry::decode_list(&first_entry, 1)?.pop().unwrap_or(Entry::decode(&[0; Entry::BYTES]));
+            Operation::ListGroup { position, first, digest }
+        }
+        store_request::Body::ListPrefixes(list) => {
+            Operation::ListPrefixes(Box::new(Lookup::from_list(epoch, list, generation)?))
+        }
+        store_request::Body::Fetch(fetch) => Operation::Fetch(Entry::decode_list(&fetch.entries, MAX_FETCH_ENTRIES)?),
+    })
+}
+
+impl Operation {
+    /// Returns what remains of the operation, and any error that shows a fault of this store's disk.
+    fn run_slice(self, storage: &Storage, view: &StoreView, epoch: Epoch) -> (Self, Option<StorageError>) {
+        let refuse = |code, problem| Self::Respond(make_refusal(code, format!("epoch {epoch} {problem}")));
+        match self {
+            Self::ListGroup { position, first, digest } => {
+                match read_index(storage, epoch, |index| list_group(index, position, first, &digest)) {
+                    Ok(Some(Some(page))) => (Self::Respond(store_response::Body::GroupPage(page)), None),
+                    Ok(_) => (refuse(RejectionCode::NotReady, "is not sealed"), None),
+                    Err(error) => (refuse(RejectionCode::DiskFailure, "is unreadable"), Some(error)),
+                }
+            }
+            Self::ListPrefixes(mut lookup) => {
+                let error = lookup.run_slice(storage, view).err().map(|(_, error)| error);
+                match lookup.is_finished() {
+                    true => (Self::Respond(store_response::Body::PrefixPage(lookup.into_prefix_page())), error),
+                    false => (Self::ListPrefixes(lookup), error),
+                }
+            }
+            // The locations come from the requester, so a failed read says nothing about the disk.
+            Self::Fetch(entries) => match log::read_page(storage, epoch, &entries) {
+                Ok(messages) => (Self::Respond(store_response::Body::Messages(wire::Push { messages })), None),
+                Err(_) => (refuse(RejectionCode::DiskFailure, "lacks a requested entry"), None),
+            },
+            Self::Respond(_) => (self, None),
+        }
+    }
+}
+
+/// Returns `None` if the index lacks the group.
+fn list_group(
+    index: &mut IndexReader,
+    position: u32,
+    first: Entry,
+    digest: &[u8],
+) -> Result<Option<wire::GroupPage>, StorageError> {
+    let Some(group) = index.header.groups.get(&position) else { return Ok(None) };
+    let coverage = group.coverage().into();
+    let entries = match group.digest == digest {
+        true => Vec::new(),
+        false => index.list_entries(position, first, MAX_PAGE_ENTRIES + 1, |_| true)?,
+    };
+    let (page, next) = entries.split_at(entries.len().min(MAX_PAGE_ENTRIES));
+    Ok(Some(wire::GroupPage { coverage, entries: Entry::encode_list(page), next_entry: Entry::encode_list(next) }))
+}

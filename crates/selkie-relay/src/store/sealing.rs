@@ -1,0 +1,84 @@
+//! Which epochs take writes, which are sealed, and which have expired.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use selkie_protocol::{Epoch, Rejection, RejectionCode};
+
+use super::archive::LogHistory;
+use crate::chain::Chain;
+use crate::context::Context;
+
+/// A store takes writes from this long before validators open the epoch, because their clocks may be ahead of its own.
+pub(crate) const CLOCK_SLACK: Duration = Duration::from_secs(5);
+
+pub(super) struct Sealing {
+    start_uptime: Duration,
+    /// The epoch after the newest one with an index on disk at the start.
+    first_unindexed_epoch: Epoch,
+    /// The epochs that have been sealed by the clock and have not expired. `None` until the clock has been checked.
+    retained_epochs: Option<Range<Epoch>>,
+    /// The `end_epoch` of the last relay that left.
+    last_departure: Option<Epoch>,
+}
+
+/// What changes when the clock passes a seal time, or a relay leaves.
+pub(super) struct SealingStep {
+    /// Newly sealed epochs, or all retained ones if they may have new custodians.
+    pub epochs_to_reconcile: Range<Epoch>,
+    pub first_retained_epoch: Epoch,
+}
+
+impl Sealing {
+    pub fn new(context: &Context, newest_indexed_epoch: Option<Epoch>) -> Self {
+        Self {
+            start_uptime: context.uptime,
+            first_unindexed_epoch: newest_indexed_epoch.map_or(Epoch(0), Epoch::next),
+            retained_epochs: None,
+            last_departure: None,
+        }
+    }
+
+    /// The oldest epoch that this store has not sealed. It never decreases, whatever the clock does.
+    pub fn get_first_open_epoch(&self) -> Epoch {
+        self.retained_epochs.as_ref().map_or(Epoch(0), |epochs| epochs.end).max(self.first_unindexed_epoch)
+    }
+
+    /// Refuses a write to `epoch` unless it is open. A store whose disk is lost relies on its clock for this.
+    pub fn check_open(&self, context: &Context, epoch: Epoch) -> Result<(), Rejection> {
+        if !context.is_clock_checked {
+            return Err(Rejection::new(RejectionCode::NotReady, "the store has not checked its clock yet"));
+        }
+        let first_epoch = self.get_first_open_epoch().max(context.now.first_unsealed_epoch());
+        epoch.check_within(&(first_epoch..=*(context.now + CLOCK_SLACK).open_epochs().end()))
+    }
+
+    /// Whether an earlier process can have written to the epoch's log.
+    pub fn get_log_history(&self, context: &Context, epoch: Epoch) -> LogHistory {
+        let start_time = context.now - (context.uptime - self.start_uptime);
+        if start_time + CLOCK_SLACK < epoch.open_time() { LogHistory::Uninterrupted } else { LogHistory::Unknown }
+    }
+
+    /// Seals the epochs whose time has come. Only a leased epoch is sealed, which bounds the harm of a wrong clock.
+    pub fn advance(&mut self, context: &Context, chain: &Chain) -> Option<SealingStep> {
+        if !context.is_clock_checked {
+            return None;
+        }
+        let retention = context.network.parameters().retention();
+        let network_start = Epoch(context.network.file.first_epoch);
+        let first_epoch = match &self.retained_epochs {
+            Some(epochs) => epochs.end,
+            None => (context.now - retention).epoch().max(network_start),
+        };
+        let is_due = |&epoch: &Epoch| context.now >= epoch.seal_time() && chain.get_roster(epoch).is_ok();
+        let end_epoch = (first_epoch.0..).map(Epoch).take_while(is_due).last()?.next();
+
+        let first_retained_epoch = (end_epoch.start_time() - retention).epoch().max(network_start);
+        self.retained_epochs = Some(first_retained_epoch..end_epoch);
+        let departures = chain.get_directory().relays().filter_map(|relay| relay.end_epoch);
+        let last_departure = departures.filter(|&epoch| epoch <= context.now.epoch()).max();
+        let has_departure = std::mem::replace(&mut self.last_departure, last_departure) != last_departure;
+        let first_epoch = if has_departure { first_retained_epoch } else { first_epoch };
+        Some(SealingStep { epochs_to_reconcile: first_epoch..end_epoch, first_retained_epoch })
+    }
+}

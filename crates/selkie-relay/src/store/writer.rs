@@ -1,0 +1,218 @@
+//! Group commit: while one batch is being synced, the next one collects.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use bytes::Bytes;
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::wire::{self, write_result};
+use selkie_protocol::{
+    Epoch, MessageId, ReceiptStatement, Rejection, RejectionCode, RelayId, TagPrefix, sign_receipts,
+};
+use selkie_storage::{Location, SegmentId, Storage, StorageError};
+
+use super::Completion;
+use super::entry::{Entry, MAX_PAGE_BYTES};
+use super::log::{self, Record};
+use super::notifier::Notice;
+use super::open_index::OpenIndexes;
+use crate::Lane;
+use crate::context::Context;
+
+/// Writes that wait for the next batch. Beyond either limit the store refuses.
+const MAX_QUEUED_BYTES: usize = 16 << 20;
+const MAX_QUEUED_WRITES: usize = 16_384;
+/// After a failed write, the store tries a write to [`PROBE_SEGMENT`] this often, and refuses until one succeeds.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_SEGMENT: SegmentId = SegmentId { kind: "probe", number: 0 };
+
+/// The result of one batch: for each epoch, the locations of its records in order.
+pub(super) type BatchResult = BTreeMap<Epoch, Result<Vec<Location>, StorageError>>;
+
+/// A certified message whose coordinator waits for a receipt.
+pub(super) struct Write {
+    pub coordinator: RelayId,
+    pub epoch: Epoch,
+    pub prefix: TagPrefix,
+    pub id: MessageId,
+    pub statement: ReceiptStatement,
+    /// `None` if the message is already on disk or on its way there.
+    pub first_copy: Option<(Record, Notice)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum WriteState {
+    Pending,
+    Durable,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum DiskState {
+    #[default]
+    Working,
+    Failed {
+        probe_time: Duration,
+    },
+    Probing,
+}
+
+#[derive(Default)]
+pub(super) struct Writer {
+    pub indexes: OpenIndexes,
+    states: BTreeMap<Epoch, HashMap<MessageId, WriteState>>,
+    queued: Vec<Write>,
+    queued_bytes: usize,
+    /// The batch that is being synced.
+    syncing: Vec<Write>,
+    disk_state: DiskState,
+}
+
+/// Answers a `Write`.
+pub(super) fn send_result(context: &mut Context, coordinator: RelayId, id: MessageId, body: write_result::Body) {
+    let message_id = Bytes::copy_from_slice(id.as_bytes());
+    context.send(coordinator, Body::WriteResult(wire::WriteResult { message_id, body: Some(body) }));
+}
+
+fn reject_failed_disk() -> Rejection {
+    Rejection::new(RejectionCode::DiskFailure, "the store cannot write to its disk")
+}
+
+impl Writer {
+    /// Loads the logs of `epochs`.
+    pub fn load(storage: &Storage, epochs: impl Iterator<Item = Epoch>) -> Result<Self, StorageError> {
+        let mut writer = Self::default();
+        for epoch in epochs {
+            log::scan_log(storage, epoch, |entry, _| writer.record_durable(epoch, entry))?;
+        }
+        Ok(writer)
+    }
+
+    /// Refuses a write that would need the disk or the queue when either is unavailable.
+    pub fn check_capacity(&self, needs_disk: bool) -> Result<(), Rejection> {
+        if needs_disk && self.disk_state != DiskState::Working {
+            return Err(reject_failed_disk());
+        }
+        if self.queued_bytes >= MAX_QUEUED_BYTES || self.queued.len() >= MAX_QUEUED_WRITES {
+            let detail = format!("{} writes of {} bytes wait for the disk", self.queued.len(), self.queued_bytes);
+            return Err(Rejection::new(RejectionCode::Overloaded, detail));
+        }
+        Ok(())
+    }
+
+    /// Whether the message is on disk or on its way there.
+    pub fn contains(&self, epoch: Epoch, id: MessageId) -> bool {
+        self.get_state(epoch, id).is_some()
+    }
+
+    /// Whether a write to the epoch's log has yet to finish.
+    pub fn is_writing(&self, epoch: Epoch) -> bool {
+        self.syncing.iter().chain(&self.queued).any(|write| write.epoch == epoch)
+    }
+
+    /// Drops the state of an epoch that now has an index on disk, or has expired.
+    pub fn remove_epoch(&mut self, epoch: Epoch) {
+        self.states.remove(&epoch);
+        self.indexes.remove(&epoch);
+    }
+
+    pub fn queue_write(&mut self, write: Write) {
+        if let Some((record, _)) = &write.first_copy {
+            self.states.entry(write.epoch).or_default().insert(write.id, WriteState::Pending);
+            self.queued_bytes += record.as_ref().len();
+        }
+        self.queued.push(write);
+    }
+
+    /// Starts the next batch unless one is running.
+    pub fn start_batch(&mut self, context: &mut Context) {
+        if self.queued.is_empty() || !self.syncing.is_empty() {
+            return;
+        }
+        std::mem::swap(&mut self.queued, &mut self.syncing);
+        self.queued_bytes = 0;
+        let mut batch = BTreeMap::<Epoch, Vec<Record>>::new();
+        for write in &self.syncing {
+            if let Some((record, _)) = &write.first_copy {
+                batch.entry(write.epoch).or_default().push(record.clone());
+            }
+        }
+        context.spawn(Lane::Messages, move |services| {
+            let append =
+                |(epoch, records): (Epoch, Vec<_>)| (epoch, log::append_records(&services.storage, epoch, &records));
+            Completion::BatchWritten(batch.into_iter().map(append).collect())
+        });
+    }
+
+    /// Answers the batch's writes, and returns the messages that are newly on disk.
+    pub fn finish_batch(&mut self, context: &mut Context, result: BatchResult) -> Vec<(Epoch, Entry, Notice)> {
+        let mut locations = BTreeMap::new();
+        for (epoch, result) in result {
+            match result {
+                Ok(epoch_locations) => drop(locations.insert(epoch, epoch_locations.into_iter())),
+                Err(error) => self.record_failure(context, &error),
+            }
+        }
+        let (mut stored, mut recipients, mut statements) = (Vec::new(), Vec::new(), Vec::new());
+        for Write { coordinator, epoch, prefix, id, statement, first_copy } in std::mem::take(&mut self.syncing) {
+            if let Some((_, notice)) = first_copy {
+                if let Some(location) = locations.get_mut(&epoch).and_then(Iterator::next) {
+                    let entry = Entry { prefix, location, id };
+                    self.record_durable(epoch, entry);
+                    stored.push((epoch, entry, notice));
+                } else {
+                    self.states.entry(epoch).or_default().remove(&id);
+                }
+            }
+            if self.get_state(epoch, id) == Some(WriteState::Durable) {
+                recipients.push((coordinator, id));
+                statements.push(statement);
+            } else {
+                send_result(context, coordinator, id, write_result::Body::Refusal(reject_failed_disk().into()));
+            }
+        }
+        let receipts = sign_receipts(&context.keys, &context.checker, &statements);
+        for ((coordinator, id), receipt) in recipients.into_iter().zip(receipts) {
+            send_result(context, coordinator, id, write_result::Body::Receipt(receipt));
+        }
+        context.counters.stored_messages += stored.len() as u64;
+        stored
+    }
+
+    /// Tests a failed disk, if it is time to.
+    pub fn start_probe(&mut self, context: &mut Context) {
+        if matches!(self.disk_state, DiskState::Failed { probe_time } if context.uptime >= probe_time) {
+            self.disk_state = DiskState::Probing;
+            context.spawn(Lane::Messages, |services| {
+                let storage = log::limit_to_message_budget(&services.storage);
+                let written = storage.append(PROBE_SEGMENT, [vec![0; MAX_PAGE_BYTES]]);
+                Completion::DiskProbed(storage.remove(PROBE_SEGMENT).and(written.map(drop)))
+            });
+        }
+    }
+
+    pub fn finish_probe(&mut self, context: &Context, result: Result<(), StorageError>) {
+        match result {
+            Ok(()) => {
+                tracing::info!("the store accepts writes again");
+                self.disk_state = DiskState::Working;
+            }
+            Err(error) => self.record_failure(context, &error),
+        }
+    }
+
+    fn record_failure(&mut self, context: &Context, error: &StorageError) {
+        if self.disk_state == DiskState::Working {
+            tracing::warn!(%error, "the store refuses writes until its disk recovers");
+        }
+        self.disk_state = DiskState::Failed { probe_time: context.uptime + PROBE_INTERVAL };
+    }
+
+    fn record_durable(&mut self, epoch: Epoch, entry: Entry) {
+        self.states.entry(epoch).or_default().insert(entry.id, WriteState::Durable);
+        self.indexes.entry(epoch).or_default().insert(entry);
+    }
+
+    fn get_state(&self, epoch: Epoch, id: MessageId) -> Option<WriteState> {
+        self.states.get(&epoch)?.get(&id).copied()
+    }
+}
