@@ -27,6 +27,11 @@ impl Timestamp {
         Epoch(self.0 / EPOCH_MS)
     }
 
+    /// The first instant of `hour`.
+    pub fn from_hour(hour: u64) -> Self {
+        Self(hour.saturating_mul(HOUR_MS))
+    }
+
     /// Unix time in hours, the scope of an admission proof.
     pub fn hour(self) -> u64 {
         self.0 / HOUR_MS

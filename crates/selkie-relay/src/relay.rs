@@ -37,6 +37,8 @@ pub struct RelaySetup {
     pub random_seed: [u8; 32],
     /// How many tasks of [`crate::Lane::MessageProofs`] run at once.
     pub verifier_threads: usize,
+    /// How many admitted phones the proxy serves at once.
+    pub max_member_connections: usize,
 }
 
 /// The protocol logic of a relay. Its driver passes in events, calls [`Relay::flush`] when none is waiting, and

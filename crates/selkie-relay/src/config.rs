@@ -1,0 +1,151 @@
+//! The relay's configuration file, `relay.toml`.
+
+use std::{
+    fs, io,
+    net::{Ipv4Addr, SocketAddr},
+    num::{NonZeroU32, NonZeroUsize},
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+
+const DEFAULT_METRICS_PORT: u16 = 9740;
+const DEFAULT_DISK_BUDGET_MB: NonZeroU32 = NonZeroU32::new(20_000).unwrap();
+const DEFAULT_BANDWIDTH_BUDGET_MBIT_S: NonZeroU32 = NonZeroU32::new(100).unwrap();
+const DEFAULT_MAX_MEMBER_CONNECTIONS: usize = 4096;
+
+/// An operator's settings for one relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub network_file: PathBuf,
+    /// Holds the seed of the relay's keys.
+    pub key_file: PathBuf,
+    pub data_directory: PathBuf,
+    /// Serves both phones and relays. The address that they dial is in the network's directory.
+    pub listen_address: SocketAddr,
+    /// Serves `/metrics`, `/health` and `/ready` over HTTP, without authentication.
+    #[serde(default = "get_default_metrics_address")]
+    pub metrics_address: SocketAddr,
+    /// Accepts a network whose proving key is a test key, with which its maker can forge proofs.
+    #[serde(default)]
+    pub allow_test_key: bool,
+    /// Members that a registry replica loads into an empty registry.
+    pub bulk_load_file: Option<PathBuf>,
+    /// Writes that would grow the data directory past this size are refused.
+    #[serde(default = "get_default_disk_budget_mb")]
+    pub disk_budget_mb: NonZeroU32,
+    /// While it sends faster than this, the relay refuses phones' requests for history and tree data.
+    #[serde(default = "get_default_bandwidth_budget_mbit_s")]
+    pub bandwidth_budget_mbit_s: NonZeroU32,
+    #[serde(default = "get_default_max_member_connections")]
+    pub max_member_connections: usize,
+    /// Threads that verify members' proofs. Unset: one less than the available cores, from 1 to 4.
+    pub verifier_threads: Option<NonZeroUsize>,
+}
+
+/// Why a configuration file could not be loaded.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read the configuration file {path}: {cause}")]
+    Read { path: PathBuf, cause: io::Error },
+    /// `cause` quotes the offending line, with its number.
+    #[error("invalid configuration file {path}: {cause}")]
+    Parse { path: PathBuf, cause: Box<toml::de::Error> },
+}
+
+impl Config {
+    /// Creates a configuration with the default for every optional key.
+    pub fn new(
+        network_file: impl Into<PathBuf>,
+        key_file: impl Into<PathBuf>,
+        data_directory: impl Into<PathBuf>,
+        listen_address: SocketAddr,
+    ) -> Self {
+        Self {
+            network_file: network_file.into(),
+            key_file: key_file.into(),
+            data_directory: data_directory.into(),
+            listen_address,
+            metrics_address: get_default_metrics_address(),
+            allow_test_key: false,
+            bulk_load_file: None,
+            disk_budget_mb: DEFAULT_DISK_BUDGET_MB,
+            bandwidth_budget_mbit_s: DEFAULT_BANDWIDTH_BUDGET_MBIT_S,
+            max_member_connections: DEFAULT_MAX_MEMBER_CONNECTIONS,
+            verifier_threads: None,
+        }
+    }
+
+    /// Reads the file at `path`, and resolves the relative paths in it against its directory.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let text = fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
+        let mut config: Self =
+            toml::from_str(&text).map_err(|cause| ConfigError::Parse { path: path.into(), cause: Box::new(cause) })?;
+        let base_directory = path.parent().unwrap_or(Path::new(""));
+        let required_paths = [&mut config.network_file, &mut config.key_file, &mut config.data_directory];
+        for configured_path in required_paths.into_iter().chain(&mut config.bulk_load_file) {
+            *configured_path = base_directory.join(&configured_path);
+        }
+        Ok(config)
+    }
+
+    /// Returns the text of the configuration file.
+    ///
+    /// # Panics
+    ///
+    /// If a path is not valid UTF-8.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every configured path is valid UTF-8")
+    }
+}
+
+fn get_default_metrics_address() -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, DEFAULT_METRICS_PORT).into()
+}
+
+fn get_default_disk_budget_mb() -> NonZeroU32 {
+    DEFAULT_DISK_BUDGET_MB
+}
+
+fn get_default_bandwidth_budget_mbit_s() -> NonZeroU32 {
+    DEFAULT_BANDWIDTH_BUDGET_MBIT_S
+}
+
+fn get_default_max_member_connections() -> usize {
+    DEFAULT_MAX_MEMBER_CONNECTIONS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const REQUIRED_KEYS: &str = "network_file = '../network.toml'\nkey_file = '/etc/relay.key'\n\
+                                 data_directory = 'data'\nlisten_address = '0.0.0.0:7400'\n";
+
+    fn load_text(text: &str) -> (PathBuf, Result<Config, ConfigError>) {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("relay.toml");
+        fs::write(&path, text).unwrap();
+        (directory.path().into(), Config::load(&path))
+    }
+
+    #[test]
+    fn defaults_are_safe_and_paths_are_relative_to_the_file() {
+        let (directory, config) = load_text(REQUIRED_KEYS);
+        let config = config.unwrap();
+        assert!(config.metrics_address.ip().is_loopback() && !config.allow_test_key);
+        let (network_file, data_directory) = (directory.join("../network.toml"), directory.join("data"));
+        assert_eq!(config, Config::new(network_file, "/etc/relay.key", data_directory, config.listen_address));
+        assert_eq!(load_text(&config.to_toml()).1.unwrap(), config);
+    }
+
+    #[test]
+    fn errors_name_the_key_and_the_line() {
+        for (key, value) in [("disk_budget_gb", "5"), ("disk_budget_mb", "0"), ("metrics_address", "'localhost'")] {
+            let message = load_text(&format!("{REQUIRED_KEYS}{key} = {value}\n")).1.unwrap_err().to_string();
+            assert!(message.contains(key) && message.contains("line 5") && message.contains("relay.toml"), "{message}");
+        }
+        assert!(load_text("").1.unwrap_err().to_string().contains("missing field `network_file`"));
+    }
+}

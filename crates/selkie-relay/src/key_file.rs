@@ -1,0 +1,64 @@
+//! The file that holds a relay's or the operator's private keys: a version tag and the seed in hexadecimal.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use data_encoding::HEXLOWER;
+use selkie_protocol::RelayKeys;
+use zeroize::Zeroizing;
+
+const VERSION_TAG: &str = "selkie-key-v1:";
+const OWNER_ONLY_MODE: u32 = 0o600;
+
+/// Why a key file could not be read or written. No variant quotes its content.
+#[derive(Debug, thiserror::Error)]
+pub enum KeyFileError {
+    #[error("cannot read {path}: {cause}")]
+    Read { path: PathBuf, cause: io::Error },
+    #[error("cannot create {path}: {cause}")]
+    Create { path: PathBuf, cause: io::Error },
+    #[error("{path} is not a key file: expected {VERSION_TAG:?} and 64 hexadecimal digits")]
+    Format { path: PathBuf },
+}
+
+/// Reads the keys that [`write_key_file`] has stored at `path`.
+pub fn read_key_file(path: &Path) -> Result<RelayKeys, KeyFileError> {
+    let content = Zeroizing::new(fs::read(path).map_err(|cause| KeyFileError::Read { path: path.into(), cause })?);
+    let digits = content.trim_ascii().strip_prefix(VERSION_TAG.as_bytes());
+    let seed = Zeroizing::new(digits.and_then(|digits| HEXLOWER.decode(digits).ok()).unwrap_or_default());
+    seed.as_slice().try_into().map(RelayKeys::from_seed).map_err(|_| KeyFileError::Format { path: path.into() })
+}
+
+/// Durably stores `keys` in a new file that only its owner can read. An existing file is never overwritten.
+pub fn write_key_file(path: &Path, keys: &RelayKeys) -> Result<(), KeyFileError> {
+    let digits = Zeroizing::new(HEXLOWER.encode(keys.expose_seed()));
+    let write = || {
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY_MODE).open(path)?;
+        writeln!(file, "{VERSION_TAG}{}", *digits)?;
+        file.sync_all()
+    };
+    write().map_err(|cause| KeyFileError::Create { path: path.into(), cause })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn key_file_is_owner_only_and_never_overwritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("relay.key");
+        write_key_file(&path, &RelayKeys::from_seed(&[7; 32])).unwrap();
+        assert!(write_key_file(&path, &RelayKeys::from_seed(&[8; 32])).is_err());
+        assert_eq!(fs::read_to_string(&path).unwrap(), format!("selkie-key-v1:{}\n", "07".repeat(32)));
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(read_key_file(&path).unwrap().expose_seed(), &[7; 32]);
+
+        fs::write(&path, "selkie-key-v1:0707").unwrap();
+        assert!(matches!(read_key_file(&path), Err(KeyFileError::Format { .. })));
+    }
+}

@@ -1,0 +1,269 @@
+//! Carries sealed requests to their targets, and sealed replies back.
+
+use std::collections::BTreeMap;
+use std::ops::RangeBounds;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::Rng;
+use selkie_protocol::wire::{peer_frame, proxy_frame, stream_reply};
+use selkie_protocol::{Rejection, RejectionCode, RelayId, RequestKind, Timestamp, wire};
+use selkie_rln::Nullifier;
+
+use super::connection::{OpenRequest, Route};
+use super::limits::{
+    MAX_HELD_BYTES, MAX_HELD_REQUEST_BYTES, MAX_HOLD_DURATION, MAX_UNAUTHENTICATED_REQUESTS, create_quota_rejection,
+    get_request_limits,
+};
+use super::{ConnectionId, Proxy};
+use crate::context::Context;
+
+/// A request that its target has not ended.
+#[derive(Clone, Copy)]
+pub(super) struct Stream {
+    /// The connection and the request id. `None` once the phone has stopped waiting.
+    requester: Option<(ConnectionId, u64)>,
+    member: Option<Nullifier>,
+    kind: RequestKind,
+    deadline: Duration,
+    /// The phone is idle: replies that can wait do not wake it.
+    defers_replies: bool,
+}
+
+/// Subscriptions that wait for their release time.
+#[derive(Default)]
+pub(super) struct HeldRequests {
+    /// By release time, connection and request id.
+    requests: BTreeMap<(Timestamp, ConnectionId, u64), wire::Forward>,
+    sealed_bytes: usize,
+}
+
+impl HeldRequests {
+    fn insert(
+        &mut self,
+        now: Timestamp,
+        id: ConnectionId,
+        request_id: u64,
+        mut forward: wire::Forward,
+    ) -> Result<(), Rejection> {
+        let (release_time, length) = (Timestamp(forward.release_time_ms), forward.sealed.len());
+        if release_time > now + MAX_HOLD_DURATION || length > MAX_HELD_REQUEST_BYTES {
+            return Err(Rejection::malformed(format!(
+                "a held request has at most {MAX_HELD_REQUEST_BYTES} bytes and a release_time_ms at most \
+                 {MAX_HOLD_DURATION:?} ahead"
+            )));
+        }
+        if self.sealed_bytes + length > MAX_HELD_BYTES {
+            let detail = format!("the relay holds its maximum of {MAX_HELD_BYTES} bytes of subscriptions");
+            return Err(Rejection::new(RejectionCode::Overloaded, detail));
+        }
+        // The copy lets go of the frame, which unknown fields can make larger than `sealed`.
+        forward.sealed = Bytes::copy_from_slice(&forward.sealed);
+        self.sealed_bytes += length;
+        self.requests.insert((release_time, id, request_id), forward);
+        Ok(())
+    }
+
+    fn remove(&mut self, key: &(Timestamp, ConnectionId, u64)) -> Option<wire::Forward> {
+        self.requests.remove(key).inspect(|forward| self.sealed_bytes -= forward.sealed.len())
+    }
+
+    fn pop_due(&mut self, now: Timestamp) -> Option<(ConnectionId, u64, wire::Forward)> {
+        let &key @ (_, id, request_id) =
+            self.requests.keys().next().filter(|(release_time, ..)| *release_time <= now)?;
+        Some((id, request_id, self.remove(&key)?))
+    }
+}
+
+impl Proxy {
+    pub(super) fn accept_forward(
+        &mut self,
+        context: &mut Context,
+        id: ConnectionId,
+        request_id: u64,
+        forward: wire::Forward,
+    ) -> Result<(), Rejection> {
+        let (kind, release_time) = (forward.kind(), Timestamp(forward.release_time_ms));
+        self.check_open_requests(id, kind)?;
+        let is_held = kind == RequestKind::Subscribe && release_time > context.now;
+        if !is_held {
+            // Before the quota: a phone's search for a live target costs it nothing.
+            check_reachable(context, RelayId(forward.relay_id))?;
+        }
+        if let Some(member) = self.get_member_mut(id) {
+            member.quotas.take_request(context.uptime, kind, forward.sealed.len())?;
+        }
+        if is_held {
+            self.held_requests.insert(context.now, id, request_id, forward)?;
+            self.set_route(id, request_id, kind, Route::Held { release_time });
+        } else {
+            self.open_stream(context, id, request_id, forward);
+        }
+        Ok(())
+    }
+
+    pub(super) fn release_held_requests(&mut self, context: &mut Context) {
+        while let Some((id, request_id, forward)) = self.held_requests.pop_due(context.now) {
+            match check_reachable(context, RelayId(forward.relay_id)) {
+                Ok(()) => self.open_stream(context, id, request_id, forward),
+                Err(rejection) => self.refuse_request(context, id, request_id, rejection),
+            }
+        }
+    }
+
+    pub fn handle_stream_reply(&mut self, context: &mut Context, peer: RelayId, reply: wire::StreamReply) {
+        let key = (peer, reply.stream_id);
+        let Some(&stream) = self.streams.get(&key) else { return };
+        match reply.body {
+            Some(stream_reply::Body::Reply(reply)) => {
+                if reply.is_last {
+                    self.streams.remove(&key);
+                }
+                self.deliver_reply(context, &stream, reply);
+            }
+            Some(stream_reply::Body::Refusal(refusal)) => {
+                self.streams.remove(&key);
+                self.deliver_refusal(context, &stream, refusal);
+            }
+            None => {}
+        }
+    }
+
+    pub(super) fn cancel_request(&mut self, context: &mut Context, id: ConnectionId, request_id: u64) {
+        let request = self.connections.get_mut(&id).and_then(|connection| connection.requests.remove(&request_id));
+        if let Some(request) = request {
+            self.abandon_request(context, id, request_id, &request);
+        }
+    }
+
+    /// Releases what a request holds, after its connection has forgotten it.
+    pub(super) fn abandon_request(
+        &mut self,
+        context: &mut Context,
+        id: ConnectionId,
+        request_id: u64,
+        request: &OpenRequest,
+    ) {
+        match request.route {
+            Route::Held { release_time } => _ = self.held_requests.remove(&(release_time, id, request_id)),
+            // The stream stays open for its verdict, so that hanging up does not avoid the ban for a bad proof.
+            Route::Forwarded { target, stream_id } if request.kind == RequestKind::Publish => {
+                self.streams.entry((target, stream_id)).and_modify(|stream| stream.requester = None);
+            }
+            Route::Forwarded { target, stream_id } => {
+                self.streams.remove(&(target, stream_id));
+                context.send(target, peer_frame::Body::StreamCancel(wire::StreamCancel { stream_id }));
+            }
+        }
+    }
+
+    pub(super) fn end_streams_to(&mut self, context: &mut Context, target: RelayId) {
+        self.end_streams(context, (target, 0)..=(target, u64::MAX), |_| true, &create_unreachable(target));
+    }
+
+    pub(super) fn end_expired_streams(&mut self, context: &mut Context) {
+        let (uptime, rejection) = (context.uptime, Rejection::new(RejectionCode::Timeout, "the target did not answer"));
+        self.end_streams(context, .., |stream| stream.deadline <= uptime, &rejection);
+    }
+
+    fn end_streams(
+        &mut self,
+        context: &mut Context,
+        keys: impl RangeBounds<(RelayId, u64)>,
+        is_ended: impl Fn(&Stream) -> bool,
+        rejection: &Rejection,
+    ) {
+        let ended: Vec<_> = self.streams.extract_if(keys, |_, stream| is_ended(stream)).collect();
+        for ((target, stream_id), stream) in ended {
+            context.send(target, peer_frame::Body::StreamCancel(wire::StreamCancel { stream_id }));
+            if let Some((id, request_id)) = stream.requester {
+                self.refuse_request(context, id, request_id, rejection.clone());
+            }
+        }
+    }
+
+    fn check_open_requests(&self, id: ConnectionId, kind: RequestKind) -> Result<(), Rejection> {
+        let Some(connection) = self.connections.get(&id) else { return Ok(()) };
+        let limits = get_request_limits(kind);
+        let max_open = match connection.member {
+            _ if kind == RequestKind::Unspecified => return Err(Rejection::malformed("request kind is unknown")),
+            Some(_) => limits.max_open,
+            None if limits.needs_admission => {
+                return Err(Rejection::new(
+                    RejectionCode::NotAdmitted,
+                    format!("a {kind:?} request needs an admission"),
+                ));
+            }
+            None => MAX_UNAUTHENTICATED_REQUESTS,
+        };
+        if connection.requests.values().filter(|request| request.kind == kind).count() >= max_open {
+            return Err(create_quota_rejection(format!("the connection has {max_open} open {kind:?} requests")));
+        }
+        Ok(())
+    }
+
+    fn open_stream(&mut self, context: &mut Context, id: ConnectionId, request_id: u64, forward: wire::Forward) {
+        let (target, kind, stream_id) = (RelayId(forward.relay_id), forward.kind(), context.rng.next_u64());
+        let stream = Stream {
+            requester: Some((id, request_id)),
+            member: self.connections.get(&id).and_then(|connection| connection.member),
+            kind,
+            deadline: context.uptime + get_request_limits(kind).timeout,
+            defers_replies: forward.release_time_ms != 0,
+        };
+        self.streams.insert((target, stream_id), stream);
+        self.set_route(id, request_id, kind, Route::Forwarded { target, stream_id });
+        // No target needs to know it for any other kind.
+        let is_from_member = kind == RequestKind::Tree && stream.member.is_some();
+        let open = wire::StreamOpen { stream_id, kind: forward.kind, sealed: forward.sealed, is_from_member };
+        context.send(target, peer_frame::Body::StreamOpen(open));
+    }
+
+    fn set_route(&mut self, id: ConnectionId, request_id: u64, kind: RequestKind, route: Route) {
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.requests.insert(request_id, OpenRequest { kind, route });
+        }
+    }
+
+    fn deliver_reply(&mut self, context: &mut Context, stream: &Stream, reply: wire::SealedReply) {
+        let Some((id, request_id)) = stream.requester else { return };
+        if matches!(stream.kind, RequestKind::Read | RequestKind::Tree)
+            && let Some(member) = self.get_member_mut(id)
+        {
+            member.quotas.bytes.charge(context.uptime, reply.ciphertext.len() as f64);
+        }
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if reply.is_last {
+            connection.requests.remove(&request_id);
+        }
+        if connection.member.is_none() {
+            connection.last_activity_time = context.uptime;
+        }
+        if stream.defers_replies && reply.is_deferrable {
+            connection.defer_frame(context, request_id, proxy_frame::Body::Reply(reply));
+        } else {
+            connection.send_frame(context, request_id, proxy_frame::Body::Reply(reply));
+        }
+    }
+
+    fn deliver_refusal(&mut self, context: &mut Context, stream: &Stream, refusal: wire::Refusal) {
+        let is_bad_proof = stream.kind == RequestKind::Publish && refusal.code() == RejectionCode::BadProof;
+        if let Some((id, request_id)) = stream.requester
+            && let Some(connection) = self.connections.get_mut(&id)
+        {
+            connection.requests.remove(&request_id);
+            connection.send_frame(context, request_id, proxy_frame::Body::Refusal(refusal));
+        }
+        if is_bad_proof && let Some(nullifier) = stream.member {
+            self.ban_member(context, nullifier);
+        }
+    }
+}
+
+fn check_reachable(context: &Context, target: RelayId) -> Result<(), Rejection> {
+    if context.peers.is_reachable(target) { Ok(()) } else { Err(create_unreachable(target)) }
+}
+
+fn create_unreachable(target: RelayId) -> Rejection {
+    Rejection::new(RejectionCode::Unreachable, format!("the proxy cannot reach relay {target}"))
+}

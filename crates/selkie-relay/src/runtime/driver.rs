@@ -1,0 +1,219 @@
+//! The task that owns the core: it feeds it bursts of events and carries out its actions.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use selkie_protocol::wire::{ClientFrame, PeerFrame, client_frame, peer_frame};
+use selkie_protocol::{RelayId, RequestKind};
+use selkie_storage::Storage;
+use tokio::time::{MissedTickBehavior, interval};
+
+use super::inbox::{Input, Receivers};
+use super::lanes::Lanes;
+use super::mesh::{MAINTENANCE_INTERVAL, Mesh};
+use super::phone::create_overload_refusal;
+use super::phone_table::PhoneTable;
+use super::registry::RegistryHandle;
+use super::usage::USAGE_HALF_LIFE;
+use super::{RelayStatus, RunError, Shared};
+use crate::token_bucket::{Rate, TokenBucket};
+use crate::{Action, ClientAction, ClientEvent, ConnectionId, Event, Relay, TICK_INTERVAL};
+
+/// How often the metrics are refreshed and closed connections are swept.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Driver {
+    shared: Arc<Shared>,
+    relay: Relay,
+    storage: Storage,
+    lanes: Lanes,
+    registry: RegistryHandle,
+    mesh: Mesh,
+    phones: PhoneTable,
+    /// Bytes sent to relays and phones.
+    bandwidth_budget: TokenBucket,
+    status: RelayStatus,
+    tick_count: u128,
+}
+
+impl Driver {
+    pub(super) fn new(
+        shared: Arc<Shared>,
+        relay: Relay,
+        storage: Storage,
+        lanes: Lanes,
+        registry: RegistryHandle,
+        bandwidth: Rate,
+    ) -> Self {
+        Self {
+            mesh: Mesh::new(shared.clone()),
+            phones: PhoneTable::default(),
+            bandwidth_budget: TokenBucket::new(bandwidth),
+            status: RelayStatus::default(),
+            tick_count: 0,
+            shared,
+            relay,
+            storage,
+            lanes,
+            registry,
+        }
+    }
+
+    /// Runs until a worker fails.
+    pub(super) async fn drive_relay(mut self, mut receivers: Receivers) -> Result<(), RunError> {
+        let mut ticks = interval(TICK_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut burst = Vec::new();
+        loop {
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => self.handle_tick(),
+                () = receivers.receive_burst(&mut burst) => burst.drain(..).try_for_each(|input| self.handle_input(input))?,
+            }
+            self.relay.flush(self.shared.read_clocks());
+            while let Some(action) = self.relay.poll_action() {
+                if let Some(action) = self.shared.environment.intercept_action(action) {
+                    self.perform_action(action);
+                }
+            }
+        }
+    }
+
+    fn handle_input(&mut self, input: Input) -> Result<(), RunError> {
+        match input {
+            Input::PeerFrame { relay_id, link_id, frame } => {
+                if self.mesh.record_frame(relay_id, link_id) {
+                    self.route_inbound_frame(relay_id, frame);
+                }
+            }
+            Input::LinkOpened { relay_id, link_id, sender } => {
+                let events = self.mesh.handle_link_opened(relay_id, link_id, sender);
+                self.handle_events(events);
+            }
+            Input::LinkClosed { relay_id, link_id } => {
+                let event = self.mesh.handle_link_closed(relay_id, link_id);
+                self.handle_events(event);
+            }
+            Input::DialEnded(relay_id) => {
+                self.mesh.handle_dial_ended(relay_id, self.shared.get_uptime(), self.relay.get_time().epoch());
+            }
+            Input::PhoneOpened { id, sender, answers } => {
+                self.phones.insert_phone(id, sender, answers);
+                self.handle_event(Event::Client(ClientEvent::Connected(id)));
+            }
+            Input::PhoneFrame(id, frame) => self.handle_phone_frame(id, frame),
+            Input::PhoneClosed(id) => {
+                self.phones.remove_phone(id);
+                self.handle_event(Event::Client(ClientEvent::Disconnected(id)));
+            }
+            Input::ReplicaFrame(relay_id, frame) => self.perform_action(Action::Send(relay_id, frame)),
+            Input::Completed(completion) => self.handle_event(Event::Completed(completion)),
+            Input::TaskPanicked(lane) => return Err(RunError::TaskPanicked(lane)),
+        }
+        Ok(())
+    }
+
+    fn route_inbound_frame(&mut self, from: RelayId, frame: PeerFrame) {
+        match frame.body {
+            Some(peer_frame::Body::Registry(message)) => self.registry.handle_message(from, message),
+            _ => self.handle_event(Event::Frame(from, frame)),
+        }
+    }
+
+    /// Over the bandwidth budget, bulk downloads are refused. Messages, votes and repairs are never held back.
+    fn handle_phone_frame(&mut self, id: ConnectionId, frame: ClientFrame) {
+        if let Some(client_frame::Body::Forward(forward)) = &frame.body
+            && matches!(forward.kind(), RequestKind::Read | RequestKind::Tree)
+            && self.bandwidth_budget.get_debt_duration(self.shared.get_uptime()).is_some()
+        {
+            self.shared.metrics.shed_requests.inc();
+            let refusal = create_overload_refusal(frame.request_id, "the relay is over its bandwidth budget");
+            return self.perform_action(Action::Client(ClientAction::Send(id, refusal)));
+        }
+        self.handle_event(Event::Client(ClientEvent::Frame(id, frame)));
+    }
+
+    fn handle_events(&mut self, events: impl IntoIterator<Item = Event>) {
+        events.into_iter().for_each(|event| self.handle_event(event));
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let mut extra_actions = Vec::new();
+        if let Some(event) = self.shared.environment.intercept_event(event, &mut extra_actions) {
+            self.relay.handle_event(self.shared.read_clocks(), event);
+        }
+        extra_actions.into_iter().for_each(|action| self.perform_action(action));
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        let sent_bytes = match action {
+            Action::Send(relay_id, frame) if relay_id == self.shared.relay_id => {
+                return self.route_inbound_frame(relay_id, frame);
+            }
+            Action::Send(relay_id, frame) => self.mesh.send_frame(relay_id, &frame),
+            Action::Client(ClientAction::Send(id, frame)) => self.phones.send_frame(id, &frame),
+            Action::Client(ClientAction::Close(id)) => return self.phones.close_phone(id),
+            Action::Spawn(lane, task) => return self.lanes.submit_task(lane, task),
+        };
+        self.status.sent_bytes += sent_bytes as u64;
+        self.bandwidth_budget.charge(self.shared.get_uptime(), sent_bytes as f64);
+    }
+
+    fn handle_tick(&mut self) {
+        self.handle_event(Event::Tick);
+        let uptime = self.shared.get_uptime();
+        self.registry.set_network_time(self.relay.get_time(), uptime);
+        if self.is_due(MAINTENANCE_INTERVAL) {
+            let events = self.mesh.maintain_links(self.relay.get_directory(), uptime);
+            self.handle_events(events);
+            self.status.linked_peer_count = self.mesh.count_links();
+        }
+        self.update_status();
+        if self.is_due(SWEEP_INTERVAL) {
+            self.phones.abort_lingering_phones();
+            self.update_metrics();
+        }
+        if self.is_due(USAGE_HALF_LIFE) {
+            self.shared.usage.lock().halve_counters();
+        }
+        self.tick_count += 1;
+    }
+
+    fn is_due(&self, period: Duration) -> bool {
+        self.tick_count.is_multiple_of(period.as_millis() / TICK_INTERVAL.as_millis())
+    }
+
+    fn update_status(&mut self) {
+        let heartbeat = self.relay.get_heartbeat();
+        let is_ready = heartbeat.chain_height > 0 && heartbeat.is_voting && heartbeat.is_storing;
+        if is_ready != self.status.is_ready {
+            tracing::info!(
+                is_ready,
+                heartbeat.is_voting,
+                heartbeat.is_storing,
+                heartbeat.chain_height,
+                "readiness changed"
+            );
+        }
+        self.status.is_ready = is_ready;
+        self.status.chain_height = heartbeat.chain_height;
+        self.status.verified_proofs = self.relay.get_counters().verified_proofs;
+        self.status.is_registry_leader = self.registry.is_leader();
+        self.shared.metrics.record_status(&self.status);
+        self.shared.environment.observe_status(&self.status);
+    }
+
+    fn update_metrics(&self) {
+        let (metrics, now) = (&self.shared.metrics, self.relay.get_time());
+        let (member_count, unauthenticated_count) = self.phones.count_phones();
+        let roster = self.relay.get_directory().relays().filter(|relay| relay.is_active(now.epoch()));
+        let clock_offset_ms = self.shared.environment.get_wall_time().0 as f64 - now.0 as f64;
+        metrics.record_counters(self.relay.get_counters());
+        metrics.member_connections.set(member_count as u64);
+        metrics.unauthenticated_connections.set(unauthenticated_count as u64);
+        metrics.roster_relays.set(roster.count() as u64);
+        metrics.disk_used_bytes.set(self.storage.get_used_bytes());
+        metrics.disk_budget_bytes.set(self.storage.get_budget_bytes());
+        metrics.clock_offset_seconds.set(clock_offset_ms / 1000.0);
+    }
+}

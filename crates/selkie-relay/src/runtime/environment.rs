@@ -1,0 +1,63 @@
+//! What a relay takes from the machine around it.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use selkie_protocol::{RelayId, Timestamp};
+use selkie_storage::Disk;
+use selkie_transport::BoxedStream;
+
+use crate::{Action, Event};
+
+/// A relay's state at one tick. It holds nothing about a single member, phone or channel.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RelayStatus {
+    /// The relay has a checkpoint, votes and stores.
+    pub is_ready: bool,
+    /// The height of its newest checkpoint.
+    pub chain_height: u64,
+    /// Relays to which it has a link.
+    pub linked_peer_count: usize,
+    /// Bytes of frames to relays and phones since the start.
+    pub sent_bytes: u64,
+    /// Message and admission proofs verified since the start.
+    pub verified_proofs: u64,
+    /// The relay is the registry's leader.
+    pub is_registry_leader: bool,
+}
+
+/// The points at which a program that embeds a relay can observe it or inject faults. The defaults change nothing.
+pub trait Environment: Send + Sync + 'static {
+    /// Reads the wall clock.
+    fn get_wall_time(&self) -> Timestamp {
+        SystemTime::now().into()
+    }
+
+    /// Wraps the data directory.
+    fn wrap_disk(&self, disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
+        disk
+    }
+
+    /// Wraps this relay's end of a link, above TLS.
+    fn wrap_link(&self, _remote: RelayId, plaintext: BoxedStream) -> BoxedStream {
+        plaintext
+    }
+
+    /// Sees each event before the relay. It may replace or drop it, and may add actions of its own.
+    fn intercept_event(&self, event: Event, _extra_actions: &mut Vec<Action>) -> Option<Event> {
+        Some(event)
+    }
+
+    /// Sees each of the relay's actions before it is carried out. It may replace or drop it.
+    fn intercept_action(&self, action: Action) -> Option<Action> {
+        Some(action)
+    }
+
+    /// Is called at every tick.
+    fn observe_status(&self, _status: &RelayStatus) {}
+}
+
+/// The environment of a production relay.
+pub struct SystemEnvironment;
+
+impl Environment for SystemEnvironment {}

@@ -1,0 +1,32 @@
+//! Why a relay cannot start, or stops.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use selkie_protocol::NetworkError;
+use selkie_storage::StorageError;
+
+use crate::{KeyFileError, Lane};
+
+/// Why [`run`](crate::run) failed. Each message names the configuration key that it concerns.
+#[derive(Debug, thiserror::Error)]
+pub enum RunError {
+    #[error("cannot load network_file: {0}")]
+    Network(NetworkError),
+    #[error(
+        "network_file {0} has a test key, with which its maker can forge proofs; \
+         set allow_test_key = true only for a test network"
+    )]
+    TestKey(PathBuf),
+    #[error("cannot load key_file: {0}")]
+    KeyFile(KeyFileError),
+    #[error("cannot use data_directory {path}: {cause}")]
+    Storage { path: PathBuf, cause: StorageError },
+    #[error("cannot listen on {key} {address}: {cause}")]
+    Bind { key: &'static str, address: SocketAddr, cause: io::Error },
+    #[error("cannot start a worker thread: {0}")]
+    Thread(io::Error),
+    #[error("a task panicked on the {0:?} lane")]
+    TaskPanicked(Lane),
+}

@@ -1,0 +1,63 @@
+//! The worker threads that run the core's tasks.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+
+use super::{Input, Shared};
+use crate::{Lane, Services, Task};
+
+/// One queue for each lane. The roles bound them, by the number of tasks that they have in flight.
+pub(super) struct Lanes(BTreeMap<Lane, flume::Sender<Task>>);
+
+impl Lanes {
+    /// Starts the threads. They finish their queued tasks and end once the result is dropped.
+    pub(super) fn start(
+        shared: &Arc<Shared>,
+        services: Services,
+        verifier_threads: usize,
+    ) -> io::Result<(Self, Vec<JoinHandle<()>>)> {
+        let (services, mut queues, mut threads) = (Arc::new(services), BTreeMap::new(), Vec::new());
+        for lane in Lane::ALL {
+            let (queue, tasks) = flume::unbounded();
+            queues.insert(lane, queue);
+            for _ in 0..if lane == Lane::MessageProofs { verifier_threads } else { 1 } {
+                let (shared, services, tasks) = (shared.clone(), services.clone(), tasks.clone());
+                let builder = thread::Builder::new().name(format!("{lane:?}"));
+                threads.push(builder.spawn(move || run_tasks(lane, &tasks, &shared, &services))?);
+            }
+        }
+        Ok((Self(queues), threads))
+    }
+
+    pub(super) fn submit_task(&self, lane: Lane, task: Task) {
+        // Workers outlive their queue, even after a panic.
+        _ = self.0[&lane].send(task);
+    }
+}
+
+fn run_tasks(lane: Lane, tasks: &flume::Receiver<Task>, shared: &Shared, services: &Services) {
+    let is_unauthenticated = lane == Lane::AdmissionProofs;
+    // On Linux this lowers the priority of the calling thread alone. Without it the CPU budget still applies.
+    #[cfg(target_os = "linux")]
+    if is_unauthenticated {
+        _ = rustix::process::nice(10);
+    }
+    for task in tasks {
+        let cpu_time_before = is_unauthenticated.then(get_thread_cpu_time);
+        let result = catch_unwind(AssertUnwindSafe(|| task(services)));
+        if let Some(cpu_time_before) = cpu_time_before {
+            shared.public_tier.cpu_gate.charge((get_thread_cpu_time() - cpu_time_before).as_secs_f64());
+        }
+        _ = shared.inboxes.local.send(result.map_or(Input::TaskPanicked(lane), Input::Completed));
+    }
+}
+
+fn get_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}

@@ -1,0 +1,78 @@
+//! The task that establishes and reads one link to another relay.
+//!
+//! Either relay may dial, so a relay that restarts or is flooded links through its own outbound connections. The one
+//! with the lower id picks among duplicates: the other sends a hello (an empty frame) on every connection, and uses
+//! only one on which the hello is returned.
+
+use std::{sync::Arc, time::Duration};
+
+use selkie_protocol::{RelayId, RelayInfo, wire::PeerFrame};
+use selkie_transport::{BoxedStream, Connection, FrameLimits, PublicKey, ServerStream, TransportError, connect_tcp};
+use tokio::{net::TcpStream, time::timeout};
+use tracing::debug;
+
+use super::{Input, Shared};
+
+/// Applies to the TCP and TLS handshakes together, and again to the hello.
+const SETUP_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) const HELLO: PeerFrame = PeerFrame { body: None };
+
+pub(super) async fn dial_link(shared: Arc<Shared>, relay: Arc<RelayInfo>) {
+    let public_key = relay.public_key.as_bytes();
+    let connect = async {
+        let stream = connect_tcp(&relay.address).await?;
+        let address = stream.peer_addr()?;
+        let stream = shared.endpoint.connect(stream, public_key).await?;
+        shared.known_relays.write().record_address(public_key, address.ip());
+        Ok(Box::new(stream))
+    };
+    match run_with_timeout(Box::pin(connect)).await {
+        Ok(stream) => serve_link(&shared, relay.id, stream).await,
+        Err(error) => debug!(relay = %relay.id, %error, "cannot dial the relay"),
+    }
+    _ = shared.inboxes.peers.send(Input::DialEnded(relay.id)).await;
+}
+
+/// Closes the connection unless `public_key` is in the directory.
+pub(super) async fn serve_accepted_link(shared: &Shared, stream: ServerStream<TcpStream>, public_key: PublicKey) {
+    let Ok(address) = stream.get_ref().0.peer_addr() else { return };
+    let relay_id = shared.known_relays.write().record_address(&public_key, address.ip());
+    match relay_id {
+        Some(relay_id) => serve_link(shared, relay_id, Box::new(stream)).await,
+        None => _ = shared.metrics.failed_handshakes.inc(),
+    }
+}
+
+async fn serve_link(shared: &Shared, relay_id: RelayId, stream: BoxedStream) {
+    let mut connection = Connection::new(shared.environment.wrap_link(relay_id, stream), FrameLimits::PEER);
+    let link_id = shared.allocate_id();
+    if let Err(error) = forward_frames(shared, relay_id, link_id, &mut connection).await {
+        debug!(relay = %relay_id, %error, "the link failed");
+    }
+    _ = shared.inboxes.peers.send(Input::LinkClosed { relay_id, link_id }).await;
+}
+
+async fn forward_frames(
+    shared: &Shared,
+    relay_id: RelayId,
+    link_id: u64,
+    connection: &mut Connection<BoxedStream>,
+) -> Result<(), TransportError> {
+    if shared.relay_id > relay_id {
+        connection.sender().send_frame(&HELLO)?;
+    }
+    if run_with_timeout(connection.receive_frame::<PeerFrame>()).await?.is_none() {
+        return Ok(());
+    }
+    let inbox = &shared.inboxes.peers;
+    _ = inbox.send(Input::LinkOpened { relay_id, link_id, sender: connection.sender().clone() }).await;
+    while let Some(frame) = connection.receive_frame().await? {
+        _ = inbox.send(Input::PeerFrame { relay_id, link_id, frame }).await;
+    }
+    Ok(())
+}
+
+async fn run_with_timeout<T>(step: impl Future<Output = Result<T, TransportError>>) -> Result<T, TransportError> {
+    timeout(SETUP_TIMEOUT, step).await.map_err(std::io::Error::from)?
+}

@@ -1,0 +1,134 @@
+//! Accepts connections and rations their handshakes. This is the only code that sees a phone's address.
+
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use selkie_transport::Remote;
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::oneshot,
+    time::{Instant, sleep, timeout},
+};
+
+use super::{Shared, gate::Gate, link, phone, score_queue::ScoreQueue, usage::Source};
+use crate::token_bucket::{Rate, TokenBucket};
+
+const LISTEN_BACKLOG: u32 = 4096;
+/// Connections beyond this rate wait in the kernel's backlog, where they cost the relay nothing.
+const ACCEPT_RATE: Rate = Rate { per_second: 5000.0, burst: 64.0 };
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(5);
+/// CPU seconds that one tier's connections may use before they are authenticated.
+const CPU_BUDGET: Rate = Rate { per_second: 0.25, burst: 0.05 };
+/// Estimated CPU seconds of one TLS handshake, its system calls included.
+const HANDSHAKE_COST: f64 = 150e-6;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Accepted sockets of one tier that wait for their handshake.
+const MAX_WAITING_SOCKETS: usize = 512;
+/// Connections of one tier that have had their turn and are not authenticated yet.
+const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 1024;
+/// File descriptors that both tiers can hold together.
+pub(super) const MAX_UNAUTHENTICATED_SOCKETS: usize = 2 * (MAX_WAITING_SOCKETS + MAX_UNAUTHENTICATED_CONNECTIONS);
+
+/// The resources for one class of source addresses. Relays' addresses have a tier of their own, so that a flood from
+/// elsewhere does not keep relays from linking.
+pub(super) struct Tier {
+    pub(super) cpu_gate: Gate<Arrival>,
+    /// Dropping an entry's sender closes its connection.
+    slots: Mutex<ScoreQueue<(u64, oneshot::Sender<()>)>>,
+}
+
+impl Tier {
+    pub(super) fn new() -> Arc<Self> {
+        let slots = Mutex::new(ScoreQueue::new(MAX_UNAUTHENTICATED_CONNECTIONS));
+        Arc::new(Self { cpu_gate: Gate::new(CPU_BUDGET, MAX_WAITING_SOCKETS), slots })
+    }
+}
+
+/// An accepted socket, from which nothing has been read.
+pub(super) struct Arrival {
+    stream: TcpStream,
+    source: Source,
+    score: u32,
+}
+
+/// A connection's claim on its tier until it is authenticated.
+pub(super) struct Slot {
+    pub(super) id: u64,
+    pub(super) tier: Arc<Tier>,
+    pub(super) source: Source,
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.tier.slots.lock().remove(|(id, _)| *id == self.id);
+    }
+}
+
+/// Resolves when a newer connection takes the slot.
+pub(super) type Eviction = oneshot::Receiver<()>;
+
+pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Queues each new socket in its tier. One that is evicted from there has cost only a few system calls.
+pub(super) async fn accept_sockets(shared: Arc<Shared>, listener: TcpListener) {
+    let (started_at, mut accept_budget) = (Instant::now(), TokenBucket::new(ACCEPT_RATE));
+    loop {
+        if !accept_budget.try_take(started_at.elapsed(), 1.0) {
+            sleep(ACCEPT_RETRY_DELAY).await;
+            continue;
+        }
+        // Errors concern one connection or a shortage of file descriptors, and both pass.
+        let Ok((stream, address)) = listener.accept().await else {
+            shared.metrics.accept_errors.inc();
+            sleep(ACCEPT_RETRY_DELAY).await;
+            continue;
+        };
+        let address = address.ip();
+        let tier =
+            if shared.known_relays.read().has_address(address) { &shared.relay_tier } else { &shared.public_tier };
+        let source = shared.usage.lock().derive_source(address);
+        let score = shared.usage.lock().record_request(source);
+        shared.metrics.accepted_connections.inc();
+        if tier.cpu_gate.enqueue(score, Arrival { stream, source, score }).is_some() {
+            shared.metrics.shed_connections.inc();
+        }
+    }
+}
+
+/// Starts the handshakes of `tier` as fast as its CPU budget allows.
+pub(super) async fn start_handshakes(shared: Arc<Shared>, tier: Arc<Tier>) {
+    loop {
+        let Arrival { stream, source, score } = tier.cpu_gate.wait_for_turn(HANDSHAKE_COST).await;
+        if stream.set_nodelay(true).is_err() {
+            continue;
+        }
+        let slot = Slot { id: shared.allocate_id(), tier: tier.clone(), source };
+        let (eviction_sender, eviction) = oneshot::channel();
+        if tier.slots.lock().push(score, (slot.id, eviction_sender)).is_some() {
+            shared.metrics.shed_connections.inc();
+        }
+        shared.spawn(serve_connection(shared.clone(), stream, slot, eviction));
+    }
+}
+
+async fn serve_connection(shared: Arc<Shared>, stream: TcpStream, slot: Slot, mut eviction: Eviction) {
+    // The box keeps the handshake's state out of the memory that the connection holds for its whole life.
+    let handshake = Box::pin(timeout(HANDSHAKE_TIMEOUT, shared.endpoint.accept(stream)));
+    let result = tokio::select! {
+        result = handshake => result,
+        _ = &mut eviction => return,
+    };
+    match result {
+        Ok(Ok((stream, Remote::Phone))) => phone::serve_phone(&shared, stream, slot, eviction).await,
+        Ok(Ok((stream, Remote::Relay(public_key)))) => {
+            drop(slot);
+            Box::pin(link::serve_accepted_link(&shared, stream, public_key)).await;
+        }
+        Ok(Err(_)) | Err(_) => _ = shared.metrics.failed_handshakes.inc(),
+    }
+}

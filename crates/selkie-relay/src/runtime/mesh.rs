@@ -1,0 +1,182 @@
+//! Keeps one link to every relay in the directory.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, wire};
+use selkie_transport::{FrameSender, PublicKey};
+use tracing::{debug, warn};
+
+use super::Shared;
+use super::link::{HELLO, dial_link};
+use crate::Event;
+
+/// How often the driver calls [`Mesh::maintain_links`].
+pub(super) const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+/// An idle link carries a ping every 5 s.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A link that has been silent for less than this is kept when the same relay connects again.
+const DUPLICATE_WINDOW: Duration = Duration::from_secs(2);
+const MIN_REDIAL_DELAY: Duration = Duration::from_millis(100);
+/// A relay that restarts dials by itself, so this delay matters only after a partition.
+const MAX_REDIAL_DELAY: Duration = Duration::from_secs(2);
+const DEPARTED_REDIAL_DELAY: Duration = Duration::from_secs(60);
+/// Dials started per maintenance, so that handshakes with hundreds of relays do not stall the relay.
+const MAX_DIALS_PER_MAINTENANCE: usize = 32;
+
+/// The directory's keys, with the address from which each relay was last seen, for the connections' tasks.
+#[derive(Default)]
+pub(super) struct KnownRelays(HashMap<PublicKey, (RelayId, Option<IpAddr>)>);
+
+impl KnownRelays {
+    pub(super) fn has_address(&self, address: IpAddr) -> bool {
+        let address = Some(address.to_canonical());
+        self.0.values().any(|(_, known_address)| *known_address == address)
+    }
+
+    /// Notes where the holder of `public_key` is, and returns its id if it is in the directory.
+    pub(super) fn record_address(&mut self, public_key: &PublicKey, address: IpAddr) -> Option<RelayId> {
+        let (relay_id, known_address) = self.0.get_mut(public_key)?;
+        *known_address = Some(address.to_canonical());
+        Some(*relay_id)
+    }
+
+    fn follow_directory(&mut self, directory: &Directory) {
+        let describe_relay = |relay: &Arc<RelayInfo>| {
+            let public_key = *relay.public_key.as_bytes();
+            let listed_address = relay.address.parse::<SocketAddr>().ok().map(|address| address.ip());
+            (public_key, (relay.id, self.0.get(&public_key).and_then(|(_, address)| *address).or(listed_address)))
+        };
+        self.0 = directory.relays().map(describe_relay).collect();
+    }
+}
+
+struct Link {
+    id: u64,
+    sender: FrameSender,
+    /// Counted in maintenance intervals, so that a stall of this relay closes no link.
+    silence: Duration,
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.sender.abort();
+    }
+}
+
+struct Peer {
+    info: Arc<RelayInfo>,
+    link: Option<Link>,
+    /// `None` while a dialing task runs.
+    next_dial_time: Option<Duration>,
+    redial_delay: Duration,
+}
+
+pub(super) struct Mesh {
+    shared: Arc<Shared>,
+    directory: Option<Arc<Directory>>,
+    peers: BTreeMap<RelayId, Peer>,
+}
+
+impl Mesh {
+    pub(super) fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, directory: None, peers: BTreeMap::new() }
+    }
+
+    pub(super) fn count_links(&self) -> usize {
+        self.peers.values().filter(|peer| peer.link.is_some()).count()
+    }
+
+    /// Returns the frame's size, or 0 if it was dropped. A full send queue closes the link.
+    pub(super) fn send_frame(&self, relay_id: RelayId, frame: &wire::PeerFrame) -> usize {
+        let Some(link) = self.peers.get(&relay_id).and_then(|peer| peer.link.as_ref()) else { return 0 };
+        link.sender.send_frame(frame).unwrap_or_else(|error| {
+            if !matches!(error, selkie_transport::TransportError::Closed) {
+                warn!(relay = %relay_id, %error, "closing the link, because a frame cannot be queued");
+            }
+            link.sender.abort();
+            0
+        })
+    }
+
+    /// Notes a frame on `link_id`, and returns whether that is the relay's current link.
+    pub(super) fn record_frame(&mut self, relay_id: RelayId, link_id: u64) -> bool {
+        let link = self.peers.get_mut(&relay_id).and_then(|peer| peer.link.as_mut());
+        link.filter(|link| link.id == link_id).map(|link| link.silence = Duration::ZERO).is_some()
+    }
+
+    /// Takes or refuses a new link, and returns the events for the core.
+    pub(super) fn handle_link_opened(&mut self, relay_id: RelayId, link_id: u64, sender: FrameSender) -> Vec<Event> {
+        let link = Link { id: link_id, sender, silence: Duration::ZERO };
+        let Some(peer) = self.peers.get_mut(&relay_id) else { return Vec::new() };
+        if self.shared.relay_id < relay_id {
+            let is_duplicate = peer.link.as_ref().is_some_and(|link| link.silence < DUPLICATE_WINDOW);
+            if is_duplicate || link.sender.send_frame(&HELLO).is_err() {
+                return Vec::new();
+            }
+        }
+        debug!(relay = %relay_id, "the link is up");
+        peer.redial_delay = MIN_REDIAL_DELAY;
+        let replaced = peer.link.replace(link).map(|_| Event::LinkDown(relay_id));
+        replaced.into_iter().chain([Event::LinkUp(relay_id)]).collect()
+    }
+
+    pub(super) fn handle_link_closed(&mut self, relay_id: RelayId, link_id: u64) -> Option<Event> {
+        self.peers.get_mut(&relay_id)?.link.take_if(|link| link.id == link_id)?;
+        debug!(relay = %relay_id, "the link is down");
+        Some(Event::LinkDown(relay_id))
+    }
+
+    /// The task that dialed `relay_id` has failed, or its link has closed.
+    pub(super) fn handle_dial_ended(&mut self, relay_id: RelayId, uptime: Duration, epoch: Epoch) {
+        let Some(peer) = self.peers.get_mut(&relay_id) else { return };
+        let has_departed = peer.info.end_epoch.is_some_and(|end_epoch| end_epoch.next() < epoch);
+        peer.next_dial_time = Some(uptime + peer.redial_delay.mul_f64(rand::random_range(0.5..1.0)));
+        peer.redial_delay =
+            (peer.redial_delay * 2).min(if has_departed { DEPARTED_REDIAL_DELAY } else { MAX_REDIAL_DELAY });
+    }
+
+    /// Follows `directory`, closes silent links and dials missing ones. Returns the events for the core.
+    pub(super) fn maintain_links(&mut self, directory: &Arc<Directory>, uptime: Duration) -> Vec<Event> {
+        let mut events = self.follow_directory(directory, uptime);
+        let mut dial_count = 0;
+        for (&relay_id, peer) in &mut self.peers {
+            if let Some(link) = &mut peer.link {
+                link.silence += MAINTENANCE_INTERVAL;
+                if link.silence > SILENCE_TIMEOUT {
+                    debug!(relay = %relay_id, "closing the silent link");
+                    peer.link = None;
+                    events.push(Event::LinkDown(relay_id));
+                }
+            } else if dial_count < MAX_DIALS_PER_MAINTENANCE
+                && peer.next_dial_time.take_if(|time| *time <= uptime).is_some()
+            {
+                dial_count += 1;
+                self.shared.spawn(dial_link(self.shared.clone(), peer.info.clone()));
+            }
+        }
+        events
+    }
+
+    fn follow_directory(&mut self, directory: &Arc<Directory>, uptime: Duration) -> Vec<Event> {
+        if self.directory.replace(directory.clone()).is_some_and(|previous| previous.hash() == directory.hash()) {
+            return Vec::new();
+        }
+        self.shared.known_relays.write().follow_directory(directory);
+        for info in directory.relays().filter(|info| info.id != self.shared.relay_id) {
+            // The lower id dials first, which avoids most duplicates when both relays learn of each other at once.
+            let first_dial_time = if self.shared.relay_id < info.id { uptime } else { uptime + MIN_REDIAL_DELAY };
+            let create_peer = || Peer {
+                info: info.clone(),
+                link: None,
+                next_dial_time: Some(first_dial_time),
+                redial_delay: MIN_REDIAL_DELAY,
+            };
+            self.peers.entry(info.id).or_insert_with(create_peer).info = info.clone();
+        }
+        let removed = self.peers.extract_if(.., |&relay_id, _| directory.get_relay(relay_id).is_none());
+        removed.filter(|(_, peer)| peer.link.is_some()).map(|(relay_id, _)| Event::LinkDown(relay_id)).collect()
+    }
+}

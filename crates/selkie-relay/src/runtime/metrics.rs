@@ -1,0 +1,116 @@
+//! Prometheus metrics and the health endpoints. Every series is a total for the relay; none has a label that names a
+//! member, phone, channel or peer.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+
+use super::{RelayStatus, Shared};
+use crate::Counters;
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type Gauge<T = u64> = gauge::Gauge<T, AtomicU64>;
+
+macro_rules! define_metrics {
+    ($($name:ident: $type:ty = $help:literal,)*) => {
+        pub(super) struct Metrics {
+            registry: Registry,
+            $(pub(super) $name: $type,)*
+        }
+
+        impl Metrics {
+            pub(super) fn new() -> Self {
+                let mut registry = Registry::with_prefix("selkie");
+                $(
+                    let $name = <$type>::default();
+                    registry.register(stringify!($name), $help, $name.clone());
+                )*
+                Self { registry, $($name,)* }
+            }
+        }
+    };
+}
+
+define_metrics! {
+    ready: Gauge = "1 if the relay has a checkpoint, votes and stores",
+    registry_leader: Gauge = "1 if the relay is the registry's leader",
+    chain_height: Gauge = "Height of the newest checkpoint",
+    roster_relays: Gauge = "Relays in the current epoch's roster",
+    linked_peers: Gauge = "Relays to which there is a link",
+    member_connections: Gauge = "Admitted phone connections",
+    unauthenticated_connections: Gauge = "Phone connections that are not admitted",
+    disk_used_bytes: Gauge = "Size of the data directory",
+    disk_budget_bytes: Gauge = "Configured maximum size of the data directory",
+    clock_offset_seconds: Gauge<f64> = "The wall clock minus the network time",
+    sent_bytes: Counter = "Bytes of frames to relays and phones",
+    verified_proofs: Counter = "Message and admission proofs verified, valid or not",
+    accepted_messages: Counter = "Messages that the relay coordinated to acceptance",
+    stored_messages: Counter = "Messages written to the store",
+    deliveries: Counter = "Messages sent to subscribers and readers",
+    rejections: Family<[(&'static str, String); 1], Counter> = "Phones' requests refused, by code",
+    accepted_connections: Counter = "TCP connections accepted",
+    accept_errors: Counter = "Failed accept calls, usually for lack of file descriptors",
+    failed_handshakes: Counter = "Inbound TLS handshakes that failed, timed out or showed an unknown relay key",
+    shed_connections: Counter = "Unauthenticated connections closed because their share of resources was used up",
+    shed_requests: Counter = "Requests refused because a bandwidth budget was used up",
+}
+
+impl Metrics {
+    pub(super) fn record_status(&self, status: &RelayStatus) {
+        self.ready.set(status.is_ready.into());
+        self.registry_leader.set(status.is_registry_leader.into());
+        self.chain_height.set(status.chain_height);
+        self.linked_peers.set(status.linked_peer_count as u64);
+        set_total(&self.sent_bytes, status.sent_bytes);
+    }
+
+    pub(super) fn record_counters(&self, counters: &Counters) {
+        set_total(&self.verified_proofs, counters.verified_proofs);
+        set_total(&self.accepted_messages, counters.accepted_messages);
+        set_total(&self.stored_messages, counters.stored_messages);
+        set_total(&self.deliveries, counters.deliveries);
+        for (code, &count) in &counters.rejections {
+            set_total(&self.rejections.get_or_create(&[("code", code.name())]), count);
+        }
+    }
+}
+
+fn set_total(counter: &Counter, total: u64) {
+    counter.inner().store(total, Ordering::Relaxed);
+}
+
+/// Serves on the core's thread, so `/health` stops answering if the core hangs.
+pub(super) async fn serve_metrics(shared: Arc<Shared>, listener: TcpListener) {
+    let router = Router::new()
+        .route("/metrics", get(get_metrics))
+        .route("/health", get(async || "ok\n"))
+        .route("/ready", get(get_readiness))
+        .with_state(shared);
+    // `serve` retries failed accepts and never returns.
+    _ = axum::serve(listener, router).await;
+}
+
+async fn get_metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
+    let mut text = String::new();
+    encode(&mut text, &shared.metrics.registry).expect("writing to a String cannot fail");
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], text)
+}
+
+async fn get_readiness(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
+    match shared.metrics.ready.get() {
+        0 => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+        _ => (StatusCode::OK, "ready\n"),
+    }
+}

@@ -1,0 +1,146 @@
+//! Runs a [`Relay`] on real sockets, threads and clocks.
+//!
+//! The core and all sockets share the caller's thread, so a frame is read, handled and answered without a thread
+//! switch. Proofs, disk access and the registry replica run on threads of their own.
+
+mod driver;
+mod environment;
+mod error;
+mod gate;
+mod inbox;
+mod lanes;
+mod link;
+mod listener;
+mod mesh;
+mod metrics;
+mod phone;
+mod phone_table;
+mod registry;
+mod score_queue;
+mod shared;
+mod usage;
+
+use std::num::NonZeroUsize;
+use std::panic::resume_unwind;
+use std::sync::Arc;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use selkie_protocol::Network;
+use selkie_rln::RlnVerifier;
+use selkie_storage::{FileDisk, Storage, StorageError};
+use tokio::net::TcpListener;
+use tracing::{info, warn};
+
+use self::driver::Driver;
+use self::inbox::{Input, create_inboxes};
+use self::lanes::Lanes;
+use self::listener::MAX_UNAUTHENTICATED_SOCKETS;
+use self::registry::RegistryHost;
+use self::shared::Shared;
+use crate::token_bucket::Rate;
+use crate::{Config, Relay, RelaySetup, Services, read_key_file};
+
+pub use self::environment::{Environment, RelayStatus, SystemEnvironment};
+pub use self::error::RunError;
+
+const MAX_DEFAULT_VERIFIER_THREADS: usize = 4;
+/// The relay may exceed its bandwidth budget by this many seconds' worth.
+const BANDWIDTH_BURST_SECONDS: f64 = 10.0;
+/// File descriptors for links and segments.
+const RESERVED_FILE_DESCRIPTORS: usize = 2048;
+
+/// Runs a relay until `shutdown` resolves. Await it on a current-thread Tokio runtime, on which it costs the least.
+///
+/// It blocks that thread while it loads the data directory, and raises the process's soft limit on open files.
+pub async fn run(
+    config: Config,
+    environment: Arc<dyn Environment>,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), RunError> {
+    let setup = load_setup(&config)?;
+    let to_storage_error = |cause| RunError::Storage { path: config.data_directory.clone(), cause };
+    let storage = open_storage(&config, &*environment).map_err(to_storage_error)?;
+    raise_file_limit(&config);
+
+    let per_second = f64::from(config.bandwidth_budget_mbit_s.get()) * 1e6 / 8.0;
+    let bandwidth = Rate { per_second, burst: per_second * BANDWIDTH_BURST_SECONDS };
+    let (inboxes, receivers) = create_inboxes();
+    let shared = Arc::new(Shared::new(&setup.keys, environment, inboxes, bandwidth));
+    let (network, keys, verifier_threads) = (setup.network.clone(), setup.keys.clone(), setup.verifier_threads);
+    let relay = Relay::new(setup, &storage, shared.read_clocks()).map_err(to_storage_error)?;
+    if relay.get_directory().get_relay(shared.relay_id).is_none() {
+        warn!(relay = %shared.relay_id, "this relay is not in its directory; no relay links to it before its admission");
+    }
+    let services = Services { storage: storage.clone(), verifier: Box::new(RlnVerifier::new(&network.verifying_key)) };
+    let (lanes, workers) = Lanes::start(&shared, services, verifier_threads).map_err(RunError::Thread)?;
+    start_listeners(&config, &shared).await?;
+    let registry = RegistryHost::start(&shared, network, keys, storage.clone(), config.bulk_load_file.clone())
+        .map_err(RunError::Thread)?;
+
+    // As a task, the driver is woken without a system call; the future that a runtime blocks on is not.
+    let driver = Driver::new(shared.clone(), relay, storage, lanes, registry.handle.clone(), bandwidth);
+    let mut driver = tokio::spawn(driver.drive_relay(receivers));
+    let outcome = tokio::select! {
+        outcome = &mut driver => outcome,
+        () = shutdown => {
+            driver.abort();
+            driver.await
+        }
+    };
+    shared.stop_tasks().await;
+    _ = tokio::task::spawn_blocking(|| {
+        registry.stop_replica();
+        workers.into_iter().for_each(|worker| _ = worker.join());
+    })
+    .await;
+    outcome.unwrap_or_else(|error| error.try_into_panic().map_or(Ok(()), |panic| resume_unwind(panic)))
+}
+
+fn load_setup(config: &Config) -> Result<RelaySetup, RunError> {
+    let network = Network::load(&config.network_file).map_err(RunError::Network)?;
+    if network.file.proof.is_test_key && !config.allow_test_key {
+        return Err(RunError::TestKey(config.network_file.clone()));
+    }
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let default_verifier_threads = (core_count - 1).clamp(1, MAX_DEFAULT_VERIFIER_THREADS);
+    Ok(RelaySetup {
+        network: Arc::new(network),
+        keys: Arc::new(read_key_file(&config.key_file).map_err(RunError::KeyFile)?),
+        random_seed: rand::random(),
+        verifier_threads: config.verifier_threads.map_or(default_verifier_threads, NonZeroUsize::get),
+        max_member_connections: config.max_member_connections,
+    })
+}
+
+fn open_storage(config: &Config, environment: &dyn Environment) -> Result<Storage, StorageError> {
+    let disk = environment.wrap_disk(Arc::new(FileDisk::open(&config.data_directory)?));
+    Ok(Storage::new(disk)?.with_budget(u64::from(config.disk_budget_mb.get()) * 1_000_000))
+}
+
+fn raise_file_limit(config: &Config) {
+    let required =
+        config.max_member_connections.saturating_add(MAX_UNAUTHENTICATED_SOCKETS + RESERVED_FILE_DESCRIPTORS) as u64;
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let attainable = required.min(maximum.unwrap_or(u64::MAX));
+    let raised = Rlimit { current: current.map(|current| current.max(attainable)), maximum };
+    if setrlimit(Resource::Nofile, raised).is_err() || attainable < required {
+        warn!(required, "the limit on open files is too low for max_member_connections; a flood can exhaust it");
+    }
+}
+
+async fn start_listeners(config: &Config, shared: &Arc<Shared>) -> Result<(), RunError> {
+    let to_bind_error = |key, address| move |cause| RunError::Bind { key, address, cause };
+    let listener = listener::bind_listener(config.listen_address)
+        .map_err(to_bind_error("listen_address", config.listen_address))?;
+    let to_metrics_error = to_bind_error("metrics_address", config.metrics_address);
+    let metrics_listener = TcpListener::bind(config.metrics_address).await.map_err(to_metrics_error)?;
+    let metrics_address = metrics_listener.local_addr().map_err(to_metrics_error)?;
+    info!(relay = %shared.relay_id, listen_address = %config.listen_address, %metrics_address, "listening");
+
+    shared.spawn(listener::accept_sockets(shared.clone(), listener));
+    shared.spawn(listener::start_handshakes(shared.clone(), shared.public_tier.clone()));
+    shared.spawn(listener::start_handshakes(shared.clone(), shared.relay_tier.clone()));
+    shared.spawn(phone::grant_downloads(shared.clone()));
+    shared.spawn(metrics::serve_metrics(shared.clone(), metrics_listener));
+    Ok(())
+}

@@ -1,0 +1,160 @@
+//! The task that reads one phone's connection.
+
+use std::{sync::Arc, time::Duration};
+
+use selkie_protocol::{
+    Rejection, RejectionCode,
+    wire::{ClientFrame, ProxyFrame, client_frame, proxy_frame},
+};
+use selkie_transport::{Connection, FrameLimits, ServerStream};
+use tokio::{
+    net::TcpStream,
+    sync::{mpsc, oneshot},
+    time::timeout,
+};
+
+use super::{
+    Input, Shared,
+    listener::{Eviction, Slot},
+};
+use crate::ConnectionId;
+
+/// Unauthenticated requests that wait for their share of bandwidth.
+pub(super) const MAX_WAITING_DOWNLOADS: usize = 256;
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bytes charged for an unauthenticated request until its answer's size is known: about one bucket of the tree.
+const RESERVED_BYTES: f64 = 40_000.0;
+/// Estimated CPU seconds of an unauthenticated request, here and at the relay that opens it.
+const REQUEST_COST: f64 = 50e-6;
+/// Established connections go on while their tier is in debt, but not beyond this.
+const MAX_CPU_DEBT: Duration = Duration::from_secs(2);
+
+type PhoneConnection = Connection<ServerStream<TcpStream>>;
+
+/// What the driver tells an unauthenticated connection's task about each frame that the proxy sends on it.
+pub(super) struct Answer {
+    pub(super) request_id: u64,
+    pub(super) frame_bytes: usize,
+    pub(super) is_admission: bool,
+}
+
+pub(super) async fn serve_phone(shared: &Shared, stream: ServerStream<TcpStream>, slot: Slot, eviction: Eviction) {
+    let id = ConnectionId(slot.id);
+    let mut connection = Connection::new(stream, FrameLimits::UNAUTHENTICATED);
+    let (answer_sender, answers) = mpsc::unbounded_channel();
+    let mut inbox = &shared.inboxes.unauthenticated;
+    _ = inbox.send(Input::PhoneOpened { id, sender: connection.sender().clone(), answers: answer_sender }).await;
+
+    let session = UnauthenticatedSession { shared, slot, answers, reserved_requests: Vec::new(), download_count: 0 };
+    let admission = tokio::select! {
+        admission = Box::pin(session.serve_until_admitted(&mut connection)) => admission,
+        _ = eviction => None,
+    };
+    if admission.is_some() {
+        inbox = &shared.inboxes.members;
+        connection.sender().set_limits(FrameLimits::MEMBER);
+        while let Ok(Some(frame)) = connection.receive_frame().await {
+            _ = inbox.send(Input::PhoneFrame(id, frame)).await;
+        }
+    }
+    drop(connection);
+    _ = inbox.send(Input::PhoneClosed(id)).await;
+}
+
+/// Gives waiting requests their turns as fast as the unauthenticated share of bandwidth allows.
+pub(super) async fn grant_downloads(shared: Arc<Shared>) {
+    loop {
+        if shared.download_gate.wait_for_turn(RESERVED_BYTES).await.send(()).is_err() {
+            shared.download_gate.charge(-RESERVED_BYTES);
+        }
+    }
+}
+
+/// The proxy closes an unauthenticated connection after a few requests, which bounds both lists here.
+struct UnauthenticatedSession<'a> {
+    shared: &'a Shared,
+    slot: Slot,
+    answers: mpsc::UnboundedReceiver<Answer>,
+    reserved_requests: Vec<u64>,
+    download_count: u16,
+}
+
+impl UnauthenticatedSession<'_> {
+    /// Returns `None` if the connection ends first.
+    async fn serve_until_admitted(mut self, connection: &mut PhoneConnection) -> Option<()> {
+        // Nothing is read behind an Admit until its verdict, because the next frame may have a member's size.
+        let mut pending_admit = None;
+        loop {
+            tokio::select! {
+                biased;
+                answer = self.answers.recv() => {
+                    let answer = answer?;
+                    if answer.is_admission {
+                        self.shared.usage.lock().refund_requests(self.slot.source, 1 + self.download_count);
+                        return Some(());
+                    }
+                    pending_admit.take_if(|request_id| *request_id == answer.request_id);
+                    self.settle_reservation(&answer);
+                }
+                frame = receive_unless_paused(connection, pending_admit.is_some()) => {
+                    let frame = frame?;
+                    pending_admit = matches!(frame.body, Some(client_frame::Body::Admit(_))).then_some(frame.request_id);
+                    self.submit_frame(connection, frame).await?;
+                }
+            }
+        }
+    }
+
+    async fn submit_frame(&mut self, connection: &mut PhoneConnection, frame: ClientFrame) -> Option<()> {
+        let cpu_gate = &self.slot.tier.cpu_gate;
+        if cpu_gate.get_debt_duration() > Some(MAX_CPU_DEBT) {
+            self.shared.metrics.shed_connections.inc();
+            return None;
+        }
+        cpu_gate.charge(REQUEST_COST);
+        if matches!(frame.body, Some(client_frame::Body::GetView(_) | client_frame::Body::Forward(_))) {
+            let has_turn = tokio::select! {
+                has_turn = self.wait_for_download_turn() => has_turn,
+                _ = connection.write_until_closed() => return None,
+            };
+            if !has_turn {
+                self.shared.metrics.shed_requests.inc();
+                let refusal =
+                    create_overload_refusal(frame.request_id, "the unauthenticated share of bandwidth is used up");
+                return connection.sender().send_frame(&refusal).ok().map(drop);
+            }
+            self.reserved_requests.push(frame.request_id);
+        }
+        self.shared.inboxes.unauthenticated.send(Input::PhoneFrame(ConnectionId(self.slot.id), frame)).await.ok()
+    }
+
+    async fn wait_for_download_turn(&mut self) -> bool {
+        self.download_count = self.download_count.saturating_add(1);
+        let score = self.shared.usage.lock().record_request(self.slot.source);
+        let (turn_sender, turn) = oneshot::channel();
+        self.shared.download_gate.enqueue(score, turn_sender);
+        matches!(timeout(DOWNLOAD_TIMEOUT, turn).await, Ok(Ok(())))
+    }
+
+    fn settle_reservation(&mut self, answer: &Answer) {
+        let index = self.reserved_requests.iter().position(|request_id| *request_id == answer.request_id);
+        let reserved_bytes = index.map_or(0.0, |index| {
+            self.reserved_requests.swap_remove(index);
+            RESERVED_BYTES
+        });
+        self.shared.download_gate.charge(answer.frame_bytes as f64 - reserved_bytes);
+    }
+}
+
+async fn receive_unless_paused(connection: &mut PhoneConnection, is_paused: bool) -> Option<ClientFrame> {
+    if is_paused {
+        _ = connection.write_until_closed().await;
+        return None;
+    }
+    connection.receive_frame().await.ok()?
+}
+
+pub(super) fn create_overload_refusal(request_id: u64, detail: &'static str) -> ProxyFrame {
+    let refusal = Rejection::new(RejectionCode::Overloaded, detail).into();
+    ProxyFrame { request_id, body: Some(proxy_frame::Body::Refusal(refusal)) }
+}

@@ -1,0 +1,49 @@
+//! A bounded queue that favours sources that have asked for little, and starves none.
+
+use std::collections::VecDeque;
+
+use rand::{Rng, RngExt};
+
+/// One turn in this many goes to a random entry. That is how a phone that shares its address with a bot gets in.
+const LOTTERY_PERIOD: u32 = 3;
+
+pub(super) struct ScoreQueue<T> {
+    /// Scores and items, oldest first.
+    entries: VecDeque<(u32, T)>,
+    capacity: usize,
+    turn_count: u32,
+}
+
+impl<T> ScoreQueue<T> {
+    pub(super) fn new(capacity: usize) -> Self {
+        Self { entries: VecDeque::new(), capacity, turn_count: 0 }
+    }
+
+    /// Adds `item`. A full queue evicts and returns the highest score of its older half, so that every entry stays
+    /// for `capacity / 2` arrivals at least, whatever its score.
+    pub(super) fn push(&mut self, score: u32, item: T) -> Option<T> {
+        self.entries.push_back((score, item));
+        if self.entries.len() <= self.capacity {
+            return None;
+        }
+        let index = (0..self.entries.len() / 2).rev().max_by_key(|&index| self.entries[index].0)?;
+        self.remove_at(index)
+    }
+
+    /// Removes the oldest entry with the lowest score or, once in `LOTTERY_PERIOD` turns, a random one.
+    pub(super) fn pop(&mut self, rng: &mut impl Rng) -> Option<T> {
+        let lowest_index = (0..self.entries.len()).min_by_key(|&index| self.entries[index].0)?;
+        self.turn_count = (self.turn_count + 1) % LOTTERY_PERIOD;
+        let index = if self.turn_count == 0 { rng.random_range(0..self.entries.len()) } else { lowest_index };
+        self.remove_at(index)
+    }
+
+    /// Removes the newest item that `is_match` accepts.
+    pub(super) fn remove(&mut self, is_match: impl Fn(&T) -> bool) -> Option<T> {
+        self.remove_at(self.entries.iter().rposition(|(_, item)| is_match(item))?)
+    }
+
+    fn remove_at(&mut self, index: usize) -> Option<T> {
+        self.entries.remove(index).map(|(_, item)| item)
+    }
+}

@@ -1,0 +1,90 @@
+//! What the driver, the connections' tasks and the workers have in common.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, RwLock};
+use selkie_protocol::{RelayId, RelayKeys};
+use selkie_transport::Endpoint;
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+
+use super::Environment;
+use super::gate::Gate;
+use super::inbox::Inboxes;
+use super::listener::Tier;
+use super::mesh::KnownRelays;
+use super::metrics::Metrics;
+use super::phone::MAX_WAITING_DOWNLOADS;
+use super::usage::UsageTable;
+use crate::Now;
+use crate::token_bucket::Rate;
+
+/// The part of the bandwidth budget that unauthenticated connections may use.
+const UNAUTHENTICATED_BANDWIDTH_SHARE: f64 = 0.25;
+
+pub(super) struct Shared {
+    pub(super) relay_id: RelayId,
+    pub(super) endpoint: Endpoint,
+    pub(super) environment: Arc<dyn Environment>,
+    pub(super) inboxes: Inboxes,
+    pub(super) metrics: Metrics,
+    pub(super) known_relays: RwLock<KnownRelays>,
+    pub(super) usage: Mutex<UsageTable>,
+    pub(super) public_tier: Arc<Tier>,
+    pub(super) relay_tier: Arc<Tier>,
+    /// Bytes sent to unauthenticated connections.
+    pub(super) download_gate: Gate<oneshot::Sender<()>>,
+    /// `None` once the relay stops.
+    tasks: Mutex<Option<JoinSet<()>>>,
+    next_id: AtomicU64,
+    started_at: Instant,
+}
+
+impl Shared {
+    pub(super) fn new(keys: &RelayKeys, environment: Arc<dyn Environment>, inboxes: Inboxes, bandwidth: Rate) -> Self {
+        let per_second = bandwidth.per_second * UNAUTHENTICATED_BANDWIDTH_SHARE;
+        Self {
+            relay_id: keys.relay_id(),
+            endpoint: Endpoint::new(keys.expose_seed()),
+            environment,
+            inboxes,
+            metrics: Metrics::new(),
+            known_relays: RwLock::default(),
+            usage: Mutex::new(UsageTable::new()),
+            public_tier: Tier::new(),
+            relay_tier: Tier::new(),
+            download_gate: Gate::new(Rate { per_second, burst: 2.0 * per_second }, MAX_WAITING_DOWNLOADS),
+            tasks: Mutex::new(Some(JoinSet::new())),
+            next_id: AtomicU64::new(0),
+            started_at: Instant::now(),
+        }
+    }
+
+    pub(super) fn get_uptime(&self) -> Duration {
+        self.started_at.elapsed()
+    }
+
+    pub(super) fn read_clocks(&self) -> Now {
+        Now { uptime: self.get_uptime(), wall_time: self.environment.get_wall_time() }
+    }
+
+    /// Returns an id for a connection or link that no other has had.
+    pub(super) fn allocate_id(&self) -> u64 {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// Starts a task that [`Shared::stop_tasks`] aborts.
+    pub(super) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        if let Some(tasks) = &mut *self.tasks.lock() {
+            while tasks.try_join_next().is_some() {}
+            tasks.spawn(task);
+        }
+    }
+
+    pub(super) async fn stop_tasks(&self) {
+        let tasks = self.tasks.lock().take();
+        tasks.unwrap_or_default().shutdown().await;
+    }
+}
