@@ -45,12 +45,12 @@ pub struct IssuerClient {
 }
 
 impl IssuerClient {
-    /// Creates a client of the issuer at `url`, whose DER-encoded public key is `issuer_key`.
-    pub fn new(url: &str, issuer_key: &[u8], network_id: &NetworkId) -> Result<Self, IssuerError> {
+    /// Creates a client of the issuer that the network file describes with `url` and `issuer_key`.
+    pub fn new(url: &str, issuer_key: &str, network_id: &NetworkId) -> Result<Self, IssuerError> {
         Ok(Self {
             http: reqwest::Client::builder().timeout(REQUEST_TIMEOUT).build()?,
             url: url.trim_end_matches('/').to_owned(),
-            issuer_key: IssuerPublicKey::from_der(issuer_key)?,
+            issuer_key: issuer_key.parse()?,
             network_id: *network_id,
         })
     }

@@ -1,10 +1,12 @@
 //! The issuer's RSA key pair and its encodings.
 
 use std::fmt;
+use std::str::FromStr;
 
 use blind_rsa_signatures::{
     KeyPairSha384PSSDeterministic, PublicKeySha384PSSDeterministic, SecretKeySha384PSSDeterministic,
 };
+use data_encoding::BASE64;
 use rand::CryptoRng;
 use zeroize::Zeroizing;
 
@@ -12,7 +14,7 @@ use crate::{BlindedVoucher, NetworkId, OwnerKey, Voucher, VoucherError};
 
 const MODULUS_BITS: usize = 2048;
 
-/// The key that vouchers verify under. The network file holds its DER encoding.
+/// The key that vouchers verify under. Its text form, which the network file holds, is its DER encoding in Base64.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IssuerPublicKey(pub(crate) PublicKeySha384PSSDeterministic);
 
@@ -25,6 +27,20 @@ impl IssuerPublicKey {
     /// Encodes the key as a SubjectPublicKeyInfo.
     pub fn to_der(&self) -> Vec<u8> {
         self.0.to_der().expect("a validated RSA key has a DER encoding")
+    }
+}
+
+impl FromStr for IssuerPublicKey {
+    type Err = VoucherError;
+
+    fn from_str(text: &str) -> Result<Self, VoucherError> {
+        Self::from_der(&BASE64.decode(text.trim().as_bytes()).map_err(|_| VoucherError::InvalidIssuerPublicKey)?)
+    }
+}
+
+impl fmt::Display for IssuerPublicKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&BASE64.encode(&self.to_der()))
     }
 }
 

@@ -21,7 +21,7 @@ pub type NetworkId = [u8; 32];
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum VoucherError {
     /// The issuer's public key cannot be decoded or used.
-    #[error("issuer public key is not a DER-encoded RSA key of 2048 to 4096 bits")]
+    #[error("issuer public key is not an RSA key of 2048 to 4096 bits in Base64-encoded DER")]
     InvalidIssuerPublicKey,
     /// The issuer's secret key cannot be decoded.
     #[error("issuer secret key is not a PEM-encoded RSA key of 2048 to 4096 bits")]

@@ -83,7 +83,7 @@ mod tests {
     #[test]
     fn voucher_is_bound_to_issuer_network_and_owner_key() {
         let secret_key = IssuerSecretKey::from_pem(&generate_issuer_key(1).to_pem()).unwrap();
-        let public_key = IssuerPublicKey::from_der(&secret_key.get_public_key().to_der()).unwrap();
+        let public_key: IssuerPublicKey = secret_key.get_public_key().to_string().parse().unwrap();
         let voucher = secret_key.issue_voucher(&NETWORK_ID, &OwnerKey::from_seed(&[1; 32])).unwrap();
         assert_eq!(voucher.verify(&public_key, &NETWORK_ID), Ok(()));
 

@@ -203,6 +203,16 @@ impl<S: Shape> Subtree<S> {
         *self = Self::from_children(self.levels.clone(), children, S::hash_children);
     }
 
+    /// Returns the subtree of `levels` whose first descendants at `level` are the next items of `descendants`.
+    pub fn from_descendants(levels: Range<usize>, level: usize, descendants: &mut impl Iterator<Item = Self>) -> Self {
+        if levels.end == level {
+            return descendants.next().unwrap_or_else(|| Self::new(levels));
+        }
+        let build_child = |_| Self::from_descendants(levels.start..levels.end - 1, level, descendants);
+        let children = (0..S::ARITIES[levels.end - 1]).map(build_child).collect();
+        Self::from_children(levels, children, S::hash_children)
+    }
+
     fn from_children(levels: Range<usize>, children: Vec<Self>, get_root: impl FnOnce(&[S::Node]) -> S::Node) -> Self {
         let nodes: Box<[_]> = children.iter().map(|child| child.root).collect();
         if nodes.iter().all(|&node| node == S::get_empty_node(levels.end - 1)) {

@@ -94,6 +94,13 @@ impl MerkleTree {
         Subtree::from_nodes(ALL_LEVELS, leaves).map(Self)
     }
 
+    /// Builds the tree that starts with `buckets`, and hashes only the levels above them.
+    pub fn from_buckets(buckets: Vec<Bucket>) -> Result<Self, TreeError> {
+        let mut subtrees = buckets.into_iter().map(|bucket| bucket.0);
+        let tree = Subtree::from_descendants(ALL_LEVELS, BUCKET_LEVELS.end, &mut subtrees);
+        subtrees.next().map_or(Ok(Self(tree)), |_| Err(TreeError::IndexOutOfRange { capacity: super::BUCKET_COUNT }))
+    }
+
     /// Sets leaves by index, as if one at a time. [`TreeNode::EMPTY_LEAF`] removes a member.
     pub fn apply_changes(&mut self, changes: &[(u32, TreeNode)]) -> Result<(), TreeError> {
         self.0.apply_changes(changes)
