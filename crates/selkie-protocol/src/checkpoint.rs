@@ -143,11 +143,13 @@ impl ReplicaSet {
         self.verify_majority("checkpoint", &hash_checkpoint(&self.network_id, &signed.checkpoint), &signed.signatures)
     }
 
-    fn is_signature(&self, digest: &Hash, signature: &wire::ReplicaSignature) -> bool {
+    /// Whether `signature` is a replica's signature on `digest`.
+    pub fn is_signature(&self, digest: &Hash, signature: &wire::ReplicaSignature) -> bool {
         self.keys.get(signature.signer_index as usize).is_some_and(|key| key.has_signed(digest, &signature.signature))
     }
 
-    fn verify_majority(
+    /// Checks that a majority has signed `digest`. `name` says what it is the digest of.
+    pub fn verify_majority(
         &self,
         name: &str,
         digest: &Hash,

@@ -1,0 +1,61 @@
+//! The issuer's durable record of which credentials and refunds it has honoured.
+
+use std::collections::HashMap;
+use std::io;
+
+use parking_lot::Mutex;
+use selkie_protocol::Hash;
+use selkie_storage::{SegmentId, Storage};
+use serde::{Deserialize, Serialize};
+
+use crate::codec;
+
+const SEGMENT: SegmentId = SegmentId { kind: "issuer", number: 0 };
+
+/// A truncated hash, from which neither a credential nor an owner key can be recovered.
+type Digest = [u8; 16];
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    claim: Digest,
+    blinded_message: Digest,
+}
+
+/// Binds each claim, a credential or a refund, to the one blinded message that it pays for.
+pub struct Ledger {
+    storage: Storage,
+    /// Held across the write, so that two requests cannot both spend a claim.
+    claims: Mutex<HashMap<Digest, Digest>>,
+}
+
+impl Ledger {
+    /// Reads the ledger. Blocks.
+    pub fn open(storage: Storage) -> io::Result<Self> {
+        let records = storage.scan(SEGMENT).map_err(io::Error::other)?;
+        let claims = records
+            .iter()
+            .map(|(_, record)| codec::decode(record).map(|record: Record| (record.claim, record.blinded_message)));
+        Ok(Self { claims: Mutex::new(claims.collect::<io::Result<_>>()?), storage })
+    }
+
+    /// Returns whether `claim` is spent. Blocks.
+    pub fn is_spent(&self, claim: &Hash) -> bool {
+        self.claims.lock().contains_key(&truncate_hash(claim))
+    }
+
+    /// Durably spends `claim` on the message with `message_hash`. Returns false if it is spent on another. Blocks.
+    pub fn spend_claim(&self, claim: &Hash, message_hash: &Hash) -> io::Result<bool> {
+        let record = Record { claim: truncate_hash(claim), blinded_message: truncate_hash(message_hash) };
+        let mut claims = self.claims.lock();
+        if let Some(blinded_message) = claims.get(&record.claim) {
+            return Ok(*blinded_message == record.blinded_message);
+        }
+        self.storage.append(SEGMENT, [codec::encode(&record)]).map_err(io::Error::other)?;
+        claims.insert(record.claim, record.blinded_message);
+        Ok(true)
+    }
+}
+
+fn truncate_hash(hash: &Hash) -> Digest {
+    std::array::from_fn(|index| hash[index])
+}

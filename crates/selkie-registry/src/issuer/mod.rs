@@ -1,0 +1,227 @@
+//! The stake issuer: an HTTP service that blind-signs a voucher after its check, or for a released stake.
+
+mod invitation;
+mod ledger;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::rejection::JsonRejection;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use axum::{Json, Router};
+use selkie_protocol::{Hash, Network, hash_bytes, hash_parts};
+use selkie_storage::Storage;
+use selkie_voucher::api::{ErrorResponse, IssueRequest, IssueResponse, REFUNDS_PATH, RefundRequest, VOUCHERS_PATH};
+use selkie_voucher::{IssuerPublicKey, IssuerSecretKey, Statement};
+use serde::Serialize;
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+pub use invitation::InvitationKey;
+use ledger::Ledger;
+
+use crate::refund::verify_refund_certificate;
+use crate::run_blocking;
+
+const MAX_BODY_BYTES: usize = 64 * 1024;
+const MAX_CONCURRENT_REQUESTS: usize = 256;
+const HOOK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Who gets a voucher.
+#[derive(Clone, Debug)]
+pub enum Policy {
+    /// Anyone, any number of times. Stake is then free, which suits development networks only.
+    Open,
+    /// The holder of an unused code from [`InvitationKey::generate_code`].
+    Invitations,
+    /// The holder of an unused credential that the operator's service accepts.
+    ///
+    /// The issuer posts `{"credential": "..."}` to `url`. A 2xx status accepts it and a 4xx status refuses it. The
+    /// issuer itself keeps credentials single-use, and may ask about one again after a crash.
+    Hook { url: reqwest::Url },
+}
+
+/// Why the issuer cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// Its vouchers would be refused.
+    #[error("the issuer key does not match issuer.public_key in the network file")]
+    WrongKey,
+    /// Without its ledger, it could honour a credential twice.
+    #[error("cannot read the issuer's ledger: {0}")]
+    Ledger(io::Error),
+    /// The hook could not be called.
+    #[error("cannot create the hook's HTTP client: {0}")]
+    Hook(reqwest::Error),
+}
+
+/// The issuer of one network.
+pub struct Issuer {
+    network: Arc<Network>,
+    key: IssuerSecretKey,
+    invitation_key: InvitationKey,
+    check: Check,
+    ledger: Ledger,
+    request_permits: Semaphore,
+}
+
+enum Check {
+    Open,
+    Invitations,
+    Hook { url: reqwest::Url, client: reqwest::Client },
+}
+
+#[derive(Serialize)]
+struct HookRequest<'a> {
+    credential: &'a str,
+}
+
+struct Failure(StatusCode, String);
+
+impl Issuer {
+    /// Opens the ledger in `storage`. Blocks.
+    pub fn open(
+        network: Arc<Network>,
+        key: IssuerSecretKey,
+        storage: Storage,
+        policy: Policy,
+    ) -> Result<Self, OpenError> {
+        if network.file.issuer.public_key.parse::<IssuerPublicKey>() != Ok(key.get_public_key()) {
+            return Err(OpenError::WrongKey);
+        }
+        let check = match policy {
+            Policy::Open => Check::Open,
+            Policy::Invitations => Check::Invitations,
+            Policy::Hook { url } => {
+                let client =
+                    reqwest::Client::builder().timeout(HOOK_TIMEOUT).redirect(reqwest::redirect::Policy::none());
+                Check::Hook { url, client: client.build().map_err(OpenError::Hook)? }
+            }
+        };
+        let ledger = Ledger::open(storage).map_err(OpenError::Ledger)?;
+        let request_permits = Semaphore::new(MAX_CONCURRENT_REQUESTS);
+        Ok(Self { network, invitation_key: InvitationKey::new(&key), key, check, ledger, request_permits })
+    }
+
+    /// Serves HTTP on `listener` until `shutdown` completes.
+    pub async fn serve(self, listener: TcpListener, shutdown: impl Future<Output = ()>) -> io::Result<()> {
+        let router = Router::new()
+            .route(VOUCHERS_PATH, post(issue_voucher))
+            .route(REFUNDS_PATH, post(issue_refund))
+            .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+            .with_state(Arc::new(self));
+        // Requests are idempotent, so nothing is gained by waiting for open connections.
+        tokio::select! {
+            result = axum::serve(listener, router).into_future() => result,
+            () = shutdown => Ok(()),
+        }
+    }
+
+    fn admit_request(&self) -> Result<SemaphorePermit<'_>, Failure> {
+        let error = format!("the issuer has its limit of {MAX_CONCURRENT_REQUESTS} requests in progress");
+        self.request_permits.try_acquire().map_err(|_| Failure(StatusCode::TOO_MANY_REQUESTS, error))
+    }
+
+    /// Returns the claim that pays for a voucher, or `None` if vouchers are free.
+    async fn check_credential(self: &Arc<Self>, credential: Option<&str>) -> Result<Option<Hash>, Failure> {
+        let require_credential =
+            |name| credential.ok_or_else(|| Failure::forbid(format!("this network requires {name}")));
+        match &self.check {
+            Check::Open => Ok(None),
+            Check::Invitations => {
+                let serial = self.invitation_key.verify_code(require_credential("an invitation code")?);
+                let serial = serial.ok_or_else(|| Failure::forbid("the invitation code is not valid"))?;
+                Ok(Some(hash_parts("selkie invitation claim v1", &[&serial])))
+            }
+            Check::Hook { url, client } => {
+                let credential = require_credential("a credential")?;
+                let claim = hash_parts("selkie hook claim v1", &[credential.as_bytes()]);
+                let issuer = self.clone();
+                if !run_blocking(move || issuer.ledger.is_spent(&claim)).await {
+                    call_hook(client, url, credential).await?;
+                }
+                Ok(Some(claim))
+            }
+        }
+    }
+
+    /// Signs first, so that an invalid message spends nothing, and answers only after the claim is durably spent.
+    fn sign_message(&self, claim: Option<Hash>, blinded_message: &[u8]) -> Result<Json<IssueResponse>, Failure> {
+        let blind_signature = self
+            .key
+            .sign_blinded(blinded_message)
+            .map_err(|error| Failure(StatusCode::BAD_REQUEST, error.to_string()))?;
+        match claim.map_or(Ok(true), |claim| self.ledger.spend_claim(&claim, &hash_bytes(blinded_message))) {
+            Ok(true) => Ok(Json(IssueResponse { blind_signature })),
+            Ok(false) => Err(Failure(StatusCode::CONFLICT, "the credential or refund is already used".into())),
+            Err(error) => {
+                tracing::error!(%error, "cannot write the issuer's ledger");
+                Err(Failure(StatusCode::SERVICE_UNAVAILABLE, "the issuer cannot write its ledger".into()))
+            }
+        }
+    }
+
+    fn verify_refund(&self, request: &RefundRequest) -> Result<Hash, Failure> {
+        let owner_key = verify_refund_certificate(&self.network, &request.certificate).map_err(Failure::forbid)?;
+        let statement = Statement::Refund { blinded_message: &request.blinded_message };
+        owner_key.verify_statement(&self.network.id.0, statement, &request.signature).map_err(Failure::forbid)?;
+        Ok(hash_parts("selkie refund claim v1", &[owner_key.as_bytes()]))
+    }
+}
+
+async fn issue_voucher(
+    State(issuer): State<Arc<Issuer>>,
+    request: Result<Json<IssueRequest>, JsonRejection>,
+) -> Result<Json<IssueResponse>, Failure> {
+    let (Json(request), _permit) = (request?, issuer.admit_request()?);
+    let claim = issuer.check_credential(request.credential.as_deref()).await?;
+    let issuer = issuer.clone();
+    run_blocking(move || issuer.sign_message(claim, &request.blinded_message)).await
+}
+
+async fn issue_refund(
+    State(issuer): State<Arc<Issuer>>,
+    request: Result<Json<RefundRequest>, JsonRejection>,
+) -> Result<Json<IssueResponse>, Failure> {
+    let (Json(request), _permit) = (request?, issuer.admit_request()?);
+    let issuer = issuer.clone();
+    run_blocking(move || issuer.sign_message(Some(issuer.verify_refund(&request)?), &request.blinded_message)).await
+}
+
+async fn call_hook(client: &reqwest::Client, url: &reqwest::Url, credential: &str) -> Result<(), Failure> {
+    let response = client.post(url.clone()).json(&HookRequest { credential }).send().await;
+    match response.map(|response| response.status()).map_err(reqwest::Error::without_url) {
+        Ok(status) if status.is_success() => Ok(()),
+        Ok(status) if status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS => {
+            Err(Failure::forbid("the operator's check refused the credential"))
+        }
+        result => {
+            tracing::warn!(?result, "the issuer's hook failed");
+            Err(Failure(StatusCode::BAD_GATEWAY, "the operator's check is unavailable".into()))
+        }
+    }
+}
+
+impl Failure {
+    fn forbid(reason: impl ToString) -> Self {
+        Self(StatusCode::FORBIDDEN, reason.to_string())
+    }
+}
+
+impl From<JsonRejection> for Failure {
+    fn from(rejection: JsonRejection) -> Self {
+        Self(rejection.status(), rejection.body_text())
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        (self.0, Json(ErrorResponse { error: self.1 })).into_response()
+    }
+}

@@ -1,0 +1,29 @@
+//! The registry: who is a member, which relays form the roster, and the signed checkpoints that publish both.
+//!
+//! `state` is the deterministic state machine, `raft` replicates its commands with openraft, and [`Replica`] runs both
+//! inside a relay, over the relay's links and storage. [`issuer`] is the separate service that hands out stake.
+
+mod bulk_load;
+mod codec;
+pub mod issuer;
+mod raft;
+mod refund;
+mod replica;
+mod request;
+mod state;
+#[cfg(test)]
+mod testing;
+
+pub use bulk_load::write_bulk_load_file;
+pub use replica::{Clock, Outbound, Replica, ReplicaConfig};
+pub use request::{Request, sign_command, verify_request};
+
+/// Runs hashing or disk work on tokio's blocking pool.
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(output) => output,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

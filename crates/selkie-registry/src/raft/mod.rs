@@ -1,0 +1,98 @@
+//! The registry's types, timing and storage for openraft.
+
+pub mod log_store;
+pub mod snapshot_store;
+pub mod state_machine;
+
+use std::fmt;
+
+use openraft::type_config::alias;
+use selkie_protocol::{Rejection, wire};
+use serde::{Deserialize, Serialize};
+
+use crate::codec;
+use crate::state::{CutOrder, Outcome};
+
+openraft::declare_raft_types!(
+    /// A node id is a `RelayId`. The relay's links find the address.
+    pub Types: D = Command, R = Result<Outcome, Refusal>, NodeId = u32, Node = ()
+);
+
+pub type Raft = openraft::Raft<Types, state_machine::StateMachine>;
+pub type Entry = alias::EntryOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+pub type Membership = alias::MembershipOf<Types>;
+pub type StoredMembership = alias::StoredMembershipOf<Types>;
+pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+
+/// At most about 150 KB, so that a page of the log does not delay votes on the same link.
+pub const MAX_ENTRIES_PER_MESSAGE: usize = 300;
+/// Entries kept behind the snapshot: ten minutes at peak, for a replica that restarts or downloads a snapshot.
+const RETAINED_ENTRY_COUNT: u64 = 30_000;
+
+/// A log entry's payload.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Command {
+    /// As received, so that every replica authenticates it.
+    Request(#[serde(with = "codec::protobuf")] wire::RegistryRequest),
+    Cut(CutOrder),
+    Handover(#[serde(with = "codec::protobuf")] wire::ReplicaHandover),
+    DropRelay {
+        relay_id: u32,
+    },
+}
+
+/// openraft logs commands, so only their kind is printed.
+impl fmt::Display for Command {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Request(_) => "Request",
+            Self::Cut(_) => "Cut",
+            Self::Handover(_) => "Handover",
+            Self::DropRelay { .. } => "DropRelay",
+        })
+    }
+}
+
+impl fmt::Debug for Command {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// A [`Rejection`] that can pass between replicas.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Refusal(#[serde(with = "codec::protobuf")] wire::Refusal);
+
+impl From<Rejection> for Refusal {
+    fn from(rejection: Rejection) -> Self {
+        Self(rejection.into())
+    }
+}
+
+impl From<Refusal> for Rejection {
+    fn from(refusal: Refusal) -> Self {
+        refusal.0.into()
+    }
+}
+
+/// Returns the Raft settings, which suit round trips of up to about 400 ms.
+pub fn make_config() -> openraft::Config {
+    openraft::Config {
+        cluster_name: "registry".into(),
+        heartbeat_interval: 100,
+        // A follower campaigns after the leader's lease, which is the maximum, plus one timeout: 1.1 to 1.3 s.
+        election_timeout_min: 450,
+        election_timeout_max: 650,
+        enable_pre_vote: Some(true),
+        // A replica with an old disk may have less than it once acknowledged. Its recovery is what makes that safe.
+        allow_log_reversion: Some(true),
+        backoff: Some("100ms 100ms".into()),
+        max_payload_entries: MAX_ENTRIES_PER_MESSAGE as u64,
+        // A failure inside openraft's snapshot builder stops the node, so the replica saves snapshots itself.
+        snapshot_policy: openraft::SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: RETAINED_ENTRY_COUNT,
+        ..Default::default()
+    }
+}

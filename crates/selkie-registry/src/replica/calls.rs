@@ -1,0 +1,257 @@
+//! Answers the relays' calls. Any replica takes one, and forwards to the leader what its own state cannot settle.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use openraft::ReadPolicy;
+use openraft::rt::WatchReceiver;
+use prost::Message;
+use selkie_protocol::wire::operator_command::Action;
+use selkie_protocol::wire::registry_response::Body;
+use selkie_protocol::wire::{self, MemberState, ReplicaPhase, registry_request};
+use selkie_protocol::{Rejection, RejectionCode, RelayId, require_field};
+use selkie_rln::{BUCKET_LEAF_COUNT, Commitment, TreeError};
+use selkie_voucher::OwnerPublicKey;
+use tokio::time::{sleep, timeout};
+
+use super::call_limiter::Caller;
+use super::messages::{Attestation, PeerRequest, PeerResponse};
+use super::node::Node;
+use super::signer::{Head, encode_nodes};
+use crate::raft::{Command, Raft};
+use crate::refund::hash_refund;
+use crate::state::{Outcome, Preview, decode_directory};
+use crate::{Request, run_blocking, verify_request};
+
+/// Long enough for an election and the next checkpoint.
+const CALL_TIMEOUT: Duration = Duration::from_secs(6);
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+impl Node {
+    /// Answers `call` in a task, or refuses it at once.
+    pub fn handle_call(self: &Arc<Self>, from: RelayId, wire::RegistryCall { call_id, request }: wire::RegistryCall) {
+        let body = request.as_ref().and_then(|request| request.body.as_ref());
+        let is_for_phone =
+            !matches!(body, Some(registry_request::Body::Slash(_) | registry_request::Body::GetBucket(_)));
+        let permit = match self.call_limiter.admit_call(Caller { relay_id: from, is_for_phone }) {
+            Ok(permit) => permit,
+            Err(rejection) => return self.host.send_reply(from, call_id, Err(rejection)),
+        };
+        let node = self.clone();
+        self.host.spawn_task(async move {
+            let result = timeout(CALL_TIMEOUT, node.answer_call(request)).await.unwrap_or_else(|_| {
+                Err(Rejection::new(
+                    RejectionCode::Timeout,
+                    format!("the registry had no answer within {CALL_TIMEOUT:?}"),
+                ))
+            });
+            node.host.send_reply(from, call_id, result);
+            drop(permit);
+        });
+    }
+
+    /// Answers a request that another replica has forwarded, or returns `None` if this one is not the leader.
+    pub async fn answer_forwarded(&self, encoded: wire::RegistryRequest) -> Option<Result<Outcome, Rejection>> {
+        match self.verify_request(&encoded).await {
+            Ok(Request::Command { action: Action::ForceRecovery(command), .. }) => {
+                self.recovery.force_if_named(&command.recovery_ids);
+                Some(Ok(Outcome::Done))
+            }
+            Ok(request) => {
+                timeout(FORWARD_TIMEOUT, self.execute_as_leader(&self.get_raft()?, &encoded, &request)).await.ok()?
+            }
+            Err(rejection) => Some(Err(rejection)),
+        }
+    }
+
+    async fn answer_call(&self, encoded: Option<wire::RegistryRequest>) -> Result<Body, Rejection> {
+        let encoded = require_field("request", encoded)?;
+        let request = self.verify_request(&encoded).await?;
+        let outcome = match &request {
+            Request::GetStatus => Outcome::Done,
+            Request::GetBucket { bucket_index } => return self.get_bucket(*bucket_index),
+            Request::Command { action: Action::ForceRecovery(command), .. } => {
+                self.recovery.force_if_named(&command.recovery_ids);
+                let peer_ids = self.peers.list_reachable().into_keys().filter(|&id| id != self.host.id);
+                join_all(
+                    peer_ids.map(|id| self.peers.call_peer(id, PeerRequest::Forward(encoded.clone()), FORWARD_TIMEOUT)),
+                )
+                .await;
+                Outcome::Done
+            }
+            _ => self.execute_request(&encoded, &request).await?,
+        };
+        let make_status = |state: MemberState, refund_time_ms, refund_certificate| {
+            Body::MemberStatus(wire::MemberStatus { state: state.into(), refund_time_ms, refund_certificate })
+        };
+        Ok(match (outcome, request) {
+            (Outcome::Registered { leaf_index }, Request::Register { commitment, .. }) => {
+                Body::Registered(self.wait_for_checkpoint(leaf_index, commitment).await.map_err(to_malformed)?)
+            }
+            (Outcome::Refunded, Request::Withdraw { commitment, owner_key }) => {
+                make_status(MemberState::Refunded, 0, self.certify_refund(&commitment, &owner_key).await?)
+            }
+            (Outcome::Leaving, _) => make_status(MemberState::Leaving, 0, Bytes::new()),
+            (Outcome::Removed { refund_time_ms }, _) => make_status(MemberState::Removed, refund_time_ms, Bytes::new()),
+            (Outcome::Slashed, _) => make_status(MemberState::Slashed, 0, Bytes::new()),
+            _ => Body::Status(self.get_status()),
+        })
+    }
+
+    async fn verify_request(&self, encoded: &wire::RegistryRequest) -> Result<Request, Rejection> {
+        let _permit = self.verification_permits.acquire().await;
+        let (network, issuer_key, encoded) =
+            (self.machine.network.clone(), self.machine.issuer_key.clone(), encoded.clone());
+        run_blocking(move || verify_request(&network, &issuer_key, &encoded)).await
+    }
+
+    /// Follows changes of leader until the request is settled. Every request is idempotent.
+    async fn execute_request(&self, encoded: &wire::RegistryRequest, request: &Request) -> Result<Outcome, Rejection> {
+        loop {
+            let raft =
+                self.get_raft().ok_or_else(|| Rejection::new(RejectionCode::NotReady, "the replica is recovering"))?;
+            if self.get_median_time().is_none() {
+                return Err(Rejection::new(
+                    RejectionCode::NoQuorum,
+                    "a majority of the registry's replicas is unreachable",
+                ));
+            }
+            if let Preview::Settled(result) = self.read_registry(|registry| registry.preview_request(request)) {
+                return result;
+            }
+            let mut metrics = raft.server_metrics();
+            let leader_id = metrics.borrow_watched().current_leader.map(RelayId);
+            let wait_for_new_leader = async {
+                while metrics.changed().await.is_ok()
+                    && metrics.borrow_watched().current_leader.map(RelayId) == leader_id
+                {}
+            };
+            tokio::select! {
+                result = self.send_to_leader(&raft, leader_id, encoded, request) => match result {
+                    Some(result) => return result,
+                    None => sleep(RETRY_DELAY).await,
+                },
+                () = wait_for_new_leader => tokio::task::yield_now().await,
+            }
+        }
+    }
+
+    async fn send_to_leader(
+        &self,
+        raft: &Raft,
+        leader_id: Option<RelayId>,
+        encoded: &wire::RegistryRequest,
+        request: &Request,
+    ) -> Option<Result<Outcome, Rejection>> {
+        if leader_id? == self.host.id {
+            return self.execute_as_leader(raft, encoded, request).await;
+        }
+        match self.peers.call_peer(leader_id?, PeerRequest::Forward(encoded.clone()), FORWARD_TIMEOUT).await {
+            PeerResponse::Outcome(result) => Some(result.map_err(Into::into)),
+            _ => None,
+        }
+    }
+
+    /// Writes to the log only what changes the state, so that requests without a stake cannot fill it.
+    async fn execute_as_leader(
+        &self,
+        raft: &Raft,
+        encoded: &wire::RegistryRequest,
+        request: &Request,
+    ) -> Option<Result<Outcome, Rejection>> {
+        let preview = || self.read_registry(|registry| registry.preview_request(request));
+        if let Preview::Refused(_) = preview() {
+            raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+        }
+        Some(match preview() {
+            Preview::Settled(result) => result,
+            Preview::Refused(rejection) => Err(rejection),
+            Preview::Effective => {
+                raft.client_write(Command::Request(encoded.clone())).await.ok()?.data.map_err(Into::into)
+            }
+        })
+    }
+
+    async fn wait_for_checkpoint(
+        &self,
+        leaf_index: u32,
+        commitment: Commitment,
+    ) -> Result<wire::Registered, TreeError> {
+        let mut heads = self.head.subscribe();
+        let has_member = |head: &&Head| head.tree.get_leaf(leaf_index) == Ok(commitment.into());
+        let head = loop {
+            if let Some(head) = heads.borrow_and_update().as_ref().filter(has_member) {
+                break head.clone();
+            }
+            heads.changed().await.ok();
+        };
+        let bucket_index = leaf_index / BUCKET_LEAF_COUNT;
+        Ok(wire::Registered {
+            leaf_index,
+            leaves: encode_nodes(&head.tree.get_bucket(bucket_index)?.get_leaves()),
+            upper_path: head.tree.get_upper_path(bucket_index)?.to_bytes().into(),
+            checkpoint: Some(head.checkpoint.signed),
+        })
+    }
+
+    async fn certify_refund(&self, commitment: &Commitment, owner_key: &OwnerPublicKey) -> Result<Bytes, Rejection> {
+        let directory = self.read_registry(|registry| registry.get_directory().clone());
+        let (replicas, digest) = (directory.replicas(), hash_refund(&self.machine.network, owner_key.as_bytes()));
+        let attestation = Attestation::Refund { commitment: *commitment.as_bytes(), owner_key: *owner_key.as_bytes() };
+        let signatures = (self
+            .collect_attestations(replicas, &attestation, |signature| replicas.is_signature(&digest, signature)))
+        .await
+        .ok_or_else(|| Rejection::new(RejectionCode::NoQuorum, "too few replicas signed the refund certificate"))?;
+        let (owner_key, handovers) =
+            (Bytes::copy_from_slice(owner_key.as_bytes()), decode_directory(&directory).handovers);
+        Ok(wire::RefundCertificate { owner_key, handovers, signatures }.encode_to_vec().into())
+    }
+
+    fn get_bucket(&self, bucket_index: u32) -> Result<Body, Rejection> {
+        let head = self.head.borrow().clone();
+        let head =
+            head.ok_or_else(|| Rejection::new(RejectionCode::NotReady, "the replica has no signed checkpoint"))?;
+        let leaves = encode_nodes(&head.tree.get_bucket(bucket_index).map_err(to_malformed)?.get_leaves());
+        Ok(Body::Bucket(wire::Bucket { bucket_index, height: head.get_height(), leaves }))
+    }
+
+    fn get_status(&self) -> wire::RegistryStatus {
+        let heartbeats = self.peers.list_reachable();
+        let describe_replica = |relay_id: RelayId| {
+            let heartbeat = heartbeats.get(&relay_id);
+            let recovery_id = heartbeat.and_then(|heartbeat| heartbeat.recovery_id);
+            let phase = match (heartbeat, recovery_id) {
+                (None, _) => ReplicaPhase::Unreachable,
+                (Some(_), Some(_)) => ReplicaPhase::Recovering,
+                (Some(_), None) => ReplicaPhase::Running,
+            };
+            let height = heartbeat.map_or(0, |heartbeat| heartbeat.signed_height);
+            wire::ReplicaStatus {
+                relay_id: relay_id.0,
+                phase: phase.into(),
+                height,
+                recovery_id: recovery_id.unwrap_or(0),
+            }
+        };
+        let leader_id = self.get_raft().and_then(|raft| raft.server_metrics().borrow_watched().current_leader);
+        let leader_id =
+            leader_id.filter(|&id| heartbeats.contains_key(&RelayId(id)) && self.get_median_time().is_some());
+        let replicas = self.host.directory.borrow().replicas().ids().map(describe_replica).collect();
+        let height = self.get_signed_height();
+        self.read_registry(|registry| wire::RegistryStatus {
+            leader_id,
+            member_count: registry.get_member_count(),
+            height,
+            command_sequence: registry.get_command_sequence(),
+            replicas,
+            lease_end_epoch: registry.get_lease_end_epoch().0,
+        })
+    }
+}
+
+fn to_malformed(error: TreeError) -> Rejection {
+    Rejection::malformed(error.to_string())
+}

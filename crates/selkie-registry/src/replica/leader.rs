@@ -1,0 +1,138 @@
+//! The leader's duties: cutting checkpoints, replacing replicas and dropping dead relays.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use openraft::ReadPolicy;
+use openraft::rt::WatchReceiver;
+use selkie_protocol::{EPOCH_DURATION, RelayId, wire};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::messages::Attestation;
+use super::node::Node;
+use super::signer::CLOCK_TOLERANCE;
+use crate::raft::{Command, Raft};
+use crate::state::CutOrder;
+
+/// The leader also checks whenever an entry is applied.
+const CUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const REPLICA_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// An attempt to change the Raft membership starts again after this long, with the newest replica set.
+const MEMBERSHIP_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Node {
+    /// Performs the leader's duties in each term that this replica wins.
+    pub async fn lead_when_elected(&self, raft: &Raft) -> Infallible {
+        let wait = raft.wait(None);
+        loop {
+            // The applied state is current only once an entry of this term has committed.
+            if let Ok(metrics) = wait.metrics(|metrics| metrics.state.is_leader(), "elected").await
+                && raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok()
+            {
+                tracing::info!(term = metrics.current_term, "this replica leads the registry");
+                let duties = async {
+                    tokio::join!(self.cut_checkpoints(raft), self.replace_replicas(raft), self.drop_dead_relays(raft))
+                };
+                tokio::select! {
+                    _ = wait.metrics(|latest| latest.vote != metrics.vote || !latest.state.is_leader(), "deposed") => {}
+                    _ = duties => {}
+                }
+            } else {
+                sleep(CUT_CHECK_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn cut_checkpoints(&self, raft: &Raft) -> Infallible {
+        let mut applied = self.machine.applied.subscribe();
+        let mut last_cut_time: Option<Instant> = None;
+        loop {
+            let start_time = Instant::now();
+            if let Some(order) = self.plan_cut(last_cut_time.map_or(Duration::MAX, |time| start_time - time))
+                && raft.client_write(Command::Cut(order)).await.is_ok()
+            {
+                last_cut_time = Some(start_time);
+            }
+            timeout(CUT_CHECK_INTERVAL, applied.changed()).await.ok();
+        }
+    }
+
+    fn plan_cut(&self, elapsed: Duration) -> Option<CutOrder> {
+        let (now, signed_height) = (self.get_median_time()?, self.get_signed_height());
+        self.read_registry(|registry| {
+            let confirmed_height = self.confirmations.lock().compute_confirmed_height(
+                registry.get_directory(),
+                now,
+                registry.get_lease_end_epoch(),
+            );
+            // Replicas sign an old checkpoint only together with a timely one after it.
+            let is_signing_stalled = registry.get_cuts().back().is_some_and(|cut| {
+                cut.checkpoint.height > signed_height
+                    && now.duration_since(cut.checkpoint.time).min(elapsed) > CLOCK_TOLERANCE / 2
+            });
+            let is_due = is_signing_stalled || registry.is_cut_due(now, confirmed_height, elapsed);
+            is_due.then(|| registry.make_cut_order(now, confirmed_height, signed_height))
+        })
+    }
+
+    /// The handover comes first, because the checkpoint that publishes it is what starts the new replica.
+    async fn replace_replicas(&self, raft: &Raft) -> Infallible {
+        loop {
+            if let Some(handover) = self.collect_handover().await {
+                raft.client_write(Command::Handover(handover)).await.ok();
+            }
+            timeout(MEMBERSHIP_CHANGE_TIMEOUT, self.update_membership(raft)).await.ok();
+            sleep(REPLICA_CHECK_INTERVAL).await;
+        }
+    }
+
+    async fn collect_handover(&self) -> Option<wire::ReplicaHandover> {
+        let (public_keys, directory) = self.read_registry(|registry| {
+            Some((registry.get_next_replicas()?.clone(), registry.get_directory().clone()))
+        })?;
+        let replicas = directory.replicas();
+        let attestation = Attestation::Handover { version: replicas.version() + 1, public_keys: public_keys.clone() };
+        let is_valid = |signature: &_| replicas.is_handover_signature(&public_keys, signature);
+        let signatures = self.collect_attestations(replicas, &attestation, is_valid).await?;
+        Some(wire::ReplicaHandover { public_keys, signatures })
+    }
+
+    /// Makes the newest replica set the voters, once each new replica has the log.
+    async fn update_membership(&self, raft: &Raft) -> Option<()> {
+        let replica_ids: BTreeSet<u32> =
+            self.read_registry(|registry| registry.get_directory().replicas().ids().map(|id| id.0).collect());
+        let stored = raft.server_metrics().borrow_watched().membership_config.clone();
+        let membership = stored.membership();
+        if membership.get_joint_config()[..] == [replica_ids.clone()] {
+            return Some(());
+        }
+        let heartbeats = self.peers.list_reachable();
+        for &id in replica_ids.iter().filter(|&&id| membership.voter_ids().all(|voter_id| voter_id != id)) {
+            heartbeats.get(&RelayId(id)).filter(|heartbeat| heartbeat.recovery_id.is_none())?;
+            raft.add_learner(id, (), true).await.ok()?;
+        }
+        raft.change_membership(replica_ids, false).await.ok()?;
+        tracing::info!("the registry's voters are now the newest replica set");
+        Some(())
+    }
+
+    /// Drops one relay an epoch, so that stores can repair between changes, and only if a majority finds it dead.
+    async fn drop_dead_relays(&self, raft: &Raft) -> Infallible {
+        loop {
+            sleep(EPOCH_DURATION).await;
+            let heartbeats = self.peers.list_reachable();
+            let reported_ids = || heartbeats.values().flat_map(|heartbeat| &heartbeat.dead_relay_ids).copied();
+            let dead_id = self.read_registry(|registry| {
+                let majority = registry.get_directory().replicas().majority();
+                let is_dead = |id: &u32| reported_ids().filter(|other| other == id).count() >= majority;
+                reported_ids().filter(is_dead).find(|&id| registry.can_drop_relay(RelayId(id)))
+            });
+            if let Some(relay_id) = dead_id
+                && raft.client_write(Command::DropRelay { relay_id }).await.is_ok()
+            {
+                tracing::warn!(relay_id = %RelayId(relay_id), "dropped a dead relay from the roster");
+            }
+        }
+    }
+}

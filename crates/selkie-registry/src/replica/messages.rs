@@ -1,0 +1,96 @@
+//! What replicas send each other, in `RegistryMessage.replication`.
+
+use bytes::Bytes;
+use openraft::raft::{AppendEntriesRequest, StreamAppendError, VoteRequest, VoteResponse};
+use selkie_protocol::wire;
+use serde::{Deserialize, Serialize};
+
+use crate::codec;
+use crate::raft::snapshot_store::Descriptor;
+use crate::raft::{Entry, LogId, Membership, Refusal, Types, Vote};
+use crate::state::Outcome;
+
+#[derive(Serialize, Deserialize)]
+pub enum Message {
+    Request { id: u64, request: PeerRequest },
+    Response { id: u64, response: PeerResponse },
+    Heartbeat(Heartbeat),
+    Signatures(Vec<CheckpointSignatures>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum PeerRequest {
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    /// The receiver downloads the snapshot before it answers.
+    InstallSnapshot {
+        vote: Vote,
+        descriptor: Descriptor,
+    },
+    GetSnapshotChunk {
+        number: u64,
+        index: usize,
+    },
+    GetReport,
+    GetEntries {
+        previous: Option<LogId>,
+    },
+    /// A relay's request: for the leader, or for every replica if it forces a recovery.
+    Forward(#[serde(with = "codec::protobuf")] wire::RegistryRequest),
+    Attest(Attestation),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum PeerResponse {
+    /// The replica cannot answer now.
+    Unavailable,
+    Append(Result<Option<LogId>, StreamAppendError<Types>>),
+    Vote(VoteResponse<Types>),
+    SnapshotInstalled(Vote),
+    SnapshotChunk(Bytes),
+    Report(Report),
+    /// `None` if the log does not have `previous`.
+    Entries(Option<Vec<Entry>>),
+    Outcome(Result<Outcome, Refusal>),
+    Signature(Bytes),
+}
+
+/// A fact that a replica signs if its own state shows it.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Attestation {
+    Refund { commitment: [u8; 32], owner_key: [u8; 32] },
+    Handover { version: u32, public_keys: Vec<Bytes> },
+}
+
+/// What a replica holds, for one that recovers.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub is_running: bool,
+    pub vote: Option<Vote>,
+    pub last_log_id: Option<LogId>,
+    /// The last one in the log, committed or not.
+    pub membership: Option<Membership>,
+    pub snapshot: Option<Descriptor>,
+}
+
+/// Sent by every replica to every other, whether or not Raft runs.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The sender's network time.
+    pub time_ms: u64,
+    /// Absent while Raft runs.
+    pub recovery_id: Option<u64>,
+    pub signed_height: u64,
+    /// The first checkpoint for which the sender lacks signatures.
+    pub unsigned_height: Option<u64>,
+    /// The relays that the sender would drop.
+    pub dead_relay_ids: Vec<u32>,
+}
+
+/// Signatures on one checkpoint, by signer index.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CheckpointSignatures {
+    pub height: u64,
+    pub signatures: Vec<(u32, Bytes)>,
+}

@@ -1,0 +1,199 @@
+//! A registry replica inside a relay.
+
+mod call_limiter;
+mod calls;
+mod confirmations;
+mod leader;
+mod messages;
+mod node;
+mod peer_requests;
+mod peers;
+mod raft_network;
+mod recovery;
+mod signer;
+#[cfg(test)]
+mod tests;
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use selkie_protocol::wire::{self, chain_message, peer_frame, registry_message};
+use selkie_protocol::{Directory, Network, Rejection, RejectionCode, RelayId, RelayKeys, Timestamp};
+use selkie_storage::Storage;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::raft::log_store::LogStore;
+use crate::run_blocking;
+use node::Node;
+
+/// The wait before the state is loaded again after a failure.
+const OPEN_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// Returns the relay's network time.
+pub type Clock = Arc<dyn Fn() -> Timestamp + Send + Sync>;
+/// Sends a frame to a relay, which may be the replica's own. It must not block, and may drop the frame.
+pub type Outbound = Arc<dyn Fn(RelayId, wire::PeerFrame) + Send + Sync>;
+
+/// What a replica takes from its relay.
+pub struct ReplicaConfig {
+    /// The network file.
+    pub network: Arc<Network>,
+    /// The relay's keys, which also sign checkpoints.
+    pub keys: Arc<RelayKeys>,
+    /// The relay's data directory.
+    pub storage: Storage,
+    /// The network time.
+    pub clock: Clock,
+    /// The members that a test network starts with. Every replica needs the same file.
+    pub bulk_load_file: Option<PathBuf>,
+}
+
+/// The registry's part of a relay. It stays idle unless the relay is, or becomes, one of the replicas.
+pub struct Replica {
+    host: Arc<Host>,
+    node: Arc<OnceLock<Arc<Node>>>,
+}
+
+/// The relay, as its replica sees it.
+struct Host {
+    id: RelayId,
+    config: ReplicaConfig,
+    outbound: Outbound,
+    /// The relay's newest directory, which it may have learnt from its peers.
+    directory: watch::Sender<Arc<Directory>>,
+    /// The height of the relay's chain, likewise.
+    chain_height: AtomicU64,
+    runtime: Handle,
+    tasks: TaskTracker,
+    shutdown: CancellationToken,
+}
+
+impl Replica {
+    /// Starts the replica on the current tokio runtime. It logs storage errors, and retries until they clear.
+    pub fn start(config: ReplicaConfig, outbound: Outbound) -> Self {
+        let host = Arc::new(Host {
+            id: config.keys.relay_id(),
+            directory: watch::Sender::new(config.network.genesis.clone()),
+            config,
+            outbound,
+            chain_height: AtomicU64::new(0),
+            runtime: Handle::current(),
+            tasks: TaskTracker::new(),
+            shutdown: CancellationToken::new(),
+        });
+        let replica = Self { host: host.clone(), node: Arc::default() };
+        let node_slot = replica.node.clone();
+        replica.host.tasks.spawn(async move {
+            if let Some(node) = host.shutdown.run_until_cancelled(open_node(&host)).await {
+                node_slot.get_or_init(|| node).clone().run().await;
+            }
+        });
+        replica
+    }
+
+    /// Takes a message from the relay `from`, whose link is authenticated. Returns without waiting.
+    pub fn handle_message(&self, from: RelayId, message: wire::RegistryMessage) {
+        use registry_message::Body;
+        let Some(body) = message.body else { return };
+        let is_from_own_relay = from == self.host.id;
+        if is_from_own_relay {
+            self.host.observe_message(&body);
+        }
+        match (body, self.node.get()) {
+            (Body::Call(call), Some(node)) => node.handle_call(from, call),
+            (Body::Call(call), None) => {
+                let detail = "this relay is not a registry replica, or is loading its state";
+                self.host.send_reply(from, call.call_id, Err(Rejection::new(RejectionCode::NotReady, detail)));
+            }
+            (Body::Replication(encoded), Some(node)) => node.handle_replication(from, &encoded),
+            (Body::ConfirmedHeight(height), Some(node)) => node.record_confirmation(from, height),
+            (Body::GetUpdatesAfter(height), Some(node)) if is_from_own_relay => node.send_updates_after(height),
+            _ => {}
+        }
+    }
+
+    /// Returns whether this replica believes that it is the Raft leader.
+    pub fn is_leader(&self) -> bool {
+        self.node.get().and_then(|node| node.get_raft()).is_some_and(|raft| raft.is_leader())
+    }
+
+    /// Returns the number of members, or `None` if the relay is not a replica.
+    pub fn get_member_count(&self) -> Option<u64> {
+        self.node.get().map(|node| node.read_registry(|registry| registry.get_member_count()))
+    }
+
+    /// Stops the replica and waits for its tasks.
+    pub async fn shutdown(&self) {
+        self.host.shutdown.cancel();
+        self.host.tasks.close();
+        self.host.tasks.wait().await;
+    }
+}
+
+impl Drop for Replica {
+    fn drop(&mut self) {
+        self.host.shutdown.cancel();
+    }
+}
+
+/// Waits until the relay is a replica, and loads its state.
+async fn open_node(host: &Arc<Host>) -> Arc<Node> {
+    if !LogStore::exists(&host.config.storage) {
+        let is_replica = |directory: &Arc<Directory>| directory.replicas().ids().any(|id| id == host.id);
+        host.directory.subscribe().wait_for(is_replica).await.ok();
+    }
+    loop {
+        let host = host.clone();
+        match run_blocking(|| Node::open(host)).await {
+            Ok(node) => return Arc::new(node),
+            Err(error) => tracing::error!(%error, "cannot load the registry's state"),
+        }
+        tokio::time::sleep(OPEN_RETRY_DELAY).await;
+    }
+}
+
+impl Host {
+    fn get_time(&self) -> Timestamp {
+        (self.config.clock)()
+    }
+
+    fn get_chain_height(&self) -> u64 {
+        self.chain_height.load(Ordering::Relaxed)
+    }
+
+    fn observe_message(&self, body: &registry_message::Body) {
+        match body {
+            registry_message::Body::ConfirmedHeight(height) | registry_message::Body::GetUpdatesAfter(height) => {
+                self.chain_height.fetch_max(*height, Ordering::Relaxed);
+            }
+            registry_message::Body::Directory(encoded) => {
+                match Directory::decode(&self.config.network, encoded.clone()) {
+                    Ok(directory) => drop(self.directory.send_replace(Arc::new(directory))),
+                    Err(error) => tracing::error!(%error, "the relay gave its replica an invalid directory"),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Runs `task` until it ends or the replica stops.
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn_on(self.shutdown.clone().run_until_cancelled_owned(task), &self.runtime);
+    }
+
+    fn send_chain_message(&self, target: RelayId, body: chain_message::Body) {
+        let body = peer_frame::Body::Chain(wire::ChainMessage { body: Some(body) });
+        (self.outbound)(target, wire::PeerFrame { body: Some(body) });
+    }
+
+    fn send_reply(&self, target: RelayId, call_id: u64, result: Result<wire::registry_response::Body, Rejection>) {
+        let body = result.unwrap_or_else(|rejection| wire::registry_response::Body::Refusal(rejection.into()));
+        let response = Some(wire::RegistryResponse { body: Some(body) });
+        self.send_chain_message(target, chain_message::Body::Reply(wire::RegistryReply { call_id, response }));
+    }
+}

@@ -1,0 +1,300 @@
+//! An active replica's state and its background loops: Raft, heartbeats, signing and snapshots.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::LogIdOptionExt;
+use parking_lot::Mutex;
+use selkie_protocol::{RelayId, Timestamp};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, sleep};
+
+use super::Host;
+use super::call_limiter::CallLimiter;
+use super::confirmations::Confirmations;
+use super::messages::{Heartbeat, Message};
+use super::peers::Peers;
+use super::raft_network::RaftNetwork;
+use super::recovery::Recovery;
+use super::signer::{Head, Signer};
+use crate::bulk_load::read_bulk_load_file;
+use crate::codec::{self, to_invalid_data};
+use crate::raft::log_store::LogStore;
+use crate::raft::snapshot_store::SnapshotStore;
+use crate::raft::state_machine::{Applied, StateMachine};
+use crate::raft::{self, Membership, Raft};
+use crate::state::Registry;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// The wait before Raft starts again after a storage error.
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// A restart replays at most this many entries: 200 s of peak churn.
+const ENTRIES_PER_SNAPSHOT: u64 = 10_000;
+const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// Requests whose signatures are being checked at one time.
+const MAX_CONCURRENT_VERIFICATIONS: usize = 2;
+
+/// A replica whose state is loaded.
+pub struct Node {
+    pub host: Arc<Host>,
+    pub peers: Arc<Peers>,
+    pub log: LogStore,
+    pub machine: StateMachine,
+    /// `None` during recovery and after a storage error: the replica then neither votes nor acknowledges.
+    pub raft: watch::Sender<Option<Raft>>,
+    pub recovery: Recovery,
+    pub signer: Mutex<Signer>,
+    pub head: watch::Sender<Option<Head>>,
+    pub confirmations: Mutex<Confirmations>,
+    pub call_limiter: CallLimiter,
+    pub verification_permits: Semaphore,
+}
+
+impl Node {
+    /// Loads the log and the newest snapshot, or else the initial state. Blocks.
+    pub fn open(host: Arc<Host>) -> io::Result<Self> {
+        let config = &host.config;
+        let network = config.network.clone();
+        let issuer_key = Arc::new(network.file.issuer.public_key.parse().map_err(to_invalid_data)?);
+        let log = LogStore::open(config.storage.clone())?;
+        let snapshots = SnapshotStore::open(config.storage.clone())?;
+        let snapshot = snapshots.get_current();
+        let registry = match (&snapshot, &config.bulk_load_file) {
+            (Some(descriptor), _) => snapshots.load_registry(network.clone(), descriptor)?,
+            (None, Some(path)) => read_bulk_load_file(network.clone(), path)?,
+            (None, None) => Registry::new(network.clone()),
+        };
+        let applied = watch::Sender::new(Applied { registry, meta: snapshot.unwrap_or_default().meta });
+        Ok(Self {
+            peers: Arc::new(Peers::new(host.id, host.outbound.clone())),
+            log,
+            signer: Mutex::new(Signer::new(config.keys.clone(), network.id)),
+            machine: StateMachine { network, issuer_key, snapshots, applied },
+            raft: watch::Sender::new(None),
+            recovery: Recovery::new(),
+            head: watch::Sender::new(None),
+            confirmations: Mutex::default(),
+            call_limiter: CallLimiter::default(),
+            verification_permits: Semaphore::new(MAX_CONCURRENT_VERIFICATIONS),
+            host,
+        })
+    }
+
+    /// Runs until the replica is shut down.
+    pub async fn run(self: Arc<Self>) {
+        let loops = async { tokio::join!(self.send_heartbeats(), self.sign_checkpoints(), self.supervise_raft()) };
+        self.host.shutdown.run_until_cancelled(loops).await;
+        self.stop_raft().await;
+    }
+
+    /// Returns Raft if it runs.
+    pub fn get_raft(&self) -> Option<Raft> {
+        self.raft.borrow().clone()
+    }
+
+    /// Reads the applied state. `read` delays the state machine, so it must be short.
+    pub fn read_registry<T>(&self, read: impl FnOnce(&Registry) -> T) -> T {
+        read(&self.machine.applied.borrow().registry)
+    }
+
+    /// Returns the height of the newest signed checkpoint, or 0.
+    pub fn get_signed_height(&self) -> u64 {
+        self.head.borrow().as_ref().map_or(0, Head::get_height)
+    }
+
+    /// Returns the last Raft membership in the log or snapshot, committed or not.
+    pub fn find_membership(&self) -> Option<Membership> {
+        let in_log = self.log.read_log().find_membership().cloned();
+        in_log.or_else(|| Some(self.machine.snapshots.get_current()?.meta.last_membership.membership().clone()))
+    }
+
+    /// Returns the median of the replicas' clocks, or `None` unless a majority is reachable.
+    ///
+    /// Checkpoint times never decrease, so one leader with a fast clock must not get to choose them.
+    pub fn get_median_time(&self) -> Option<Timestamp> {
+        let mut times: Vec<u64> = self.peers.list_reachable().values().map(|heartbeat| heartbeat.time_ms).collect();
+        times.sort_unstable();
+        let majority = self.host.directory.borrow().replicas().majority();
+        (times.len() >= majority).then(|| Timestamp(times[(times.len() - 1) / 2]))
+    }
+
+    /// Records that the relay `from` holds the chain up to `height`.
+    pub fn record_confirmation(&self, from: RelayId, height: u64) {
+        self.confirmations.lock().record_height(from, height, Instant::now());
+    }
+
+    /// Sends this relay the signed checkpoints above `height`, or the newest one with its tree.
+    pub fn send_updates_after(&self, height: u64) {
+        let signed_cuts = self.signer.lock().list_signed_after(height);
+        let messages = match signed_cuts {
+            Some(signed_cuts) => signed_cuts.iter().map(|cut| cut.to_update()).collect(),
+            None => Vec::from_iter(
+                self.head.borrow().as_ref().filter(|head| head.get_height() > height).map(Head::to_snapshot),
+            ),
+        };
+        messages.into_iter().for_each(|message| self.host.send_chain_message(self.host.id, message));
+    }
+
+    /// Handles a message from another replica.
+    pub fn handle_replication(self: &Arc<Self>, from: RelayId, encoded: &[u8]) {
+        if !self.peers.is_trusted(from) {
+            return;
+        }
+        match codec::decode(encoded) {
+            Ok(Message::Request { id, request }) => self.handle_peer_request(from, id, request),
+            Ok(Message::Response { id, response }) => self.peers.handle_response(from, id, response),
+            Ok(Message::Heartbeat(heartbeat)) => {
+                let signatures = heartbeat.unsigned_height.map(|height| self.signer.lock().list_signatures(height));
+                if let Some(signatures) = signatures.filter(|signatures| !signatures.is_empty()) {
+                    self.peers.send_message(from, &Message::Signatures(signatures));
+                }
+                self.peers.record_heartbeat(from, heartbeat);
+            }
+            Ok(Message::Signatures(signatures)) => {
+                self.signer.lock().add_signatures(from, signatures);
+                self.advance_signer();
+            }
+            Err(error) => tracing::debug!(%from, %error, "cannot decode a replication message"),
+        }
+    }
+
+    async fn send_heartbeats(&self) -> Infallible {
+        loop {
+            self.peers.set_trusted(self.list_replica_ids());
+            self.advance_signer();
+            let heartbeat = Heartbeat {
+                time_ms: self.host.get_time().0,
+                recovery_id: self.raft.borrow().is_none().then_some(self.recovery.id),
+                signed_height: self.get_signed_height(),
+                unsigned_height: self.signer.lock().get_unsigned_height(),
+                dead_relay_ids: self.list_dead_relay_ids(),
+            };
+            self.peers.record_heartbeat(self.host.id, heartbeat.clone());
+            self.peers.broadcast_message(&Message::Heartbeat(heartbeat));
+            sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+
+    /// During a replacement the newest replica set and the Raft membership differ, and both take part.
+    fn list_replica_ids(&self) -> BTreeSet<RelayId> {
+        let directories =
+            [self.host.directory.borrow().clone(), self.read_registry(|registry| registry.get_directory().clone())];
+        let newest = directories.iter().map(|directory| directory.replicas()).max_by_key(|replicas| replicas.version());
+        let memberships = [self.find_membership(), self.recovery.get_reported_membership()];
+        let nodes = memberships.iter().flatten().flat_map(Membership::nodes).map(|(&id, ())| RelayId(id));
+        newest.into_iter().flat_map(|replicas| replicas.ids()).chain(nodes).collect()
+    }
+
+    fn list_dead_relay_ids(&self) -> Vec<u32> {
+        let directory = self.read_registry(|registry| registry.get_directory().clone());
+        let partition_timeout = self.machine.network.parameters().evidence_retention();
+        let mut confirmations = self.confirmations.lock();
+        confirmations.track_relays(&directory, Instant::now());
+        confirmations.list_dead_relays(&directory, Instant::now(), partition_timeout).iter().map(|id| id.0).collect()
+    }
+
+    async fn sign_checkpoints(&self) -> Infallible {
+        let mut applied = self.machine.applied.subscribe();
+        loop {
+            let height = applied.borrow().registry.get_height();
+            self.advance_signer();
+            applied.wait_for(|applied| applied.registry.get_height() != height).await.ok();
+        }
+    }
+
+    fn advance_signer(&self) {
+        let cuts = self.read_registry(|registry| registry.get_cuts().clone());
+        let relay_height = self.host.get_chain_height();
+        // The lock is held while sending, so that the relay gets the checkpoints in order.
+        let mut signer = self.signer.lock();
+        let progress = signer.advance(&cuts, self.host.get_time(), relay_height);
+        if !progress.own_signatures.is_empty() {
+            self.peers.broadcast_message(&Message::Signatures(progress.own_signatures));
+        }
+        for checkpoint in progress.signed_cuts {
+            if checkpoint.cut.checkpoint.height > relay_height {
+                self.host.send_chain_message(self.host.id, checkpoint.to_update());
+            }
+            if let Some(tree) = checkpoint.cut.tree.clone() {
+                self.head.send_replace(Some(Head { checkpoint, tree }));
+            }
+        }
+    }
+
+    /// Recovers once for each process. After a storage error the log in memory is still what this replica has
+    /// acknowledged, so Raft starts again from it as soon as the disk takes writes.
+    async fn supervise_raft(&self) -> Infallible {
+        self.recover_log().await;
+        let mut last_error = None;
+        loop {
+            let Err(error) = self.run_raft().await;
+            let had_started = self.stop_raft().await;
+            let error = Some(error.to_string());
+            if had_started || error != last_error {
+                tracing::error!(error, "the registry replica has stopped and will retry");
+            }
+            last_error = error;
+            sleep(RESTART_DELAY).await;
+        }
+    }
+
+    async fn run_raft(&self) -> io::Result<Infallible> {
+        self.log.align_with_snapshot(self.machine.snapshots.get_current_end()).await?;
+        let is_new = self.log.read_log().get_last_log_id().is_none();
+        let (config, network) = (Arc::new(raft::make_config()), RaftNetwork(self.peers.clone()));
+        let raft = Raft::new(self.host.id.0, config, network, self.log.clone(), self.machine.clone())
+            .await
+            .map_err(io::Error::other)?;
+        self.raft.send_replace(Some(raft.clone()));
+        if is_new {
+            let voter_ids: BTreeSet<u32> = self.machine.network.genesis.replicas().ids().map(|id| id.0).collect();
+            // This fails if another replica's campaign has arrived first, which then initializes this one.
+            raft.initialize(voter_ids).await.ok();
+        }
+        tracing::info!("the registry replica is running");
+        let wait = raft.wait(None);
+        tokio::select! {
+            _ = wait.metrics(|metrics| metrics.running_state.is_err(), "stopped") => {}
+            never = self.lead_when_elected(&raft) => match never {},
+            never = self.save_snapshots(&raft) => match never {},
+        }
+        Err(raft.is_initialized().await.map_or_else(io::Error::other, |_| io::Error::other("Raft has stopped")))
+    }
+
+    /// Returns whether Raft was running.
+    async fn stop_raft(&self) -> bool {
+        let Some(raft) = self.raft.send_replace(None) else { return false };
+        if let Err(error) = raft.shutdown().await {
+            tracing::error!(%error, "Raft did not stop cleanly");
+        }
+        true
+    }
+
+    async fn save_snapshots(&self, raft: &Raft) -> Infallible {
+        loop {
+            let Some(Applied { registry, meta }) = self.clone_state_if_snapshot_due() else {
+                sleep(SNAPSHOT_CHECK_INTERVAL).await;
+                continue;
+            };
+            match self.machine.snapshots.save_snapshot(registry, meta).await {
+                Ok(()) => drop(raft.trigger().snapshot().await),
+                Err(error) => tracing::error!(%error, "cannot save a registry snapshot"),
+            }
+            sleep(SNAPSHOT_CHECK_INTERVAL).await;
+        }
+    }
+
+    fn clone_state_if_snapshot_due(&self) -> Option<Applied> {
+        let applied = self.machine.applied.borrow();
+        let snapshot_end = self.machine.snapshots.get_current_end();
+        let mut replay_cost = applied.meta.last_log_id.next_index().saturating_sub(snapshot_end.next_index());
+        if snapshot_end.is_none() && replay_cost > 0 {
+            // A restart would also hash the bulk-loaded members again.
+            replay_cost = replay_cost.max(applied.registry.get_member_count());
+        }
+        (replay_cost >= ENTRIES_PER_SNAPSHOT).then(|| applied.clone())
+    }
+}

@@ -1,0 +1,204 @@
+//! Collects a majority's signatures on each committed checkpoint, in order. It does no I/O.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use selkie_protocol::wire::{self, chain_message};
+use selkie_protocol::{NetworkId, RelayId, RelayKeys, Timestamp, sign_checkpoint};
+use selkie_rln::{MerkleTree, TreeNode};
+
+use super::messages::CheckpointSignatures;
+use crate::state::Cut;
+
+/// A replica signs the chain only up to a checkpoint whose time is this near its own clock.
+pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
+/// Signatures are kept, and sent on request, for this many heights past the first unsigned one.
+const HEIGHT_WINDOW: u64 = 64;
+
+/// A checkpoint with a majority's signatures.
+#[derive(Clone)]
+pub struct SignedCut {
+    pub cut: Arc<Cut>,
+    pub signed: wire::SignedCheckpoint,
+}
+
+impl SignedCut {
+    /// Returns the message with which a relay follows the chain to this checkpoint.
+    pub fn to_update(&self) -> chain_message::Body {
+        let directory = if self.cut.has_new_directory { self.cut.directory.encoded().clone() } else { Bytes::new() };
+        chain_message::Body::Update(wire::ChainUpdate {
+            checkpoint: Some(self.signed.clone()),
+            delta: self.cut.delta.clone(),
+            directory,
+        })
+    }
+}
+
+/// The newest signed checkpoint and its tree: what queries are answered from.
+#[derive(Clone)]
+pub struct Head {
+    pub checkpoint: SignedCut,
+    pub tree: MerkleTree,
+}
+
+impl Head {
+    /// Returns the checkpoint's height.
+    pub fn get_height(&self) -> u64 {
+        self.checkpoint.cut.checkpoint.height
+    }
+
+    /// Returns the message with which a relay starts from this checkpoint.
+    pub fn to_snapshot(&self) -> chain_message::Body {
+        chain_message::Body::Snapshot(wire::ChainSnapshot {
+            checkpoint: Some(self.checkpoint.signed.clone()),
+            directory: self.checkpoint.cut.directory.encoded().clone(),
+            bucket_roots: encode_nodes(&self.tree.get_bucket_roots()),
+        })
+    }
+}
+
+/// Concatenates tree nodes.
+pub fn encode_nodes(nodes: &[TreeNode]) -> Bytes {
+    nodes.iter().flat_map(TreeNode::as_bytes).copied().collect()
+}
+
+/// What [`Signer::advance`] produced.
+#[derive(Default)]
+pub struct Progress {
+    /// For the other replicas.
+    pub own_signatures: Vec<CheckpointSignatures>,
+    /// For this relay, in order.
+    pub signed_cuts: Vec<SignedCut>,
+}
+
+/// One replica's signatures and those that it has received.
+pub struct Signer {
+    keys: Arc<RelayKeys>,
+    network_id: NetworkId,
+    /// The state's retained checkpoints.
+    cuts: VecDeque<Arc<Cut>>,
+    /// This replica signs the checkpoints up to this height.
+    endorsed_height: u64,
+    /// The first checkpoint that needs signatures.
+    next_height: u64,
+    /// Valid signatures on the checkpoint at `next_height`, by signer index.
+    verified: BTreeMap<u32, Bytes>,
+    /// By height and sender. They can arrive before the checkpoint is applied here.
+    unverified: BTreeMap<(u64, RelayId), Vec<(u32, Bytes)>>,
+    signed: BTreeMap<u64, SignedCut>,
+}
+
+impl Signer {
+    pub fn new(keys: Arc<RelayKeys>, network_id: NetworkId) -> Self {
+        let (verified, unverified, signed) = Default::default();
+        Self {
+            keys,
+            network_id,
+            cuts: VecDeque::new(),
+            endorsed_height: 0,
+            next_height: 1,
+            verified,
+            unverified,
+            signed,
+        }
+    }
+
+    /// Returns the first committed checkpoint that lacks signatures.
+    pub fn get_unsigned_height(&self) -> Option<u64> {
+        self.get_cut(self.next_height).map(|_| self.next_height)
+    }
+
+    /// Keeps a replica's signatures for the next [`Self::advance`].
+    pub fn add_signatures(&mut self, from: RelayId, batch: Vec<CheckpointSignatures>) {
+        let window = self.next_height..self.next_height + HEIGHT_WINDOW;
+        let batch = batch.into_iter().filter(|item| window.contains(&item.height));
+        self.unverified.extend(batch.map(|item| ((item.height, from), item.signatures)));
+    }
+
+    /// Signs and completes what it can. The replica's own relay holds the chain up to `relay_height` already.
+    pub fn advance(&mut self, cuts: &VecDeque<Arc<Cut>>, now: Timestamp, relay_height: u64) -> Progress {
+        let (Some(first), Some(last)) = (cuts.front(), cuts.back()) else { return Progress::default() };
+        let (first_height, last_height) = (first.checkpoint.height, last.checkpoint.height);
+        if self.get_cut(last_height).is_none() {
+            self.cuts = cuts.clone();
+            self.signed.retain(|&height, _| height >= first_height);
+        }
+        let published_height = relay_height.min(last_height);
+        self.skip_to(first_height.max(published_height));
+
+        // The hash chain extends a signature on a timely checkpoint to those before it, which an outage left unsigned.
+        let is_timely =
+            |cut: &&Arc<Cut>| (now - CLOCK_TOLERANCE..=now + CLOCK_TOLERANCE).contains(&cut.checkpoint.time);
+        let timely_height = cuts.iter().rfind(is_timely).map_or(0, |cut| cut.checkpoint.height);
+        let first_new_height = (self.endorsed_height + 1).max(self.next_height);
+        self.endorsed_height = self.endorsed_height.max(timely_height).max(published_height);
+        let own_signatures = self.list_signatures(first_new_height);
+        Progress { own_signatures, signed_cuts: std::iter::from_fn(|| self.complete_next()).collect() }
+    }
+
+    /// Returns the signatures that this replica can give from `first_height` on.
+    pub fn list_signatures(&self, first_height: u64) -> Vec<CheckpointSignatures> {
+        let get_signatures = |height| {
+            let signatures = match self.signed.get(&height) {
+                Some(cut) => {
+                    cut.signed.signatures.iter().map(|item| (item.signer_index, item.signature.clone())).collect()
+                }
+                None => vec![self.sign_height(height)?],
+            };
+            Some(CheckpointSignatures { height, signatures })
+        };
+        (first_height..first_height.saturating_add(HEIGHT_WINDOW)).filter_map(get_signatures).collect()
+    }
+
+    /// Returns the signed checkpoints above `height`, or `None` if the first of them is no longer kept.
+    pub fn list_signed_after(&self, height: u64) -> Option<Vec<SignedCut>> {
+        let first_height = height.saturating_add(1);
+        let is_complete = (first_height..self.next_height).all(|height| self.signed.contains_key(&height));
+        is_complete.then(|| self.signed.range(first_height..).map(|(_, cut)| cut.clone()).collect())
+    }
+
+    fn get_cut(&self, height: u64) -> Option<&Arc<Cut>> {
+        self.cuts.get(usize::try_from(height.checked_sub(self.cuts.front()?.checkpoint.height)?).ok()?)
+    }
+
+    fn skip_to(&mut self, height: u64) {
+        if height > self.next_height {
+            self.next_height = height;
+            self.verified.clear();
+            self.unverified.retain(|&(signed_height, _), _| signed_height >= height);
+        }
+    }
+
+    fn sign_height(&self, height: u64) -> Option<(u32, Bytes)> {
+        let cut = self.get_cut(height).filter(|_| height <= self.endorsed_height)?;
+        let signer_index = cut.directory.replicas().ids().position(|id| id == self.keys.relay_id())?;
+        Some((signer_index as u32, sign_checkpoint(&self.keys, &self.network_id, &cut.encoded)))
+    }
+
+    fn complete_next(&mut self) -> Option<SignedCut> {
+        let height = self.next_height;
+        let cut = self.get_cut(height)?.clone();
+        let replicas = cut.directory.replicas();
+        self.verified.extend(self.sign_height(height));
+        let received = self.unverified.extract_if(..(height + 1, RelayId(0)), |_, _| true);
+        for (signer_index, signature) in received.flat_map(|(_, signatures)| signatures) {
+            let signature = wire::ReplicaSignature { signer_index, signature };
+            if !self.verified.contains_key(&signer_index) && replicas.is_checkpoint_signature(&cut.encoded, &signature)
+            {
+                self.verified.insert(signer_index, signature.signature);
+            }
+        }
+        if self.verified.len() < replicas.majority() {
+            return None;
+        }
+        let signatures = std::mem::take(&mut self.verified).into_iter().take(replicas.majority());
+        let signatures = signatures.map(|(signer_index, signature)| wire::ReplicaSignature { signer_index, signature });
+        let signed = wire::SignedCheckpoint { checkpoint: cut.encoded.clone(), signatures: signatures.collect() };
+        let signed_cut = SignedCut { cut, signed };
+        self.signed.insert(height, signed_cut.clone());
+        self.skip_to(height + 1);
+        Some(signed_cut)
+    }
+}

@@ -1,0 +1,111 @@
+//! The checks of a request that need no state: encodings, vouchers, signatures and evidence.
+
+use prost::Message;
+use selkie_protocol::wire::operator_command::Action;
+use selkie_protocol::wire::registry_request::Body;
+use selkie_protocol::{
+    Evidence, Hash, Network, PublicKey, Rejection, RejectionCode, RelayKeys, hash_parts, require_field, wire,
+};
+use selkie_rln::{Commitment, IdentitySecret};
+use selkie_voucher::{IssuerPublicKey, OwnerPublicKey, Statement, Voucher, VoucherError};
+
+const MAX_COMMAND_BYTES: usize = 1024;
+
+/// A request that [`verify_request`] has authenticated.
+pub enum Request {
+    /// Spends the voucher of `owner_key` on `commitment`.
+    #[non_exhaustive]
+    Register { commitment: Commitment, owner_key: OwnerPublicKey },
+    /// Signed by `owner_key`, which may or may not own `commitment`.
+    #[non_exhaustive]
+    Withdraw { commitment: Commitment, owner_key: OwnerPublicKey },
+    /// Evidence that yields `secret`, whose commitment may or may not be registered.
+    #[non_exhaustive]
+    Slash { commitment: Commitment, secret: IdentitySecret },
+    /// Signed by the operator, or by the relay that it removes. `digest` identifies the command.
+    #[non_exhaustive]
+    Command { sequence: u64, action: Action, digest: Hash },
+    /// Reads a bucket's leaves.
+    GetBucket { bucket_index: u32 },
+    /// Reads the replica's status.
+    GetStatus,
+}
+
+/// Authenticates `request`. A replica does so when a request arrives, and again when it applies it from the log.
+pub fn verify_request(
+    network: &Network,
+    issuer_key: &IssuerPublicKey,
+    request: &wire::RegistryRequest,
+) -> Result<Request, Rejection> {
+    match require_field("request body", request.body.as_ref())? {
+        Body::Register(register) => verify_registration(network, issuer_key, register),
+        Body::Withdraw(withdraw) => {
+            let commitment = Commitment::from_bytes(&withdraw.commitment)?;
+            let owner_key = OwnerPublicKey::from_bytes(&withdraw.owner_key).map_err(to_rejection)?;
+            let statement = Statement::Withdraw { commitment: commitment.as_bytes() };
+            owner_key.verify_statement(&network.id.0, statement, &withdraw.signature).map_err(to_rejection)?;
+            Ok(Request::Withdraw { commitment, owner_key })
+        }
+        Body::Slash(evidence) => {
+            let secret = Evidence::from_wire(evidence)?.secret().clone();
+            Ok(Request::Slash { commitment: secret.compute_commitment(), secret })
+        }
+        Body::Command(command) => verify_command(network, command),
+        Body::GetBucket(request) => Ok(Request::GetBucket { bucket_index: request.bucket_index }),
+        Body::GetStatus(_) => Ok(Request::GetStatus),
+    }
+}
+
+/// Signs a command with the operator's keys, or a relay's removal with its own.
+///
+/// `sequence` is one more than the `command_sequence` of the registry's status.
+pub fn sign_command(network: &Network, keys: &RelayKeys, sequence: u64, action: Action) -> wire::RegistryRequest {
+    let command = wire::OperatorCommand { sequence, action: Some(action) }.encode_to_vec();
+    let signature = keys.sign_digest(&hash_command(network, &command));
+    wire::RegistryRequest { body: Some(Body::Command(wire::SignedCommand { command: command.into(), signature })) }
+}
+
+fn verify_registration(
+    network: &Network,
+    issuer_key: &IssuerPublicKey,
+    register: &wire::Register,
+) -> Result<Request, Rejection> {
+    let commitment = Commitment::from_bytes(&register.commitment)?;
+    let voucher = require_field("voucher", register.voucher.as_ref())?;
+    let owner_key = OwnerPublicKey::from_bytes(&voucher.owner_key).map_err(to_rejection)?;
+    let voucher = Voucher { owner_key, signature: voucher.signature.to_vec() };
+    voucher.verify(issuer_key, &network.id.0).map_err(to_rejection)?;
+    let statement = Statement::Register { commitment: commitment.as_bytes() };
+    owner_key.verify_statement(&network.id.0, statement, &register.signature).map_err(to_rejection)?;
+    Ok(Request::Register { commitment, owner_key })
+}
+
+fn verify_command(network: &Network, signed: &wire::SignedCommand) -> Result<Request, Rejection> {
+    let length = signed.command.len();
+    if length > MAX_COMMAND_BYTES {
+        return Err(Rejection::malformed(format!("command has {length} bytes, expected at most {MAX_COMMAND_BYTES}")));
+    }
+    let command = wire::OperatorCommand::decode(signed.command.clone())?;
+    let action = require_field("action", command.action)?;
+    let digest = hash_command(network, &signed.command);
+    let is_signer = |key: PublicKey| key.has_signed(&digest, &signed.signature);
+    let is_own_removal =
+        || matches!(&action, Action::RemoveRelay(key) if PublicKey::from_bytes(key).is_ok_and(is_signer));
+    if !is_signer(network.operator_key) && !is_own_removal() {
+        return Err(Rejection::new(RejectionCode::Unauthorized, "command is not signed by the network's operator_key"));
+    }
+    Ok(Request::Command { sequence: command.sequence, action, digest })
+}
+
+fn hash_command(network: &Network, command: &[u8]) -> Hash {
+    hash_parts("selkie operator command v1", &[&network.id.0, command])
+}
+
+fn to_rejection(error: VoucherError) -> Rejection {
+    let code = match error {
+        VoucherError::BadVoucherSignature => RejectionCode::BadVoucher,
+        VoucherError::BadOwnerSignature => RejectionCode::Unauthorized,
+        _ => RejectionCode::Malformed,
+    };
+    Rejection::new(code, error.to_string())
+}

@@ -1,0 +1,144 @@
+//! Cutting a checkpoint: hashing the pending changes into the tree, and extending the chain and the lease.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message;
+use selkie_protocol::{Checkpoint, Directory, EPOCH_DURATION, Epoch, Hash, Timestamp, hash_bytes, wire};
+use selkie_rln::{BUCKET_LEAF_COUNT, MerkleTree, TreeError, TreeNode};
+use serde::{Deserialize, Serialize};
+
+use super::Registry;
+use crate::codec::to_invalid_data;
+
+/// Keeps a checkpoint, its delta and the directory within one frame.
+pub const MAX_CHANGES_PER_CHECKPOINT: usize = 4096;
+/// The least time between two checkpoints.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
+/// The same, for a slashing or a burst of changes.
+const URGENT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(200);
+/// Signed checkpoints that the state keeps, in case a power cut comes before any relay has stored them.
+const RETAINED_SIGNED_CUT_COUNT: u64 = 64;
+
+/// The leader's command to cut a checkpoint.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CutOrder {
+    time_ms: u64,
+    /// All but one relay of every leased group hold the chain up to this height.
+    confirmed_height: u64,
+    /// A majority has signed the chain up to this height.
+    signed_height: u64,
+    genesis_digest: Hash,
+}
+
+/// A committed checkpoint, before its signatures.
+pub struct Cut {
+    pub checkpoint: Checkpoint,
+    pub encoded: Bytes,
+    pub delta: Bytes,
+    pub directory: Arc<Directory>,
+    pub has_new_directory: bool,
+    /// A snapshot keeps the tree of its last checkpoint only.
+    pub tree: Option<MerkleTree>,
+}
+
+impl Registry {
+    /// Returns whether the leader should cut a checkpoint, `elapsed` after its previous one.
+    pub fn is_cut_due(&self, now: Timestamp, confirmed_height: u64, elapsed: Duration) -> bool {
+        let Some(last_cut) = self.cuts.back() else { return true };
+        let pending = &self.ledger.pending;
+        let is_urgent = !pending.slashed_secrets.is_empty() || pending.leaves.len() >= MAX_CHANGES_PER_CHECKPOINT / 2;
+        let has_changes = !pending.leaves.is_empty()
+            || self.directory.hash() != last_cut.directory.hash()
+            || self.compute_lease_end(now) > last_cut.checkpoint.lease_end_epoch
+            || self.ledger.withdrawals.is_advance_due(now, confirmed_height);
+        is_urgent && elapsed >= URGENT_CHECKPOINT_INTERVAL || has_changes && elapsed >= CHECKPOINT_INTERVAL
+    }
+
+    /// Returns the command to cut a checkpoint at `now`.
+    pub fn make_cut_order(&self, now: Timestamp, confirmed_height: u64, signed_height: u64) -> CutOrder {
+        CutOrder { time_ms: now.0, confirmed_height, signed_height, genesis_digest: self.ledger.genesis_digest }
+    }
+
+    /// Appends a checkpoint. Fails if this state did not start from the leader's, and is then unusable.
+    pub fn cut_checkpoint(&mut self, order: &CutOrder) -> io::Result<()> {
+        if order.genesis_digest != self.ledger.genesis_digest {
+            return Err(to_invalid_data("bulk_load_file is not the one that the registry started with"));
+        }
+        let last_cut = self.cuts.back().cloned();
+        let previous = last_cut.as_ref().map(|cut| &cut.checkpoint);
+        let time = Timestamp(previous.map_or(0, |previous| previous.time.0 + 1).max(order.time_ms));
+        let previous_lease_end = self.get_lease_end_epoch();
+        let parameters = *self.network.parameters();
+        let first_retained_epoch =
+            (time - parameters.retention().max(parameters.evidence_retention())).epoch().previous();
+        if let Some(directory) = self.edit_directory().prune_relays(first_retained_epoch) {
+            self.directory = directory;
+        }
+
+        let pending = std::mem::take(&mut self.ledger.pending);
+        let delta = self.update_tree(&pending.leaves).map_err(to_invalid_data)?.encode_to_vec();
+        let encoded = wire::Checkpoint {
+            height: self.get_height() + 1,
+            time_ms: time.0,
+            previous_hash: Bytes::copy_from_slice(previous.map_or(&self.network.id.0, |previous| &previous.hash)),
+            root: Bytes::copy_from_slice(self.tree.get_root().as_bytes()),
+            directory_hash: Bytes::copy_from_slice(self.directory.hash()),
+            lease_end_epoch: self.compute_lease_end(time).0,
+            delta_hash: Bytes::copy_from_slice(&hash_bytes(&delta)),
+            slashed_secrets: pending.slashed_secrets,
+            replica_set_version: self.directory.replicas().version(),
+        }
+        .encode_to_vec();
+        let checkpoint = Checkpoint::decode(&encoded).map_err(to_invalid_data)?;
+
+        if pending.has_withdrawals {
+            self.ledger.withdrawals.track_checkpoint(&checkpoint, previous_lease_end);
+        }
+        self.ledger.withdrawals.advance_time(time, order.confirmed_height, parameters.unbonding());
+        self.cuts.retain(|cut| cut.checkpoint.height + RETAINED_SIGNED_CUT_COUNT > order.signed_height);
+        self.cuts.push_back(Arc::new(Cut {
+            has_new_directory: previous.is_none_or(|previous| previous.directory_hash != checkpoint.directory_hash),
+            checkpoint,
+            encoded: encoded.into(),
+            delta: delta.into(),
+            directory: self.directory.clone(),
+            tree: Some(self.tree.clone()),
+        }));
+        Ok(())
+    }
+
+    /// The lease covers `lease_s` from any instant of the current epoch, and the epoch that opens just before its end.
+    fn compute_lease_end(&self, now: Timestamp) -> Epoch {
+        (now.epoch().end_time() + self.network.parameters().lease() + EPOCH_DURATION).epoch()
+    }
+
+    fn update_tree(&mut self, leaves: &BTreeMap<u32, [u8; 32]>) -> Result<wire::TreeDelta, TreeError> {
+        let to_bytes = |node: TreeNode| Bytes::copy_from_slice(node.as_bytes());
+        let mut delta = wire::TreeDelta::default();
+        let mut changes = Vec::new();
+        for (&index, value) in leaves {
+            let (previous, value) = (self.tree.get_leaf(index)?, TreeNode::from_bytes(value)?);
+            if previous != value {
+                changes.push((index, value));
+                delta.leaves.push(wire::NodeChange { index, value: to_bytes(value), previous: to_bytes(previous) });
+            }
+        }
+        self.tree.apply_changes(&changes)?;
+
+        let mut bucket_indices: BTreeSet<u32> = changes.iter().map(|(index, _)| index / BUCKET_LEAF_COUNT).collect();
+        if self.cuts.is_empty() {
+            // No request precedes the first checkpoint, so its leaves are those of the bulk load.
+            bucket_indices.extend(0..self.tree.get_bucket_roots().len() as u32);
+            delta.leaves_omitted = !bucket_indices.is_empty();
+        }
+        for index in bucket_indices {
+            let value = to_bytes(self.tree.get_bucket_root(index)?);
+            delta.bucket_roots.push(wire::NodeChange { index, value, previous: Bytes::new() });
+        }
+        Ok(delta)
+    }
+}

@@ -1,0 +1,169 @@
+//! Every commitment and voucher that was ever registered, in 40 bytes each.
+
+use std::io::{self, Read, Write};
+
+use selkie_protocol::hash_parts;
+use selkie_rln::Commitment;
+use selkie_voucher::OwnerPublicKey;
+
+use super::table::{Table, TableBuilder};
+
+// A record is a hash of the commitment, a hash that binds its owner key, and its packed status.
+const KEY_BYTES: usize = 16;
+const OWNER_BYTES: usize = 12;
+const RECORD_BYTES: usize = KEY_BYTES + OWNER_BYTES + size_of::<u32>();
+/// A collision only makes a voucher look spent, about once in 10^12 registrations at 10 million members.
+const VOUCHER_BYTES: usize = 8;
+const STATUS_VALUE_BITS: u32 = 30;
+
+/// What has become of a registered commitment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Status {
+    /// In the tree.
+    Active { leaf_index: u32 },
+    /// Out of the tree from the checkpoint at `height`, and still slashable.
+    Withdrawn { height: u64 },
+    /// The stake is released.
+    Refunded,
+    /// The stake is forfeited.
+    Slashed,
+}
+
+impl Status {
+    fn pack(self) -> u32 {
+        const MAX_VALUE: u32 = (1 << STATUS_VALUE_BITS) - 1;
+        let (tag, value) = match self {
+            Self::Active { leaf_index } => (0, leaf_index),
+            // 2^30 checkpoints take 68 years at the regular interval.
+            Self::Withdrawn { height } => (1, height.min(MAX_VALUE.into()) as u32),
+            Self::Refunded => (2, 0),
+            Self::Slashed => (3, 0),
+        };
+        tag << STATUS_VALUE_BITS | value
+    }
+
+    fn unpack(packed: u32) -> Self {
+        let value = packed % (1 << STATUS_VALUE_BITS);
+        match packed >> STATUS_VALUE_BITS {
+            0 => Self::Active { leaf_index: value },
+            1 => Self::Withdrawn { height: value.into() },
+            2 => Self::Refunded,
+            _ => Self::Slashed,
+        }
+    }
+}
+
+/// One registered commitment.
+#[derive(Clone, Copy)]
+pub struct Member([u8; RECORD_BYTES]);
+
+impl Member {
+    /// Returns the record of a new member.
+    pub fn new(commitment: &Commitment, owner_key: &OwnerPublicKey, leaf_index: u32) -> Self {
+        let key = hash_commitment(commitment);
+        let mut record = [0; RECORD_BYTES];
+        record[..KEY_BYTES].copy_from_slice(&key);
+        record[KEY_BYTES..][..OWNER_BYTES].copy_from_slice(&hash_owner(&key, owner_key));
+        Self(record).with_status(Status::Active { leaf_index })
+    }
+
+    /// Returns whether `owner_key` registered the member.
+    pub fn is_owned_by(&self, owner_key: &OwnerPublicKey) -> bool {
+        self.0[KEY_BYTES..][..OWNER_BYTES] == hash_owner(&self.0[..KEY_BYTES], owner_key)
+    }
+
+    /// Returns the member's status.
+    pub fn get_status(&self) -> Status {
+        let [.., a, b, c, d] = self.0;
+        Status::unpack(u32::from_le_bytes([a, b, c, d]))
+    }
+
+    /// Returns the record with another status.
+    pub fn with_status(mut self, status: Status) -> Self {
+        self.0[KEY_BYTES + OWNER_BYTES..].copy_from_slice(&status.pack().to_le_bytes());
+        self
+    }
+}
+
+/// The members by commitment, and the spent vouchers. Nothing is ever removed.
+#[derive(Clone)]
+pub struct Members {
+    records: Table<KEY_BYTES, RECORD_BYTES>,
+    spent_vouchers: Table<VOUCHER_BYTES, VOUCHER_BYTES>,
+}
+
+impl Members {
+    /// Returns the empty tables.
+    pub fn new() -> Self {
+        Self { records: Table::new(), spent_vouchers: Table::new() }
+    }
+
+    /// Returns the member that registered `commitment`.
+    pub fn get(&self, commitment: &Commitment) -> Option<Member> {
+        self.records.get(&hash_commitment(commitment)).copied().map(Member)
+    }
+
+    /// Adds or updates a member.
+    pub fn insert(&mut self, member: Member) {
+        self.records.insert(member.0);
+    }
+
+    /// Returns whether the voucher of `owner_key` has registered a commitment.
+    pub fn is_voucher_spent(&self, owner_key: &OwnerPublicKey) -> bool {
+        self.spent_vouchers.get(&hash_voucher(owner_key)).is_some()
+    }
+
+    /// Records that the voucher of `owner_key` has registered a commitment.
+    pub fn spend_voucher(&mut self, owner_key: &OwnerPublicKey) {
+        self.spent_vouchers.insert(hash_voucher(owner_key));
+    }
+
+    /// Appends the tables to a snapshot.
+    pub fn write_to(&self, output: &mut impl Write) -> io::Result<()> {
+        self.records.write_to(output)?;
+        self.spent_vouchers.write_to(output)
+    }
+
+    /// Reads what [`Self::write_to`] wrote.
+    pub fn read_from(input: &mut impl Read) -> io::Result<Self> {
+        Ok(Self { records: Table::read_from(input)?, spent_vouchers: Table::read_from(input)? })
+    }
+}
+
+/// Builds the tables of a bulk load. Its members spent no voucher.
+pub struct MembersBuilder(TableBuilder<KEY_BYTES, RECORD_BYTES>);
+
+impl MembersBuilder {
+    /// Reserves memory for `member_count` members.
+    pub fn with_capacity(member_count: usize) -> Self {
+        Self(TableBuilder::with_capacity(member_count))
+    }
+
+    /// Adds a member.
+    pub fn push(&mut self, member: Member) {
+        self.0.push(member.0);
+    }
+
+    /// Returns the tables, or `None` if a commitment occurs twice.
+    pub fn build(self) -> Option<Members> {
+        Some(Members { records: self.0.build()?, spent_vouchers: Table::new() })
+    }
+}
+
+fn hash_commitment(commitment: &Commitment) -> [u8; KEY_BYTES] {
+    hash_truncated("selkie member v1", &[commitment.as_bytes()])
+}
+
+/// Salted by the member, so that one search for a preimage attacks one member.
+fn hash_owner(member_key: &[u8], owner_key: &OwnerPublicKey) -> [u8; OWNER_BYTES] {
+    hash_truncated("selkie member owner v1", &[member_key, owner_key.as_bytes()])
+}
+
+fn hash_voucher(owner_key: &OwnerPublicKey) -> [u8; VOUCHER_BYTES] {
+    hash_truncated("selkie spent voucher v1", &[owner_key.as_bytes()])
+}
+
+fn hash_truncated<const N: usize>(domain: &str, parts: &[&[u8]]) -> [u8; N] {
+    let hash = hash_parts(domain, parts);
+    std::array::from_fn(|index| hash[index])
+}

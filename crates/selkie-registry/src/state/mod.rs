@@ -1,0 +1,172 @@
+//! The replicated state machine. It has no clock, randomness or I/O: time comes in with each [`CutOrder`].
+
+mod checkpoints;
+mod leaves;
+mod members;
+mod requests;
+mod roster;
+mod snapshot;
+mod table;
+#[cfg(test)]
+mod tests;
+mod withdrawals;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use selkie_protocol::{Directory, Epoch, Hash, Network, Rejection, RelayId, wire};
+use selkie_rln::{BUCKET_LEAF_COUNT, Commitment, LEAF_COUNT, MerkleTree, TreeNode};
+use selkie_voucher::OwnerPublicKey;
+use serde::{Deserialize, Serialize};
+
+pub use checkpoints::{Cut, CutOrder};
+use leaves::LeafAllocator;
+use members::{Member, Members, MembersBuilder};
+pub use requests::{Outcome, Preview};
+use roster::DirectoryEditor;
+pub use roster::decode_directory;
+use withdrawals::Withdrawals;
+
+use crate::codec::to_invalid_data;
+
+/// A bulk load hashes this many leaves at a time, in parallel.
+const BULK_BATCH_LEAF_COUNT: usize = 128 * BUCKET_LEAF_COUNT as usize;
+
+/// The registry's state. A clone shares the tree and the tables.
+#[derive(Clone)]
+pub struct Registry {
+    network: Arc<Network>,
+    members: Members,
+    /// As of the last checkpoint. Later changes are in `ledger.pending`, and are hashed together.
+    tree: MerkleTree,
+    /// With the changes since the last checkpoint.
+    directory: Arc<Directory>,
+    /// The checkpoints that may be unsigned, and the last signed ones, oldest first.
+    cuts: VecDeque<Arc<Cut>>,
+    ledger: Ledger,
+}
+
+/// The small part of the state.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Ledger {
+    /// Identifies the bulk-loaded members, which are not in the log.
+    genesis_digest: Hash,
+    member_count: u64,
+    leaves: LeafAllocator,
+    pending: PendingChanges,
+    withdrawals: Withdrawals,
+    command_sequence: u64,
+    last_command_digest: Hash,
+    /// The keys of the replica set that the operator has named and the current set has yet to sign.
+    next_replicas: Option<Vec<Bytes>>,
+}
+
+/// What the next checkpoint publishes.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct PendingChanges {
+    leaves: BTreeMap<u32, [u8; 32]>,
+    slashed_secrets: Vec<Bytes>,
+    has_withdrawals: bool,
+}
+
+impl Registry {
+    /// Returns the state before the first command.
+    pub fn new(network: Arc<Network>) -> Self {
+        let (members, tree, directory) = (Members::new(), MerkleTree::new(), network.genesis.clone());
+        Self { network, members, tree, directory, cuts: VecDeque::new(), ledger: Ledger::default() }
+    }
+
+    /// Returns the state before the first command of a network that starts with `members`, in leaf order.
+    pub fn with_members(
+        network: Arc<Network>,
+        members: impl ExactSizeIterator<Item = io::Result<(Commitment, OwnerPublicKey)>>,
+    ) -> io::Result<Self> {
+        let member_count = members.len();
+        if member_count > LEAF_COUNT as usize {
+            return Err(to_invalid_data(format!("{member_count} members exceed the limit of {LEAF_COUNT}")));
+        }
+        let mut registry = Self::new(network);
+        let mut builder = MembersBuilder::with_capacity(member_count);
+        let mut hasher = blake3::Hasher::new();
+        let mut batch = Vec::new();
+        for (leaf_index, member) in (0..).zip(members) {
+            let (commitment, owner_key) = member?;
+            hasher.update(commitment.as_bytes()).update(owner_key.as_bytes());
+            builder.push(Member::new(&commitment, &owner_key, leaf_index));
+            batch.push((leaf_index, TreeNode::from(commitment)));
+            if batch.len() == BULK_BATCH_LEAF_COUNT || leaf_index as usize + 1 == member_count {
+                registry.tree.apply_changes(&std::mem::take(&mut batch)).map_err(to_invalid_data)?;
+            }
+        }
+        registry.members = builder.build().ok_or_else(|| to_invalid_data("a commitment occurs twice"))?;
+        registry.ledger.genesis_digest = hasher.finalize().into();
+        registry.ledger.member_count = member_count as u64;
+        registry.ledger.leaves = LeafAllocator::new(member_count as u32);
+        Ok(registry)
+    }
+
+    /// Returns the number of members that have neither withdrawn nor been slashed.
+    pub fn get_member_count(&self) -> u64 {
+        self.ledger.member_count
+    }
+
+    /// Returns the sequence of the last operator command.
+    pub fn get_command_sequence(&self) -> u64 {
+        self.ledger.command_sequence
+    }
+
+    /// Returns the directory, with the changes that the next checkpoint publishes.
+    pub fn get_directory(&self) -> &Arc<Directory> {
+        &self.directory
+    }
+
+    /// Returns the retained checkpoints, oldest first.
+    pub fn get_cuts(&self) -> &VecDeque<Arc<Cut>> {
+        &self.cuts
+    }
+
+    /// Returns the height of the last checkpoint, or 0.
+    pub fn get_height(&self) -> u64 {
+        self.cuts.back().map_or(0, |cut| cut.checkpoint.height)
+    }
+
+    /// Returns the first epoch whose roster is not fixed.
+    pub fn get_lease_end_epoch(&self) -> Epoch {
+        self.cuts.back().map_or(Epoch(0), |cut| cut.checkpoint.lease_end_epoch)
+    }
+
+    /// Returns the keys of the replica set that awaits its handover.
+    pub fn get_next_replicas(&self) -> Option<&Vec<Bytes>> {
+        self.ledger.next_replicas.as_ref()
+    }
+
+    /// Installs the replica set that the operator has named.
+    pub fn apply_handover(&mut self, handover: wire::ReplicaHandover) -> Result<(), Rejection> {
+        if self.ledger.next_replicas.take_if(|keys| *keys == handover.public_keys).is_none() {
+            return Err(roster::to_conflict("the operator has not named this replica set"));
+        }
+        self.directory = self.edit_directory().add_handover(handover)?;
+        Ok(())
+    }
+
+    /// Returns whether [`Self::drop_relay`] would succeed.
+    pub fn can_drop_relay(&self, relay_id: RelayId) -> bool {
+        self.edit_directory().remove_relay(relay_id).is_ok()
+    }
+
+    /// Removes a relay that has stayed dead.
+    pub fn drop_relay(&mut self, relay_id: RelayId) -> Result<(), Rejection> {
+        self.directory = self.edit_directory().remove_relay(relay_id)?;
+        Ok(())
+    }
+
+    fn edit_directory(&self) -> DirectoryEditor<'_> {
+        DirectoryEditor {
+            network: &self.network,
+            directory: &self.directory,
+            lease_end_epoch: self.get_lease_end_epoch(),
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! What registrations, withdrawals, slashings and operator commands do to the state.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use selkie_protocol::wire::operator_command::Action;
+use selkie_protocol::{Directory, Hash, Rejection, RejectionCode};
+use selkie_rln::{Commitment, IdentitySecret, LEAF_COUNT, TreeNode};
+use selkie_voucher::OwnerPublicKey;
+use serde::{Deserialize, Serialize};
+
+use super::Registry;
+use super::checkpoints::MAX_CHANGES_PER_CHECKPOINT;
+use super::members::{Member, Status};
+use super::roster::to_conflict;
+use super::withdrawals::Progress;
+use crate::Request;
+
+/// The state that a request has reached. It can hold a leaf index, so it has no `Debug`.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Registered {
+        leaf_index: u32,
+    },
+    Leaving,
+    Removed {
+        refund_time_ms: u64,
+    },
+    Refunded,
+    Slashed,
+    /// A command has taken effect.
+    Done,
+}
+
+/// What a request would do, judged without writing to the log.
+pub enum Preview {
+    /// Nothing. The answer rests on committed facts, so a replica that lags may give it too.
+    Settled(Result<Outcome, Rejection>),
+    /// Nothing, unless this state lacks a committed entry.
+    Refused(Rejection),
+    /// It changes the state.
+    Effective,
+}
+
+/// A validated change.
+enum Change<'a> {
+    Register { commitment: &'a Commitment, owner_key: &'a OwnerPublicKey },
+    Withdraw(Member),
+    Refund(Member),
+    Slash(Member, &'a IdentitySecret),
+    Command { digest: Hash, directory: Arc<Directory>, next_replicas: Option<Vec<Bytes>> },
+}
+
+enum Plan<'a> {
+    Settled(Result<Outcome, Rejection>),
+    Change(Change<'a>),
+}
+
+impl Registry {
+    /// Returns what [`Self::apply_request`] would do.
+    pub fn preview_request(&self, request: &Request) -> Preview {
+        match self.plan_request(request) {
+            Ok(Plan::Settled(result)) => Preview::Settled(result),
+            Ok(Plan::Change(_)) => Preview::Effective,
+            Err(rejection) => Preview::Refused(rejection),
+        }
+    }
+
+    /// Applies a committed request. Applying it again changes nothing.
+    pub fn apply_request(&mut self, request: &Request) -> Result<Outcome, Rejection> {
+        match self.plan_request(request)? {
+            Plan::Settled(result) => result,
+            Plan::Change(change) => Ok(self.apply_change(change)),
+        }
+    }
+
+    /// Returns whether the stake that `owner_key` put on `commitment` is released.
+    pub fn is_refunded(&self, commitment: &Commitment, owner_key: &OwnerPublicKey) -> bool {
+        let member = self.members.get(commitment);
+        member.is_some_and(|member| member.is_owned_by(owner_key) && member.get_status() == Status::Refunded)
+    }
+
+    fn plan_request<'a>(&self, request: &'a Request) -> Result<Plan<'a>, Rejection> {
+        if self.cuts.is_empty() {
+            return Err(Rejection::new(RejectionCode::NotReady, "the registry has no checkpoint yet"));
+        }
+        let plan = match request {
+            Request::Register { commitment, owner_key } => self.plan_registration(commitment, owner_key)?,
+            Request::Withdraw { commitment, owner_key } => self.plan_withdrawal(commitment, owner_key)?,
+            Request::Slash { commitment, secret } => self.plan_slashing(commitment, secret)?,
+            Request::Command { sequence, action, digest } => self.plan_command(*sequence, action, *digest)?,
+            Request::GetBucket { .. } | Request::GetStatus => return Err(Rejection::malformed("request is a query")),
+        };
+        let pending = &self.ledger.pending;
+        if matches!(plan, Plan::Change(_))
+            && pending.leaves.len() + pending.slashed_secrets.len() >= MAX_CHANGES_PER_CHECKPOINT
+        {
+            let detail = format!("the next checkpoint has its limit of {MAX_CHANGES_PER_CHECKPOINT} changes");
+            return Err(Rejection::new(RejectionCode::Overloaded, detail));
+        }
+        Ok(plan)
+    }
+
+    fn plan_registration<'a>(
+        &self,
+        commitment: &'a Commitment,
+        owner_key: &'a OwnerPublicKey,
+    ) -> Result<Plan<'a>, Rejection> {
+        if let Some(member) = self.members.get(commitment) {
+            return Ok(Plan::Settled(match member.get_status() {
+                Status::Active { leaf_index } if member.is_owned_by(owner_key) => {
+                    Ok(Outcome::Registered { leaf_index })
+                }
+                _ => Err(Rejection::new(RejectionCode::CommitmentUsed, "commitment has been registered before")),
+            }));
+        }
+        if self.members.is_voucher_spent(owner_key) {
+            let detail = "voucher has registered another commitment";
+            return Ok(Plan::Settled(Err(Rejection::new(RejectionCode::VoucherSpent, detail))));
+        }
+        if self.ledger.leaves.is_exhausted() {
+            return Err(Rejection::new(RejectionCode::Overloaded, format!("all {LEAF_COUNT} leaves are in use")));
+        }
+        Ok(Plan::Change(Change::Register { commitment, owner_key }))
+    }
+
+    fn plan_withdrawal<'a>(&self, commitment: &Commitment, owner_key: &OwnerPublicKey) -> Result<Plan<'a>, Rejection> {
+        let member = self.members.get(commitment).filter(|member| member.is_owned_by(owner_key));
+        let member = member.ok_or_else(|| to_conflict("owner_key has not registered this commitment"))?;
+        let outcome = match member.get_status() {
+            Status::Active { .. } => return Ok(Plan::Change(Change::Withdraw(member))),
+            Status::Withdrawn { height } => match self.ledger.withdrawals.get_progress(height) {
+                Progress::Leaving => Outcome::Leaving,
+                Progress::Unbonding { refund_time } => Outcome::Removed { refund_time_ms: refund_time.0 },
+                Progress::Refundable => return Ok(Plan::Change(Change::Refund(member))),
+            },
+            Status::Refunded => Outcome::Refunded,
+            Status::Slashed => Outcome::Slashed,
+        };
+        Ok(Plan::Settled(Ok(outcome)))
+    }
+
+    fn plan_slashing<'a>(&self, commitment: &Commitment, secret: &'a IdentitySecret) -> Result<Plan<'a>, Rejection> {
+        let member = self.members.get(commitment).ok_or_else(|| to_conflict("evidence yields no member's secret"))?;
+        Ok(match member.get_status() {
+            Status::Active { .. } | Status::Withdrawn { .. } => Plan::Change(Change::Slash(member, secret)),
+            Status::Slashed => Plan::Settled(Ok(Outcome::Slashed)),
+            Status::Refunded => Plan::Settled(Err(to_conflict("the member's unbonding period is over"))),
+        })
+    }
+
+    fn plan_command<'a>(&self, sequence: u64, action: &Action, digest: Hash) -> Result<Plan<'a>, Rejection> {
+        if digest == self.ledger.last_command_digest {
+            return Ok(Plan::Settled(Ok(Outcome::Done)));
+        }
+        let expected_sequence = self.ledger.command_sequence + 1;
+        if sequence != expected_sequence {
+            return Err(to_conflict(format!("command has sequence {sequence}, expected {expected_sequence}")));
+        }
+        if self.ledger.next_replicas.is_some() {
+            return Err(Rejection::new(RejectionCode::NotReady, "a replica handover is in progress"));
+        }
+        let editor = self.edit_directory();
+        let (directory, next_replicas) = match action {
+            Action::AdmitRelay(entry) => (editor.admit_relay(entry.clone())?, None),
+            Action::RemoveRelay(public_key) => (editor.remove_relay(editor.resolve_key(public_key)?)?, None),
+            Action::ReplaceReplica(replacement) => {
+                (self.directory.clone(), Some(editor.list_next_replicas(replacement)?))
+            }
+            Action::ForceRecovery(_) => return Err(Rejection::malformed("force_recovery is not a log command")),
+        };
+        Ok(Plan::Change(Change::Command { digest, directory, next_replicas }))
+    }
+
+    fn apply_change(&mut self, change: Change<'_>) -> Outcome {
+        match change {
+            Change::Register { commitment, owner_key } => {
+                let leaf_index = self.ledger.leaves.allocate_leaf().expect("the plan found an unused leaf");
+                self.members.insert(Member::new(commitment, owner_key, leaf_index));
+                self.members.spend_voucher(owner_key);
+                self.ledger.pending.leaves.insert(leaf_index, *commitment.as_bytes());
+                self.ledger.member_count += 1;
+                Outcome::Registered { leaf_index }
+            }
+            Change::Withdraw(member) => {
+                self.deactivate_member(member, Status::Withdrawn { height: self.get_height() + 1 });
+                self.ledger.pending.has_withdrawals = true;
+                Outcome::Leaving
+            }
+            Change::Refund(member) => {
+                self.deactivate_member(member, Status::Refunded);
+                Outcome::Refunded
+            }
+            Change::Slash(member, secret) => {
+                self.deactivate_member(member, Status::Slashed);
+                self.ledger.pending.slashed_secrets.push(Bytes::copy_from_slice(secret.expose_bytes()));
+                Outcome::Slashed
+            }
+            Change::Command { digest, directory, next_replicas } => {
+                self.directory = directory;
+                self.ledger.next_replicas = next_replicas;
+                self.ledger.command_sequence += 1;
+                self.ledger.last_command_digest = digest;
+                Outcome::Done
+            }
+        }
+    }
+
+    /// Sets the member's status, and empties its leaf if it still has one.
+    fn deactivate_member(&mut self, member: Member, status: Status) {
+        if let Status::Active { leaf_index } = member.get_status() {
+            self.ledger.pending.leaves.insert(leaf_index, *TreeNode::EMPTY_LEAF.as_bytes());
+            self.ledger.leaves.release_leaf(leaf_index);
+            self.ledger.member_count -= 1;
+        }
+        self.members.insert(member.with_status(status));
+    }
+}

@@ -1,0 +1,127 @@
+//! Edits of the relay directory. None of them changes the roster of an epoch that a checkpoint has leased.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use prost::Message;
+use selkie_protocol::{
+    Directory, Epoch, MIN_RELAY_COUNT, Network, PublicKey, Rejection, RejectionCode, RelayId, RelayInfo, wire,
+};
+
+/// Leaves room for the largest tree delta in the frame that carries a checkpoint.
+const MAX_DIRECTORY_BYTES: usize = 256 * 1024;
+
+/// Derives new directories from the current one.
+pub struct DirectoryEditor<'a> {
+    pub network: &'a Network,
+    pub directory: &'a Directory,
+    /// The first epoch whose roster may change.
+    pub lease_end_epoch: Epoch,
+}
+
+impl DirectoryEditor<'_> {
+    /// Adds a relay. For a known one, updates its name and address and cancels a removal that is not yet leased.
+    pub fn admit_relay(&self, entry: wire::RelayEntry) -> Result<Arc<Directory>, Rejection> {
+        let mut relay =
+            RelayInfo { first_epoch: self.lease_end_epoch, end_epoch: None, ..RelayInfo::from_wire(entry)? };
+        if let Some(known) = self.directory.get_relay(relay.id) {
+            let is_same_key = known.sealing_key.to_bytes() == relay.sealing_key.to_bytes();
+            if known.public_key != relay.public_key || !is_same_key || known.region != relay.region {
+                return Err(to_conflict(format!("relay {} is known with other keys or another region", relay.id)));
+            }
+            if let Some(end_epoch) = known.end_epoch.filter(|&end_epoch| end_epoch < self.lease_end_epoch) {
+                let detail =
+                    format!("relay {} is out of the roster from epoch {end_epoch}; give it a new key", relay.id);
+                return Err(to_conflict(detail));
+            }
+            relay.first_epoch = known.first_epoch;
+        }
+        let directory = self.replace_relay(&relay);
+        if directory.encoded().len() > MAX_DIRECTORY_BYTES {
+            return Err(to_conflict(format!("the directory would exceed {MAX_DIRECTORY_BYTES} bytes")));
+        }
+        Ok(directory)
+    }
+
+    /// Ends a relay's service with the lease.
+    pub fn remove_relay(&self, relay_id: RelayId) -> Result<Arc<Directory>, Rejection> {
+        let relay = self.get_staying_relay(relay_id)?;
+        if self.directory.replicas().ids().any(|id| id == relay_id) {
+            return Err(to_conflict(format!("relay {relay_id} is a registry replica; replace the replica first")));
+        }
+        if self.directory.relays().filter(|relay| relay.end_epoch.is_none()).count() <= MIN_RELAY_COUNT {
+            return Err(to_conflict(format!("the roster would have fewer than {MIN_RELAY_COUNT} relays")));
+        }
+        Ok(self.replace_relay(&RelayInfo { end_epoch: Some(self.lease_end_epoch), ..relay.clone() }))
+    }
+
+    /// Returns the id of the relay that has `public_key` and is not leaving. Ids alone are short enough to forge.
+    pub fn resolve_key(&self, public_key: &[u8]) -> Result<RelayId, Rejection> {
+        let public_key = PublicKey::from_bytes(public_key)?;
+        match self.get_staying_relay(public_key.relay_id())? {
+            relay if relay.public_key == public_key => Ok(relay.id),
+            relay => Err(to_conflict(format!("relay {} has another public_key", relay.id))),
+        }
+    }
+
+    /// Returns the keys of the replica set after `replacement`.
+    pub fn list_next_replicas(&self, replacement: &wire::ReplaceReplica) -> Result<Vec<Bytes>, Rejection> {
+        let replicas = self.directory.replicas();
+        let old_id = self.resolve_key(&replacement.old_public_key)?;
+        let new_id = self.resolve_key(&replacement.new_public_key)?;
+        let Some(index) = replicas.ids().position(|id| id == old_id) else {
+            return Err(to_conflict(format!("relay {old_id} is not a registry replica")));
+        };
+        if replicas.ids().any(|id| id == new_id) {
+            return Err(to_conflict(format!("relay {new_id} is a registry replica already")));
+        }
+        let mut keys: Vec<_> = replicas.keys().iter().map(|key| Bytes::copy_from_slice(key.as_bytes())).collect();
+        keys[index] = Bytes::copy_from_slice(&replacement.new_public_key);
+        Ok(keys)
+    }
+
+    /// Installs the next replica set, if a majority of the current one has signed `handover`.
+    pub fn add_handover(&self, handover: wire::ReplicaHandover) -> Result<Arc<Directory>, Rejection> {
+        for relay_id in self.directory.replicas().apply_handover(&handover)?.ids() {
+            self.get_staying_relay(relay_id)?;
+        }
+        Ok(self.edit_directory(|directory| directory.handovers.push(handover)))
+    }
+
+    /// Forgets the relays that are in no roster from `first_retained_epoch` on. Returns `None` if there are none.
+    pub fn prune_relays(&self, first_retained_epoch: Epoch) -> Option<Arc<Directory>> {
+        let is_expired = |end_epoch: u64| end_epoch <= first_retained_epoch.0;
+        let has_expired = self.directory.relays().any(|relay| relay.end_epoch.is_some_and(|epoch| is_expired(epoch.0)));
+        let prune =
+            |directory: &mut wire::Directory| directory.relays.retain(|relay| !relay.end_epoch.is_some_and(is_expired));
+        has_expired.then(|| self.edit_directory(prune))
+    }
+
+    fn get_staying_relay(&self, relay_id: RelayId) -> Result<&RelayInfo, Rejection> {
+        let relay = self.directory.get_relay(relay_id).filter(|relay| relay.end_epoch.is_none());
+        relay.map(Arc::as_ref).ok_or_else(|| to_conflict(format!("relay {relay_id} is unknown or already removed")))
+    }
+
+    fn replace_relay(&self, relay: &RelayInfo) -> Arc<Directory> {
+        self.edit_directory(|directory| {
+            directory.relays.retain(|entry| entry.public_key != relay.public_key.as_bytes()[..]);
+            directory.relays.push(relay.to_wire());
+        })
+    }
+
+    fn edit_directory(&self, edit: impl FnOnce(&mut wire::Directory)) -> Arc<Directory> {
+        let mut directory = decode_directory(self.directory);
+        edit(&mut directory);
+        Arc::new(Directory::decode(self.network, directory.encode_to_vec().into()).expect("each edit is validated"))
+    }
+}
+
+/// Returns the wire form of `directory`.
+pub fn decode_directory(directory: &Directory) -> wire::Directory {
+    wire::Directory::decode(directory.encoded().clone()).expect("a Directory was decoded from these bytes")
+}
+
+/// Refuses a request that contradicts the registry's state.
+pub fn to_conflict(detail: impl Into<std::borrow::Cow<'static, str>>) -> Rejection {
+    Rejection::new(RejectionCode::Conflict, detail)
+}

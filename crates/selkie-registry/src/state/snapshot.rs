@@ -1,0 +1,72 @@
+//! The state as a byte stream, written and read a bucket or shard at a time so that it is never in memory twice.
+
+use std::collections::VecDeque;
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use selkie_protocol::{Checkpoint, Directory, Network};
+use selkie_rln::{Bucket, MerkleTree};
+use serde::{Deserialize, Serialize};
+
+use super::members::Members;
+use super::{Cut, Registry};
+use crate::codec::{read_item, to_invalid_data, write_item};
+
+#[derive(Serialize, Deserialize)]
+struct StoredCut {
+    encoded: Bytes,
+    delta: Bytes,
+    has_new_directory: bool,
+    /// Absent if it equals that of the previous stored cut.
+    directory: Option<Bytes>,
+}
+
+impl Registry {
+    /// Writes the state. Equal states give equal bytes.
+    pub fn write_snapshot(&self, output: &mut impl Write) -> io::Result<()> {
+        write_item(output, &(self.network.id.0, &self.ledger, self.directory.encoded()))?;
+        let bucket_count = self.tree.get_bucket_roots().len() as u32;
+        write_item(output, &bucket_count)?;
+        for bucket_index in 0..bucket_count {
+            write_item(output, &Bytes::from(self.tree.get_bucket(bucket_index).map_err(to_invalid_data)?.to_bytes()))?;
+        }
+        self.members.write_to(output)?;
+        let store_cut = |(index, cut): (usize, &Arc<Cut>)| StoredCut {
+            encoded: cut.encoded.clone(),
+            delta: cut.delta.clone(),
+            has_new_directory: cut.has_new_directory,
+            directory: (index == 0 || cut.has_new_directory).then(|| cut.directory.encoded().clone()),
+        };
+        write_item(output, &self.cuts.iter().enumerate().map(store_cut).collect::<Vec<_>>())
+    }
+
+    /// Reads what [`Self::write_snapshot`] wrote.
+    pub fn read_snapshot(network: Arc<Network>, input: &mut impl Read) -> io::Result<Self> {
+        let (network_id, ledger, directory): ([u8; 32], _, _) = read_item(input)?;
+        if network_id != network.id.0 {
+            return Err(to_invalid_data("the registry snapshot belongs to another network"));
+        }
+        let decode_directory = |encoded| Directory::decode(&network, encoded).map(Arc::new).map_err(to_invalid_data);
+        let bucket_count: u32 = read_item(input)?;
+        let read_bucket = |_| Bucket::from_trusted_bytes(&read_item::<Bytes>(input)?).map_err(to_invalid_data);
+        let buckets = (0..bucket_count).map(read_bucket).collect::<io::Result<_>>()?;
+        let tree = MerkleTree::from_buckets(buckets).map_err(to_invalid_data)?;
+        let members = Members::read_from(input)?;
+
+        let mut cuts = VecDeque::new();
+        let mut cut_directory = network.genesis.clone();
+        for StoredCut { encoded, delta, has_new_directory, directory } in read_item::<Vec<StoredCut>>(input)? {
+            cut_directory = directory.map_or(Ok(cut_directory), decode_directory)?;
+            let checkpoint = Checkpoint::decode(&encoded).map_err(to_invalid_data)?;
+            let tree = (checkpoint.root == tree.get_root()).then(|| tree.clone());
+            let directory = cut_directory.clone();
+            cuts.push_back(Arc::new(Cut { checkpoint, encoded, delta, directory, has_new_directory, tree }));
+        }
+        if cuts.back().is_some_and(|cut| cut.tree.is_none()) {
+            return Err(to_invalid_data("the registry snapshot's tree does not have the root of its last checkpoint"));
+        }
+        let directory = decode_directory(directory)?;
+        Ok(Self { network, members, tree, directory, cuts, ledger })
+    }
+}
