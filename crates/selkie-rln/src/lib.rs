@@ -17,6 +17,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+pub mod ceremony;
 mod circuit;
 mod curve;
 mod field;

@@ -4,7 +4,7 @@ use std::fmt;
 
 use blstrs::{G1Affine, G2Affine};
 use group::UncompressedEncoding;
-use selkie_groth16::{G1_BYTES, G2_BYTES};
+use selkie_groth16::{G1_BYTES, G2_BYTES, KeyError, VerifyingKey};
 
 use crate::circuit::{PUBLIC_VARIABLE_COUNT, VARIABLE_COUNT};
 use crate::qap::DOMAIN_SIZE;
@@ -93,6 +93,17 @@ impl ProvingKey {
         bytes.extend(self.c_bases.iter().flat_map(G1Affine::to_uncompressed));
         bytes.extend(*blake3::hash(&bytes).as_bytes());
         bytes
+    }
+
+    /// Returns the verifying key that has this key's alpha, beta and delta.
+    pub(crate) fn build_verifying_key(
+        &self,
+        gamma: G2Affine,
+        input_bases: &[G1Affine],
+    ) -> Result<VerifyingKey, KeyError> {
+        let [beta, gamma, delta] = [self.beta, gamma, self.delta].map(|point| point.to_uncompressed());
+        let input_bases: Vec<_> = input_bases.iter().map(G1Affine::to_uncompressed).collect();
+        VerifyingKey::from_points(&self.alpha.to_uncompressed(), &beta, &gamma, &delta, &input_bases)
     }
 }
 

@@ -3,7 +3,7 @@
 //! Whoever knows the [`SetupSecrets`] can prove any statement. A real network imports the result of a ceremony.
 
 use ark_ff::{AdditiveGroup, Field, PrimeField};
-use blstrs::{G1Affine, G1Projective, G2Projective};
+use blstrs::{G1Projective, G2Projective};
 use rand::CryptoRng;
 use rayon::prelude::*;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
@@ -65,13 +65,7 @@ impl SetupSecrets {
             c_bases: multiply_all(&g1, &c_scalars, delta_inverse),
         };
         let input_bases = multiply_all(&g1, &self.compute_input_scalars(), Fr::ONE);
-        let verifying_key = VerifyingKey::from_points(
-            &proving_key.alpha.to_uncompressed(),
-            &proving_key.beta.to_uncompressed(),
-            &g2.multiply(Fr::ONE).to_uncompressed(),
-            &proving_key.delta.to_uncompressed(),
-            &input_bases.iter().map(G1Affine::to_uncompressed).collect::<Vec<_>>(),
-        );
+        let verifying_key = proving_key.build_verifying_key(g2.multiply(Fr::ONE).into(), &input_bases);
         (proving_key, verifying_key.expect("non-zero multiples of the generators are valid points"))
     }
 

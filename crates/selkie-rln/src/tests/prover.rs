@@ -2,10 +2,9 @@
 
 use std::sync::LazyLock;
 
-use blstrs::G1Affine;
-use selkie_groth16::{G1_BYTES, G1Bytes, PointError, ProofPoint};
+use selkie_groth16::{G1_BYTES, PointError, ProofPoint};
 
-use super::{KEYS, LIMIT, create_member, create_rng, derive_signal, sample_node};
+use super::{KEYS, LIMIT, create_member, create_rng, derive_signal, find_point_outside_subgroup, sample_node};
 use crate::*;
 
 static PROVER: LazyLock<Prover> = LazyLock::new(|| Prover::new(KEYS.0.clone()));
@@ -79,25 +78,16 @@ fn changing_any_public_input_fails_that_proof_alone() {
     assert_eq!(VERIFIER.verify_batch(&statements.map(|statement| (statement, proof.clone()))), expected);
 }
 
-/// Returns the curve point with the smallest non-zero `x`; the subgroup holds one point in 2^126.
-fn find_point_outside_subgroup() -> G1Bytes {
-    let decompress = |x| {
-        let mut bytes = [0; G1_BYTES / 2];
-        (bytes[0], bytes[G1_BYTES / 2 - 1]) = (0x80, x);
-        G1Affine::from_compressed_unchecked(&bytes).into_option()
-    };
-    (1..=u8::MAX).find_map(decompress).unwrap().to_uncompressed()
-}
-
 #[test]
 fn points_off_the_curve_or_outside_the_subgroup_are_refused_alone_and_in_a_batch() {
     let (inputs, proof) = prove_message(7);
     let (a, b, c) = proof.to_points();
     let mut off_curve = *a;
     off_curve[G1_BYTES - 1] ^= 1;
-    for (bytes, reason) in
-        [(off_curve, PointError::NotOnCurve), (find_point_outside_subgroup(), PointError::NotInSubgroup)]
-    {
+    for (bytes, reason) in [
+        (off_curve, PointError::NotOnCurve),
+        (find_point_outside_subgroup().to_uncompressed(), PointError::NotInSubgroup),
+    ] {
         let invalid_proof = Proof::from_points(&bytes, b, c);
         let expected = Err(ProofError::InvalidPoint { point: ProofPoint::A, reason });
         assert_eq!(VERIFIER.verify(&inputs, &invalid_proof), expected);
