@@ -47,3 +47,40 @@ impl<T> ScoreQueue<T> {
         self.entries.remove(index).map(|(_, item)| item)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::ChaCha12Rng;
+
+    use super::*;
+
+    const BOT_SCORE: u32 = 100;
+
+    /// Offers `overload` arrivals per turn, one in 1,009 with `probe_score`, and returns the served share of those.
+    fn measure_served_share(probe_score: u32, overload: usize) -> f64 {
+        let (mut queue, mut rng) = (ScoreQueue::new(512), ChaCha12Rng::seed_from_u64(1));
+        let (mut offered_count, mut served_count) = (0, 0);
+        for arrival_index in 0..300_000 {
+            let is_probe = arrival_index % 1009 == 0;
+            offered_count += u32::from(is_probe);
+            queue.push(if is_probe { probe_score } else { BOT_SCORE }, is_probe);
+            assert!(queue.entries.len() <= 512);
+            if arrival_index % overload == 0 {
+                served_count += u32::from(queue.pop(&mut rng).unwrap());
+            }
+        }
+        f64::from(served_count) / f64::from(offered_count)
+    }
+
+    #[test]
+    fn source_with_a_low_score_is_always_served() {
+        assert_eq!(measure_served_share(0, 20), 1.0);
+    }
+
+    #[test]
+    fn source_with_the_highest_score_is_still_served() {
+        let served_share = measure_served_share(u32::MAX, 2);
+        assert!((0.04..0.5).contains(&served_share), "{served_share}");
+    }
+}

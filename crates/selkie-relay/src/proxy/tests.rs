@@ -1,1 +1,0 @@
-//! The proxy, driven through a whole relay.

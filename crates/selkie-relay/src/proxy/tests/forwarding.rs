@@ -1,0 +1,140 @@
+use super::Output::{Closed, Keepalive, Refusal, Reply, View};
+use super::*;
+use crate::proxy::limits::get_request_limits;
+
+#[test]
+fn replies_return_to_their_request_until_the_last() {
+    let mut harness = Harness::new();
+    let member = harness.connect_member(1);
+    harness.forward_request(member, RequestKind::Subscribe);
+    for is_last in [false, true, false] {
+        harness.reply_to_stream(is_last, true);
+    }
+    assert_eq!(harness.take_outputs(member), [Reply(harness.next_id), Reply(harness.next_id)]);
+}
+
+#[test]
+fn target_sees_the_sealed_bytes_under_a_fresh_stream_id() {
+    let mut harness = Harness::new();
+    let member = harness.connect_member(1);
+    for _ in 0..50 {
+        harness.handle_event(make_frame_event(member, 7, harness.make_forward(RequestKind::Publish, 0)));
+        harness.reply_to_stream(true, false);
+    }
+    let high_bits: BTreeSet<_> = harness.opened_streams.iter().map(|open| open.stream_id >> 32).collect();
+    assert_eq!(high_bits.len(), 50);
+    let expected =
+        wire::StreamOpen { kind: RequestKind::Publish.into(), sealed: "sealed".into(), ..Default::default() };
+    assert!(harness.opened_streams.iter().all(|open| wire::StreamOpen { stream_id: 0, ..open.clone() } == expected));
+}
+
+#[test]
+fn lost_or_silent_target_ends_its_streams_and_refuses_new_ones() {
+    for is_link_lost in [true, false] {
+        let mut harness = Harness::new();
+        let (member, target) = (harness.connect_member(1), harness.get_target());
+        harness.forward_request(member, RequestKind::Subscribe);
+        if is_link_lost {
+            harness.handle_event(Event::LinkDown(target));
+        } else {
+            harness.silent_peers.insert(target);
+            harness.run_for(Duration::from_secs(1));
+        }
+        assert_eq!(harness.take_outputs(member), [Refusal(RejectionCode::Unreachable)]);
+        assert_eq!(harness.forward_request(member, RequestKind::Publish), [Refusal(RejectionCode::Unreachable)]);
+        let get_view = client_frame::Body::GetView(wire::GetView::default());
+        assert_eq!(
+            harness.send_request(member, get_view),
+            [View { has_directory: true, unreachable_relays: vec![target.0] }]
+        );
+    }
+}
+
+#[test]
+fn view_omits_the_directory_that_the_phone_holds() {
+    let mut harness = Harness::new();
+    let phone = harness.connect_phone();
+    let directory_hash = harness.network.network.genesis.hash().to_vec().into();
+    let get_view = client_frame::Body::GetView(wire::GetView { directory_hash });
+    assert_eq!(harness.send_request(phone, get_view), [View { has_directory: false, unreachable_relays: vec![] }]);
+}
+
+#[test]
+fn unanswered_stream_times_out() {
+    let mut harness = Harness::new();
+    let member = harness.connect_member(1);
+    harness.forward_request(member, RequestKind::Publish);
+    harness.run_for(get_request_limits(RequestKind::Publish).timeout + Duration::from_secs(2));
+    assert_eq!(harness.take_outputs(member), [Refusal(RejectionCode::Timeout)]);
+}
+
+#[test]
+fn held_subscription_is_released_on_time_and_wakes_the_phone_only_for_a_delivery() {
+    let mut harness = Harness::new();
+    let member = harness.connect_member(1);
+    let release_time = harness.relay.get_time() + Duration::from_secs(60);
+    harness.send_request(member, harness.make_forward(RequestKind::Subscribe, release_time.0));
+    let request_id = harness.next_id;
+    harness.run_for(Duration::from_secs(59));
+    assert!(harness.opened_streams.is_empty());
+    harness.run_for(Duration::from_secs(2));
+
+    harness.reply_to_stream(false, true);
+    assert_eq!(harness.take_outputs(member), []);
+    harness.reply_to_stream(false, false);
+    assert_eq!(harness.take_outputs(member), [Reply(request_id), Reply(request_id)]);
+    harness.reply_to_stream(true, true);
+    let keepalive = client_frame::Body::Keepalive(wire::Keepalive {});
+    assert_eq!(harness.send_request(member, keepalive), [Reply(request_id), Keepalive]);
+}
+
+#[test]
+fn disconnect_cancels_open_subscriptions_and_drops_held_ones() {
+    let mut harness = Harness::new();
+    let member = harness.connect_member(1);
+    let release_time = harness.relay.get_time() + Duration::from_secs(1);
+    harness.forward_request(member, RequestKind::Subscribe);
+    harness.send_request(member, harness.make_forward(RequestKind::Subscribe, release_time.0));
+    harness.disconnect_phone(member);
+    harness.run_for(Duration::from_secs(2));
+    let opened_ids: Vec<_> = harness.opened_streams.iter().map(|open| open.stream_id).collect();
+    assert_eq!((opened_ids.len(), opened_ids), (1, harness.cancelled_streams));
+}
+
+#[test]
+fn bad_release_time_and_reused_request_id_are_refused() {
+    let mut harness = Harness::new();
+    let member = harness.connect_member(1);
+    let far_future = harness.make_forward(RequestKind::Subscribe, u64::MAX);
+    assert_eq!(harness.send_request(member, far_future), [Refusal(RejectionCode::Malformed)]);
+    harness.forward_request(member, RequestKind::Read);
+    harness.handle_event(make_frame_event(member, harness.next_id, harness.make_forward(RequestKind::Read, 0)));
+    assert_eq!(harness.take_outputs(member), [Closed]);
+}
+
+#[test]
+fn open_requests_are_limited_by_kind() {
+    let mut harness = Harness::new();
+    let member = harness.connect_member(1);
+    for _ in 0..get_request_limits(RequestKind::Read).max_open {
+        assert_eq!(harness.forward_request(member, RequestKind::Read), []);
+    }
+    assert_eq!(harness.forward_request(member, RequestKind::Read), [Refusal(RejectionCode::QuotaExceeded)]);
+    assert_eq!(harness.forward_request(member, RequestKind::Publish), []);
+}
+
+#[test]
+fn quota_survives_a_reconnect_and_spares_other_members() {
+    let mut harness = Harness::new();
+    let member = harness.connect_member(1);
+    while harness.forward_request(member, RequestKind::Publish).is_empty() {
+        harness.reply_to_stream(true, false);
+        harness.take_outputs(member);
+    }
+    assert_eq!(harness.opened_streams.len(), 200);
+    let (reconnected, other_member) = (harness.connect_member(1), harness.connect_member(2));
+    assert_eq!(harness.forward_request(reconnected, RequestKind::Publish), [Refusal(RejectionCode::QuotaExceeded)]);
+    assert_eq!(harness.forward_request(other_member, RequestKind::Publish), []);
+    harness.run_for(Duration::from_secs(1));
+    assert_eq!(harness.forward_request(reconnected, RequestKind::Publish), []);
+}

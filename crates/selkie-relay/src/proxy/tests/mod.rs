@@ -1,0 +1,244 @@
+//! The proxy, driven through a whole relay. Its peers answer pings and nothing else.
+
+mod admission;
+mod forwarding;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use selkie_protocol::testing::TestNetwork;
+use selkie_protocol::wire::{chain_message, client_frame, peer_frame, proxy_frame, stream_reply};
+use selkie_protocol::{Rejection, RejectionCode, RelayId, RequestKind, Timestamp, wire};
+use selkie_rln::{IdentitySecret, PROOF_BYTES, Proof, PublicInputs, UpperTree};
+use selkie_storage::{MemoryDisk, Storage};
+
+use super::{ClientAction, ClientEvent, ConnectionId};
+use crate::{Action, Event, Now, ProofVerifier, Relay, RelaySetup, Services, TICK_INTERVAL};
+
+const HOUR: u64 = 500_000;
+const MAX_MEMBER_CONNECTIONS: usize = 3;
+const VALID_PROOF: [u8; PROOF_BYTES] = [1; PROOF_BYTES];
+
+struct ConstantVerifier;
+
+impl ProofVerifier for ConstantVerifier {
+    fn verify_proofs(&self, batch: &[(PublicInputs, Proof)]) -> Vec<bool> {
+        batch.iter().map(|(_, proof)| *proof.as_bytes() == VALID_PROOF).collect()
+    }
+}
+
+/// What a phone observes.
+#[derive(Debug, PartialEq, Eq)]
+enum Output {
+    View { has_directory: bool, unreachable_relays: Vec<u32> },
+    Admitted,
+    Reply(u64),
+    Refusal(RejectionCode),
+    Keepalive,
+    Closed,
+}
+
+struct Harness {
+    network: TestNetwork,
+    relay: Relay,
+    services: Services,
+    uptime: Duration,
+    next_id: u64,
+    silent_peers: BTreeSet<RelayId>,
+    outputs: BTreeMap<ConnectionId, Vec<Output>>,
+    opened_streams: Vec<wire::StreamOpen>,
+    cancelled_streams: Vec<u64>,
+}
+
+impl Harness {
+    fn new() -> Self {
+        let network = TestNetwork::new(5);
+        let storage = Storage::new(Arc::new(MemoryDisk::new())).unwrap();
+        let setup = RelaySetup {
+            network: network.network.clone(),
+            keys: Arc::new(network.relay_keys[0].clone()),
+            random_seed: [0; 32],
+            verifier_threads: 1,
+            max_member_connections: MAX_MEMBER_CONNECTIONS,
+        };
+        let mut harness = Self {
+            relay: Relay::new(setup, &storage, get_clocks(Duration::ZERO)).unwrap(),
+            services: Services { storage, verifier: Box::new(ConstantVerifier) },
+            network,
+            uptime: Duration::ZERO,
+            next_id: 0,
+            silent_peers: BTreeSet::new(),
+            outputs: BTreeMap::new(),
+            opened_streams: Vec::new(),
+            cancelled_streams: Vec::new(),
+        };
+        (1..5).for_each(|index| harness.handle_event(Event::LinkUp(harness.get_relay_id(index))));
+        harness.install_checkpoint(1, &[]);
+        harness.run_for(Duration::from_secs(1));
+        harness
+    }
+
+    fn get_relay_id(&self, index: usize) -> RelayId {
+        self.network.relay_keys[index].relay_id()
+    }
+
+    /// The relay to which every request is forwarded.
+    fn get_target(&self) -> RelayId {
+        self.get_relay_id(1)
+    }
+
+    fn install_checkpoint(&mut self, height: u64, slashed_secrets: &[IdentitySecret]) {
+        let (directory, now) = (&self.network.network.genesis, get_clocks(self.uptime).wall_time);
+        let checkpoint = wire::Checkpoint {
+            height,
+            time_ms: now.0,
+            previous_hash: vec![0; 32].into(),
+            root: get_root(),
+            directory_hash: directory.hash().to_vec().into(),
+            lease_end_epoch: now.epoch().0 + 600,
+            delta_hash: vec![0; 32].into(),
+            slashed_secrets: slashed_secrets.iter().map(|secret| secret.expose_bytes().to_vec().into()).collect(),
+            ..wire::Checkpoint::default()
+        };
+        let snapshot = wire::ChainSnapshot {
+            checkpoint: Some(self.network.sign_checkpoint(&checkpoint)),
+            directory: directory.encoded().clone(),
+            ..wire::ChainSnapshot::default()
+        };
+        let message = wire::ChainMessage { body: Some(chain_message::Body::Snapshot(snapshot)) };
+        self.receive_peer_frame(self.get_relay_id(0), peer_frame::Body::Chain(message));
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        self.handle_burst(vec![event]);
+    }
+
+    /// Handles `events` before any task runs, and then everything that follows from them.
+    fn handle_burst(&mut self, mut events: Vec<Event>) {
+        while !events.is_empty() {
+            events.drain(..).for_each(|event| self.relay.handle_event(get_clocks(self.uptime), event));
+            self.relay.flush(get_clocks(self.uptime));
+            while let Some(action) = self.relay.poll_action() {
+                events.extend(self.perform_action(action));
+            }
+        }
+    }
+
+    fn perform_action(&mut self, action: Action) -> Option<Event> {
+        match action {
+            Action::Spawn(_, task) => return Some(Event::Completed(task(&self.services))),
+            Action::Client(ClientAction::Close(id)) => self.outputs.entry(id).or_default().push(Output::Closed),
+            Action::Client(ClientAction::Send(id, frame)) => {
+                self.outputs.entry(id).or_default().push(describe_frame(frame))
+            }
+            Action::Send(peer, frame) => match frame.body? {
+                peer_frame::Body::Ping(ping) if !self.silent_peers.contains(&peer) => {
+                    return Some(Event::Frame(peer, wire::PeerFrame { body: Some(peer_frame::Body::Pong(ping)) }));
+                }
+                peer_frame::Body::StreamOpen(open) => self.opened_streams.push(open),
+                peer_frame::Body::StreamCancel(cancel) => self.cancelled_streams.push(cancel.stream_id),
+                _ => {}
+            },
+        }
+        None
+    }
+
+    /// Advances time in ticks, but in at most 200 steps.
+    fn run_for(&mut self, duration: Duration) {
+        let (end_time, step) = (self.uptime + duration, TICK_INTERVAL.max(duration / 200));
+        while self.uptime < end_time {
+            self.uptime += step;
+            self.handle_event(Event::Tick);
+        }
+    }
+
+    fn receive_peer_frame(&mut self, peer: RelayId, body: peer_frame::Body) {
+        self.handle_event(Event::Frame(peer, wire::PeerFrame { body: Some(body) }));
+    }
+
+    fn connect_phone(&mut self) -> ConnectionId {
+        self.next_id += 1;
+        let id = ConnectionId(self.next_id);
+        self.handle_event(Event::Client(ClientEvent::Connected(id)));
+        id
+    }
+
+    fn disconnect_phone(&mut self, id: ConnectionId) {
+        self.handle_event(Event::Client(ClientEvent::Disconnected(id)));
+    }
+
+    fn connect_member(&mut self, member_index: u8) -> ConnectionId {
+        let id = self.connect_phone();
+        assert_eq!(self.send_request(id, make_admit(member_index, |_| {})), [Output::Admitted]);
+        id
+    }
+
+    /// Sends a frame under a new request id, which is then `next_id`, and returns what the phone observes.
+    fn send_request(&mut self, id: ConnectionId, body: client_frame::Body) -> Vec<Output> {
+        self.next_id += 1;
+        self.handle_event(make_frame_event(id, self.next_id, body));
+        self.take_outputs(id)
+    }
+
+    fn make_forward(&self, kind: RequestKind, release_time_ms: u64) -> client_frame::Body {
+        let (relay_id, sealed) = (self.get_target().0, Bytes::from_static(b"sealed"));
+        client_frame::Body::Forward(wire::Forward { relay_id, kind: kind.into(), sealed, release_time_ms })
+    }
+
+    fn forward_request(&mut self, id: ConnectionId, kind: RequestKind) -> Vec<Output> {
+        self.send_request(id, self.make_forward(kind, 0))
+    }
+
+    /// Answers the stream that was opened last.
+    fn answer_stream(&mut self, peer: RelayId, body: stream_reply::Body) {
+        let stream_id = self.opened_streams.last().unwrap().stream_id;
+        self.receive_peer_frame(peer, peer_frame::Body::StreamReply(wire::StreamReply { stream_id, body: Some(body) }));
+    }
+
+    fn reply_to_stream(&mut self, is_last: bool, is_deferrable: bool) {
+        let reply = wire::SealedReply { ciphertext: Bytes::new(), is_last, is_deferrable };
+        self.answer_stream(self.get_target(), stream_reply::Body::Reply(reply));
+    }
+
+    fn refuse_stream(&mut self, peer: RelayId, code: RejectionCode) {
+        self.answer_stream(peer, stream_reply::Body::Refusal(Rejection::new(code, "").into()));
+    }
+
+    fn take_outputs(&mut self, id: ConnectionId) -> Vec<Output> {
+        self.outputs.remove(&id).unwrap_or_default()
+    }
+}
+
+fn get_clocks(uptime: Duration) -> Now {
+    Now { uptime, wall_time: Timestamp::from_hour(HOUR) + Duration::from_secs(600) + uptime }
+}
+
+fn get_root() -> Bytes {
+    UpperTree::new().get_root().as_bytes().to_vec().into()
+}
+
+fn make_frame_event(id: ConnectionId, request_id: u64, body: client_frame::Body) -> Event {
+    Event::Client(ClientEvent::Frame(id, wire::ClientFrame { request_id, body: Some(body) }))
+}
+
+/// A valid Admit, until `edit` changes it.
+fn make_admit(member_index: u8, edit: impl FnOnce(&mut wire::Admit)) -> client_frame::Body {
+    let proof = wire::MembershipProof { proof: VALID_PROOF.to_vec().into(), root: get_root(), y: vec![1; 32].into() };
+    let mut admit = wire::Admit { hour: HOUR, nullifier: vec![member_index; 32].into(), proof: Some(proof) };
+    edit(&mut admit);
+    client_frame::Body::Admit(admit)
+}
+
+fn describe_frame(frame: wire::ProxyFrame) -> Output {
+    match frame.body.unwrap() {
+        proxy_frame::Body::View(view) => {
+            Output::View { has_directory: !view.directory.is_empty(), unreachable_relays: view.unreachable_relays }
+        }
+        proxy_frame::Body::Admitted(_) => Output::Admitted,
+        proxy_frame::Body::Reply(_) => Output::Reply(frame.request_id),
+        proxy_frame::Body::Refusal(refusal) => Output::Refusal(refusal.code()),
+        proxy_frame::Body::Keepalive(_) => Output::Keepalive,
+    }
+}
