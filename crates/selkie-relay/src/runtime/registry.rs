@@ -1,29 +1,72 @@
-//! Hosts the registry replica.
-#![allow(unused)]
-use super::Shared;
-use selkie_protocol::*;
-use std::{sync::Arc, time::Duration};
+//! Hosts the registry replica, which idles until the directory names this relay as one.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use selkie_protocol::{Network, RelayId, RelayKeys, Timestamp, wire};
+use selkie_registry::{Replica, ReplicaConfig};
+use selkie_storage::Storage;
+use tokio::runtime::{Builder, Runtime};
+
+use super::{Input, Shared};
+
+/// Runs the replica on a thread of its own, so that consensus and tree hashing never delay a vote.
 pub(super) struct RegistryHost {
+    runtime: Runtime,
     pub(super) handle: RegistryHandle,
 }
+
 #[derive(Clone)]
-pub(super) struct RegistryHandle;
+pub(super) struct RegistryHandle {
+    replica: Arc<Replica>,
+    /// The network time at uptime zero, in milliseconds.
+    start_time_ms: Arc<AtomicU64>,
+}
+
 impl RegistryHost {
     pub(super) fn start(
         shared: &Arc<Shared>,
         network: Arc<Network>,
         keys: Arc<RelayKeys>,
-        storage: selkie_storage::Storage,
-        bulk_load_file: Option<std::path::PathBuf>,
-    ) -> std::io::Result<Self> {
-        Ok(Self { handle: RegistryHandle })
+        storage: Storage,
+        bulk_load_file: Option<PathBuf>,
+    ) -> io::Result<Self> {
+        let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("Registry").enable_time().build()?;
+        let now = shared.read_clocks();
+        let start_time_ms = Arc::new(AtomicU64::new((now.wall_time - now.uptime).0));
+        let clock = {
+            let (shared, start_time_ms) = (shared.clone(), start_time_ms.clone());
+            Arc::new(move || Timestamp(start_time_ms.load(Ordering::Relaxed)) + shared.get_uptime())
+        };
+        let inbox = shared.inboxes.local.clone();
+        let outbound = Arc::new(move |relay_id, frame| _ = inbox.send(Input::ReplicaFrame(relay_id, frame)));
+        let config = ReplicaConfig { network, keys, storage, clock, bulk_load_file };
+        let replica = {
+            let _guard = runtime.enter();
+            Arc::new(Replica::start(config, outbound))
+        };
+        Ok(Self { runtime, handle: RegistryHandle { replica, start_time_ms } })
     }
-    pub(super) fn stop_replica(self) {}
+
+    /// Blocks until the replica and its disk writes have ended.
+    pub(super) fn stop_replica(self) {
+        self.runtime.block_on(self.handle.replica.shutdown());
+    }
 }
+
 impl RegistryHandle {
-    pub(super) fn handle_message(&self, from: RelayId, message: wire::RegistryMessage) {}
-    pub(super) fn is_leader(&self) -> bool {
-        false
+    pub(super) fn handle_message(&self, from: RelayId, message: wire::RegistryMessage) {
+        self.replica.handle_message(from, message);
     }
-    pub(super) fn set_network_time(&self, time: Timestamp, uptime: Duration) {}
+
+    pub(super) fn is_leader(&self) -> bool {
+        self.replica.is_leader()
+    }
+
+    pub(super) fn set_network_time(&self, time: Timestamp, uptime: Duration) {
+        self.start_time_ms.store((time - uptime).0, Ordering::Relaxed);
+    }
 }
