@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::{Network, RejectionCode, RelayId, RelayKeys, SignatureChecker, Timestamp, wire};
 
 use crate::peers::Peers;
 use crate::task::RoleCompletion;
-use crate::{Action, ClientAction, Completion, Lane, Services};
+use crate::{Action, ClientAction, Completion, Lane, Now, Services};
 
 /// Totals since the relay started. They hold nothing about a single member, phone or channel.
 #[derive(Clone, Debug, Default)]
@@ -53,6 +54,24 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    pub fn new(network: Arc<Network>, keys: Arc<RelayKeys>, random_seed: [u8; 32], now: Now) -> Self {
+        let id = keys.relay_id();
+        Self {
+            id,
+            keys,
+            network,
+            now: now.wall_time,
+            is_clock_checked: false,
+            uptime: now.uptime,
+            rng: ChaCha12Rng::from_seed(random_seed),
+            peers: Peers::new(id),
+            checker: Arc::default(),
+            counters: Counters::default(),
+            actions: VecDeque::new(),
+            loopback: VecDeque::new(),
+        }
+    }
+
     /// Sends a frame to any relay, this one included. Without a link the frame is dropped.
     pub fn send(&mut self, relay_id: RelayId, body: Body) {
         if relay_id == self.id && !matches!(body, Body::Registry(_)) {

@@ -1,10 +1,7 @@
 //! Routes events to the roles.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
-use rand::SeedableRng;
-use rand::rngs::ChaCha12Rng;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{
@@ -18,7 +15,6 @@ use crate::clock::NetworkClock;
 use crate::context::Context;
 use crate::coordinator::Coordinator;
 use crate::fanout::Fanout;
-use crate::peers::Peers;
 use crate::proxy::Proxy;
 use crate::role::Role;
 use crate::store::Store;
@@ -65,21 +61,7 @@ fn log_refused_frame(result: Result<(), Rejection>) {
 impl Relay {
     /// Loads the relay's state from `storage`.
     pub fn new(setup: RelaySetup, storage: &Storage, now: Now) -> Result<Self, StorageError> {
-        let id = setup.keys.relay_id();
-        let mut context = Context {
-            id,
-            keys: setup.keys.clone(),
-            network: setup.network.clone(),
-            now: now.wall_time,
-            is_clock_checked: false,
-            uptime: now.uptime,
-            rng: ChaCha12Rng::from_seed(setup.random_seed),
-            peers: Peers::new(id),
-            checker: Arc::default(),
-            counters: Counters::default(),
-            actions: VecDeque::new(),
-            loopback: VecDeque::new(),
-        };
+        let mut context = Context::new(setup.network.clone(), setup.keys.clone(), setup.random_seed, now);
         let chain = Chain::load(&mut context, storage)?;
         Ok(Self {
             clock: NetworkClock::new(now),

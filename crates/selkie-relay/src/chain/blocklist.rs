@@ -4,6 +4,7 @@
 //! thread.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use selkie_protocol::{
@@ -88,6 +89,8 @@ pub struct Blocklist {
     jobs: BTreeSet<(Priority, Scope, OffenderId)>,
     /// The first priority of the batch that is being hashed.
     running_priority: Option<Priority>,
+    /// The past hours in which this process may have admitted a connection that is still open.
+    past_hours: Range<u64>,
 }
 
 impl Blocklist {
@@ -100,6 +103,7 @@ impl Blocklist {
             nullifiers: BTreeMap::new(),
             jobs: BTreeSet::new(),
             running_priority: None,
+            past_hours: 0..0,
         }
     }
 
@@ -166,7 +170,8 @@ impl Blocklist {
         if offender.slash_time.is_some() && !matches!(scopes.first(), Some(Scope::Messages(_))) {
             offender.priority = BACKGROUND_PRIORITY;
         }
-        self.jobs.extend(scopes.into_iter().map(|scope| (offender.priority, scope, id)));
+        let past_scopes = self.past_hours.clone().map(|hour| Scope::Admissions { hour });
+        self.jobs.extend(scopes.into_iter().chain(past_scopes).map(|scope| (offender.priority, scope, id)));
         self.offenders.insert(id, offender);
     }
 
@@ -179,7 +184,10 @@ impl Blocklist {
             self.offenders.remove(&id);
         }
         let epochs = now.open_epochs().start().through((now + EPOCH_LEAD).epoch()).map(Scope::Messages);
-        let hours = (now.hour().saturating_sub(1)..=(now + HOUR_LEAD).hour()).map(|hour| Scope::Admissions { hour });
+        let previous_hour = now.hour().saturating_sub(1);
+        let first_hour = if self.nullifiers.is_empty() { previous_hour } else { self.past_hours.start };
+        self.past_hours = first_hour.max((now - ADMISSION_ROOT_AGE).hour())..previous_hour;
+        let hours = (previous_hour..=(now + HOUR_LEAD).hour()).map(|hour| Scope::Admissions { hour });
         let scopes: Vec<_> = epochs.chain(hours).collect();
         self.nullifiers.retain(|scope, _| scopes.contains(scope));
         for scope in scopes {
@@ -210,7 +218,8 @@ impl Blocklist {
         while batch.len() < MAX_BATCH_JOB_COUNT
             && let Some((priority, scope, id)) = self.jobs.pop_first()
         {
-            if let Some(offender) = self.offenders.get(&id).filter(|_| self.nullifiers.contains_key(&scope)) {
+            let is_needed = matches!(scope, Scope::Admissions { .. }) || self.nullifiers.contains_key(&scope);
+            if let Some(offender) = self.offenders.get(&id).filter(|_| is_needed) {
                 self.running_priority.get_or_insert(priority);
                 batch.push((scope, self.derive_external_nullifier(scope), offender.secret.clone()));
             }
@@ -219,9 +228,11 @@ impl Blocklist {
     }
 
     /// Adds the nullifiers of the running batch, and returns those that are admission nullifiers.
-    pub fn finish_batch(&mut self, HashedBatch(mut results): HashedBatch) -> Vec<Nullifier> {
+    pub fn finish_batch(&mut self, HashedBatch(results): HashedBatch) -> Vec<Nullifier> {
         self.running_priority = None;
-        results.retain(|(scope, nullifier)| self.nullifiers.get_mut(scope).is_some_and(|set| set.insert(*nullifier)));
+        for (scope, nullifier) in &results {
+            self.nullifiers.entry(*scope).and_modify(|nullifiers| _ = nullifiers.insert(*nullifier));
+        }
         let admissions = results.into_iter().filter(|(scope, _)| matches!(scope, Scope::Admissions { .. }));
         admissions.map(|(_, nullifier)| nullifier).collect()
     }

@@ -14,6 +14,8 @@ mod log_writer;
 mod nodes;
 mod paging;
 mod request_queue;
+#[cfg(test)]
+mod tests;
 mod tree_service;
 
 use std::sync::Arc;
@@ -122,7 +124,7 @@ impl Chain {
         self.blocklist.contains_admission_nullifier(nullifier)
     }
 
-    /// Takes the admission nullifiers that have been blocked since the last call.
+    /// Takes the admission nullifiers that have been blocked since the last call, those of past hours included.
     pub fn take_blocked_admissions(&mut self) -> Vec<Nullifier> {
         std::mem::take(&mut self.blocked_admissions)
     }
