@@ -176,7 +176,7 @@ impl EvidencePool {
         }
     }
 
-    fn count_reports(&self, origin: RelayId) -> usize {
+    pub fn count_reports(&self, origin: RelayId) -> usize {
         self.origin_counts.get(&origin).copied().unwrap_or(0)
     }
 

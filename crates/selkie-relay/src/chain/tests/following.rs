@@ -1,0 +1,149 @@
+//! How checkpoints reach every relay, and when a relay counts as caught up.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::wire::{self, chain_message};
+use selkie_storage::{DiskFault, MemoryDisk};
+
+use super::cluster::{Cluster, SECOND, START_EPOCH};
+use super::registry::TestRegistry;
+
+fn is_update(body: &Body) -> bool {
+    matches!(
+        body,
+        Body::Chain(wire::ChainMessage { body: Some(chain_message::Body::Update(_) | chain_message::Body::Page(_)) })
+    )
+}
+
+/// The filter of a network in which the relays that `is_liar` selects send no update and claim a huge height.
+fn tell_lies(from: usize, body: Body, is_liar: impl Fn(usize) -> bool) -> Option<Body> {
+    match body {
+        _ if !is_liar(from) => Some(body),
+        Body::Ping(heartbeat) => Some(Body::Ping(wire::Heartbeat { chain_height: u64::MAX, ..heartbeat })),
+        Body::Pong(heartbeat) => Some(Body::Pong(wire::Heartbeat { chain_height: u64::MAX, ..heartbeat })),
+        body => Some(body).filter(|body| !is_update(body)),
+    }
+}
+
+#[test]
+fn a_checkpoint_reaches_400_relays_in_three_hops_without_a_burst() {
+    let mut cluster = Cluster::start(400);
+    let sent_counts = Rc::new(RefCell::new(BTreeMap::<usize, usize>::new()));
+    let counts = sent_counts.clone();
+    cluster.filter = Box::new(move |from, _, body| {
+        *counts.borrow_mut().entry(from).or_default() += usize::from(is_update(&body));
+        Some(body)
+    });
+    let height = cluster.add_member(1);
+    cluster.run_until_all(SECOND * 3 / 10, |_, chain| chain.get_height() == height);
+    assert_eq!(sent_counts.borrow().values().max(), Some(&12));
+}
+
+#[test]
+fn a_checkpoint_passes_dead_relays_and_a_dead_replica_without_delay() {
+    let mut cluster = Cluster::start(100);
+    let is_dead = |index| index % 10 == 1;
+    cluster.partition(is_dead);
+    cluster.run_for(6 * SECOND);
+    for number in 1..6 {
+        let height = cluster.add_member(number);
+        cluster.run_until_all(SECOND / 5, |index, chain| is_dead(index) || chain.get_height() == height);
+    }
+}
+
+#[test]
+fn liars_in_every_group_neither_withhold_a_checkpoint_nor_stop_a_relay_from_voting() {
+    let mut cluster = Cluster::start(70);
+    let is_liar = |index| index % 7 == 0;
+    cluster.filter = Box::new(move |from, _, body| tell_lies(from, body, is_liar));
+    cluster.run_for(6 * SECOND);
+    for number in 1..6 {
+        let height = cluster.add_member(number);
+        cluster.run_until_all(2 * SECOND, |_, chain| {
+            assert!(chain.is_caught_up());
+            chain.get_height() == height
+        });
+    }
+}
+
+#[test]
+fn a_relay_that_is_behind_its_peers_is_not_caught_up() {
+    let mut cluster = Cluster::start(9);
+    cluster.filter = Box::new(|_, to, body| Some(body).filter(|body| to != 8 || !is_update(body)));
+    for number in 1..=3 {
+        assert!(cluster.nodes[8].chain.is_caught_up());
+        cluster.add_member(number);
+        cluster.run_for(SECOND);
+    }
+    assert!(!cluster.nodes[8].chain.is_caught_up());
+    cluster.heal();
+    cluster.run_until_all(SECOND, |_, chain| chain.is_caught_up() && chain.get_height() == 4);
+}
+
+#[test]
+fn a_restarted_relay_compares_its_height_before_it_is_caught_up() {
+    let mut cluster = Cluster::start(9);
+    cluster.partition(|index| index == 8);
+    cluster.restart_node(8);
+    cluster.run_for(2 * SECOND);
+    assert_eq!((cluster.nodes[8].chain.get_height(), cluster.nodes[8].chain.is_caught_up()), (1, false));
+}
+
+#[test]
+fn forged_updates_snapshots_and_history_change_nothing() {
+    let mut cluster = Cluster::start(6);
+    cluster.partition(|index| index == 5);
+    cluster.add_member(1);
+    let genuine = cluster.registry.updates[1].clone();
+    let mut minority = genuine.clone();
+    minority.checkpoint.as_mut().unwrap().signatures.truncate(2);
+    let mut fork = TestRegistry::new(cluster.network.clone());
+    let forked = [1, 2].map(|seconds| fork.make_update(START_EPOCH.start_time() + seconds * SECOND, false));
+    let other_delta = wire::ChainUpdate { delta: cluster.registry.updates[0].delta.clone(), ..genuine.clone() };
+    for update in [minority, other_delta, forked[1].clone(), wire::ChainUpdate::default()] {
+        cluster.deliver_chain_message(0, 5, chain_message::Body::Update(update));
+    }
+    let snapshot = cluster.registry.make_snapshot();
+    cluster.deliver_chain_message(0, 5, chain_message::Body::Snapshot(snapshot.clone()));
+    let other_tree = wire::ChainSnapshot { bucket_roots: vec![1; 32].into(), ..snapshot.clone() };
+    cluster.deliver_chain_message(5, 5, chain_message::Body::Snapshot(other_tree));
+    assert_eq!(cluster.nodes[5].chain.get_height(), 1);
+
+    cluster.deliver_chain_message(5, 5, chain_message::Body::Snapshot(snapshot));
+    assert_eq!(cluster.nodes[5].chain.get_height(), 2);
+    let checkpoints = vec![forked[0].checkpoint.clone().unwrap().checkpoint];
+    cluster.deliver_chain_message(0, 5, chain_message::Body::History(wire::ChainHistory { checkpoints }));
+    assert!(cluster.nodes[5].chain.check_root(START_EPOCH, &fork.get_tree().get_root()).is_err());
+}
+
+#[test]
+fn a_height_is_confirmed_only_once_it_is_on_disk() {
+    let mut cluster = Cluster::start(6);
+    cluster.disks[5].set_fault(Some(DiskFault::Full));
+    let height = cluster.add_member(1);
+    cluster.run_for(6 * SECOND);
+    assert_eq!((cluster.nodes[5].chain.get_height(), cluster.confirmed_heights[&5]), (height, height - 1));
+
+    cluster.disks[5].set_fault(None);
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.confirmed_heights.values().all(|&confirmed| confirmed == height));
+    cluster.restart_node(5);
+    assert_eq!(cluster.nodes[5].chain.get_height(), height);
+}
+
+#[test]
+fn a_wiped_replica_continues_from_its_registry_snapshot() {
+    let mut cluster = Cluster::start(6);
+    cluster.add_member(1);
+    cluster.run_for(SECOND);
+    cluster.disks[0] = MemoryDisk::new().into();
+    cluster.restart_node(0);
+    cluster.deliver_chain_message(0, 0, chain_message::Body::Snapshot(cluster.registry.make_snapshot()));
+    let (height, first_root) = (cluster.add_member(2), cluster.registry.trees[1].get_root());
+    cluster.run_until_all(SECOND, |_, chain| {
+        chain.get_height() == height && chain.check_root(START_EPOCH, &first_root).is_ok()
+    });
+}

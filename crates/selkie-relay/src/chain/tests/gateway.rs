@@ -1,0 +1,79 @@
+//! Phones' requests to the registry.
+
+use data_encoding::BASE64;
+use rand::SeedableRng;
+use rand::rngs::ChaCha12Rng;
+use selkie_protocol::testing::TestNetwork;
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::wire::{self, registry_request};
+use selkie_protocol::{RejectionCode, RequestKind};
+use selkie_voucher::{IssuerSecretKey, OwnerKey};
+
+use super::cluster::{Cluster, REPLICA_COUNT, SECOND};
+
+const GET_STATUS: registry_request::Body = registry_request::Body::GetStatus(wire::GetStatus {});
+
+fn call_registry(cluster: &mut Cluster, body: registry_request::Body) -> Result<(), RejectionCode> {
+    let request = wire::RegistryRequest { body: Some(body) };
+    cluster.call_relay(REPLICA_COUNT, RequestKind::Registry, &request).map(drop).map_err(|rejection| rejection.code)
+}
+
+#[test]
+fn forged_and_repeatedly_spent_vouchers_do_not_reach_a_replica() {
+    let issuer_key = IssuerSecretKey::generate(&mut ChaCha12Rng::seed_from_u64(1));
+    let public_key = BASE64.encode(&issuer_key.get_public_key().to_der());
+    let mut cluster = Cluster::start_network(TestNetwork::with_edit(7, |file| file.issuer.public_key = public_key));
+    let voucher = issuer_key.issue_voucher(&cluster.network.network.id.0, &OwnerKey::from_seed(&[1; 32])).unwrap();
+    let make_request = |owner_key: &[u8]| {
+        let voucher =
+            wire::Voucher { owner_key: owner_key.to_vec().into(), signature: voucher.signature.clone().into() };
+        registry_request::Body::Register(wire::Register { voucher: Some(voucher), ..wire::Register::default() })
+    };
+    assert_eq!(call_registry(&mut cluster, make_request(&[2; 32])), Err(RejectionCode::BadVoucher));
+    assert_eq!(cluster.calls.len(), 0);
+    for _ in 0..3 {
+        assert_eq!(
+            call_registry(&mut cluster, make_request(voucher.owner_key.as_bytes())),
+            Err(RejectionCode::VoucherSpent)
+        );
+    }
+    assert_eq!(cluster.calls.len(), 1);
+}
+
+#[test]
+fn phones_cannot_send_the_requests_of_relays() {
+    let mut cluster = Cluster::start(7);
+    for body in
+        [registry_request::Body::Slash(Default::default()), registry_request::Body::GetBucket(Default::default())]
+    {
+        assert_eq!(call_registry(&mut cluster, body), Err(RejectionCode::Unauthorized));
+    }
+}
+
+#[test]
+fn a_call_fails_over_from_dead_replicas() {
+    let mut cluster = Cluster::start(7);
+    cluster.partition(|index| index < REPLICA_COUNT - 1);
+    let start_time = cluster.get_time();
+    assert_eq!(call_registry(&mut cluster, GET_STATUS), Ok(()));
+    assert!(cluster.get_time().duration_since(start_time) < 2 * SECOND);
+
+    cluster.partition(|index| index < REPLICA_COUNT);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(call_registry(&mut cluster, GET_STATUS), Err(RejectionCode::NoQuorum));
+}
+
+#[test]
+fn a_call_passes_a_silent_replica_and_times_out_if_all_are_silent() {
+    let mut cluster = Cluster::start(7);
+    let is_call = |body: &Body| {
+        matches!(body, Body::Registry(wire::RegistryMessage { body: Some(wire::registry_message::Body::Call(_)) }))
+    };
+    let mut is_first = true;
+    cluster.filter =
+        Box::new(move |_, _, body| Some(body).filter(|body| !(is_call(body) && std::mem::take(&mut is_first))));
+    assert_eq!(call_registry(&mut cluster, GET_STATUS), Ok(()));
+
+    cluster.filter = Box::new(move |_, _, body| Some(body).filter(|body| !is_call(body)));
+    assert_eq!(call_registry(&mut cluster, GET_STATUS), Err(RejectionCode::Timeout));
+}

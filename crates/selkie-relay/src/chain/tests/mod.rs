@@ -1,0 +1,9 @@
+//! The chain role on many relays at once, with an in-memory registry, links and disks.
+
+mod cluster;
+mod following;
+mod gateway;
+mod offenders;
+mod registry;
+mod roots;
+mod trees;
