@@ -1,1 +1,102 @@
+//! A network with a known issuer key, and members that can sign requests for it.
 
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand::rngs::ChaCha20Rng;
+use selkie_protocol::testing::TestNetwork;
+use selkie_protocol::wire::{self, registry_request::Body};
+use selkie_protocol::{Epoch, Evidence, Network, RelayKeys, RelaySection};
+use selkie_rln::{Commitment, IdentitySecret, Share, Signal};
+use selkie_voucher::{IssuerSecretKey, OwnerKey, Statement};
+
+/// The epoch in which tests start.
+pub const START_EPOCH: Epoch = Epoch(30_000_000);
+
+/// Stored, because generating an RSA key from a seed gives another key with each release of the library.
+pub static ISSUER_KEY: LazyLock<IssuerSecretKey> =
+    LazyLock::new(|| IssuerSecretKey::from_pem(include_str!("../fixtures/test-issuer.pem")).unwrap());
+
+/// Returns a network of `relay_count` relays, of which the first five are replicas.
+pub fn make_network(relay_count: usize) -> TestNetwork {
+    TestNetwork::with_edit(relay_count, |file| file.issuer.public_key = ISSUER_KEY.get_public_key().to_string())
+}
+
+/// Returns the keys and directory entry of a relay that is not in the network file.
+pub fn make_new_relay(seed: u8) -> (RelayKeys, wire::RelayEntry) {
+    let keys = RelayKeys::from_seed(&[seed; 32]);
+    let entry = RelaySection::new(&keys, "new", "new.invalid:7400", "region-0", false).to_wire().unwrap();
+    (keys, entry)
+}
+
+/// Returns the wire form of a relay's public key.
+pub fn encode_public_key(keys: &RelayKeys) -> Bytes {
+    Bytes::copy_from_slice(keys.public_key().as_bytes())
+}
+
+/// A member's keys.
+#[derive(Clone)]
+pub struct TestMember {
+    pub secret: IdentitySecret,
+    pub owner_key: OwnerKey,
+}
+
+impl TestMember {
+    pub fn new(seed: u64) -> Self {
+        let rng = &mut ChaCha20Rng::seed_from_u64(seed);
+        Self { secret: IdentitySecret::generate(rng), owner_key: OwnerKey::generate(rng) }
+    }
+
+    pub fn get_commitment(&self) -> Commitment {
+        self.secret.compute_commitment()
+    }
+
+    pub fn sign_registration(&self, network: &Network) -> wire::Register {
+        let commitment = *self.get_commitment().as_bytes();
+        let voucher = ISSUER_KEY.issue_voucher(&network.id.0, &self.owner_key).unwrap();
+        wire::Register {
+            voucher: Some(wire::Voucher {
+                owner_key: voucher.owner_key.as_bytes().to_vec().into(),
+                signature: voucher.signature.into(),
+            }),
+            commitment: commitment.to_vec().into(),
+            signature: self.sign_statement(network, Statement::Register { commitment: &commitment }),
+        }
+    }
+
+    pub fn make_registration(&self, network: &Network) -> wire::RegistryRequest {
+        make_request(Body::Register(self.sign_registration(network)))
+    }
+
+    pub fn make_withdrawal(&self, network: &Network) -> wire::RegistryRequest {
+        let commitment = *self.get_commitment().as_bytes();
+        make_request(Body::Withdraw(wire::Withdraw {
+            commitment: commitment.to_vec().into(),
+            signature: self.sign_statement(network, Statement::Withdraw { commitment: &commitment }),
+            owner_key: self.owner_key.get_public_key().as_bytes().to_vec().into(),
+        }))
+    }
+
+    /// Returns two shares of one nullifier.
+    pub fn make_evidence(&self, network: &Network) -> wire::Evidence {
+        let make_share = |message: &[u8]| {
+            let x = Signal::derive("test", &[message]);
+            Share { x, y: self.secret.compute_share(&network.id.derive_external_nullifier(START_EPOCH), 0, x).1 }
+        };
+        Evidence::new(make_share(b"first"), make_share(b"second")).unwrap().to_wire()
+    }
+
+    pub fn make_slashing(&self, network: &Network) -> wire::RegistryRequest {
+        make_request(Body::Slash(self.make_evidence(network)))
+    }
+
+    fn sign_statement(&self, network: &Network, statement: Statement<'_>) -> Bytes {
+        self.owner_key.sign_statement(&network.id.0, statement).to_vec().into()
+    }
+}
+
+/// Wraps a request body.
+pub fn make_request(body: Body) -> wire::RegistryRequest {
+    wire::RegistryRequest { body: Some(body) }
+}

@@ -1,1 +1,122 @@
+use std::sync::Arc;
 
+use axum::http::StatusCode;
+use axum::{Json, Router};
+use prost::Message;
+use selkie_protocol::testing::TestNetwork;
+use selkie_protocol::wire;
+use selkie_storage::{DiskFault, MemoryDisk, Storage};
+use selkie_voucher::{IssuerClient, IssuerError, OwnerKey, Voucher};
+use tokio::net::TcpListener;
+
+use super::{InvitationKey, Issuer, OpenError, Policy};
+use crate::refund::hash_refund;
+use crate::testing::{ISSUER_KEY, make_network};
+
+async fn bind_loopback() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    (listener, url)
+}
+
+async fn start_issuer(policy: Policy, disk: &Arc<MemoryDisk>) -> IssuerClient {
+    let (network, (listener, url)) = (make_network(5).network, bind_loopback().await);
+    let issuer =
+        Issuer::open(network.clone(), ISSUER_KEY.clone(), Storage::new(disk.clone()).unwrap(), policy).unwrap();
+    tokio::spawn(issuer.serve(listener, std::future::pending()));
+    IssuerClient::new(&url, &network.file.issuer.public_key, &network.id.0).unwrap()
+}
+
+fn make_key(seed: u8) -> OwnerKey {
+    OwnerKey::from_seed(&[seed; 32])
+}
+
+/// Returns the HTTP status. The client has verified the voucher of a successful response.
+fn get_status(result: Result<Voucher, IssuerError>) -> u16 {
+    match result {
+        Ok(_) => 200,
+        Err(IssuerError::Refused { status, .. }) => status.as_u16(),
+        Err(error) => panic!("{error}"),
+    }
+}
+
+#[tokio::test]
+async fn open_issuer_needs_no_credential_but_the_network_key() {
+    let client = start_issuer(Policy::Open, &Arc::default()).await;
+    assert_eq!(get_status(client.request_voucher(&make_key(1), None).await), 200);
+    let storage = Storage::new(Arc::new(MemoryDisk::new())).unwrap();
+    let result = Issuer::open(TestNetwork::new(5).network, ISSUER_KEY.clone(), storage, Policy::Open);
+    assert!(matches!(result, Err(OpenError::WrongKey)));
+}
+
+#[tokio::test]
+async fn invitation_buys_one_voucher_across_a_full_disk_and_a_power_cut() {
+    let disk = Arc::new(MemoryDisk::new());
+    let client = start_issuer(Policy::Invitations, &disk).await;
+    let code = InvitationKey::new(&ISSUER_KEY).generate_code(&mut rand::rng());
+    for credential in [None, Some(""), Some("AAAA-AAAA-AAAA-AAAA-AAAA-AAAA-AAAA-AAAA"), Some(&code[..19])] {
+        assert_eq!(get_status(client.request_voucher(&make_key(1), credential).await), 403);
+    }
+    disk.set_fault(Some(DiskFault::Full));
+    assert!(client.request_voucher(&make_key(2), Some(&code)).await.err().unwrap().is_retryable());
+    disk.set_fault(None);
+    assert_eq!(get_status(client.request_voucher(&make_key(1), Some(&code)).await), 200);
+
+    disk.lose_power(0);
+    let client = start_issuer(Policy::Invitations, &disk).await;
+    let pasted_code = format!(" {}\n", code.to_lowercase().replace('-', " \r\n"));
+    assert_eq!(get_status(client.request_voucher(&make_key(2), Some(&pasted_code)).await), 409);
+    assert_eq!(get_status(client.request_voucher(&make_key(1), Some(&pasted_code)).await), 200);
+}
+
+#[tokio::test]
+async fn concurrent_requests_spend_an_invitation_once() {
+    let client = start_issuer(Policy::Invitations, &Arc::default()).await;
+    let code = InvitationKey::new(&ISSUER_KEY).generate_code(&mut rand::rng());
+    let keys: Vec<_> = (0..8).map(make_key).collect();
+    let results = futures_util::future::join_all(keys.iter().map(|key| client.request_voucher(key, Some(&code)))).await;
+    assert_eq!(results.iter().filter(|result| result.is_ok()).count(), 1);
+}
+
+#[tokio::test]
+async fn hook_decides_and_its_failure_is_retryable() {
+    let check_credential = async |Json(body): Json<serde_json::Value>| match body["credential"].as_str() {
+        Some("paid") => StatusCode::NO_CONTENT,
+        Some("unpaid") => StatusCode::PAYMENT_REQUIRED,
+        _ => StatusCode::INTERNAL_SERVER_ERROR,
+    };
+    let (listener, url) = bind_loopback().await;
+    tokio::spawn(axum::serve(listener, Router::new().route("/", axum::routing::post(check_credential))).into_future());
+    let client = start_issuer(Policy::Hook { url: url.parse().unwrap() }, &Arc::default()).await;
+    for (seed, credential, status) in
+        [(1, "unpaid", 403), (1, "other", 502), (1, "paid", 200), (1, "paid", 200), (2, "paid", 409)]
+    {
+        assert_eq!(get_status(client.request_voucher(&make_key(seed), Some(credential)).await), status, "{credential}");
+    }
+}
+
+#[tokio::test]
+async fn refund_needs_a_majority_and_the_owner_key_and_is_paid_once() {
+    let (keys, owner_key) = (make_network(5), make_key(1));
+    let public_key = *owner_key.get_public_key().as_bytes();
+    let make_certificate = |signer_count| {
+        let digest = hash_refund(&keys.network, &public_key);
+        let signers = (0..signer_count).zip(&keys.relay_keys);
+        let signatures = signers
+            .map(|(signer_index, keys)| wire::ReplicaSignature { signer_index, signature: keys.sign_digest(&digest) });
+        wire::RefundCertificate {
+            owner_key: public_key.to_vec().into(),
+            handovers: Vec::new(),
+            signatures: signatures.collect(),
+        }
+        .encode_to_vec()
+    };
+    let client = start_issuer(Policy::Invitations, &Arc::default()).await;
+    for (signer_count, signer_seed, new_seed, status) in
+        [(2, 1, 2, 403), (3, 9, 2, 403), (3, 1, 2, 200), (3, 1, 2, 200), (4, 1, 3, 409)]
+    {
+        let result =
+            client.request_refund(&make_key(signer_seed), &make_certificate(signer_count), &make_key(new_seed)).await;
+        assert_eq!(get_status(result), status);
+    }
+}

@@ -1,0 +1,358 @@
+//! Replicas in one process, on tokio's paused clock, with links that delay and lose frames and disks that fail.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use prost::Message;
+use selkie_protocol::testing::TestNetwork;
+use selkie_protocol::wire::operator_command::Action;
+use selkie_protocol::wire::{self, chain_message, peer_frame, registry_message, registry_request, registry_response};
+use selkie_protocol::{
+    Checkpoint, Directory, Network, Rejection, RejectionCode, RelayId, RelayKeys, RetryClass, Timestamp, hash_bytes,
+};
+use selkie_rln::{BUCKET_LEAF_COUNT, Bucket, TreeNode, UpperPath};
+use selkie_storage::{MemoryDisk, Storage};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::testing::{START_EPOCH, TestMember, make_network, make_request};
+use crate::{Replica, ReplicaConfig, sign_command};
+
+/// Half of the longest round trip between two regions.
+pub const LINK_DELAY: Duration = Duration::from_millis(155);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(500);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+/// As in the relay, which then tries another replica.
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(3);
+
+type Response = Result<registry_response::Body, Rejection>;
+
+struct Relay {
+    keys: RelayKeys,
+    disk: Arc<MemoryDisk>,
+    replica: Option<Arc<Replica>>,
+    clock_skew: Duration,
+}
+
+struct State {
+    relays: Vec<Relay>,
+    /// These relays reach each other and none of the rest.
+    isolated: BTreeSet<usize>,
+    clock_offset: Duration,
+    bulk_load_file: Option<PathBuf>,
+    /// The one chain that all replicas have published.
+    chain: BTreeMap<u64, Checkpoint>,
+    directory: Arc<Directory>,
+    calls: HashMap<u64, oneshot::Sender<Response>>,
+}
+
+/// Relays are named by index. The first five are the replicas of the network file.
+#[derive(Clone)]
+pub struct Cluster {
+    pub network: Arc<Network>,
+    pub operator_keys: RelayKeys,
+    start_time: Instant,
+    state: Arc<Mutex<State>>,
+    frames: mpsc::UnboundedSender<(Instant, RelayId, RelayId, wire::PeerFrame)>,
+}
+
+impl Cluster {
+    /// Starts nine relays, and waits until all replicas run.
+    pub async fn start() -> Self {
+        let cluster = Self::new(None);
+        (0..9).for_each(|index| cluster.start_relay(index));
+        cluster.wait_until_running(0..5).await;
+        cluster
+    }
+
+    /// Creates nine stopped relays.
+    pub fn new(bulk_load_file: Option<PathBuf>) -> Self {
+        let TestNetwork { network, relay_keys, operator_keys } = make_network(9);
+        let make_relay = |keys| Relay { keys, disk: Arc::default(), replica: None, clock_skew: Duration::ZERO };
+        let state = State {
+            relays: relay_keys.into_iter().map(make_relay).collect(),
+            isolated: BTreeSet::new(),
+            clock_offset: Duration::ZERO,
+            bulk_load_file,
+            chain: BTreeMap::new(),
+            directory: network.genesis.clone(),
+            calls: HashMap::new(),
+        };
+        let (frames, mut receiver) = mpsc::unbounded_channel();
+        let cluster =
+            Self { network, operator_keys, start_time: Instant::now(), state: Arc::new(Mutex::new(state)), frames };
+        let (courier, confirmer) = (cluster.clone(), cluster.clone());
+        tokio::spawn(async move {
+            while let Some((arrival_time, from, to, frame)) = receiver.recv().await {
+                sleep_until(arrival_time).await;
+                courier.deliver_frame(from, to, frame);
+            }
+        });
+        tokio::spawn(async move {
+            loop {
+                confirmer.send_confirmations();
+                sleep(CONFIRMATION_INTERVAL).await;
+            }
+        });
+        cluster
+    }
+
+    pub fn start_relay(&self, index: usize) {
+        let (keys, disk) = self.with_relay(index, |relay| (Arc::new(relay.keys.clone()), relay.disk.clone()));
+        let (own_id, cluster) = (keys.relay_id(), self.clone());
+        let config = ReplicaConfig {
+            network: self.network.clone(),
+            keys,
+            storage: Storage::new(disk.clone()).unwrap(),
+            clock: Arc::new(move || cluster.get_time() + cluster.with_relay(index, |relay| relay.clock_skew)),
+            bulk_load_file: self.state.lock().bulk_load_file.clone(),
+        };
+        let cluster = self.clone();
+        let send_frame = move |to, frame| {
+            // Killing a relay replaces its disk, and from then on the old process must not be heard.
+            if cluster.with_relay(index, |relay| Arc::ptr_eq(&relay.disk, &disk)) {
+                cluster.send_frame(own_id, to, frame);
+            }
+        };
+        let replica = Arc::new(Replica::start(config, Arc::new(send_frame)));
+        self.with_relay(index, |relay| relay.replica = Some(replica));
+        self.send_confirmations();
+    }
+
+    /// Cuts the relay's power.
+    pub fn kill_relay(&self, index: usize) {
+        self.replace_disk(index, self.copy_disk(index));
+    }
+
+    /// Stops the relay, and gives it another disk.
+    pub fn replace_disk(&self, index: usize, disk: MemoryDisk) {
+        drop(self.with_relay(index, |relay| {
+            relay.disk = Arc::new(disk);
+            relay.replica.take()
+        }));
+    }
+
+    /// Returns what a power cut would leave of the relay's disk.
+    pub fn copy_disk(&self, index: usize) -> MemoryDisk {
+        let disk = MemoryDisk::clone(&self.get_disk(index));
+        disk.lose_power(7);
+        disk
+    }
+
+    pub fn get_disk(&self, index: usize) -> Arc<MemoryDisk> {
+        self.with_relay(index, |relay| relay.disk.clone())
+    }
+
+    pub fn get_keys(&self, index: usize) -> RelayKeys {
+        self.with_relay(index, |relay| relay.keys.clone())
+    }
+
+    pub fn get_replica(&self, index: usize) -> Option<Arc<Replica>> {
+        self.with_relay(index, |relay| relay.replica.clone())
+    }
+
+    /// Replaces the partition. An empty `indices` heals it.
+    pub fn isolate_relays(&self, indices: impl IntoIterator<Item = usize>) {
+        self.state.lock().isolated = indices.into_iter().collect();
+    }
+
+    pub fn skew_clock(&self, index: usize, skew: Duration) {
+        self.with_relay(index, |relay| relay.clock_skew = skew);
+    }
+
+    /// Moves the network time forward, without running any timer.
+    pub fn advance_clock(&self, duration: Duration) {
+        self.state.lock().clock_offset += duration;
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        START_EPOCH.start_time() + self.start_time.elapsed() + self.state.lock().clock_offset
+    }
+
+    /// Returns every published checkpoint, and checks that none is missing.
+    pub fn get_chain(&self) -> Vec<Checkpoint> {
+        let chain: Vec<_> = self.state.lock().chain.values().cloned().collect();
+        let mut previous_hash = self.network.id.0;
+        for checkpoint in &chain {
+            assert_eq!(checkpoint.previous_hash, previous_hash, "the chain breaks at height {}", checkpoint.height);
+            previous_hash = checkpoint.hash;
+        }
+        chain
+    }
+
+    pub fn get_directory(&self) -> Arc<Directory> {
+        self.state.lock().directory.clone()
+    }
+
+    pub fn is_running(&self, index: usize) -> bool {
+        self.get_replica(index).is_some_and(|replica| replica.node.get().is_some_and(|node| node.get_raft().is_some()))
+    }
+
+    pub async fn wait_until(&self, description: &str, condition: impl Fn() -> bool) {
+        let deadline = Instant::now() + WAIT_TIMEOUT;
+        while !condition() {
+            assert!(Instant::now() < deadline, "timed out waiting until {description}");
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Waits until the replicas run and hold a signed checkpoint.
+    pub async fn wait_until_running(&self, indices: impl IntoIterator<Item = usize>) {
+        for index in indices {
+            let has_head = || self.get_replica(index).unwrap().node.get().unwrap().get_signed_height() > 0;
+            self.wait_until(&format!("replica {index} runs"), || self.is_running(index) && has_head()).await;
+        }
+    }
+
+    /// Returns the leader, and then the other replicas of the network file.
+    pub async fn find_leader(&self) -> (usize, Vec<usize>) {
+        let list_leaders = || {
+            Vec::from_iter((0..9).filter(|&index| self.get_replica(index).is_some_and(|replica| replica.is_leader())))
+        };
+        self.wait_until("there is one leader", || list_leaders().len() == 1).await;
+        let leader = list_leaders()[0];
+        (leader, (0..5).filter(|&index| index != leader).collect())
+    }
+
+    /// Makes one call, from the replica's own relay.
+    pub async fn call_replica(&self, index: usize, request: &wire::RegistryRequest) -> Response {
+        let (call_id, (sender, receiver)) = (rand::random(), oneshot::channel());
+        self.state.lock().calls.insert(call_id, sender);
+        let body = Some(registry_message::Body::Call(wire::RegistryCall { call_id, request: Some(request.clone()) }));
+        let replica = self.get_replica(index).ok_or(Rejection::new(RejectionCode::Unreachable, "the relay is down"))?;
+        replica.handle_message(replica.host.id, wire::RegistryMessage { body });
+        drop(replica);
+        let response = timeout(FAILOVER_TIMEOUT, receiver).await;
+        response.map_or(Err(Rejection::new(RejectionCode::Timeout, "no answer")), Result::unwrap)
+    }
+
+    /// Calls the relays in turn until one gives a final answer.
+    pub async fn call_registry(&self, request: &wire::RegistryRequest) -> Response {
+        let deadline = Instant::now() + WAIT_TIMEOUT;
+        for index in (0..9).cycle() {
+            match self.call_replica(index, request).await {
+                Err(rejection) if rejection.code.retry_class() == RetryClass::Same => {
+                    assert!(Instant::now() < deadline, "the registry gave no final answer: {rejection}");
+                }
+                response => return response,
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        unreachable!("the cycle is endless")
+    }
+
+    /// Registers the member, and checks its path against the signed root as a phone would.
+    pub async fn register_member(&self, member: &TestMember) {
+        let Ok(registry_response::Body::Registered(registered)) =
+            self.call_registry(&member.make_registration(&self.network)).await
+        else {
+            panic!("the registration was refused");
+        };
+        let checkpoint = self.get_directory().verify_checkpoint(&registered.checkpoint.unwrap()).unwrap();
+        let leaves: Vec<_> = registered.leaves.chunks(32).map(|leaf| TreeNode::from_bytes(leaf).unwrap()).collect();
+        let upper_path = UpperPath::from_bytes(&registered.upper_path).unwrap();
+        let bucket = Bucket::from_leaves(&leaves).unwrap();
+        let path = bucket.join_path(registered.leaf_index % BUCKET_LEAF_COUNT, &upper_path, checkpoint.root).unwrap();
+        assert_eq!(path.compute_root(member.get_commitment()), checkpoint.root);
+    }
+
+    /// Sends a withdrawal or a slashing.
+    pub async fn get_member_status(&self, request: &wire::RegistryRequest) -> wire::MemberStatus {
+        match self.call_registry(request).await.unwrap() {
+            registry_response::Body::MemberStatus(status) => status,
+            _ => panic!("expected a member status"),
+        }
+    }
+
+    pub async fn get_status(&self, index: usize) -> wire::RegistryStatus {
+        match self
+            .call_replica(index, &make_request(registry_request::Body::GetStatus(wire::GetStatus {})))
+            .await
+            .unwrap()
+        {
+            registry_response::Body::Status(status) => status,
+            _ => panic!("expected the registry's status"),
+        }
+    }
+
+    pub async fn run_command(&self, sequence: u64, action: Action) -> Result<(), Rejection> {
+        self.call_registry(&sign_command(&self.network, &self.operator_keys, sequence, action)).await.map(drop)
+    }
+
+    /// Waits until each of the replicas has exactly `member_count` members.
+    pub async fn expect_member_count(&self, indices: impl IntoIterator<Item = usize>, member_count: u64) {
+        for index in indices {
+            let has_count = || self.get_replica(index).unwrap().get_member_count() == Some(member_count);
+            self.wait_until(&format!("replica {index} has {member_count} members"), has_count).await;
+        }
+    }
+
+    fn with_relay<T>(&self, index: usize, access: impl FnOnce(&mut Relay) -> T) -> T {
+        access(&mut self.state.lock().relays[index])
+    }
+
+    fn send_frame(&self, from: RelayId, to: RelayId, frame: wire::PeerFrame) {
+        match frame.body {
+            Some(peer_frame::Body::Chain(message)) => self.handle_chain_message(message.body.unwrap()),
+            _ => drop(self.frames.send((Instant::now() + LINK_DELAY, from, to, frame))),
+        }
+    }
+
+    fn deliver_frame(&self, from: RelayId, to: RelayId, frame: wire::PeerFrame) {
+        let state = self.state.lock();
+        let [from_index, to_index] =
+            [from, to].map(|id| state.relays.iter().position(|relay| relay.keys.relay_id() == id).unwrap());
+        let is_connected = state.isolated.contains(&from_index) == state.isolated.contains(&to_index);
+        let replica = state.relays[to_index].replica.clone().filter(|_| is_connected);
+        drop(state);
+        if let (Some(replica), Some(peer_frame::Body::Registry(message))) = (replica, frame.body) {
+            replica.handle_message(from, message);
+        }
+    }
+
+    fn handle_chain_message(&self, message: chain_message::Body) {
+        let mut state = self.state.lock();
+        match message {
+            chain_message::Body::Update(update) => {
+                let signed = update.checkpoint.unwrap();
+                let height = wire::Checkpoint::decode(signed.checkpoint.clone()).unwrap().height;
+                if !update.directory.is_empty() && !state.chain.contains_key(&height) {
+                    state.directory = Arc::new(Directory::decode(&self.network, update.directory).unwrap());
+                }
+                let checkpoint = state.directory.verify_checkpoint(&signed).unwrap();
+                assert_eq!(checkpoint.delta_hash, hash_bytes(&update.delta));
+                // A second checkpoint at one height is kept under another key, where `get_chain` finds it.
+                let is_fork = state.chain.get(&height).is_some_and(|known| known.hash != checkpoint.hash);
+                state.chain.insert(if is_fork { u64::MAX } else { height }, checkpoint);
+            }
+            chain_message::Body::Reply(wire::RegistryReply { call_id, response }) => {
+                let response = match response.unwrap().body.unwrap() {
+                    registry_response::Body::Refusal(refusal) => Err(refusal.into()),
+                    body => Ok(body),
+                };
+                state.calls.remove(&call_id).unwrap().send(response).ok();
+            }
+            _ => {}
+        }
+    }
+
+    /// Each running relay on the main side has the whole chain, as if its peers had passed it on at once.
+    fn send_confirmations(&self) {
+        let state = self.state.lock();
+        let (height, directory) = (state.chain.len() as u64, state.directory.clone());
+        let relays = state.relays.iter().enumerate().filter(|(index, _)| !state.isolated.contains(index));
+        let replicas: Vec<_> = relays.filter_map(|(_, relay)| relay.replica.clone()).collect();
+        drop(state);
+        for replica in &replicas {
+            let send_body = |from, body| replica.handle_message(from, wire::RegistryMessage { body: Some(body) });
+            if replica.host.directory.borrow().hash() != directory.hash() {
+                send_body(replica.host.id, registry_message::Body::Directory(directory.encoded().clone()));
+            }
+            replicas.iter().for_each(|other| send_body(other.host.id, registry_message::Body::ConfirmedHeight(height)));
+        }
+    }
+}

@@ -1,0 +1,238 @@
+use std::time::Duration;
+
+use rand::rngs::ChaCha20Rng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use selkie_protocol::RejectionCode;
+use selkie_storage::{DiskFault, MemoryDisk};
+use tokio::time::{Instant, sleep};
+
+use super::cluster::Cluster;
+use crate::testing::TestMember;
+
+/// Longer than every delay in recovery and elections.
+const SETTLE_TIME: Duration = Duration::from_secs(15);
+
+/// Saves a snapshot on each of the replicas, and purges the log that it covers.
+async fn compact_logs(cluster: &Cluster, indices: &[usize]) {
+    for &index in indices {
+        let node = cluster.get_replica(index).unwrap().node.get().unwrap().clone();
+        let (applied, raft) = (node.machine.applied.borrow().clone(), node.get_raft().unwrap());
+        let last_log_id = applied.meta.last_log_id;
+        node.machine.snapshots.save_snapshot(applied.registry, applied.meta).await.unwrap();
+        raft.trigger().snapshot().await.unwrap();
+        raft.wait(None).metrics(|metrics| metrics.snapshot == last_log_id, "snapshot").await.unwrap();
+        raft.trigger().purge_log(last_log_id.unwrap().index).await.unwrap();
+        cluster.wait_until("the log is purged", || node.log.read_log().purged == last_log_id).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn registration_is_published_within_five_seconds_whenever_the_leader_crashes() {
+    for crash_delay_ms in (0..2400).step_by(400) {
+        let cluster = Cluster::start().await;
+        let (leader, followers) = cluster.find_leader().await;
+        cluster.register_member(&TestMember::new(1)).await;
+        let (start_time, request) = (Instant::now(), TestMember::new(2).make_registration(&cluster.network));
+        let crash_leader = async {
+            sleep(Duration::from_millis(crash_delay_ms)).await;
+            cluster.kill_relay(leader);
+        };
+        let register_member = async {
+            for &follower in followers.iter().cycle().take(20) {
+                if cluster.call_replica(follower, &request).await.is_ok() {
+                    break;
+                }
+            }
+            start_time.elapsed()
+        };
+        let ((), elapsed) = tokio::join!(crash_leader, register_member);
+        assert!(elapsed < Duration::from_secs(5), "took {elapsed:?} with a crash after {crash_delay_ms} ms");
+        (0..9).for_each(|index| cluster.kill_relay(index));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn power_cut_loses_nothing_and_an_expired_lease_is_renewed() {
+    let cluster = Cluster::start().await;
+    cluster.register_member(&TestMember::new(1)).await;
+    let (leader, _) = cluster.find_leader().await;
+    assert!(cluster.call_replica(leader, &TestMember::new(1).make_slashing(&cluster.network)).await.is_ok());
+    // The slashing's checkpoint is now being committed, and is not yet signed.
+    sleep(Duration::from_millis(320)).await;
+    (0..9).for_each(|index| cluster.kill_relay(index));
+    assert!(cluster.get_chain().iter().all(|checkpoint| checkpoint.slashed_secrets.is_empty()));
+
+    cluster.advance_clock(Duration::from_secs(7200));
+    (0..9).for_each(|index| cluster.start_relay(index));
+    let is_leased = || cluster.get_chain().last().unwrap().lease_end_epoch > cluster.get_time().epoch();
+    cluster.wait_until("the lease is renewed", is_leased).await;
+    assert_eq!(cluster.get_chain().iter().map(|checkpoint| checkpoint.slashed_secrets.len()).sum::<usize>(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn registry_resumes_with_one_replica_gone_and_two_restarted() {
+    let cluster = Cluster::start().await;
+    let (leader, followers) = cluster.find_leader().await;
+    cluster.isolate_relays(followers[2..].to_vec());
+    cluster.register_member(&TestMember::new(1)).await;
+    [leader, followers[0], followers[1]].into_iter().for_each(|index| cluster.kill_relay(index));
+    cluster.isolate_relays([]);
+    followers[..2].iter().for_each(|&index| cluster.start_relay(index));
+
+    cluster.register_member(&TestMember::new(2)).await;
+    cluster.expect_member_count(followers, 2).await;
+    cluster.get_chain();
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_and_empty_disks_do_not_form_a_majority_without_the_entry() {
+    for is_wiped in [true, false] {
+        let cluster = Cluster::start().await;
+        let (leader, followers) = cluster.find_leader().await;
+        let old_disk = if is_wiped { MemoryDisk::new() } else { cluster.copy_disk(followers[0]) };
+        cluster.isolate_relays(followers[2..].to_vec());
+        cluster.register_member(&TestMember::new(1)).await;
+
+        // The three replicas that can reach each other now all lack the registration.
+        cluster.isolate_relays([followers[0], followers[2], followers[3]]);
+        cluster.replace_disk(followers[0], old_disk);
+        cluster.start_relay(followers[0]);
+        sleep(SETTLE_TIME).await;
+        assert!(!cluster.is_running(followers[0]));
+
+        cluster.kill_relay(leader);
+        cluster.isolate_relays([]);
+        cluster.register_member(&TestMember::new(2)).await;
+        cluster.expect_member_count(followers, 2).await;
+        cluster.get_chain();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_all_lost_published_checkpoints_do_not_fork_the_chain() {
+    let cluster = Cluster::start().await;
+    let old_disks: Vec<_> = (0..5).map(|index| cluster.copy_disk(index)).collect();
+    cluster.register_member(&TestMember::new(1)).await;
+    old_disks.into_iter().enumerate().for_each(|(index, disk)| cluster.replace_disk(index, disk));
+    (0..5).for_each(|index| cluster.start_relay(index));
+    sleep(SETTLE_TIME).await;
+    assert!((0..5).all(|index| !cluster.is_running(index)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn wiped_and_lagging_replicas_catch_up_from_a_snapshot() {
+    let cluster = Cluster::start().await;
+    let (leader, followers) = cluster.find_leader().await;
+    let (wiped, lagging, offender) = (followers[0], followers[1], TestMember::new(1));
+    cluster.isolate_relays([lagging]);
+    cluster.register_member(&offender).await;
+    cluster.get_member_status(&offender.make_slashing(&cluster.network)).await;
+    cluster.register_member(&TestMember::new(2)).await;
+    compact_logs(&cluster, &[leader, followers[2], followers[3]]).await;
+    cluster.replace_disk(wiped, MemoryDisk::new());
+    cluster.start_relay(wiped);
+    cluster.isolate_relays([]);
+    cluster.expect_member_count([wiped, lagging], 1).await;
+
+    (0..5).for_each(|index| cluster.kill_relay(index));
+    (0..5).for_each(|index| cluster.start_relay(index));
+    cluster.wait_until_running(0..5).await;
+    for index in [wiped, lagging] {
+        let response = cluster.call_replica(index, &offender.make_registration(&cluster.network)).await;
+        assert_eq!(response.err().unwrap().code, RejectionCode::CommitmentUsed);
+    }
+    cluster.register_member(&TestMember::new(3)).await;
+    cluster.get_chain();
+}
+
+#[tokio::test(start_paused = true)]
+async fn failing_disks_acknowledge_nothing_and_recover_without_a_restart() {
+    for fault in [DiskFault::Full, DiskFault::SyncFails] {
+        let cluster = Cluster::start().await;
+        let (leader, followers) = cluster.find_leader().await;
+        [leader, followers[0]].into_iter().for_each(|index| cluster.get_disk(index).set_fault(Some(fault)));
+        cluster.register_member(&TestMember::new(1)).await;
+
+        cluster.get_disk(followers[1]).set_fault(Some(fault));
+        for index in 0..5 {
+            assert!(
+                cluster.call_replica(index, &TestMember::new(2).make_registration(&cluster.network)).await.is_err()
+            );
+        }
+        (0..5).for_each(|index| cluster.get_disk(index).set_fault(None));
+        cluster.register_member(&TestMember::new(2)).await;
+        cluster.expect_member_count(0..5, 2).await;
+        cluster.get_chain();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn minority_refuses_explicitly_while_the_majority_continues() {
+    let cluster = Cluster::start().await;
+    let (leader, followers) = cluster.find_leader().await;
+    cluster.isolate_relays([leader, followers[0]]);
+    cluster.register_member(&TestMember::new(1)).await;
+    sleep(SETTLE_TIME).await;
+    let response = cluster.call_replica(leader, &TestMember::new(2).make_registration(&cluster.network)).await;
+    assert_eq!(response.err().unwrap().code, RejectionCode::NoQuorum);
+    assert_eq!(cluster.get_status(leader).await.leader_id, None);
+    cluster.isolate_relays([]);
+    cluster.expect_member_count(0..5, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_with_a_fast_clock_does_not_move_checkpoint_times() {
+    let cluster = Cluster::start().await;
+    cluster.skew_clock(cluster.find_leader().await.0, Duration::from_secs(3600));
+    sleep(Duration::from_secs(1)).await;
+    cluster.register_member(&TestMember::new(1)).await;
+    assert!(cluster.get_chain().iter().all(|checkpoint| checkpoint.time <= cluster.get_time()));
+}
+
+/// Hits two random replicas at a time with a random fault, while members register without pause.
+async fn run_random_faults(seed: u64) {
+    let (cluster, rng) = (Cluster::start().await, &mut ChaCha20Rng::seed_from_u64(seed));
+    let old_disks: Vec<_> = (0..5).map(|index| cluster.copy_disk(index)).collect();
+    let inject_faults = async {
+        for _ in 0..6 {
+            let mut indices = [0, 1, 2, 3, 4];
+            indices.shuffle(rng);
+            for &index in &indices[..2] {
+                match rng.random_range(0..5) {
+                    0 => cluster.kill_relay(index),
+                    1 => cluster.replace_disk(index, MemoryDisk::new()),
+                    2 => cluster.replace_disk(index, old_disks[index].clone()),
+                    3 => cluster.get_disk(index).set_fault(Some(DiskFault::Full)),
+                    _ => cluster.isolate_relays([index]),
+                }
+                sleep(Duration::from_millis(rng.random_range(0..2500))).await;
+            }
+            cluster.isolate_relays([]);
+            (0..5).for_each(|index| cluster.get_disk(index).set_fault(None));
+            (0..5).filter(|&index| cluster.get_replica(index).is_none()).for_each(|index| cluster.start_relay(index));
+            cluster.wait_until_running(0..5).await;
+        }
+    };
+    let mut members = Vec::new();
+    let register_members = async {
+        loop {
+            members.push(TestMember::new(members.len() as u64));
+            cluster.register_member(&members[members.len() - 1]).await;
+        }
+    };
+    tokio::select! { () = inject_faults => {}, () = register_members => {} }
+    cluster.register_member(&members[members.len() - 1]).await;
+    cluster.expect_member_count(0..5, members.len() as u64).await;
+    cluster.get_chain();
+    (0..9).for_each(|index| cluster.kill_relay(index));
+}
+
+/// `REGISTRY_SEEDS=N` runs more seeds.
+#[tokio::test(start_paused = true)]
+async fn random_faults_lose_no_registration_and_fork_no_checkpoint() {
+    for seed in 0..std::env::var("REGISTRY_SEEDS").map_or(8, |count| count.parse().unwrap()) {
+        println!("seed {seed}");
+        run_random_faults(seed).await;
+    }
+}

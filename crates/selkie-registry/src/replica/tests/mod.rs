@@ -1,0 +1,6 @@
+//! Five replicas and their relays in one process. Durations are virtual, so no test depends on the machine's speed.
+
+mod cluster;
+mod faults;
+mod membership;
+mod operator;

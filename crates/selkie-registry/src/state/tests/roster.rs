@@ -1,0 +1,117 @@
+use std::time::Duration;
+
+use selkie_protocol::wire::{self, operator_command::Action};
+use selkie_protocol::{Epoch, RejectionCode, RelayKeys, sign_handover};
+
+use super::Fixture;
+use crate::sign_command;
+use crate::state::Outcome;
+use crate::testing::{encode_public_key, make_new_relay};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+impl Fixture {
+    fn sign_next_command(&self, keys: &RelayKeys, action: Action) -> wire::RegistryRequest {
+        sign_command(&self.network, keys, self.registry.get_command_sequence() + 1, action)
+    }
+
+    fn run_command(&mut self, action: Action) -> Result<(), RejectionCode> {
+        self.apply_request(&self.sign_next_command(&self.keys.operator_keys, action)).map(drop)
+    }
+
+    fn make_removal(&self, index: usize) -> Action {
+        Action::RemoveRelay(encode_public_key(&self.keys.relay_keys[index]))
+    }
+
+    fn count_relays(&self, epoch: Epoch) -> usize {
+        self.registry.get_directory().get_roster(epoch).unwrap().relays().len()
+    }
+}
+
+#[test]
+fn roster_changes_start_after_the_lease_already_signed() {
+    let mut fixture = Fixture::new(9);
+    let join_epoch = fixture.registry.get_lease_end_epoch();
+    fixture.run_command(Action::AdmitRelay(make_new_relay(1).1)).unwrap();
+    assert!(fixture.cut_after(MINUTE).has_new_directory);
+    fixture.run_command(fixture.make_removal(8)).unwrap();
+    fixture.cut_after(MINUTE);
+    fixture.reload_snapshot();
+    assert_eq!(
+        [join_epoch.previous(), join_epoch, join_epoch.next()].map(|epoch| fixture.count_relays(epoch)),
+        [9, 10, 9]
+    );
+}
+
+#[test]
+fn commands_need_the_operator_key_and_cannot_be_replayed() {
+    let (mut fixture, (relay_keys, entry)) = (Fixture::new(9), make_new_relay(1));
+    let admission = Action::AdmitRelay(entry);
+    fixture.expect_refusal(&fixture.sign_next_command(&relay_keys, admission.clone()), RejectionCode::Unauthorized);
+    let command = fixture.sign_next_command(&fixture.keys.operator_keys, admission);
+    fixture.expect_outcome(&command, Outcome::Done);
+    fixture.expect_outcome(&command, Outcome::Done);
+    assert_eq!(fixture.registry.get_command_sequence(), 1);
+
+    fixture
+        .expect_refusal(&fixture.sign_next_command(&relay_keys, fixture.make_removal(8)), RejectionCode::Unauthorized);
+    let departure = fixture.sign_next_command(&relay_keys, Action::RemoveRelay(encode_public_key(&relay_keys)));
+    fixture.expect_outcome(&departure, Outcome::Done);
+    fixture.expect_refusal(&command, RejectionCode::Conflict);
+    assert_eq!(fixture.count_relays(fixture.registry.get_lease_end_epoch()), 9);
+}
+
+#[test]
+fn replicas_and_the_last_five_relays_stay() {
+    let mut fixture = Fixture::new(6);
+    assert_eq!(fixture.run_command(fixture.make_removal(0)), Err(RejectionCode::Conflict));
+    assert!(!fixture.registry.can_drop_relay(fixture.keys.relay_keys[0].relay_id()));
+
+    let mut file = fixture.network.file.clone();
+    file.relays[3..].iter_mut().for_each(|relay| relay.is_replica = false);
+    let mut registry = crate::state::Registry::new(selkie_protocol::Network::new(file).unwrap().into());
+    assert!(registry.drop_relay(fixture.keys.relay_keys[5].relay_id()).is_ok());
+    assert!(registry.drop_relay(fixture.keys.relay_keys[4].relay_id()).is_err());
+}
+
+#[test]
+fn relay_can_move_but_a_leased_removal_is_final_until_its_messages_expire() {
+    let mut fixture = Fixture::new(9);
+    let entry = fixture.network.file.relays[8].to_wire().unwrap();
+    let relay_id = fixture.keys.relay_keys[8].relay_id();
+    fixture
+        .run_command(Action::AdmitRelay(wire::RelayEntry { address: "moved.invalid:1".into(), ..entry.clone() }))
+        .unwrap();
+    assert_eq!(fixture.registry.get_directory().get_relay(relay_id).unwrap().address, "moved.invalid:1");
+    assert_eq!(fixture.count_relays(fixture.now.epoch()), 9);
+    let in_other_region = Action::AdmitRelay(wire::RelayEntry { region: "other".into(), ..entry.clone() });
+    assert_eq!(fixture.run_command(in_other_region), Err(RejectionCode::Conflict));
+
+    fixture.run_command(fixture.make_removal(8)).unwrap();
+    fixture.cut_after(fixture.network.parameters().retention());
+    assert_eq!(fixture.run_command(Action::AdmitRelay(entry.clone())), Err(RejectionCode::Conflict));
+    fixture.cut_after(fixture.network.parameters().lease() * 2);
+    assert!(fixture.registry.get_directory().get_relay(relay_id).is_none());
+    fixture.run_command(Action::AdmitRelay(entry)).unwrap();
+}
+
+#[test]
+fn handover_needs_the_operator_and_a_majority() {
+    let mut fixture = Fixture::new(9);
+    let public_keys: Vec<_> = [5, 1, 2, 3, 4].map(|index| encode_public_key(&fixture.keys.relay_keys[index])).into();
+    let sign = |(signer_index, keys)| wire::ReplicaSignature {
+        signer_index,
+        signature: sign_handover(keys, &fixture.network.id, 1, &public_keys),
+    };
+    let signatures: Vec<_> = (0..3).zip(&fixture.keys.relay_keys).map(sign).collect();
+    let make_handover =
+        |count| wire::ReplicaHandover { public_keys: public_keys.clone(), signatures: signatures[..count].to_vec() };
+    assert!(fixture.registry.apply_handover(make_handover(3)).is_err());
+
+    let old_public_key = encode_public_key(&fixture.keys.relay_keys[0]);
+    let replacement = wire::ReplaceReplica { old_public_key, new_public_key: public_keys[0].clone() };
+    fixture.run_command(Action::ReplaceReplica(replacement)).unwrap();
+    assert!(fixture.registry.clone().apply_handover(make_handover(2)).is_err());
+    fixture.registry.apply_handover(make_handover(3)).unwrap();
+    assert_eq!(fixture.cut_after(MINUTE).checkpoint.replica_set_version, 1);
+}
