@@ -1,7 +1,6 @@
 //! One attempt to complete one group of a sealed epoch, by merging its other stores one at a time, nearest first.
 
 use std::collections::{HashSet, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::wire::{self, Coverage, store_request};
@@ -10,11 +9,7 @@ use selkie_protocol::{MessageId, RelayId};
 use super::archive::{IncompleteGroup, SealedEpoch};
 use super::completeness::Tally;
 use super::entry::{Entry, MAX_FETCH_ENTRIES, MAX_PAGE_ENTRIES};
-use crate::peers::Peers;
 
-/// A source is abandoned once its responses have taken this long in total, so that a liar cannot stall the merge.
-/// What it has supplied stays, and a later attempt continues from there.
-const MAX_SOURCE_TIME: Duration = Duration::from_secs(15);
 /// Listing pauses for fetching at this many missing entries: 4 MiB.
 const MAX_MISSING_ENTRIES: usize = 1 << 17;
 
@@ -27,7 +22,6 @@ struct Transfer {
     next_entry: Option<Bytes>,
     missing: VecDeque<Entry>,
     is_fetching: bool,
-    elapsed_time: Duration,
 }
 
 pub(super) struct GroupMerge {
@@ -46,13 +40,13 @@ pub(super) struct GroupMerge {
 }
 
 impl GroupMerge {
-    pub fn new(sealed: &SealedEpoch, group: IncompleteGroup, peers: &Peers) -> Self {
+    /// `rank_source` orders the other stores, given each one's id and whether it is a custodian.
+    pub fn new<K: Ord>(sealed: &SealedEpoch, group: IncompleteGroup, rank_source: impl Fn(RelayId, bool) -> K) -> Self {
         let members: Vec<_> = sealed.list_members(group.position).collect();
         let custodians = sealed.list_custodians(group.position);
-        // Departed members come first: if one still answers, it is merged before the custodians alone can decide.
         let mut candidates: Vec<_> = members.iter().chain(&custodians).copied().collect();
         candidates.retain(|&id| id != sealed.store_id);
-        candidates.sort_by_key(|&id| std::cmp::Reverse((custodians.contains(&id), peers.get_round_trip(id), id)));
+        candidates.sort_by_key(|&id| std::cmp::Reverse((rank_source(id, custodians.contains(&id)), id)));
         candidates.dedup();
         let mut tally = Tally::default();
         tally.add_store(group.coverage, members.contains(&sealed.store_id), true);
@@ -79,9 +73,10 @@ impl GroupMerge {
     }
 
     /// Returns the next request and its recipient, unless the merge has to wait or `is_busy` holds for the recipient.
+    /// Stores for which `is_usable` does not hold are abandoned.
     pub fn poll_request(
         &mut self,
-        peers: &Peers,
+        is_usable: impl Fn(RelayId) -> bool,
         is_busy: impl Fn(RelayId) -> bool,
     ) -> Option<(RelayId, store_request::Body)> {
         if self.is_waiting || self.is_complete() {
@@ -92,7 +87,7 @@ impl GroupMerge {
                 self.transfer = Some(Transfer::new(self.candidates.pop()?));
             }
             let transfer = self.transfer.as_mut()?;
-            if !peers.is_reachable(transfer.source) || transfer.elapsed_time >= MAX_SOURCE_TIME {
+            if !is_usable(transfer.source) {
                 self.abandon_source();
             } else if is_busy(transfer.source) {
                 return None;
@@ -101,11 +96,6 @@ impl GroupMerge {
                 return Some((transfer.source, transfer.make_request(self.position, &self.digest)));
             }
         }
-    }
-
-    /// Charges the source for the time that its response took.
-    pub fn add_response_time(&mut self, response_time: Duration) {
-        self.transfer.iter_mut().for_each(|transfer| transfer.elapsed_time += response_time);
     }
 
     /// Takes a page of the source's listing.
@@ -169,7 +159,6 @@ impl Transfer {
             next_entry: Some(Bytes::new()),
             missing: VecDeque::new(),
             is_fetching: false,
-            elapsed_time: Duration::ZERO,
         }
     }
 

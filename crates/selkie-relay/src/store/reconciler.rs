@@ -23,6 +23,9 @@ const MAX_JOBS: usize = 3;
 /// Merging starts this long after the seal, by when the other stores have written their indexes.
 const MERGE_DELAY: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A job stops using a store whose responses have taken this long in total, so that a liar cannot stall it. What the
+/// store has supplied stays, and a later attempt continues from there.
+const MAX_SOURCE_TIME: Duration = Duration::from_secs(10);
 
 struct Job {
     sealed: SealedEpoch,
@@ -30,6 +33,8 @@ struct Job {
     merges: BTreeMap<u32, GroupMerge>,
     stored_ids: HashSet<MessageId>,
     has_copied: bool,
+    /// How long each store's responses have taken.
+    source_times: BTreeMap<RelayId, Duration>,
     /// What the merges have left undone, once they have ended.
     outcome: Outcome,
 }
@@ -54,6 +59,8 @@ pub(super) struct Reconciler {
     /// At most one for each peer, so that bulk transfers never queue ahead of votes.
     requests: BTreeMap<RelayId, Request>,
     request_count: u64,
+    /// The uptime at which each store last used up its time in a job. Later jobs try those stores last.
+    slow_times: BTreeMap<RelayId, Duration>,
     /// Epochs whose index must be rebuilt. Each stays here until that has succeeded.
     damaged_epochs: BTreeSet<Epoch>,
     /// Separate from the relay's, whose recent signatures old messages would evict.
@@ -91,6 +98,7 @@ impl Reconciler {
                 merges: BTreeMap::new(),
                 stored_ids: HashSet::new(),
                 has_copied: false,
+                source_times: BTreeMap::new(),
                 outcome: Outcome::default(),
             };
             self.jobs.insert(epoch, job);
@@ -108,9 +116,10 @@ impl Reconciler {
         let Some(job) = self.jobs.get_mut(&epoch).filter(|_| !backlog.groups.is_empty()) else {
             return self.finish_job(context, epoch, true);
         };
+        // Departed members come first: if one still answers, it is merged before the custodians alone can decide.
+        let rank_source = |id, is_custodian| (self.slow_times.get(&id), is_custodian, context.peers.get_round_trip(id));
         let groups = backlog.groups.into_iter();
-        job.merges =
-            groups.map(|group| (group.position, GroupMerge::new(&job.sealed, group, &context.peers))).collect();
+        job.merges = groups.map(|group| (group.position, GroupMerge::new(&job.sealed, group, rank_source))).collect();
         job.stored_ids = backlog.stored_ids;
     }
 
@@ -122,8 +131,10 @@ impl Reconciler {
                 continue;
             }
             for (&position, merge) in &mut job.merges {
+                let has_time = |peer| job.source_times.get(&peer).is_none_or(|&time| time < MAX_SOURCE_TIME);
+                let is_usable = |peer| context.peers.is_reachable(peer) && has_time(peer);
                 let is_busy = |peer| self.requests.contains_key(&peer);
-                let Some((peer, body)) = merge.poll_request(&context.peers, is_busy) else { continue };
+                let Some((peer, body)) = merge.poll_request(is_usable, is_busy) else { continue };
                 self.request_count += 1;
                 let request_id = self.request_count;
                 self.requests.insert(peer, Request { request_id, epoch, position, send_time: context.uptime });
@@ -141,9 +152,9 @@ impl Reconciler {
         let is_answered = |_: &RelayId, request: &mut Request| request.request_id == response.request_id;
         let Some((_, request)) = self.requests.extract_if(peer..=peer, is_answered).next() else { return };
         let Request { epoch, position, send_time, .. } = request;
+        self.charge_source(context.uptime, epoch, peer, context.uptime - send_time);
         let Some(job) = self.jobs.get_mut(&epoch) else { return };
         let Some(merge) = job.merges.get_mut(&position) else { return };
-        merge.add_response_time(context.uptime - send_time);
         match response.body {
             Some(store_response::Body::GroupPage(page)) => merge.handle_page(&job.sealed, page, &job.stored_ids),
             Some(store_response::Body::Messages(wire::Push { messages })) => {
@@ -155,6 +166,15 @@ impl Reconciler {
                 });
             }
             _ => merge.abandon_source(),
+        }
+    }
+
+    fn charge_source(&mut self, uptime: Duration, epoch: Epoch, source: RelayId, duration: Duration) {
+        let Some(job) = self.jobs.get_mut(&epoch) else { return };
+        let source_time = job.source_times.entry(source).or_default();
+        *source_time += duration;
+        if *source_time >= MAX_SOURCE_TIME {
+            self.slow_times.insert(source, uptime);
         }
     }
 
@@ -171,8 +191,12 @@ impl Reconciler {
 
     /// Ends the epoch's job, and schedules a retry unless every group is complete on disk.
     pub fn finish_job(&mut self, context: &Context, epoch: Epoch, has_succeeded: bool) {
-        let Some(Job { outcome, .. }) = self.jobs.remove(&epoch) else { return };
-        if outcome.needs_retry || !has_succeeded {
+        let Some(Job { outcome, has_copied, .. }) = self.jobs.remove(&epoch) else { return };
+        let needs_retry = outcome.needs_retry || !has_succeeded;
+        if has_copied || !needs_retry {
+            self.schedule.reset_delay(epoch);
+        }
+        if needs_retry {
             self.schedule.delay_epoch(context, epoch, outcome.failed_sources);
         }
     }
@@ -194,7 +218,8 @@ impl Reconciler {
         let is_expired = |&peer: &RelayId, request: &mut Request| {
             Some(peer) == unreachable_peer || uptime >= request.send_time + REQUEST_TIMEOUT
         };
-        for (_, request) in self.requests.extract_if(.., is_expired) {
+        for (peer, request) in self.requests.extract_if(.., is_expired).collect::<Vec<_>>() {
+            self.charge_source(uptime, request.epoch, peer, MAX_SOURCE_TIME);
             let merge = self.jobs.get_mut(&request.epoch).and_then(|job| job.merges.get_mut(&request.position));
             merge.into_iter().for_each(GroupMerge::abandon_source);
         }
