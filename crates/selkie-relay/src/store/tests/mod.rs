@@ -1,1 +1,10 @@
+//! Tests of the store and fanout roles, on whole relays with in-memory disks and links.
+
+mod cluster;
+mod delivery;
+mod formats;
 mod model;
+mod phone;
+mod reads;
+mod repair;
+mod writes;

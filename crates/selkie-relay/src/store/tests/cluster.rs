@@ -1,0 +1,368 @@
+//! Relays joined by in-memory links under a simulated clock. The test itself plays the coordinator and the proxy.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use prost::Message;
+use selkie_protocol::testing::TestNetwork;
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::wire::{self, chain_message, write_result};
+use selkie_protocol::{
+    CertifiedMessage, Directory, Envelope, Epoch, MessageId, RejectionCode, RelayId, RelayKeys, SignatureChecker, Tag,
+    Timestamp, get_size_class, hash_bytes,
+};
+use selkie_rln::{Nullifier, Proof, PublicInputs, UpperTree};
+use selkie_storage::{MemoryDisk, Storage};
+
+use crate::{
+    Action, Event, Now, ProofVerifier, Relay, RelaySetup, Services, TICK_INTERVAL, Task, scan_stored_messages,
+};
+
+/// The relays start 20 s before this epoch, so they are intact for it.
+pub const EPOCH: Epoch = Epoch(1000);
+/// The test's own id on the links.
+pub const TESTER: RelayId = RelayId(0);
+pub const TAG: [u8; 16] = [7; 16];
+/// How long a task takes, its fsync included.
+pub const TASK_TIME: Duration = Duration::from_millis(4);
+
+/// Edits or drops (by returning false) a frame from the first relay to the second.
+type FrameFilter = Box<dyn FnMut(RelayId, RelayId, &mut Body) -> bool>;
+
+struct NoVerifier;
+
+impl ProofVerifier for NoVerifier {
+    fn verify_proofs(&self, _batch: &[(PublicInputs, Proof)]) -> Vec<bool> {
+        unreachable!("the tests send certified messages, which have no proof")
+    }
+}
+
+enum Input {
+    Frame(RelayId, Box<Body>),
+    Task(Task),
+}
+
+pub struct Cluster {
+    pub network: TestNetwork,
+    pub directory: Directory,
+    pub disks: BTreeMap<RelayId, Arc<MemoryDisk>>,
+    pub disk_budget_bytes: u64,
+    pub filter: FrameFilter,
+    /// What the relays have sent to the tester, with the sender and the time.
+    pub received: Vec<(RelayId, Timestamp, Body)>,
+    running: BTreeMap<RelayId, (Relay, Services)>,
+    /// Relays that keep their links but exchange no frames with the others until the partition heals.
+    partitioned: BTreeSet<RelayId>,
+    held_frames: Vec<(RelayId, RelayId, Box<Body>)>,
+    /// By due time and sequence number.
+    inputs: BTreeMap<(Timestamp, u64), (RelayId, Input)>,
+    sequence: u64,
+    now: Timestamp,
+}
+
+/// The default scenario has nine relays.
+pub struct ClusterPlan {
+    pub relay_count: usize,
+    pub retention_s: u32,
+    /// Indices in the group of [`TAG`], each with the epoch at which that relay leaves.
+    pub departures: Vec<(usize, Epoch)>,
+}
+
+impl Default for ClusterPlan {
+    fn default() -> Self {
+        Self { relay_count: 9, retention_s: 86_400, departures: Vec::new() }
+    }
+}
+
+impl Cluster {
+    /// Starts the default scenario and runs it until [`EPOCH`] begins.
+    pub fn start() -> Self {
+        Self::start_with(ClusterPlan::default())
+    }
+
+    pub fn start_with(plan: ClusterPlan) -> Self {
+        let network = TestNetwork::with_edit(plan.relay_count, |file| {
+            (file.first_epoch, file.parameters.retention_s) = (EPOCH.0 - 1, plan.retention_s);
+        });
+        let stores: Vec<_> = network.roster().get_stores(Tag::from(TAG).prefix()).ids().collect();
+        let relays = network.network.genesis.relays().map(|relay| {
+            let departure = plan.departures.iter().find(|&&(index, _)| stores[index] == relay.id);
+            wire::RelayEntry { end_epoch: departure.map(|(_, epoch)| epoch.0), ..relay.to_wire() }
+        });
+        let directory = wire::Directory { relays: relays.collect(), handovers: Vec::new() }.encode_to_vec();
+        let mut cluster = Self {
+            directory: Directory::decode(&network.network, directory.into()).unwrap(),
+            disks: network.relay_keys.iter().map(|keys| (keys.relay_id(), Arc::default())).collect(),
+            network,
+            disk_budget_bytes: u64::MAX,
+            filter: Box::new(|_, _, _| true),
+            received: Vec::new(),
+            running: BTreeMap::new(),
+            partitioned: BTreeSet::new(),
+            held_frames: Vec::new(),
+            inputs: BTreeMap::new(),
+            sequence: 0,
+            now: EPOCH.start_time() - Duration::from_secs(20),
+        };
+        cluster.list_relays().into_iter().for_each(|relay_id| cluster.start_relay(relay_id));
+        cluster.run_until(EPOCH.start_time());
+        cluster
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        self.now
+    }
+
+    /// A number that no earlier call has returned.
+    pub fn draw_number(&mut self) -> u64 {
+        self.sequence += 1;
+        self.sequence
+    }
+
+    pub fn list_relays(&self) -> Vec<RelayId> {
+        self.disks.keys().copied().collect()
+    }
+
+    /// The stores of [`TAG`] in group order.
+    pub fn list_stores(&self) -> Vec<RelayId> {
+        self.network.roster().get_stores(Tag::from(TAG).prefix()).ids().collect()
+    }
+
+    /// A relay that is no store of [`TAG`], and the stores by their distance from it.
+    pub fn select_fanout(&self) -> (RelayId, Vec<RelayId>) {
+        let mut stores = self.list_stores();
+        let fanout = self.list_relays().into_iter().find(|relay_id| !stores.contains(relay_id)).unwrap();
+        stores.sort_by_key(|&store| self.get_latency(fanout, store));
+        (fanout, stores)
+    }
+
+    /// Latencies are between 5 and 50 ms. Those from one relay to the others all differ.
+    pub fn get_latency(&self, from: RelayId, to: RelayId) -> Duration {
+        let get_index = |relay_id| self.disks.keys().position(|&other| other == relay_id);
+        let index_sum = get_index(from).zip(get_index(to)).map(|(from, to)| 1 + (from + to) % self.disks.len());
+        Duration::from_millis(index_sum.map_or(0, |sum| 45 * sum / self.disks.len()) as u64)
+    }
+
+    pub fn start_relay(&mut self, relay_id: RelayId) {
+        let keys = RelayKeys::from_seed(self.network.get_keys(relay_id).expose_seed());
+        let setup = RelaySetup {
+            network: self.network.network.clone(),
+            keys: Arc::new(keys),
+            random_seed: hash_bytes(&self.draw_number().to_le_bytes()),
+            verifier_threads: 1,
+            max_member_connections: 1,
+        };
+        let storage = self.open_storage(relay_id).with_budget(self.disk_budget_bytes);
+        let relay = Relay::new(setup, &storage, self.read_clocks()).unwrap();
+        let peers: Vec<_> = self.running.keys().copied().collect();
+        self.running.insert(relay_id, (relay, Services { storage, verifier: Box::new(NoVerifier) }));
+        self.handle_event(relay_id, Event::Frame(relay_id, wire::PeerFrame { body: Some(self.make_snapshot()) }));
+        self.handle_event(relay_id, Event::LinkUp(TESTER));
+        peers.into_iter().for_each(|peer| self.connect_link(relay_id, peer));
+    }
+
+    /// Cuts the relay's power: it loses its memory, its links and whatever it has not synced.
+    pub fn kill_relay(&mut self, relay_id: RelayId) {
+        self.running.remove(&relay_id);
+        self.disks[&relay_id].lose_power(0);
+        self.inputs.retain(|_, (recipient, _)| *recipient != relay_id);
+        self.list_relays().into_iter().for_each(|peer| self.disconnect_link(relay_id, peer));
+    }
+
+    /// Restarts the relay on `disk`.
+    pub fn replace_disk(&mut self, relay_id: RelayId, disk: MemoryDisk) {
+        self.kill_relay(relay_id);
+        self.disks.insert(relay_id, Arc::new(disk));
+        self.start_relay(relay_id);
+    }
+
+    pub fn connect_link(&mut self, first: RelayId, second: RelayId) {
+        self.handle_event(first, Event::LinkUp(second));
+        self.handle_event(second, Event::LinkUp(first));
+    }
+
+    pub fn disconnect_link(&mut self, first: RelayId, second: RelayId) {
+        let is_on_link = |from, to| [(first, second), (second, first)].contains(&(from, to));
+        self.inputs.retain(|_, (to, input)| !matches!(input, Input::Frame(from, _) if is_on_link(*from, *to)));
+        self.held_frames.retain(|&(from, to, _)| !is_on_link(from, to));
+        self.handle_event(first, Event::LinkDown(second));
+        self.handle_event(second, Event::LinkDown(first));
+    }
+
+    /// Stalls the links between `side` and the other relays. An empty `side` heals the partition.
+    pub fn set_partition(&mut self, side: &[RelayId]) {
+        self.partitioned = side.iter().copied().collect();
+        for (from, to, body) in std::mem::take(&mut self.held_frames) {
+            self.send_frame(from, to, *body);
+        }
+    }
+
+    pub fn send_frame(&mut self, from: RelayId, to: RelayId, body: Body) {
+        if to == TESTER {
+            self.received.push((from, self.now, body));
+        } else if from != TESTER && self.partitioned.contains(&from) != self.partitioned.contains(&to) {
+            self.held_frames.push((from, to, Box::new(body)));
+        } else {
+            self.queue_input(to, self.get_latency(from, to), Input::Frame(from, Box::new(body)));
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_until(self.now + duration);
+    }
+
+    /// Ticks as a runtime does for the last 10 s, and every 250 ms before that, to save time.
+    pub fn run_until(&mut self, end_time: Timestamp) {
+        while self.now < end_time {
+            let tick_count = if end_time.duration_since(self.now) > Duration::from_secs(10) { 10 } else { 1 };
+            let interval_ms = TICK_INTERVAL.as_millis() as u64 * tick_count;
+            let tick_time = Timestamp((self.now.0 + 1).next_multiple_of(interval_ms));
+            while let Some(entry) = self.inputs.first_entry().filter(|entry| entry.key().0 <= tick_time.min(end_time)) {
+                self.now = entry.key().0;
+                let (relay_id, input) = entry.remove();
+                self.handle_input(relay_id, input);
+            }
+            self.now = tick_time.min(end_time);
+            if self.now == tick_time {
+                self.list_relays().into_iter().for_each(|relay_id| self.handle_event(relay_id, Event::Tick));
+            }
+        }
+    }
+
+    /// Runs until the stores have had 10 s to reconcile `epoch`.
+    pub fn run_past_seal(&mut self, epoch: Epoch) {
+        self.run_until(epoch.seal_time() + Duration::from_secs(10));
+    }
+
+    /// A certified message for [`TAG`] in the current epoch.
+    pub fn make_message(&mut self) -> CertifiedMessage {
+        self.make_message_with(self.now.epoch(), TAG.into(), 1)
+    }
+
+    pub fn make_message_with(&mut self, epoch: Epoch, tag: Tag, plaintext_bytes: usize) -> CertifiedMessage {
+        let mut nullifier = [0; 32];
+        nullifier[1..31].copy_from_slice(&hash_bytes(&self.draw_number().to_le_bytes())[..30]);
+        let payload = vec![0; get_size_class(plaintext_bytes).unwrap()];
+        self.network
+            .certify(Envelope::new(epoch, tag, payload.into(), Nullifier::from_bytes(&nullifier).unwrap()).unwrap())
+    }
+
+    /// Sends `message` to `recipients` as a coordinator that writes to `named_stores`.
+    pub fn send_write(&mut self, message: wire::CertifiedEnvelope, recipients: &[RelayId], named_stores: &[RelayId]) {
+        let write = wire::Write { message: Some(message), stores: named_stores.iter().map(|store| store.0).collect() };
+        recipients.iter().for_each(|&store| self.send_frame(TESTER, store, Body::Write(write.clone())));
+    }
+
+    /// Writes `message` to `stores`, and returns the result of each that answers: a valid receipt, or a refusal.
+    pub fn write_message(&mut self, message: &CertifiedMessage, stores: &[RelayId]) -> Vec<Result<(), RejectionCode>> {
+        let first_index = self.received.len();
+        self.send_write(message.to_wire(), stores, stores);
+        self.run_for(3 * TASK_TIME);
+        let check_result = |(store, _, body): &(RelayId, Timestamp, Body)| match body {
+            Body::WriteResult(wire::WriteResult { body: Some(write_result::Body::Receipt(receipt)), .. }) => {
+                let signer =
+                    receipt.identify_signer(message.envelope(), self.network.roster(), &SignatureChecker::default());
+                assert_eq!(signer, Some(*store));
+                Some(Ok(()))
+            }
+            Body::WriteResult(wire::WriteResult { body: Some(write_result::Body::Refusal(refusal)), .. }) => {
+                Some(Err(refusal.code()))
+            }
+            _ => None,
+        };
+        self.received[first_index..].iter().filter_map(check_result).collect()
+    }
+
+    /// Writes a new message for [`TAG`] to `stores`, all of which must sign for it.
+    pub fn store_message(&mut self, stores: &[RelayId]) -> MessageId {
+        let message = self.make_message();
+        assert_eq!(self.write_message(&message, stores), vec![Ok(()); stores.len()]);
+        message.envelope().id()
+    }
+
+    /// Writes `count` new messages for [`TAG`] to `stores` at once.
+    pub fn store_messages(&mut self, count: usize, stores: &[RelayId]) -> Vec<MessageId> {
+        let messages: Vec<_> = (0..count).map(|_| self.make_message()).collect();
+        messages.iter().for_each(|message| self.send_write(message.to_wire(), stores, stores));
+        self.run_for(3 * TASK_TIME);
+        messages.iter().map(|message| message.envelope().id()).collect()
+    }
+
+    /// The ids that would survive a power loss of the relay, in the order of its logs.
+    pub fn list_durable_ids(&self, relay_id: RelayId) -> Vec<MessageId> {
+        let disk = MemoryDisk::clone(&self.disks[&relay_id]);
+        disk.set_fault(None);
+        disk.lose_power(0);
+        let mut ids = Vec::new();
+        scan_stored_messages(&Storage::new(Arc::new(disk)).unwrap(), |envelope| ids.push(envelope.id())).unwrap();
+        ids
+    }
+
+    /// The running relays whose disk has the message.
+    pub fn count_copies(&self, id: MessageId) -> usize {
+        self.running.keys().filter(|&&relay_id| self.list_durable_ids(relay_id).contains(&id)).count()
+    }
+
+    pub fn is_storing(&self, relay_id: RelayId) -> bool {
+        self.running[&relay_id].0.get_heartbeat().is_storing
+    }
+
+    pub fn open_storage(&self, relay_id: RelayId) -> Storage {
+        Storage::new(self.disks[&relay_id].clone()).unwrap()
+    }
+
+    fn read_clocks(&self) -> Now {
+        Now { uptime: Duration::from_millis(self.now.0), wall_time: self.now }
+    }
+
+    /// One checkpoint that leases every roster.
+    fn make_snapshot(&self) -> Body {
+        let checkpoint = wire::Checkpoint {
+            height: 1,
+            previous_hash: self.network.network.id.0.to_vec().into(),
+            root: UpperTree::new().get_root().as_bytes().to_vec().into(),
+            directory_hash: self.directory.hash().to_vec().into(),
+            lease_end_epoch: u32::MAX.into(),
+            delta_hash: hash_bytes(&[]).to_vec().into(),
+            ..Default::default()
+        };
+        let (checkpoint, directory) =
+            (Some(self.network.sign_checkpoint(&checkpoint)), self.directory.encoded().clone());
+        let snapshot = wire::ChainSnapshot { checkpoint, directory, ..Default::default() };
+        Body::Chain(wire::ChainMessage { body: Some(chain_message::Body::Snapshot(snapshot)) })
+    }
+
+    fn queue_input(&mut self, relay_id: RelayId, delay: Duration, input: Input) {
+        let sequence = self.draw_number();
+        self.inputs.insert((self.now + delay, sequence), (relay_id, input));
+    }
+
+    fn handle_input(&mut self, relay_id: RelayId, input: Input) {
+        let Some((_, services)) = self.running.get(&relay_id) else { return };
+        let event = match input {
+            Input::Frame(from, body) => Event::Frame(from, wire::PeerFrame { body: Some(*body) }),
+            Input::Task(task) => Event::Completed(task(services)),
+        };
+        self.handle_event(relay_id, event);
+    }
+
+    fn handle_event(&mut self, relay_id: RelayId, event: Event) {
+        let now = self.read_clocks();
+        let Some((relay, _)) = self.running.get_mut(&relay_id) else { return };
+        relay.handle_event(now, event);
+        relay.flush(now);
+        for action in std::iter::from_fn(|| relay.poll_action()).collect::<Vec<_>>() {
+            match action {
+                Action::Spawn(_, task) => self.queue_input(relay_id, TASK_TIME, Input::Task(task)),
+                Action::Send(peer, wire::PeerFrame { body: Some(mut body) }) if peer != relay_id => {
+                    assert!(body.encoded_len() <= 1 << 20, "a frame exceeds the link's limit");
+                    if (self.filter)(relay_id, peer, &mut body) {
+                        self.send_frame(relay_id, peer, body);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The stored formats. `fixtures/` holds one sealed epoch as version 1 wrote it; later versions must still serve it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use selkie_protocol::wire::Coverage;
+use selkie_protocol::{Epoch, TagPrefix};
+use selkie_storage::{Disk, Location, MemoryDisk, Storage};
+
+use super::cluster::{Cluster, EPOCH};
+use crate::store::entry::Entry;
+use crate::store::index::{IndexBuilder, read_index};
+
+const FIXTURES: [(&str, &[u8]); 2] = [
+    ("messages-1000.seg", include_bytes!("fixtures/messages-1000.seg")),
+    ("index-1000.seg", include_bytes!("fixtures/index-1000.seg")),
+];
+
+#[test]
+fn version_1_epoch_is_served_without_help_from_peers() {
+    let mut cluster = Cluster::start();
+    let store = cluster.list_stores()[0];
+    cluster.run_past_seal(EPOCH);
+    cluster.list_relays().into_iter().for_each(|relay_id| cluster.kill_relay(relay_id));
+    let disk = MemoryDisk::new();
+    for (name, content) in FIXTURES {
+        disk.write_at(name, 0, content).and_then(|()| disk.sync(name)).unwrap();
+    }
+    cluster.replace_disk(store, disk);
+    cluster.run_for(Duration::from_secs(1));
+    let ids = cluster.list_durable_ids(store);
+    assert_eq!(ids.len(), 2);
+    cluster.assert_complete(&[store], EPOCH, &ids);
+}
+
+#[test]
+fn index_finds_the_same_entries_as_a_sorted_set() {
+    let make_prefix = |number: u64| TagPrefix::from(number.to_be_bytes());
+    // Prefix n has about 2n entries, so runs start and end at every offset of a page and span several pages.
+    let make_entry = |number: u64| Entry {
+        prefix: make_prefix(number.isqrt()),
+        location: Location(number * 7 % 40_009),
+        id: u128::from(number).to_le_bytes().into(),
+    };
+    let groups: Vec<BTreeSet<Entry>> = [127, 0, 40_000, 128].map(|count| (0..count).map(make_entry).collect()).into();
+    let (storage, mut builder) = (Storage::new(Arc::new(MemoryDisk::new())).unwrap(), IndexBuilder::new(0));
+    for (position, entries) in (0..).zip(&groups) {
+        builder.add_group(position, Coverage::Intact, entries.iter().chain(entries.first()).copied().collect());
+    }
+    builder.write(&storage, Epoch(1)).unwrap();
+
+    let result = read_index(&storage, Epoch(1), |index| {
+        for (position, entries) in (0..).zip(&groups) {
+            for (number, location) in (0..=201).flat_map(|number| [(number, 0), (number, 20_000)]) {
+                let first = Entry::make_lower_bound(make_prefix(number), Location(location));
+                let has_prefix = |entry: &Entry| entry.prefix == first.prefix;
+                let expected = entries.range(first..).copied().take_while(has_prefix).take(300);
+                assert!(
+                    index.list_entries(position, first, 300, has_prefix)?.into_iter().eq(expected),
+                    "prefix {number}"
+                );
+            }
+        }
+        Ok(())
+    });
+    assert_eq!(result.unwrap(), Some(()));
+}

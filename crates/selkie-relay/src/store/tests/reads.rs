@@ -1,0 +1,131 @@
+//! Phones' catch-up reads.
+
+use std::time::Duration;
+
+use selkie_protocol::wire;
+use selkie_protocol::{
+    Epoch, MAX_KNOWN_IDS, MAX_PAYLOAD_BYTES, MAX_READ_PREFIXES, MessageId, RejectionCode, RequestKind, Tag, TagPrefix,
+};
+use selkie_storage::{DiskFault, MemoryDisk};
+
+use super::cluster::{Cluster, EPOCH, TAG, TASK_TIME};
+use super::phone::{ReadResult, Stream, make_read};
+
+fn make_prefixes(count: usize) -> impl Iterator<Item = TagPrefix> {
+    (0..count as u64).map(|key| key.to_le_bytes().into())
+}
+
+#[test]
+fn listing_maps_each_message_to_its_prefix_across_epochs() {
+    let mut cluster = Cluster::start();
+    let (stores, prefix) = (cluster.list_stores(), Tag::from(TAG).prefix());
+    let sealed_ids = [cluster.store_message(&stores), cluster.store_message(&stores)];
+    cluster.run_past_seal(EPOCH);
+    let open_id = cluster.store_message(&stores);
+    let roster = cluster.network.roster().clone();
+    let find_prefix = |is_stored| make_prefixes(9).find(|&key| roster.get_stores(key).contains(stores[0]) == is_stored);
+    let mut read = make_read(EPOCH, [find_prefix(true).unwrap(), prefix, find_prefix(false).unwrap()]);
+    for epoch in [EPOCH.next(), Epoch(0), Epoch(u64::MAX)] {
+        read.queries.extend(make_read(epoch, [prefix]).queries);
+    }
+    read.known_ids = MessageId::encode_list([sealed_ids[0]]);
+
+    let stream = cluster.send_read(stores[0], &read);
+    let listing = stream.listing.unwrap();
+    assert_eq!(stream.delivered_ids, [sealed_ids[1], open_id]);
+    assert_eq!(MessageId::decode_list(&listing.ids).unwrap(), [sealed_ids[0], sealed_ids[1], open_id]);
+    assert_eq!((&listing.prefix_indices[..], &listing.complete[..]), (&[1, 1, 3][..], &[0b11][..]));
+
+    let stream = cluster.send_read(stores[0], &wire::Read { ids_only: true, ..read });
+    assert!(stream.delivered_ids.is_empty() && stream.listing == Some(listing));
+}
+
+#[test]
+fn busy_channel_is_read_in_pages_before_and_after_the_seal() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    let ids = cluster.store_messages(700, &stores[..1]);
+    assert_eq!(cluster.read_tag(stores[0], EPOCH).ids, ids);
+    cluster.run_past_seal(EPOCH);
+    assert_eq!(cluster.read_tag(stores[0], EPOCH), ReadResult { ids, is_complete: true });
+}
+
+#[test]
+fn cursor_from_before_a_lost_disk_skips_nothing() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    for _ in 0..6 {
+        let message = cluster.make_message_with(EPOCH, TAG.into(), MAX_PAYLOAD_BYTES);
+        cluster.write_message(&message, &stores);
+    }
+    cluster.run_past_seal(EPOCH);
+    let read = make_read(EPOCH, [Tag::from(TAG).prefix()]);
+    let first_page = cluster.send_read(stores[0], &read);
+    let listing = first_page.listing.unwrap();
+    assert_eq!((first_page.delivered_ids.len(), listing.truncated, listing.complete[0]), (4, true, 0));
+
+    cluster.replace_disk(stores[0], MemoryDisk::new());
+    cluster.run_for(Duration::from_secs(5));
+    let read = wire::Read { cursor: listing.cursor, ..read };
+    assert_eq!(cluster.send_read(stores[0], &read).delivered_ids, first_page.delivered_ids);
+}
+
+#[test]
+fn unreadable_disk_is_never_reported_complete() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    let id = cluster.store_message(&stores);
+    cluster.run_past_seal(EPOCH);
+    cluster.disks[&stores[0]].set_fault(Some(DiskFault::ReadFails));
+    assert_eq!(cluster.read_tag(stores[0], EPOCH), ReadResult::default());
+    cluster.disks[&stores[0]].set_fault(None);
+    cluster.assert_complete(&stores[..1], EPOCH, &[id]);
+}
+
+#[test]
+fn request_for_a_long_history_delays_a_short_one_by_one_slice() {
+    let mut cluster = Cluster::start();
+    let store = cluster.list_stores()[0];
+    cluster.run_past_seal(EPOCH);
+    let start_time = cluster.get_time();
+    let long_read =
+        Stream::open(&mut cluster, store, RequestKind::Read, &make_read(EPOCH, make_prefixes(MAX_READ_PREFIXES)));
+    let short_read = cluster.send_read(store, &make_read(EPOCH, make_prefixes(16)));
+    assert_eq!(short_read.last_reply_time.duration_since(start_time), 2 * TASK_TIME);
+    let long_read = long_read.wait_until_ended(&mut cluster);
+    assert!(long_read.listing.is_some() && long_read.last_reply_time.duration_since(start_time) > 100 * TASK_TIME);
+}
+
+#[test]
+fn reads_beyond_the_queue_limit_are_refused_at_once() {
+    let mut cluster = Cluster::start();
+    let (store, read) = (cluster.list_stores()[0], make_read(EPOCH, make_prefixes(1)));
+    let mut streams: Vec<_> = (0..260).map(|_| Stream::open(&mut cluster, store, RequestKind::Read, &read)).collect();
+    cluster.run_for(Duration::from_millis(1));
+    let refusals: Vec<_> = streams.iter_mut().filter_map(|stream| stream.poll_replies(&cluster).refusal).collect();
+    assert_eq!(refusals, [RejectionCode::Overloaded; 3]);
+}
+
+#[test]
+fn cancelled_read_stops() {
+    let mut cluster = Cluster::start();
+    let store = cluster.list_stores()[0];
+    let mut stream = Stream::open(&mut cluster, store, RequestKind::Read, &make_read(EPOCH, make_prefixes(1000)));
+    stream.cancel(&mut cluster, store);
+    cluster.run_for(Duration::from_secs(1));
+    assert!(stream.poll_replies(&cluster).listing.is_none());
+}
+
+#[test]
+fn oversized_and_misaligned_reads_are_malformed() {
+    let mut cluster = Cluster::start();
+    let store = cluster.list_stores()[0];
+    let misaligned_query = wire::EpochQuery { epoch: EPOCH.0, prefixes: vec![0; 9].into() };
+    for read in [
+        make_read(EPOCH, make_prefixes(MAX_READ_PREFIXES + 1)),
+        wire::Read { known_ids: vec![0; 16 * (MAX_KNOWN_IDS + 1)].into(), ..Default::default() },
+        wire::Read { queries: vec![misaligned_query], ..Default::default() },
+    ] {
+        assert_eq!(cluster.send_read(store, &read).refusal, Some(RejectionCode::Malformed));
+    }
+}

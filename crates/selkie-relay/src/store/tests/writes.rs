@@ -1,0 +1,173 @@
+//! Receipts, refusals, disk faults and retention.
+
+use std::time::Duration;
+
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::wire::{self, write_result};
+use selkie_protocol::{Epoch, MAX_PAYLOAD_BYTES, RejectionCode};
+use selkie_storage::{DiskFault, MemoryDisk};
+
+use super::cluster::{Cluster, ClusterPlan, EPOCH, TAG, TASK_TIME};
+
+fn list_write_results(cluster: &Cluster) -> Vec<&write_result::Body> {
+    let bodies = cluster.received.iter().map(|(_, _, body)| body);
+    bodies.filter_map(|body| if let Body::WriteResult(result) = body { result.body.as_ref() } else { None }).collect()
+}
+
+#[test]
+fn receipt_follows_the_fsync() {
+    let mut cluster = Cluster::start();
+    let (store, message) = (cluster.list_stores()[0], cluster.make_message());
+    cluster.send_write(message.to_wire(), &[store], &[store]);
+    cluster.run_for(TASK_TIME / 2);
+    assert!(list_write_results(&cluster).is_empty());
+    cluster.run_for(TASK_TIME);
+    assert!(matches!(list_write_results(&cluster)[..], [write_result::Body::Receipt(_)]));
+    assert_eq!(cluster.list_durable_ids(store), [message.envelope().id()]);
+}
+
+#[test]
+fn writes_that_arrive_during_an_fsync_share_the_next_one_and_its_signature() {
+    let mut cluster = Cluster::start();
+    let store = cluster.list_stores()[0];
+    for _ in 0..20 {
+        let message = cluster.make_message();
+        cluster.send_write(message.to_wire(), &[store], &[store]);
+    }
+    cluster.run_for(2 * TASK_TIME);
+    let get_signature = |result: &write_result::Body| match result {
+        write_result::Body::Receipt(receipt) => receipt.signature.as_ref().unwrap().signature.clone(),
+        write_result::Body::Refusal(refusal) => panic!("{refusal:?}"),
+    };
+    let signatures: Vec<_> = list_write_results(&cluster).into_iter().map(get_signature).collect();
+    assert_eq!(signatures.chunk_by(PartialEq::eq).map(<[_]>::len).collect::<Vec<_>>(), [1, 19]);
+}
+
+#[test]
+fn duplicate_write_gets_a_receipt_and_no_second_copy() {
+    let mut cluster = Cluster::start();
+    let (store, message) = (cluster.list_stores()[0], cluster.make_message());
+    assert_eq!(cluster.write_message(&message, &[store, store]), [Ok(()), Ok(())]);
+    cluster.kill_relay(store);
+    cluster.start_relay(store);
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.write_message(&message, &[store]), [Ok(())]);
+    assert_eq!(cluster.list_durable_ids(store).len(), 1);
+}
+
+#[test]
+fn failing_disk_refuses_and_recovers() {
+    for fault in [DiskFault::Full, DiskFault::SyncFails] {
+        let mut cluster = Cluster::start();
+        let store = cluster.list_stores()[0];
+        let earlier_id = cluster.store_message(&[store]);
+        cluster.disks[&store].set_fault(Some(fault));
+        let message = cluster.make_message();
+        assert_eq!(cluster.write_message(&message, &[store, store]), [Err(RejectionCode::DiskFailure); 2]);
+        cluster.run_for(Duration::from_secs(3));
+        assert!(!cluster.is_storing(store));
+        assert_eq!(cluster.write_message(&message, &[store]), [Err(RejectionCode::DiskFailure)]);
+
+        cluster.disks[&store].set_fault(None);
+        cluster.run_for(Duration::from_secs(2));
+        assert!(cluster.is_storing(store));
+        assert_eq!(cluster.write_message(&message, &[store]), [Ok(())]);
+        assert_eq!(cluster.list_durable_ids(store), [earlier_id, message.envelope().id()]);
+    }
+}
+
+#[test]
+fn store_at_its_disk_budget_refuses_and_still_seals() {
+    let mut cluster = Cluster::start();
+    let store = cluster.list_stores()[0];
+    cluster.disk_budget_bytes = 1 << 20;
+    cluster.replace_disk(store, MemoryDisk::new());
+    cluster.run_for(Duration::from_secs(1));
+    let mut results = Vec::new();
+    for _ in 0..16 {
+        let message = cluster.make_message_with(EPOCH, TAG.into(), MAX_PAYLOAD_BYTES);
+        results.extend(cluster.write_message(&message, &[store]));
+    }
+    assert_eq!(results, [&[Ok(()); 14][..], &[Err(RejectionCode::DiskFailure); 2]].concat());
+    cluster.run_past_seal(EPOCH);
+    let result = cluster.read_tag(store, EPOCH);
+    assert_eq!((result.ids.len(), result.is_complete), (14, true));
+}
+
+#[test]
+fn overloaded_store_refuses_explicitly_and_keeps_what_it_signed_for() {
+    let mut cluster = Cluster::start();
+    let store = cluster.list_stores()[0];
+    for _ in 0..300 {
+        let message = cluster.make_message_with(EPOCH, TAG.into(), MAX_PAYLOAD_BYTES);
+        cluster.send_write(message.to_wire(), &[store], &[store]);
+    }
+    cluster.run_for(3 * TASK_TIME);
+    let results = list_write_results(&cluster);
+    let is_overloaded = |result: &&&write_result::Body| matches!(result, write_result::Body::Refusal(refusal) if refusal.code() == RejectionCode::Overloaded);
+    let refused_count = results.iter().filter(is_overloaded).count();
+    assert_eq!(results.len(), 300);
+    assert!(refused_count > 0);
+    assert_eq!(cluster.list_durable_ids(store).len(), 300 - refused_count);
+}
+
+#[test]
+fn write_needs_a_certificate_the_right_store_and_an_open_epoch() {
+    let mut cluster = Cluster::start();
+    let (other_relay, stores) = cluster.select_fanout();
+    let message = cluster.make_message();
+    let forged = wire::CertifiedEnvelope { votes: cluster.make_message().to_wire().votes, ..message.to_wire() };
+    cluster.send_write(forged, &stores, &stores);
+    assert_eq!(cluster.write_message(&message, &[other_relay]), [Err(RejectionCode::WrongRelay)]);
+    let early_message = cluster.make_message_with(EPOCH.next(), TAG.into(), 1);
+    assert_eq!(cluster.write_message(&early_message, &stores[..1]), [Err(RejectionCode::BadEpoch)]);
+
+    cluster.run_until(EPOCH.seal_time());
+    assert_eq!(cluster.write_message(&message, &stores[..1]), [Err(RejectionCode::BadEpoch)]);
+    assert!(cluster.list_relays().into_iter().all(|relay_id| cluster.list_durable_ids(relay_id).is_empty()));
+}
+
+#[test]
+fn store_with_a_lost_disk_does_not_reopen_a_sealed_epoch() {
+    let mut cluster = Cluster::start();
+    let (store, message) = (cluster.list_stores()[0], cluster.make_message());
+    cluster.run_past_seal(EPOCH);
+    cluster.replace_disk(store, MemoryDisk::new());
+    assert_eq!(cluster.write_message(&message, &[store]), [Err(RejectionCode::NotReady)]);
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.write_message(&message, &[store]), [Err(RejectionCode::BadEpoch)]);
+}
+
+#[test]
+fn write_in_flight_at_the_seal_is_indexed() {
+    let mut cluster = Cluster::start();
+    let (stores, message) = (cluster.list_stores(), cluster.make_message());
+    cluster.run_until(EPOCH.seal_time() - Duration::from_millis(1));
+    let other_message = cluster.make_message_with(EPOCH, TAG.into(), 1);
+    cluster.send_write(other_message.to_wire(), &stores[..4], &stores[..4]);
+    cluster.send_write(message.to_wire(), &stores[..4], &stores[..4]);
+    cluster.run_for(Duration::from_secs(1));
+    assert!(matches!(
+        list_write_results(&cluster)[..],
+        [write_result::Body::Receipt(_), .., write_result::Body::Receipt(_)]
+    ));
+    cluster.run_past_seal(EPOCH);
+    cluster.assert_complete(&stores, EPOCH, &[message.envelope().id(), other_message.envelope().id()]);
+}
+
+#[test]
+fn disk_use_levels_off_at_the_retention_and_nothing_younger_is_lost() {
+    let retention = Duration::from_secs(180);
+    let mut cluster = Cluster::start_with(ClusterPlan { retention_s: 180, ..ClusterPlan::default() });
+    let stores = cluster.list_stores();
+    let (mut stored, mut used_bytes) = (Vec::new(), Vec::new());
+    for epoch in EPOCH.through(Epoch(EPOCH.0 + 9)) {
+        cluster.run_until(epoch.end_time() - Duration::from_secs(1));
+        stored.push((cluster.get_time(), cluster.store_message(&stores)));
+        used_bytes.push(cluster.open_storage(stores[0]).get_used_bytes());
+        let durable_ids = cluster.list_durable_ids(stores[0]);
+        assert!(stored.iter().all(|(time, id)| durable_ids.contains(id) || *time + retention < cluster.get_time()));
+    }
+    assert_eq!(used_bytes[9], used_bytes[6]);
+    assert_eq!(cluster.read_tag(stores[0], EPOCH).ids, []);
+}
