@@ -1,0 +1,203 @@
+//! The task that connects the core to sockets, threads and timers.
+
+use std::collections::HashMap;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use selkie_protocol::{RelayInfo, Timestamp};
+use selkie_transport::FrameSender;
+use tokio::io::AsyncReadExt;
+use tokio::net::unix::pipe;
+use tokio::sync::mpsc;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::Instant;
+
+use super::home::Request;
+use super::{Role, Shared, State};
+use crate::proof::prepare_proof;
+use crate::{Action, ConnectionId, Environment, Event};
+
+/// How often a process that is not the owner looks at the database and the lock.
+const FOLLOWER_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A connection stops reading while this many events wait.
+const MAX_QUEUED_EVENTS: usize = 256;
+/// If the wall clock and the monotonic clock drift apart by more between two wake-ups, the device has slept or its
+/// clock was set.
+const MAX_CLOCK_STEP: Duration = Duration::from_secs(2);
+
+#[allow(clippy::large_enum_variant)]
+enum Input {
+    Connected(ConnectionId, FrameSender),
+    Event(Event),
+}
+
+pub(super) struct Driver {
+    shared: Arc<Shared>,
+    input_sender: mpsc::Sender<Input>,
+    connections: HashMap<ConnectionId, (AbortHandle, Option<FrameSender>)>,
+    /// Dropping it ends every connection.
+    tasks: JoinSet<()>,
+    /// Set while this process owns a home directory.
+    requests: Option<pipe::Receiver>,
+    last_wake: (Instant, Timestamp),
+    /// The store's data version, the core's revision and the connectivity that waiters were last told of.
+    announced: (i64, u64, crate::Connectivity),
+}
+
+impl Driver {
+    pub async fn run(shared: Arc<Shared>) {
+        let (input_sender, mut input_receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
+        let last_wake = (Instant::now(), shared.get_time());
+        let (connections, tasks, announced) = Default::default();
+        let mut driver = Self { shared, input_sender, connections, tasks, requests: None, last_wake, announced };
+        let (mut inputs, mut request_bytes) = (Vec::new(), Vec::new());
+        loop {
+            let timeout = driver.run_step(std::mem::take(&mut inputs), std::mem::take(&mut request_bytes));
+            let read_requests = async {
+                match &mut driver.requests {
+                    Some(requests) => drop(requests.read_buf(&mut request_bytes).await),
+                    None => pending().await,
+                }
+            };
+            tokio::select! {
+                _ = input_receiver.recv_many(&mut inputs, MAX_QUEUED_EVENTS) => {}
+                () = driver.shared.wake.notified() => {}
+                () = read_requests => {}
+                () = tokio::time::sleep(timeout) => {}
+            }
+        }
+    }
+
+    /// Feeds the core, carries out its actions, and returns the time until the next step.
+    fn run_step(&mut self, inputs: Vec<Input>, request_bytes: Vec<u8>) -> Duration {
+        let shared = self.shared.clone();
+        let state = &mut *shared.lock_state();
+        let now = shared.get_time();
+        if self.has_clock_stepped(now) {
+            state.core.suspend(now);
+            state.role = state.role.min(Role::Follower);
+        }
+        self.update_role(state, now);
+        for byte in request_bytes {
+            state.core.reload(now);
+            match Request::from_byte(byte) {
+                Request::Reload => {}
+                Request::Connect => state.core.request_connection(now),
+                Request::Prepare => state.core.prepare(now),
+            }
+        }
+        state.core.handle_event(now, Event::Timeout);
+        for input in inputs {
+            state.core.handle_event(now, self.convert_input(input));
+        }
+        while let Some(action) = state.core.poll_action() {
+            self.run_action(action);
+        }
+        while self.tasks.try_join_next().is_some() {}
+        self.announce_changes(state);
+        match state.role {
+            Role::Follower => FOLLOWER_POLL_INTERVAL,
+            _ => state.core.get_deadline().map_or(Duration::MAX, |deadline| deadline.duration_since(shared.get_time())),
+        }
+    }
+
+    fn has_clock_stepped(&mut self, now: Timestamp) -> bool {
+        let (instant, time) = std::mem::replace(&mut self.last_wake, (Instant::now(), now));
+        Duration::from_millis((time + instant.elapsed()).0.abs_diff(now.0)) > MAX_CLOCK_STEP
+    }
+
+    fn update_role(&mut self, state: &mut State, now: Timestamp) {
+        match (state.role, &self.shared.ownership) {
+            (Role::Suspended, Some(ownership)) if self.requests.take().is_some() => ownership.release(),
+            (Role::Follower, Some(ownership)) => match ownership.try_acquire() {
+                Ok(None) => {}
+                Ok(requests) => {
+                    ownership.publish_connectivity(Default::default());
+                    self.requests = self.requests.take().or(requests);
+                    state.role = Role::Owner;
+                    state.core.resume(now);
+                }
+                Err(error) => state.lock_error = Some(error),
+            },
+            (Role::Follower, None) => {
+                state.role = Role::Owner;
+                state.core.resume(now);
+            }
+            _ => {}
+        }
+    }
+
+    fn announce_changes(&mut self, state: &mut State) {
+        let data_version = match (state.role, &self.shared.ownership) {
+            (Role::Follower, Some(ownership)) => {
+                state.connectivity = ownership.read_connectivity();
+                state.core.store().get_data_version().unwrap_or_default()
+            }
+            (role, ownership) => {
+                state.connectivity = state.core.get_connectivity();
+                if let Some(ownership) =
+                    ownership.as_ref().filter(|_| role == Role::Owner && state.connectivity != self.announced.2)
+                {
+                    ownership.publish_connectivity(state.connectivity);
+                }
+                0
+            }
+        };
+        let current = (data_version, state.core.get_revision(), state.connectivity);
+        if std::mem::replace(&mut self.announced, current) != current || state.lock_error.is_some() {
+            self.shared.changes.send_replace(());
+        }
+    }
+
+    fn convert_input(&mut self, input: Input) -> Event {
+        match input {
+            Input::Connected(connection_id, sender) => {
+                self.connections.entry(connection_id).and_modify(|connection| connection.1 = Some(sender));
+                Event::Connected(connection_id)
+            }
+            Input::Event(event) => event,
+        }
+    }
+
+    fn run_action(&mut self, action: Action) {
+        let (environment, inputs) = (&self.shared.environment, &self.input_sender);
+        match action {
+            Action::Connect(connection_id, relay) => {
+                let task = self.tasks.spawn(run_connection(environment.clone(), connection_id, relay, inputs.clone()));
+                self.connections.insert(connection_id, (task, None));
+            }
+            Action::Send(connection_id, frame) => {
+                let sender = self.connections.get(&connection_id).and_then(|(_, sender)| sender.as_ref());
+                // A failure ends the connection, which its task reports.
+                let _ = sender.map(|sender| sender.send_frame(&frame));
+            }
+            Action::Close(connection_id) => {
+                self.connections.remove(&connection_id).into_iter().for_each(|(task, _)| task.abort())
+            }
+            Action::PrepareProof(proof_id, witness) => {
+                let (source, inputs) = (environment.proofs.clone(), inputs.clone());
+                self.tasks.spawn(async move {
+                    let event = Event::ProofPrepared(proof_id, prepare_proof(source, witness).await);
+                    let _ = inputs.send(Input::Event(event)).await;
+                });
+            }
+        }
+    }
+}
+
+async fn run_connection(
+    environment: Environment,
+    connection_id: ConnectionId,
+    relay: Arc<RelayInfo>,
+    inputs: mpsc::Sender<Input>,
+) {
+    // The driver outlives its tasks, so a send cannot fail.
+    if let Ok(mut connection) = Box::pin(environment.connect(&relay)).await {
+        let _ = inputs.send(Input::Connected(connection_id, connection.sender().clone())).await;
+        while let Ok(Some(frame)) = connection.receive_frame().await {
+            let _ = inputs.send(Input::Event(Event::Frame(connection_id, frame))).await;
+        }
+    }
+    let _ = inputs.send(Input::Event(Event::Disconnected(connection_id))).await;
+}

@@ -1,0 +1,267 @@
+//! Registration, withdrawal, refund and moving an identity. These need no member connection, so any process runs them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use selkie_protocol::wire::{self, MemberState, registry_request, registry_response};
+use selkie_protocol::{Rejection, RejectionCode, Timestamp};
+use selkie_voucher::{IssuerClient, Statement, Voucher};
+use tokio::time::Instant;
+
+use super::Client;
+use super::home::Request;
+use crate::error::reject_unexpected_reply;
+use crate::identity::Backup;
+use crate::store::{CacheKey, Member};
+use crate::tree::BucketVersion;
+use crate::{Error, Identity, Membership, Result, Session, Store};
+
+/// A request to the registry or the issuer is retried for this long. Each is idempotent.
+const RETRY_PERIOD: Duration = Duration::from_secs(30);
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+impl Client {
+    /// Gets a voucher from the network's issuer and spends it on a new identity. `credential` is what the issuer asks
+    /// for, such as an invitation code.
+    ///
+    /// The keys are stored first, so repeating the call after any failure or crash continues the same registration.
+    pub async fn register(&self, credential: Option<&str>) -> Result<()> {
+        let member = self.update_store(|store| match store.load_member()? {
+            Some(member) => Ok(member),
+            None => save_unregistered(store, Identity::generate(&mut rand::rng())),
+        })?;
+        match member.membership {
+            Membership::Unregistered => {}
+            Membership::Active => return Ok(()),
+            membership => return Err(Error::Membership(membership)),
+        }
+        let (issuer, owner_key) = (&self.create_issuer_client()?, &member.identity.owner_key);
+        let voucher = retry(|| async move { Ok(issuer.request_voucher(owner_key, credential).await?) }).await?;
+        self.register_with(member.identity, voucher).await
+    }
+
+    /// Registers `identity`, which has never sent, with a voucher for its owner key that was obtained elsewhere.
+    pub async fn register_with(&self, identity: Identity, voucher: Voucher) -> Result<()> {
+        let member = self.update_store(|store| match store.load_member()? {
+            Some(member) if member.identity.secret == identity.secret => Ok(member),
+            _ => save_unregistered(store, identity),
+        })?;
+        self.spend_voucher(member.identity, voucher, |_| Ok(())).await
+    }
+
+    /// Stores an identity that a bulk load has put at `leaf_index`, and that has never sent.
+    pub fn adopt_identity(&self, identity: Identity, leaf_index: u32) -> Result<()> {
+        self.update_core(Request::Reload, |core, now| core.adopt_identity(now, identity, leaf_index))
+    }
+
+    /// Returns the member's keys and leaf index. Sending with them through a [`Session`] bypasses the quota's guard.
+    pub fn get_identity(&self) -> Result<(Identity, u32)> {
+        self.read_store(Store::load_registered_member).map(|member| (member.identity, member.leaf_index))
+    }
+
+    /// Returns the identity and the channels as a secret code for [`Self::import_identity`].
+    ///
+    /// Stop using this phone once another has imported the code: two that send in one epoch get the member slashed.
+    pub fn export_identity(&self) -> Result<String> {
+        self.read_store(|store| {
+            let Member { identity, leaf_index, included_height, .. } = store.load_registered_member()?;
+            let channels = store.load_channels()?.into_iter().map(|channel| (channel.name, channel.invite)).collect();
+            Ok(Backup { network_id: self.environment().network.id.0, identity, leaf_index, included_height, channels }
+                .to_code())
+        })
+    }
+
+    /// Takes over an exported identity and joins its channels. It sends nothing in the epochs that the other phone
+    /// might have used, so the first message can wait for about a minute.
+    pub fn import_identity(&self, code: &str) -> Result<()> {
+        let Backup { network_id, identity, leaf_index, included_height, channels } = Backup::from_code(code)?;
+        if network_id != self.environment().network.id.0 {
+            return Err(Error::WrongNetwork);
+        }
+        self.update_store(|store| {
+            store.save_member(&Member { identity, membership: Membership::Active, leaf_index, included_height })?;
+            store.invalidate_bindings()?;
+            channels.iter().try_for_each(|(name, invite)| store.add_channel(name, invite, self.shared.get_time()))
+        })?;
+        self.handle_network_change();
+        Ok(())
+    }
+
+    /// Asks the network for the member's current state. It names only the member's bucket, unless it has withdrawn.
+    pub async fn refresh_membership(&self) -> Result<Membership> {
+        let Some(member) = self.read_store(Store::load_member)? else { return Ok(Membership::Unregistered) };
+        match member.membership {
+            Membership::Active => {}
+            Membership::Leaving | Membership::Removed { .. } => return self.withdraw().await,
+            membership => return Ok(membership),
+        }
+        let path = self.open_session().await?.fetch_path(member.leaf_index, None).await?;
+        let is_removed = path.leaf != member.identity.secret.compute_commitment().into()
+            && member.included_height.is_some_and(|height| height < path.checkpoint.height);
+        self.update_store(|store| {
+            if is_removed {
+                store.record_removal()?;
+            }
+            Ok(store.load_registered_member()?.membership)
+        })
+    }
+
+    /// Starts the withdrawal of the stake, or reports how far it has come. It cannot be undone.
+    pub async fn withdraw(&self) -> Result<Membership> {
+        self.request_withdrawal().await.map(|(membership, _)| membership)
+    }
+
+    /// Once [`Self::withdraw`] reports [`Membership::Refunded`], spends the stake on a new identity in this home.
+    pub async fn claim_refund(&self) -> Result<()> {
+        let (membership, certificate) = self.request_withdrawal().await?;
+        if membership != Membership::Refunded {
+            return Err(Error::Membership(membership));
+        }
+        let (withdrawn, _) = self.get_identity()?;
+        let successor = withdrawn.derive_successor();
+        let issuer = self.create_issuer_client()?;
+        let voucher = retry(|| async {
+            Ok(issuer.request_refund(&withdrawn.owner_key, &certificate, &successor.owner_key).await?)
+        })
+        .await?;
+        self.spend_voucher(successor, voucher, Store::remove_member).await
+    }
+
+    /// Registers `identity`, and then stores it in one transaction with `prepare_store`.
+    async fn spend_voucher(
+        &self,
+        identity: Identity,
+        voucher: Voucher,
+        prepare_store: fn(&Store) -> Result<()>,
+    ) -> Result<()> {
+        let commitment = identity.secret.compute_commitment();
+        let statement = Statement::Register { commitment: commitment.as_bytes() };
+        let request = registry_request::Body::Register(wire::Register {
+            voucher: Some(wire::Voucher {
+                owner_key: Bytes::copy_from_slice(voucher.owner_key.as_bytes()),
+                signature: voucher.signature.into(),
+            }),
+            commitment: Bytes::copy_from_slice(commitment.as_bytes()),
+            signature: self.sign_statement(&identity, statement),
+        });
+        let (leaf_index, height, tree) = self
+            .call_registry(request, |session, response| {
+                let registry_response::Body::Registered(registered) = response else {
+                    return Err(reject_unexpected_reply());
+                };
+                let wire::Registered { leaf_index, checkpoint, leaves, upper_path } = registered;
+                let tree = wire::Tree { checkpoint, is_whole_bucket: true, leaves, upper_path, ..Default::default() };
+                let path =
+                    BucketVersion::verify(self.environment(), &session.get_view().directory, leaf_index, None, &tree)?
+                        .path;
+                match path.leaf == commitment.into() {
+                    true => Ok((leaf_index, path.checkpoint.height, tree)),
+                    false => Err(Rejection::malformed("the registration's root does not contain the member")),
+                }
+            })
+            .await?;
+        self.update_store(|store| {
+            prepare_store(store)?;
+            store.save_member(&Member {
+                identity,
+                membership: Membership::Active,
+                leaf_index,
+                included_height: Some(height),
+            })?;
+            store.save_cached(CacheKey::Tree, &tree)
+        })
+    }
+
+    /// Returns the member's state and, once it is refunded, the certificate of that.
+    async fn request_withdrawal(&self) -> Result<(Membership, Bytes)> {
+        // The state changes first, so that the removal from the tree is never taken for a slashing.
+        let member = self.update_store(|store| {
+            let member = store.load_registered_member()?;
+            if member.membership == Membership::Active {
+                store.save_membership(Membership::Leaving)?;
+            }
+            Ok(member)
+        })?;
+        let commitment = member.identity.secret.compute_commitment();
+        let request = registry_request::Body::Withdraw(wire::Withdraw {
+            commitment: Bytes::copy_from_slice(commitment.as_bytes()),
+            signature: self.sign_statement(&member.identity, Statement::Withdraw { commitment: commitment.as_bytes() }),
+            owner_key: Bytes::copy_from_slice(member.identity.owner_key.get_public_key().as_bytes()),
+        });
+        let (membership, certificate) = self
+            .call_registry(request, |_, response| {
+                let registry_response::Body::MemberStatus(status) = response else {
+                    return Err(reject_unexpected_reply());
+                };
+                let membership = match status.state() {
+                    MemberState::Leaving => Membership::Leaving,
+                    MemberState::Removed => {
+                        Membership::Removed { refund_time: Timestamp(status.refund_time_ms.min(i64::MAX as u64)) }
+                    }
+                    MemberState::Refunded => Membership::Refunded,
+                    MemberState::Slashed => Membership::Slashed,
+                    MemberState::Unknown | MemberState::Active => return Err(reject_unexpected_reply()),
+                };
+                Ok((membership, status.refund_certificate))
+            })
+            .await?;
+        self.update_store(|store| store.save_membership(membership))?;
+        Ok((membership, certificate))
+    }
+
+    /// Sends `request` through one relay after another, until `check_response` accepts an answer.
+    async fn call_registry<T>(
+        &self,
+        request: registry_request::Body,
+        check_response: impl Fn(&Session, registry_response::Body) -> Result<T, Rejection>,
+    ) -> Result<T> {
+        let (request, check_response) = (&wire::RegistryRequest { body: Some(request) }, &check_response);
+        retry(|| async move {
+            let session = self.open_session().await?;
+            let response = session.call_registry(request.clone()).await?.body.ok_or_else(reject_unexpected_reply);
+            // An invalid answer is the fault of one relay, so another is worth asking.
+            let make_retryable = |rejection| Rejection { code: RejectionCode::Unreachable, ..rejection }.into();
+            response.and_then(|response| check_response(&session, response)).map_err(make_retryable)
+        })
+        .await
+    }
+
+    /// Connects to a relay, and stores the network time that it reports.
+    async fn open_session(&self) -> Result<Session> {
+        let directory = self.shared.lock_state().core.directory().clone();
+        let session = Session::connect_among(self.environment(), &directory).await?;
+        self.update_store(|store| {
+            store.save_clock_offset(session.get_clock_offset())?;
+            store.skip_used_epochs(session.get_time())
+        })?;
+        Ok(session)
+    }
+
+    fn sign_statement(&self, identity: &Identity, statement: Statement) -> Bytes {
+        Bytes::copy_from_slice(&identity.owner_key.sign_statement(&self.environment().network.id.0, statement))
+    }
+
+    fn create_issuer_client(&self) -> Result<IssuerClient> {
+        let network = &self.environment().network;
+        Ok(IssuerClient::new(&network.file.issuer.url, &network.file.issuer.public_key, &network.id.0)?)
+    }
+}
+
+fn save_unregistered(store: &Store, identity: Identity) -> Result<Member> {
+    let member = Member { identity, membership: Membership::Unregistered, leaf_index: 0, included_height: None };
+    store.save_member(&member).map(|()| member)
+}
+
+/// Repeats `operation` while its error is retryable, for at most [`RETRY_PERIOD`].
+async fn retry<T, F: Future<Output = Result<T>>>(operation: impl Fn() -> F) -> Result<T> {
+    let (deadline, mut delay) = (Instant::now() + RETRY_PERIOD, FIRST_RETRY_DELAY);
+    loop {
+        match operation().await {
+            Err(error) if error.is_retryable() && Instant::now() < deadline => tracing::debug!(%error, "retrying"),
+            result => return result,
+        }
+        tokio::time::sleep(delay).await;
+        delay = (2 * delay).min(MAX_RETRY_DELAY);
+    }
+}

@@ -1,0 +1,289 @@
+//! The async API.
+
+mod driver;
+mod home;
+mod membership;
+
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use rand::RngExt;
+use selkie_protocol::Timestamp;
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+
+use self::driver::Driver;
+use self::home::{DATABASE_FILE, NETWORK_FILE, Ownership, Request};
+use crate::{
+    ClientCore, Connectivity, Environment, Error, HistoryEntry, Invite, Message, MessageUid, Quota, Result, SendState,
+    Status, Store,
+};
+
+/// A phone: one identity, its channels, and a background task that sends and receives for them.
+///
+/// Clones share the task, which ends with the last of them. Any number of processes may open one home directory; one
+/// of them holds the connections and works for all. The synchronous methods touch only the local database.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    _driver: Arc<JoinSet<()>>,
+}
+
+struct Shared {
+    environment: Environment,
+    /// `None` for a client in memory.
+    ownership: Option<Ownership>,
+    state: Mutex<State>,
+    wake: Notify,
+    changes: watch::Sender<()>,
+}
+
+struct State {
+    core: ClientCore,
+    role: Role,
+    /// This core's, or for a follower the owner's.
+    connectivity: Connectivity,
+    lock_error: Option<Error>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Role {
+    Suspended,
+    /// Waits for the home directory's lock, while its owner does the work.
+    Follower,
+    Owner,
+}
+
+impl Shared {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no panic occurs while the state is locked")
+    }
+
+    fn get_time(&self) -> Timestamp {
+        self.environment.clock.get_time()
+    }
+}
+
+impl Client {
+    /// Sets up `home` for the network that `network_file` describes, and opens it. Repeating the call is harmless.
+    pub fn create(home: &Path, network_file: &Path) -> Result<Self> {
+        home::install_network(home, network_file)?;
+        Self::open(home)
+    }
+
+    /// Opens a home directory that [`Self::create`] has set up.
+    ///
+    /// # Panics
+    ///
+    /// Outside a tokio runtime, as do the other constructors.
+    pub fn open(home: &Path) -> Result<Self> {
+        let network_file = home.join(NETWORK_FILE);
+        if !network_file.exists() {
+            return Err(Error::NoHome(home.into()));
+        }
+        Self::open_with(Some(home), Environment::load(&network_file)?)
+    }
+
+    /// Opens a client that keeps its state in `home`, or in memory, and takes everything else from `environment`.
+    pub fn open_with(home: Option<&Path>, environment: Environment) -> Result<Self> {
+        let network_id = &environment.network.id;
+        let (store, ownership) = match home {
+            Some(home) => {
+                home::create_directory(home)?;
+                (Store::open(&home.join(DATABASE_FILE), network_id)?, Some(Ownership::open(home)?))
+            }
+            None => (Store::open_in_memory(network_id)?, None),
+        };
+        let now = environment.clock.get_time();
+        let mut core = ClientCore::new(store, environment.clone(), rand::rng().random(), now)?;
+        core.suspend(now);
+        let state =
+            Mutex::new(State { core, role: Role::Follower, connectivity: Connectivity::default(), lock_error: None });
+        let shared =
+            Arc::new(Shared { environment, ownership, state, wake: Notify::new(), changes: watch::Sender::new(()) });
+        let mut driver = JoinSet::new();
+        driver.spawn(Driver::run(shared.clone()));
+        Ok(Self { shared, _driver: Arc::new(driver) })
+    }
+
+    /// The network and the injected parts, for example to open a [`Session`](crate::Session).
+    pub fn environment(&self) -> &Environment {
+        &self.shared.environment
+    }
+
+    /// Creates and joins a channel, and returns the invite for its other subscribers.
+    pub fn create_channel(&self, name: &str) -> Result<Invite> {
+        let invite = Invite::generate(&mut rand::rng());
+        self.join_channel(name, &invite).map(|()| invite)
+    }
+
+    /// Subscribes to a channel under a local `name`. It delivers every message that is sent after this call.
+    pub fn join_channel(&self, name: &str, invite: &Invite) -> Result<()> {
+        self.update_core(Request::Reload, |core, now| core.join_channel(now, name, invite))
+    }
+
+    /// Unsubscribes from a channel and deletes its received messages.
+    pub fn leave_channel(&self, name: &str) -> Result<()> {
+        self.update_core(Request::Reload, |core, now| core.leave_channel(now, name))
+    }
+
+    /// Returns the names of the joined channels, in the order of joining.
+    pub fn list_channels(&self) -> Result<Vec<String>> {
+        Ok(self.read_store(Store::load_channels)?.into_iter().map(|channel| channel.name).collect())
+    }
+
+    /// Returns the invite of a joined channel.
+    pub fn get_invite(&self, name: &str) -> Result<Invite> {
+        Ok(self.read_store(|store| store.find_channel(name))?.invite)
+    }
+
+    /// Prepares the proof of one message, so that its `send` takes a millisecond. Call it when the user starts to type.
+    pub fn prepare(&self) {
+        self.update_core(Request::Prepare, ClientCore::prepare);
+    }
+
+    /// Puts a message of up to 64 KiB into the durable outbox. Without quota it waits there for the next epoch.
+    pub fn send(&self, channel: &str, payload: &[u8]) -> Result<MessageUid> {
+        self.update_core(Request::Reload, |core, now| core.send(now, channel, payload))
+    }
+
+    /// Like [`Self::send`], but without quota it fails with [`Error::QuotaExhausted`] and queues nothing.
+    pub fn try_send(&self, channel: &str, payload: &[u8]) -> Result<MessageUid> {
+        self.update_core(Request::Reload, |core, now| core.try_send(now, channel, payload))
+    }
+
+    /// Like [`Self::send`], for a channel that this phone need not have joined.
+    pub fn send_to(&self, invite: &Invite, payload: &[u8]) -> Result<MessageUid> {
+        self.update_core(Request::Reload, |core, now| core.send_to(now, invite, payload))
+    }
+
+    /// Returns the state of a sent message.
+    pub fn get_send_state(&self, id: MessageUid) -> Result<SendState> {
+        self.read_store(|store| store.get_send_state(id))
+    }
+
+    /// Waits until a message is accepted or rejected.
+    ///
+    /// It fails with [`Error::Membership`] if the member was removed while an attempt was unanswered, because the
+    /// outcome can then no longer be learned.
+    pub async fn wait_until_settled(&self, id: MessageUid) -> Result<SendState> {
+        self.wait_for(Some(id), |state| {
+            Ok(Some(state.core.get_send_state(id)?).filter(|state| *state != SendState::Pending))
+        })
+        .await
+    }
+
+    /// Waits for the oldest unread message of `channel`, or of any channel, and marks it as read. The phone's own
+    /// messages arrive too. Cancelling the call loses nothing.
+    pub async fn receive(&self, channel: Option<&str>) -> Result<Message> {
+        self.wait_for(None, |state| state.core.take_message(channel)).await
+    }
+
+    /// Like [`Self::receive`], but the message stays unread until [`Self::mark_read`], and so survives a crash.
+    pub async fn peek(&self, channel: Option<&str>) -> Result<Message> {
+        self.wait_for(None, |state| state.core.peek_message(channel)).await
+    }
+
+    /// Marks a message that [`Self::peek`] returned as read.
+    pub fn mark_read(&self, message: &Message) -> Result<()> {
+        self.shared.lock_state().core.mark_read(message).map(drop)
+    }
+
+    /// Returns the last `limit` sent and received messages of `channel`, oldest first.
+    pub fn list_history(&self, channel: &str, limit: usize) -> Result<Vec<HistoryEntry>> {
+        self.read_store(|store| store.list_history(channel, limit))
+    }
+
+    /// Returns what is left of the current epoch's quota.
+    pub fn get_quota(&self) -> Result<Quota> {
+        self.shared.lock_state().core.get_quota(self.shared.get_time())
+    }
+
+    /// Returns a summary of the phone's state, without using the network.
+    pub fn get_status(&self) -> Result<Status> {
+        let state = self.shared.lock_state();
+        let Connectivity { is_connected, is_subscribed, .. } = state.connectivity;
+        Ok(Status { is_connected, is_subscribed, ..state.core.get_status(self.shared.get_time())? })
+    }
+
+    /// Returns a receiver that is notified whenever a message, a send state or the status may have changed.
+    pub fn watch_changes(&self) -> watch::Receiver<()> {
+        self.shared.changes.subscribe()
+    }
+
+    /// Waits until a proxy has admitted the phone.
+    pub async fn wait_until_connected(&self) -> Result<()> {
+        self.wait_for_connectivity(|connectivity| connectivity.is_connected).await
+    }
+
+    /// Waits until every channel is subscribed and the stores were asked for every missing epoch.
+    pub async fn wait_until_caught_up(&self) -> Result<()> {
+        self.wait_for_connectivity(|connectivity| connectivity.is_caught_up).await
+    }
+
+    /// Closes all connections and lets another process take over, until [`Self::resume`]. Sends still queue.
+    pub fn suspend(&self) {
+        self.update_state(|state, now| {
+            (state.role, state.connectivity) = (Role::Suspended, Connectivity::default());
+            state.core.suspend(now);
+        });
+    }
+
+    /// Reconnects, sends what is queued and catches up.
+    pub fn resume(&self) {
+        self.update_state(|state, _| state.role = state.role.max(Role::Follower));
+    }
+
+    /// Reconnects at once. Call it when the device changes its network, instead of waiting for a timeout.
+    pub fn handle_network_change(&self) {
+        self.update_state(|state, now| {
+            state.connectivity = Connectivity::default();
+            state.core.handle_network_change(now);
+        });
+    }
+
+    fn read_store<T>(&self, read: impl FnOnce(&Store) -> Result<T>) -> Result<T> {
+        read(self.shared.lock_state().core.store())
+    }
+
+    fn update_store<T>(&self, change: impl FnOnce(&Store) -> Result<T>) -> Result<T> {
+        self.update_core(Request::Reload, |core, now| core.update_store(now, change))
+    }
+
+    /// Changes the core, and passes `request` to the owner if that is another process.
+    fn update_core<T>(&self, request: Request, change: impl FnOnce(&mut ClientCore, Timestamp) -> T) -> T {
+        self.update_state(|state, now| {
+            let result = change(&mut state.core, now);
+            if let Some(ownership) = self.shared.ownership.as_ref().filter(|_| state.role != Role::Owner) {
+                ownership.send_request(request);
+            }
+            result
+        })
+    }
+
+    fn update_state<T>(&self, change: impl FnOnce(&mut State, Timestamp) -> T) -> T {
+        let result = change(&mut self.shared.lock_state(), self.shared.get_time());
+        self.shared.wake.notify_one();
+        result
+    }
+
+    async fn wait_for_connectivity(&self, is_reached: impl Fn(Connectivity) -> bool) -> Result<()> {
+        self.update_core(Request::Connect, ClientCore::request_connection);
+        self.wait_for(None, |state| Ok(is_reached(state.connectivity).then_some(()))).await
+    }
+
+    /// Calls `check` after each change, until it has a result or none can come.
+    async fn wait_for<T>(&self, sending: Option<MessageUid>, check: impl Fn(&State) -> Result<Option<T>>) -> Result<T> {
+        let mut changes = self.watch_changes();
+        loop {
+            {
+                let state = self.shared.lock_state();
+                if let Some(value) = check(&state)? {
+                    return Ok(value);
+                }
+                state.lock_error.clone().map_or_else(|| state.core.check_progress(sending), Err)?;
+            }
+            changes.changed().await.expect("the client holds the sender");
+        }
+    }
+}

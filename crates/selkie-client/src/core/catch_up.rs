@@ -1,0 +1,370 @@
+//! Reads the holes in the cursors from the stores.
+//!
+//! A round takes all holes through waves. The first two waves each ask one more store per hole, and the second names
+//! the ids that the first brought, so each body is downloaded once. A hole that two stores reported complete is closed.
+//! The last wave asks all other stores for the rest, and what is still open then waits for the next round.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::RngExt;
+use selkie_protocol::wire::{self, reply};
+use selkie_protocol::{
+    Epoch, Network, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind, TagPrefix, Timestamp,
+};
+
+use super::RequestId;
+use super::context::Context;
+use super::mailbox::Mailbox;
+use super::proxies::{Proxies, Proxy, Reply, Route};
+use super::subscriber::{Subscriber, get_first_unsealed_epoch};
+use crate::NetworkView;
+use crate::error::reject_unexpected_reply;
+use crate::store::ChannelId;
+use crate::view::verify_message;
+
+/// Holes per round: over a day of 50 channels. Further rounds take the older ones.
+const MAX_ROUND_HOLES: usize = 131_072;
+/// Prefixes per request, padding included. With the known ids, a request stays within a frame.
+const MAX_BATCH_PREFIXES: usize = 4096;
+/// A proxy's limit for one connection.
+const MAX_OPEN_READS: usize = 64;
+/// Waves that ask one store per hole, before the one that asks all.
+const NARROW_WAVE_COUNT: u32 = 3;
+/// Added to the round trips before a wave stops waiting for a store that makes no progress.
+const WAVE_MARGIN: Duration = Duration::from_millis(700);
+/// A read that makes no progress for this long is cancelled.
+const READ_TIMEOUT: Duration = Duration::from_secs(15);
+/// Stores whose distances differ by less are drawn at random.
+const DISTANCE_STEP_MS: u128 = 60;
+/// How many random prefixes are tried, per relay, to find one of the asked store's.
+const PADDING_DRAWS_PER_RELAY: usize = 2;
+const RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(10);
+const IDLE_RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(600);
+/// The pause after a refusal for overload or quota.
+const OVERLOAD_DELAY: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(600);
+const MAX_BATCH_REFUSALS: u32 = 3;
+
+#[derive(Default)]
+pub struct CatchUp {
+    round: Option<Round>,
+    /// Rounds in a row that left holes, and when the next one starts.
+    failure_count: u32,
+    retry_time: Option<Timestamp>,
+    /// Whether every hole was asked for since the phone came online.
+    pub has_finished_round: bool,
+}
+
+struct Round {
+    holes: Vec<Hole>,
+    /// The holes before this epoch did not fit, and get the next round.
+    remainder_end: Option<Epoch>,
+    wave_count: u32,
+    /// When the wave stops waiting for its open reads.
+    wave_deadline: Timestamp,
+    queued: VecDeque<Batch>,
+    open: BTreeMap<RequestId, Batch>,
+    resume_time: Timestamp,
+}
+
+struct Hole {
+    channel_id: ChannelId,
+    epoch: Epoch,
+    prefix: TagPrefix,
+    /// Bit i is set once custodian i was asked.
+    asked_mask: u8,
+    /// The first store that reported the hole complete.
+    first_witness: Option<RelayId>,
+    is_closed: bool,
+}
+
+/// The prefixes that one request asks of one store.
+struct Batch {
+    store: Arc<RelayInfo>,
+    /// Sorted, so that their order does not show which are padding.
+    entries: Vec<Entry>,
+    cursor: Bytes,
+    progress_time: Timestamp,
+    refusal_count: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Entry {
+    epoch: Reverse<Epoch>,
+    prefix: TagPrefix,
+    /// `None` for padding.
+    hole_index: Option<usize>,
+}
+
+/// Returns the epochs that are sealed and still retained.
+pub fn get_readable_epochs(network: &Network, network_time: Timestamp) -> Range<Epoch> {
+    let oldest_epoch = (network_time - network.parameters().retention()).epoch();
+    oldest_epoch.max(Epoch(network.file.first_epoch))..get_first_unsealed_epoch(network_time)
+}
+
+impl CatchUp {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        proxies: &mut Proxies,
+        mailbox: &mut Mailbox,
+        subscriber: &Subscriber,
+    ) {
+        let Some(view) = proxies.get_view().filter(|_| proxies.is_admitted()) else { return };
+        let epochs = get_readable_epochs(&context.environment.network, context.get_network_time());
+        loop {
+            if self.round.is_none() {
+                if !std::mem::take(&mut mailbox.has_new_holes)
+                    && !self.retry_time.is_some_and(|time| context.is_due(time))
+                {
+                    return;
+                }
+                self.round = Some(Round::new(context, mailbox, subscriber, epochs.clone()));
+                self.retry_time = None;
+            }
+            let Some(round) = self.round.take_if(|round| !round.advance(context, proxies, mailbox, &view)) else {
+                return;
+            };
+            if round.holes.iter().any(|hole| !hole.is_closed) {
+                self.failure_count += 1;
+                let delays = if context.is_idle() { IDLE_RETRY_DELAYS } else { RETRY_DELAYS };
+                self.retry_time = Some(context.get_retry_time(self.failure_count + 1, delays));
+                proxies.invalidate_view();
+            } else if self.retry_time.is_none() {
+                self.failure_count = 0;
+            }
+            self.round =
+                round.remainder_end.map(|end_epoch| Round::new(context, mailbox, subscriber, epochs.start..end_epoch));
+            self.has_finished_round |= self.round.is_none();
+        }
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox, reply: Reply) {
+        let Some(round) = &mut self.round else { return };
+        let Some(mut batch) = round.open.remove(&reply.request_id) else { return };
+        let result = match reply.body {
+            Ok(reply::Body::Delivery(message)) if !reply.is_last => {
+                round.handle_delivery(context, proxies, mailbox, &mut batch, message)
+            }
+            Ok(reply::Body::Listing(listing)) => {
+                proxies.cancel_request(context, reply.request_id);
+                return round.handle_listing(context, mailbox, batch, &listing);
+            }
+            Ok(_) => Err(reject_unexpected_reply()),
+            Err(rejection) => Err(rejection),
+        };
+        let Err(rejection) = result else {
+            round.open.insert(reply.request_id, batch);
+            return;
+        };
+        tracing::debug!(%rejection, "read failed");
+        proxies.cancel_request(context, reply.request_id);
+        if matches!(rejection.code, RejectionCode::Overloaded | RejectionCode::QuotaExceeded)
+            && batch.refusal_count < MAX_BATCH_REFUSALS
+        {
+            batch.refusal_count += 1;
+            round.resume_time = context.now + context.draw_duration(OVERLOAD_DELAY);
+            round.queued.push_back(batch);
+        }
+    }
+}
+
+impl Round {
+    /// Collects the holes in `epochs`, newest first.
+    fn new(context: &Context, mailbox: &Mailbox, subscriber: &Subscriber, epochs: Range<Epoch>) -> Self {
+        let gaps = mailbox.channels.values().flat_map(|channel| channel.list_gaps(epochs.clone()));
+        let missing_epochs: rangemap::RangeSet<u64> = gaps.collect();
+        let (mut holes, mut remainder_end) = (Vec::new(), None);
+        for epoch in missing_epochs.iter().rev().flat_map(|range| range.clone().rev()).map(Epoch) {
+            if holes.len() >= MAX_ROUND_HOLES {
+                remainder_end = Some(epoch.next());
+                break;
+            }
+            let channels =
+                mailbox.channels.values().filter(|channel| channel.needs_epoch(epoch) && !subscriber.covers(epoch));
+            holes.extend(channels.map(|channel| Hole {
+                channel_id: channel.id,
+                epoch,
+                prefix: channel.invite.derive_tag(epoch).prefix(),
+                asked_mask: 0,
+                first_witness: None,
+                is_closed: false,
+            }));
+        }
+        let now = context.now;
+        Self {
+            holes,
+            remainder_end,
+            wave_count: 0,
+            wave_deadline: now,
+            queued: VecDeque::new(),
+            open: BTreeMap::new(),
+            resume_time: now,
+        }
+    }
+
+    /// Sends what can be sent, and returns whether the round goes on.
+    fn advance(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &Mailbox, view: &NetworkView) -> bool {
+        self.open.retain(|&request_id, batch| {
+            let is_expired = context.is_due(batch.progress_time + READ_TIMEOUT);
+            if is_expired {
+                proxies.cancel_request(context, request_id);
+            }
+            !is_expired
+        });
+        while self.queued.is_empty() && self.wave_count <= NARROW_WAVE_COUNT {
+            if let Some(&late_id) = self.open.keys().next() {
+                if !context.is_due(self.wave_deadline + 2 * view.get_longest_round_trip()) {
+                    return true;
+                }
+                proxies.probe_carrier(context, late_id);
+            }
+            self.plan_wave(context, proxies, view);
+        }
+        while self.open.len() < MAX_OPEN_READS && !self.queued.is_empty() && context.is_due(self.resume_time) {
+            let batch = self.queued.pop_front().expect("the queue is not empty");
+            self.send_batch(context, proxies, mailbox, batch);
+            context.wake_at(self.wave_deadline);
+        }
+        let is_needed = |batch: &Batch| {
+            batch.entries.iter().filter_map(|entry| entry.hole_index).any(|index| !self.holes[index].is_closed)
+        };
+        if self.queued.is_empty() && self.wave_count > NARROW_WAVE_COUNT && !self.open.values().any(is_needed) {
+            self.open.keys().for_each(|&request_id| proxies.cancel_request(context, request_id));
+            return false;
+        }
+        true
+    }
+
+    /// Assigns each open hole to its next stores. All holes rank the stores alike, which makes the batches few.
+    fn plan_wave(&mut self, context: &mut Context, proxies: &Proxies, view: &NetworkView) {
+        let store_count = if self.wave_count < NARROW_WAVE_COUNT { 1 } else { usize::MAX };
+        self.wave_count += 1;
+        let (current_epoch, mut ranks) = (context.get_network_time().epoch(), BTreeMap::new());
+        let mut entries = BTreeMap::<RelayId, (&Arc<RelayInfo>, Vec<Entry>)>::new();
+        for (hole_index, hole) in self.holes.iter_mut().enumerate().filter(|(_, hole)| !hole.is_closed) {
+            let custodians = view.directory.get_custodians(hole.epoch, hole.prefix, current_epoch);
+            let unasked = (0..custodians.len())
+                .filter(|&index| hole.asked_mask & (1 << index) == 0 && view.is_reachable(custodians[index].id));
+            let mut candidates: Vec<_> = unasked
+                .map(|index| {
+                    let store = custodians[index];
+                    let rank = *ranks.entry(store.id).or_insert_with(|| {
+                        let distance = view.get_round_trip(&store.region).as_millis() / DISTANCE_STEP_MS;
+                        (
+                            proxies.is_avoided(context.now, store.id),
+                            proxies.is_proxy(store.id),
+                            distance,
+                            context.rng.random::<u32>(),
+                        )
+                    });
+                    (rank, index)
+                })
+                .collect();
+            candidates.sort_unstable();
+            for (_, index) in candidates.into_iter().take(store_count) {
+                hole.asked_mask |= 1 << index;
+                let entry = Entry { epoch: Reverse(hole.epoch), prefix: hole.prefix, hole_index: Some(hole_index) };
+                entries.entry(custodians[index].id).or_insert((custodians[index], Vec::new())).1.push(entry);
+            }
+        }
+        for (store, entries) in entries.into_values() {
+            self.queued.extend(entries.chunks(MAX_BATCH_PREFIXES).map(|chunk| Batch::new(context, view, store, chunk)));
+        }
+    }
+
+    fn send_batch(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &Mailbox, mut batch: Batch) {
+        let rank = |proxy: &Proxy| (proxy.is_admitted() && proxy.relay.id != batch.store.id).then_some(());
+        let Some(proxy) = proxies.choose_proxy(context.now, rank) else { return };
+        let queries = batch.entries.chunk_by(|left, right| left.epoch == right.epoch).map(|entries| wire::EpochQuery {
+            epoch: entries[0].epoch.0.0,
+            prefixes: TagPrefix::encode_list(entries.iter().map(|entry| entry.prefix)),
+        });
+        let holes = batch.entries.iter().filter_map(|entry| entry.hole_index).map(|index| &self.holes[index]);
+        let known_ids = mailbox.encode_known_ids(holes.map(|hole| (hole.epoch, hole.channel_id)));
+        let request =
+            wire::Read { queries: queries.collect(), ids_only: false, known_ids, cursor: batch.cursor.clone() };
+        let route = Route { connection_id: proxy.connection_id, target: batch.store.clone() };
+        if batch.cursor.is_empty() {
+            batch.progress_time = context.now;
+        }
+        self.wave_deadline = self.wave_deadline.max(batch.progress_time + proxy.round_trip + WAVE_MARGIN);
+        context.wake_at(batch.progress_time + READ_TIMEOUT);
+        self.open.insert(proxies.send_request(context, &route, RequestKind::Read, &request, None), batch);
+    }
+
+    fn handle_delivery(
+        &mut self,
+        context: &Context,
+        proxies: &Proxies,
+        mailbox: &mut Mailbox,
+        batch: &mut Batch,
+        message: wire::CertifiedEnvelope,
+    ) -> Result<(), Rejection> {
+        let message = verify_message(&context.environment, proxies.directory(), message)?;
+        let key = (Reverse(message.envelope().epoch()), message.envelope().tag().prefix());
+        let entry = batch
+            .entries
+            .binary_search_by_key(&key, |entry| (entry.epoch, entry.prefix))
+            .map_err(|_| reject_unexpected_reply())?;
+        if batch.entries[entry]
+            .hole_index
+            .is_some_and(|index| mailbox.accept_message(self.holes[index].channel_id, &message))
+        {
+            batch.progress_time = context.now;
+            self.wave_deadline = self.wave_deadline.max(context.now + WAVE_MARGIN);
+        }
+        Ok(())
+    }
+
+    /// A store delivers every message that it lists and the request did not name. One that lies can as well list
+    /// nothing, so the ids need no check: the second store's answer is the guard.
+    fn handle_listing(&mut self, context: &Context, mailbox: &mut Mailbox, mut batch: Batch, listing: &wire::Listing) {
+        let final_count = if listing.truncated {
+            batch.entries.len().min(listing.next_prefix_index as usize)
+        } else {
+            batch.entries.len()
+        };
+        for (index, entry) in batch.entries.drain(..final_count).enumerate() {
+            let is_complete = listing.complete.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1);
+            let Some(hole) = entry.hole_index.filter(|_| is_complete).map(|index| &mut self.holes[index]) else {
+                continue;
+            };
+            if *hole.first_witness.get_or_insert(batch.store.id) != batch.store.id && !hole.is_closed {
+                hole.is_closed = true;
+                mailbox.mark_complete(hole.channel_id, hole.epoch);
+            }
+        }
+        if final_count > 0 {
+            batch.progress_time = context.now;
+        }
+        let is_advancing =
+            final_count > 0 || (!listing.cursor.is_empty() && context.now < batch.progress_time + READ_TIMEOUT);
+        if !batch.entries.is_empty() && is_advancing {
+            batch.cursor = listing.cursor.clone();
+            self.queued.push_front(batch);
+        }
+    }
+}
+
+impl Batch {
+    /// Pads `entries` with random prefixes of the same store and epochs, to a number with three significant bits.
+    fn new(context: &mut Context, view: &NetworkView, store: &Arc<RelayInfo>, entries: &[Entry]) -> Self {
+        let padded_count = entries.len().next_multiple_of((entries.len().next_power_of_two() / 8).max(4));
+        let padding = (entries.len()..padded_count).filter_map(|_| {
+            let epoch = entries[context.rng.random_range(..entries.len())].epoch;
+            let roster = view.directory.get_roster(epoch.0)?;
+            let draws = (0..PADDING_DRAWS_PER_RELAY * roster.relays().len())
+                .map(|_| context.rng.random::<[u8; TagPrefix::BYTES]>().into());
+            let prefix = draws.into_iter().find(|&prefix| roster.get_stores(prefix).contains(store.id))?;
+            Some(Entry { epoch, prefix, hole_index: None })
+        });
+        let mut entries: Vec<_> = entries.iter().copied().chain(padding).collect();
+        entries.sort_unstable();
+        Self { store: store.clone(), entries, cursor: Bytes::new(), progress_time: context.now, refusal_count: 0 }
+    }
+}

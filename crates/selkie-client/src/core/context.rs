@@ -1,0 +1,116 @@
+//! What every part of the core shares: time, randomness, the store and the outgoing actions.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use selkie_protocol::Timestamp;
+use selkie_rln::IdentitySecret;
+
+use super::{Action, ProofId};
+use crate::proof::Claim;
+use crate::view::ClockOffset;
+use crate::{Environment, MemberPath, PreparedProof, Result, Store};
+
+/// A phone that has neither sent nor received for this long is idle, and then wakes as rarely as it can.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// Each running proof takes a core and some tens of MB.
+const MAX_RUNNING_PROOFS: usize = 3;
+
+pub struct Context {
+    pub environment: Environment,
+    pub store: Store,
+    pub rng: StdRng,
+    /// By the phone's clock, as are all deadlines.
+    pub now: Timestamp,
+    pub clock_offset: ClockOffset,
+    pub actions: VecDeque<Action>,
+    /// The earliest time that [`Self::is_due`] was asked about in the last pass and found in the future.
+    pub deadline: Option<Timestamp>,
+    pub last_activity_time: Timestamp,
+    /// Counts the changes that a waiting caller can observe.
+    pub revision: u64,
+    pub running_proof_count: usize,
+    pub last_id: u64,
+}
+
+impl Context {
+    pub fn get_network_time(&self) -> Timestamp {
+        self.clock_offset.to_network_time(self.now)
+    }
+
+    /// Whether the local `time` has come. If not, the core runs again then.
+    pub fn is_due(&mut self, time: Timestamp) -> bool {
+        if self.now < time {
+            self.wake_at(time);
+        }
+        self.now >= time
+    }
+
+    /// Like [`Self::is_due`], for a network time.
+    pub fn is_network_time_due(&mut self, time: Timestamp) -> bool {
+        self.is_due(self.clock_offset.to_local_time(time))
+    }
+
+    pub fn wake_at(&mut self, time: Timestamp) {
+        self.deadline = Some(self.deadline.map_or(time, |deadline| deadline.min(time)));
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.now >= self.last_activity_time + IDLE_TIMEOUT
+    }
+
+    /// Returns a number that no connection, request or proof of this core has had.
+    pub fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    pub fn draw_duration(&mut self, range: Range<Duration>) -> Duration {
+        self.rng.random_range(range)
+    }
+
+    /// Returns when to retry after `failure_count` failures in a row: at once after the first, then with a jittered
+    /// delay that doubles through `delays`.
+    pub fn get_retry_time(&mut self, failure_count: u32, delays: Range<Duration>) -> Timestamp {
+        let Some(exponent) = failure_count.checked_sub(2) else { return self.now };
+        let delay = delays.start.saturating_mul(1 << exponent.min(20)).min(delays.end);
+        self.now + self.draw_duration(delay / 2..delay)
+    }
+
+    /// Starts to prove `claim`, or returns `None` while the prover is busy.
+    pub fn start_proof(
+        &mut self,
+        claim: Claim,
+        secret: &IdentitySecret,
+        path: &MemberPath,
+    ) -> Result<Option<ProofJob>> {
+        if self.running_proof_count >= MAX_RUNNING_PROOFS {
+            return Ok(None);
+        }
+        let (id, witness) = (ProofId(self.allocate_id()), claim.to_witness(secret, path));
+        if self.environment.proofs.is_instant() {
+            return Ok(Some(ProofJob { id, claim, prepared: Some(self.environment.proofs.prepare(&witness)?) }));
+        }
+        self.running_proof_count += 1;
+        self.actions.push_back(Action::PrepareProof(id, witness));
+        Ok(Some(ProofJob { id, claim, prepared: None }))
+    }
+}
+
+/// A proof that is being prepared, or waits for its signal.
+pub struct ProofJob {
+    pub id: ProofId,
+    pub claim: Claim,
+    pub prepared: Option<Box<dyn PreparedProof>>,
+}
+
+impl ProofJob {
+    /// Removes the job in `slot` if its proof is prepared.
+    pub fn take_prepared(slot: &mut Option<Self>) -> Option<(Claim, Box<dyn PreparedProof>)> {
+        let job = slot.take_if(|job| job.prepared.is_some())?;
+        Some((job.claim, job.prepared?))
+    }
+}

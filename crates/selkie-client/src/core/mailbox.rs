@@ -1,0 +1,94 @@
+//! The channels' cursors and the messages on their way to the inbox.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use selkie_protocol::{CertifiedMessage, Epoch, MessageId};
+
+use super::context::Context;
+use crate::Result;
+use crate::store::{Channel, ChannelId, Delivery};
+
+/// Forgetting an id costs only a second download.
+const MAX_REMEMBERED_IDS: usize = 65_536;
+/// Keeps a request within a frame.
+const MAX_IDS_PER_REQUEST: usize = 8192;
+
+#[derive(Default)]
+pub struct Mailbox {
+    pub channels: BTreeMap<ChannelId, Channel>,
+    /// Whether an epoch may have become a hole since catch-up last looked.
+    pub has_new_holes: bool,
+    /// The messages received in epochs that are not complete yet, which relays need not send again.
+    known_ids: BTreeSet<(Epoch, ChannelId, MessageId)>,
+    unsaved_deliveries: Vec<Delivery>,
+    unsaved_cursors: BTreeSet<ChannelId>,
+}
+
+impl Mailbox {
+    /// Loads the channels, and returns whether they differ from those held.
+    pub fn reload(&mut self, context: &Context) -> Result<bool> {
+        let channels: BTreeMap<_, _> =
+            context.store.load_channels()?.into_iter().map(|channel| (channel.id, channel)).collect();
+        let get_key = |channel: &Channel| (channel.id, channel.first_epoch);
+        let has_changed = !channels.values().map(get_key).eq(self.channels.values().map(get_key));
+        self.known_ids.retain(|(epoch, channel_id, _)| {
+            channels.get(channel_id).is_some_and(|channel| channel.needs_epoch(*epoch))
+        });
+        self.channels = channels;
+        self.has_new_holes |= has_changed;
+        Ok(has_changed)
+    }
+
+    /// Takes a message under one of the channel's tags, and returns whether it is new. Any member can publish under a
+    /// tag that it has seen, so one that does not decrypt is dropped.
+    pub fn accept_message(&mut self, channel_id: ChannelId, message: &CertifiedMessage) -> bool {
+        let (envelope, epoch) = (message.envelope(), message.envelope().epoch());
+        if self.known_ids.len() >= MAX_REMEMBERED_IDS {
+            self.known_ids.pop_first();
+        }
+        let is_new = self.known_ids.insert((epoch, channel_id, envelope.id()));
+        let channel = self.channels.get(&channel_id).filter(|_| is_new);
+        if let Some((uid, payload)) = channel.and_then(|channel| channel.invite.decrypt(epoch, envelope.payload())) {
+            self.unsaved_deliveries.push(Delivery { channel_id, uid, epoch, payload });
+        }
+        is_new
+    }
+
+    /// Records that two complete stores were read for this channel and epoch.
+    pub fn mark_complete(&mut self, channel_id: ChannelId, epoch: Epoch) {
+        let Some(channel) = self.channels.get_mut(&channel_id) else { return };
+        channel.complete_epochs.insert(epoch.0..epoch.next().0);
+        self.unsaved_cursors.insert(channel_id);
+        self.known_ids.extract_if(select_ids(epoch, channel_id), |_| true).for_each(drop);
+    }
+
+    /// Returns the `known_ids` field of a request for these channels and epochs.
+    pub fn encode_known_ids(&self, keys: impl Iterator<Item = (Epoch, ChannelId)>) -> Bytes {
+        let entries = keys.flat_map(|(epoch, channel_id)| self.known_ids.range(select_ids(epoch, channel_id)));
+        MessageId::encode_list(entries.map(|&(_, _, id)| id).take(MAX_IDS_PER_REQUEST))
+    }
+
+    /// Commits messages and cursors together, so that no cursor is ever ahead of the inbox.
+    pub fn save(&mut self, context: &mut Context) -> Result<()> {
+        if self.unsaved_deliveries.is_empty() && self.unsaved_cursors.is_empty() {
+            return Ok(());
+        }
+        let (store, time) = (&context.store, context.get_network_time());
+        store.run_transaction(|| {
+            self.unsaved_deliveries.iter().try_for_each(|delivery| store.insert_delivery(delivery, time))?;
+            let mut channels = self.unsaved_cursors.iter().filter_map(|channel_id| self.channels.get(channel_id));
+            channels.try_for_each(|channel| store.save_cursor(channel))
+        })?;
+        if !std::mem::take(&mut self.unsaved_deliveries).is_empty() {
+            context.last_activity_time = context.now;
+        }
+        self.unsaved_cursors.clear();
+        context.revision += 1;
+        Ok(())
+    }
+}
+
+fn select_ids(epoch: Epoch, channel_id: ChannelId) -> std::ops::RangeInclusive<(Epoch, ChannelId, MessageId)> {
+    (epoch, channel_id, [0; MessageId::BYTES].into())..=(epoch, channel_id, [u8::MAX; MessageId::BYTES].into())
+}

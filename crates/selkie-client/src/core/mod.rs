@@ -1,0 +1,322 @@
+//! The phone as a state machine without sockets, threads or clocks.
+
+mod catch_up;
+mod context;
+mod mailbox;
+mod online;
+mod operations;
+mod proxies;
+mod roots;
+mod sender;
+mod subscriber;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use selkie_protocol::{Directory, RelayInfo, Timestamp, wire};
+use selkie_rln::Witness;
+
+use self::context::Context;
+use self::mailbox::Mailbox;
+use self::online::Online;
+use self::roots::Roots;
+use self::sender::reject_removed_member;
+use crate::store::{CacheKey, Member};
+use crate::{Environment, Error, Membership, NetworkView, PreparedProof, Result, Store};
+
+/// How long the core stays offline after its store or prover has failed.
+const FAILURE_PAUSE: Duration = Duration::from_secs(2);
+/// The first pruning waits, so that it never delays a short-lived process.
+const FIRST_PRUNE_DELAY: Duration = Duration::from_secs(30);
+const PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// Names a connection in events and actions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// Pairs an [`Action::PrepareProof`] with its [`Event::ProofPrepared`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ProofId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RequestId(u64);
+
+/// An input of [`ClientCore`].
+#[allow(clippy::large_enum_variant)]
+pub enum Event {
+    /// The handshake has succeeded.
+    Connected(ConnectionId),
+    /// A frame has arrived.
+    Frame(ConnectionId, wire::ProxyFrame),
+    /// The connection has failed or ended.
+    Disconnected(ConnectionId),
+    /// The proof source has returned.
+    ProofPrepared(ProofId, Result<Box<dyn PreparedProof>>),
+    /// [`ClientCore::get_deadline`] has passed.
+    Timeout,
+}
+
+/// An output of [`ClientCore`].
+#[allow(clippy::large_enum_variant)]
+pub enum Action {
+    /// Dial and authenticate the relay, then report [`Event::Connected`] or [`Event::Disconnected`].
+    Connect(ConnectionId, Arc<RelayInfo>),
+    /// Send the frame.
+    Send(ConnectionId, wire::ClientFrame),
+    /// End the connection or the attempt to open it. Later events about it are ignored.
+    Close(ConnectionId),
+    /// Call the environment's proof source, then report [`Event::ProofPrepared`]. An instant source needs no action.
+    PrepareProof(ProofId, Witness),
+}
+
+/// How far the phone has come since it went online.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Connectivity {
+    /// A proxy has admitted the phone.
+    pub is_connected: bool,
+    /// Fanouts serve every channel, too.
+    pub is_subscribed: bool,
+    /// And the stores were asked for every past epoch that is missing.
+    pub is_caught_up: bool,
+}
+
+/// All logic of a phone. [`Client`](crate::Client) drives it on tokio; a simulator can drive it with virtual time.
+///
+/// After each call that takes `now`, the phone's own time, call [`Self::poll_action`] until it returns `None`, and then
+/// arm a timer for [`Self::get_deadline`]. Equal inputs and seeds give equal outputs.
+pub struct ClientCore {
+    context: Context,
+    /// The registered member and its part of the tree.
+    member: Option<(Member, Roots)>,
+    mailbox: Mailbox,
+    /// The newest one seen, for dialing.
+    directory: Arc<Directory>,
+    online: Option<Online>,
+    connectivity: Connectivity,
+    is_suspended: bool,
+    /// Whether the application has asked for a connection, although it may have no channel and no message.
+    is_connection_requested: bool,
+    /// Calls to `prepare` that the sender has not taken yet.
+    prepare_count: usize,
+    needs_reload: bool,
+    needs_pass: bool,
+    /// The last failure of the store or the prover, and when to try again.
+    failure: Option<(Error, Timestamp)>,
+    prune_time: Timestamp,
+}
+
+impl ClientCore {
+    /// Creates a phone that goes online as soon as it has an identity and something to do.
+    pub fn new(store: Store, environment: Environment, seed: [u8; 32], now: Timestamp) -> Result<Self> {
+        let genesis = &environment.network.genesis;
+        let cached_view =
+            store.load_cached(CacheKey::View)?.and_then(|view| NetworkView::verify(&environment, &view, genesis).ok());
+        let directory = cached_view.map_or_else(|| genesis.clone(), |view| view.directory);
+        let context = Context {
+            clock_offset: store.load_clock_offset()?,
+            environment,
+            store,
+            rng: StdRng::from_seed(seed),
+            now,
+            actions: VecDeque::new(),
+            deadline: None,
+            last_activity_time: now,
+            revision: 0,
+            running_proof_count: 0,
+            last_id: 0,
+        };
+        Ok(Self {
+            context,
+            member: None,
+            mailbox: Mailbox::default(),
+            directory,
+            online: None,
+            connectivity: Connectivity::default(),
+            is_suspended: false,
+            is_connection_requested: false,
+            prepare_count: 0,
+            needs_reload: true,
+            needs_pass: true,
+            failure: None,
+            prune_time: now + FIRST_PRUNE_DELAY,
+        })
+    }
+
+    /// Takes one event. Several events before the next [`Self::poll_action`] share one commit.
+    pub fn handle_event(&mut self, now: Timestamp, event: Event) {
+        self.set_time(now);
+        if matches!(event, Event::ProofPrepared(..)) {
+            self.context.running_proof_count -= 1;
+        }
+        let Some((online, (_, roots))) = self.online.as_mut().zip(self.member.as_mut()) else { return };
+        let clock_offset = self.context.clock_offset;
+        if let Err(error) = online.handle_event(&mut self.context, roots, event) {
+            self.handle_failure(error);
+        }
+        // A corrected clock can move the channels' first epochs.
+        self.needs_reload |= self.context.clock_offset != clock_offset;
+    }
+
+    /// Returns the next thing to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        if std::mem::take(&mut self.needs_pass) {
+            self.context.deadline = None;
+            if let Err(error) = self.run_pass() {
+                self.handle_failure(error);
+            }
+            if let Some((_, retry_time)) = self.failure {
+                self.context.wake_at(retry_time);
+            }
+            let connectivity =
+                self.online.as_ref().map(|online| online.get_connectivity(&self.context)).unwrap_or_default();
+            self.context.revision += u64::from(std::mem::replace(&mut self.connectivity, connectivity) != connectivity);
+        }
+        self.context.actions.pop_front()
+    }
+
+    /// Returns when to report [`Event::Timeout`].
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        self.context.deadline
+    }
+
+    /// Returns a number that grows whenever a message, a send state or the connectivity may have changed.
+    pub fn get_revision(&self) -> u64 {
+        self.context.revision
+    }
+
+    /// Returns the state of the connections as of the last [`Self::poll_action`].
+    pub fn get_connectivity(&self) -> Connectivity {
+        self.connectivity
+    }
+
+    /// Closes all connections until [`Self::resume`]. Messages can still be queued and read.
+    pub fn suspend(&mut self, now: Timestamp) {
+        self.set_time(now);
+        self.is_suspended = true;
+        self.go_offline();
+    }
+
+    /// Reconnects and catches up after [`Self::suspend`].
+    pub fn resume(&mut self, now: Timestamp) {
+        self.is_suspended = false;
+        self.reload(now);
+    }
+
+    /// Replaces all connections, because the phone has another address now.
+    pub fn handle_network_change(&mut self, now: Timestamp) {
+        self.set_time(now);
+        if let Some(online) = &mut self.online {
+            online.proxies.close_all(&mut self.context);
+        }
+        self.connectivity = Connectivity::default();
+    }
+
+    /// Reads the store again, after another process has changed it.
+    pub fn reload(&mut self, now: Timestamp) {
+        self.set_time(now);
+        self.needs_reload = true;
+        self.context.revision += 1;
+    }
+
+    fn set_time(&mut self, now: Timestamp) {
+        self.context.now = now;
+        self.needs_pass = true;
+    }
+
+    fn run_pass(&mut self) -> Result<()> {
+        if self.failure.as_ref().is_some_and(|&(_, retry_time)| self.context.now < retry_time) {
+            return Ok(());
+        }
+        self.failure = None;
+        if self.is_suspended {
+            return Ok(());
+        }
+        if std::mem::take(&mut self.needs_reload) {
+            self.load_state()?;
+        }
+        let Some((member, roots)) = &mut self.member else { return Ok(()) };
+        let has_work = self.is_connection_requested || !self.mailbox.channels.is_empty();
+        if self.online.is_none()
+            && member.membership.can_send()
+            && !roots.is_removed
+            && (has_work || self.context.store.count_pending()? > 0)
+        {
+            self.online = Some(Online::new(&self.context, &member.identity.secret, self.directory.clone())?);
+            self.context.last_activity_time = self.context.now;
+        }
+        if let Some(online) = &mut self.online {
+            (0..std::mem::take(&mut self.prepare_count)).for_each(|_| online.sender.handle_prepare(self.context.now));
+            online.advance(&mut self.context, roots, &mut self.mailbox)?;
+            self.directory = online.proxies.directory().clone();
+        }
+        let has_attempt = self.online.as_ref().is_some_and(|online| online.sender.has_attempt());
+        if (roots.is_removed || !member.membership.can_send()) && !has_attempt {
+            self.stop_removed_member()?;
+        }
+        self.prune_store()
+    }
+
+    fn load_state(&mut self) -> Result<()> {
+        self.context.clock_offset = self.context.store.load_clock_offset()?;
+        let stored = self.context.store.load_member()?.filter(|member| member.membership != Membership::Unregistered);
+        match (&mut self.member, stored) {
+            (Some((member, _)), Some(stored)) if member.identity.secret == stored.identity.secret => *member = stored,
+            (_, stored) => {
+                self.go_offline();
+                let roots =
+                    stored.as_ref().map(|member| Roots::new(&self.context, member, &self.directory)).transpose()?;
+                self.member = stored.zip(roots);
+            }
+        }
+        let has_new_channels = self.mailbox.reload(&self.context)?;
+        if let Some(online) = &mut self.online {
+            online.sender.is_outbox_changed = true;
+            if has_new_channels {
+                online.subscriber.reset(&mut self.context, &mut online.proxies, &mut self.mailbox);
+                online.catch_up.has_finished_round = false;
+                self.context.last_activity_time = self.context.now;
+            }
+        }
+        Ok(())
+    }
+
+    /// Goes offline, and rejects the messages that never left. The others stay pending: they may have been stored, and
+    /// a removed member cannot ask.
+    fn stop_removed_member(&mut self) -> Result<()> {
+        let was_online = self.online.is_some();
+        self.go_offline();
+        let is_slashed = self.context.store.load_registered_member()?.membership == Membership::Slashed;
+        let rejected_count = self.context.store.reject_unattempted(&reject_removed_member(is_slashed))?;
+        self.context.revision += u64::from(was_online || rejected_count > 0);
+        Ok(())
+    }
+
+    /// It needs a checkpoint's time, and sets no timer.
+    fn prune_store(&mut self) -> Result<()> {
+        let online = self.online.as_ref().filter(|_| self.context.now >= self.prune_time);
+        let Some(view) = online.and_then(|online| online.proxies.get_view()) else { return Ok(()) };
+        self.prune_time = self.context.now + PRUNE_INTERVAL;
+        self.context.store.prune(view.checkpoint.time, self.context.environment.network.parameters().retention())
+    }
+
+    fn go_offline(&mut self) {
+        if let Some(mut online) = self.online.take() {
+            online.proxies.close_all(&mut self.context);
+        }
+        self.member.iter_mut().for_each(|(_, roots)| roots.handle_offline());
+        self.connectivity = Connectivity::default();
+    }
+
+    /// Forgets everything that is not in the store, so that nothing unsaved counts as received.
+    fn handle_failure(&mut self, error: Error) {
+        tracing::warn!(%error, "the client pauses");
+        self.go_offline();
+        self.mailbox = Mailbox::default();
+        self.needs_reload = true;
+        self.failure = Some((error, self.context.now + FAILURE_PAUSE));
+        self.context.revision += 1;
+    }
+}

@@ -1,0 +1,94 @@
+//! The state that exists while the phone uses the network, and the order in which its parts run.
+
+use std::sync::Arc;
+
+use selkie_protocol::{Directory, RequestKind};
+use selkie_rln::IdentitySecret;
+
+use super::catch_up::CatchUp;
+use super::context::Context;
+use super::mailbox::Mailbox;
+use super::proxies::Proxies;
+use super::roots::Roots;
+use super::sender::Sender;
+use super::subscriber::Subscriber;
+use super::{Connectivity, Event};
+use crate::Result;
+
+pub struct Online {
+    pub proxies: Proxies,
+    pub sender: Sender,
+    pub subscriber: Subscriber,
+    pub catch_up: CatchUp,
+    secret: IdentitySecret,
+}
+
+impl Online {
+    pub fn new(context: &Context, secret: &IdentitySecret, directory: Arc<Directory>) -> Result<Self> {
+        // The relays that admitted the phone within this hour were the nearest then.
+        let admitting_ids = context.store.list_admitting_relays(context.get_network_time().hour())?;
+        let last_region =
+            admitting_ids.iter().find_map(|&relay_id| directory.get_relay(relay_id)).map(|relay| &relay.region);
+        let home_region = context.environment.region.as_ref().or(last_region).cloned();
+        Ok(Self {
+            proxies: Proxies::new(directory, home_region),
+            sender: Sender::new(secret.clone()),
+            subscriber: Subscriber::default(),
+            catch_up: CatchUp::default(),
+            secret: secret.clone(),
+        })
+    }
+
+    pub fn get_connectivity(&self, context: &Context) -> Connectivity {
+        let is_connected = self.proxies.is_admitted();
+        let is_subscribed = is_connected && self.subscriber.is_subscribed(context.get_network_time());
+        Connectivity { is_connected, is_subscribed, is_caught_up: is_subscribed && self.catch_up.has_finished_round }
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context, roots: &mut Roots, event: Event) -> Result<()> {
+        match event {
+            Event::Connected(connection_id) => self.proxies.handle_connected(context, connection_id)?,
+            Event::Frame(connection_id, frame) => self.proxies.handle_frame(context, roots, connection_id, frame)?,
+            Event::Disconnected(connection_id) => self.proxies.fail_proxy(context, connection_id),
+            Event::ProofPrepared(proof_id, result) => {
+                let mut jobs = self.sender.list_proof_jobs().chain(self.proxies.list_proof_jobs());
+                if let Some(job) = jobs.find(|job| job.id == proof_id) {
+                    job.prepared = Some(result?);
+                }
+            }
+            Event::Timeout => {}
+        }
+        Ok(())
+    }
+
+    /// Runs each part once. A part looks at the whole state, does what is due, and notes its next deadline.
+    pub fn advance(&mut self, context: &mut Context, roots: &mut Roots, mailbox: &mut Mailbox) -> Result<()> {
+        loop {
+            self.dispatch_replies(context, roots, mailbox)?;
+            self.proxies.advance_admissions(context, roots, &self.secret)?;
+            self.sender.advance(context, &mut self.proxies, roots)?;
+            roots.advance(context, &mut self.proxies);
+            self.subscriber.advance(context, &mut self.proxies, mailbox);
+            self.catch_up.advance(context, &mut self.proxies, mailbox, &self.subscriber);
+            self.proxies.advance_connections(context)?;
+            // A closed connection has failed its requests.
+            if !self.proxies.has_replies() {
+                return mailbox.save(context);
+            }
+        }
+    }
+
+    fn dispatch_replies(&mut self, context: &mut Context, roots: &mut Roots, mailbox: &mut Mailbox) -> Result<()> {
+        let proxies = &mut self.proxies;
+        while let Some(reply) = proxies.poll_reply() {
+            match reply.kind {
+                RequestKind::Publish => self.sender.handle_reply(context, proxies, roots, reply)?,
+                RequestKind::Tree => roots.handle_reply(context, proxies, reply)?,
+                RequestKind::Subscribe => self.subscriber.handle_reply(context, proxies, mailbox, reply),
+                RequestKind::Read => self.catch_up.handle_reply(context, proxies, mailbox, reply),
+                RequestKind::Registry | RequestKind::Unspecified => unreachable!("the core sends no such request"),
+            }
+        }
+        Ok(())
+    }
+}

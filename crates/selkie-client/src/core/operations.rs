@@ -1,0 +1,170 @@
+//! What the application asks of the core. [`Client`](crate::Client) documents each operation.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use selkie_protocol::{Directory, Epoch, Timestamp, get_size_class};
+
+use super::ClientCore;
+use super::catch_up::get_readable_epochs;
+use crate::store::Member;
+use crate::{Error, Identity, Invite, Membership, Message, MessageUid, Quota, Result, SendState, Status, Store};
+
+impl ClientCore {
+    /// Stores an identity that the registry holds at `leaf_index` and that has never sent.
+    pub fn adopt_identity(&mut self, now: Timestamp, identity: Identity, leaf_index: u32) -> Result<()> {
+        let member = Member { identity, membership: Membership::Active, leaf_index, included_height: None };
+        self.update_store(now, |store| store.save_member(&member))
+    }
+
+    /// Subscribes to a channel from the current epoch on.
+    pub fn join_channel(&mut self, now: Timestamp, name: &str, invite: &Invite) -> Result<()> {
+        self.update_store(now, |store| store.add_channel(name, invite, now))
+    }
+
+    /// Unsubscribes, and deletes the channel's received messages.
+    pub fn leave_channel(&mut self, now: Timestamp, name: &str) -> Result<()> {
+        self.update_store(now, |store| store.remove_channel(name))
+    }
+
+    /// Goes online even without a channel or a pending message.
+    pub fn request_connection(&mut self, now: Timestamp) {
+        self.set_time(now);
+        self.is_connection_requested = true;
+    }
+
+    /// Prepares the proof of one upcoming message.
+    pub fn prepare(&mut self, now: Timestamp) {
+        self.request_connection(now);
+        self.context.last_activity_time = now;
+        self.prepare_count = if self.online.is_some() { self.prepare_count + 1 } else { 1 };
+    }
+
+    /// Queues a message for a joined channel.
+    pub fn send(&mut self, now: Timestamp, channel: &str, payload: &[u8]) -> Result<MessageUid> {
+        self.send_to(now, &self.store().find_channel(channel)?.invite, payload)
+    }
+
+    /// Queues a message for any channel.
+    pub fn send_to(&mut self, now: Timestamp, invite: &Invite, payload: &[u8]) -> Result<MessageUid> {
+        self.enqueue_message(now, invite, payload, false)
+    }
+
+    /// Queues a message only if the current epoch has quota for it.
+    pub fn try_send(&mut self, now: Timestamp, channel: &str, payload: &[u8]) -> Result<MessageUid> {
+        self.enqueue_message(now, &self.store().find_channel(channel)?.invite, payload, true)
+    }
+
+    /// Returns the state of a queued message.
+    pub fn get_send_state(&self, id: MessageUid) -> Result<SendState> {
+        self.store().get_send_state(id)
+    }
+
+    /// Returns the oldest unread message of `channel`, or of any channel, and leaves it unread.
+    pub fn peek_message(&self, channel: Option<&str>) -> Result<Option<Message>> {
+        self.store().peek_unread(channel)
+    }
+
+    /// Returns the oldest unread message and marks it as read. Each message goes to one caller, in any process.
+    pub fn take_message(&self, channel: Option<&str>) -> Result<Option<Message>> {
+        while let Some(message) = self.peek_message(channel)? {
+            if self.mark_read(&message)? {
+                return Ok(Some(message));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Marks `message` as read, and returns whether it was unread.
+    pub fn mark_read(&self, message: &Message) -> Result<bool> {
+        self.store().mark_read(message, self.context.environment.keeps_history)
+    }
+
+    /// Returns what is left of the current epoch's quota.
+    pub fn get_quota(&self, now: Timestamp) -> Result<Quota> {
+        self.store().get_quota(self.store().load_clock_offset()?.to_network_time(now))
+    }
+
+    /// Returns a summary of the phone's state.
+    pub fn get_status(&self, now: Timestamp) -> Result<Status> {
+        let store = self.store();
+        let channels = store.load_channels()?;
+        let epochs =
+            get_readable_epochs(&self.context.environment.network, store.load_clock_offset()?.to_network_time(now));
+        let gaps = channels.iter().flat_map(|channel| channel.list_gaps(epochs.clone()));
+        let is_uncovered =
+            |&epoch: &u64| !self.online.as_ref().is_some_and(|online| online.subscriber.covers(Epoch(epoch)));
+        Ok(Status {
+            membership: self.get_membership()?,
+            quota: self.get_quota(now)?,
+            is_connected: self.connectivity.is_connected,
+            is_subscribed: self.connectivity.is_subscribed,
+            missing_epoch_count: gaps.flatten().filter(is_uncovered).count() as u64,
+            pending_count: store.count_pending()?,
+            unread_count: store.count_unread()?,
+            channel_count: channels.len() as u64,
+        })
+    }
+
+    /// Fails if waiting for the network is pointless: the store or prover has failed, or the member is removed and no
+    /// request is under way for `sending`.
+    pub(crate) fn check_progress(&self, sending: Option<MessageUid>) -> Result<()> {
+        if let Some((error, _)) = &self.failure {
+            return Err(error.clone());
+        }
+        if self.online.is_some() {
+            return Ok(());
+        }
+        let membership = self.get_membership()?;
+        let is_removed = self.member.as_ref().is_some_and(|(_, roots)| roots.is_removed);
+        let is_rejection_due = sending.is_some_and(|uid| self.store().is_unattempted(uid).unwrap_or_default());
+        if (membership.can_send() && !is_removed) || is_rejection_due {
+            Ok(())
+        } else {
+            Err(Error::Membership(membership))
+        }
+    }
+
+    pub(crate) fn store(&self) -> &Store {
+        &self.context.store
+    }
+
+    pub(crate) fn directory(&self) -> &Arc<Directory> {
+        &self.directory
+    }
+
+    /// Runs `change` in one transaction, and makes the core act on the result.
+    pub(crate) fn update_store<T>(&mut self, now: Timestamp, change: impl FnOnce(&Store) -> Result<T>) -> Result<T> {
+        self.reload(now);
+        self.store().run_transaction(|| change(self.store()))
+    }
+
+    fn get_membership(&self) -> Result<Membership> {
+        Ok(self.store().load_member()?.map_or(Membership::Unregistered, |member| member.membership))
+    }
+
+    fn enqueue_message(
+        &mut self,
+        now: Timestamp,
+        invite: &Invite,
+        payload: &[u8],
+        requires_quota: bool,
+    ) -> Result<MessageUid> {
+        get_size_class(payload.len())?;
+        let uid = MessageUid(self.context.rng.random());
+        self.store().run_transaction(|| {
+            let membership = self.get_membership()?;
+            if !membership.can_send() {
+                return Err(Error::Membership(membership));
+            }
+            if requires_quota && let Quota { remaining: 0, epoch, resets_in, .. } = self.get_quota(now)? {
+                return Err(Error::QuotaExhausted { epoch, resets_in });
+            }
+            self.store().enqueue_message(uid, invite, payload, self.context.clock_offset.to_network_time(now))
+        })?;
+        self.request_connection(now);
+        self.context.revision += 1;
+        self.online.iter_mut().for_each(|online| online.sender.is_outbox_changed = true);
+        Ok(uid)
+    }
+}

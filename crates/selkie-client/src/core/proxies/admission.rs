@@ -1,0 +1,125 @@
+//! Admission proofs. One serves every connection to a relay in an hour, so each is kept in the store.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use selkie_protocol::wire::{self, client_frame};
+use selkie_protocol::{Rejection, RejectionCode, RetryClass, Timestamp};
+use selkie_rln::IdentitySecret;
+
+use super::proxy::Proxy;
+use crate::Result;
+use crate::core::RequestId;
+use crate::core::context::{Context, ProofJob};
+use crate::core::roots::Roots;
+use crate::proof::{Claim, build_admit};
+
+/// One process at a time connects for a home, so the other slot stays free for tools.
+const ADMISSION_SLOT: u16 = 0;
+const VERDICT_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_DELAYS: Range<Duration> = Duration::from_millis(200)..Duration::from_secs(2);
+/// After this many refusals in a row, another relay is tried.
+const MAX_REFUSALS: u32 = 4;
+
+#[derive(Default)]
+pub struct Admission {
+    /// It lasts until the proxy closes the connection, in the hour after the proof's.
+    is_granted: bool,
+    pub job: Option<ProofJob>,
+    /// The hour that `job` proves.
+    job_hour: u64,
+    request: Option<AdmitRequest>,
+    refusal_count: u32,
+    retry_time: Timestamp,
+}
+
+struct AdmitRequest {
+    id: RequestId,
+    deadline: Timestamp,
+}
+
+impl Admission {
+    pub fn is_awaiting(&self, request_id: RequestId) -> bool {
+        self.request.as_ref().is_some_and(|request| request.id == request_id)
+    }
+
+    /// Whether the proxy refuses this phone or gives no verdict.
+    pub fn has_failed(&self, context: &mut Context) -> bool {
+        self.refusal_count >= MAX_REFUSALS
+            || self.request.as_ref().is_some_and(|request| context.is_due(request.deadline))
+    }
+}
+
+impl Proxy {
+    pub fn is_admitted(&self) -> bool {
+        self.view.is_some() && self.admission.is_granted
+    }
+
+    /// Sends this hour's stored proof, and returns whether there is one.
+    pub fn send_stored_admission(&mut self, context: &mut Context) -> Result<bool> {
+        let admit = context.store.load_admission(self.relay.id, context.get_network_time().hour())?;
+        Ok(admit.map(|admit| self.send_admit(context, admit)).is_some())
+    }
+
+    /// Sends a proof for the current hour, after making it if the store has none.
+    pub fn advance_admission(
+        &mut self,
+        context: &mut Context,
+        roots: &mut Roots,
+        secret: &IdentitySecret,
+    ) -> Result<()> {
+        let hour = context.get_network_time().hour();
+        let admission = &self.admission;
+        if admission.is_granted || admission.request.is_some() || !context.is_due(admission.retry_time) {
+            return Ok(());
+        }
+        if self.admission.job.is_none() && !self.send_stored_admission(context)? {
+            let Some(path) = roots.require_admission_path(context) else { return Ok(()) };
+            let scope = context.environment.network.id.derive_admission_scope(self.relay.id, hour);
+            self.admission.job =
+                context.start_proof(Claim::for_admission(&path, &scope, ADMISSION_SLOT), secret, &path)?;
+            self.admission.job_hour = hour;
+        }
+        if let Some((claim, prepared)) = ProofJob::take_prepared(&mut self.admission.job) {
+            let hour = self.admission.job_hour;
+            let scope = context.environment.network.id.derive_admission_scope(self.relay.id, hour);
+            let admit = build_admit(hour, claim.finish_proof(secret, prepared, scope.x));
+            context.store.save_admission(self.relay.id, &admit)?;
+            self.send_admit(context, admit);
+        }
+        Ok(())
+    }
+
+    pub fn handle_admitted(&mut self) {
+        self.admission = Admission { is_granted: true, ..Admission::default() };
+    }
+
+    pub fn handle_admission_refusal(
+        &mut self,
+        context: &mut Context,
+        roots: &mut Roots,
+        rejection: &Rejection,
+    ) -> Result<()> {
+        let admission = &mut self.admission;
+        admission.request = None;
+        admission.refusal_count += 1;
+        admission.retry_time = context.get_retry_time(admission.refusal_count + 1, RETRY_DELAYS);
+        let is_final = rejection.code.retry_class() == RetryClass::Never;
+        if is_final || rejection.code == RejectionCode::Overloaded {
+            admission.refusal_count = MAX_REFUSALS;
+        }
+        // A relay that has pruned a root cannot tell it from one that it has not seen yet.
+        let is_root_refused = rejection.code == RejectionCode::StaleRoot
+            || (rejection.code == RejectionCode::UnknownRoot && admission.refusal_count > 1);
+        if is_final || is_root_refused {
+            roots.discard_paths();
+            context.store.remove_admission(self.relay.id)?;
+        }
+        Ok(())
+    }
+
+    fn send_admit(&mut self, context: &mut Context, admit: wire::Admit) {
+        let id = self.start_request(context, client_frame::Body::Admit(admit));
+        self.admission.request = Some(AdmitRequest { id, deadline: context.now + VERDICT_TIMEOUT });
+    }
+}

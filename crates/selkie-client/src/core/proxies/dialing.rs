@@ -1,0 +1,116 @@
+//! Which relays become proxies, and when to try another.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use selkie_protocol::{Group, RelayId, RelayInfo, STORE_GROUP_SIZE};
+
+use super::{Proxies, Proxy};
+use crate::Result;
+use crate::core::context::Context;
+use crate::view::draw_relay;
+
+/// One proxy in use and one on standby.
+const TARGET_PROXY_COUNT: usize = 2;
+/// Further ones are opened for messages whose groups contain all the others.
+const MAX_PROXIES: usize = 4;
+/// The most regions that race to be the nearest.
+const MAX_RACING_DIALS: usize = 8;
+/// Another relay is dialed when the last one has not admitted the phone for this long.
+const DIAL_HEDGE_DELAY: Duration = Duration::from_millis(500);
+const REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(4);
+const IDLE_REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(30);
+
+impl Proxies {
+    /// Dials until one proxy has admitted the phone, and then until a second has.
+    pub(super) fn advance_dialing(&mut self, context: &mut Context) -> Result<()> {
+        let established_count = self.proxies.iter().filter(|proxy| proxy.view.is_some()).count();
+        let is_needed = match self.proxies.iter().map(|proxy| proxy.dial_time).max() {
+            None => true,
+            Some(dial_time) if established_count == 0 => {
+                self.proxies.len() < MAX_PROXIES && context.is_due(dial_time + DIAL_HEDGE_DELAY)
+            }
+            // The standby waits, because its proof would compete with the first one.
+            Some(_) => self.proxies.len() < TARGET_PROXY_COUNT && self.is_admitted(),
+        };
+        if !is_needed || !context.is_due(self.redial_time) {
+            return Ok(());
+        }
+        if self.proxies.is_empty() && self.home_region.is_none() {
+            self.dial_each_region(context)
+        } else {
+            self.dial_relay(context, |_| true)
+        }
+    }
+
+    /// Makes sure that a proxy outside `groups` is open or being dialed. Returns false if no relay qualifies.
+    pub fn require_proxy_outside(&mut self, context: &mut Context, groups: [Group; 2]) -> Result<bool> {
+        let is_outside = |relay_id| groups.iter().all(|group| !group.contains(relay_id));
+        if self.proxies.iter().any(|proxy| is_outside(proxy.relay.id)) {
+            return Ok(true);
+        }
+        let (view, epoch) = (self.view.as_ref(), context.get_network_time().epoch());
+        let is_candidate = |relay: &Arc<RelayInfo>| {
+            relay.is_active(epoch) && is_outside(relay.id) && view.is_some_and(|view| view.is_reachable(relay.id))
+        };
+        if !self.directory.relays().any(is_candidate) {
+            return Ok(false);
+        }
+        let is_unused = |proxy: &&Proxy| {
+            proxy.is_admitted() && self.requests.values().all(|request| request.connection_id != proxy.connection_id)
+        };
+        if let Some(unused) = self.proxies.iter().skip(MAX_PROXIES - 1).find(is_unused) {
+            self.close_proxy(context, unused.connection_id);
+        }
+        if self.proxies.len() < MAX_PROXIES && context.is_due(self.redial_time) {
+            self.dial_relay(context, |relay| is_outside(relay.id))?;
+        }
+        Ok(true)
+    }
+
+    /// Backs off after a connection has failed.
+    pub(super) fn delay_redial(&mut self, context: &mut Context) {
+        self.failed_dial_count += 1;
+        let delays = if context.is_idle() { IDLE_REDIAL_DELAYS } else { REDIAL_DELAYS };
+        self.redial_time = context.get_retry_time(self.failed_dial_count, delays);
+    }
+
+    fn dial_each_region(&mut self, context: &mut Context) -> Result<()> {
+        let mut relay_counts = BTreeMap::<String, usize>::new();
+        for relay in self.directory.relays() {
+            *relay_counts.entry(relay.region.clone()).or_default() += 1;
+        }
+        let mut regions: Vec<_> = relay_counts.into_iter().collect();
+        regions.sort_by_key(|&(_, relay_count)| std::cmp::Reverse(relay_count));
+        (regions.iter().take(MAX_RACING_DIALS))
+            .try_for_each(|(region, _)| self.dial_relay(context, |relay| relay.region == *region))
+    }
+
+    fn dial_relay(&mut self, context: &mut Context, is_allowed: impl Fn(&RelayInfo) -> bool) -> Result<()> {
+        let (now, network_time) = (context.now, context.get_network_time());
+        let admitting_ids = context.store.list_admitting_relays(network_time.hour())?;
+        let roster = self.directory.get_roster(network_time.epoch());
+        // Two proxies in one store group would both be unusable for that group's tags.
+        let shares_stores = |relay_id: RelayId| {
+            let mut groups = roster.into_iter().flat_map(|roster| roster.list_groups_of(relay_id, STORE_GROUP_SIZE));
+            groups.any(|group| self.proxies.iter().any(|proxy| group.contains(proxy.relay.id)))
+        };
+        let rank = |relay: &RelayInfo| {
+            (is_allowed(relay) && !self.is_proxy(relay.id)).then(|| {
+                let (is_avoided, distance) = self.rank_relay(now, relay);
+                (
+                    is_avoided,
+                    distance,
+                    distance.is_none() && shares_stores(relay.id),
+                    !admitting_ids.contains(&relay.id),
+                )
+            })
+        };
+        if let Some(relay) = draw_relay(&self.directory, network_time.epoch(), &mut context.rng, rank) {
+            self.proxies.push(Proxy::dial(context, relay));
+        }
+        Ok(())
+    }
+}

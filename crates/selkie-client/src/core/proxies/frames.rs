@@ -1,0 +1,152 @@
+//! What arrives on a connection.
+
+use std::time::Duration;
+
+use selkie_protocol::wire::{self, proxy_frame, reply};
+use selkie_protocol::{Rejection, RejectionCode, Timestamp};
+
+use super::proxy::Probe;
+use super::{Proxies, Reply};
+use crate::core::context::Context;
+use crate::core::roots::Roots;
+use crate::core::{ConnectionId, RequestId};
+use crate::error::reject_unexpected_reply;
+use crate::store::CacheKey;
+use crate::view::ClockOffset;
+use crate::{NetworkView, Result};
+
+/// A new measurement replaces the clock offset if it differs by this much, plus its own uncertainty.
+const CLOCK_TOLERANCE: Duration = Duration::from_millis(250);
+
+impl Proxies {
+    pub fn handle_connected(&mut self, context: &mut Context, connection_id: ConnectionId) -> Result<()> {
+        let directory = self.directory.clone();
+        let Some(proxy) = self.find_proxy_mut(connection_id) else { return Ok(()) };
+        proxy.send_probe(context, Some(directory));
+        proxy.send_stored_admission(context).map(drop)
+    }
+
+    pub fn handle_frame(
+        &mut self,
+        context: &mut Context,
+        roots: &mut Roots,
+        connection_id: ConnectionId,
+        frame: wire::ProxyFrame,
+    ) -> Result<()> {
+        let request_id = RequestId(frame.request_id);
+        let Some((proxy, body)) = self.find_proxy_mut(connection_id).zip(frame.body) else { return Ok(()) };
+        (proxy.last_frame_time, proxy.unanswered_bytes) = (context.now, 0);
+        if let Some(probe) = proxy.probe.take_if(|probe| probe.request_id == request_id) {
+            proxy.round_trip = proxy.round_trip.min(context.now.duration_since(probe.sent_time));
+            proxy.flush_time = probe.sent_time;
+            return self.handle_probe_answer(context, connection_id, probe, body);
+        }
+        match body {
+            proxy_frame::Body::Admitted(_) if proxy.admission.is_awaiting(request_id) => {
+                proxy.handle_admitted();
+                (self.failed_dial_count, self.redial_time) = (0, context.now);
+            }
+            proxy_frame::Body::Refusal(refusal) if proxy.admission.is_awaiting(request_id) => {
+                return proxy.handle_admission_refusal(context, roots, &refusal.into());
+            }
+            proxy_frame::Body::Refusal(refusal) if refusal.code() == RejectionCode::NotAdmitted => {
+                self.fail_proxy(context, connection_id)
+            }
+            body => self.handle_reply(context, connection_id, request_id, body),
+        }
+        Ok(())
+    }
+
+    fn handle_probe_answer(
+        &mut self,
+        context: &mut Context,
+        connection_id: ConnectionId,
+        probe: Probe,
+        body: proxy_frame::Body,
+    ) -> Result<()> {
+        let Some(held_directory) = probe.held_directory else { return Ok(()) };
+        let is_first_view = self.get_view().is_none();
+        let Some(proxy) = self.find_proxy_mut(connection_id) else { return Ok(()) };
+        let answer = match body {
+            proxy_frame::Body::View(answer) => answer,
+            // A proxy that limits the rate of views still works.
+            _ if proxy.view.is_some() => return Ok(()),
+            _ => wire::View::default(),
+        };
+        let Ok(view) = NetworkView::verify(&context.environment, &answer, &held_directory) else {
+            self.fail_proxy(context, connection_id);
+            return Ok(());
+        };
+        proxy.view = Some(view.clone());
+        let region = proxy.relay.region.clone();
+        if is_first_view {
+            self.home_region.get_or_insert(region);
+            while let Some(slower) = self.proxies.iter().find(|proxy| proxy.view.is_none()) {
+                self.close_proxy(context, slower.connection_id);
+            }
+        }
+        if self.choose_proxy(context.now, |_| Some(())).is_some_and(|best| best.connection_id == connection_id) {
+            adopt_time(context, ClockOffset::measure(&answer, probe.sent_time, context.now), probe.sent_time, &view)?;
+        }
+        self.adopt_view(context, view, answer)
+    }
+
+    /// Combines the newest checkpoint with the measurements of the best proxy.
+    fn adopt_view(&mut self, context: &mut Context, view: NetworkView, answer: wire::View) -> Result<()> {
+        let head = self.view.take().filter(|held| held.checkpoint.height > view.checkpoint.height).unwrap_or(view);
+        if head.directory.hash() != self.directory.hash() && context.store.is_persistent() {
+            let directory = head.directory.encoded().clone();
+            context.store.save_cached(CacheKey::View, &wire::View { directory, ..answer })?;
+        }
+        self.directory = head.directory.clone();
+        self.view = Some(head.clone());
+        if let Some(mut best) = self.choose_proxy(context.now, |_| Some(())).and_then(|proxy| proxy.view.clone()) {
+            (best.checkpoint, best.directory) = (head.checkpoint, head.directory);
+            self.view = Some(best);
+        }
+        Ok(())
+    }
+
+    fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        connection_id: ConnectionId,
+        request_id: RequestId,
+        body: proxy_frame::Body,
+    ) {
+        let Some(request) = self.requests.get_mut(&request_id).filter(|request| request.connection_id == connection_id)
+        else {
+            return;
+        };
+        let (kind, target) = (request.kind, request.target);
+        let (body, has_ended) = match body {
+            proxy_frame::Body::Reply(sealed) => match request.opener.open_reply(&sealed.ciphertext) {
+                Ok(reply::Body::Refusal(refusal)) => (Err(refusal.into()), sealed.is_last),
+                Ok(body) => (Ok(body), sealed.is_last),
+                Err(rejection) => (Err(Rejection { code: RejectionCode::Unreachable, ..rejection }), sealed.is_last),
+            },
+            proxy_frame::Body::Refusal(refusal) => (Err(refusal.into()), true),
+            _ => (Err(Rejection { code: RejectionCode::Unreachable, ..reject_unexpected_reply() }), false),
+        };
+        if has_ended {
+            self.requests.remove(&request_id);
+        } else if body.is_err() {
+            self.cancel_request(context, request_id);
+        }
+        if body.as_ref().is_err_and(|rejection| rejection.code == RejectionCode::Unreachable) {
+            self.avoid_relay(context.now, target);
+            self.invalidate_view();
+        }
+        self.replies.push_back(Reply { request_id, kind, target, is_last: has_ended || body.is_err(), body });
+    }
+}
+
+/// Takes the network time from a verified view, but never one before the view's signed checkpoint.
+fn adopt_time(context: &mut Context, offset: ClockOffset, sent_time: Timestamp, view: &NetworkView) -> Result<()> {
+    let uncertainty = context.now.duration_since(sent_time) / 2;
+    if offset.get_distance(context.clock_offset) > CLOCK_TOLERANCE + uncertainty {
+        context.store.save_clock_offset(offset)?;
+        context.clock_offset = offset;
+    }
+    context.store.skip_used_epochs(context.get_network_time().max(view.checkpoint.time))
+}

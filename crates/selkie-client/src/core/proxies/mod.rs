@@ -1,0 +1,323 @@
+//! The phone's connections, and the sealed requests that pass through them.
+
+mod admission;
+mod dialing;
+mod frames;
+mod proxy;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use selkie_protocol::wire::{self, client_frame, reply};
+use selkie_protocol::{
+    Directory, Rejection, RejectionCode, RelayId, RelayInfo, ReplyOpener, RequestKind, Timestamp, seal_request,
+};
+use selkie_rln::IdentitySecret;
+
+pub use self::proxy::Proxy;
+use super::context::{Context, ProofJob};
+use super::roots::Roots;
+use super::{Action, ConnectionId, RequestId};
+use crate::view::draw_relay;
+use crate::{NetworkView, Result};
+
+/// A relay that failed is chosen last for this long.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
+/// The shortest time between two requests for a view.
+const VIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// An active phone probes a silent proxy that carries its subscriptions after this long.
+const ACTIVE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+/// Proxies close a connection after 15 minutes of silence.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(600);
+
+pub struct Proxies {
+    /// Oldest first.
+    proxies: Vec<Proxy>,
+    /// The best proxy's measurements, with the newest checkpoint that any proxy has shown.
+    view: Option<NetworkView>,
+    /// That of `view`, or before the first view the last one known.
+    directory: Arc<Directory>,
+    home_region: Option<String>,
+    requests: BTreeMap<RequestId, OpenRequest>,
+    replies: VecDeque<Reply>,
+    avoided_until: BTreeMap<RelayId, Timestamp>,
+    is_view_stale: bool,
+    failed_dial_count: u32,
+    redial_time: Timestamp,
+}
+
+struct OpenRequest {
+    connection_id: ConnectionId,
+    target: RelayId,
+    kind: RequestKind,
+    opener: ReplyOpener,
+}
+
+/// Where a sealed request goes.
+pub struct Route {
+    pub connection_id: ConnectionId,
+    pub target: Arc<RelayInfo>,
+}
+
+/// One decrypted reply, or the refusal that ends a request.
+pub struct Reply {
+    pub request_id: RequestId,
+    pub kind: RequestKind,
+    pub target: RelayId,
+    pub body: Result<reply::Body, Rejection>,
+    pub is_last: bool,
+}
+
+impl Proxies {
+    pub fn new(directory: Arc<Directory>, home_region: Option<String>) -> Self {
+        Self {
+            proxies: Vec::new(),
+            view: None,
+            directory,
+            home_region,
+            requests: BTreeMap::new(),
+            replies: VecDeque::new(),
+            avoided_until: BTreeMap::new(),
+            is_view_stale: false,
+            failed_dial_count: 0,
+            redial_time: Timestamp(0),
+        }
+    }
+
+    /// Returns the view while a proxy is connected. Until then the network time is unknown.
+    pub fn get_view(&self) -> Option<NetworkView> {
+        self.view.clone().filter(|_| self.proxies.iter().any(|proxy| proxy.view.is_some()))
+    }
+
+    pub fn directory(&self) -> &Arc<Directory> {
+        &self.directory
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.proxies.iter().any(Proxy::is_admitted)
+    }
+
+    pub fn is_proxy(&self, relay_id: RelayId) -> bool {
+        self.proxies.iter().any(|proxy| proxy.relay.id == relay_id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Proxy> {
+        self.proxies.iter()
+    }
+
+    pub fn find_proxy(&self, connection_id: ConnectionId) -> Option<&Proxy> {
+        self.proxies.iter().find(|proxy| proxy.connection_id == connection_id)
+    }
+
+    /// Returns the best proxy that `rank` allows: a responsive one, then by `rank`, then the nearest and oldest.
+    pub fn choose_proxy<K: Ord>(&self, now: Timestamp, rank: impl Fn(&Proxy) -> Option<K>) -> Option<&Proxy> {
+        (self.proxies.iter().filter(|proxy| proxy.view.is_some()))
+            .filter_map(|proxy| Some(((proxy.is_suspected(now), rank(proxy)?, self.get_distance(&proxy.relay)), proxy)))
+            .min_by(|left, right| left.0.cmp(&right.0))
+            .map(|(_, proxy)| proxy)
+    }
+
+    /// Draws a relay to serve a request through `proxy`: a working one, then by `rank`, then the nearest. It is never
+    /// the proxy itself, which knows the phone's address, and another proxy of this phone only as a last resort.
+    pub fn draw_route<K: Ord>(
+        &self,
+        context: &mut Context,
+        proxy: &Proxy,
+        rank: impl Fn(RelayId) -> K,
+    ) -> Option<Route> {
+        let (now, epoch) = (context.now, context.get_network_time().epoch());
+        let target = draw_relay(&self.directory, epoch, &mut context.rng, |relay| {
+            let (is_avoided, distance) = self.rank_relay(now, relay);
+            (relay.id != proxy.relay.id).then(|| (is_avoided, rank(relay.id), distance, self.is_proxy(relay.id)))
+        })?;
+        Some(Route { connection_id: proxy.connection_id, target })
+    }
+
+    /// Whether `relay_id` is unreachable or has just failed.
+    pub fn is_avoided(&self, now: Timestamp, relay_id: RelayId) -> bool {
+        self.avoided_until.get(&relay_id).is_some_and(|&time| now < time)
+            || self.view.as_ref().is_some_and(|view| !view.is_reachable(relay_id))
+    }
+
+    pub fn avoid_relay(&mut self, now: Timestamp, relay_id: RelayId) {
+        self.avoided_until.retain(|_, time| now < *time);
+        self.avoided_until.insert(relay_id, now + AVOIDANCE_PERIOD);
+    }
+
+    /// Seals `plaintext` to the route's target. The proxy holds it until `release_time`, a network time, if given.
+    pub fn send_request(
+        &mut self,
+        context: &mut Context,
+        route: &Route,
+        kind: RequestKind,
+        plaintext: &impl prost::Message,
+        release_time: Option<Timestamp>,
+    ) -> RequestId {
+        let (request_id, target) = (RequestId(context.allocate_id()), route.target.id);
+        let sealed = seal_request(&route.target.sealing_key, kind, plaintext, &mut context.rng);
+        match (sealed, self.find_proxy_mut(route.connection_id)) {
+            (Ok((sealed, opener)), Some(proxy)) => {
+                let release_time_ms = release_time.unwrap_or_default().0;
+                let forward = wire::Forward { relay_id: target.0, kind: kind.into(), sealed, release_time_ms };
+                proxy.send_frame(context, request_id, client_frame::Body::Forward(forward));
+                self.requests
+                    .insert(request_id, OpenRequest { connection_id: route.connection_id, target, kind, opener });
+            }
+            _ => {
+                self.avoid_relay(context.now, target);
+                let body = Err(Rejection::new(RejectionCode::Unreachable, "the relay's sealing_key is unusable"));
+                self.replies.push_back(Reply { request_id, kind, target, body, is_last: true });
+            }
+        }
+        request_id
+    }
+
+    /// Ends a request, if it is still open.
+    pub fn cancel_request(&mut self, context: &mut Context, request_id: RequestId) {
+        let connection_id = self.requests.remove(&request_id).map(|request| request.connection_id);
+        if let Some(proxy) = connection_id.and_then(|connection_id| self.find_proxy_mut(connection_id)) {
+            proxy.send_frame(context, request_id, client_frame::Body::Cancel(wire::Cancel {}));
+        }
+    }
+
+    /// Returns the proxy of an open request.
+    pub fn find_carrier(&self, request_id: RequestId) -> Option<&Proxy> {
+        self.find_proxy(self.requests.get(&request_id)?.connection_id)
+    }
+
+    /// Checks that the proxy of a late request still answers, which also makes it send the replies that it holds back.
+    pub fn probe_carrier(&mut self, context: &mut Context, request_id: RequestId) {
+        let connection_id = self.requests.get(&request_id).map(|request| request.connection_id);
+        if let Some(proxy) = connection_id.and_then(|connection_id| self.find_proxy_mut(connection_id)) {
+            proxy.send_probe(context, None);
+        }
+    }
+
+    /// Checks every proxy now, so that no keepalive needs a wake-up of its own.
+    pub fn probe_all(&mut self, context: &mut Context) {
+        self.proxies.iter_mut().filter(|proxy| proxy.view.is_some()).for_each(|proxy| proxy.send_probe(context, None));
+    }
+
+    /// Asks for a new view, because a reply has contradicted this one.
+    pub fn invalidate_view(&mut self) {
+        self.is_view_stale = true;
+    }
+
+    /// Asks for a new view every `interval`, for as long as each pass calls this.
+    pub fn poll_view(&mut self, context: &mut Context, interval: Duration) {
+        let request_time = self.proxies.iter().map(|proxy| proxy.view_request_time).max().unwrap_or_default();
+        self.is_view_stale |= context.is_due(request_time + interval);
+    }
+
+    pub fn poll_reply(&mut self) -> Option<Reply> {
+        self.replies.pop_front()
+    }
+
+    pub fn has_replies(&self) -> bool {
+        !self.replies.is_empty()
+    }
+
+    pub fn list_proof_jobs(&mut self) -> impl Iterator<Item = &mut ProofJob> {
+        self.proxies.iter_mut().filter_map(|proxy| proxy.admission.job.as_mut())
+    }
+
+    /// Closes every connection and forgets what was learned about the old network path.
+    pub fn close_all(&mut self, context: &mut Context) {
+        while let Some(proxy) = self.proxies.last() {
+            self.close_proxy(context, proxy.connection_id);
+        }
+        self.home_region.clone_from(&context.environment.region);
+        self.avoided_until.clear();
+        (self.failed_dial_count, self.redial_time) = (0, context.now);
+    }
+
+    pub fn advance_admissions(
+        &mut self,
+        context: &mut Context,
+        roots: &mut Roots,
+        secret: &IdentitySecret,
+    ) -> Result<()> {
+        (self.proxies.iter_mut().filter(|proxy| proxy.view.is_some()))
+            .try_for_each(|proxy| proxy.advance_admission(context, roots, secret))
+    }
+
+    /// Probes, gives up on and replaces connections. It runs last in a pass, after the requests that it watches.
+    pub fn advance_connections(&mut self, context: &mut Context) -> Result<()> {
+        self.request_view(context);
+        for proxy in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some() && proxy.probe.is_none()) {
+            let is_subscription = |request: &OpenRequest| {
+                request.kind == RequestKind::Subscribe && request.connection_id == proxy.connection_id
+            };
+            let is_watched = !context.is_idle() && self.requests.values().any(is_subscription);
+            if context.is_due(proxy.flush_time + KEEPALIVE_INTERVAL)
+                || (is_watched && context.is_due(proxy.last_frame_time + ACTIVE_PROBE_INTERVAL))
+            {
+                proxy.send_probe(context, None);
+            }
+        }
+        while let Some(failed) = self.proxies.iter().find(|proxy| {
+            proxy.get_failure_time().is_some_and(|time| context.is_due(time)) || proxy.admission.has_failed(context)
+        }) {
+            self.fail_proxy(context, failed.connection_id);
+        }
+        let proxy_count = self.proxies.len();
+        self.advance_dialing(context)?;
+        // A new dial has deadlines of its own.
+        if self.proxies.len() > proxy_count { self.advance_connections(context) } else { Ok(()) }
+    }
+
+    /// Asks every proxy, so that a standby takes over when the first has lost its links.
+    fn request_view(&mut self, context: &mut Context) {
+        if !self.is_view_stale {
+            return;
+        }
+        for proxy in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some() && proxy.probe.is_none()) {
+            if context.is_due(proxy.view_request_time + VIEW_INTERVAL) {
+                proxy.send_probe(context, Some(self.directory.clone()));
+                self.is_view_stale = false;
+            }
+        }
+    }
+
+    /// Orders relays by whether they work, then by distance. `None` is the phone's own region.
+    fn rank_relay(&self, now: Timestamp, relay: &RelayInfo) -> (bool, Option<Duration>) {
+        (self.is_avoided(now, relay.id), self.get_distance(relay))
+    }
+
+    fn get_distance(&self, relay: &RelayInfo) -> Option<Duration> {
+        let home_region = self.home_region.as_deref().unwrap_or_default();
+        match &self.view {
+            Some(view) => view.get_distance(home_region, relay),
+            None => (relay.region != home_region).then_some(Duration::MAX),
+        }
+    }
+
+    fn find_proxy_mut(&mut self, connection_id: ConnectionId) -> Option<&mut Proxy> {
+        self.proxies.iter_mut().find(|proxy| proxy.connection_id == connection_id)
+    }
+
+    /// Closes a connection that does not work, and prefers other relays for a while.
+    pub fn fail_proxy(&mut self, context: &mut Context, connection_id: ConnectionId) {
+        let Some(relay_id) = self.find_proxy(connection_id).map(|proxy| proxy.relay.id) else { return };
+        self.avoid_relay(context.now, relay_id);
+        self.close_proxy(context, connection_id);
+        self.delay_redial(context);
+        self.invalidate_view();
+    }
+
+    fn close_proxy(&mut self, context: &mut Context, connection_id: ConnectionId) {
+        self.proxies.retain(|proxy| proxy.connection_id != connection_id);
+        context.actions.push_back(Action::Close(connection_id));
+        for (request_id, request) in self.requests.extract_if(.., |_, request| request.connection_id == connection_id) {
+            let body = Err(Rejection::new(RejectionCode::Unreachable, "the connection to the proxy has ended"));
+            self.replies.push_back(Reply {
+                request_id,
+                kind: request.kind,
+                target: request.target,
+                body,
+                is_last: true,
+            });
+        }
+    }
+}

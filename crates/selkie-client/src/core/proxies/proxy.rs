@@ -1,0 +1,120 @@
+//! One connection to a proxy: its view, its admission and whether it still answers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message;
+use selkie_protocol::wire::{self, client_frame};
+use selkie_protocol::{Directory, RelayInfo, Timestamp};
+
+use super::admission::Admission;
+use crate::NetworkView;
+use crate::core::context::Context;
+use crate::core::{Action, ConnectionId, RequestId};
+
+/// From the dial to the first view.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
+/// A proxy that stays silent this long after a probe is given up.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A proxy that is silent for two round trips and this margin after a probe is used last.
+const SUSPICION_MARGIN: Duration = Duration::from_millis(200);
+/// A probe queues behind earlier requests, which a slow uplink sends at this rate.
+const SLOW_UPLINK_BYTES_PER_MS: u64 = 16;
+
+pub struct Proxy {
+    pub connection_id: ConnectionId,
+    pub relay: Arc<RelayInfo>,
+    pub dial_time: Timestamp,
+    pub view: Option<NetworkView>,
+    pub admission: Admission,
+    /// The fastest answer to a probe.
+    pub round_trip: Duration,
+    pub last_frame_time: Timestamp,
+    /// When the last answered probe left. The proxy sent every reply that it held back before that answer.
+    pub flush_time: Timestamp,
+    /// When the last `GetView` left.
+    pub view_request_time: Timestamp,
+    pub probe: Option<Probe>,
+    /// Bytes sent since the last frame arrived.
+    pub unanswered_bytes: u64,
+}
+
+/// A request that the proxy answers itself, at once.
+pub struct Probe {
+    pub request_id: RequestId,
+    pub sent_time: Timestamp,
+    /// For a `GetView`, the directory that it named.
+    pub held_directory: Option<Arc<Directory>>,
+}
+
+impl Proxy {
+    pub fn dial(context: &mut Context, relay: Arc<RelayInfo>) -> Self {
+        let connection_id = ConnectionId(context.allocate_id());
+        context.actions.push_back(Action::Connect(connection_id, relay.clone()));
+        Self {
+            connection_id,
+            relay,
+            dial_time: context.now,
+            view: None,
+            admission: Admission::default(),
+            round_trip: PROBE_TIMEOUT,
+            last_frame_time: context.now,
+            flush_time: context.now,
+            view_request_time: context.now,
+            probe: None,
+            unanswered_bytes: 0,
+        }
+    }
+
+    pub fn start_request(&mut self, context: &mut Context, body: client_frame::Body) -> RequestId {
+        let request_id = RequestId(context.allocate_id());
+        self.send_frame(context, request_id, body);
+        request_id
+    }
+
+    pub fn send_frame(&mut self, context: &mut Context, request_id: RequestId, body: client_frame::Body) {
+        let frame = wire::ClientFrame { request_id: request_id.0, body: Some(body) };
+        self.unanswered_bytes += frame.encoded_len() as u64;
+        context.actions.push_back(Action::Send(self.connection_id, frame));
+    }
+
+    /// Sends a `GetView` if `held_directory` is given, and otherwise a `Keepalive`. One probe is open at a time.
+    pub fn send_probe(&mut self, context: &mut Context, held_directory: Option<Arc<Directory>>) {
+        if self.probe.is_some() {
+            return;
+        }
+        let body = match &held_directory {
+            Some(directory) => {
+                self.view_request_time = context.now;
+                client_frame::Body::GetView(wire::GetView { directory_hash: Bytes::copy_from_slice(directory.hash()) })
+            }
+            None => client_frame::Body::Keepalive(wire::Keepalive {}),
+        };
+        let request_id = self.start_request(context, body);
+        self.probe = Some(Probe { request_id, sent_time: context.now, held_directory });
+    }
+
+    /// Returns when the connection counts as dead, if it is waiting for an answer.
+    pub fn get_failure_time(&self) -> Option<Timestamp> {
+        if self.view.is_none() {
+            return Some(self.dial_time.max(self.last_frame_time) + CONNECT_TIMEOUT);
+        }
+        let upload_time = Duration::from_millis(self.unanswered_bytes / SLOW_UPLINK_BYTES_PER_MS);
+        self.get_silence_start().map(|time| time + PROBE_TIMEOUT + upload_time)
+    }
+
+    /// Whether a probe is overdue, or the proxy is cut off from most relays.
+    pub fn is_suspected(&self, now: Timestamp) -> bool {
+        let is_late = |time| now > time + 2 * self.round_trip + SUSPICION_MARGIN;
+        let is_isolated = |view: &NetworkView| {
+            let roster = view.directory.get_roster(view.checkpoint.time.epoch());
+            roster.is_some_and(|roster| 2 * view.unreachable_relays.len() > roster.relays().len())
+        };
+        self.get_silence_start().is_some_and(is_late) || self.view.as_ref().is_some_and(is_isolated)
+    }
+
+    fn get_silence_start(&self) -> Option<Timestamp> {
+        self.probe.as_ref().map(|probe| probe.sent_time.max(self.last_frame_time))
+    }
+}

@@ -1,0 +1,253 @@
+//! Which root a proof uses, and the tree requests that fetch the path to it.
+//!
+//! A root must not set its user apart. A phone proves against the epoch's root, as all others do. Until an epoch root
+//! postdates its arrival it takes the newest root for each proof, as every new member must.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use selkie_protocol::wire::{self, reply};
+use selkie_protocol::{Directory, EPOCH_ROOT_AGE, Epoch, Rejection, RequestKind, Timestamp};
+use selkie_rln::TreeNode;
+
+use super::RequestId;
+use super::context::Context;
+use super::proxies::{Proxies, Reply};
+use crate::error::reject_unexpected_reply;
+use crate::store::{CacheKey, Member};
+use crate::tree::{BucketVersion, check_epoch_root};
+use crate::{MemberPath, Result};
+
+/// A fetched root counts as the newest for this long: two checkpoint intervals.
+const NEWEST_ROOT_LIFETIME: Duration = Duration::from_secs(4);
+/// Proxies accept the roots of the last 24 hours, and a proof must last its whole hour.
+const ADMISSION_ROOT_LIFETIME: Duration = Duration::from_secs(22 * 3600);
+/// Added to the round trips before a second relay is asked. The first may have to fetch the bucket.
+const HEDGE_MARGIN: Duration = Duration::from_millis(150);
+const MAX_HEDGED_REQUESTS: usize = 3;
+const RETRY_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(2);
+/// After this many failures to fetch an epoch root, the epoch's proofs use the newest root.
+const MAX_EPOCH_ROOT_FAILURES: u32 = 4;
+
+/// The epoch whose root is asked for, or `None` for the newest root.
+type Target = Option<Epoch>;
+
+pub struct Roots {
+    leaf_index: u32,
+    leaf: TreeNode,
+    included_height: Option<u64>,
+    /// Whether a signed root shows that the member was removed.
+    pub is_removed: bool,
+    /// The bucket as last fetched, from which the next request asks for changes.
+    version: Option<BucketVersion>,
+    /// The last path that held the member, and the network time up to which it counts as recent.
+    latest: Option<(Arc<MemberPath>, Timestamp)>,
+    /// The local time until which `latest` counts as the newest root.
+    newest_expiry_time: Timestamp,
+    epoch_paths: BTreeMap<Epoch, Arc<MemberPath>>,
+    /// The first epoch whose root postdates the phone's arrival.
+    first_settled_epoch: Option<Epoch>,
+    /// The first path that this pass asked for and did not get.
+    missing: Option<Target>,
+    fetch: Option<Fetch>,
+    failure_count: u32,
+    retry_time: Timestamp,
+}
+
+struct Fetch {
+    target: Target,
+    request_ids: Vec<RequestId>,
+    hedge_time: Timestamp,
+}
+
+impl Roots {
+    pub fn new(context: &Context, member: &Member, directory: &Directory) -> Result<Self> {
+        let verify = |tree| BucketVersion::verify(&context.environment, directory, member.leaf_index, None, &tree).ok();
+        let version = context.store.load_cached(CacheKey::Tree)?.and_then(verify);
+        let leaf = member.identity.secret.compute_commitment().into();
+        let latest = version.as_ref().filter(|version| version.path.leaf == leaf);
+        Ok(Self {
+            leaf_index: member.leaf_index,
+            leaf,
+            included_height: member.included_height,
+            is_removed: false,
+            latest: latest.map(|version| (version.path.clone(), version.path.checkpoint.time)),
+            version,
+            newest_expiry_time: Timestamp(0),
+            epoch_paths: BTreeMap::new(),
+            first_settled_epoch: None,
+            missing: None,
+            fetch: None,
+            failure_count: 0,
+            retry_time: Timestamp(0),
+        })
+    }
+
+    /// Keeps the bucket, and makes the next connection count as a new arrival.
+    pub fn handle_offline(&mut self) {
+        (self.first_settled_epoch, self.missing, self.fetch) = (None, None, None);
+        (self.failure_count, self.retry_time, self.newest_expiry_time) = (0, Timestamp(0), Timestamp(0));
+    }
+
+    /// Makes the next proofs fetch their root again, because a relay has refused it.
+    pub fn discard_paths(&mut self) {
+        self.latest = None;
+        self.epoch_paths.clear();
+    }
+
+    /// Whether the proofs of `epoch` use that epoch's root.
+    pub fn is_settled(&self, epoch: Epoch) -> bool {
+        self.first_settled_epoch.is_some_and(|first_epoch| first_epoch <= epoch)
+    }
+
+    /// Returns the path for a message of `epoch`, or has it fetched.
+    pub fn require_message_path(&mut self, context: &Context, epoch: Epoch) -> Option<Arc<MemberPath>> {
+        if self.is_settled(epoch) {
+            return self.require(Some(epoch), self.epoch_paths.get(&epoch).cloned());
+        }
+        let newest = self.latest.as_ref().filter(|_| context.now < self.newest_expiry_time);
+        self.require(None, newest.map(|(path, _)| path.clone()))
+    }
+
+    /// Returns a path for an admission proof, or has one fetched.
+    pub fn require_admission_path(&mut self, context: &Context) -> Option<Arc<MemberPath>> {
+        let recent =
+            self.latest.as_ref().filter(|(_, time)| context.get_network_time() < *time + ADMISSION_ROOT_LIFETIME);
+        self.require(None, recent.map(|(path, _)| path.clone()))
+    }
+
+    fn require(&mut self, target: Target, path: Option<Arc<MemberPath>>) -> Option<Arc<MemberPath>> {
+        if path.is_none() {
+            self.missing.get_or_insert(target);
+        }
+        path.filter(|_| !self.is_removed)
+    }
+
+    /// Requests the missing path, and asks another relay when the answer is late.
+    pub fn advance(&mut self, context: &mut Context, proxies: &mut Proxies) {
+        let missing = self.missing.take().filter(|_| !self.is_removed);
+        let Some(view) = proxies.get_view() else { return };
+        let network_time = context.get_network_time();
+        self.first_settled_epoch.get_or_insert((network_time + EPOCH_ROOT_AGE).epoch().next());
+        self.epoch_paths.retain(|epoch, _| network_time < epoch.close_time());
+        if let (None, Some(target)) = (&self.fetch, missing) {
+            self.fetch = Some(Fetch { target, request_ids: Vec::new(), hedge_time: self.retry_time });
+        }
+        let Some(fetch) = self.fetch.as_mut().filter(|fetch| context.is_due(fetch.hedge_time)) else { return };
+        if let Some(&late_id) = fetch.request_ids.last() {
+            proxies.probe_carrier(context, late_id);
+        }
+        if fetch.request_ids.len() >= MAX_HEDGED_REQUESTS {
+            proxies.cancel_request(context, fetch.request_ids.remove(0));
+            self.failure_count += 1;
+        }
+        let late_proxy = fetch.request_ids.last().and_then(|&id| proxies.find_carrier(id)).map(|proxy| proxy.relay.id);
+        let Some(proxy) = proxies.choose_proxy(context.now, |proxy| Some(Some(proxy.relay.id) == late_proxy)) else {
+            return;
+        };
+        let Some(route) = proxies.draw_route(context, proxy, |_| ()) else { return };
+        let mut delay = proxy.round_trip + view.get_round_trip(&route.target.region) + HEDGE_MARGIN;
+        if self.version.is_none() {
+            delay += 2 * view.get_longest_round_trip();
+        }
+        let request = BucketVersion::build_request(self.leaf_index, self.version.as_ref(), fetch.target);
+        fetch.request_ids.push(proxies.send_request(context, &route, RequestKind::Tree, &request, None));
+        fetch.hedge_time = context.now + delay * (fetch.request_ids.len() as u32 + self.failure_count.min(8)).pow(2);
+        context.wake_at(fetch.hedge_time);
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, proxies: &mut Proxies, reply: Reply) -> Result<()> {
+        let Some(mut fetch) = self.fetch.take_if(|fetch| fetch.request_ids.contains(&reply.request_id)) else {
+            return Ok(());
+        };
+        match reply.body.and_then(|body| self.verify_tree(context, proxies, fetch.target, body)) {
+            Ok((version, tree)) => {
+                fetch.request_ids.into_iter().for_each(|request_id| proxies.cancel_request(context, request_id));
+                return self.adopt_version(context, fetch.target, version, tree);
+            }
+            Err(rejection) => {
+                tracing::debug!(%rejection, "tree request failed");
+                proxies.avoid_relay(context.now, reply.target);
+                proxies.invalidate_view();
+            }
+        }
+        self.record_failure(context, fetch.target);
+        fetch.request_ids.retain(|&request_id| request_id != reply.request_id);
+        self.fetch = Some(fetch).filter(|fetch| !fetch.request_ids.is_empty());
+        Ok(())
+    }
+
+    fn verify_tree(
+        &self,
+        context: &Context,
+        proxies: &Proxies,
+        target: Target,
+        body: reply::Body,
+    ) -> Result<(BucketVersion, wire::Tree), Rejection> {
+        let (reply::Body::Tree(tree), Some(view)) = (body, proxies.get_view()) else {
+            return Err(reject_unexpected_reply());
+        };
+        let version = BucketVersion::verify(
+            &context.environment,
+            &view.directory,
+            self.leaf_index,
+            self.version.as_ref(),
+            &tree,
+        )?;
+        if let Some(epoch) = target {
+            check_epoch_root(epoch, &version.path.checkpoint, &tree.successor, &view.checkpoint)?;
+        }
+        Ok((version, tree))
+    }
+
+    fn adopt_version(
+        &mut self,
+        context: &mut Context,
+        target: Target,
+        version: BucketVersion,
+        tree: wire::Tree,
+    ) -> Result<()> {
+        let (path, height) = (version.path.clone(), version.path.checkpoint.height);
+        let has_changed = self.version.as_ref().is_none_or(|held| held.path.checkpoint.height != height);
+        if has_changed && context.store.is_persistent() {
+            context.store.save_cached(CacheKey::Tree, &version.to_whole_tree(tree))?;
+        }
+        self.version = Some(version);
+        if path.leaf != self.leaf {
+            return self.handle_absence(context, target, height);
+        }
+        if self.included_height.is_none() {
+            context.store.save_included_height(height)?;
+            self.included_height = Some(height);
+        }
+        self.failure_count = 0;
+        self.newest_expiry_time = if target.is_none() { context.now + NEWEST_ROOT_LIFETIME } else { Timestamp(0) };
+        self.latest = Some((path.clone(), context.get_network_time()));
+        self.epoch_paths.extend(target.map(|epoch| (epoch, path)));
+        Ok(())
+    }
+
+    /// The root at `height` lacks the member: it is either older than the registration, or newer than a removal.
+    fn handle_absence(&mut self, context: &mut Context, target: Target, height: u64) -> Result<()> {
+        if self.included_height.is_some_and(|included_height| included_height < height) {
+            context.store.record_removal()?;
+            context.revision += 1;
+            self.is_removed = true;
+        } else if let Some(epoch) = target {
+            self.first_settled_epoch = Some(epoch.next());
+        } else {
+            self.record_failure(context, target);
+        }
+        Ok(())
+    }
+
+    fn record_failure(&mut self, context: &mut Context, target: Target) {
+        self.failure_count += 1;
+        self.retry_time = context.get_retry_time(self.failure_count, RETRY_DELAYS);
+        if let Some(epoch) = target.filter(|_| self.failure_count >= MAX_EPOCH_ROOT_FAILURES) {
+            self.first_settled_epoch = Some(epoch.next());
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! One envelope under one nullifier, sent with the same bytes to one coordinator after another.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use selkie_protocol::wire::{self, reply};
+use selkie_protocol::{Envelope, Group, Rejection, RejectionCode, RelayId, RequestKind, RetryClass, Roster, Timestamp};
+
+use crate::core::RequestId;
+use crate::core::context::Context;
+use crate::core::proxies::{Proxies, Proxy, Reply, Route};
+use crate::error::reject_unexpected_reply;
+use crate::{NetworkView, Result};
+
+/// From this size on, a roster always has relays outside both groups of a message, and only those may carry it.
+const MIN_SEPARATING_ROSTER: usize = 20;
+/// Added to the round trips for verification and two fsyncs, before the message also goes to the next coordinator.
+const HEDGE_MARGIN: Duration = Duration::from_millis(150);
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
+const MAX_HEDGED_REQUESTS: usize = 3;
+const RETRY_DELAYS: Range<Duration> = Duration::from_millis(60)..Duration::from_secs(2);
+const OVERLOAD_DELAYS: Range<Duration> = Duration::from_millis(400)..Duration::from_secs(8);
+
+/// The validators and stores of a message.
+#[derive(Clone, Copy)]
+pub struct Groups<'a> {
+    pub validators: Group<'a>,
+    pub stores: Group<'a>,
+    /// Whether the roster is large enough that the proxy must be in neither.
+    pub is_strict: bool,
+}
+
+impl<'a> Groups<'a> {
+    pub fn new(roster: &'a Roster, validators: Group<'a>, stores: Group<'a>) -> Self {
+        Self { validators, stores, is_strict: roster.relays().len() >= MIN_SEPARATING_ROSTER }
+    }
+
+    /// In how many of the groups `proxy` would see both the phone's address and its message.
+    pub fn count_overlaps(&self, proxy: &Proxy) -> usize {
+        [self.validators, self.stores].iter().filter(|group| group.contains(proxy.relay.id)).count()
+    }
+}
+
+/// What a reply means for the message.
+pub enum Outcome {
+    Undecided,
+    Accepted,
+    /// The proof's root is too old. The same id can carry a new proof.
+    StaleRoot,
+    /// Two coordinators agree that this envelope cannot succeed.
+    Refused(Rejection),
+}
+
+pub struct Attempt {
+    pub envelope: Envelope,
+    pub message_id: u16,
+    pub roster: Arc<Roster>,
+    publish: wire::Publish,
+    /// The open requests, oldest first, and when each left.
+    requests: Vec<(RequestId, Timestamp)>,
+    /// How many coordinators of the nullifier's order were tried or skipped.
+    coordinator_index: usize,
+    pub next_send_time: Timestamp,
+    failure_count: u32,
+    pub no_quorum_count: u32,
+    /// Requests that have left and got no final refusal. Each may still be stored.
+    pub unresolved_count: u32,
+    /// The first coordinator to give a final refusal. One relay may lie, so a second must confirm it.
+    first_refuser: Option<RelayId>,
+}
+
+impl Attempt {
+    pub fn new(envelope: Envelope, message_id: u16, proof: wire::MembershipProof, roster: Arc<Roster>) -> Self {
+        Self {
+            publish: wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(proof) },
+            envelope,
+            message_id,
+            roster,
+            requests: Vec::new(),
+            coordinator_index: 0,
+            next_send_time: Timestamp(0),
+            failure_count: 0,
+            no_quorum_count: 0,
+            unresolved_count: 0,
+            first_refuser: None,
+        }
+    }
+
+    pub fn get_groups(&self) -> Groups<'_> {
+        let validators = self.roster.get_validators(&self.envelope.ballot().nullifier);
+        Groups::new(&self.roster, validators, self.roster.get_stores(self.envelope.tag().prefix()))
+    }
+
+    /// Returns when the open request `request_id` left.
+    pub fn get_sent_time(&self, request_id: RequestId) -> Option<Timestamp> {
+        self.requests.iter().find(|(id, _)| *id == request_id).map(|&(_, sent_time)| sent_time)
+    }
+
+    pub fn cancel_requests(&mut self, context: &mut Context, proxies: &mut Proxies) {
+        self.requests.drain(..).for_each(|(request_id, _)| proxies.cancel_request(context, request_id));
+    }
+
+    /// Sends the message to the next coordinator. `usual_latency` is what recent messages took, with a margin.
+    pub fn send_next(
+        &mut self,
+        context: &mut Context,
+        proxies: &mut Proxies,
+        view: &NetworkView,
+        usual_latency: Duration,
+    ) -> Result<()> {
+        let late_id = self.requests.last().map(|&(request_id, _)| request_id);
+        if let Some(request_id) = late_id {
+            proxies.probe_carrier(context, request_id);
+        }
+        let groups = self.get_groups();
+        let max_overlaps =
+            match groups.is_strict && proxies.require_proxy_outside(context, [groups.validators, groups.stores])? {
+                true => 0,
+                false => usize::MAX,
+            };
+        let late_proxy = late_id.and_then(|request_id| proxies.find_carrier(request_id)).map(|proxy| proxy.relay.id);
+        let Some(proxy) = proxies.choose_proxy(context.now, |proxy| {
+            let overlap_count = groups.count_overlaps(proxy);
+            (proxy.is_admitted() && overlap_count <= max_overlaps)
+                .then_some((Some(proxy.relay.id) == late_proxy, overlap_count))
+        }) else {
+            return Ok(());
+        };
+        let group_size = groups.validators.size();
+        let order: Vec<_> = self.roster.list_coordinators(&self.envelope.ballot().nullifier).collect();
+        let index = (self.coordinator_index..self.coordinator_index + group_size)
+            .min_by_key(|index| {
+                let relay_id = order[index % group_size].id;
+                (relay_id == proxy.relay.id, !view.is_reachable(relay_id), proxies.is_avoided(context.now, relay_id))
+            })
+            .expect("a group is not empty");
+        let route = Route { connection_id: proxy.connection_id, target: order[index % group_size].clone() };
+        // The votes and the write take up to three more one-way trips.
+        let path_time =
+            proxy.round_trip + view.get_round_trip(&route.target.region) + view.get_longest_round_trip() * 3 / 2;
+
+        if self.requests.len() >= MAX_HEDGED_REQUESTS {
+            proxies.cancel_request(context, self.requests.remove(0).0);
+        }
+        self.requests
+            .push((proxies.send_request(context, &route, RequestKind::Publish, &self.publish, None), context.now));
+        self.coordinator_index = index + 1;
+        self.unresolved_count += 1;
+        let hedge_delay = (path_time + HEDGE_MARGIN).max(usual_latency) * self.requests.len() as u32;
+        self.next_send_time = context.now + hedge_delay.min(MAX_HEDGE_DELAY);
+        context.wake_at(self.next_send_time);
+        Ok(())
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, proxies: &mut Proxies, reply: Reply) -> Outcome {
+        self.requests.retain(|&(request_id, _)| request_id != reply.request_id);
+        let rejection = match reply.body {
+            Ok(body) => match self.verify_acceptance(context, body) {
+                Ok(()) => return Outcome::Accepted,
+                Err(rejection) => {
+                    proxies.cancel_request(context, reply.request_id);
+                    proxies.avoid_relay(context.now, reply.target);
+                    Rejection { code: RejectionCode::Unreachable, ..rejection }
+                }
+            },
+            Err(rejection) => rejection,
+        };
+        tracing::debug!(%rejection, "publish request failed");
+        self.failure_count += 1;
+        self.next_send_time = match rejection.code {
+            RejectionCode::Overloaded | RejectionCode::QuotaExceeded => {
+                context.get_retry_time(self.failure_count + 1, OVERLOAD_DELAYS)
+            }
+            _ => context.get_retry_time(self.failure_count, RETRY_DELAYS),
+        };
+        match rejection.code {
+            RejectionCode::StaleRoot if self.failure_count > 1 => return Outcome::StaleRoot,
+            RejectionCode::NoQuorum => {
+                self.no_quorum_count += 1;
+                proxies.invalidate_view();
+            }
+            RejectionCode::BadEpoch | RejectionCode::WrongRelay | RejectionCode::NotReady => proxies.invalidate_view(),
+            code if code == RejectionCode::NullifierUsed || code.retry_class() == RetryClass::Never => {
+                self.unresolved_count -= 1;
+                if *self.first_refuser.get_or_insert(reply.target) != reply.target {
+                    return Outcome::Refused(rejection);
+                }
+            }
+            _ => {}
+        }
+        Outcome::Undecided
+    }
+
+    fn verify_acceptance(&self, context: &Context, body: reply::Body) -> Result<(), Rejection> {
+        let reply::Body::Accepted(accepted) = body else { return Err(reject_unexpected_reply()) };
+        accepted.verify_receipts(&self.envelope, &self.roster, &context.environment.cache.signatures)
+    }
+}

@@ -1,0 +1,128 @@
+//! The library's error type.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use selkie_protocol::{Epoch, NetworkError, Rejection, RetryClass};
+use selkie_rln::{TreeError, WitnessError};
+use selkie_transport::TransportError;
+use selkie_voucher::IssuerError;
+
+use crate::{CodeError, Membership};
+
+/// The result of the library's operations.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why an operation failed. No variant holds a key, tag, leaf index or message.
+#[derive(Clone, Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// [`Client::create`](crate::Client::create) never ran for this directory.
+    #[error("{} is not a Selkie home: register first", .0.display())]
+    NoHome(PathBuf),
+    /// A file of the home directory is inaccessible.
+    #[error("cannot access {}: {cause}", path.display())]
+    File { path: PathBuf, cause: Arc<io::Error> },
+    /// SQLite failed, for example on a full disk.
+    #[error("database: {0}")]
+    Database(Arc<rusqlite::Error>),
+    /// A newer release wrote the database.
+    #[error("database version {version} is not supported, expected {supported}")]
+    UnsupportedStoreVersion { version: u32, supported: u32 },
+    /// The network file is unusable.
+    #[error("{0}")]
+    Network(Arc<NetworkError>),
+    /// The home directory or identity code was made for a different network file.
+    #[error("the home directory or identity code belongs to another network")]
+    WrongNetwork,
+    /// The proving key is damaged, or not the one that the network file pins.
+    #[error("proving key {}: {detail}", path.display())]
+    ProvingKey { path: PathBuf, detail: String },
+    /// The prover refused its input.
+    #[error("proof: {0}")]
+    Witness(Arc<WitnessError>),
+    /// An invite or identity code is invalid.
+    #[error(transparent)]
+    Code(#[from] CodeError),
+    /// The operation needs another state of the membership.
+    #[error("the membership is {0}")]
+    Membership(Membership),
+    /// A home holds one identity.
+    #[error("the home directory already holds another identity")]
+    IdentityExists,
+    /// The channel name is empty, too long, or has a control character.
+    #[error("a channel name must have 1 to {} bytes and no control character", crate::MAX_CHANNEL_NAME_BYTES)]
+    InvalidChannelName,
+    /// No channel has this name.
+    #[error("no channel is named {0:?}")]
+    UnknownChannel(String),
+    /// The name is taken by another channel, or the channel was joined under this other name.
+    #[error("channel {0:?} already exists")]
+    ChannelExists(String),
+    /// No message in the outbox has this id.
+    #[error("no sent message has this id")]
+    UnknownMessage,
+    /// A queue or table is at its named maximum.
+    #[error("{name} is at its limit of {limit}")]
+    LimitReached { name: &'static str, limit: usize },
+    /// Every `message_id` of the epoch is used or reserved.
+    #[error("no quota is left in epoch {epoch}; the next epoch starts in {} s", resets_in.as_millis().div_ceil(1000))]
+    QuotaExhausted { epoch: Epoch, resets_in: Duration },
+    /// The issuer gave no voucher.
+    #[error("{0}")]
+    Issuer(Arc<IssuerError>),
+    /// The connection to a relay failed.
+    #[error("relay connection: {0}")]
+    Transport(Arc<TransportError>),
+    /// A relay gave no answer in time.
+    #[error("no answer from the network within {} s", .0.as_secs())]
+    Timeout(Duration),
+    /// A relay refused the request, its answer was invalid, or the request was invalid before it left.
+    #[error(transparent)]
+    Refused(#[from] Rejection),
+}
+
+impl Error {
+    /// Whether the same call can succeed later without any other change.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Transport(_) | Self::Timeout(_) | Self::QuotaExhausted { .. } => true,
+            Self::Refused(rejection) => rejection.code.retry_class() != RetryClass::Never,
+            Self::Issuer(error) => error.is_retryable(),
+            _ => false,
+        }
+    }
+
+    pub(crate) fn from_io(path: &Path, cause: impl Into<io::Error>) -> Self {
+        Self::File { path: path.into(), cause: Arc::new(cause.into()) }
+    }
+}
+
+/// Shares each cause, so that one failure can reach every waiting caller.
+macro_rules! convert_shared {
+    ($($variant:ident($cause:ty)),+) => {$(
+        impl From<$cause> for Error {
+            fn from(cause: $cause) -> Self {
+                Self::$variant(Arc::new(cause))
+            }
+        }
+    )+};
+}
+
+convert_shared!(
+    Database(rusqlite::Error),
+    Network(NetworkError),
+    Witness(WitnessError),
+    Issuer(IssuerError),
+    Transport(TransportError)
+);
+
+pub(crate) fn reject_tree_data(error: TreeError) -> Rejection {
+    Rejection::malformed(format!("tree data: {error}"))
+}
+
+pub(crate) fn reject_unexpected_reply() -> Rejection {
+    Rejection::malformed("the reply does not match the request's kind")
+}

@@ -1,0 +1,112 @@
+//! A member's keys, and the code that moves them to another phone.
+
+use prost::Message;
+use rand::CryptoRng;
+use selkie_rln::IdentitySecret;
+use selkie_voucher::OwnerKey;
+use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
+
+use crate::Invite;
+use crate::code::{CodeError, decode_code, encode_code};
+
+const BACKUP_LABEL: &str = "selkie-identity1-";
+
+/// A member's two secrets. `Debug` prints neither.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    /// Proves membership. Slashing makes it public.
+    pub secret: IdentitySecret,
+    /// Owns the stake: it signs the registration, the withdrawal and the refund request.
+    pub owner_key: OwnerKey,
+}
+
+impl Identity {
+    /// Draws both secrets.
+    pub fn generate(rng: &mut impl CryptoRng) -> Self {
+        Self { secret: IdentitySecret::generate(rng), owner_key: OwnerKey::generate(rng) }
+    }
+
+    /// Derives the identity that a refund pays for, so that an interrupted claim repeats with the same keys. Only the
+    /// owner key's secret seed links the two.
+    pub(crate) fn derive_successor(&self) -> Self {
+        let derive_key = |context| Zeroizing::new(blake3::derive_key(context, self.owner_key.expose_seed()));
+        let mut secret = derive_key("selkie successor secret v1");
+        // Below 2^254, and so below the field's modulus.
+        secret[31] &= 0x3f;
+        Self {
+            secret: IdentitySecret::from_bytes(&*secret).expect("the value is below the modulus"),
+            owner_key: OwnerKey::from_seed(&derive_key("selkie successor owner key v1")),
+        }
+    }
+}
+
+/// What [`Client::export_identity`](crate::Client::export_identity) saves.
+pub(crate) struct Backup {
+    pub network_id: [u8; 32],
+    pub identity: Identity,
+    pub leaf_index: u32,
+    pub included_height: Option<u64>,
+    pub channels: Vec<(String, Invite)>,
+}
+
+#[derive(Message, ZeroizeOnDrop)]
+#[prost(skip_debug)]
+struct EncodedBackup {
+    #[prost(bytes, tag = "1")]
+    network_id: Vec<u8>,
+    #[prost(bytes, tag = "2")]
+    secret: Vec<u8>,
+    #[prost(bytes, tag = "3")]
+    owner_seed: Vec<u8>,
+    #[prost(uint32, tag = "4")]
+    leaf_index: u32,
+    #[prost(uint64, optional, tag = "5")]
+    included_height: Option<u64>,
+    #[prost(message, repeated, tag = "6")]
+    channels: Vec<EncodedChannel>,
+}
+
+#[derive(Message, Zeroize)]
+#[prost(skip_debug)]
+struct EncodedChannel {
+    #[prost(string, tag = "1")]
+    name: String,
+    #[prost(bytes, tag = "2")]
+    secret: Vec<u8>,
+}
+
+impl Backup {
+    pub fn to_code(&self) -> String {
+        let encode_channel = |(name, invite): &(String, Invite)| EncodedChannel {
+            name: name.clone(),
+            secret: invite.expose_secret().to_vec(),
+        };
+        let encoded = EncodedBackup {
+            network_id: self.network_id.to_vec(),
+            secret: self.identity.secret.expose_bytes().to_vec(),
+            owner_seed: self.identity.owner_key.expose_seed().to_vec(),
+            leaf_index: self.leaf_index,
+            included_height: self.included_height,
+            channels: self.channels.iter().map(encode_channel).collect(),
+        };
+        encode_code(BACKUP_LABEL, &Zeroizing::new(encoded.encode_to_vec()))
+    }
+
+    pub fn from_code(code: &str) -> Result<Self, CodeError> {
+        let content = decode_code(BACKUP_LABEL, code)?;
+        let encoded = EncodedBackup::decode(content.as_slice()).map_err(|_| CodeError::Malformed)?;
+        let to_key = |bytes: &[u8]| <[u8; 32]>::try_from(bytes).map_err(|_| CodeError::Malformed);
+        let decode_channel =
+            |channel: &EncodedChannel| Ok((channel.name.clone(), Invite::from_bytes(to_key(&channel.secret)?)));
+        Ok(Self {
+            network_id: to_key(&encoded.network_id)?,
+            identity: Identity {
+                secret: IdentitySecret::from_bytes(&encoded.secret).map_err(|_| CodeError::Malformed)?,
+                owner_key: OwnerKey::from_seed(&to_key(&encoded.owner_seed)?),
+            },
+            leaf_index: encoded.leaf_index,
+            included_height: encoded.included_height,
+            channels: encoded.channels.iter().map(decode_channel).collect::<Result<_, CodeError>>()?,
+        })
+    }
+}

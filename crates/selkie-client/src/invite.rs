@@ -1,0 +1,181 @@
+//! A channel's secret: its per-epoch tags and its padded encryption.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bytes::{BufMut, Bytes};
+use chacha20poly1305::aead::{Aead, Payload};
+use chacha20poly1305::{KeyInit, XChaCha20Poly1305, XNonce};
+use data_encoding::HEXLOWER;
+use rand::{CryptoRng, RngExt};
+use selkie_protocol::{Epoch, PAYLOAD_OVERHEAD_BYTES, Tag, get_size_class};
+use zeroize::ZeroizeOnDrop;
+
+use crate::Result;
+use crate::code::{CodeError, decode_code, encode_code};
+
+const INVITE_LABEL: &str = "selkie-invite1-";
+const PLAINTEXT_VERSION: u8 = 1;
+const NONCE_BYTES: usize = 24;
+const AUTHENTICATOR_BYTES: usize = 16;
+/// The version, the uid and the payload's length.
+const HEADER_BYTES: usize = 1 + size_of::<MessageUid>() + size_of::<u32>();
+const _: () = assert!(NONCE_BYTES + HEADER_BYTES + AUTHENTICATOR_BYTES <= PAYLOAD_OVERHEAD_BYTES);
+
+/// A message's id. The sender draws it, and it travels inside the ciphertext, so every retry has the same one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MessageUid(pub [u8; 16]);
+
+impl fmt::Display for MessageUid {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        HEXLOWER.encode_write(&self.0, formatter)
+    }
+}
+
+impl fmt::Debug for MessageUid {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "MessageUid({self})")
+    }
+}
+
+/// The secret of a channel. Whoever has it can read and write the channel. `Debug` does not print it.
+#[derive(Clone, PartialEq, Eq, ZeroizeOnDrop)]
+pub struct Invite {
+    secret: [u8; 32],
+    routing_key: [u8; 32],
+    encryption_key: [u8; 32],
+}
+
+impl Invite {
+    /// Draws the secret of a new channel.
+    pub fn generate(rng: &mut impl CryptoRng) -> Self {
+        Self::from_bytes(rng.random())
+    }
+
+    /// Derives a channel's keys from its `secret`.
+    pub fn from_bytes(secret: [u8; 32]) -> Self {
+        Self {
+            secret,
+            routing_key: blake3::derive_key("selkie channel routing key v1", &secret),
+            encryption_key: blake3::derive_key("selkie channel encryption key v1", &secret),
+        }
+    }
+
+    /// Returns the text to give to a new subscriber, which [`str::parse`] reads.
+    pub fn to_code(&self) -> String {
+        encode_code(INVITE_LABEL, &self.secret)
+    }
+
+    /// Returns the secret. Copies that the caller makes are not zeroized.
+    pub fn expose_secret(&self) -> &[u8; 32] {
+        &self.secret
+    }
+
+    /// Returns the key that links the channel's tags, so that an audit can check that no relay has it.
+    pub fn expose_routing_key(&self) -> &[u8; 32] {
+        &self.routing_key
+    }
+
+    /// Returns the channel's address in `epoch`.
+    pub fn derive_tag(&self, epoch: Epoch) -> Tag {
+        let hash = blake3::keyed_hash(&self.routing_key, &epoch.0.to_le_bytes());
+        Tag::from(*hash.as_bytes().first_chunk::<{ Tag::BYTES }>().expect("a hash is longer than a tag"))
+    }
+
+    /// Pads `payload` to its size class and encrypts it.
+    ///
+    /// The nonce is a keyed hash of the epoch and the plaintext. A retry in the same epoch therefore has the same bytes
+    /// and reveals no second share, and a retry in another epoch has no bytes in common with it.
+    pub fn encrypt(&self, epoch: Epoch, uid: MessageUid, payload: &[u8]) -> Result<Bytes> {
+        let plaintext_bytes = get_size_class(payload.len())? - NONCE_BYTES - AUTHENTICATOR_BYTES;
+        let mut plaintext = Vec::with_capacity(plaintext_bytes);
+        plaintext.put_u8(PLAINTEXT_VERSION);
+        plaintext.put_slice(&uid.0);
+        plaintext.put_u32_le(payload.len() as u32);
+        plaintext.put_slice(payload);
+        plaintext.resize(plaintext_bytes, 0);
+
+        let aad = epoch.0.to_le_bytes();
+        let mut nonce = XNonce::default();
+        let mut hasher = blake3::Hasher::new_derive_key("selkie channel nonce v1");
+        hasher.update(&self.secret).update(&aad).update(&plaintext).finalize_xof().fill(&mut nonce);
+        let ciphertext = self.create_cipher().encrypt(&nonce, Payload { msg: &plaintext, aad: &aad });
+        Ok([&nonce[..], &ciphertext.expect("a size class is far below the AEAD's limit")].concat().into())
+    }
+
+    /// Returns the uid and payload, or `None` unless `ciphertext` was encrypted for this channel and `epoch`.
+    pub fn decrypt(&self, epoch: Epoch, ciphertext: &[u8]) -> Option<(MessageUid, Vec<u8>)> {
+        let (nonce, msg) = ciphertext.split_first_chunk::<NONCE_BYTES>()?;
+        let plaintext =
+            self.create_cipher().decrypt(nonce.into(), Payload { msg, aad: &epoch.0.to_le_bytes() }).ok()?;
+        let (uid, rest) = plaintext.strip_prefix(&[PLAINTEXT_VERSION])?.split_first_chunk()?;
+        let (length, padded) = rest.split_first_chunk()?;
+        Some((MessageUid(*uid), padded.get(..u32::from_le_bytes(*length) as usize)?.to_vec()))
+    }
+
+    fn create_cipher(&self) -> XChaCha20Poly1305 {
+        XChaCha20Poly1305::new((&self.encryption_key).into())
+    }
+}
+
+impl FromStr for Invite {
+    type Err = CodeError;
+
+    /// Reads the result of [`Invite::to_code`], ignoring spaces, line breaks and letter case.
+    fn from_str(code: &str) -> Result<Self, CodeError> {
+        let secret = decode_code(INVITE_LABEL, code)?;
+        secret.as_slice().try_into().map(Self::from_bytes).map_err(|_| CodeError::Malformed)
+    }
+}
+
+impl fmt::Debug for Invite {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Invite(redacted)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::{MAX_PAYLOAD_BYTES, RejectionCode, SIZE_CLASSES};
+
+    use super::*;
+    use crate::Error;
+
+    const EPOCH: Epoch = Epoch(912);
+    const UID: MessageUid = MessageUid([3; 16]);
+
+    #[test]
+    fn ciphertext_length_shows_only_the_size_class() {
+        let invite = Invite::from_bytes([1; 32]);
+        for (smallest, largest) in [0, 257, 1025, 4097, 16_385].into_iter().zip(SIZE_CLASSES) {
+            for length in [smallest, largest] {
+                let ciphertext = invite.encrypt(EPOCH, UID, &vec![9; length]).unwrap();
+                assert_eq!(ciphertext.len(), largest + PAYLOAD_OVERHEAD_BYTES);
+                assert_eq!(invite.decrypt(EPOCH, &ciphertext), Some((UID, vec![9; length])));
+            }
+        }
+        let result = invite.encrypt(EPOCH, UID, &vec![9; MAX_PAYLOAD_BYTES + 1]);
+        assert!(matches!(result, Err(Error::Refused(rejection)) if rejection.code == RejectionCode::PayloadTooLarge));
+    }
+
+    #[test]
+    fn retry_repeats_its_bytes_only_within_an_epoch() {
+        let invite = Invite::from_bytes([1; 32]);
+        let [first, same_epoch, next_epoch] =
+            [EPOCH, EPOCH, EPOCH.next()].map(|epoch| invite.encrypt(epoch, UID, b"hello").unwrap());
+        assert_eq!(first, same_epoch);
+        assert!(first.windows(4).all(|window| next_epoch.windows(4).all(|other| window != other)));
+        assert_ne!(invite.derive_tag(EPOCH).prefix(), invite.derive_tag(EPOCH.next()).prefix());
+    }
+
+    #[test]
+    fn decryption_refuses_another_channel_epoch_or_content() {
+        let invite = Invite::from_bytes([1; 32]);
+        let mut ciphertext = invite.encrypt(EPOCH, UID, b"hello").unwrap().to_vec();
+        assert_eq!(Invite::from_bytes([2; 32]).decrypt(EPOCH, &ciphertext), None);
+        assert_eq!(invite.decrypt(EPOCH.next(), &ciphertext), None);
+        assert_eq!(invite.decrypt(EPOCH, &ciphertext[..10]), None);
+        ciphertext[100] ^= 1;
+        assert_eq!(invite.decrypt(EPOCH, &ciphertext), None);
+    }
+}

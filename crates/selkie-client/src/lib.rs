@@ -1,0 +1,54 @@
+//! The phone library of the Selkie relay network. `docs/client.md` describes its behaviour and limits.
+//!
+//! ```no_run
+//! # async fn example() -> selkie_client::Result<()> {
+//! use std::path::Path;
+//!
+//! let client = selkie_client::Client::create(Path::new("home"), Path::new("network.toml"))?;
+//! client.register(None).await?;
+//! let invite = client.create_channel("friends")?;
+//! println!("invite: {}", invite.to_code());
+//!
+//! let id = client.send("friends", b"hello")?;
+//! println!("{:?}", client.wait_until_settled(id).await?);
+//! let message = client.receive(Some("friends")).await?;
+//! assert_eq!(message.payload, b"hello");
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! | Type | For |
+//! |---|---|
+//! | [`Client`] | Applications. It never sends two messages under one `message_id`. |
+//! | [`ClientCore`] | Simulators: the same logic as a state machine, without sockets or clocks. |
+//! | [`Session`] | Tools and tests: one connection that sends whatever it is given. |
+
+mod client;
+mod code;
+mod core;
+mod environment;
+mod error;
+mod identity;
+mod invite;
+mod proof;
+mod session;
+mod store;
+mod tree;
+mod types;
+mod view;
+
+pub use selkie_transport::{BoxedStream, ByteStream};
+
+pub use self::client::Client;
+pub use self::code::CodeError;
+pub use self::core::{Action, ClientCore, ConnectionId, Connectivity, Event, ProofId};
+pub use self::environment::{Clock, DialFuture, Dialer, Environment, SharedCache, SystemClock, TcpDialer};
+pub use self::error::{Error, Result};
+pub use self::identity::Identity;
+pub use self::invite::{Invite, MessageUid};
+pub use self::proof::{Groth16Source, PreparedProof, ProofSource};
+pub use self::session::{Replies, Session};
+pub use self::store::{HISTORY_RETENTION, MAX_CHANNEL_NAME_BYTES, MAX_CHANNELS, MAX_PENDING_MESSAGES, Store};
+pub use self::tree::MemberPath;
+pub use self::types::{HistoryEntry, Membership, Message, Quota, SendState, Status};
+pub use self::view::NetworkView;

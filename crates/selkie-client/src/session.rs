@@ -1,0 +1,338 @@
+//! One connection to one proxy, without storage, retries or quota.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use selkie_protocol::wire::{client_frame, proxy_frame, registry_response, reply};
+use selkie_protocol::{
+    Directory, Envelope, Epoch, MESSAGE_LIMIT, Rejection, RelayId, RelayInfo, ReplyOpener, RequestKind, Tag, Timestamp,
+    require_field, seal_request, wire,
+};
+use selkie_rln::{IdentitySecret, Nullifier, Signal};
+use selkie_transport::{FrameSender, TransportError};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::error::reject_unexpected_reply;
+use crate::proof::{Claim, build_admit, prepare_proof};
+use crate::tree::BucketVersion;
+use crate::view::{ClockOffset, draw_relay};
+use crate::{Environment, Error, MemberPath, NetworkView, Result};
+
+/// How long a connection attempt, or a request with one reply, may take.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// [`Session::connect_any`] tries another relay after this long.
+const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(400);
+const MAX_CONNECT_ATTEMPTS: usize = 16;
+/// With this many unread replies to one request, the session stops reading its connection.
+const MAX_UNREAD_REPLIES: usize = 16;
+
+/// A low-level connection for operator tools, tests and load generators.
+///
+/// It does exactly what it is told: publishing two messages under one `message_id` gets the member slashed. An app
+/// uses [`Client`](crate::Client), which cannot do that.
+pub struct Session {
+    environment: Environment,
+    proxy: Arc<RelayInfo>,
+    link: Arc<Link>,
+    view: Mutex<(NetworkView, ClockOffset)>,
+    /// Dropping it ends the connection.
+    _reader: JoinSet<()>,
+}
+
+impl Session {
+    /// Connects to `relay` and fetches its view.
+    pub async fn connect(environment: &Environment, relay: Arc<RelayInfo>) -> Result<Self> {
+        let mut connection = apply_timeout(async { Ok(environment.connect(&relay).await?) }).await?;
+        let waiters = Mutex::new(Some(HashMap::new()));
+        let link = Arc::new(Link { sender: connection.sender().clone(), request_count: AtomicU64::new(0), waiters });
+        let mut reader = JoinSet::new();
+        let reader_link = link.clone();
+        reader.spawn(async move {
+            while let Ok(Some(frame)) = connection.receive_frame().await {
+                reader_link.dispatch_frame(frame).await;
+            }
+            reader_link.lock_waiters().take();
+        });
+        let view = Mutex::new(link.fetch_view(environment, &environment.network.genesis).await?);
+        Ok(Self { environment: environment.clone(), proxy: relay, link, view, _reader: reader })
+    }
+
+    /// Connects to a relay of the network file.
+    pub async fn connect_to(environment: &Environment, relay_id: RelayId) -> Result<Self> {
+        let relay = require_field("the relay's directory entry", environment.network.genesis.get_relay(relay_id))?;
+        Self::connect(environment, relay.clone()).await
+    }
+
+    /// Connects to whichever relay of the network file answers, trying those of the environment's region first.
+    pub async fn connect_any(environment: &Environment) -> Result<Self> {
+        Self::connect_among(environment, &environment.network.genesis).await
+    }
+
+    pub(crate) async fn connect_among(environment: &Environment, directory: &Directory) -> Result<Self> {
+        let epoch = environment.clock.get_time().epoch();
+        let (mut attempts, mut tried_ids) = (JoinSet::new(), Vec::new());
+        let mut last_error = Error::Timeout(REQUEST_TIMEOUT);
+        loop {
+            let rank = |relay: &RelayInfo| {
+                let is_allowed = tried_ids.len() < MAX_CONNECT_ATTEMPTS && !tried_ids.contains(&relay.id);
+                is_allowed.then(|| environment.region.as_ref() != Some(&relay.region))
+            };
+            if let Some(relay) = draw_relay(directory, epoch, &mut rand::rng(), rank) {
+                tried_ids.push(relay.id);
+                let environment = environment.clone();
+                attempts.spawn(async move { Self::connect(&environment, relay).await });
+            }
+            match tokio::time::timeout(CONNECT_HEDGE_DELAY, attempts.join_next()).await {
+                Ok(Some(attempt)) => match attempt.expect("a connection attempt does not panic") {
+                    Ok(session) => return Ok(session),
+                    Err(error) => last_error = error,
+                },
+                Ok(None) => return Err(last_error),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// The relay at the other end.
+    pub fn proxy(&self) -> &RelayInfo {
+        &self.proxy
+    }
+
+    /// Returns the view that the proxy last sent.
+    pub fn get_view(&self) -> NetworkView {
+        self.lock_view().0.clone()
+    }
+
+    /// Fetches the proxy's current view.
+    pub async fn refresh_view(&self) -> Result<NetworkView> {
+        let fetched = self.link.fetch_view(&self.environment, &self.get_view().directory).await?;
+        *self.lock_view() = fetched;
+        Ok(self.get_view())
+    }
+
+    /// Returns the network time.
+    pub fn get_time(&self) -> Timestamp {
+        self.get_clock_offset().to_network_time(self.environment.clock.get_time())
+    }
+
+    pub(crate) fn get_clock_offset(&self) -> ClockOffset {
+        self.lock_view().1
+    }
+
+    /// Fetches the path of `leaf_index` to the root of `epoch`, or to the newest root.
+    pub async fn fetch_path(&self, leaf_index: u32, epoch: Option<Epoch>) -> Result<MemberPath> {
+        let request = BucketVersion::build_request(leaf_index, None, epoch);
+        let reply::Body::Tree(tree) = self.call(self.draw_gateway(), RequestKind::Tree, &request).await? else {
+            return Err(reject_unexpected_reply().into());
+        };
+        let version = BucketVersion::verify(&self.environment, &self.get_view().directory, leaf_index, None, &tree)?;
+        Ok(Arc::unwrap_or_clone(version.path))
+    }
+
+    /// Makes this a member connection. `slot` is 0 or 1, and each holds one connection; a `Client` takes slot 0.
+    pub async fn admit(&self, secret: &IdentitySecret, path: &MemberPath, slot: u16) -> Result<()> {
+        let hour = self.get_time().hour();
+        let scope = self.environment.network.id.derive_admission_scope(self.proxy.id, hour);
+        let admit =
+            build_admit(hour, self.prove(secret, path, Claim::for_admission(path, &scope, slot), scope.x).await?);
+        match apply_timeout(self.link.start_request(client_frame::Body::Admit(admit))?.receive_body()).await? {
+            proxy_frame::Body::Admitted(_) => Ok(()),
+            _ => Err(reject_unexpected_reply().into()),
+        }
+    }
+
+    /// Proves a message under `message_id`. The length of `payload` must be a size class.
+    pub async fn build_publish(
+        &self,
+        secret: &IdentitySecret,
+        path: &MemberPath,
+        epoch: Epoch,
+        message_id: u16,
+        tag: Tag,
+        payload: Bytes,
+    ) -> Result<wire::Publish> {
+        let external_nullifier = self.environment.network.id.derive_external_nullifier(epoch);
+        let claim = Claim { root: path.root, external_nullifier, message_id, limit: MESSAGE_LIMIT };
+        let (nullifier, proof) =
+            self.prove(secret, path, claim, Envelope::compute_signal(epoch, &tag, &payload)).await?;
+        let envelope = Envelope::new(epoch, tag, payload, nullifier)?;
+        Ok(wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(proof) })
+    }
+
+    /// Sends `publish` to `coordinator`, or to the first reachable one of its group, and checks the receipts.
+    pub async fn publish(&self, publish: &wire::Publish, coordinator: Option<RelayId>) -> Result<()> {
+        let (view, envelope) = (self.get_view(), Envelope::from_wire(publish.envelope.clone())?);
+        let coordinator = coordinator.or_else(|| {
+            let roster = view.directory.get_roster(envelope.epoch())?;
+            let candidates = roster.list_coordinators(&envelope.ballot().nullifier).map(|relay| relay.id);
+            candidates.min_by_key(|&relay_id| (!view.is_reachable(relay_id), relay_id == self.proxy.id))
+        });
+        match self.call(require_field("the epoch's roster", coordinator)?, RequestKind::Publish, publish).await? {
+            reply::Body::Accepted(accepted) => Ok(accepted.verify_receipts(
+                &envelope,
+                view.get_roster(envelope.epoch())?,
+                &self.environment.cache.signatures,
+            )?),
+            _ => Err(reject_unexpected_reply().into()),
+        }
+    }
+
+    /// Sends `request` to the registry through a nearby relay. The registry's refusal is an error too.
+    pub async fn call_registry(&self, request: wire::RegistryRequest) -> Result<wire::RegistryResponse> {
+        match self.call(self.draw_gateway(), RequestKind::Registry, &request).await? {
+            reply::Body::Registry(wire::RegistryResponse { body: Some(registry_response::Body::Refusal(refusal)) }) => {
+                Err(Rejection::from(refusal).into())
+            }
+            reply::Body::Registry(response) => Ok(response),
+            _ => Err(reject_unexpected_reply().into()),
+        }
+    }
+
+    /// Seals `plaintext` to `target` and sends it through the proxy.
+    pub fn request(&self, target: RelayId, kind: RequestKind, plaintext: &impl prost::Message) -> Result<Replies> {
+        let directory = self.get_view().directory;
+        let relay = require_field("the target's directory entry", directory.get_relay(target))?;
+        let (sealed, opener) = seal_request(&relay.sealing_key, kind, plaintext, &mut rand::rng())?;
+        let forward = wire::Forward { relay_id: target.0, kind: kind.into(), sealed, release_time_ms: 0 };
+        let mut request = self.link.start_request(client_frame::Body::Forward(forward))?;
+        request.needs_cancel = true;
+        Ok(Replies { request, opener })
+    }
+
+    async fn call(&self, target: RelayId, kind: RequestKind, plaintext: &impl prost::Message) -> Result<reply::Body> {
+        let reply = apply_timeout(self.request(target, kind, plaintext)?.next()).await?;
+        Ok(require_field("reply", reply.and_then(|reply| reply.body))?)
+    }
+
+    async fn prove(
+        &self,
+        secret: &IdentitySecret,
+        path: &MemberPath,
+        claim: Claim,
+        x: Signal,
+    ) -> Result<(Nullifier, wire::MembershipProof)> {
+        let prepared = prepare_proof(self.environment.proofs.clone(), claim.to_witness(secret, path)).await?;
+        Ok(claim.finish_proof(secret, prepared, x))
+    }
+
+    /// Draws a nearby relay other than the proxy, which knows the phone's address.
+    fn draw_gateway(&self) -> RelayId {
+        let view = self.get_view();
+        let rank = |relay: &RelayInfo| {
+            Some((
+                !view.is_reachable(relay.id),
+                relay.id == self.proxy.id,
+                view.get_distance(&self.proxy.region, relay),
+            ))
+        };
+        draw_relay(&view.directory, self.get_time().epoch(), &mut rand::rng(), rank)
+            .map_or(self.proxy.id, |relay| relay.id)
+    }
+
+    fn lock_view(&self) -> MutexGuard<'_, (NetworkView, ClockOffset)> {
+        self.view.lock().expect("no panic occurs while the view is locked")
+    }
+}
+
+/// The replies to one sealed request. Dropping it cancels the request.
+pub struct Replies {
+    request: OpenRequest,
+    opener: ReplyOpener,
+}
+
+impl Replies {
+    /// Waits for the next reply, or returns `None` after the last. A refusal is an error.
+    pub async fn next(&mut self) -> Result<Option<wire::Reply>> {
+        if !self.request.needs_cancel {
+            return Ok(None);
+        }
+        let body = self.request.receive_body().await;
+        self.request.needs_cancel = matches!(&body, Ok(proxy_frame::Body::Reply(sealed)) if !sealed.is_last);
+        let proxy_frame::Body::Reply(sealed) = body? else { return Err(reject_unexpected_reply().into()) };
+        match self.opener.open_reply(&sealed.ciphertext)? {
+            reply::Body::Refusal(refusal) => Err(Rejection::from(refusal).into()),
+            body => Ok(Some(wire::Reply { body: Some(body) })),
+        }
+    }
+}
+
+/// Routes the proxy's frames to the requests that wait for them.
+struct Link {
+    sender: FrameSender,
+    request_count: AtomicU64,
+    /// `None` once the connection has ended.
+    waiters: Mutex<Option<Waiters>>,
+}
+
+type Waiters = HashMap<u64, mpsc::Sender<proxy_frame::Body>>;
+
+impl Link {
+    fn start_request(self: &Arc<Self>, body: client_frame::Body) -> Result<OpenRequest> {
+        let request_id = self.request_count.fetch_add(1, Ordering::Relaxed) + 1;
+        let (waiter, bodies) = mpsc::channel(MAX_UNREAD_REPLIES);
+        self.lock_waiters().as_mut().ok_or(TransportError::Closed)?.insert(request_id, waiter);
+        let request = OpenRequest { link: self.clone(), request_id, bodies, needs_cancel: false };
+        self.sender.send_frame(&wire::ClientFrame { request_id, body: Some(body) })?;
+        Ok(request)
+    }
+
+    async fn dispatch_frame(&self, frame: wire::ProxyFrame) {
+        let waiter = self.lock_waiters().as_ref().and_then(|waiters| waiters.get(&frame.request_id).cloned());
+        if let Some((waiter, body)) = waiter.zip(frame.body) {
+            // It fails only if the request was dropped in the meantime.
+            let _ = waiter.send(body).await;
+        }
+    }
+
+    async fn fetch_view(
+        self: &Arc<Self>,
+        environment: &Environment,
+        held_directory: &Arc<Directory>,
+    ) -> Result<(NetworkView, ClockOffset)> {
+        let sent_time = environment.clock.get_time();
+        let request = wire::GetView { directory_hash: Bytes::copy_from_slice(held_directory.hash()) };
+        let body = apply_timeout(self.start_request(client_frame::Body::GetView(request))?.receive_body()).await?;
+        let proxy_frame::Body::View(view) = body else { return Err(reject_unexpected_reply().into()) };
+        let offset = ClockOffset::measure(&view, sent_time, environment.clock.get_time());
+        Ok((NetworkView::verify(environment, &view, held_directory)?, offset))
+    }
+
+    fn lock_waiters(&self) -> MutexGuard<'_, Option<Waiters>> {
+        self.waiters.lock().expect("no panic occurs while the waiters are locked")
+    }
+}
+
+struct OpenRequest {
+    link: Arc<Link>,
+    request_id: u64,
+    bodies: mpsc::Receiver<proxy_frame::Body>,
+    needs_cancel: bool,
+}
+
+impl OpenRequest {
+    async fn receive_body(&mut self) -> Result<proxy_frame::Body> {
+        match self.bodies.recv().await.ok_or(TransportError::Closed)? {
+            proxy_frame::Body::Refusal(refusal) => Err(Rejection::from(refusal).into()),
+            body => Ok(body),
+        }
+    }
+}
+
+impl Drop for OpenRequest {
+    fn drop(&mut self) {
+        self.link.lock_waiters().as_mut().map(|waiters| waiters.remove(&self.request_id));
+        if self.needs_cancel {
+            let body = Some(client_frame::Body::Cancel(wire::Cancel {}));
+            // On a closed connection there is nothing left to cancel.
+            let _ = self.link.sender.send_frame(&wire::ClientFrame { request_id: self.request_id, body });
+        }
+    }
+}
+
+async fn apply_timeout<T>(operation: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::time::timeout(REQUEST_TIMEOUT, operation).await.map_err(|_| Error::Timeout(REQUEST_TIMEOUT))?
+}

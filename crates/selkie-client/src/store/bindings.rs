@@ -1,0 +1,68 @@
+//! Which signal each `message_id` is bound to. This table is what keeps an honest member from being slashed.
+
+use selkie_protocol::{Epoch, MESSAGE_LIMIT, Timestamp};
+use selkie_rln::Signal;
+
+use super::Store;
+use crate::{MessageUid, Quota, Result};
+
+impl Store {
+    /// Durably binds `message_id` to `x` for the outbox message `uid`. Returns whether a share of `x` may now leave the
+    /// phone: not if the id is bound to another signal, or if the epoch's bindings may be incomplete.
+    pub(crate) fn bind_message_id(&self, epoch: Epoch, message_id: u16, x: Signal, uid: MessageUid) -> Result<bool> {
+        self.run_transaction(|| {
+            let is_bound = self.is_usable_epoch(epoch)?
+                && self.execute(
+                    "INSERT INTO bindings VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET x = ?3 WHERE x = ?3",
+                    (epoch.0, message_id, x.as_bytes()),
+                )? == 1;
+            if is_bound {
+                self.execute("UPDATE outbox SET epoch = ? WHERE uid = ?", (epoch.0, uid.0))?;
+            }
+            Ok(is_bound)
+        })
+    }
+
+    /// Returns each used `message_id` of `epoch` with its encoded signal.
+    pub(crate) fn load_bindings(&self, epoch: Epoch) -> Result<Vec<(u16, [u8; 32])>> {
+        let sql = "SELECT message_id, x FROM bindings WHERE epoch = ?";
+        self.query_rows(sql, [epoch.0], |row| Ok((row.get(0)?, row.get(1)?)))
+    }
+
+    /// Whether this database holds every binding that the identity has made in `epoch`.
+    pub(crate) fn is_usable_epoch(&self, epoch: Epoch) -> Result<bool> {
+        self.query_value("SELECT ifnull(first_usable_epoch <= ?, FALSE) FROM device", [epoch.0])
+    }
+
+    /// Records that another copy of the identity may have sent until now.
+    pub(crate) fn invalidate_bindings(&self) -> Result<()> {
+        self.execute("UPDATE device SET first_usable_epoch = NULL", [])?;
+        Ok(())
+    }
+
+    /// After [`Self::invalidate_bindings`], skips every epoch that validators have accepted up to `network_time`.
+    pub(crate) fn skip_used_epochs(&self, network_time: Timestamp) -> Result<()> {
+        let sql = "UPDATE device SET first_usable_epoch = ? WHERE first_usable_epoch IS NULL";
+        self.execute(sql, [network_time.open_epochs().end().next().0])?;
+        Ok(())
+    }
+
+    /// Deletes the bindings before `epoch`, and never binds in those epochs again.
+    pub(super) fn prune_bindings(&self, epoch: Epoch) -> Result<()> {
+        self.execute("UPDATE device SET first_usable_epoch = ?1 WHERE first_usable_epoch < ?1", [epoch.0])?;
+        self.execute("DELETE FROM bindings WHERE epoch < ?", [epoch.0])?;
+        Ok(())
+    }
+
+    pub(crate) fn get_quota(&self, network_time: Timestamp) -> Result<Quota> {
+        let epoch = network_time.epoch();
+        let sql = "SELECT (SELECT count(*) FROM bindings WHERE epoch = ?1)
+                        + (SELECT count(*) FROM outbox WHERE is_pending AND epoch IS NOT ?1)";
+        let used_count = match self.is_usable_epoch(epoch)? {
+            true => self.query_value(sql, [epoch.0])?,
+            false => MESSAGE_LIMIT,
+        };
+        let resets_in = epoch.end_time().duration_since(network_time);
+        Ok(Quota { epoch, limit: MESSAGE_LIMIT, remaining: MESSAGE_LIMIT.saturating_sub(used_count), resets_in })
+    }
+}

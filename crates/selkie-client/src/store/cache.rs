@@ -1,0 +1,69 @@
+//! Protocol messages that save the next start a download or a proof.
+
+use prost::Message;
+use selkie_protocol::{RelayId, wire};
+
+use super::Store;
+use crate::Result;
+
+#[derive(Clone, Copy)]
+pub(crate) enum CacheKey {
+    /// A `View` with its directory.
+    View,
+    /// A `Tree` with the member's whole bucket.
+    Tree,
+}
+
+impl CacheKey {
+    fn name(self) -> &'static str {
+        match self {
+            Self::View => "view",
+            Self::Tree => "tree",
+        }
+    }
+}
+
+impl Store {
+    /// Whether another run can read this database.
+    pub(crate) fn is_persistent(&self) -> bool {
+        self.is_persistent
+    }
+
+    pub(crate) fn load_cached<T: Message + Default>(&self, key: CacheKey) -> Result<Option<T>> {
+        self.load_message("SELECT content FROM cache WHERE name = ?", [key.name()])
+    }
+
+    pub(crate) fn save_cached(&self, key: CacheKey, content: &impl Message) -> Result<()> {
+        self.execute("REPLACE INTO cache VALUES (?, ?)", (key.name(), content.encode_to_vec()))?;
+        Ok(())
+    }
+
+    pub(crate) fn remove_cached(&self, key: CacheKey) -> Result<()> {
+        self.execute("DELETE FROM cache WHERE name = ?", [key.name()])?;
+        Ok(())
+    }
+
+    pub(crate) fn load_admission(&self, relay_id: RelayId, hour: u64) -> Result<Option<wire::Admit>> {
+        self.load_message("SELECT admit FROM admissions WHERE relay_id = ? AND hour = ?", (relay_id.0, hour))
+    }
+
+    /// Returns the relays for which the phone has an admission proof of `hour`.
+    pub(crate) fn list_admitting_relays(&self, hour: u64) -> Result<Vec<RelayId>> {
+        self.query_rows("SELECT relay_id FROM admissions WHERE hour = ?", [hour], |row| row.get(0).map(RelayId))
+    }
+
+    pub(crate) fn save_admission(&self, relay_id: RelayId, admit: &wire::Admit) -> Result<()> {
+        self.execute("REPLACE INTO admissions VALUES (?, ?, ?)", (relay_id.0, admit.hour, admit.encode_to_vec()))?;
+        Ok(())
+    }
+
+    pub(crate) fn remove_admission(&self, relay_id: RelayId) -> Result<()> {
+        self.execute("DELETE FROM admissions WHERE relay_id = ?", [relay_id.0])?;
+        Ok(())
+    }
+
+    /// An entry that does not decode counts as missing.
+    fn load_message<T: Message + Default>(&self, sql: &str, parameters: impl rusqlite::Params) -> Result<Option<T>> {
+        Ok(self.query_optional(sql, parameters, |row| Ok(T::decode(row.get_ref(0)?.as_blob()?).ok()))?.flatten())
+    }
+}

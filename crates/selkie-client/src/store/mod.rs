@@ -1,0 +1,152 @@
+//! Everything that a phone keeps, in one SQLite database that several processes may open.
+
+mod bindings;
+mod cache;
+mod channels;
+mod inbox;
+mod member;
+mod outbox;
+
+use std::fs::{self, OpenOptions};
+use std::io::ErrorKind;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+use rusqlite::{Connection, OptionalExtension, Params, Row, TransactionBehavior};
+use selkie_protocol::NetworkId;
+
+pub(crate) use cache::CacheKey;
+pub(crate) use channels::{Channel, ChannelId};
+pub(crate) use inbox::Delivery;
+pub(crate) use member::Member;
+pub(crate) use outbox::Outgoing;
+pub use {
+    channels::MAX_CHANNEL_NAME_BYTES, channels::MAX_CHANNELS, inbox::HISTORY_RETENTION, outbox::MAX_PENDING_MESSAGES,
+};
+
+use crate::view::ClockOffset;
+use crate::{Error, Result};
+
+const SCHEMA_VERSION: u32 = 1;
+/// How long a statement waits for another process's write.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
+const STATEMENT_CACHE_CAPACITY: usize = 32;
+/// The permissions of every file that the library creates.
+pub(crate) const OWNER_ONLY: u32 = 0o600;
+
+/// A phone's keys, channels, outbox, inbox and `message_id` bindings.
+pub struct Store {
+    connection: Connection,
+    is_persistent: bool,
+}
+
+impl Store {
+    /// Opens the database at `path`, and creates it with owner-only permissions if it is missing.
+    ///
+    /// A file that was copied or restored is recognized by its inode and creation time, and its owner then skips the
+    /// epochs in which the original might have sent.
+    pub fn open(path: &Path, network_id: &NetworkId) -> Result<Self> {
+        // SQLite would create the file readable by all. Its journal files inherit these permissions.
+        match OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY).open(path) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(Error::from_io(path, error)),
+            _ => {}
+        }
+        let connection = Connection::open(path)?;
+        connection.busy_timeout(BUSY_TIMEOUT)?;
+        connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON")?;
+        Self { connection, is_persistent: true }.initialize(network_id, &read_file_id(path)?)
+    }
+
+    /// Creates a database that lasts as long as this value.
+    pub fn open_in_memory(network_id: &NetworkId) -> Result<Self> {
+        let connection = Connection::open_in_memory()?;
+        // Most tables hold a few rows, and each takes a page.
+        connection.execute_batch("PRAGMA page_size = 1024")?;
+        Self { connection, is_persistent: false }.initialize(network_id, "")
+    }
+
+    fn initialize(self, network_id: &NetworkId, file_id: &str) -> Result<Self> {
+        self.connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
+        self.connection.execute_batch("PRAGMA foreign_keys = ON")?;
+        self.run_transaction(|| {
+            match self.query_value("PRAGMA user_version", [])? {
+                0 => self.create_schema(network_id, file_id)?,
+                SCHEMA_VERSION => {}
+                version => return Err(Error::UnsupportedStoreVersion { version, supported: SCHEMA_VERSION }),
+            }
+            if self.query_value::<[u8; 32]>("SELECT network_id FROM device", [])? != network_id.0 {
+                return Err(Error::WrongNetwork);
+            }
+            let sql = "UPDATE device SET file_id = ?1, first_usable_epoch = NULL WHERE file_id != ?1";
+            Ok(self.connection.execute(sql, [file_id])?)
+        })?;
+        Ok(self)
+    }
+
+    fn create_schema(&self, network_id: &NetworkId, file_id: &str) -> Result<()> {
+        self.connection.execute_batch(include_str!("schema.sql"))?;
+        self.connection.pragma_update(None, "user_version", SCHEMA_VERSION)?;
+        self.connection.execute("INSERT INTO device (network_id, file_id) VALUES (?, ?)", (network_id.0, file_id))?;
+        Ok(())
+    }
+
+    /// Returns a number that changes when another connection commits.
+    pub(crate) fn get_data_version(&self) -> Result<i64> {
+        self.query_value("PRAGMA data_version", [])
+    }
+
+    pub(crate) fn load_clock_offset(&self) -> Result<ClockOffset> {
+        self.query_value("SELECT clock_offset_ms FROM device", []).map(ClockOffset)
+    }
+
+    pub(crate) fn save_clock_offset(&self, offset: ClockOffset) -> Result<()> {
+        self.run_transaction(|| {
+            self.execute("UPDATE device SET clock_offset_ms = ?", [offset.0])?;
+            self.correct_first_epochs(offset)
+        })
+    }
+
+    /// Runs `body` under the database's write lock and commits with one fsync. It joins an enclosing transaction.
+    pub(crate) fn run_transaction<T>(&self, body: impl FnOnce() -> Result<T>) -> Result<T> {
+        if !self.connection.is_autocommit() {
+            return body();
+        }
+        let transaction = rusqlite::Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
+        let value = body()?;
+        transaction.commit()?;
+        Ok(value)
+    }
+
+    fn execute(&self, sql: &str, parameters: impl Params) -> Result<usize> {
+        Ok(self.connection.prepare_cached(sql)?.execute(parameters)?)
+    }
+
+    fn query_value<T: rusqlite::types::FromSql>(&self, sql: &str, parameters: impl Params) -> Result<T> {
+        Ok(self.connection.prepare_cached(sql)?.query_row(parameters, |row| row.get(0))?)
+    }
+
+    fn query_optional<T>(
+        &self,
+        sql: &str,
+        parameters: impl Params,
+        read_row: impl FnOnce(&Row) -> rusqlite::Result<T>,
+    ) -> Result<Option<T>> {
+        Ok(self.connection.prepare_cached(sql)?.query_row(parameters, read_row).optional()?)
+    }
+
+    fn query_rows<T>(
+        &self,
+        sql: &str,
+        parameters: impl Params,
+        read_row: impl FnMut(&Row) -> rusqlite::Result<T>,
+    ) -> Result<Vec<T>> {
+        Ok(self.connection.prepare_cached(sql)?.query_map(parameters, read_row)?.collect::<Result<_, _>>()?)
+    }
+}
+
+fn read_file_id(path: &Path) -> Result<String> {
+    let metadata = fs::metadata(path).map_err(|error| Error::from_io(path, error))?;
+    let created = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    Ok(format!("{}:{}", metadata.ino(), created.as_nanos()))
+}

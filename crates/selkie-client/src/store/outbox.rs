@@ -1,0 +1,97 @@
+//! Sent messages, from the call to `send` until they are accepted or rejected.
+
+use rusqlite::Row;
+use selkie_protocol::{Epoch, Rejection, RejectionCode, Timestamp};
+
+use super::Store;
+use crate::{Error, Invite, MessageUid, Result, SendState};
+
+/// The most messages that can wait in the outbox: over three hours of quota.
+pub const MAX_PENDING_MESSAGES: usize = 4096;
+
+/// A pending message.
+pub(crate) struct Outgoing {
+    pub sequence: i64,
+    pub uid: MessageUid,
+    pub invite: Invite,
+    pub payload: Vec<u8>,
+    /// Whether an attempt may have left the phone.
+    pub was_attempted: bool,
+}
+
+impl Store {
+    pub(crate) fn enqueue_message(
+        &self,
+        uid: MessageUid,
+        invite: &Invite,
+        payload: &[u8],
+        time: Timestamp,
+    ) -> Result<()> {
+        self.run_transaction(|| {
+            if self.count_pending()? >= MAX_PENDING_MESSAGES as u64 {
+                return Err(Error::LimitReached { name: "MAX_PENDING_MESSAGES", limit: MAX_PENDING_MESSAGES });
+            }
+            let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, payload) VALUES (?, ?, ?, ?)";
+            self.execute(sql, (uid.0, invite.expose_secret(), time.0, payload))?;
+            Ok(())
+        })
+    }
+
+    /// Returns the oldest `limit` pending messages after `sequence`.
+    pub(crate) fn load_pending(&self, sequence: i64, limit: usize) -> Result<Vec<Outgoing>> {
+        let sql = "SELECT sequence, uid, channel_secret, payload, epoch IS NOT NULL FROM outbox
+                   WHERE is_pending AND sequence > ? ORDER BY sequence LIMIT ?";
+        self.query_rows(sql, (sequence, limit), |row| {
+            Ok(Outgoing {
+                sequence: row.get(0)?,
+                uid: MessageUid(row.get(1)?),
+                invite: Invite::from_bytes(row.get(2)?),
+                payload: row.get(3)?,
+                was_attempted: row.get(4)?,
+            })
+        })
+    }
+
+    pub(crate) fn count_pending(&self) -> Result<u64> {
+        self.query_value("SELECT count(*) FROM outbox WHERE is_pending", [])
+    }
+
+    pub(crate) fn accept_message(&self, uid: MessageUid, epoch: Epoch, keeps_payload: bool) -> Result<()> {
+        let sql = "UPDATE outbox SET is_pending = FALSE, epoch = ?, payload = iif(?, payload, x'') WHERE uid = ?";
+        self.execute(sql, (epoch.0, keeps_payload, uid.0))?;
+        Ok(())
+    }
+
+    pub(crate) fn reject_message(&self, uid: MessageUid, rejection: &Rejection) -> Result<()> {
+        let sql = "UPDATE outbox SET is_pending = FALSE, rejection_code = ?, rejection_detail = ? WHERE uid = ?";
+        self.execute(sql, (rejection.code as i32, &rejection.detail, uid.0))?;
+        Ok(())
+    }
+
+    /// Rejects every pending message that was never bound to an id, and returns their number.
+    pub(crate) fn reject_unattempted(&self, rejection: &Rejection) -> Result<usize> {
+        let sql = "UPDATE outbox SET is_pending = FALSE, rejection_code = ?, rejection_detail = ?
+                   WHERE is_pending AND epoch IS NULL";
+        self.execute(sql, (rejection.code as i32, &rejection.detail))
+    }
+
+    pub(crate) fn is_unattempted(&self, uid: MessageUid) -> Result<bool> {
+        self.query_value("SELECT epoch IS NULL FROM outbox WHERE uid = ?", [uid.0])
+    }
+
+    pub(crate) fn get_send_state(&self, uid: MessageUid) -> Result<SendState> {
+        let sql = "SELECT is_pending, epoch, rejection_code, rejection_detail FROM outbox WHERE uid = ?";
+        self.query_optional(sql, [uid.0], read_send_state)?.ok_or(Error::UnknownMessage)
+    }
+}
+
+/// Reads a row that starts with `is_pending`, `epoch`, `rejection_code` and `rejection_detail`.
+pub(super) fn read_send_state(row: &Row) -> rusqlite::Result<SendState> {
+    Ok(match (row.get(0)?, row.get::<_, Option<i32>>(2)?) {
+        (true, _) => SendState::Pending,
+        (false, None) => SendState::Accepted { epoch: Epoch(row.get(1)?) },
+        (false, Some(code)) => {
+            SendState::Rejected { code: RejectionCode::try_from(code).unwrap_or_default(), detail: row.get(3)? }
+        }
+    })
+}

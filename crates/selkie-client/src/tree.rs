@@ -1,0 +1,112 @@
+//! The phone's bucket of the membership tree. Requests name the bucket, never the leaf.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use selkie_protocol::{Checkpoint, Directory, Epoch, Rejection, hash_bytes, wire};
+use selkie_rln::{BUCKET_LEAF_COUNT, Bucket, MerklePath, MerkleRoot, TreeNode, UpperPath};
+
+use crate::Environment;
+use crate::error::reject_tree_data;
+use crate::view::verify_checkpoint;
+
+/// A leaf and its path to a signed root.
+#[derive(Clone)]
+pub struct MemberPath {
+    /// The root of `checkpoint`.
+    pub root: MerkleRoot,
+    /// The path from the leaf to `root`.
+    pub path: MerklePath,
+    /// The member's commitment, unless the member is not in this tree.
+    pub leaf: TreeNode,
+    /// The checkpoint that signs `root`.
+    pub checkpoint: Arc<Checkpoint>,
+}
+
+/// One verified version of the bucket that holds a leaf.
+#[derive(Clone)]
+pub(crate) struct BucketVersion {
+    pub path: Arc<MemberPath>,
+    bucket: Bucket,
+}
+
+impl BucketVersion {
+    /// Builds the request for the root of `epoch`, or for the newest root, by a phone that holds `base`.
+    pub fn build_request(leaf_index: u32, base: Option<&Self>, epoch: Option<Epoch>) -> wire::GetTree {
+        wire::GetTree {
+            bucket_index: leaf_index / BUCKET_LEAF_COUNT,
+            known_height: base.map_or(0, |base| base.path.checkpoint.height),
+            epoch: epoch.map(|epoch| epoch.0),
+        }
+    }
+
+    /// Applies `tree` to `base`, and checks the result against the signed root.
+    pub fn verify(
+        environment: &Environment,
+        directory: &Directory,
+        leaf_index: u32,
+        base: Option<&Self>,
+        tree: &wire::Tree,
+    ) -> Result<Self, Rejection> {
+        let checkpoint = verify_checkpoint(environment, directory, tree.checkpoint.as_ref())?;
+        let bucket = match (tree.is_whole_bucket, base) {
+            (true, _) => decode_bucket(environment, &tree.leaves)?,
+            (false, Some(base)) => apply_changes(base.bucket.clone(), &tree.changes)?,
+            (false, None) => return Err(Rejection::malformed("tree data has changes, expected a whole bucket")),
+        };
+        let offset = leaf_index % BUCKET_LEAF_COUNT;
+        let upper_path = UpperPath::from_bytes(&tree.upper_path).map_err(reject_tree_data)?;
+        let path = bucket.join_path(offset, &upper_path, checkpoint.root).map_err(reject_tree_data)?;
+        if path.get_leaf_index() != leaf_index {
+            return Err(Rejection::malformed("tree data is for another bucket"));
+        }
+        let leaf = bucket.get_leaf(offset).map_err(reject_tree_data)?;
+        Ok(Self { path: Arc::new(MemberPath { root: checkpoint.root, path, leaf, checkpoint }), bucket })
+    }
+
+    /// Turns `tree`, which this version was verified from, into a form that needs no base.
+    pub fn to_whole_tree(&self, tree: wire::Tree) -> wire::Tree {
+        let leaves = self.bucket.get_leaves().iter().flat_map(|leaf| *leaf.as_bytes()).collect();
+        wire::Tree { is_whole_bucket: true, leaves, changes: Vec::new(), ..tree }
+    }
+}
+
+fn decode_bucket(environment: &Environment, leaves: &Bytes) -> Result<Bucket, Rejection> {
+    environment.cache.buckets.get_or_insert_with(&hash_bytes(leaves), || {
+        let leaves = leaves.chunks(size_of::<TreeNode>()).map(TreeNode::from_bytes).collect::<Result<Vec<_>, _>>()?;
+        Bucket::from_leaves(&leaves).map_err(reject_tree_data)
+    })
+}
+
+fn apply_changes(mut bucket: Bucket, changes: &[wire::NodeChange]) -> Result<Bucket, Rejection> {
+    let decode = |change: &wire::NodeChange| {
+        TreeNode::from_bytes(&change.value).map(|leaf| (change.index % BUCKET_LEAF_COUNT, leaf))
+    };
+    bucket.apply_changes(&changes.iter().map(decode).collect::<Result<Vec<_>, _>>()?).map_err(reject_tree_data)?;
+    Ok(bucket)
+}
+
+/// Checks that `checkpoint` gives the root of `epoch`, as far as `successor` and a known `head` of the chain show.
+/// A proof against any other root would set its sender apart.
+pub(crate) fn check_epoch_root(
+    epoch: Epoch,
+    checkpoint: &Checkpoint,
+    successor: &[u8],
+    head: &Checkpoint,
+) -> Result<(), Rejection> {
+    let is_last = match successor {
+        [] => head.height <= checkpoint.height,
+        encoded => {
+            let successor = Checkpoint::decode(encoded)?;
+            successor.previous_hash == checkpoint.hash && !successor.precedes_epoch(epoch)
+        }
+    };
+    let is_superseded = head.height > checkpoint.height && head.precedes_epoch(epoch);
+    if checkpoint.precedes_epoch(epoch) && is_last && !is_superseded {
+        return Ok(());
+    }
+    Err(Rejection::malformed(format!(
+        "the checkpoint at height {} is not the root of epoch {epoch}",
+        checkpoint.height
+    )))
+}

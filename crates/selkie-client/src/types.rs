@@ -1,0 +1,135 @@
+//! The values that the library reports.
+
+use std::fmt;
+use std::time::Duration;
+
+use selkie_protocol::{Epoch, RejectionCode, Timestamp};
+
+use crate::MessageUid;
+
+/// A received message.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Message {
+    /// The id that the sender's [`Client::send`](crate::Client::send) returned.
+    pub id: MessageUid,
+    /// This phone's name for the channel.
+    pub channel: String,
+    /// The epoch in the sender's proof.
+    pub epoch: Epoch,
+    /// The decrypted content.
+    pub payload: Vec<u8>,
+    /// Whether this phone sent it.
+    pub is_own: bool,
+    pub(crate) sequence: i64,
+}
+
+/// How far a sent message has come.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SendState {
+    /// It is in the outbox, and the library retries it.
+    Pending,
+    /// Four stores have signed that it is on their disks.
+    Accepted {
+        /// The epoch in its proof.
+        epoch: Epoch,
+    },
+    /// No attempt was stored or can still be stored, and another would fail too.
+    Rejected {
+        /// The cause.
+        code: RejectionCode,
+        /// The cause's parameter and public values.
+        detail: String,
+    },
+}
+
+/// A sent or received message of one channel.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HistoryEntry {
+    /// The message's id.
+    pub id: MessageUid,
+    /// The content.
+    pub payload: Vec<u8>,
+    /// The network time at which this phone queued or received it.
+    pub time: Timestamp,
+    /// `None` for another member's message.
+    pub send_state: Option<SendState>,
+}
+
+/// How many more messages the member can send in the current epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Quota {
+    /// The current epoch, by network time.
+    pub epoch: Epoch,
+    /// Messages per epoch.
+    pub limit: u16,
+    /// `limit`, less the ids that are used and those that pending messages will take.
+    pub remaining: u16,
+    /// The time until the next epoch.
+    pub resets_in: Duration,
+}
+
+/// The member's state, as this phone last saw it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Membership {
+    /// No registration has completed.
+    Unregistered,
+    /// The member can send and subscribe.
+    Active,
+    /// The member has withdrawn, but some relay may still accept its proofs.
+    Leaving,
+    /// No relay accepts the member's proofs, and the stake is unbonding.
+    Removed {
+        /// When the stake can be refunded.
+        refund_time: Timestamp,
+    },
+    /// The stake is released: [`Client::claim_refund`](crate::Client::claim_refund) can spend it.
+    Refunded,
+    /// The member exceeded its limit and has lost its stake.
+    Slashed,
+}
+
+impl Membership {
+    /// The state in lower case, as the database stores it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Unregistered => "unregistered",
+            Self::Active => "active",
+            Self::Leaving => "leaving",
+            Self::Removed { .. } => "removed",
+            Self::Refunded => "refunded",
+            Self::Slashed => "slashed",
+        }
+    }
+
+    /// Whether relays may accept the member's proofs.
+    pub fn can_send(self) -> bool {
+        matches!(self, Self::Active | Self::Leaving)
+    }
+}
+
+impl fmt::Display for Membership {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.name())
+    }
+}
+
+/// A summary of the phone's state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// The member's state.
+    pub membership: Membership,
+    /// What is left of this epoch's quota.
+    pub quota: Quota,
+    /// Whether a proxy has admitted the phone.
+    pub is_connected: bool,
+    /// Whether a fanout serves every channel in the current epoch.
+    pub is_subscribed: bool,
+    /// Pairs of a channel and a sealed epoch that were not read from two complete stores yet.
+    pub missing_epoch_count: u64,
+    /// Messages in the outbox that are neither accepted nor rejected.
+    pub pending_count: u64,
+    /// Received messages that are not marked as read.
+    pub unread_count: u64,
+    /// Joined channels.
+    pub channel_count: u64,
+}

@@ -1,0 +1,150 @@
+//! What a proxy reports about the network, verified against the registry's signatures.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{Rng, RngExt};
+use selkie_protocol::{
+    CertifiedMessage, Checkpoint, Directory, Epoch, Group, Rejection, RejectionCode, RelayId, RelayInfo, Roster,
+    Timestamp, WRITE_QUORUM, hash_bytes, require_field, wire,
+};
+
+use crate::Environment;
+
+/// Assumed for a region that the proxy has not measured, and the most that its report is believed.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
+
+/// The newest checkpoint and directory that a proxy holds, and its own measurements.
+#[derive(Clone)]
+pub struct NetworkView {
+    /// Signed by a majority of the registry's replicas.
+    pub checkpoint: Arc<Checkpoint>,
+    /// The directory that `checkpoint` names.
+    pub directory: Arc<Directory>,
+    /// The relays that the proxy cannot reach, sorted. The phone cannot verify this.
+    pub unreachable_relays: Vec<RelayId>,
+    round_trips: Vec<(String, Duration)>,
+}
+
+impl NetworkView {
+    /// Verifies the answer to a `GetView` that named `held_directory`.
+    pub(crate) fn verify(
+        environment: &Environment,
+        view: &wire::View,
+        held_directory: &Arc<Directory>,
+    ) -> Result<Self, Rejection> {
+        let directory = match view.directory.is_empty() {
+            true => held_directory.clone(),
+            false => environment.cache.directories.get_or_insert_with(&hash_bytes(&view.directory), || {
+                Directory::decode(&environment.network, view.directory.clone()).map(Arc::new)
+            })?,
+        };
+        let checkpoint = verify_checkpoint(environment, &directory, view.checkpoint.as_ref())?;
+        if checkpoint.directory_hash != *directory.hash() {
+            return Err(Rejection::new(RejectionCode::BadCertificate, "the checkpoint names another directory"));
+        }
+        let relay_count = directory.relays().count();
+        let mut unreachable_relays: Vec<_> =
+            view.unreachable_relays.iter().take(relay_count).copied().map(RelayId).collect();
+        unreachable_relays.sort_unstable();
+        let round_trips = (view.round_trips.iter().take(relay_count))
+            .map(|entry| (entry.region.clone(), Duration::from_millis(entry.round_trip_ms.into()).min(MAX_ROUND_TRIP)))
+            .collect();
+        Ok(Self { checkpoint, directory, unreachable_relays, round_trips })
+    }
+
+    /// Returns the roster of `epoch`, if the registry has fixed it.
+    pub fn get_roster(&self, epoch: Epoch) -> Result<&Arc<Roster>, Rejection> {
+        self.directory.get_leased_roster(&self.checkpoint, epoch)
+    }
+
+    /// Whether the proxy reaches `relay_id`.
+    pub fn is_reachable(&self, relay_id: RelayId) -> bool {
+        self.unreachable_relays.binary_search(&relay_id).is_err()
+    }
+
+    pub(crate) fn has_vote_quorum(&self, validators: Group) -> bool {
+        self.count_reachable(validators) >= validators.vote_quorum()
+    }
+
+    pub(crate) fn has_write_quorum(&self, stores: Group) -> bool {
+        self.count_reachable(stores) >= WRITE_QUORUM
+    }
+
+    fn count_reachable(&self, group: Group) -> usize {
+        group.ids().filter(|&relay_id| self.is_reachable(relay_id)).count()
+    }
+
+    /// Returns the round-trip time from the proxy to `region`.
+    pub(crate) fn get_round_trip(&self, region: &str) -> Duration {
+        self.round_trips.iter().find(|(name, _)| name == region).map_or(MAX_ROUND_TRIP, |&(_, round_trip)| round_trip)
+    }
+
+    /// Returns the round-trip time from the proxy to the farthest region.
+    pub(crate) fn get_longest_round_trip(&self) -> Duration {
+        self.round_trips.iter().map(|&(_, round_trip)| round_trip).max().unwrap_or(MAX_ROUND_TRIP)
+    }
+
+    /// Orders relays by their distance from a phone in `home_region`.
+    pub(crate) fn get_distance(&self, home_region: &str, relay: &RelayInfo) -> Option<Duration> {
+        (relay.region != home_region).then(|| self.get_round_trip(&relay.region))
+    }
+}
+
+/// Authenticates a checkpoint with the replica sets of `directory`.
+pub(crate) fn verify_checkpoint(
+    environment: &Environment,
+    directory: &Directory,
+    signed: Option<&wire::SignedCheckpoint>,
+) -> Result<Arc<Checkpoint>, Rejection> {
+    let signed = require_field("checkpoint", signed)?;
+    let verify = || directory.verify_checkpoint(signed).map(Arc::new);
+    environment.cache.checkpoints.get_or_insert_with(&hash_bytes(&signed.checkpoint), verify)
+}
+
+/// Checks a delivered message's certificate.
+pub(crate) fn verify_message(
+    environment: &Environment,
+    directory: &Directory,
+    message: wire::CertifiedEnvelope,
+) -> Result<CertifiedMessage, Rejection> {
+    // Votes sign the roster's hash, so a roster past the lease verifies nothing unless it is the right one.
+    let roster = require_field("the epoch's roster", directory.get_roster(message.epoch()))?;
+    CertifiedMessage::from_wire(message, roster, &environment.cache.signatures)
+}
+
+/// Draws one of the relays with the lowest `rank`, among those that have not left the roster by `epoch`.
+pub(crate) fn draw_relay<K: Ord>(
+    directory: &Directory,
+    epoch: Epoch,
+    rng: &mut impl Rng,
+    mut rank: impl FnMut(&RelayInfo) -> Option<K>,
+) -> Option<Arc<RelayInfo>> {
+    (directory.relays().filter(|relay| relay.end_epoch.is_none_or(|end_epoch| epoch < end_epoch)))
+        .filter_map(|relay| Some(((relay.first_epoch > epoch, rank(relay)?, rng.random::<u32>()), relay)))
+        .min_by(|left, right| left.0.cmp(&right.0))
+        .map(|(_, relay)| relay.clone())
+}
+
+/// Network time minus the phone's clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ClockOffset(pub i64);
+
+impl ClockOffset {
+    /// Estimates the offset from a view that was requested at `sent_time` and arrived at `now`, both local.
+    pub fn measure(view: &wire::View, sent_time: Timestamp, now: Timestamp) -> Self {
+        Self(view.time_ms.checked_signed_diff(sent_time.0.midpoint(now.0)).unwrap_or_default())
+    }
+
+    pub fn to_network_time(self, local_time: Timestamp) -> Timestamp {
+        Timestamp(local_time.0.saturating_add_signed(self.0))
+    }
+
+    pub fn to_local_time(self, network_time: Timestamp) -> Timestamp {
+        Timestamp(network_time.0.saturating_sub_signed(self.0))
+    }
+
+    pub fn get_distance(self, other: Self) -> Duration {
+        Duration::from_millis(self.0.abs_diff(other.0))
+    }
+}
