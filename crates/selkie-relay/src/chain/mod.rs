@@ -99,6 +99,11 @@ impl Chain {
         ledger.directory().get_leased_roster(ledger.checkpoint(), epoch)
     }
 
+    /// The first epoch whose roster no checkpoint has fixed.
+    pub fn get_lease_end_epoch(&self) -> Epoch {
+        self.follower.ledger().map_or(Epoch(0), |ledger| ledger.checkpoint().lease_end_epoch)
+    }
+
     /// Whether the root window and the blocklist are as current as the reachable peers'.
     pub fn is_caught_up(&self) -> bool {
         self.is_caught_up

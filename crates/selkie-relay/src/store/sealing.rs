@@ -70,8 +70,10 @@ impl Sealing {
             Some(epochs) => epochs.end,
             None => (context.now - retention).epoch().max(network_start),
         };
-        let is_due = |&epoch: &Epoch| context.now >= epoch.seal_time() && chain.get_roster(epoch).is_ok();
-        let end_epoch = (first_epoch.0..).map(Epoch).take_while(is_due).last()?.next();
+        let end_epoch = context.now.first_unsealed_epoch().min(chain.get_lease_end_epoch());
+        if end_epoch <= first_epoch {
+            return None;
+        }
 
         let first_retained_epoch = (end_epoch.start_time() - retention).epoch().max(network_start);
         self.retained_epochs = Some(first_retained_epoch..end_epoch);

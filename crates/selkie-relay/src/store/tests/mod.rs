@@ -3,6 +3,7 @@
 mod cluster;
 mod delivery;
 mod formats;
+mod measurements;
 mod model;
 mod phone;
 mod reads;
