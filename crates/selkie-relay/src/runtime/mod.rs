@@ -71,11 +71,12 @@ pub async fn run(
     if relay.get_directory().get_relay(shared.relay_id).is_none() {
         warn!(relay = %shared.relay_id, "this relay is not in its directory; no relay links to it before its admission");
     }
+    let listeners = bind_listeners(&config, &shared).await?;
     let services = Services { storage: storage.clone(), verifier: Box::new(RlnVerifier::new(&network.verifying_key)) };
     let (lanes, workers) = Lanes::start(&shared, services, verifier_threads).map_err(RunError::Thread)?;
-    start_listeners(&config, &shared).await?;
     let registry = RegistryHost::start(&shared, network, keys, storage.clone(), config.bulk_load_file.clone())
         .map_err(RunError::Thread)?;
+    start_listeners(&shared, listeners);
 
     // As a task, the driver is woken without a system call; the future that a runtime blocks on is not.
     let driver = Driver::new(shared.clone(), relay, storage, lanes, registry.handle.clone(), bandwidth);
@@ -128,7 +129,8 @@ fn raise_file_limit(config: &Config) {
     }
 }
 
-async fn start_listeners(config: &Config, shared: &Arc<Shared>) -> Result<(), RunError> {
+/// Returns the listener for phones and relays, and the one for metrics.
+async fn bind_listeners(config: &Config, shared: &Shared) -> Result<[TcpListener; 2], RunError> {
     let to_bind_error = |key, address| move |cause| RunError::Bind { key, address, cause };
     let listener = listener::bind_listener(config.listen_address)
         .map_err(to_bind_error("listen_address", config.listen_address))?;
@@ -136,11 +138,13 @@ async fn start_listeners(config: &Config, shared: &Arc<Shared>) -> Result<(), Ru
     let metrics_listener = TcpListener::bind(config.metrics_address).await.map_err(to_metrics_error)?;
     let metrics_address = metrics_listener.local_addr().map_err(to_metrics_error)?;
     info!(relay = %shared.relay_id, listen_address = %config.listen_address, %metrics_address, "listening");
+    Ok([listener, metrics_listener])
+}
 
+fn start_listeners(shared: &Arc<Shared>, [listener, metrics_listener]: [TcpListener; 2]) {
     shared.spawn(listener::accept_sockets(shared.clone(), listener));
     shared.spawn(listener::start_handshakes(shared.clone(), shared.public_tier.clone()));
     shared.spawn(listener::start_handshakes(shared.clone(), shared.relay_tier.clone()));
     shared.spawn(phone::grant_downloads(shared.clone()));
     shared.spawn(metrics::serve_metrics(shared.clone(), metrics_listener));
-    Ok(())
 }

@@ -1,0 +1,140 @@
+//! The runtime on real sockets. The tests use many loopback addresses, which only Linux configures by default.
+#![cfg(target_os = "linux")]
+
+mod cluster;
+
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::num::NonZeroU32;
+use std::time::{Duration, Instant};
+
+use selkie_protocol::wire::{ClientFrame, Forward, PeerFrame, client_frame, proxy_frame};
+use selkie_relay::Config;
+use selkie_transport::{Connection, Endpoint, FrameLimits};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use self::cluster::{Cluster, RELAY_COUNT, RunningRelay, fetch_path, finish_in_time, request_view};
+
+const PHONE_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 93, 184, 216);
+
+fn stop_relays(relays: Vec<RunningRelay>) {
+    relays.into_iter().for_each(|relay| relay.stop().unwrap());
+}
+
+#[tokio::test]
+async fn relays_link_become_ready_and_link_again_after_a_restart() {
+    let cluster = Cluster::create(Ipv4Addr::new(127, 77, 0, 1));
+    let mut relays = cluster.start_relays().await;
+    assert!(fetch_path(cluster.configs[0].metrics_address, "/ready").await.contains("200 OK"));
+
+    relays.pop().unwrap().stop().unwrap();
+    relays[0].wait_until(|status| status.linked_peer_count == RELAY_COUNT - 2).await;
+    relays.push(RunningRelay::start(&cluster.configs[RELAY_COUNT - 1]));
+    for relay in &mut relays {
+        relay.wait_until(|status| status.is_ready && status.linked_peer_count == RELAY_COUNT - 1).await;
+    }
+    stop_relays(relays);
+}
+
+#[tokio::test]
+async fn start_errors_name_the_configuration_key() {
+    let cluster = Cluster::create(Ipv4Addr::new(127, 77, 0, 2));
+    let mut running = RunningRelay::start(&cluster.configs[0]);
+    running.wait_until_listening().await;
+    let (taken, valid) = (&cluster.configs[0], || cluster.configs[1].clone());
+    let cases = [
+        ("allow_test_key", Config { allow_test_key: false, ..valid() }),
+        ("network_file", Config { network_file: taken.key_file.with_extension("missing"), ..valid() }),
+        ("key_file", Config { key_file: taken.network_file.clone(), ..valid() }),
+        ("data_directory", Config { data_directory: taken.data_directory.clone(), ..valid() }),
+        ("listen_address", Config { listen_address: taken.listen_address, ..valid() }),
+        ("metrics_address", Config { metrics_address: taken.metrics_address, ..valid() }),
+    ];
+    for (key, config) in cases {
+        let message = RunningRelay::start(&config).stop().unwrap_err().to_string();
+        assert!(message.contains(key), "{message}");
+    }
+    assert!(fetch_path(taken.metrics_address, "/health").await.contains("200 OK"));
+    assert!(fetch_path(taken.metrics_address, "/ready").await.contains("503"));
+    running.stop().unwrap();
+}
+
+#[tokio::test]
+async fn bad_input_closes_its_connection_and_no_phone_address_is_recorded() {
+    let cluster = Cluster::create(Ipv4Addr::new(127, 77, 0, 3));
+    let log_file = cluster.directory.path().join("log");
+    tracing_subscriber::fmt()
+        .with_max_level(tracing::Level::TRACE)
+        .with_writer(File::create(&log_file).unwrap())
+        .init();
+    let relays = cluster.start_relays().await;
+
+    let mut plaintext = cluster.connect_socket(PHONE_ADDRESS).await;
+    plaintext.write_all(b"GET / HTTP/1.0\r\n\r\n").await.unwrap();
+    _ = finish_in_time(plaintext.read_to_end(&mut Vec::new())).await;
+
+    let (outsider, relay_key) = (Endpoint::new(&[9; 32]), cluster.network.relay_keys[0].public_key());
+    let stream = outsider.connect(cluster.connect_socket(PHONE_ADDRESS).await, relay_key.as_bytes()).await.unwrap();
+    let mut link = Connection::new(stream, FrameLimits::PEER);
+    link.sender().send_frame(&PeerFrame::default()).unwrap();
+    assert!(!matches!(finish_in_time(link.receive_frame::<PeerFrame>()).await, Ok(Some(_))));
+
+    let mut phone = cluster.connect_phone(PHONE_ADDRESS).await.unwrap();
+    assert!(matches!(request_view(&mut phone).await, Some(proxy_frame::Body::View(_))));
+    let sealed = vec![0; FrameLimits::UNAUTHENTICATED.max_inbound_frame_bytes].into();
+    let body = Some(client_frame::Body::Forward(Forward { sealed, ..Forward::default() }));
+    phone.sender().send_frame(&ClientFrame { request_id: 2, body }).unwrap();
+    assert!(request_view(&mut phone).await.is_none());
+
+    let metrics = fetch_path(cluster.configs[0].metrics_address, "/metrics").await;
+    assert!(metrics.contains("selkie_failed_handshakes_total"), "{metrics}");
+    stop_relays(relays);
+    let log = fs::read_to_string(log_file).unwrap();
+    assert!(log.contains("the link is up"));
+    assert!(![log, metrics].iter().any(|text| text.contains(&PHONE_ADDRESS.to_string())));
+}
+
+#[tokio::test]
+async fn newcomer_behind_a_bots_address_and_relays_get_in_while_every_slot_is_taken() {
+    let cluster = Cluster::create(Ipv4Addr::new(127, 77, 0, 4));
+    let mut first_relay = RunningRelay::start(&cluster.configs[0]);
+    first_relay.wait_until_listening().await;
+    let mut held_sockets = Vec::new();
+    for _ in 0..1100 {
+        held_sockets.push(cluster.connect_socket(PHONE_ADDRESS).await);
+    }
+    finish_in_time(async {
+        while fetch_path(cluster.configs[0].metrics_address, "/metrics").await.contains("shed_connections_total 0") {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    })
+    .await;
+
+    let mut newcomer = finish_in_time(cluster.connect_phone(PHONE_ADDRESS)).await.unwrap();
+    assert!(request_view(&mut newcomer).await.is_some());
+    let mut relays: Vec<_> = cluster.configs[1..].iter().map(RunningRelay::start).collect();
+    first_relay.wait_until(|status| status.linked_peer_count == RELAY_COUNT - 1).await;
+    relays.push(first_relay);
+    stop_relays(relays);
+}
+
+#[tokio::test]
+async fn unauthenticated_downloads_stay_within_their_share_of_the_bandwidth_budget() {
+    const SHARE_BYTES_PER_SECOND: f64 = 0.25 * 1e6 / 8.0;
+    let mut cluster = Cluster::create(Ipv4Addr::new(127, 77, 0, 5));
+    cluster.configs[0].bandwidth_budget_mbit_s = NonZeroU32::MIN;
+    let relays = cluster.start_relays().await;
+
+    let (start_time, mut received_bytes) = (Instant::now(), 0);
+    for _ in 0..4 {
+        let mut phone = cluster.connect_phone(PHONE_ADDRESS).await.unwrap();
+        for _ in 0..40 {
+            assert!(request_view(&mut phone).await.is_some());
+        }
+        received_bytes += phone.received_bytes();
+    }
+    // The burst is two seconds' worth, and the last view may leave a debt.
+    let allowed_bytes = SHARE_BYTES_PER_SECOND * (start_time.elapsed().as_secs_f64() + 2.1);
+    assert!((100_000.0..allowed_bytes).contains(&(received_bytes as f64)), "{received_bytes} of {allowed_bytes}");
+    stop_relays(relays);
+}
