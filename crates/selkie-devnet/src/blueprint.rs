@@ -1,0 +1,101 @@
+//! The keys and addresses of a new test network, and the files that hold them.
+
+use std::io::Write;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use data_encoding::HEXLOWER;
+use fs_err::os::unix::fs::OpenOptionsExt;
+use selkie_protocol::{
+    Epoch, IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters, ProofSection, RelayKeys, RelaySection,
+};
+use selkie_relay::{Config, write_key_file};
+use selkie_rln::{ProvingKey, VerifyingKey};
+use selkie_voucher::IssuerSecretKey;
+
+use crate::Layout;
+use crate::layout::{NETWORK_FILE, PROVING_KEY_FILE, RELAY_DATA_DIRECTORY, RELAY_KEY_FILE};
+
+/// One relay of a test network.
+#[derive(Clone, Debug)]
+pub struct RelayBlueprint {
+    /// Names the relay and its directory.
+    pub index: usize,
+    pub keys: RelayKeys,
+    pub region: String,
+    /// The `host:port` that others connect to.
+    pub address: String,
+    pub is_replica: bool,
+}
+
+/// A test network.
+pub struct Blueprint<'a> {
+    pub name: &'a str,
+    pub first_epoch: Epoch,
+    pub parameters: Parameters,
+    pub proving_key: &'a ProvingKey,
+    pub verifying_key: &'a VerifyingKey,
+    pub operator_keys: &'a RelayKeys,
+    pub issuer_key: &'a IssuerSecretKey,
+    pub issuer_url: String,
+    /// The first roster.
+    pub relays: &'a [RelayBlueprint],
+}
+
+impl Blueprint<'_> {
+    /// Writes the network's keys and then `network.toml`, whose presence marks a complete directory.
+    pub fn write_files(&self, layout: &Layout) -> Result<Network> {
+        let proving_key = self.proving_key.to_bytes();
+        let issuer_key = self.issuer_key.get_public_key().to_string();
+        let network = Network::new(NetworkFile {
+            version: NETWORK_FILE_VERSION,
+            name: self.name.into(),
+            first_epoch: self.first_epoch.0,
+            operator_key: HEXLOWER.encode(self.operator_keys.public_key().as_bytes()),
+            proof: ProofSection::new(self.verifying_key, &proving_key, Path::new(PROVING_KEY_FILE), true),
+            issuer: IssuerSection { url: self.issuer_url.clone(), public_key: issuer_key },
+            parameters: self.parameters,
+            relays: self.relays.iter().map(RelayBlueprint::to_section).collect(),
+        })?;
+        fs_err::create_dir_all(layout.get_directory())?;
+        fs_err::write(layout.get_directory().join(PROVING_KEY_FILE), proving_key)?;
+        write_key_file(&layout.get_operator_key_file(), self.operator_keys)?;
+        let mut key_file =
+            fs_err::OpenOptions::new().write(true).create_new(true).mode(0o600).open(layout.get_issuer_key_file())?;
+        key_file.write_all(self.issuer_key.to_pem().as_bytes())?;
+        fs_err::write(layout.get_network_file(), network.to_toml())?;
+        Ok(network)
+    }
+}
+
+impl RelayBlueprint {
+    /// Returns the relay's entry in the network file.
+    pub fn to_section(&self) -> RelaySection {
+        RelaySection::new(&self.keys, &format!("relay-{}", self.index), &self.address, &self.region, self.is_replica)
+    }
+
+    /// Writes the relay's key, and its configuration after `edit` has changed it.
+    pub fn write_files(
+        &self,
+        layout: &Layout,
+        listen_address: SocketAddr,
+        edit: impl FnOnce(&mut Config),
+    ) -> Result<()> {
+        let network_file = Path::new("..").join(NETWORK_FILE);
+        let mut config = Config::new(
+            network_file,
+            PathBuf::from(RELAY_KEY_FILE),
+            PathBuf::from(RELAY_DATA_DIRECTORY),
+            listen_address,
+        );
+        config.allow_test_key = true;
+        config.verifier_threads = Some(NonZeroUsize::MIN);
+        edit(&mut config);
+        let layout = layout.get_relay(self.index);
+        fs_err::create_dir_all(&layout.directory)?;
+        write_key_file(&layout.key_file, &self.keys)?;
+        Ok(fs_err::write(&layout.config_file, config.to_toml())?)
+    }
+}

@@ -1,0 +1,201 @@
+//! A whole network on this machine: relay processes on loopback, and an open issuer.
+
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use selkie_protocol::{MIN_RELAY_COUNT, Network, Parameters, RelayId, RelayKeys, Timestamp};
+use selkie_registry::issuer::{Issuer, Policy};
+use selkie_relay::Config;
+use selkie_storage::Storage;
+use selkie_voucher::IssuerSecretKey;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+use crate::{Blueprint, Layout, PortReservations, RelayBlueprint, RelayProcess};
+
+const DEFAULT_RELAY_COUNT: usize = 9;
+const RELAY_COUNTS: RangeInclusive<usize> = MIN_RELAY_COUNT..=1_000;
+const REPLICA_COUNT: usize = 5;
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
+const READY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A running local network. Dropping it kills the relays.
+pub struct Devnet {
+    layout: Layout,
+    network: Arc<Network>,
+    program: PathBuf,
+    relays: Vec<Option<RelayProcess>>,
+    metrics_addresses: Vec<SocketAddr>,
+    http: reqwest::Client,
+    issuer: JoinSet<()>,
+    _ports: PortReservations,
+}
+
+impl Devnet {
+    /// Creates a network in `directory` or resumes the one there, and returns when every relay is ready.
+    ///
+    /// Each relay runs as `program relay --config FILE`. A new network has 9 relays unless `relay_count` is set.
+    pub async fn start(directory: &Path, relay_count: Option<usize>, program: &Path) -> Result<Self> {
+        let layout = Layout::new(directory);
+        let mut ports = PortReservations::default();
+        let is_new = !layout.get_network_file().exists();
+        if is_new {
+            create_network(&layout, relay_count.unwrap_or(DEFAULT_RELAY_COUNT), &mut ports)?;
+        }
+        let network = Arc::new(Network::load(&layout.get_network_file())?);
+        let count = network.file.relays.len();
+        if let Some(expected_count) = relay_count {
+            ensure!(
+                count == expected_count,
+                "the network in {} has {count} relays, not {expected_count}",
+                directory.display()
+            );
+        }
+        let configs = (0..count).map(|index| Config::load(&layout.get_relay(index).config_file));
+        let configs = configs.collect::<Result<Vec<_>, _>>()?;
+        let issuer_url = &network.file.issuer.url;
+        let issuer_address = issuer_url.trim_start_matches("http://").parse();
+        let issuer_address =
+            issuer_address.with_context(|| format!("issuer.url {issuer_url} is not http://IP:PORT"))?;
+        if !is_new {
+            let addresses = configs.iter().flat_map(|config| [config.listen_address, config.metrics_address]);
+            let reserved = addresses.chain([issuer_address]).try_for_each(|address| ports.reserve_address(address));
+            reserved.with_context(|| format!("the network in {} may be running already", directory.display()))?;
+        }
+
+        let mut devnet = Self {
+            issuer: start_issuer(&layout, network.clone(), issuer_address).await?,
+            layout,
+            network,
+            program: program.into(),
+            relays: configs.iter().map(|_| None).collect(),
+            metrics_addresses: configs.iter().map(|config| config.metrics_address).collect(),
+            http: reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(2)).build()?,
+            _ports: ports,
+        };
+        (0..count).try_for_each(|index| devnet.restart_relay(index))?;
+        for index in 0..count {
+            devnet.wait_until_ready(index).await?;
+        }
+        Ok(devnet)
+    }
+
+    /// Returns the paths of the network's files.
+    pub fn get_layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Returns the network file.
+    pub fn get_network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// Returns the number of relays, running or not.
+    pub fn get_relay_count(&self) -> usize {
+        self.relays.len()
+    }
+
+    /// Returns the index of the relay with `relay_id`.
+    pub fn find_relay(&self, relay_id: RelayId) -> Option<usize> {
+        let name = &self.network.genesis.get_relay(relay_id)?.name;
+        self.network.file.relays.iter().position(|section| section.name == *name)
+    }
+
+    /// Ends the relay at `index` with SIGKILL.
+    pub async fn kill_relay(&mut self, index: usize) -> Result<()> {
+        self.relays[index].take().with_context(|| format!("relay {index} is not running"))?.kill().await
+    }
+
+    /// Starts the relay at `index` on its data directory.
+    pub fn restart_relay(&mut self, index: usize) -> Result<()> {
+        ensure!(self.relays[index].is_none(), "relay {index} is running");
+        self.relays[index] = Some(RelayProcess::spawn(&self.program, &self.layout.get_relay(index), |_| {})?);
+        Ok(())
+    }
+
+    /// Waits until the relay at `index` reports that it is ready. Fails if any relay ends meanwhile.
+    pub async fn wait_until_ready(&mut self, index: usize) -> Result<()> {
+        let url = format!("http://{}/ready", self.metrics_addresses[index]);
+        let start = Instant::now();
+        while !self.http.get(&url).send().await.is_ok_and(|response| response.status().is_success()) {
+            for (other_index, process) in self.relays.iter_mut().enumerate() {
+                if let Some(process) = process
+                    && let Some(status) = process.poll_exit()?
+                {
+                    bail!("relay {other_index} ended with {status}:\n{}", process.read_log_tail());
+                }
+            }
+            let log_file = self.layout.get_relay(index).log_file;
+            ensure!(
+                start.elapsed() < READY_TIMEOUT,
+                "relay {index} is not ready after {READY_TIMEOUT:?}; see {}",
+                log_file.display()
+            );
+            tokio::time::sleep(READY_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Returns the relays that have ended by themselves since the last call.
+    pub fn poll_exits(&mut self) -> Result<Vec<(usize, ExitStatus)>> {
+        let mut exits = Vec::new();
+        for (index, process) in self.relays.iter_mut().enumerate() {
+            if let Some(status) = process.as_mut().map(RelayProcess::poll_exit).transpose()?.flatten() {
+                exits.push((index, status));
+                *process = None;
+            }
+        }
+        Ok(exits)
+    }
+
+    /// Stops the issuer and all relays, and waits for them to end.
+    pub async fn stop(mut self) -> Result<()> {
+        self.issuer.shutdown().await;
+        let stops = JoinSet::from_iter(self.relays.drain(..).flatten().map(RelayProcess::stop));
+        stops.join_all().await.into_iter().collect()
+    }
+}
+
+fn create_network(layout: &Layout, relay_count: usize, ports: &mut PortReservations) -> Result<()> {
+    ensure!(RELAY_COUNTS.contains(&relay_count), "the relay count {relay_count} is outside {RELAY_COUNTS:?}");
+    let rng = &mut rand::rng();
+    let mut relays = Vec::new();
+    for index in 0..relay_count {
+        let (address, metrics_address) = (ports.reserve_any()?, ports.reserve_any()?);
+        let relay = RelayBlueprint {
+            index,
+            keys: RelayKeys::generate(rng),
+            region: "local".into(),
+            address: address.to_string(),
+            is_replica: index < REPLICA_COUNT,
+        };
+        relay.write_files(layout, address, |config| config.metrics_address = metrics_address)?;
+        relays.push(relay);
+    }
+    let (proving_key, verifying_key) = selkie_rln::generate_keys(rng);
+    let blueprint = Blueprint {
+        name: "devnet",
+        first_epoch: Timestamp::from(SystemTime::now()).epoch().previous(),
+        parameters: Parameters::default(),
+        proving_key: &proving_key,
+        verifying_key: &verifying_key,
+        operator_keys: &RelayKeys::generate(rng),
+        issuer_key: &IssuerSecretKey::generate(rng),
+        issuer_url: format!("http://{}", ports.reserve_any()?),
+        relays: &relays,
+    };
+    blueprint.write_files(layout).map(drop)
+}
+
+/// Serves vouchers to anyone, until the returned set is dropped.
+async fn start_issuer(layout: &Layout, network: Arc<Network>, address: SocketAddr) -> Result<JoinSet<()>> {
+    let key = IssuerSecretKey::from_pem(&fs_err::read_to_string(layout.get_issuer_key_file())?)?;
+    let issuer = Issuer::open(network, key, Storage::open(&layout.get_issuer_directory())?, Policy::Open)?;
+    let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+    Ok(JoinSet::from_iter([async { _ = issuer.serve(listener, std::future::pending()).await }]))
+}

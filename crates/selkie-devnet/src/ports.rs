@@ -1,0 +1,48 @@
+//! TCP ports that stay free while their relay is down.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+
+/// Below every system's ephemeral range, so that no outgoing connection takes a stopped relay's port.
+const PORTS: Range<u16> = 16_384..32_768;
+const MAX_ATTEMPT_COUNT: usize = 1_000;
+
+/// Loopback ports that no other network of this crate uses until this value is dropped.
+///
+/// A TCP port is reserved by binding the UDP port of the same number. That works between processes and users, leaves the
+/// TCP port for the relay, and ends with the process.
+#[derive(Debug, Default)]
+pub struct PortReservations(Vec<UdpSocket>);
+
+impl PortReservations {
+    /// Reserves a random free port.
+    pub fn reserve_any(&mut self) -> Result<SocketAddr> {
+        let addresses = std::iter::repeat_with(|| SocketAddr::from((Ipv4Addr::LOCALHOST, rand::random_range(PORTS))));
+        let address = addresses.take(MAX_ATTEMPT_COUNT).find(|address| self.reserve_address(*address).is_ok());
+        address.with_context(|| format!("found no free port in {PORTS:?} in {MAX_ATTEMPT_COUNT} attempts"))
+    }
+
+    /// Reserves `address`, as a network that resumes must.
+    pub fn reserve_address(&mut self, address: SocketAddr) -> Result<()> {
+        let reservation = UdpSocket::bind(address).and_then(|socket| TcpListener::bind(address).map(|_| socket));
+        self.0.push(reservation.with_context(|| format!("cannot reserve {address}"))?);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reserved_port_is_free_for_its_relay_but_not_for_another_network() {
+        let (mut first, mut second) = (PortReservations::default(), PortReservations::default());
+        let address = first.reserve_any().unwrap();
+        assert!(second.reserve_address(address).is_err());
+        let _listener = TcpListener::bind(address).unwrap();
+        drop(first);
+        assert!(second.reserve_address(address).unwrap_err().to_string().contains(&address.to_string()));
+    }
+}
