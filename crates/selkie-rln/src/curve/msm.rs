@@ -104,3 +104,50 @@ fn sum_weighted_buckets<G: CurveGroup, F: Coordinate>(
 fn shift_left<G: CurveGroup>(point: G, bit_count: u32) -> G {
     (0..bit_count).fold(point, |point, _| point.double())
 }
+
+/// Copies of fixed G1 bases, shifted to every window, so that all windows share one set of buckets.
+pub struct ShiftedBases(Vec<Point<blst::blst_fp>>);
+
+impl ShiftedBases {
+    const WINDOW_BIT_COUNT: u32 = 13;
+    const WINDOW_COUNT: usize = DIGIT_BIT_COUNT.div_ceil(Self::WINDOW_BIT_COUNT) as usize;
+
+    /// Tabulates `bases`, none of which may be the identity.
+    pub fn new(bases: &[blstrs::G1Affine]) -> Self {
+        let generator = blstrs::G1Affine::generator();
+        let image = blstrs::G1Affine::from(blstrs::G1Projective::multiply_generator(LAMBDA.into()));
+        let beta = image.as_ref().x.multiply(&generator.as_ref().x.invert());
+        let shift = |point: &blstrs::G1Projective| Some(shift_left(*point, Self::WINDOW_BIT_COUNT));
+        let copies =
+            bases.iter().flat_map(|base| std::iter::successors(Some(base.into()), shift).take(Self::WINDOW_COUNT));
+        let copies = blstrs::G1Projective::normalize_points(&copies.collect::<Vec<_>>());
+        let points = copies.iter().map(|copy| Point { x: copy.as_ref().x, y: copy.as_ref().y });
+        Self(points.flat_map(|point| [point, Point { x: point.x.multiply(&beta), ..point }]).collect())
+    }
+
+    /// Returns the sum of `scalars[i] * bases[i]`.
+    pub fn multiply_sum(&self, scalars: &[Fr]) -> blstrs::G1Projective {
+        let mut digits = Zeroizing::new(Vec::with_capacity(self.0.len()));
+        for mut halves in scalars.iter().copied().map(split_scalar) {
+            for _ in 0..Self::WINDOW_COUNT {
+                digits.extend(halves.each_mut().map(|half| take_digit(half, Self::WINDOW_BIT_COUNT)));
+            }
+        }
+        let mut adder = GroupAdder::default();
+        let members = digits.iter().zip(&self.0).filter(|(digit, _)| **digit != 0);
+        let buckets = adder.sum_groups(
+            1 << (Self::WINDOW_BIT_COUNT - 1),
+            members.map(|(digit, point)| (digit.unsigned_abs() as usize - 1, (*digit < 0, point))),
+            |(is_negative, point)| Point { x: point.x, y: point.y.negate_if(is_negative) },
+        );
+        sum_weighted_buckets(&buckets, &mut adder, |Point { x, y }| {
+            blstrs::G1Affine::from_raw_unchecked(x.into(), y.into(), false)
+        })
+    }
+}
+
+impl std::fmt::Debug for ShiftedBases {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("ShiftedBases").finish_non_exhaustive()
+    }
+}
