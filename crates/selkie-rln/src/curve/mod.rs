@@ -13,7 +13,6 @@ use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
 use group::{Curve, CurveAffine};
 
 pub use fixed_base::FixedBaseTable;
-pub use msm::ShiftedBases;
 
 use crate::field::{Fr, convert_to_blst};
 use affine::Point;

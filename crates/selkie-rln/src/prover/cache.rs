@@ -37,12 +37,7 @@ struct PreviousProof {
 
 impl ProofCache {
     /// Returns the points of `scalars`, which are the assignment and then the quotient, and remembers both.
-    pub(super) fn update(
-        &mut self,
-        key: &ProvingKey,
-        c_table: &crate::curve::ShiftedBases,
-        scalars: Zeroizing<Vec<Fr>>,
-    ) -> Points {
+    pub(super) fn update(&mut self, key: &ProvingKey, scalars: Zeroizing<Vec<Fr>>) -> Points {
         let mut differences = scalars.clone();
         let mut points = Points { a: key.alpha.into(), b: key.beta.into(), c: G1Projective::identity() };
         if let Some(previous) = self.0.take().filter(|previous| previous.delta == key.delta) {
@@ -51,7 +46,7 @@ impl ProofCache {
         }
         points.a += G1Projective::multiply_sum(&key.a_bases, &differences[..VARIABLE_COUNT]);
         points.b += G2Projective::multiply_sum(&key.b_bases, &differences[..VARIABLE_COUNT]);
-        points.c += c_table.multiply_sum(&differences[PUBLIC_VARIABLE_COUNT..]);
+        points.c += G1Projective::multiply_sum(&key.c_bases, &differences[PUBLIC_VARIABLE_COUNT..]);
         self.0 = Some(PreviousProof { delta: key.delta, scalars, points });
         points
     }

@@ -26,13 +26,12 @@ use cache::Points;
 #[derive(Debug)]
 pub struct Prover {
     key: ProvingKey,
-    c_table: crate::curve::ShiftedBases,
 }
 
 impl Prover {
     /// Returns the prover for `key`.
     pub fn new(key: ProvingKey) -> Self {
-        Self { c_table: crate::curve::ShiftedBases::new(&key.c_bases), key }
+        Self { key }
     }
 
     /// Proves `witness` for signal `x`.
@@ -81,7 +80,7 @@ impl Prover {
     fn compute_points(&self, slot: &Slot, x: Fr, cache: &mut ProofCache) -> Points {
         let evaluation = Evaluation::new(&slot.compute_circuit_inputs(x));
         let scalars = [&evaluation.assignment[..], &qap::compute_quotient(&evaluation)].concat();
-        cache.update(&self.key, &self.c_table, scalars.into())
+        cache.update(&self.key, scalars.into())
     }
 }
 
