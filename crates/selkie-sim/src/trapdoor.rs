@@ -99,7 +99,7 @@ impl<G: CurveGroup> PointSampler<G> {
 
     fn sample_point(&self, rng: &mut (impl Rng + ?Sized)) -> (Fr, G) {
         let offset = Fr::from(rng.next_u64() >> (u64::BITS - OFFSET_BIT_COUNT));
-        (self.origin.0 + offset, self.origin.1 + self.table.multiply(offset))
+        (self.origin.0 + offset, self.table.add_multiple(self.origin.1, offset))
     }
 }
 

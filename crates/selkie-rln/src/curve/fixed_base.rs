@@ -26,19 +26,23 @@ impl<G: CurveGroup> FixedBaseTable<G> {
     }
 
     /// Returns `scalar` times the point.
+    pub fn multiply(&self, scalar: Fr) -> G {
+        self.add_multiple(G::identity(), scalar)
+    }
+
+    /// Returns `sum` plus `scalar` times the point.
     ///
     /// # Panics
     /// If `scalar` is longer than the table.
-    pub fn multiply(&self, scalar: Fr) -> G {
+    pub fn add_multiple(&self, mut sum: G, scalar: Fr) -> G {
         let mut remainder = scalar.into_bigint();
-        let mut product = G::identity();
         for window in &self.windows {
             if let Some(index) = (remainder.0[0] as usize & window.len()).checked_sub(1) {
-                product += window[index];
+                sum += window[index];
             }
             remainder >>= self.window_bit_count;
         }
         assert!(remainder.is_zero(), "the scalar is longer than the table's scalar_bit_count");
-        product
+        sum
     }
 }

@@ -45,6 +45,7 @@ fn a_parallel_bulk_load_agrees_with_buckets_joined_by_an_upper_tree() {
     let upper_tree = UpperTree::from_bucket_roots(&bucket_roots).unwrap();
     assert_eq!((tree.get_bucket_roots(), upper_tree.get_bucket_roots()), (bucket_roots.clone(), bucket_roots));
     assert_eq!(upper_tree.get_root(), tree.get_root());
+    assert_eq!(MerkleTree::from_buckets(buckets.clone()).unwrap().to_bytes(), tree.to_bytes());
 
     for leaf_index in [0, 999, 2100, 4096, 5 * BUCKET_LEAF_COUNT + 8] {
         let (bucket_index, offset) = (leaf_index / BUCKET_LEAF_COUNT, leaf_index % BUCKET_LEAF_COUNT);

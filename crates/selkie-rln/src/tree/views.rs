@@ -5,7 +5,10 @@ use std::fmt;
 use super::path::Path;
 use super::snapshot;
 use super::subtree::Subtree;
-use super::{ALL_LEVELS, BUCKET_LEAF_COUNT, BUCKET_LEVELS, Membership, MerklePath, TreeError, UPPER_LEVELS, UpperPath};
+use super::{
+    ALL_LEVELS, BUCKET_COUNT, BUCKET_LEAF_COUNT, BUCKET_LEVELS, Membership, MerklePath, TreeError, UPPER_LEVELS,
+    UpperPath,
+};
 use crate::{MerkleRoot, TreeNode};
 
 macro_rules! define_view {
@@ -98,7 +101,7 @@ impl MerkleTree {
     pub fn from_buckets(buckets: Vec<Bucket>) -> Result<Self, TreeError> {
         let mut subtrees = buckets.into_iter().map(|bucket| bucket.0);
         let tree = Subtree::from_descendants(ALL_LEVELS, BUCKET_LEVELS.end, &mut subtrees);
-        subtrees.next().map_or(Ok(Self(tree)), |_| Err(TreeError::IndexOutOfRange { capacity: super::BUCKET_COUNT }))
+        subtrees.next().map_or(Ok(Self(tree)), |_| Err(TreeError::IndexOutOfRange { capacity: BUCKET_COUNT }))
     }
 
     /// Sets leaves by index, as if one at a time. [`TreeNode::EMPTY_LEAF`] removes a member.
