@@ -110,3 +110,19 @@ impl Backup {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_1_fixture_round_trips() {
+        let code = include_str!("../tests/fixtures/identity-v1.txt");
+        let backup = Backup::from_code(code).unwrap();
+        assert_eq!(backup.identity.secret.expose_bytes(), &[4; 32]);
+        assert_eq!(backup.identity.owner_key.expose_seed(), &[5; 32]);
+        assert_eq!((backup.network_id, backup.leaf_index, backup.included_height), ([9; 32], 1234, Some(56)));
+        assert_eq!(backup.channels, [("friends".into(), Invite::from_bytes([2; 32]))]);
+        assert_eq!(backup.to_code(), code.trim());
+    }
+}

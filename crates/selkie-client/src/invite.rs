@@ -169,6 +169,16 @@ mod tests {
     }
 
     #[test]
+    fn version_1_fixtures_are_reproduced() {
+        let invite: Invite = include_str!("../tests/fixtures/invite-v1.txt").parse().unwrap();
+        assert_eq!(invite, Invite::from_bytes([2; 32]));
+        let ciphertext = invite.encrypt(EPOCH, UID, b"hello").unwrap();
+        let [tag, ciphertext] =
+            [&invite.derive_tag(EPOCH).as_bytes()[..], &ciphertext].map(|bytes| HEXLOWER.encode(bytes));
+        assert_eq!(format!("{tag}\n{ciphertext}\n"), include_str!("../tests/fixtures/tag-and-ciphertext-v1.hex"));
+    }
+
+    #[test]
     fn decryption_refuses_another_channel_epoch_or_content() {
         let invite = Invite::from_bytes([1; 32]);
         let mut ciphertext = invite.encrypt(EPOCH, UID, b"hello").unwrap().to_vec();

@@ -6,6 +6,8 @@ mod channels;
 mod inbox;
 mod member;
 mod outbox;
+#[cfg(test)]
+mod tests;
 
 use std::fs::{self, OpenOptions};
 use std::io::ErrorKind;

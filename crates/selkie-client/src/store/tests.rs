@@ -1,0 +1,178 @@
+use std::os::unix::fs::PermissionsExt;
+
+use selkie_protocol::{Epoch, RejectionCode, Timestamp};
+use selkie_rln::{IdentitySecret, Signal};
+use selkie_voucher::OwnerKey;
+
+use super::*;
+use crate::{Invite, Membership, MessageUid, SendState};
+
+const NETWORK_ID: NetworkId = NetworkId([9; 32]);
+const EPOCH: Epoch = Epoch(30_000_000);
+const TIME: Timestamp = Timestamp(EPOCH.0 * 60_000 + 30_000);
+const UID: MessageUid = MessageUid([1; 16]);
+
+fn derive_signal(text: &str) -> Signal {
+    Signal::derive("test", &[text.as_bytes()])
+}
+
+fn create_store_with_channel() -> (Store, Channel) {
+    let store = Store::open_in_memory(&NETWORK_ID).unwrap();
+    store.add_channel("friends", &Invite::from_bytes([2; 32]), TIME).unwrap();
+    let channel = store.find_channel("friends").unwrap();
+    (store, channel)
+}
+
+fn create_delivery(channel: &Channel, epoch: Epoch, text: &str) -> Delivery {
+    Delivery { channel_id: channel.id, uid: UID, epoch, payload: text.into() }
+}
+
+#[test]
+fn message_id_binds_to_one_signal_across_connections_and_restarts() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || Store::open(&directory.path().join("client.sqlite"), &NETWORK_ID).unwrap();
+    let (first, second) = (open_store(), open_store());
+    assert!(first.bind_message_id(EPOCH, 7, derive_signal("a"), UID).unwrap());
+    assert!(!second.bind_message_id(EPOCH, 7, derive_signal("b"), UID).unwrap());
+    drop((first, second));
+
+    let restarted = open_store();
+    assert!(!restarted.bind_message_id(EPOCH, 7, derive_signal("b"), UID).unwrap());
+    assert!(restarted.bind_message_id(EPOCH, 7, derive_signal("a"), UID).unwrap());
+    assert!(restarted.bind_message_id(EPOCH.next(), 7, derive_signal("b"), UID).unwrap());
+    assert_eq!(restarted.get_quota(TIME).unwrap().remaining, 19);
+}
+
+#[test]
+fn copied_database_skips_every_epoch_that_was_open() {
+    let directory = tempfile::tempdir().unwrap();
+    let (original, copy) = (directory.path().join("original"), directory.path().join("copy"));
+    drop(Store::open(&original, &NETWORK_ID).unwrap());
+    fs::copy(&original, &copy).unwrap();
+
+    let store = Store::open(&copy, &NETWORK_ID).unwrap();
+    let can_bind = |epoch| store.bind_message_id(epoch, 0, derive_signal("a"), UID).unwrap();
+    assert!(!can_bind(Epoch(EPOCH.0 + 100)), "the network time is still unknown");
+    store.skip_used_epochs(EPOCH.end_time() - Duration::from_secs(2)).unwrap();
+    assert_eq!([0, 1, 2].map(|offset| can_bind(Epoch(EPOCH.0 + offset))), [false, false, true]);
+    assert_eq!(store.get_quota(TIME).unwrap().remaining, 0);
+}
+
+#[test]
+fn pruned_epoch_is_never_bound_again() {
+    let store = Store::open_in_memory(&NETWORK_ID).unwrap();
+    assert!(store.bind_message_id(EPOCH, 0, derive_signal("a"), UID).unwrap());
+    store.prune(TIME + Duration::from_secs(600), Duration::from_secs(120)).unwrap();
+    assert!(store.load_bindings(EPOCH).unwrap().is_empty());
+    assert!(!store.bind_message_id(EPOCH, 0, derive_signal("b"), UID).unwrap());
+}
+
+#[test]
+fn pruning_keeps_unread_and_pending_messages() {
+    let (store, channel) = create_store_with_channel();
+    for text in ["read", "unread"] {
+        store.insert_delivery(&create_delivery(&channel, EPOCH, text), TIME).unwrap();
+    }
+    store.mark_read(&store.peek_unread(None).unwrap().unwrap(), true).unwrap();
+    store.enqueue_message(MessageUid([5; 16]), &channel.invite, b"pending", TIME + Duration::from_secs(1)).unwrap();
+    store.prune(TIME + 2 * HISTORY_RETENTION, Duration::from_secs(120)).unwrap();
+    let payloads: Vec<_> = store.list_history("friends", 10).unwrap().into_iter().map(|entry| entry.payload).collect();
+    assert_eq!(payloads, [&b"unread"[..], b"pending"]);
+}
+
+#[test]
+fn retry_in_another_epoch_is_delivered_once_but_a_reused_uid_hides_nothing() {
+    let (store, channel) = create_store_with_channel();
+    for (epoch, text) in [(EPOCH, "forged"), (EPOCH, "hello"), (EPOCH.next(), "hello")] {
+        store.insert_delivery(&create_delivery(&channel, epoch, text), TIME).unwrap();
+    }
+    for expected in ["forged", "hello"] {
+        let message = store.peek_unread(Some("friends")).unwrap().unwrap();
+        assert_eq!(message.payload, expected.as_bytes());
+        assert_eq!([(); 2].map(|()| store.mark_read(&message, false).unwrap()), [true, false]);
+    }
+    store.insert_delivery(&create_delivery(&channel, EPOCH, "hello"), TIME).unwrap();
+    assert_eq!(store.peek_unread(None).unwrap(), None);
+}
+
+#[test]
+fn channel_conflicts_and_bad_names_are_refused() {
+    let (store, channel) = create_store_with_channel();
+    let other = Invite::from_bytes([3; 32]);
+    store.add_channel("friends", &channel.invite, TIME).unwrap();
+    for (name, invite) in [("friends", &other), ("again", &channel.invite)] {
+        assert!(matches!(store.add_channel(name, invite, TIME), Err(Error::ChannelExists(name)) if name == "friends"));
+    }
+    for name in ["", "escape\u{1b}[2J", &"n".repeat(MAX_CHANNEL_NAME_BYTES + 1)] {
+        assert!(matches!(store.add_channel(name, &other, TIME), Err(Error::InvalidChannelName)));
+    }
+    assert!(matches!(store.peek_unread(Some("nobody")), Err(Error::UnknownChannel(_))));
+}
+
+#[test]
+fn corrected_clock_moves_the_join_back() {
+    let (store, channel) = create_store_with_channel();
+    assert_eq!(channel.first_epoch, EPOCH);
+    store.save_clock_offset(ClockOffset(-300_000)).unwrap();
+    assert_eq!(store.find_channel("friends").unwrap().first_epoch, Epoch(EPOCH.0 - 5));
+}
+
+#[test]
+fn full_outbox_refuses_by_name() {
+    let (store, channel) = create_store_with_channel();
+    let enqueue =
+        |index: usize| store.enqueue_message(MessageUid((index as u128).to_le_bytes()), &channel.invite, b"", TIME);
+    (0..MAX_PENDING_MESSAGES).for_each(|index| enqueue(index).unwrap());
+    assert!(matches!(enqueue(MAX_PENDING_MESSAGES), Err(Error::LimitReached { name: "MAX_PENDING_MESSAGES", .. })));
+}
+
+#[test]
+fn files_are_owner_only() {
+    let directory = tempfile::tempdir().unwrap();
+    let _store = Store::open(&directory.path().join("client.sqlite"), &NETWORK_ID).unwrap();
+    let entries = fs::read_dir(directory.path()).unwrap();
+    let modes: Vec<_> = entries.map(|entry| entry.unwrap().metadata().unwrap().permissions().mode() & 0o777).collect();
+    assert_eq!(modes, [OWNER_ONLY; 3], "the database, its log and its index");
+}
+
+#[test]
+fn another_network_or_a_newer_version_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("client.sqlite");
+    let store = Store::open(&path, &NETWORK_ID).unwrap();
+    assert!(matches!(Store::open(&path, &NetworkId([8; 32])), Err(Error::WrongNetwork)));
+    store.connection.pragma_update(None, "user_version", 2).unwrap();
+    assert!(matches!(Store::open(&path, &NETWORK_ID), Err(Error::UnsupportedStoreVersion { version: 2, .. })));
+}
+
+#[test]
+fn version_1_fixture_is_readable() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("client.sqlite");
+    Connection::open(&path).unwrap().execute_batch(include_str!("../../tests/fixtures/store-v1.sql")).unwrap();
+    let store = Store::open(&path, &NETWORK_ID).unwrap();
+
+    let member = store.load_registered_member().unwrap();
+    assert_eq!(member.identity.secret, IdentitySecret::from_bytes(&[4; 32]).unwrap());
+    assert_eq!(member.identity.owner_key.get_public_key(), OwnerKey::from_seed(&[5; 32]).get_public_key());
+    assert_eq!((member.membership, member.leaf_index, member.included_height), (Membership::Active, 1234, Some(56)));
+    assert_eq!(store.load_clock_offset().unwrap(), ClockOffset(-1500));
+    assert_eq!(store.load_bindings(EPOCH).unwrap(), [(7, *derive_signal("a").as_bytes())]);
+    let gaps = store.find_channel("friends").unwrap().list_gaps(Epoch(0)..Epoch(EPOCH.0 + 10));
+    assert_eq!(gaps, [EPOCH.0 + 2..EPOCH.0 + 3, EPOCH.0 + 4..EPOCH.0 + 10]);
+
+    let history = store.list_history("friends", 10).unwrap();
+    let entries: Vec<_> = history.iter().map(|entry| (&entry.payload[..], entry.send_state.clone())).collect();
+    let rejected = SendState::Rejected { code: RejectionCode::Slashed, detail: "removed".into() };
+    let expected = [
+        (&b"accepted"[..], Some(SendState::Accepted { epoch: EPOCH })),
+        (b"rejected", Some(rejected)),
+        (b"pending", Some(SendState::Pending)),
+        (b"received", None),
+    ];
+    assert_eq!(entries, expected);
+
+    let redelivery = create_delivery(&store.find_channel("friends").unwrap(), EPOCH, "received");
+    store.insert_delivery(&redelivery, TIME).unwrap();
+    assert_eq!(store.count_unread().unwrap(), 1);
+}
