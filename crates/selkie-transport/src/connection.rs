@@ -119,6 +119,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             if let Some(body) = self.decoder.pop_frame(max_frame_bytes)? {
                 return Poll::Ready(Ok(Some(body)));
             }
+            self.sender.lock_queue().partial_frame_bytes = self.decoder.get_buffered_bytes();
             let mut storage = [const { MaybeUninit::uninit() }; READ_CHUNK_BYTES];
             let mut chunk = ReadBuf::uninit(&mut storage);
             match ready!(Pin::new(&mut self.stream).poll_read(context, &mut chunk)) {

@@ -10,7 +10,7 @@ pub(crate) const HEADER_BYTES: usize = size_of::<u32>();
 const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;
 const MAX_UNAUTHENTICATED_FRAME_BYTES: usize = 4 * KIB;
-const MAX_MEMBER_FRAME_BYTES: usize = 256 * KIB;
+const MAX_MEMBER_FRAME_BYTES: usize = 576 * KIB;
 const MAX_RELAY_FRAME_BYTES: usize = MIB;
 
 /// The size limits of one end of a connection.
@@ -39,7 +39,7 @@ impl FrameLimits {
     pub const MEMBER: Self = Self {
         max_inbound_frame_bytes: MAX_MEMBER_FRAME_BYTES,
         max_outbound_frame_bytes: MAX_RELAY_FRAME_BYTES,
-        max_queued_bytes: 8 * MIB,
+        max_queued_bytes: 24 * MIB,
     };
     /// Either end of a link between relays.
     pub const PEER: Self = Self {
@@ -100,9 +100,14 @@ impl FrameDecoder {
         Ok(Some(body))
     }
 
+    /// Bytes that have arrived and are in no frame that was removed.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.buffer.len() - self.consumed_bytes
+    }
+
     /// Whether every received byte belongs to a frame that was removed.
     pub fn is_empty(&self) -> bool {
-        self.consumed_bytes == self.buffer.len()
+        self.get_buffered_bytes() == 0
     }
 }
 

@@ -25,6 +25,8 @@ pub(crate) struct SendQueue {
     pub(crate) bytes: Vec<u8>,
     /// Size of the batch that the connection has taken and is still writing.
     pub(crate) batch_bytes: usize,
+    /// Size of the part of an inbound frame that has arrived.
+    pub(crate) partial_frame_bytes: usize,
     pub(crate) waker: Option<Waker>,
 }
 
@@ -37,7 +39,7 @@ impl SendQueue {
 
     fn discard_frames(&mut self, status: QueueStatus) {
         self.status = status;
-        self.bytes = Vec::new();
+        (self.bytes, self.batch_bytes, self.partial_frame_bytes) = (Vec::new(), 0, 0);
         self.wake_connection();
     }
 }
@@ -50,7 +52,14 @@ pub struct FrameSender(Arc<Mutex<SendQueue>>);
 
 impl FrameSender {
     pub(crate) fn new(limits: FrameLimits) -> Self {
-        let queue = SendQueue { limits, status: QueueStatus::Open, bytes: Vec::new(), batch_bytes: 0, waker: None };
+        let queue = SendQueue {
+            limits,
+            status: QueueStatus::Open,
+            bytes: Vec::new(),
+            batch_bytes: 0,
+            partial_frame_bytes: 0,
+            waker: None,
+        };
         Self(Arc::new(Mutex::new(queue)))
     }
 
@@ -80,10 +89,10 @@ impl FrameSender {
         Ok(frame_bytes)
     }
 
-    /// Bytes held for frames that the stream has not accepted yet.
-    pub fn get_queued_bytes(&self) -> usize {
+    /// Bytes that the remote makes this end hold: frames that it has not read, and one that it has not finished.
+    pub fn get_buffered_bytes(&self) -> usize {
         let queue = self.lock_queue();
-        queue.batch_bytes + queue.bytes.len()
+        queue.batch_bytes + queue.bytes.len() + queue.partial_frame_bytes
     }
 
     /// Replaces the connection's limits, in both directions.

@@ -2,12 +2,19 @@
 
 use std::time::Duration;
 
-use selkie_protocol::{Rejection, RejectionCode, RequestKind};
+use selkie_protocol::{MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rejection, RejectionCode, RequestKind, TagPrefix};
+use selkie_transport::FrameLimits;
 
 use crate::token_bucket::{Rate, TokenBucket};
 
 const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;
+
+/// The largest Read fits in a member's frame.
+const _: () = assert!(
+    MAX_READ_PREFIXES * TagPrefix::BYTES + MAX_KNOWN_IDS * MessageId::BYTES
+        < FrameLimits::MEMBER.max_inbound_frame_bytes
+);
 
 /// Frames on a connection before its admission.
 pub(super) const MAX_UNAUTHENTICATED_FRAMES: usize = 64;

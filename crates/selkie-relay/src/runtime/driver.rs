@@ -170,7 +170,7 @@ impl Driver {
         }
         self.update_status();
         if self.is_due(SWEEP_INTERVAL) {
-            self.phones.abort_lingering_phones();
+            self.phones.sweep_phones();
             self.update_metrics();
         }
         if self.is_due(USAGE_HALF_LIFE) {

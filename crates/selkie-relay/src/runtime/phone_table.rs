@@ -9,9 +9,9 @@ use tokio::sync::mpsc;
 use super::phone::Answer;
 use crate::ConnectionId;
 
-/// Bytes queued for all phones together. Beyond it, the connections with the longest queues are closed.
-const MAX_TOTAL_QUEUED_BYTES: usize = 96 << 20;
-/// The queues are added up whenever this much has been added to them.
+/// Unsent and partly received frames of all phones together. Beyond it, the connections that hold the most are closed.
+const MAX_TOTAL_BUFFERED_BYTES: usize = 96 << 20;
+/// The buffers are added up at each sweep, and whenever this much has been queued.
 const RECOUNT_BYTES: usize = 8 << 20;
 
 struct Phone {
@@ -69,25 +69,26 @@ impl PhoneTable {
         }
         self.uncounted_bytes += frame_bytes;
         if self.uncounted_bytes > RECOUNT_BYTES {
-            self.uncounted_bytes = 0;
-            self.abort_slowest_phones(MAX_TOTAL_QUEUED_BYTES);
+            self.abort_slowest_phones();
         }
         frame_bytes
     }
 
-    /// Aborts the connections that have not finished closing within one whole interval between calls.
-    pub(super) fn abort_lingering_phones(&mut self) {
+    /// Enforces the memory limit, and aborts the connections that were closing at the previous sweep already.
+    pub(super) fn sweep_phones(&mut self) {
+        self.abort_slowest_phones();
         self.closing[1].drain(..).for_each(|sender| sender.abort());
         self.closing.swap(0, 1);
     }
 
-    fn abort_slowest_phones(&self, max_total_bytes: usize) {
-        let mut queues: Vec<_> = self.phones.values().map(|phone| (phone.sender.get_queued_bytes(), phone)).collect();
-        queues.sort_unstable_by_key(|(queued_bytes, _)| *queued_bytes);
+    fn abort_slowest_phones(&mut self) {
+        self.uncounted_bytes = 0;
+        let mut queues: Vec<_> = self.phones.values().map(|phone| (phone.sender.get_buffered_bytes(), phone)).collect();
+        queues.sort_unstable_by_key(|(buffered_bytes, _)| *buffered_bytes);
         let mut total_bytes = 0;
-        for (queued_bytes, phone) in queues {
-            total_bytes += queued_bytes;
-            if total_bytes > max_total_bytes {
+        for (buffered_bytes, phone) in queues {
+            total_bytes += buffered_bytes;
+            if total_bytes > MAX_TOTAL_BUFFERED_BYTES {
                 phone.sender.abort();
             }
         }
@@ -116,8 +117,9 @@ mod tests {
         table.send_frame(ConnectionId(0), &frame);
         for index in (1..32).cycle().take(31 * 100) {
             table.send_frame(ConnectionId(index), &frame);
-            let total_bytes: usize = connections.iter().map(|connection| connection.sender().get_queued_bytes()).sum();
-            assert!(total_bytes <= MAX_TOTAL_QUEUED_BYTES + RECOUNT_BYTES);
+            let total_bytes: usize =
+                connections.iter().map(|connection| connection.sender().get_buffered_bytes()).sum();
+            assert!(total_bytes <= MAX_TOTAL_BUFFERED_BYTES + RECOUNT_BYTES);
         }
         assert_ne!(table.send_frame(ConnectionId(0), &frame), 0);
     }
