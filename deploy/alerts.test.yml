@@ -1,0 +1,31 @@
+# One relay that is healthy for ten minutes, and then has every fault at once.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="selkie"}', values: 1x9 0x30 }
+      - { series: 'selkie_ready', values: 1x9 0x30 }
+      - { series: 'selkie_linked_peers', values: 8x9 5x30 }
+      - { series: 'selkie_roster_relays', values: 9x40 }
+      - { series: 'selkie_chain_height', values: 1+1x9 10x30 }
+      - { series: 'selkie_disk_used_bytes', values: 80x9 95x30 }
+      - { series: 'selkie_disk_budget_bytes', values: 100x40 }
+      - { series: 'selkie_clock_offset_seconds', values: 0x9 -5x30 }
+      - { series: 'selkie_rejections_total{code="no_quorum"}', values: 0x9 600+600x30 }
+      - { series: 'selkie_rejections_total{code="bad_proof"}', values: 0+600x40 }
+      - { series: 'selkie_shed_connections_total', values: 0x9 6000+6000x30 }
+      - { series: 'selkie_accept_errors_total', values: 0x9 600+600x30 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 35m
+        exp_samples:
+          - { labels: '{alertname="SelkieRelayDown"}', value: 1 }
+          - { labels: '{alertname="SelkieRelayNotReady"}', value: 1 }
+          - { labels: '{alertname="SelkiePeersMissing"}', value: 1 }
+          - { labels: '{alertname="SelkieChainStalled"}', value: 1 }
+          - { labels: '{alertname="SelkieDiskNearBudget"}', value: 1 }
+          - { labels: '{alertname="SelkieClockSkewed"}', value: 1 }
+          - { labels: '{alertname="SelkieRefusingMembers"}', value: 1 }
+          - { labels: '{alertname="SelkieConnectionFlood"}', value: 1 }
+          - { labels: '{alertname="SelkieAcceptFailing"}', value: 1 }

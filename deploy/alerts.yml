@@ -1,0 +1,59 @@
+# Prometheus alert rules for relays that are scraped under the job name `selkie`.
+# Check with: promtool test rules deploy/alerts.test.yml
+groups:
+  - name: selkie-relay
+    rules:
+      - alert: SelkieRelayDown
+        expr: up{job="selkie"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: The relay does not answer on its metrics address.
+      - alert: SelkieRelayNotReady
+        expr: selkie_ready == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The relay has no checkpoint, or refuses to vote or to store.
+      - alert: SelkiePeersMissing
+        expr: selkie_linked_peers < 0.75 * (selkie_roster_relays - 1)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The relay is linked to fewer than three quarters of the other relays.
+      - alert: SelkieChainStalled
+        expr: changes(selkie_chain_height[15m]) == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: No checkpoint has arrived for 20 minutes. Messages stop when the roster lease ends.
+      - alert: SelkieDiskNearBudget
+        expr: selkie_disk_used_bytes > 0.9 * selkie_disk_budget_bytes
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The data directory is above 90% of disk_budget_mb.
+      - alert: SelkieClockSkewed
+        expr: abs(selkie_clock_offset_seconds) > 2
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The wall clock is more than 2 s from the network time.
+      - alert: SelkieRefusingMembers
+        expr: rate(selkie_rejections_total{code=~"overloaded|no_quorum|disk_failure"}[5m]) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The relay refuses more than one request per second for a cause on the network's side.
+      - alert: SelkieConnectionFlood
+        expr: rate(selkie_shed_connections_total[5m]) > 10
+        for: 10m
+        labels: { severity: info }
+        annotations:
+          summary: Unauthenticated connections exceed their share of the relay. Members are still served.
+      - alert: SelkieAcceptFailing
+        expr: rate(selkie_accept_errors_total[5m]) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The relay cannot accept connections. Check its limit on open files.
