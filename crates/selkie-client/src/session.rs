@@ -114,6 +114,15 @@ impl Session {
         Ok(self.get_view())
     }
 
+    /// Fetches what the proxy says about itself. Nothing in it is verified.
+    pub async fn fetch_statistics(&self) -> Result<wire::Statistics> {
+        let request = client_frame::Body::GetStatistics(wire::GetStatistics {});
+        match apply_timeout(self.link.start_request(request)?.receive_body()).await? {
+            proxy_frame::Body::Statistics(statistics) => Ok(statistics),
+            _ => Err(reject_unexpected_reply().into()),
+        }
+    }
+
     /// Returns the network time.
     pub fn get_time(&self) -> Timestamp {
         self.get_clock_offset().to_network_time(self.environment.clock.get_time())

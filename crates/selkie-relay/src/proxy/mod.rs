@@ -7,6 +7,7 @@ mod admission;
 mod connection;
 mod forwarding;
 mod limits;
+mod statistics;
 #[cfg(test)]
 mod tests;
 mod view;
@@ -22,6 +23,7 @@ use self::admission::{Member, PendingAdmission};
 use self::connection::Connection;
 use self::forwarding::{HeldRequests, Stream};
 use self::limits::{MAX_UNAUTHENTICATED_FRAMES, create_quota_rejection};
+use self::statistics::EpochTotals;
 use crate::RelaySetup;
 use crate::chain::Chain;
 use crate::context::Context;
@@ -70,6 +72,7 @@ pub(crate) struct Proxy {
     held_requests: HeldRequests,
     /// The part of a view that is the same for every phone. Dropped at each tick.
     cached_view: Option<wire::View>,
+    totals: EpochTotals,
     next_sweep_time: Duration,
 }
 
@@ -121,6 +124,10 @@ impl Proxy {
             // A refusal would seem to end the open request with this id.
             _ if connection.requests.contains_key(&request_id) => return self.close_connection(context, id),
             Some(client_frame::Body::GetView(request)) => self.send_view(context, chain, id, request_id, &request),
+            Some(client_frame::Body::GetStatistics(_)) => {
+                let statistics = self.totals.build_statistics(context);
+                return connection.send_frame(context, request_id, proxy_frame::Body::Statistics(statistics));
+            }
             Some(client_frame::Body::Admit(admit)) => self.start_admission(context, chain, id, request_id, &admit),
             Some(client_frame::Body::Forward(forward)) => self.accept_forward(context, id, request_id, forward),
             None => Err(Rejection::malformed("the frame's body is missing or unknown")),
@@ -179,6 +186,7 @@ impl Proxy {
 impl Role for Proxy {
     fn handle_tick(&mut self, context: &mut Context, _chain: &Chain) {
         self.cached_view = None;
+        self.totals.handle_tick(context.now.epoch(), &context.counters);
         self.release_held_requests(context);
         if context.uptime >= self.next_sweep_time {
             self.next_sweep_time = context.uptime + SWEEP_INTERVAL;

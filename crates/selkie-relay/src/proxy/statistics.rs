@@ -1,0 +1,54 @@
+//! The totals that a relay shows to anyone. They change once per epoch, so polling reveals no message's time.
+
+use selkie_protocol::{Epoch, wire};
+
+use crate::Counters;
+use crate::context::Context;
+
+#[derive(Default)]
+pub(super) struct EpochTotals {
+    epoch: Epoch,
+    /// The counters at the start of the previous epoch, and at the start of `epoch`.
+    previous: Counters,
+    current: Counters,
+}
+
+impl EpochTotals {
+    pub(super) fn handle_tick(&mut self, epoch: Epoch, counters: &Counters) {
+        if epoch != self.epoch {
+            self.epoch = epoch;
+            self.previous = std::mem::replace(&mut self.current, counters.clone());
+        }
+    }
+
+    pub(super) fn build_statistics(&self, context: &Context) -> wire::Statistics {
+        let (heartbeat, Self { previous, current, .. }) = (&context.peers.own_heartbeat, self);
+        let rejections = current.rejections.iter().map(|(&code, total)| wire::RejectionCount {
+            code: code.into(),
+            count: total - previous.rejections.get(&code).unwrap_or(&0),
+        });
+        wire::Statistics {
+            version: env!("CARGO_PKG_VERSION").into(),
+            is_ready: heartbeat.is_voting && heartbeat.is_storing,
+            chain_height: heartbeat.chain_height,
+            accepted_messages: current.accepted_messages - previous.accepted_messages,
+            deliveries: current.deliveries - previous.deliveries,
+            rejections: rejections.filter(|rejection| rejection.count > 0).collect(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn totals_change_only_when_an_epoch_ends() {
+        let mut totals = EpochTotals::default();
+        let published = [(1, 0), (1, 5), (2, 7), (2, 8), (3, 9)].map(|(epoch, accepted_messages)| {
+            totals.handle_tick(Epoch(epoch), &Counters { accepted_messages, ..Counters::default() });
+            totals.current.accepted_messages - totals.previous.accepted_messages
+        });
+        assert_eq!(published, [0, 0, 7, 7, 2]);
+    }
+}
