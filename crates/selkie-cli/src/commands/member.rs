@@ -1,0 +1,113 @@
+//! `selkie register`, `status`, `withdraw` and `refund`: the life cycle of a membership.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use selkie_client::{Membership, Status};
+use serde_json::json;
+
+use crate::home::Home;
+use crate::output::{Output, format_time, start_spinner};
+
+/// After this long, `status` reports what the home last saw.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
+const WITHDRAWAL_POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct RegisterArguments {
+    /// The network file, from the network's operator or from `selkie devnet`
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// The invitation code or other credential that the network's issuer requires
+    #[arg(long, env = "SELKIE_CREDENTIAL", hide_env_values = true)]
+    credential: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct WithdrawArguments {
+    /// Wait until no relay accepts this member's messages any more
+    #[arg(long)]
+    wait: bool,
+}
+
+pub async fn register_member(arguments: RegisterArguments, home: &Home, output: Output) -> Result<()> {
+    let client = home.create_client(&arguments.network)?;
+    let spinner = start_spinner("Registering");
+    client.register(arguments.credential.as_deref()).await?;
+    drop(spinner);
+    Ok(output.print_result("registered", json!({ "membership": client.get_status()?.membership.name() }))?)
+}
+
+pub async fn print_status(home: &Home, output: Output) -> Result<()> {
+    let client = home.open_client()?;
+    let spinner = start_spinner("Checking the membership");
+    let is_current = matches!(tokio::time::timeout(REFRESH_TIMEOUT, client.refresh_membership()).await, Ok(Ok(_)));
+    drop(spinner);
+    let Status { membership, quota, pending_count, unread_count, channel_count, .. } = client.get_status()?;
+    let resets_in_s = quota.resets_in.as_millis().div_ceil(1000);
+    let staleness = if is_current { "" } else { " (as last seen: the network did not answer)" };
+    let text = format!(
+        "membership  {}{staleness}\n\
+         quota       {} of {} left in epoch {}; resets in {resets_in_s} s\n\
+         channels    {channel_count}\n\
+         unread      {unread_count}\n\
+         pending     {pending_count}",
+        describe_membership(membership),
+        quota.remaining,
+        quota.limit,
+        quota.epoch,
+    );
+    let json = json!({
+        "membership": membership.name(),
+        "refund_time_ms": get_refund_time_ms(membership),
+        "is_current": is_current,
+        "epoch": quota.epoch.0,
+        "quota_limit": quota.limit,
+        "quota_remaining": quota.remaining,
+        "quota_resets_in_s": resets_in_s,
+        "channel_count": channel_count,
+        "unread_count": unread_count,
+        "pending_count": pending_count,
+    });
+    Ok(output.print_result(text, json)?)
+}
+
+pub async fn withdraw_member(arguments: WithdrawArguments, home: &Home, output: Output) -> Result<()> {
+    let client = home.open_client()?;
+    let spinner = start_spinner("Withdrawing");
+    let mut membership = client.withdraw().await?;
+    while arguments.wait && membership == Membership::Leaving {
+        spinner.set_message("Waiting for the last epoch that accepts this member to close");
+        tokio::time::sleep(WITHDRAWAL_POLL_INTERVAL).await;
+        membership = client.withdraw().await?;
+    }
+    drop(spinner);
+    let json = json!({ "membership": membership.name(), "refund_time_ms": get_refund_time_ms(membership) });
+    Ok(output.print_result(describe_membership(membership), json)?)
+}
+
+pub async fn claim_refund(home: &Home, output: Output) -> Result<()> {
+    let client = home.open_client()?;
+    let spinner = start_spinner("Claiming the refund");
+    client.claim_refund().await?;
+    drop(spinner);
+    let json = json!({ "membership": client.get_status()?.membership.name() });
+    Ok(output.print_result("registered a new identity with the refunded stake", json)?)
+}
+
+fn describe_membership(membership: Membership) -> String {
+    match membership {
+        Membership::Leaving => "leaving: relays stop accepting this member within about two epochs".into(),
+        Membership::Removed { refund_time } => {
+            format!("removed: `selkie refund` works from {}", format_time(refund_time))
+        }
+        Membership::Refunded => "refunded: `selkie refund` spends the stake on a new identity".into(),
+        Membership::Slashed => "slashed: the member exceeded its limit and has lost its stake".into(),
+        Membership::Unregistered | Membership::Active => membership.to_string(),
+    }
+}
+
+fn get_refund_time_ms(membership: Membership) -> Option<u64> {
+    if let Membership::Removed { refund_time } = membership { Some(refund_time.0) } else { None }
+}

@@ -1,0 +1,110 @@
+//! `selkie send` and `selkie listen`.
+
+use std::io::{self, Read};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use data_encoding::BASE64;
+use selkie_client::{Client, Message, SendState};
+use selkie_protocol::MAX_PAYLOAD_BYTES;
+use serde_json::json;
+
+use crate::home::Home;
+use crate::output::{Output, escape_controls, start_spinner};
+use crate::timeout::{apply_timeout, parse_seconds};
+
+#[derive(clap::Args)]
+pub struct SendArguments {
+    /// The channel
+    name: String,
+    /// The message, up to 65,536 bytes
+    #[arg(allow_hyphen_values = true, required_unless_present = "stdin")]
+    text: Option<String>,
+    /// Read the message from standard input instead
+    #[arg(long, conflicts_with = "text")]
+    stdin: bool,
+    /// If this epoch's quota is used up, fail and queue nothing instead of waiting for the next epoch
+    #[arg(long)]
+    no_wait: bool,
+    /// Stop waiting after this long. The message stays queued, and the next `send` or `listen` retries it
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    timeout: Option<Duration>,
+}
+
+#[derive(clap::Args)]
+pub struct ListenArguments {
+    /// The channel
+    name: String,
+    /// Exit after this many messages
+    #[arg(long, value_name = "N")]
+    count: Option<u64>,
+    /// Exit after this long; with status 4 if --count was not reached
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    timeout: Option<Duration>,
+}
+
+pub async fn send_message(arguments: SendArguments, home: &Home, output: Output) -> Result<()> {
+    let client = home.open_client()?;
+    let payload = arguments.text.map_or_else(read_standard_input, |text| Ok(text.into_bytes()))?;
+    let quota = client.get_quota()?;
+    let enqueue = if arguments.no_wait { Client::try_send } else { Client::send };
+    let id = enqueue(&client, &arguments.name, &payload)?;
+    if quota.remaining == 0 && !arguments.no_wait {
+        eprintln!(
+            "No quota is left in epoch {}; waiting {:.0} s for the next",
+            quota.epoch,
+            quota.resets_in.as_secs_f64()
+        );
+    }
+    let spinner = start_spinner("Sending");
+    let state = apply_timeout(arguments.timeout, client.wait_until_settled(id)).await;
+    drop(spinner);
+    match state.with_context(|| format!("message {id} is still queued"))?? {
+        SendState::Accepted { epoch } => {
+            let json = json!({ "id": id.to_string(), "epoch": epoch.0 });
+            Ok(output.print_result(format_args!("accepted {id} in epoch {epoch}"), json)?)
+        }
+        SendState::Rejected { code, detail } => bail!("message {id} was rejected ({}): {detail}", code.name()),
+        SendState::Pending => bail!("message {id} is still queued"),
+    }
+}
+
+fn read_standard_input() -> Result<Vec<u8>> {
+    let mut payload = Vec::new();
+    io::stdin().take(MAX_PAYLOAD_BYTES as u64 + 1).read_to_end(&mut payload)?;
+    if payload.len() > MAX_PAYLOAD_BYTES {
+        bail!("payload_too_large: standard input has more than {MAX_PAYLOAD_BYTES} bytes");
+    }
+    Ok(payload)
+}
+
+pub async fn print_messages(arguments: ListenArguments, home: &Home, output: Output) -> Result<()> {
+    let client = home.open_client()?;
+    let mut printed_count = 0;
+    let print_all = async {
+        while arguments.count.is_none_or(|count| printed_count < count) {
+            // Marked only once printed, so that a closed pipe or a kill loses no message.
+            let message = client.peek(Some(&arguments.name)).await?;
+            print_message(&message, output)?;
+            client.mark_read(&message)?;
+            printed_count += 1;
+        }
+        Ok(())
+    };
+    match (apply_timeout(arguments.timeout, print_all).await, arguments.count) {
+        (Ok(result), _) => result,
+        (Err(_), None) => Ok(()),
+        (Err(timed_out), Some(count)) => {
+            Err(timed_out).context(format!("received {printed_count} of {count} messages"))
+        }
+    }
+}
+
+fn print_message(message: &Message, output: Output) -> io::Result<()> {
+    let text = String::from_utf8_lossy(&message.payload);
+    let mut json = json!({ "id": message.id.to_string(), "epoch": message.epoch.0, "text": text });
+    if text.as_bytes() != message.payload {
+        json["base64"] = BASE64.encode(&message.payload).into();
+    }
+    output.print_result(escape_controls(&text), json)
+}

@@ -1,0 +1,11 @@
+//! One module for each group of commands.
+
+pub mod channel;
+pub mod demo;
+pub mod devnet;
+pub mod identity;
+pub mod member;
+pub mod message;
+pub mod network;
+pub mod relay;
+pub mod verify;

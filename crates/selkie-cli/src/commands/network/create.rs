@@ -1,0 +1,155 @@
+//! `selkie network create`: the keys and the network file of a new network.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use data_encoding::{BASE64, HEXLOWER};
+use fs_err::os::unix::fs::OpenOptionsExt;
+use selkie_groth16::snarkjs;
+use selkie_protocol::{
+    IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters, ProofSection, RelayKeys, RelaySection,
+    Timestamp,
+};
+use selkie_relay::write_key_file;
+use selkie_rln::{
+    ExternalNullifier, IdentitySecret, MerkleTree, Prover, ProvingKey, RlnVerifier, Signal, VerifyingKey, Witness,
+};
+use selkie_voucher::IssuerSecretKey;
+use serde_json::json;
+
+use crate::commands::relay::{NETWORK_FILE, read_entry_file};
+use crate::output::{Output, start_spinner};
+
+const PROVING_KEY_FILE: &str = "proving.key";
+const OPERATOR_KEY_FILE: &str = "operator.key";
+const ISSUER_KEY_FILE: &str = "issuer.pem";
+const OWNER_ONLY_MODE: u32 = 0o600;
+/// The registry's recovery rules tolerate two failed replicas of this many.
+const REPLICA_COUNT: usize = 5;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Receives network.toml and proving.key, which are public, and operator.key and issuer.pem, which are secret
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+    /// A label for the network
+    #[arg(long)]
+    name: String,
+    /// Where members will reach `selkie issuer`
+    #[arg(long, value_name = "URL")]
+    issuer_url: String,
+    /// The entry.toml of each of the five relays that hold the registry
+    #[arg(long, value_name = "ENTRY", num_args = 1.., required = true)]
+    replicas: Vec<PathBuf>,
+    /// The entry.toml of each other relay of the first roster
+    #[arg(long, value_name = "ENTRY", num_args = 1..)]
+    relays: Vec<PathBuf>,
+    /// The ceremony's proving key
+    #[arg(long, value_name = "FILE", requires = "verifying_key", required_unless_present = "test_key")]
+    proving_key: Option<PathBuf>,
+    /// The ceremony's verifying key, as snarkjs JSON
+    #[arg(long, value_name = "FILE", requires = "proving_key")]
+    verifying_key: Option<PathBuf>,
+    /// Generate the proof keys here instead. Relays then need allow_test_key, because this machine could forge proofs
+    #[arg(long, conflicts_with = "proving_key")]
+    test_key: bool,
+    /// How far ahead the roster is fixed: how long messages flow without the registry, and how long a roster change takes
+    #[arg(long, value_name = "SECONDS", default_value_t = Parameters::default().lease_s)]
+    lease: u32,
+    /// How long messages are kept
+    #[arg(long, value_name = "SECONDS", default_value_t = Parameters::default().retention_s)]
+    retention: u32,
+    /// How long shares are kept: the longest partition after which an offender is still found
+    #[arg(long, value_name = "SECONDS", default_value_t = Parameters::default().evidence_retention_s)]
+    evidence_retention: u32,
+    /// How long a withdrawn stake can still be slashed
+    #[arg(long, value_name = "SECONDS", default_value_t = Parameters::default().unbonding_s)]
+    unbonding: u32,
+}
+
+pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
+    let paths =
+        [NETWORK_FILE, PROVING_KEY_FILE, OPERATOR_KEY_FILE, ISSUER_KEY_FILE].map(|name| arguments.dir.join(name));
+    let [network_file, proving_key_file, operator_key_file, issuer_key_file] = &paths;
+    for path in [network_file, operator_key_file, issuer_key_file] {
+        ensure!(!path.exists(), "{} already exists", path.display());
+    }
+    let url = &arguments.issuer_url;
+    ensure!(url.starts_with("https://") || url.starts_with("http://"), "--issuer-url {url} is not an HTTP(S) URL");
+    let relays = read_relays(arguments)?;
+
+    let spinner = start_spinner("Preparing the keys");
+    let (proving_key, verifying_key) = obtain_proof_keys(arguments)?;
+    let (operator_keys, issuer_key) =
+        (RelayKeys::generate(&mut rand::rng()), IssuerSecretKey::generate(&mut rand::rng()));
+    let network = Network::new(NetworkFile {
+        version: NETWORK_FILE_VERSION,
+        name: arguments.name.clone(),
+        first_epoch: Timestamp::from(SystemTime::now()).epoch().previous().0,
+        operator_key: HEXLOWER.encode(operator_keys.public_key().as_bytes()),
+        proof: ProofSection::new(&verifying_key, &proving_key, Path::new(PROVING_KEY_FILE), arguments.test_key),
+        issuer: IssuerSection { url: url.clone(), public_key: BASE64.encode(&issuer_key.get_public_key().to_der()) },
+        parameters: Parameters {
+            lease_s: arguments.lease,
+            retention_s: arguments.retention,
+            evidence_retention_s: arguments.evidence_retention,
+            unbonding_s: arguments.unbonding,
+        },
+        relays,
+    })?;
+    drop(spinner);
+
+    fs_err::create_dir_all(&arguments.dir)?;
+    write_key_file(operator_key_file, &operator_keys)?;
+    let mut file =
+        fs_err::OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY_MODE).open(issuer_key_file)?;
+    file.write_all(issuer_key.to_pem().as_bytes()).and_then(|()| file.sync_all())?;
+    fs_err::write(proving_key_file, proving_key)?;
+    fs_err::write(network_file, network.to_toml())?;
+
+    let id = HEXLOWER.encode(&network.id.0);
+    let text = format!(
+        "Created network {id}.\nPublish {} and {}.\nKeep secret, and back up, {} and {}.",
+        network_file.display(),
+        proving_key_file.display(),
+        operator_key_file.display(),
+        issuer_key_file.display()
+    );
+    Ok(output.print_result(text, json!({ "id": id, "network_file": network_file }))?)
+}
+
+fn read_relays(arguments: &Arguments) -> Result<Vec<RelaySection>> {
+    let replica_count = arguments.replicas.len();
+    ensure!(replica_count == REPLICA_COUNT, "--replicas has {replica_count} entries, expected {REPLICA_COUNT}");
+    let paths = arguments.replicas.iter().chain(&arguments.relays).enumerate();
+    paths
+        .map(|(index, path)| Ok(RelaySection { is_replica: index < REPLICA_COUNT, ..read_entry_file(path)? }))
+        .collect()
+}
+
+/// Returns the encoded proving key and the verifying key.
+fn obtain_proof_keys(arguments: &Arguments) -> Result<(Vec<u8>, VerifyingKey)> {
+    let Some((proving_key_file, verifying_key_file)) =
+        arguments.proving_key.as_ref().zip(arguments.verifying_key.as_ref())
+    else {
+        let (proving_key, verifying_key) = selkie_rln::generate_keys(&mut rand::rng());
+        return Ok((proving_key.to_bytes(), verifying_key));
+    };
+    let encoded = fs_err::read(proving_key_file)?;
+    let proving_key = ProvingKey::from_bytes(&encoded).context("--proving-key")?;
+    let verifying_key = snarkjs::read_key(&fs_err::read(verifying_key_file)?).context("--verifying-key")?;
+    check_key_pair(proving_key, &verifying_key).context("--proving-key and --verifying-key are not one pair")?;
+    Ok((encoded, verifying_key))
+}
+
+fn check_key_pair(proving_key: ProvingKey, verifying_key: &VerifyingKey) -> Result<()> {
+    const DOMAIN: &str = "selkie key pair check v1";
+    let secret = IdentitySecret::generate(&mut rand::rng());
+    let path = MerkleTree::from_leaves(&[secret.compute_commitment().into()])?.get_path(0)?;
+    let witness =
+        Witness { secret, path, external_nullifier: ExternalNullifier::derive(DOMAIN, &[]), message_id: 0, limit: 1 };
+    let (inputs, proof) = Prover::new(proving_key).prove(&witness, Signal::derive(DOMAIN, &[]), &mut rand::rng())?;
+    Ok(RlnVerifier::new(verifying_key).verify(&inputs, &proof)?)
+}

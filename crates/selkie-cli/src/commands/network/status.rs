@@ -1,0 +1,204 @@
+//! `selkie network status`: what the registry and each relay say about themselves. It needs only the network file.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use comfy_table::{Table, presets};
+use data_encoding::HEXLOWER;
+use futures_util::{StreamExt, stream};
+use selkie_client::{Environment, NetworkView, Session};
+use selkie_protocol::wire::{self, registry_request, registry_response};
+use selkie_protocol::{EPOCH_DURATION, Epoch, RelayId, RelayInfo};
+use serde::Serialize;
+
+use crate::output::{Output, format_time, start_spinner};
+use crate::timeout::apply_timeout;
+
+const QUERY_TIMEOUT: Option<Duration> = Some(Duration::from_secs(5));
+const MAX_CONCURRENT_QUERIES: usize = 64;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The network file
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// Exit with status 1 unless the registry has a leader and every relay of the roster is ready
+    #[arg(long)]
+    check: bool,
+}
+
+#[derive(Serialize)]
+struct Report {
+    name: String,
+    epoch: u64,
+    height: u64,
+    root: String,
+    checkpoint_time: String,
+    lease_end_epoch: u64,
+    /// The name of the registry's leader.
+    leader: Option<String>,
+    member_count: Option<u64>,
+    /// Rates and counts are those of the last whole epoch, summed over the relays that answered.
+    accepted_per_s: f64,
+    deliveries_per_s: f64,
+    rejections: BTreeMap<String, u64>,
+    relays: Vec<RelayReport>,
+}
+
+#[derive(Default, Serialize)]
+struct RelayReport {
+    name: String,
+    id: String,
+    address: String,
+    region: String,
+    /// `active`, `joining` or `leaving`.
+    roster: &'static str,
+    /// `leader`, `running`, `recovering`, `unreachable` or `unknown`, for a replica.
+    replica: Option<String>,
+    /// `ready`, `not_ready` or `unreachable`.
+    state: &'static str,
+    version: Option<String>,
+    height: Option<u64>,
+    accepted_per_s: f64,
+    deliveries_per_s: f64,
+    rejections: BTreeMap<String, u64>,
+}
+
+pub async fn print_status(arguments: &Arguments, output: Output) -> Result<()> {
+    let spinner = start_spinner("Querying the relays");
+    let report = build_report(&Environment::load(&arguments.network)?).await?;
+    drop(spinner);
+    output.print_result(render_report(&report), serde_json::to_value(&report)?)?;
+    let unready_count =
+        report.relays.iter().filter(|relay| relay.roster != "joining" && relay.state != "ready").count();
+    match (arguments.check, &report.leader, unready_count) {
+        (true, None, _) => bail!("the registry has no leader"),
+        (true, _, 1..) => bail!("{unready_count} relay(s) are not ready"),
+        _ => Ok(()),
+    }
+}
+
+async fn build_report(environment: &Environment) -> Result<Report> {
+    let session = Session::connect_any(environment).await.context("no relay of the network file answers")?;
+    let (NetworkView { checkpoint, directory, .. }, epoch) = (session.get_view(), session.get_time().epoch());
+    let registry = fetch_registry_status(&session).await.ok();
+    let mut entries: Vec<_> =
+        directory.relays().filter(|relay| relay.end_epoch.is_none_or(|end| epoch < end)).collect();
+    entries.sort_by_key(|relay| (&relay.region, relay.name.len(), &relay.name));
+    let queries = entries.into_iter().map(async |relay| {
+        let is_replica = directory.replicas().ids().any(|replica| replica == relay.id);
+        let replica = is_replica.then(|| describe_replica(registry.as_ref(), relay.id));
+        RelayReport { replica, ..query_relay(environment, relay, epoch).await }
+    });
+    let relays: Vec<_> = stream::iter(queries).buffered(MAX_CONCURRENT_QUERIES).collect().await;
+
+    let mut rejections = BTreeMap::new();
+    for (code, count) in relays.iter().flat_map(|relay| &relay.rejections) {
+        let total: &mut u64 = rejections.entry(code.clone()).or_default();
+        *total = total.saturating_add(*count);
+    }
+    let leader = registry.as_ref().and_then(|status| directory.get_relay(RelayId(status.leader_id?)));
+    Ok(Report {
+        name: environment.network.file.name.clone(),
+        epoch: epoch.0,
+        height: checkpoint.height,
+        root: HEXLOWER.encode(checkpoint.root.as_bytes()),
+        checkpoint_time: format_time(checkpoint.time).to_string(),
+        lease_end_epoch: checkpoint.lease_end_epoch.0,
+        leader: leader.map(|relay| relay.name.clone()),
+        member_count: registry.map(|status| status.member_count),
+        accepted_per_s: relays.iter().map(|relay| relay.accepted_per_s).sum(),
+        deliveries_per_s: relays.iter().map(|relay| relay.deliveries_per_s).sum(),
+        rejections,
+        relays,
+    })
+}
+
+async fn fetch_registry_status(session: &Session) -> Result<wire::RegistryStatus> {
+    let request = wire::RegistryRequest { body: Some(registry_request::Body::GetStatus(wire::GetStatus {})) };
+    match apply_timeout(QUERY_TIMEOUT, session.call_registry(request)).await??.body {
+        Some(registry_response::Body::Status(status)) => Ok(status),
+        _ => bail!("the registry's answer is not a status"),
+    }
+}
+
+fn describe_replica(registry: Option<&wire::RegistryStatus>, relay_id: RelayId) -> String {
+    let replica = registry.and_then(|status| status.replicas.iter().find(|replica| replica.relay_id == relay_id.0));
+    match replica {
+        Some(_) if registry.is_some_and(|status| status.leader_id == Some(relay_id.0)) => "leader".into(),
+        Some(replica) => replica.phase().as_str_name().trim_start_matches("REPLICA_PHASE_").to_lowercase(),
+        None => "unknown".into(),
+    }
+}
+
+async fn query_relay(environment: &Environment, relay: &Arc<RelayInfo>, epoch: Epoch) -> RelayReport {
+    let RelayInfo { name, address, region, .. } = RelayInfo::clone(relay);
+    let roster = match relay.end_epoch {
+        _ if epoch < relay.first_epoch => "joining",
+        Some(_) => "leaving",
+        None => "active",
+    };
+    let report = RelayReport { name, id: relay.id.to_string(), address, region, roster, ..RelayReport::default() };
+    let query = async { Session::connect(environment, relay.clone()).await?.fetch_statistics().await };
+    let Ok(Ok(statistics)) = apply_timeout(QUERY_TIMEOUT, query).await else {
+        return RelayReport { state: "unreachable", ..report };
+    };
+    RelayReport {
+        state: if statistics.is_ready { "ready" } else { "not_ready" },
+        version: Some(statistics.version.chars().filter(char::is_ascii_graphic).take(32).collect()),
+        height: Some(statistics.chain_height),
+        accepted_per_s: statistics.accepted_messages as f64 / EPOCH_DURATION.as_secs_f64(),
+        deliveries_per_s: statistics.deliveries as f64 / EPOCH_DURATION.as_secs_f64(),
+        rejections: statistics.rejections.iter().map(|entry| (entry.code().name(), entry.count)).collect(),
+        ..report
+    }
+}
+
+fn render_report(report: &Report) -> String {
+    let Report {
+        name, epoch, height, root, checkpoint_time, lease_end_epoch, accepted_per_s, deliveries_per_s, ..
+    } = report;
+    let registry = match (&report.leader, report.member_count) {
+        (Some(leader), Some(member_count)) => format!("{member_count} members, leader {leader}"),
+        (None, Some(member_count)) => format!("{member_count} members, no leader"),
+        (_, None) => "no answer".into(),
+    };
+    let rejections: Vec<_> = report.rejections.iter().map(|(code, count)| format!("{code} {count}")).collect();
+    let rejections = if rejections.is_empty() { "none".into() } else { rejections.join(", ") };
+    format!(
+        "network     {name}, epoch {epoch}\n\
+         registry    {registry}\n\
+         checkpoint  {height} of {checkpoint_time}; the roster is fixed for {} more epochs\n\
+         root        {root}\n\
+         last epoch  {accepted_per_s:.2} accepted/s, {deliveries_per_s:.2} deliveries/s\n\
+         rejections  {rejections}\n\n{}",
+        lease_end_epoch.saturating_sub(epoch + 1),
+        render_relays(&report.relays)
+    )
+}
+
+fn render_relays(relays: &[RelayReport]) -> String {
+    let mut table = Table::new();
+    let header =
+        ["RELAY", "ADDRESS", "REGION", "ROSTER", "STATE", "REPLICA", "VERSION", "HEIGHT", "ACCEPTED/S", "REJECTED"];
+    table.load_preset(presets::NOTHING).set_header(header);
+    for relay in relays {
+        table.add_row([
+            &relay.name,
+            &relay.address,
+            &relay.region,
+            relay.roster,
+            relay.state,
+            relay.replica.as_deref().unwrap_or("-"),
+            relay.version.as_deref().unwrap_or("-"),
+            &relay.height.map_or("-".into(), |height| height.to_string()),
+            &format!("{:.2}", relay.accepted_per_s),
+            &relay.rejections.values().copied().fold(0, u64::saturating_add).to_string(),
+        ]);
+    }
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}

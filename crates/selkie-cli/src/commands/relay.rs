@@ -1,0 +1,130 @@
+//! `selkie relay`: setting up and running one relay.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use selkie_protocol::{Network, RelayInfo, RelayKeys, RelaySection};
+use selkie_relay::{Config, SystemEnvironment, write_key_file};
+use serde_json::json;
+
+use crate::output::Output;
+use crate::shutdown::watch_signals;
+
+pub const NETWORK_FILE: &str = "network.toml";
+const CONFIG_FILE: &str = "relay.toml";
+const KEY_FILE: &str = "relay.key";
+const ENTRY_FILE: &str = "entry.toml";
+const DATA_DIRECTORY: &str = "data";
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Arguments {
+    /// Run the relay that this file configures, until SIGINT or SIGTERM. SELKIE_LOG=debug logs more
+    #[arg(long, value_name = "FILE", required = true)]
+    config: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Create a relay's key, its configuration, and the public entry that the operator admits
+    Init(InitArguments),
+}
+
+#[derive(clap::Args)]
+struct InitArguments {
+    /// Receives relay.key, relay.toml, entry.toml and the relay's data
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+    /// A public label for the relay, without spaces
+    #[arg(long)]
+    name: String,
+    /// Where phones and other relays reach this relay over TCP
+    #[arg(long, value_name = "HOST:PORT")]
+    address: String,
+    /// The operator's label for this part of the world, such as eu-west
+    #[arg(long)]
+    region: String,
+    /// The network file to copy into DIR. Omit it if the network does not exist yet
+    #[arg(long, value_name = "FILE")]
+    network: Option<PathBuf>,
+    /// The socket to bind [default: 0.0.0.0 and the port of --address]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Serves /metrics, /health and /ready without authentication [default: 127.0.0.1:9740]
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
+    /// The most disk space to use [default: 20000]
+    #[arg(long, value_name = "MB")]
+    disk_budget_mb: Option<NonZeroU32>,
+    /// The sending rate above which the relay refuses requests for history [default: 100]
+    #[arg(long, value_name = "MBIT_S")]
+    bandwidth_budget_mbit_s: Option<NonZeroU32>,
+    /// Serve a network whose proving key is a test key, with which its maker can forge proofs
+    #[arg(long)]
+    allow_test_key: bool,
+}
+
+pub async fn run_command(arguments: Arguments, output: Output) -> Result<()> {
+    match arguments.command {
+        Some(Command::Init(arguments)) => create_relay(&arguments, output),
+        None => run_relay(&arguments.config.context("--config is required")?).await,
+    }
+}
+
+async fn run_relay(config_file: &Path) -> Result<()> {
+    selkie_devnet::exit_with_parent();
+    Ok(selkie_relay::run(Config::load(config_file)?, Arc::new(SystemEnvironment), watch_signals()?).await?)
+}
+
+fn create_relay(arguments: &InitArguments, output: Output) -> Result<()> {
+    let keys = RelayKeys::generate(&mut rand::rng());
+    let entry = RelaySection::new(&keys, &arguments.name, &arguments.address, &arguments.region, false);
+    RelayInfo::from_wire(entry.to_wire()?)?;
+    let config = build_config(arguments)?;
+    let network = arguments.network.as_deref().map(Network::load).transpose()?;
+    let has_test_key = network.as_ref().is_some_and(|network| network.file.proof.is_test_key);
+    ensure!(config.allow_test_key || !has_test_key, "the network has a test key: pass --allow-test-key to serve it");
+
+    let [key_file, config_file, entry_file, network_file] =
+        [KEY_FILE, CONFIG_FILE, ENTRY_FILE, NETWORK_FILE].map(|name| arguments.dir.join(name));
+    fs_err::create_dir_all(&arguments.dir)?;
+    // Fails if the directory already holds a relay, before anything in it is overwritten.
+    write_key_file(&key_file, &keys)?;
+    fs_err::write(&config_file, config.to_toml())?;
+    fs_err::write(&entry_file, toml::to_string(&entry)?)?;
+    let next_step = match network {
+        Some(network) => fs_err::write(&network_file, network.to_toml()).map(|()| "Then".into())?,
+        None => format!("Save the network file as {}, then", network_file.display()),
+    };
+    let text = format!(
+        "Created relay {}. Send {} to the network's operator.\n{next_step} run: selkie relay --config {}",
+        keys.relay_id(),
+        entry_file.display(),
+        config_file.display()
+    );
+    let json = json!({ "id": keys.relay_id().to_string(), "entry_file": entry_file, "config_file": config_file });
+    Ok(output.print_result(text, json)?)
+}
+
+fn build_config(arguments: &InitArguments) -> Result<Config> {
+    let port = arguments.address.rsplit(':').next().unwrap_or_default().parse()?;
+    let listen_address = arguments.listen.unwrap_or((Ipv4Addr::UNSPECIFIED, port).into());
+    let defaults = Config::new(NETWORK_FILE, KEY_FILE, DATA_DIRECTORY, listen_address);
+    Ok(Config {
+        metrics_address: arguments.metrics.unwrap_or(defaults.metrics_address),
+        disk_budget_mb: arguments.disk_budget_mb.unwrap_or(defaults.disk_budget_mb),
+        bandwidth_budget_mbit_s: arguments.bandwidth_budget_mbit_s.unwrap_or(defaults.bandwidth_budget_mbit_s),
+        allow_test_key: arguments.allow_test_key,
+        ..defaults
+    })
+}
+
+/// Reads the `entry.toml` that `selkie relay init` has written.
+pub fn read_entry_file(path: &Path) -> Result<RelaySection> {
+    toml::from_str(&fs_err::read_to_string(path)?).with_context(|| format!("{} is not a relay entry", path.display()))
+}

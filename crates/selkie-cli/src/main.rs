@@ -1,0 +1,113 @@
+//! The `selkie` program. Each group of commands is one module of [`commands`].
+
+mod commands;
+mod exit_code;
+mod home;
+mod output;
+mod shutdown;
+mod timeout;
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use tracing_subscriber::EnvFilter;
+
+use crate::commands::{channel, demo, devnet, identity, member, message, network, relay, verify};
+use crate::home::Home;
+use crate::output::Output;
+
+/// Anonymous, rate-limited messaging over a network of volunteer relays.
+#[derive(Parser)]
+#[command(name = "selkie", version, after_help = exit_code::HELP)]
+struct Cli {
+    /// The directory with this member's identity, channels and messages [default: ~/.selkie]
+    #[arg(long, global = true, env = "SELKIE_HOME", value_name = "DIR", help_heading = "Global options")]
+    home: Option<PathBuf>,
+    /// Print each result as one line of JSON
+    #[arg(long, global = true, help_heading = "Global options")]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a temporary network, chat on it with real proofs, and slash a spammer
+    Demo,
+    /// Run a local test network until SIGINT or SIGTERM
+    Devnet(devnet::Arguments),
+    /// Become a member of a network
+    Register(member::RegisterArguments),
+    /// Create, join, list and leave channels
+    #[command(subcommand)]
+    Channel(channel::Command),
+    /// Send a message, and wait until the network has accepted it
+    Send(message::SendArguments),
+    /// Print a channel's unread messages, then new ones as they arrive
+    Listen(message::ListenArguments),
+    /// Show the membership, the quota and the message counts
+    Status,
+    /// Give up the membership, or show how far the withdrawal has come
+    Withdraw(member::WithdrawArguments),
+    /// Spend a withdrawn stake on a new identity, after the unbonding period
+    Refund,
+    /// Move an identity and its channels to another home
+    #[command(subcommand)]
+    Identity(identity::Command),
+    /// Run a relay, or set one up
+    Relay(relay::Arguments),
+    /// Create and inspect a network
+    #[command(subcommand)]
+    Network(network::Command),
+    /// Check a snarkjs proof with the verifier that relays use
+    Verify(verify::Arguments),
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    start_logging(if matches!(cli.command, Command::Relay(_)) { "warn,selkie=info" } else { "warn" });
+    match run_to_completion(cli) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => exit_code::report_error(&error),
+    }
+}
+
+/// `SELKIE_LOG` overrides `default_filter`.
+fn start_logging(default_filter: &str) {
+    let filter = EnvFilter::try_from_env("SELKIE_LOG").unwrap_or_else(|_| default_filter.into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .init();
+}
+
+fn run_to_completion(cli: Cli) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(run_command(cli));
+    // A proof that is being prepared in the background is of no use any more.
+    runtime.shutdown_background();
+    result
+}
+
+async fn run_command(cli: Cli) -> Result<()> {
+    let (home, output) = (&Home::new(cli.home), Output { is_json: cli.json });
+    match cli.command {
+        Command::Demo => demo::run_demo().await,
+        Command::Devnet(arguments) => devnet::run_devnet(arguments).await,
+        Command::Register(arguments) => member::register_member(arguments, home, output).await,
+        Command::Channel(command) => channel::run_command(command, home, output),
+        Command::Send(arguments) => message::send_message(arguments, home, output).await,
+        Command::Listen(arguments) => message::print_messages(arguments, home, output).await,
+        Command::Status => member::print_status(home, output).await,
+        Command::Withdraw(arguments) => member::withdraw_member(arguments, home, output).await,
+        Command::Refund => member::claim_refund(home, output).await,
+        Command::Identity(command) => identity::run_command(command, home, output),
+        Command::Relay(arguments) => relay::run_command(arguments, output).await,
+        Command::Network(command) => network::run_command(command, output).await,
+        Command::Verify(arguments) => verify::run_command(&arguments, output),
+    }
+}

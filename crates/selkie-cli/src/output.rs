@@ -1,0 +1,62 @@
+//! Results on standard output, as text or JSON, and progress on standard error.
+
+use std::borrow::Cow;
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::time::{Duration, SystemTime};
+
+use indicatif::{ProgressBar, ProgressFinish};
+use selkie_protocol::Timestamp;
+
+const SPINNER_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How a command prints its result.
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub is_json: bool,
+}
+
+impl Output {
+    /// Prints `json` on one line if `--json` was given, and `text` otherwise.
+    pub fn print_result(self, text: impl Display, json: serde_json::Value) -> io::Result<()> {
+        let mut stdout = io::stdout().lock();
+        if self.is_json { writeln!(stdout, "{json}") } else { writeln!(stdout, "{text}") }
+    }
+}
+
+/// Shows a spinner with `message` until the returned value is dropped, if standard error is a terminal.
+pub fn start_spinner(message: impl Into<Cow<'static, str>>) -> ProgressBar {
+    let spinner = ProgressBar::new_spinner().with_message(message).with_finish(ProgressFinish::AndClear);
+    spinner.enable_steady_tick(SPINNER_INTERVAL);
+    spinner
+}
+
+/// Formats `time` as RFC 3339 in UTC.
+pub fn format_time(time: Timestamp) -> impl Display {
+    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + time.duration_since(Timestamp(0)))
+}
+
+/// Escapes the characters of untrusted `text` that would move a terminal's cursor or reorder a line.
+pub fn escape_controls(text: &str) -> String {
+    let is_bidi_control = |character| matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        if character.is_control() || is_bidi_control(character) {
+            escaped.extend(character.escape_default());
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn control_characters_are_escaped_and_other_text_is_unchanged() {
+        assert_eq!(escape_controls("a\x1b[2J\r\nb\u{9b}\u{202e}"), r"a\u{1b}[2J\r\nb\u{9b}\u{202e}");
+        assert_eq!(escape_controls("héllo \"世界\" \\ 🦭"), "héllo \"世界\" \\ 🦭");
+    }
+}

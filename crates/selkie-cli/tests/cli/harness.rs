@@ -1,0 +1,152 @@
+//! Runs `selkie` commands, and a `selkie devnet` in a temporary directory.
+
+use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
+use std::process::{Output, Stdio};
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
+use tokio::process::{Child, ChildStdout, Command};
+use tokio::sync::{Mutex, MutexGuard};
+
+/// Only ends a test that hangs. It exceeds two epochs, for which a command may have to wait.
+const HANG_TIMEOUT: Duration = Duration::from_secs(180);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Lets one test at a time run a network, so that a small machine is not overloaded.
+pub async fn reserve_machine() -> MutexGuard<'static, ()> {
+    static MACHINE: Mutex<()> = Mutex::const_new(());
+    MACHINE.lock().await
+}
+
+pub async fn finish<T>(future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(HANG_TIMEOUT, future).await.expect("the test hangs")
+}
+
+/// Repeats `poll` until it returns a value.
+pub async fn poll_until<T>(mut poll: impl AsyncFnMut() -> Option<T>) -> T {
+    finish(async {
+        loop {
+            match poll().await {
+                Some(value) => return value,
+                None => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        }
+    })
+    .await
+}
+
+/// A `selkie` process. Dropping it kills the process.
+pub struct Process {
+    child: Child,
+    lines: Lines<BufReader<ChildStdout>>,
+}
+
+impl Process {
+    pub async fn read_line(&mut self) -> String {
+        finish(self.lines.next_line()).await.unwrap().expect("the process has closed its output")
+    }
+
+    pub async fn read_json(&mut self) -> Value {
+        serde_json::from_str(&self.read_line().await).unwrap()
+    }
+
+    /// Sends `signal`, and expects exit status 0.
+    pub async fn stop(mut self, signal: Signal) {
+        kill_process(Pid::from_raw(self.child.id().unwrap() as i32).unwrap(), signal).unwrap();
+        assert!(finish(self.child.wait()).await.unwrap().success());
+    }
+}
+
+/// The working directory of the commands of one test.
+pub struct Workspace(TempDir);
+
+impl Workspace {
+    pub fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    pub fn join(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn build_command(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_selkie"));
+        command.args(arguments).current_dir(self.0.path()).env("HOME", self.0.path()).env_remove("SELKIE_HOME");
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
+        command
+    }
+
+    /// Starts `selkie` with the words of `line`.
+    pub fn spawn(&self, line: &str) -> Process {
+        let mut child = self.build_command(line.split(' ')).spawn().unwrap();
+        Process { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
+    }
+
+    pub async fn run_with_input(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>, input: &[u8]) -> Output {
+        let mut child = self.build_command(arguments).stderr(Stdio::piped()).spawn().unwrap();
+        child.stdin.take().unwrap().write_all(input).await.unwrap();
+        finish(child.wait_with_output()).await.unwrap()
+    }
+
+    /// Runs `selkie` with the words of `line`, expects success, and returns standard output without the last newline.
+    pub async fn run(&self, line: &str) -> String {
+        get_stdout(&self.run_with_input(line.split(' '), b"").await)
+    }
+
+    pub async fn run_json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.run(&format!("--json {line}")).await).unwrap()
+    }
+
+    /// Expects the command to exit with `expected_status` and an error that contains `expected_text`.
+    pub async fn expect_failure(&self, line: &str, expected_status: i32, expected_text: &str) {
+        assert_failure(&self.run_with_input(line.split(' '), b"").await, expected_status, expected_text);
+    }
+
+    /// Starts or resumes the network in `net`.
+    pub async fn start_devnet(&self) -> Process {
+        let mut devnet = self.spawn("devnet --dir net");
+        assert_eq!(devnet.read_line().await, "ready");
+        devnet
+    }
+
+    /// Registers the homes `names` in the network in `net`.
+    pub async fn register_members(&self, names: &[&str]) {
+        let register = async |name| self.run(&format!("--home {name} register --network net/network.toml")).await;
+        futures_util::future::join_all(names.iter().map(register)).await;
+    }
+
+    /// Creates the channel `chat` in the first home, joins it in the others, and returns the invite code.
+    pub async fn share_channel(&self, names: &[&str]) -> String {
+        let invite = self.run(&format!("--home {} channel create chat", names[0])).await;
+        for name in &names[1..] {
+            self.run(&format!("--home {name} channel join chat {invite}")).await;
+        }
+        invite
+    }
+
+    /// Sends SIGKILL to the devnet's relay `name`.
+    pub fn kill_relay(&self, name: &str) {
+        let pid = std::fs::read_to_string(self.join(format!("net/{name}/pid"))).unwrap();
+        kill_process(Pid::from_raw(pid.trim().parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+    }
+}
+
+#[track_caller]
+pub fn get_stdout(output: &Output) -> String {
+    assert!(output.status.success(), "{}: {}", output.status, String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout.clone()).unwrap().trim_end_matches('\n').into()
+}
+
+#[track_caller]
+pub fn assert_failure(output: &Output, expected_status: i32, expected_text: &str) {
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(expected_status) && error.contains(expected_text),
+        "{}: {error}",
+        output.status
+    );
+}
