@@ -1,5 +1,6 @@
 //! A network with a known issuer key, and members that can sign requests for it.
 
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, registry_request::Body};
 use selkie_protocol::{Epoch, Evidence, Network, RelayKeys, RelaySection};
 use selkie_rln::{Commitment, IdentitySecret, Share, Signal};
+use selkie_storage::{Disk, MemoryDisk};
 use selkie_voucher::{IssuerSecretKey, OwnerKey, Statement};
 
 /// The epoch in which tests start.
@@ -99,4 +101,26 @@ impl TestMember {
 /// Wraps a request body.
 pub fn make_request(body: Body) -> wire::RegistryRequest {
     wire::RegistryRequest { body: Some(body) }
+}
+
+/// Returns a disk with the files of a directory under `fixtures/`.
+pub fn load_disk(fixture: &str) -> MemoryDisk {
+    let disk = MemoryDisk::new();
+    for entry in std::fs::read_dir(get_fixture_directory(fixture)).unwrap().map(Result::unwrap) {
+        disk.write_at(entry.file_name().to_str().unwrap(), 0, &std::fs::read(entry.path()).unwrap()).unwrap();
+    }
+    disk
+}
+
+/// Creates the directory that [`load_disk`] reads. It never overwrites one.
+pub fn save_disk(fixture: &str, disk: &MemoryDisk) {
+    let directory = get_fixture_directory(fixture);
+    std::fs::create_dir(&directory).unwrap();
+    for (name, length) in disk.list_files().unwrap() {
+        std::fs::write(directory.join(&name), disk.read_at(&name, 0, length as usize).unwrap()).unwrap();
+    }
+}
+
+fn get_fixture_directory(fixture: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures").join(fixture)
 }

@@ -25,6 +25,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub use invitation::InvitationKey;
 use ledger::Ledger;
+pub use reqwest::Url;
 
 use crate::refund::verify_refund_certificate;
 use crate::run_blocking;
@@ -44,7 +45,7 @@ pub enum Policy {
     ///
     /// The issuer posts `{"credential": "..."}` to `url`. A 2xx status accepts it and a 4xx status refuses it. The
     /// issuer itself keeps credentials single-use, and may ask about one again after a crash.
-    Hook { url: reqwest::Url },
+    Hook { url: Url },
 }
 
 /// Why the issuer cannot start.
@@ -74,7 +75,7 @@ pub struct Issuer {
 enum Check {
     Open,
     Invitations,
-    Hook { url: reqwest::Url, client: reqwest::Client },
+    Hook { url: Url, client: reqwest::Client },
 }
 
 #[derive(Serialize)]
@@ -194,7 +195,7 @@ async fn issue_refund(
     run_blocking(move || issuer.sign_message(Some(issuer.verify_refund(&request)?), &request.blinded_message)).await
 }
 
-async fn call_hook(client: &reqwest::Client, url: &reqwest::Url, credential: &str) -> Result<(), Failure> {
+async fn call_hook(client: &reqwest::Client, url: &Url, credential: &str) -> Result<(), Failure> {
     let response = client.post(url.clone()).json(&HookRequest { credential }).send().await;
     match response.map(|response| response.status()).map_err(reqwest::Error::without_url) {
         Ok(status) if status.is_success() => Ok(()),

@@ -11,7 +11,7 @@ use tokio::net::TcpListener;
 
 use super::{InvitationKey, Issuer, OpenError, Policy};
 use crate::refund::hash_refund;
-use crate::testing::{ISSUER_KEY, make_network};
+use crate::testing::{ISSUER_KEY, load_disk, make_network, save_disk};
 
 async fn bind_loopback() -> (TcpListener, String) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -119,4 +119,25 @@ async fn refund_needs_a_majority_and_the_owner_key_and_is_paid_once() {
             client.request_refund(&make_key(signer_seed), &make_certificate(signer_count), &make_key(new_seed)).await;
         assert_eq!(get_status(result), status);
     }
+}
+
+const FIXTURE: &str = "issuer-v1";
+/// Made by version 1, and spent on `make_key(1)` in the fixture.
+const FIXTURE_CODE: &str = "24DL-QBM5-BUA6-A4AN-D45K-UL3U-DQZQ-POVK";
+
+#[tokio::test]
+#[ignore = "writes the fixture; run it once for each new format version, under a new FIXTURE"]
+async fn write_fixture() {
+    let disk = Arc::new(MemoryDisk::new());
+    let client = start_issuer(Policy::Invitations, &disk).await;
+    assert_eq!(get_status(client.request_voucher(&make_key(1), Some(FIXTURE_CODE)).await), 200);
+    save_disk(FIXTURE, &disk);
+}
+
+/// This also fails if an upgrade changes the blinding, which would cost members the vouchers that they are retrying.
+#[tokio::test]
+async fn version_1_code_stays_spent_on_the_same_owner_key() {
+    let client = start_issuer(Policy::Invitations, &Arc::new(load_disk(FIXTURE))).await;
+    assert_eq!(get_status(client.request_voucher(&make_key(2), Some(FIXTURE_CODE)).await), 409);
+    assert_eq!(get_status(client.request_voucher(&make_key(1), Some(FIXTURE_CODE)).await), 200);
 }

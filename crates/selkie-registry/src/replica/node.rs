@@ -33,7 +33,7 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// A restart replays at most this many entries: 200 s of peak churn.
 const ENTRIES_PER_SNAPSHOT: u64 = 10_000;
-const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const MIN_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(5);
 /// Requests whose signatures are being checked at one time.
 const MAX_CONCURRENT_VERIFICATIONS: usize = 2;
 
@@ -274,27 +274,24 @@ impl Node {
     }
 
     async fn save_snapshots(&self, raft: &Raft) -> Infallible {
+        let mut states = self.machine.applied.subscribe();
         loop {
-            let Some(Applied { registry, meta }) = self.clone_state_if_snapshot_due() else {
-                sleep(SNAPSHOT_CHECK_INTERVAL).await;
-                continue;
-            };
+            let due = states.wait_for(|applied| self.is_snapshot_due(applied)).await.map(|applied| applied.clone());
+            let Applied { registry, meta } = due.expect("the node holds the sender");
             match self.machine.snapshots.save_snapshot(registry, meta).await {
                 Ok(()) => drop(raft.trigger().snapshot().await),
                 Err(error) => tracing::error!(%error, "cannot save a registry snapshot"),
             }
-            sleep(SNAPSHOT_CHECK_INTERVAL).await;
+            sleep(MIN_SNAPSHOT_INTERVAL).await;
         }
     }
 
-    fn clone_state_if_snapshot_due(&self) -> Option<Applied> {
-        let applied = self.machine.applied.borrow();
+    fn is_snapshot_due(&self, applied: &Applied) -> bool {
         let snapshot_end = self.machine.snapshots.get_current_end();
-        let mut replay_cost = applied.meta.last_log_id.next_index().saturating_sub(snapshot_end.next_index());
-        if snapshot_end.is_none() && replay_cost > 0 {
-            // A restart would also hash the bulk-loaded members again.
-            replay_cost = replay_cost.max(applied.registry.get_member_count());
-        }
-        (replay_cost >= ENTRIES_PER_SNAPSHOT).then(|| applied.clone())
+        let entry_count = applied.meta.last_log_id.next_index().saturating_sub(snapshot_end.next_index());
+        // Without any snapshot, a restart would also hash the bulk-loaded members again.
+        let is_bulk_load_unsaved =
+            snapshot_end.is_none() && applied.registry.get_member_count() >= ENTRIES_PER_SNAPSHOT;
+        entry_count >= ENTRIES_PER_SNAPSHOT || entry_count > 0 && is_bulk_load_unsaved
     }
 }

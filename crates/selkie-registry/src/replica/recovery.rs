@@ -146,7 +146,9 @@ impl Node {
         log.vote = [own_report.vote, entry_vote].into_iter().fold(round.find_highest_vote(), select_higher_vote);
         let snapshot = self.machine.snapshots.get_current().unwrap_or_default();
         let height = snapshot.height + log.count_cuts_after(snapshot.meta.last_log_id);
-        self.log.rewrite_log(|stored| *stored = log).await?;
+        if source.is_some() || log.vote != own_report.vote {
+            self.log.rewrite_log(|stored| *stored = log).await?;
+        }
         if height < published_height {
             let detail = format!("the best log ends at height {height}, but relays hold height {published_height}");
             return Err(io::Error::other(detail));

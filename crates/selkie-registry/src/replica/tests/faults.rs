@@ -14,7 +14,7 @@ use crate::testing::TestMember;
 const SETTLE_TIME: Duration = Duration::from_secs(15);
 
 /// Saves a snapshot on each of the replicas, and purges the log that it covers.
-async fn compact_logs(cluster: &Cluster, indices: &[usize]) {
+pub async fn compact_logs(cluster: &Cluster, indices: &[usize]) {
     for &index in indices {
         let node = cluster.get_replica(index).unwrap().node.get().unwrap().clone();
         let (applied, raft) = (node.machine.applied.borrow().clone(), node.get_raft().unwrap());

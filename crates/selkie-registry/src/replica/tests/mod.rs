@@ -2,5 +2,6 @@
 
 mod cluster;
 mod faults;
+mod formats;
 mod membership;
 mod operator;
