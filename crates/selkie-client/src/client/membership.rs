@@ -60,6 +60,11 @@ impl Client {
         self.read_store(Store::load_registered_member).map(|member| (member.identity, member.leaf_index))
     }
 
+    /// Returns the height of a checkpoint whose tree holds the member, if this phone has seen one.
+    pub fn get_included_height(&self) -> Result<Option<u64>> {
+        self.read_store(Store::load_registered_member).map(|member| member.included_height)
+    }
+
     /// Returns the identity and the channels as a secret code for [`Self::import_identity`].
     ///
     /// Stop using this phone once another has imported the code: two that send in one epoch get the member slashed.

@@ -50,6 +50,7 @@ fn check_completeness(context: &Context, accepted: &[(&SentMessage, u32)], verdi
             check.judge_case(is_delivered, || format!("member {member} never got {key}, sent at {scheduled_ms} ms"));
         }
     }
+    verdict.undelivered = check.violated;
     verdict.checks.push(check);
 }
 

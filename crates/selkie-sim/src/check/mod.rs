@@ -91,6 +91,8 @@ impl Check {
 #[derive(Clone, Debug, Default)]
 pub struct Verdict {
     pub checks: Vec<Check>,
+    /// The missing deliveries of all accepted messages.
+    pub undelivered: u64,
     /// Of honest messages.
     pub missing_deliveries: u64,
     /// Of honest messages.

@@ -22,7 +22,8 @@ struct Partition {
 
 /// The faults of a history, as intervals.
 pub(super) struct Outages {
-    replicas: Range<RelayIndex>,
+    /// The replica sets, each with the time from which it holds, in order.
+    replica_sets: Vec<(TimeMs, Vec<RelayIndex>)>,
     /// Every relay's faults other than partitions.
     faults: BTreeMap<RelayIndex, Vec<(FaultAction, Interval)>>,
     partitions: BTreeMap<u32, Partition>,
@@ -62,8 +63,10 @@ impl Outages {
         let intervals = faults.values().flatten().map(|(_, interval)| interval);
         let intervals = intervals.chain(partitions.values().map(|partition| &partition.interval));
         let boundaries = intervals.flat_map(|interval| [interval.start, interval.end]);
-        let boundaries = BTreeSet::from_iter(boundaries.chain([TimeMs::MIN, TimeMs::MAX])).into_iter().collect();
-        Self { replicas: 0..topology.replica_count, faults, partitions, boundaries }
+        let replica_sets = collect_replica_sets(topology, history);
+        let boundaries = boundaries.chain(replica_sets.iter().map(|(time_ms, _)| *time_ms));
+        let boundaries = BTreeSet::from_iter(boundaries.chain([TimeMs::MAX])).into_iter().collect();
+        Self { replica_sets, faults, partitions, boundaries }
     }
 
     pub fn list_relays(&self) -> impl ExactSizeIterator<Item = RelayIndex> {
@@ -97,14 +100,28 @@ impl Outages {
     /// Returns whether `node` reaches a majority of replicas that can commit.
     pub fn reaches_registry(&self, node: Node, time_ms: TimeMs) -> bool {
         let is_down = |action| !matches!(action, FaultAction::ClockSkew | FaultAction::Lie);
-        let replicas = self.replicas.clone().filter(|replica| !self.has_fault(*replica, time_ms, is_down));
-        replicas.filter(|replica| self.are_connected(node, *replica, time_ms)).count() > self.replicas.len() / 2
+        let (_, members) = self.replica_sets.iter().rfind(|set| set.0 <= time_ms).expect("the first set has no start");
+        let replicas = members.iter().copied().filter(|replica| !self.has_fault(*replica, time_ms, is_down));
+        replicas.filter(|replica| self.are_connected(node, *replica, time_ms)).count() > members.len() / 2
     }
 
     /// Returns the intervals, in order, in which `predicate` holds. It may depend on the time only through faults.
     pub fn collect_intervals(&self, predicate: impl Fn(TimeMs) -> bool) -> Vec<Interval> {
         self.boundaries.windows(2).filter(|pair| predicate(pair[0])).map(|pair| pair[0]..pair[1]).collect()
     }
+}
+
+fn collect_replica_sets(topology: &Topology, history: &History) -> Vec<(TimeMs, Vec<RelayIndex>)> {
+    let replacements = history.events.iter().filter_map(|event| match *event {
+        Event::ReplicaReplaced { old_relay, new_relay, time_ms } => Some((time_ms, old_relay, new_relay)),
+        _ => None,
+    });
+    let mut sets = vec![(TimeMs::MIN, Vec::from_iter(0..topology.replica_count))];
+    for (time_ms, old_relay, new_relay) in BTreeSet::from_iter(replacements) {
+        let members = sets[sets.len() - 1].1.iter().map(|relay| if *relay == old_relay { new_relay } else { *relay });
+        sets.push((time_ms, members.collect()));
+    }
+    sets
 }
 
 /// Something that must happen within `limit_ms` of `start_ms`. An outage restarts the clock at its end.

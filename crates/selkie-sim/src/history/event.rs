@@ -48,6 +48,8 @@ pub enum Event {
     RelayUsage(RelayUsage),
     /// The result of a check that ran outside the history checker, such as the privacy audit.
     ExternalCheck { promise: String, name: String, judged_count: u64, violations: Vec<String> },
+    /// The operator moved a registry replica to another relay.
+    ReplicaReplaced { old_relay: RelayIndex, new_relay: RelayIndex, time_ms: TimeMs },
 }
 
 /// What an attack did. Floods count here instead of recording each message.

@@ -1,10 +1,12 @@
 //! The record of a run: what clients sent and saw, which faults were injected, and what is on disk at the end.
 
 mod event;
+mod file;
 mod recorder;
 
 pub use event::{AttackTotals, Event, GeneratorTotals, RelayUsage};
-pub use recorder::{Recorder, SendHandle};
+pub use file::{HistoryFile, HistoryHeader, Prediction};
+pub use recorder::{Counts, Recorder, SendHandle};
 use serde::{Deserialize, Serialize};
 
 /// Milliseconds since the start of the measured time. Negative during setup.
@@ -121,6 +123,13 @@ pub enum Outcome {
     },
 }
 
+impl Outcome {
+    /// Returns an acceptance, or a rejection if there is a `reason`.
+    pub fn new(time_ms: TimeMs, reason: Option<String>) -> Self {
+        reason.map_or(Self::Accepted { time_ms }, |reason| Self::Rejected { time_ms, reason: reason.into() })
+    }
+}
+
 impl SentMessage {
     /// Returns whether the sender was told that the message is stored.
     pub fn is_accepted(&self) -> bool {
@@ -147,12 +156,13 @@ pub struct DiskContents {
 
 impl History {
     /// Adds another machine's observations. The result ends when the first of the two stopped observing.
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge(mut self, other: Self) -> Self {
         self.end_ms = self.end_ms.min(other.end_ms);
         self.sends.extend(other.sends);
         self.deliveries.extend(other.deliveries);
         self.disks.extend(other.disks);
         self.events.extend(other.events);
+        self
     }
 
     /// Orders sends, deliveries and disk contents by key, as the lookups below need.

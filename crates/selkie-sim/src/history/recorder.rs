@@ -2,7 +2,7 @@
 
 use std::sync::{Mutex, MutexGuard};
 
-use super::{Delivery, Event, History, Outcome, SentMessage, TimeMs};
+use super::{Delivery, Event, History, Origin, Outcome, SentMessage, TimeMs};
 
 /// Collects a [`History`] during a run.
 #[derive(Debug, Default)]
@@ -11,6 +11,15 @@ pub struct Recorder(Mutex<History>);
 /// Refers to a recorded send whose outcome is still to come.
 #[derive(Clone, Copy, Debug)]
 pub struct SendHandle(usize);
+
+/// The progress of the honest messages, and all deliveries.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
+    pub offered: usize,
+    pub accepted: usize,
+    pub pending: usize,
+    pub deliveries: usize,
+}
 
 impl Recorder {
     /// Records `send`. Call this before the message leaves, so that no delivery precedes its send.
@@ -33,6 +42,18 @@ impl Recorder {
     /// Records `event`.
     pub fn record_event(&self, event: Event) {
         self.lock_history().events.push(event);
+    }
+
+    /// Counts what has been recorded.
+    pub fn get_counts(&self) -> Counts {
+        let history = self.lock_history();
+        let mut counts = Counts { deliveries: history.deliveries.len(), ..Counts::default() };
+        for send in history.sends.iter().filter(|send| send.origin == Origin::Honest) {
+            counts.offered += 1;
+            counts.accepted += usize::from(send.is_accepted());
+            counts.pending += usize::from(send.outcome == Outcome::Unresolved);
+        }
+        counts
     }
 
     /// Returns a copy of the history so far, ending at `end_ms`.

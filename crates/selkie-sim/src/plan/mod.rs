@@ -15,9 +15,12 @@ pub use members::{Absence, Members};
 pub use random::{derive_rng, draw_arrivals};
 pub use schedule::PlannedMessage;
 
-use crate::history::{RelayIndex, TimeMs, Topology, convert_seconds};
+use crate::history::{MemberIndex, RelayIndex, TimeMs, Topology, convert_seconds};
 use crate::workload::Workload;
 use crate::world::{self, RegionIndex};
+
+/// A phone that is offline when the measured time ends returns within this time.
+const MAX_LATE_RETURN_MS: TimeMs = 30_000;
 
 /// A workload with every random choice made.
 #[derive(Debug)]
@@ -51,6 +54,27 @@ impl Plan {
     /// Returns the length of the measured time.
     pub fn get_duration_ms(&self) -> TimeMs {
         convert_seconds(self.workload.duration_s)
+    }
+
+    /// Returns when the phone of `absence` comes back.
+    pub fn get_return_ms(&self, absence: &Absence) -> TimeMs {
+        absence.end_ms.min(self.get_duration_ms() + MAX_LATE_RETURN_MS)
+    }
+
+    /// Returns one of the first relays nearest to a member's phone, always the same.
+    pub fn find_home_relay(&self, member: MemberIndex) -> RelayIndex {
+        let round_trips = &world::get_regions()[self.members.get_region(member)].round_trips;
+        let regions = &self.relay_regions[..self.topology.relay_count as usize];
+        let nearest = regions.iter().min_by_key(|region| round_trips[**region]);
+        let relays: Vec<_> = (0..).zip(regions).filter(|(_, region)| Some(*region) == nearest).collect();
+        relays[member as usize % relays.len()].0
+    }
+
+    /// Returns the first relays, and those that join before `time_s`.
+    pub fn list_relays_at(&self, time_s: f64) -> Vec<RelayIndex> {
+        let earlier_faults = self.workload.faults.iter().enumerate().filter(|(_, fault)| fault.at_s < time_s);
+        let joined = earlier_faults.flat_map(|(index, _)| self.get_joining_relays(index));
+        (0..self.topology.relay_count).chain(joined).collect()
     }
 
     /// Returns the relays that the fault at `fault_index` adds; none unless it is a `join`.

@@ -1,0 +1,50 @@
+//! `selkie-sim merge`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use selkie_sim::history::{History, HistoryFile, HistoryHeader, Prediction};
+use selkie_sim::plan::Plan;
+use selkie_sim::testbed::Shard;
+use selkie_sim::workload::Workload;
+
+use super::ReportArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The history file of each machine, in any order
+    #[arg(required = true, value_name = "FILE")]
+    histories: Vec<PathBuf>,
+    #[command(flatten)]
+    output: ReportArguments,
+}
+
+pub fn merge_histories(Arguments { histories, output }: Arguments) -> Result<ExitCode> {
+    output.check_paths()?;
+    let (plan, history) = load_histories(&histories)?;
+    output.report_history(&plan, history)
+}
+
+/// Reads the history files of one run, which must be complete.
+pub fn load_histories(paths: &[PathBuf]) -> Result<(Plan, History)> {
+    let files: Vec<_> = paths.par_iter().map(|path| HistoryFile::load(path)).collect::<Result<_>>()?;
+    let header = files.first().context("no history file was given")?.header.clone();
+    let mut counts = vec![0; header.shard.get_machine_count() as usize];
+    for (file, path) in files.iter().zip(paths) {
+        let machine = file.header.shard.machine;
+        let expected = HistoryHeader { shard: Shard { machine, ..header.shard.clone() }, ..header.clone() };
+        ensure!(file.header == expected, "{} and {} are from different runs", paths[0].display(), path.display());
+        counts[machine as usize] += 1;
+    }
+    let wrong: Vec<_> = (0..counts.len()).filter(|machine| counts[*machine] != 1).collect();
+    ensure!(wrong.is_empty(), "the machines {wrong:?} have no history file, or more than one");
+
+    let plan = Plan::new(Workload::parse(&header.workload)?);
+    let prediction =
+        Prediction { schedule: &plan.build_schedule(header.start_unix_ms), subscribers: &plan.topology.subscribers };
+    let histories: Vec<_> = files.into_par_iter().map(|file| file.unpack(&prediction)).collect::<Result<_>>()?;
+    let history = histories.into_iter().reduce(History::merge).expect("there is a file");
+    Ok((plan, history))
+}

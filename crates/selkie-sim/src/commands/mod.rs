@@ -1,0 +1,37 @@
+//! The subcommands, and the output that they share.
+
+pub mod merge;
+pub mod run;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use selkie_sim::history::History;
+use selkie_sim::plan::Plan;
+use selkie_sim::report::Report;
+
+/// Where the result goes, besides the summary on standard output.
+#[derive(clap::Args)]
+pub struct ReportArguments {
+    /// Write the JSON report to this file
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+}
+
+impl ReportArguments {
+    /// Fails now, and not after the run, if the report cannot be written.
+    fn check_paths(&self) -> Result<()> {
+        Ok(self.report.iter().try_for_each(|path| fs_err::write(path, ""))?)
+    }
+
+    /// Checks `history`, and writes the report.
+    fn report_history(&self, plan: &Plan, mut history: History) -> Result<ExitCode> {
+        let report = Report::new(&plan.workload, &plan.topology, &mut history);
+        if let Some(path) = &self.report {
+            fs_err::write(path, serde_json::to_string_pretty(&report)? + "\n")?;
+        }
+        print!("{report}");
+        Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}

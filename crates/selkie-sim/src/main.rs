@@ -1,0 +1,51 @@
+//! The `selkie-sim` program.
+
+mod commands;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+/// Drives a Selkie test network with load, attacks and faults, and checks every promise.
+///
+/// The exit status is 0 if every promise was kept, 1 if one was violated, and 2 if the run could not be made.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Start a network, drive it as a workload file says, and check the recorded history
+    Run(commands::run::Arguments),
+    /// Merge and check the histories of a run that was split over machines
+    Merge(commands::merge::Arguments),
+    /// One relay of a run
+    #[command(hide = true)]
+    Relay {
+        #[arg(long)]
+        config: PathBuf,
+        #[arg(long)]
+        conditions: String,
+    },
+}
+
+fn main() -> ExitCode {
+    execute_command(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}
+
+fn execute_command(command: Command) -> Result<ExitCode> {
+    let default_level = if matches!(command, Command::Relay { .. }) { LevelFilter::INFO } else { LevelFilter::WARN };
+    let filter = EnvFilter::builder().with_default_directive(default_level.into()).from_env_lossy();
+    tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false).with_writer(std::io::stderr).init();
+    match command {
+        Command::Run(arguments) => commands::run::run_workload(arguments),
+        Command::Merge(arguments) => commands::merge::merge_histories(arguments),
+        Command::Relay { config, conditions } => {
+            selkie_sim::relay::run_relay(&config, &conditions).map(|()| ExitCode::SUCCESS)
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Honest members, on the real client library: subscribers and their traffic, new members, and withdrawing ones.
+
+mod joiner;
+mod raw;
+mod subscribers;
+mod traffic;
+mod withdrawer;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+pub use raw::{RawMember, RawMessage, describe_error};
+use selkie_client::{Client, Error, SendState};
+pub use subscribers::Subscribers;
+
+use crate::history::{ChannelIndex, MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs};
+use crate::payload::encode_payload;
+use crate::run::Run;
+
+/// How long a simulated app waits before it repeats a call that failed.
+pub const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// Starts everything that this machine's honest phones do.
+pub fn start_phones(run: &Arc<Run>) {
+    let (members, shard) = (&run.get_plan().members, &run.testbed.shard);
+    subscribers::start_subscribers(run);
+    run.spawn_task(traffic::send_schedule(run.clone()));
+    for &(member, time_ms) in members.joins.iter().filter(|(member, _)| shard.has_phone(*member)) {
+        run.spawn_task(joiner::join_network(run.clone(), member, time_ms));
+    }
+    for &(member, time_ms) in members.withdrawals.iter().filter(|(member, _)| shard.has_phone(*member)) {
+        run.spawn_task(withdrawer::withdraw_and_keep_sending(run.clone(), member, time_ms));
+    }
+}
+
+/// Repeats `attempt` until it succeeds.
+pub async fn retry_until_success<T, E, F: Future<Output = Result<T, E>>>(mut attempt: impl FnMut() -> F) -> T {
+    loop {
+        if let Ok(value) = attempt().await {
+            return value;
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+/// A message for the client library to send.
+struct HonestMessage {
+    key: MessageKey,
+    member: MemberIndex,
+    channel: ChannelIndex,
+    size: u32,
+    scheduled_ms: TimeMs,
+}
+
+impl HonestMessage {
+    /// Hands the message to `client`, and records it and its outcome.
+    async fn send(self, run: &Run, client: &Client) -> Result<()> {
+        let Self { key, member, channel, size, scheduled_ms } = self;
+        let send =
+            SentMessage { key, member, channel, origin: Origin::Honest, scheduled_ms, outcome: Outcome::Unresolved };
+        let handle = run.recorder.record_send(send);
+        let reason = match client.send_to(&run.testbed.keys.derive_invite(channel), &encode_payload(key, size as usize))
+        {
+            Ok(id) => match client.wait_until_settled(id).await? {
+                SendState::Rejected { code, .. } => Some(code.name()),
+                _ => None,
+            },
+            Err(Error::Membership(membership)) => Some(membership.name().into()),
+            Err(Error::LimitReached { .. }) => Some("outbox_full".into()),
+            Err(error) => return Err(error.into()),
+        };
+        run.recorder.resolve_send(handle, Outcome::new(run.clock.get_time_ms(), reason));
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! The phones that are online: they receive all the time, and go offline now and then.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use selkie_client::Client;
+
+use crate::history::{ChannelIndex, Delivery, Event, MemberIndex, RelayIndex};
+use crate::payload::decode_payload;
+use crate::plan::Absence;
+use crate::run::Run;
+use crate::testbed::{PhoneDialer, Testbed};
+
+/// During setup, this many phones of a machine connect at a time.
+const CONNECT_CONCURRENCY: usize = 256;
+
+/// One subscriber's phone.
+pub(super) struct Phone {
+    pub client: Client,
+    dialer: Arc<PhoneDialer>,
+    pub is_online: AtomicBool,
+}
+
+/// This machine's subscribers.
+pub struct Subscribers {
+    pub(super) phones: BTreeMap<MemberIndex, Phone>,
+}
+
+impl Subscribers {
+    /// Opens each phone, and waits until all have subscribed to their channels.
+    pub async fn connect(testbed: &Arc<Testbed>) -> Result<Self> {
+        let members = testbed.plan.members.online.clone().filter(|member| testbed.shard.has_phone(*member));
+        let mut channels: BTreeMap<_, _> = members.map(|member| (member, Vec::new())).collect();
+        for (channel, subscribers) in (0..).zip(&testbed.plan.topology.subscribers) {
+            for member in subscribers {
+                channels.entry(*member).and_modify(|channels| channels.push(channel));
+            }
+        }
+        eprintln!("connecting {} phones", channels.len());
+        let start = Instant::now();
+        let connections = stream::iter(channels).map(|(member, channels)| {
+            let testbed = testbed.clone();
+            async move { anyhow::Ok((member, tokio::spawn(connect_phone(testbed, member, channels)).await??)) }
+        });
+        let phones = connections.buffer_unordered(CONNECT_CONCURRENCY).try_collect().await?;
+        eprintln!("connected in {:.1} s", start.elapsed().as_secs_f64());
+        Ok(Self { phones })
+    }
+
+    /// Returns the relay that a local subscriber is connected to.
+    pub fn find_proxy(&self, member: MemberIndex) -> Option<RelayIndex> {
+        self.phones.get(&member).map(|phone| phone.dialer.get_proxy())
+    }
+
+    /// Disconnects every phone.
+    pub fn suspend_all(&self) {
+        self.phones.values().for_each(|phone| phone.client.suspend());
+    }
+}
+
+async fn connect_phone(testbed: Arc<Testbed>, member: MemberIndex, channels: Vec<ChannelIndex>) -> Result<Phone> {
+    let (client, dialer) = testbed.open_client(member)?;
+    for channel in channels {
+        client.join_channel(&channel.to_string(), &testbed.keys.derive_invite(channel))?;
+    }
+    client.wait_until_connected().await?;
+    client.wait_until_caught_up().await?;
+    Ok(Phone { client, dialer, is_online: AtomicBool::new(true) })
+}
+
+pub(super) fn start_subscribers(run: &Arc<Run>) {
+    let mut absences: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    run.get_plan()
+        .members
+        .absences
+        .iter()
+        .for_each(|absence| absences.entry(absence.member).or_default().push(*absence));
+    for &member in run.subscribers.phones.keys() {
+        run.spawn_task(receive_messages(run.clone(), member));
+        if let Some(absences) = absences.remove(&member) {
+            run.spawn_task(follow_absences(run.clone(), member, absences));
+        }
+    }
+}
+
+async fn receive_messages(run: Arc<Run>, member: MemberIndex) -> Result<()> {
+    let client = &run.subscribers.phones[&member].client;
+    loop {
+        let message = client.receive(None).await?;
+        let (time_ms, epoch) = (run.clock.get_time_ms(), message.epoch.0 as u32);
+        run.recorder.record_delivery(Delivery { key: decode_payload(&message.payload), member, time_ms, epoch });
+    }
+}
+
+async fn follow_absences(run: Arc<Run>, member: MemberIndex, absences: Vec<Absence>) -> Result<()> {
+    let Phone { client, is_online, .. } = &run.subscribers.phones[&member];
+    for (index, absence) in absences.iter().enumerate() {
+        run.clock.sleep_until(absence.start_ms).await;
+        is_online.store(false, Ordering::Relaxed);
+        client.suspend();
+        run.record_now(|time_ms| Event::WentOffline { member, time_ms });
+
+        let returned_ms = run.get_plan().get_return_ms(absence);
+        run.clock.sleep_until(returned_ms).await;
+        is_online.store(true, Ordering::Relaxed);
+        client.resume();
+        let catch_up = async {
+            client.wait_until_connected().await?;
+            run.record_now(|time_ms| Event::Reconnected { member, returned_ms, time_ms });
+            client.wait_until_caught_up().await?;
+            run.record_now(|time_ms| Event::CaughtUp { member, returned_ms, time_ms });
+            anyhow::Ok(())
+        };
+        let Some(next) = absences.get(index + 1) else { return catch_up.await };
+        tokio::select! {
+            result = catch_up => result?,
+            () = run.clock.sleep_until(next.start_ms) => {}
+        }
+    }
+    Ok(())
+}

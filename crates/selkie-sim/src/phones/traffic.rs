@@ -1,0 +1,85 @@
+//! Sends the schedule, open loop: no message waits for another.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Result;
+
+use super::HonestMessage;
+use crate::history::{ChannelIndex, Event, GeneratorTotals, KeySpace, MemberIndex, MessageKey, TimeMs};
+use crate::plan::PlannedMessage;
+use crate::run::Run;
+
+/// The user starts typing, and the app calls `prepare`, this long before a send.
+const TYPING_MS: TimeMs = 2_000;
+/// A phone whose next epoch starts this soon counts as having quota: its clock differs slightly from the plan's.
+const EPOCH_TOLERANCE: Duration = Duration::from_millis(250);
+/// How many subscribers, and how many other phones, are asked for quota when the planned sender has none.
+const MAX_SUBSTITUTE_COUNT: usize = 64;
+
+/// Records the generator's totals once every task that shares it has handed over its message.
+struct Tally(Arc<Run>, Mutex<GeneratorTotals>);
+
+impl Tally {
+    fn edit_totals(&self, edit: impl FnOnce(&mut GeneratorTotals)) {
+        edit(&mut self.1.lock().expect("no task panics while it holds the totals"));
+    }
+}
+
+impl Drop for Tally {
+    fn drop(&mut self) {
+        self.edit_totals(|totals| self.0.recorder.record_event(Event::GeneratorTotals(std::mem::take(totals))));
+    }
+}
+
+pub(super) async fn send_schedule(run: Arc<Run>) -> Result<()> {
+    let tally = Arc::new(Tally(run.clone(), Mutex::default()));
+    for (index, message) in (0..).zip(&run.schedule) {
+        match message.sender {
+            Some(sender) if run.testbed.shard.has_phone(sender) => {
+                run.clock.sleep_until(message.time_ms - TYPING_MS).await;
+                run.spawn_task(send_message(tally.clone(), index, sender));
+            }
+            None if run.testbed.shard.has_phone(index) => tally.edit_totals(|totals| totals.not_offered += 1),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+async fn send_message(tally: Arc<Tally>, index: u32, planned_sender: MemberIndex) -> Result<()> {
+    let run = tally.0.clone();
+    let PlannedMessage { time_ms: scheduled_ms, channel, size, .. } = run.schedule[index as usize];
+    run.subscribers.phones[&planned_sender].client.prepare();
+    run.clock.sleep_until(scheduled_ms).await;
+
+    let Some(member) = select_sender(&run, planned_sender, channel)? else {
+        tally.edit_totals(|totals| totals.not_offered += 1);
+        return Ok(());
+    };
+    let lag_ms = (run.clock.get_time_ms() - scheduled_ms).max(0) as u32;
+    tally.edit_totals(|totals| *totals.lag_counts.entry(lag_ms).or_default() += 1);
+    drop(tally);
+    let message =
+        HonestMessage { key: MessageKey::new(KeySpace::Schedule, index), member, channel, size, scheduled_ms };
+    message.send(&run, &run.subscribers.phones[&member].client).await
+}
+
+/// Retries can use up quota that the plan counted on. Another local subscriber, or else any local phone, then sends.
+fn select_sender(run: &Run, planned_sender: MemberIndex, channel: ChannelIndex) -> Result<Option<MemberIndex>> {
+    let (plan, phones) = (run.get_plan(), &run.subscribers.phones);
+    let quota = phones[&planned_sender].client.get_quota()?;
+    if quota.remaining > 0 || quota.resets_in < EPOCH_TOLERANCE {
+        return Ok(Some(planned_sender));
+    }
+    let subscribers =
+        plan.topology.subscribers[channel as usize].iter().filter_map(|member| phones.get_key_value(member));
+    let others = phones.range(rand::random_range(plan.members.online.clone())..).chain(phones);
+    for (member, phone) in subscribers.take(MAX_SUBSTITUTE_COUNT).chain(others.take(MAX_SUBSTITUTE_COUNT)) {
+        if phone.is_online.load(Ordering::Relaxed) && phone.client.get_quota()?.remaining > 0 {
+            return Ok(Some(*member));
+        }
+    }
+    Ok(None)
+}

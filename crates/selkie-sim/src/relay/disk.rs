@@ -1,0 +1,47 @@
+//! The `disk_full` fault.
+
+use std::io;
+use std::sync::Arc;
+
+use selkie_storage::Disk;
+
+use super::SharedConditions;
+
+/// A disk whose writes fail while it is full. Reading, truncating and removing still work.
+pub(super) struct FillableDisk {
+    pub disk: Arc<dyn Disk>,
+    pub conditions: SharedConditions,
+}
+
+impl Disk for FillableDisk {
+    fn write_at(&self, name: &str, offset: u64, data: &[u8]) -> io::Result<()> {
+        if self.conditions.read(|conditions| conditions.is_disk_full) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.disk.write_at(name, offset, data)
+    }
+
+    fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
+        self.disk.list_files()
+    }
+
+    fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.disk.read_at(name, offset, length)
+    }
+
+    fn truncate(&self, name: &str, length: u64) -> io::Result<()> {
+        self.disk.truncate(name, length)
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.disk.sync(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.disk.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.disk.remove(name)
+    }
+}

@@ -1,0 +1,75 @@
+//! Applies the conditions to a relay's clock, disk, links and events.
+
+use std::io::Write;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
+
+use anyhow::Result;
+use selkie_protocol::{Network, RelayId, Timestamp};
+use selkie_relay::{Action, Config, Environment, Event, RelayStatus};
+use selkie_storage::Disk;
+use selkie_transport::BoxedStream;
+
+use super::disk::FillableDisk;
+use super::liar::Liar;
+use super::{RelaySettings, SharedConditions, Status};
+use crate::history::RelayIndex;
+use crate::link::{self, Path};
+
+const TICKS_PER_STATUS: u32 = 8;
+
+pub(super) struct FaultEnvironment {
+    settings: RelaySettings,
+    conditions: SharedConditions,
+    liar: Option<Mutex<Liar>>,
+    tick_count: AtomicU32,
+}
+
+impl FaultEnvironment {
+    pub fn new(config: &Config, settings: RelaySettings, conditions: SharedConditions) -> Result<Self> {
+        let (network, keys) = (Network::load(&config.network_file)?, selkie_relay::read_key_file(&config.key_file)?);
+        let liar = settings.may_lie.then(|| Mutex::new(Liar::new(network.into(), keys.into())));
+        Ok(Self { settings, conditions, liar, tick_count: AtomicU32::new(0) })
+    }
+}
+
+impl Environment for FaultEnvironment {
+    fn get_wall_time(&self) -> Timestamp {
+        let skew_ms = self.conditions.read(|conditions| conditions.skew_ms);
+        Timestamp(Timestamp::from(SystemTime::now()).0.saturating_add_signed(skew_ms))
+    }
+
+    fn wrap_disk(&self, disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
+        Arc::new(FillableDisk { disk, conditions: self.conditions.clone() })
+    }
+
+    fn wrap_link(&self, remote_id: RelayId, plaintext: BoxedStream) -> BoxedStream {
+        let RelaySettings { index: local, network, relays, .. } = &self.settings;
+        let remote = relays.iter().position(|(id, _)| *id == remote_id.0).expect("every relay is in the plan");
+        let path = Path::new(network, (relays[remote].1, relays[*local as usize].1));
+        let (local, remote, conditions) = (*local, remote as RelayIndex, self.conditions.clone());
+        link::delay_reads(plaintext, path, move || {
+            conditions.read(|conditions| {
+                let mut partitions = conditions.partitions.values();
+                partitions.any(|cut| cut.is_cut(cut.relays.contains(&remote), cut.relays.contains(&local)))
+            })
+        })
+    }
+
+    fn intercept_event(&self, event: Event, extra_actions: &mut Vec<Action>) -> Option<Event> {
+        let Some(liar) = &self.liar else { return Some(event) };
+        let is_lying = self.conditions.read(|conditions| conditions.is_lying);
+        liar.lock().expect("only the core thread takes the lock").intercept_event(event, is_lying, extra_actions)
+    }
+
+    fn observe_status(&self, status: &RelayStatus) {
+        if self.tick_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(TICKS_PER_STATUS) {
+            let RelayStatus { is_ready, sent_bytes, verified_proofs, .. } = *status;
+            let line =
+                serde_json::to_string(&Status { is_ready, sent_bytes, verified_proofs }).expect("a status is JSON");
+            // A failure means that the parent is gone, and this process is about to exit.
+            let _ = writeln!(std::io::stdout(), "{line}");
+        }
+    }
+}

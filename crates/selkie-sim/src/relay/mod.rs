@@ -1,0 +1,96 @@
+//! `selkie-sim relay`: the real relay, in an environment whose faults its parent switches through standard input.
+//!
+//! The production program has none of this code.
+
+mod disk;
+mod environment;
+mod liar;
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, RwLock};
+
+use anyhow::{Context, Result};
+use environment::FaultEnvironment;
+pub use liar::Liar;
+use rustix::thread::CpuSet;
+use selkie_relay::Config;
+use serde::{Deserialize, Serialize};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::history::RelayIndex;
+use crate::link::Partitions;
+use crate::workload::NetworkSpec;
+use crate::world::RegionIndex;
+
+/// What stays the same over all starts of a relay. It is a JSON file beside the relay's configuration.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct RelaySettings {
+    pub index: RelayIndex,
+    pub network: NetworkSpec,
+    /// The id and region of every relay of the plan, by index.
+    pub relays: Vec<(u32, RegionIndex)>,
+    /// The cores that the process may use. Empty: all.
+    pub cores: Vec<usize>,
+    /// Whether the workload has a `lie` fault, for which the relay must watch its frames from the start.
+    pub may_lie: bool,
+}
+
+impl RelaySettings {
+    /// Returns the path of the settings that go with `config_file`.
+    pub fn get_path(config_file: &Path) -> PathBuf {
+        config_file.with_file_name("sim.json")
+    }
+}
+
+/// The faults in force at a relay. The parent writes one JSON line for each change.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct Conditions {
+    pub partitions: Partitions,
+    pub skew_ms: i64,
+    pub is_disk_full: bool,
+    pub is_lying: bool,
+}
+
+/// What a relay tells its parent, as JSON lines. No check relies on it.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct Status {
+    pub is_ready: bool,
+    pub sent_bytes: u64,
+    pub verified_proofs: u64,
+}
+
+/// The conditions, shared by the thread that reads them and the relay's threads.
+#[derive(Clone)]
+struct SharedConditions(Arc<RwLock<Conditions>>);
+
+impl SharedConditions {
+    fn read<T>(&self, select: impl FnOnce(&Conditions) -> T) -> T {
+        select(&self.0.read().expect("no thread panics while it holds the conditions"))
+    }
+
+    fn replace(&self, conditions: Conditions) {
+        *self.0.write().expect("no thread panics while it holds the conditions") = conditions;
+    }
+}
+
+/// Runs the relay of `config_file` until SIGTERM. `conditions` is the JSON of those in force at the start.
+pub fn run_relay(config_file: &Path, conditions: &str) -> Result<()> {
+    let settings: RelaySettings = serde_json::from_slice(&fs_err::read(RelaySettings::get_path(config_file))?)?;
+    if !settings.cores.is_empty() {
+        let mut cores = CpuSet::new();
+        settings.cores.iter().for_each(|core| cores.set(*core));
+        rustix::thread::sched_setaffinity(None, &cores).context("cannot apply relay_cores")?;
+    }
+    let conditions = SharedConditions(Arc::new(RwLock::new(serde_json::from_str(conditions)?)));
+    let updated = conditions.clone();
+    selkie_devnet::follow_parent(move |line| {
+        updated.replace(serde_json::from_str(&line).expect("the parent writes JSON"))
+    });
+
+    let config = Config::load(config_file)?;
+    let environment = Arc::new(FaultEnvironment::new(&config, settings, conditions)?);
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        Ok(selkie_relay::run(config, environment, async move { _ = terminate.recv().await }).await?)
+    })
+}

@@ -1,0 +1,61 @@
+//! The time after the traffic ends, in which retries, catch-up and repair finish.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::Result;
+
+use super::{Run, RunOptions};
+use crate::history::{TimeMs, convert_seconds};
+use crate::plan::Plan;
+use crate::{check, probes};
+
+/// The history is first examined this long after the last planned event, so that late duplicates are in it.
+const MIN_DRAIN_MS: TimeMs = 3_000;
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// How long reading the new members' leaves may take.
+const LEAF_CHECK_MS: TimeMs = 10_000;
+
+/// Returns when the last phone returns and the last fault is undone, or the measured time ends if that is later.
+fn get_last_event_ms(plan: &Plan) -> TimeMs {
+    let fault_ends = plan.workload.faults.iter().filter_map(|fault| Some(convert_seconds(fault.at_s + fault.for_s?)));
+    let returns = plan.members.absences.iter().map(|absence| plan.get_return_ms(absence));
+    fault_ends.chain(returns).fold(plan.get_duration_ms(), TimeMs::max)
+}
+
+pub(super) async fn wait_until_drained(run: &Arc<Run>, options: &RunOptions) -> Result<()> {
+    let last_event_ms = get_last_event_ms(run.get_plan());
+    let end_ms = last_event_ms + options.drain.as_millis() as TimeMs;
+    if options.split.is_some() {
+        // No machine can tell alone that nothing is due, and all must stop together.
+        run.clock.sleep_until(end_ms - LEAF_CHECK_MS).await;
+        run.spawn_task(probes::check_leaves(run.clone()));
+        run.clock.sleep_until(end_ms).await;
+        return Ok(());
+    }
+    run.clock.sleep_until(end_ms.min(last_event_ms + MIN_DRAIN_MS)).await;
+    // A departure and its repair may take longer than the drain.
+    while run.clock.get_time_ms() < run.min_end_ms.load(Ordering::Relaxed)
+        || (run.clock.get_time_ms() < end_ms && !is_drained(run).await?)
+    {
+        tokio::time::sleep(CHECK_INTERVAL).await;
+    }
+    // A leaf that cannot be read in time is not judged.
+    let timeout = Duration::from_millis(LEAF_CHECK_MS as u64);
+    tokio::time::timeout(timeout, probes::check_leaves(run.clone())).await.unwrap_or(Ok(()))
+}
+
+/// Returns whether every honest send is resolved and delivered, and every registration and removal is done or overdue.
+async fn is_drained(run: &Arc<Run>) -> Result<bool> {
+    if run.recorder.get_counts().pending > 0 {
+        return Ok(false);
+    }
+    let run = run.clone();
+    let examine_history = move || {
+        let mut history = run.recorder.take_snapshot(run.clock.get_time_ms());
+        let verdict = check::check_history(&run.get_plan().topology, &mut history);
+        verdict.open_obligations == 0 && verdict.undelivered == 0
+    };
+    Ok(tokio::task::spawn_blocking(examine_history).await?)
+}

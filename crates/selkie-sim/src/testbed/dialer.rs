@@ -1,0 +1,119 @@
+//! A simulated phone's access to the network.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use selkie_client::{DialFuture, Dialer};
+use selkie_protocol::RelayId;
+use selkie_transport::BoxedStream;
+use tokio::net::{TcpSocket, TcpStream};
+
+use super::Testbed;
+use crate::history::{MemberIndex, RelayIndex};
+use crate::link::{self, Path};
+use crate::world::RegionIndex;
+
+const PIPE_BYTES: usize = 64 << 10;
+/// How often a connection attempt across a partition is repeated: the kernel's first SYN timeout.
+const SYN_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Connects from the phone's own loopback address, with its region's latency, on its side of each partition.
+pub struct PhoneDialer {
+    testbed: Arc<Testbed>,
+    member: MemberIndex,
+    region: RegionIndex,
+    /// The relays of its connections, oldest first. An entry dies with its connection.
+    connections: Mutex<Vec<Weak<RelayIndex>>>,
+}
+
+impl PhoneDialer {
+    pub(super) fn new(testbed: Arc<Testbed>, member: MemberIndex) -> Self {
+        Self { region: testbed.plan.members.get_region(member), testbed, member, connections: Mutex::default() }
+    }
+
+    /// Returns the relay of the phone's oldest connection, or its home relay if it has none.
+    pub fn get_proxy(&self) -> RelayIndex {
+        let connections = self.connections.lock().expect("no task panics while it holds the connections");
+        connections
+            .iter()
+            .find_map(Weak::upgrade)
+            .map_or_else(|| self.testbed.plan.find_home_relay(self.member), |relay| *relay)
+    }
+
+    /// Returns the address that the phone has on loopback. Phones use the lower half of 127/8, and different /24s.
+    pub fn get_source_address(member: MemberIndex) -> Ipv4Addr {
+        Ipv4Addr::new(127, (1 + member % 127) as u8, (member / 127) as u8, (1 + member / (127 * 256) % 254) as u8)
+    }
+
+    fn build_cut_test(&self, relay: RelayIndex, is_upstream: bool) -> impl Fn() -> bool + Send + Unpin + use<> {
+        let (testbed, member) = (self.testbed.clone(), self.member);
+        move || {
+            testbed.read_partitions(|partitions| {
+                partitions.values().any(|partition| {
+                    let (phone, relay) = (partition.phones.contains(&member), partition.relays.contains(&relay));
+                    if is_upstream { partition.is_cut(phone, relay) } else { partition.is_cut(relay, phone) }
+                })
+            })
+        }
+    }
+}
+
+impl Dialer for PhoneDialer {
+    fn dial(&self, relay_id: RelayId, _: &str) -> DialFuture {
+        // Only the testbed's own addresses are dialed, whatever a directory says.
+        let Some(relay) = self.testbed.find_relay(relay_id) else {
+            return Box::pin(
+                async move { Err(io::Error::other(format!("relay {relay_id} is not in the test network"))) },
+            );
+        };
+        let (plan, address) = (&self.testbed.plan, self.testbed.relays[relay as usize].address.clone());
+        let path = Path::new(&plan.workload.network, (self.region, plan.relay_regions[relay as usize]));
+        let (is_upstream_cut, is_downstream_cut) =
+            (self.build_cut_test(relay, true), self.build_cut_test(relay, false));
+        let source = Self::get_source_address(self.member);
+        let registration = Arc::new(relay);
+        let mut connections = self.connections.lock().expect("no task panics while it holds the connections");
+        connections.retain(|connection| connection.strong_count() > 0);
+        connections.push(Arc::downgrade(&registration));
+
+        Box::pin(async move {
+            while is_upstream_cut() || is_downstream_cut() {
+                tokio::time::sleep(SYN_INTERVAL).await;
+            }
+            let handshake_delay = (0..2).map(|_| path.draw_delay(1, &mut rand::rng())).sum();
+            tokio::time::sleep(handshake_delay).await;
+            let socket = link::delay_reads(Box::new(connect_from(source, &address).await?), path, is_downstream_cut);
+            let (near_end, far_end) = tokio::io::duplex(PIPE_BYTES);
+            let far_end = link::delay_reads(Box::new(far_end), path, is_upstream_cut);
+            tokio::spawn(async move {
+                join_streams(far_end, socket).await;
+                drop(registration);
+            });
+            Ok(Box::new(near_end) as BoxedStream)
+        })
+    }
+}
+
+/// Connects to `address`, from `source` if `address` is on loopback.
+pub async fn connect_from(source: Ipv4Addr, address: &str) -> io::Result<TcpStream> {
+    let resolved = tokio::net::lookup_host(address).await?.find(SocketAddr::is_ipv4);
+    let resolved = resolved.ok_or_else(|| io::Error::other(format!("{address} has no IPv4 address")))?;
+    let socket = TcpSocket::new_v4()?;
+    socket.set_nodelay(true)?;
+    if resolved.ip().is_loopback() {
+        socket.bind((source, 0).into())?;
+    }
+    socket.connect(resolved).await
+}
+
+/// Copies in both directions until either stream ends.
+async fn join_streams(left: BoxedStream, right: BoxedStream) {
+    let ((mut left_reader, mut left_writer), (mut right_reader, mut right_writer)) =
+        (tokio::io::split(left), tokio::io::split(right));
+    tokio::select! {
+        _ = tokio::io::copy(&mut left_reader, &mut right_writer) => {}
+        _ = tokio::io::copy(&mut right_reader, &mut left_writer) => {}
+    }
+}

@@ -1,0 +1,73 @@
+//! Every secret of a test network, derived from the workload's seed.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use rand::RngExt;
+use selkie_client::{Identity, Invite};
+use selkie_protocol::RelayKeys;
+use selkie_rln::{Commitment, IdentitySecret};
+use selkie_voucher::{IssuerSecretKey, OwnerKey, OwnerPublicKey};
+
+use crate::history::{ChannelIndex, MemberIndex};
+use crate::plan::{Plan, derive_rng};
+use crate::trapdoor::Trapdoor;
+
+/// The keys of the setup, the issuer, the operator, the relays, the members and the channels.
+pub struct Keys {
+    seed: u64,
+    pub trapdoor: Arc<Trapdoor>,
+    pub issuer: IssuerSecretKey,
+    pub operator: RelayKeys,
+    /// By relay index.
+    pub relays: Vec<RelayKeys>,
+}
+
+impl Keys {
+    pub(super) fn new(plan: &Plan) -> Self {
+        let seed = plan.workload.seed;
+        let derive_relay_keys = |index| RelayKeys::generate(&mut derive_rng(seed, "relay key", index));
+        Self {
+            seed,
+            trapdoor: Arc::new(Trapdoor::from_seed(seed)),
+            issuer: IssuerSecretKey::generate(&mut derive_rng(seed, "issuer key", 0)),
+            operator: RelayKeys::generate(&mut derive_rng(seed, "operator key", 0)),
+            relays: (0..plan.relay_regions.len() as u64).map(derive_relay_keys).collect(),
+        }
+    }
+
+    /// Returns the RLN secret of `member`.
+    pub fn derive_secret(&self, member: MemberIndex) -> IdentitySecret {
+        IdentitySecret::generate(&mut derive_rng(self.seed, "secret", member.into()))
+    }
+
+    /// Returns both secrets of `member`.
+    pub fn derive_identity(&self, member: MemberIndex) -> Identity {
+        let owner_key = OwnerKey::generate(&mut derive_rng(self.seed, "owner key", member.into()));
+        Identity { secret: self.derive_secret(member), owner_key }
+    }
+
+    /// Returns the secret of `channel`.
+    pub fn derive_invite(&self, channel: ChannelIndex) -> Invite {
+        Invite::generate(&mut derive_rng(self.seed, "channel", channel.into()))
+    }
+
+    /// Writes the members that are registered before the run. Those that never act get random leaves, without secrets.
+    pub(super) fn write_members(&self, plan: &Plan, path: &Path) -> Result<()> {
+        let members = &plan.members;
+        let mut rng = derive_rng(self.seed, "idle members", 0);
+        let mut acting = (0..=members.probe).peekable();
+        let entries = (0..members.loaded_count).map(|leaf_index| {
+            if let Some(member) = acting.next_if(|member| members.get_leaf_index(*member) == leaf_index) {
+                let Identity { secret, owner_key } = self.derive_identity(member);
+                return (secret.compute_commitment(), owner_key.get_public_key());
+            }
+            let (mut commitment, owner_key): ([u8; 32], [u8; 32]) = rng.random();
+            commitment[31] = 1;
+            let commitment = Commitment::from_bytes(&commitment).expect("the value is below the modulus, and not zero");
+            (commitment, OwnerPublicKey::from_bytes(&owner_key).expect("the key has 32 bytes"))
+        });
+        Ok(selkie_registry::write_bulk_load_file(path, entries)?)
+    }
+}

@@ -1,0 +1,197 @@
+//! A plan turned into a concrete network: keys, addresses and files, and the environments of its clients.
+
+mod dialer;
+mod keys;
+mod proofs;
+mod shard;
+
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::Path;
+use std::sync::{Arc, RwLock};
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+pub use dialer::{PhoneDialer, connect_from};
+pub use keys::Keys;
+pub use proofs::ProofCounts;
+use proofs::{CountingProver, TrapdoorSource};
+use rustix::thread::CpuSet;
+use selkie_client::{Client, Environment};
+use selkie_devnet::{Blueprint, Layout, PortReservations, RelayBlueprint};
+use selkie_protocol::{Network, Parameters, RelayId, RelayInfo, Timestamp};
+pub use shard::{Shard, Split};
+
+use crate::history::{MemberIndex, RelayIndex};
+use crate::link::Partitions;
+use crate::plan::Plan;
+use crate::relay::RelaySettings;
+use crate::workload::FaultAction;
+use crate::world;
+
+/// The machines of a split run create their network this long before the start time at the earliest.
+pub const MAX_SETUP_DURATION: Duration = Duration::from_secs(600);
+/// The roster lease of a run in which relays join or leave. Phones subscribe up to 30 s ahead.
+const SHORT_LEASE_S: u32 = 40;
+const MEMBERS_FILE: &str = "members.bin";
+
+/// One machine's view of the test network.
+pub struct Testbed {
+    pub plan: Plan,
+    pub shard: Shard,
+    pub keys: Keys,
+    pub layout: Layout,
+    pub network: Arc<Network>,
+    /// Every relay of the plan, by index.
+    pub relays: Vec<RelayBlueprint>,
+    /// The environment of probes and operator commands: trapdoor proofs, no latency and no partitions.
+    pub observer: Environment,
+    pub proof_counts: Arc<ProofCounts>,
+    partitions: RwLock<Partitions>,
+    relay_indices: HashMap<RelayId, RelayIndex>,
+    _ports: PortReservations,
+}
+
+impl Testbed {
+    /// Derives the network and writes this machine's files into `directory`.
+    pub fn create(plan: Plan, split: Option<&Split>, directory: &Path) -> Result<Self> {
+        let (keys, layout, mut ports) = (Keys::new(&plan), Layout::new(directory), PortReservations::default());
+        let mut relays = Vec::new();
+        for (index, (keys, region)) in keys.relays.iter().zip(&plan.relay_regions).enumerate() {
+            let address = match split {
+                Some(split) => split.get_relay_address(index as u32).map(|(host, port)| format!("{host}:{port}"))?,
+                None => ports.reserve_any()?.to_string(),
+            };
+            let (region, is_replica) =
+                (world::get_regions()[*region].name.into(), (index as u32) < plan.topology.replica_count);
+            relays.push(RelayBlueprint { index, keys: keys.clone(), region, address, is_replica });
+        }
+        let mut parameters = Parameters::default();
+        if plan.workload.has_fault(&[FaultAction::Join, FaultAction::Leave]) {
+            parameters.lease_s = SHORT_LEASE_S;
+        }
+        let creation_time = split.map_or(SystemTime::now().into(), |split| split.start_time - MAX_SETUP_DURATION);
+        let blueprint = Blueprint {
+            name: &plan.workload.name,
+            first_epoch: Timestamp::epoch(creation_time).previous(),
+            parameters,
+            proving_key: keys.trapdoor.get_proving_key(),
+            verifying_key: keys.trapdoor.get_verifying_key(),
+            operator_keys: &keys.operator,
+            issuer_key: &keys.issuer,
+            // Simulated phones sign their own vouchers with the issuer's key.
+            issuer_url: "http://issuer.invalid".into(),
+            relays: &relays[..plan.topology.relay_count as usize],
+        };
+        let network = Arc::new(blueprint.write_files(&layout)?);
+        let proofs = Arc::new(TrapdoorSource { trapdoor: keys.trapdoor.clone(), counts: Arc::default() });
+        let testbed = Self {
+            observer: Environment { proofs, keeps_history: false, ..Environment::new(network.clone()) },
+            relay_indices: keys.relays.iter().map(|keys| keys.relay_id()).zip(0..).collect(),
+            shard: split.map_or(Shard::WHOLE, |split| split.shard.clone()),
+            proof_counts: Arc::default(),
+            partitions: RwLock::default(),
+            _ports: ports,
+            plan,
+            keys,
+            layout,
+            network,
+            relays,
+        };
+        testbed.write_relay_files()?;
+        Ok(testbed)
+    }
+
+    fn write_relay_files(&self) -> Result<()> {
+        if self.list_local_relays().any(|relay| self.relays[relay as usize].is_replica) {
+            self.keys.write_members(&self.plan, &self.layout.get_directory().join(MEMBERS_FILE))?;
+        }
+        let allowed_cores = rustix::thread::sched_getaffinity(None)?;
+        let allowed_cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| allowed_cores.is_set(*core)).collect();
+        let core_count = self.plan.workload.network.relay_cores.unwrap_or(0) as usize;
+        let identities = self.keys.relays.iter().map(|keys| keys.relay_id().0).zip(self.plan.relay_regions.clone());
+        let identities: Vec<_> = identities.collect();
+        for index in self.list_local_relays() {
+            let relay = &self.relays[index as usize];
+            let listen_address = get_listen_address(&relay.address)?;
+            relay.write_files(&self.layout, listen_address, |config| {
+                config.metrics_address.set_port(0);
+                config.bulk_load_file = relay.is_replica.then(|| Path::new("..").join(MEMBERS_FILE));
+                // The run measures what a relay can carry, so no volunteer's budget applies.
+                config.bandwidth_budget_mbit_s = NonZeroU32::new(10_000).expect("the budget is not zero");
+                config.max_member_connections = config.max_member_connections.max(self.plan.members.online.len());
+                config.verifier_threads = NonZeroUsize::new(core_count.saturating_sub(1).max(1));
+            })?;
+            // Runs that share a host start at different cores, because their ports differ.
+            let first_core = get_listen_address(&self.relays[0].address)?.port() as usize + relay.index * core_count;
+            let cores =
+                (first_core..first_core + core_count).map(|core| allowed_cores[core % allowed_cores.len()]).collect();
+            let (network, may_lie) =
+                (self.plan.workload.network.clone(), self.plan.workload.has_fault(&[FaultAction::Lie]));
+            let settings = RelaySettings { index, network, relays: identities.clone(), cores, may_lie };
+            let path = RelaySettings::get_path(&self.layout.get_relay(relay.index).config_file);
+            fs_err::write(path, serde_json::to_vec(&settings)?)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the relays that this machine runs, those that join later included.
+    pub fn list_local_relays(&self) -> impl Iterator<Item = RelayIndex> + Clone {
+        (0..self.relays.len() as RelayIndex).filter(|relay| self.shard.has_relay(*relay))
+    }
+
+    /// Returns the index of the relay with `relay_id`.
+    pub fn find_relay(&self, relay_id: RelayId) -> Option<RelayIndex> {
+        self.relay_indices.get(&relay_id).copied()
+    }
+
+    /// Returns the keys and address that a client needs to connect to `relay`.
+    pub fn get_relay_info(&self, relay: RelayIndex) -> Arc<RelayInfo> {
+        let entry = self.relays[relay as usize].to_section().to_wire().and_then(RelayInfo::from_wire);
+        Arc::new(entry.expect("the testbed's relays are valid"))
+    }
+
+    /// Returns the environment of a member's phone, with its region, address, latency and kind of prover.
+    pub fn build_environment(self: &Arc<Self>, member: MemberIndex) -> (Environment, Arc<PhoneDialer>) {
+        let dialer = Arc::new(PhoneDialer::new(self.clone(), member));
+        let counts = self.proof_counts.clone();
+        let mut environment = Environment {
+            proofs: Arc::new(TrapdoorSource { trapdoor: self.keys.trapdoor.clone(), counts: counts.clone() }),
+            dialer: dialer.clone(),
+            region: Some(self.relays[self.plan.find_home_relay(member) as usize].region.clone()),
+            ..self.observer.clone()
+        };
+        if member < self.plan.workload.traffic.real_provers.min(self.plan.members.online.end) {
+            environment.proofs = Arc::new(CountingProver::new(&self.network, self.layout.get_directory(), counts));
+        }
+        (environment, dialer)
+    }
+
+    /// Opens a member's phone in memory. A bulk-loaded member gets its identity, and a new one must still register.
+    pub fn open_client(self: &Arc<Self>, member: MemberIndex) -> Result<(Client, Arc<PhoneDialer>)> {
+        let (environment, dialer) = self.build_environment(member);
+        let client = Client::open_with(None, environment)?;
+        if member <= self.plan.members.probe {
+            client.adopt_identity(self.keys.derive_identity(member), self.plan.members.get_leaf_index(member))?;
+        }
+        Ok((client, dialer))
+    }
+
+    /// Reads the active partitions.
+    pub fn read_partitions<T>(&self, read: impl FnOnce(&Partitions) -> T) -> T {
+        read(&self.partitions.read().expect("no task panics while it holds the partitions"))
+    }
+
+    /// Changes the active partitions for this machine's phones.
+    pub(crate) fn edit_partitions(&self, edit: impl FnOnce(&mut Partitions)) {
+        edit(&mut self.partitions.write().expect("no task panics while it holds the partitions"));
+    }
+}
+
+/// A relay with a loopback address listens only there. Any other listens on all interfaces.
+fn get_listen_address(address: &str) -> Result<SocketAddr> {
+    let (host, port) = address.rsplit_once(':').expect("the testbed's addresses have ports");
+    let loopback = host.parse().ok().filter(IpAddr::is_loopback);
+    Ok(SocketAddr::new(loopback.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port.parse()?))
+}
