@@ -1,0 +1,91 @@
+//! Hostile members. They have a hostile proxy, so their requests need no admission.
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use selkie_client::MessageUid;
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::wire::validation_message::Body as Validation;
+use selkie_protocol::{Envelope, MESSAGE_LIMIT, MembershipProof, RequestKind, seal_request, wire};
+use selkie_rln::PublicInputs;
+
+use crate::proofs::make_proof;
+use crate::scenario::{Attack, PHONE_COUNT};
+use crate::world::World;
+
+impl World<'_> {
+    pub fn run_attack(&mut self, attack: &Attack) {
+        match attack {
+            Attack::Signal { offender, signal } => {
+                let (envelope, proof) = self.make_message(*offender, 0, *signal);
+                self.publish(&envelope, proof.to_wire());
+            }
+            Attack::Canvass { offender, signal, voters } => {
+                let (envelope, proof) = self.make_message(*offender, 0, *signal);
+                self.oracle.exempt_offender(envelope.ballot().nullifier);
+                voters.iter().for_each(|&voter| self.canvass(voter, &envelope, &proof));
+            }
+            Attack::InvalidProof => {
+                let (envelope, _) = self.make_message(0, 1, 0);
+                let (_, proof_of_another_message) = self.make_message(0, 2, 0);
+                self.oracle.record_invalid(envelope.id());
+                self.publish(&envelope, proof_of_another_message.to_wire());
+            }
+            Attack::Replay => {
+                if let Some((envelope, proof)) = self.oracle.list_published().choose(&mut self.rng).cloned() {
+                    self.publish(&envelope, proof);
+                }
+            }
+        }
+    }
+
+    /// A message for channel 0, against the first root, which keeps containing the offender after its removal.
+    fn make_message(&mut self, offender: usize, message_id: u16, signal: u8) -> (Envelope, MembershipProof) {
+        let (member, epoch) = (PHONE_COUNT + offender, self.get_time().epoch());
+        let uid = MessageUid([offender as u8, message_id as u8, signal, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
+        let invite = &self.invites[0];
+        let payload = invite.encrypt(epoch, uid, b"spam").expect("the text is short");
+        let (tag, external_nullifier) =
+            (invite.derive_tag(epoch), self.test.network.id.derive_external_nullifier(epoch));
+        let x = Envelope::compute_signal(epoch, &tag, &payload);
+        let (nullifier, y) = self.members[member].compute_share(&external_nullifier, message_id, x);
+        let inputs =
+            PublicInputs { y, root: self.registry.first_root, nullifier, x, external_nullifier, limit: MESSAGE_LIMIT };
+        let envelope = Envelope::new(epoch, tag, payload, nullifier).expect("the payload is padded");
+        self.oracle.record_attack(member, uid, &envelope);
+        (envelope, MembershipProof::new(&inputs, make_proof(&inputs)))
+    }
+
+    fn publish(&mut self, envelope: &Envelope, proof: wire::MembershipProof) {
+        let Some(roster) = self.registry.get_roster(envelope.epoch()) else { return };
+        let validators: Vec<_> = roster.get_validators(&envelope.ballot().nullifier).members().collect();
+        let Some(coordinator) = validators.choose(&mut self.rng) else { return };
+        let publish = wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(proof) };
+        let (sealed, _) = seal_request(&coordinator.sealing_key, RequestKind::Publish, &publish, &mut self.rng)
+            .expect("the key is valid");
+        let open = wire::StreamOpen {
+            stream_id: self.rng.random(),
+            kind: RequestKind::Publish.into(),
+            sealed,
+            ..Default::default()
+        };
+        let proxy = self.rng.random_range(0..self.scenario.founder_count);
+        self.find_relay(coordinator.id)
+            .into_iter()
+            .for_each(|coordinator| self.send_frame(proxy, coordinator, Body::StreamOpen(open.clone())));
+    }
+
+    fn canvass(&mut self, voter: usize, envelope: &Envelope, proof: &MembershipProof) {
+        let Some(liar) = self.scenario.liar else { return };
+        let ballot = envelope.ballot();
+        let request =
+            wire::VoteRequest { ballot: Some(ballot.to_wire()), proof: Some(proof.to_wire()), stores: Vec::new() };
+        self.send_frame(liar, voter, wrap_validation(Validation::VoteRequest(request)));
+        let notice =
+            wire::CertifiedNotice { epoch: ballot.epoch.0, nullifiers: ballot.nullifier.as_bytes().to_vec().into() };
+        self.send_frame_later(liar, voter, wrap_validation(Validation::Certified(notice)));
+    }
+}
+
+fn wrap_validation(body: Validation) -> Body {
+    Body::Validation(wire::ValidationMessage { body: Some(body) })
+}

@@ -1,0 +1,24 @@
+//! Deterministic simulation: the real relay and client state machines on a simulated network, disk and clock.
+//!
+//! One seed decides the topology, the traffic, the faults and every delay, so a failing seed replays exactly. Two parts
+//! are stand-ins: proofs are hashes of their public inputs, and the registry is one model instead of five replicas.
+
+mod attacker;
+mod faults;
+mod network;
+mod oracle;
+mod phone;
+mod proofs;
+mod registry;
+mod relay_host;
+mod scenario;
+mod scheduler;
+mod world;
+
+pub use oracle::{Outcome, Totals};
+pub use scenario::Scenario;
+
+/// Runs `scenario` to its end. With `is_traced`, each fault, send and frame is printed to standard error.
+pub fn run_scenario(scenario: &Scenario, is_traced: bool) -> Outcome {
+    world::World::new(scenario, is_traced).run()
+}

@@ -1,0 +1,305 @@
+//! Watches the run from outside the state machines, and reports each broken promise.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use selkie_client::MessageUid;
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::wire::validation_message::Body as Validation;
+use selkie_protocol::{
+    Ballot, CheckedVote, Envelope, MessageId, SignatureChecker, VoteSet, VoteStatement, WRITE_QUORUM, sign_votes, wire,
+};
+use selkie_relay::scan_stored_messages;
+use selkie_rln::{Nullifier, PublicInputs, Signal};
+use selkie_storage::{MemoryDisk, Storage};
+
+use crate::scenario::{Crash, PHONE_COUNT};
+use crate::world::World;
+
+/// A share that a relay verified this shortly before a crash may not have reached its disk.
+const COMMIT_DELAY: Duration = Duration::from_secs(1);
+
+/// How many cases of each kind were judged.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Totals(pub BTreeMap<&'static str, u64>);
+
+impl Totals {
+    /// Adds the counts of two runs.
+    pub fn merge(mut self, other: Self) -> Self {
+        other.0.into_iter().for_each(|(name, count)| self.add(name, count));
+        self
+    }
+
+    pub(crate) fn add(&mut self, name: &'static str, count: u64) {
+        *self.0.entry(name).or_default() += count;
+    }
+}
+
+impl fmt::Display for Totals {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .write_str(&self.0.iter().map(|(name, count)| format!("{count} {name}")).collect::<Vec<_>>().join(", "))
+    }
+}
+
+/// The result of one seed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// Empty if every promise held.
+    pub violations: Vec<String>,
+    /// What was judged.
+    pub totals: Totals,
+    /// A hash of every frame between relays and its time. Two runs of one seed have the same.
+    pub digest: [u8; 32],
+}
+
+struct AttackMessage {
+    envelope: Envelope,
+    member: usize,
+    uid: MessageUid,
+    /// It was made after every relay had learned of its sender's removal.
+    is_after_removal: bool,
+    /// Every vote that was sent for it, and the liar's.
+    votes: VoteSet,
+    is_certified: bool,
+}
+
+struct Examination {
+    relay: usize,
+    time: Duration,
+    nullifier: Nullifier,
+    x: Signal,
+}
+
+#[derive(Default)]
+pub struct Oracle {
+    violations: Vec<String>,
+    pub totals: Totals,
+    hasher: blake3::Hasher,
+    checker: SignatureChecker,
+    /// Honest messages and their senders.
+    pub sent: BTreeMap<MessageUid, usize>,
+    delivered: BTreeSet<(MessageUid, usize)>,
+    envelopes: BTreeMap<MessageId, Envelope>,
+    proofs: BTreeMap<MessageId, wire::MembershipProof>,
+    attacks: BTreeMap<MessageId, AttackMessage>,
+    invalid_ids: BTreeSet<MessageId>,
+    /// The shares that honest relays have verified and cannot have lost.
+    examinations: Vec<Examination>,
+    exempt_nullifiers: BTreeSet<Nullifier>,
+    /// The stores that have signed for each message.
+    receipts: BTreeMap<MessageId, BTreeSet<usize>>,
+    pub removed_everywhere: BTreeSet<usize>,
+}
+
+/// The messages that `disk` would hold after a power loss.
+fn list_durable_messages(disk: &MemoryDisk) -> BTreeSet<MessageId> {
+    let (copy, mut ids) = (disk.clone(), BTreeSet::new());
+    copy.set_fault(None);
+    copy.lose_power(0);
+    let scan = |storage| scan_stored_messages(&storage, |envelope| _ = ids.insert(envelope.id()));
+    Storage::new(Arc::new(copy)).and_then(scan).expect("a disk without a fault is readable");
+    ids
+}
+
+impl Oracle {
+    pub fn report(&mut self, violation: String) {
+        self.violations.push(violation);
+    }
+
+    pub fn finish(self, unmet_obligations: Vec<String>) -> Outcome {
+        Outcome {
+            violations: [self.violations, unmet_obligations].concat(),
+            totals: self.totals,
+            digest: self.hasher.finalize().into(),
+        }
+    }
+
+    pub fn record_delivery(&mut self, phone: usize, uid: MessageUid) {
+        self.totals.add("deliveries", 1);
+        if !self.delivered.insert((uid, phone)) {
+            self.report(format!("P4: phone {phone} received message {uid} twice"));
+        }
+        if !self.sent.contains_key(&uid)
+            && !self.attacks.values().any(|attack| attack.uid == uid && attack.is_certified)
+        {
+            self.report(format!("P2: phone {phone} received message {uid}, which has no certificate"));
+        }
+    }
+
+    pub fn record_attack(&mut self, member: usize, uid: MessageUid, envelope: &Envelope) {
+        let is_after_removal = self.removed_everywhere.contains(&member);
+        self.totals.add(if is_after_removal { "messages after removal" } else { "offenders' messages" }, 1);
+        let attack = AttackMessage {
+            envelope: envelope.clone(),
+            member,
+            uid,
+            is_after_removal,
+            votes: VoteSet::default(),
+            is_certified: false,
+        };
+        self.attacks.entry(envelope.id()).or_insert(attack);
+    }
+
+    pub fn record_invalid(&mut self, message_id: MessageId) {
+        self.invalid_ids.insert(message_id);
+    }
+
+    /// A lying coordinator keeps this nullifier's shares apart, so its owner need not be found.
+    pub fn exempt_offender(&mut self, nullifier: Nullifier) {
+        self.exempt_nullifiers.insert(nullifier);
+    }
+
+    pub fn record_examination(&mut self, relay: usize, inputs: &PublicInputs, time: Duration) {
+        self.examinations.push(Examination { relay, time, nullifier: inputs.nullifier, x: inputs.x });
+    }
+
+    pub fn forget_examinations(&mut self, relay: usize) {
+        self.examinations.retain(|examination| examination.relay != relay);
+    }
+
+    pub fn record_crash(&mut self, relay: usize, crash: Crash, time: Duration) {
+        self.totals.add("crashes", 1);
+        let keeps_disk = matches!(crash, Crash::Kill | Crash::PowerLoss);
+        self.examinations
+            .retain(|examination| examination.relay != relay || (keeps_disk && examination.time + COMMIT_DELAY < time));
+    }
+
+    /// The messages seen between relays, with their proofs.
+    pub fn list_published(&self) -> Vec<(Envelope, wire::MembershipProof)> {
+        self.envelopes
+            .iter()
+            .filter_map(|(id, envelope)| Some((envelope.clone(), self.proofs.get(id)?.clone())))
+            .collect()
+    }
+
+    /// The members of whom two shares of one nullifier were examined.
+    pub fn list_offenders(&self) -> BTreeSet<usize> {
+        let is_examined = |ballot: &Ballot| {
+            self.examinations.iter().any(|seen| (seen.nullifier, seen.x) == (ballot.nullifier, ballot.x))
+        };
+        let examined = self.attacks.values().filter(|attack| is_examined(attack.envelope.ballot()));
+        let mut nullifiers = BTreeSet::new();
+        let repeated = examined
+            .map(|attack| (attack.member, attack.envelope.ballot().nullifier))
+            .filter(|(_, nullifier)| !nullifiers.insert(*nullifier));
+        repeated
+            .filter(|(_, nullifier)| !self.exempt_nullifiers.contains(nullifier))
+            .map(|(member, _)| member)
+            .collect()
+    }
+}
+
+impl World<'_> {
+    pub fn observe_frame(&mut self, sender: usize, receiver: usize, body: &Body) {
+        let mut encoded = self.scheduler.now().as_nanos().to_le_bytes().to_vec();
+        body.encode(&mut encoded);
+        self.oracle.hasher.update(&encoded);
+        self.trace_frame(sender, receiver, body);
+        if self.scenario.liar == Some(sender) && !matches!(body, Body::Write(_)) {
+            return;
+        }
+        match body {
+            Body::Validation(wire::ValidationMessage { body: Some(Validation::VoteRequest(request)) }) => {
+                if let (Ok(ballot), Some(proof)) = (Ballot::from_wire(request.ballot.as_ref()), &request.proof) {
+                    self.oracle.proofs.insert(ballot.compute_message_id(), proof.clone());
+                }
+            }
+            Body::Validation(wire::ValidationMessage { body: Some(Validation::Vote(cast)) }) => {
+                let ballot = Ballot::from_wire(cast.ballot.as_ref()).expect("an honest vote has a ballot");
+                self.observe_votes(&ballot, cast.vote.as_slice());
+            }
+            Body::Write(wire::Write { message: Some(message), .. }) => {
+                let envelope = Envelope::from_wire(message.envelope.clone()).expect("a write has an envelope");
+                self.observe_votes(envelope.ballot(), &message.votes);
+                self.oracle.envelopes.insert(envelope.id(), envelope);
+            }
+            Body::WriteResult(wire::WriteResult { message_id, body: Some(wire::write_result::Body::Receipt(_)) }) => {
+                let message_id = MessageId::from_bytes(message_id).expect("an honest receipt has an id");
+                self.oracle.totals.add("receipts", 1);
+                self.oracle.receipts.entry(message_id).or_default().insert(sender);
+                if !list_durable_messages(&self.relays[sender].disk).contains(&message_id) {
+                    self.oracle
+                        .report(format!("P4: relay {sender} signed for a message that a power loss would remove"));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Looks for any certificate that a lying coordinator could assemble from the votes sent so far.
+    fn observe_votes(&mut self, ballot: &Ballot, votes: &[wire::Vote]) {
+        let (oracle, message_id) = (&mut self.oracle, ballot.compute_message_id());
+        if oracle.invalid_ids.contains(&message_id) {
+            return oracle.report("an invalid proof got a vote".into());
+        }
+        let Some(attack) = oracle.attacks.get_mut(&message_id).filter(|attack| !attack.is_certified) else { return };
+        let roster = self.registry.get_roster(ballot.epoch).expect("an epoch with votes has a roster");
+        let group = roster.get_validators(&ballot.nullifier);
+        let liar_vote = self.scenario.liar.and_then(|liar| {
+            let keys = &self.relays[liar].keys;
+            let signer_index = group.get_index(keys.relay_id())?;
+            let incarnations =
+                (0..group.size()).map(|index| if index == signer_index { u64::MAX } else { 0 }).collect();
+            sign_votes(keys, &oracle.checker, vec![VoteStatement::new(&roster, ballot, signer_index, incarnations)])
+                .pop()
+        });
+        for vote in votes.iter().cloned().chain(liar_vote) {
+            attack.votes.insert(CheckedVote::new(vote, ballot, &roster, &oracle.checker).expect("the vote is signed"));
+        }
+        attack.is_certified = attack.votes.certify(&attack.envelope, &roster).is_some();
+        let (member, is_after_removal) = (attack.member, attack.is_after_removal);
+        if attack.is_certified {
+            oracle.totals.add("offenders' certificates", 1);
+            let certified = oracle.attacks.values().filter(|attack| attack.is_certified);
+            if certified.filter(|attack| attack.envelope.ballot().nullifier == ballot.nullifier).count() > 1 {
+                oracle.report(format!("P2: a nullifier of member {member} has two certificates"));
+            }
+            if is_after_removal {
+                oracle.report(format!("member {member} got a certificate after its removal"));
+            }
+        }
+    }
+
+    pub fn list_unslashed_offenders(&self) -> Vec<String> {
+        let offenders = self.oracle.list_offenders();
+        offenders
+            .difference(&self.oracle.removed_everywhere)
+            .map(|member| format!("P3: offender {member} is not removed at every relay"))
+            .collect()
+    }
+
+    /// What must hold once the faults have ended, and does not hold yet.
+    pub fn list_unmet_obligations(&mut self) -> Vec<String> {
+        let mut unmet: Vec<_> = self
+            .registry
+            .slashed
+            .range(..PHONE_COUNT)
+            .map(|member| format!("honest member {member} is slashed"))
+            .collect();
+        for (&uid, &sender) in &self.oracle.sent {
+            unmet.extend(
+                self.phones[sender]
+                    .describe_unaccepted(uid)
+                    .map(|state| format!("message {uid} of phone {sender} is {state}")),
+            );
+            let missing = (0..PHONE_COUNT).filter(|&phone| !self.oracle.delivered.contains(&(uid, phone)));
+            unmet.extend(missing.map(|phone| format!("P4: phone {phone} lacks message {uid} of phone {sender}")));
+        }
+        let disks: Vec<_> =
+            self.relays.iter().filter(|host| !host.has_left).map(|host| list_durable_messages(&host.disk)).collect();
+        // A receipt of the coordinator's own store, or of the liar, is not in `receipts`.
+        for (message_id, _) in self.oracle.receipts.iter().filter(|(_, stores)| stores.len() >= WRITE_QUORUM - 1) {
+            let copy_count = disks.iter().filter(|ids| ids.contains(message_id)).count();
+            if copy_count < 3 {
+                unmet.push(format!(
+                    "P4: a message of epoch {} has {copy_count} copies",
+                    self.oracle.envelopes[message_id].epoch()
+                ));
+            }
+        }
+        unmet
+    }
+}

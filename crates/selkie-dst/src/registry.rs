@@ -1,0 +1,166 @@
+//! A model of the registry: one state, which a replica reaches while it is connected to a majority of the replicas.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message;
+use selkie_protocol::testing::TestNetwork;
+use selkie_protocol::wire::{chain_message, registry_message, registry_request, registry_response};
+use selkie_protocol::{
+    Directory, Epoch, Evidence, Hash, Rejection, RejectionCode, Roster, Timestamp, hash_bytes, wire,
+};
+use selkie_rln::{IdentitySecret, MerkleRoot, MerkleTree, TreeNode};
+
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
+/// Long enough to outlast most faults, and short enough for a roster change to take effect within a run.
+const LEASE_EPOCHS: u64 = 2;
+
+pub struct Registry {
+    leaves: Vec<TreeNode>,
+    /// The tree of the newest checkpoint.
+    tree: MerkleTree,
+    /// The first root, which contains every member.
+    pub first_root: MerkleRoot,
+    /// The members that evidence has removed, by leaf index.
+    pub slashed: BTreeSet<usize>,
+    unpublished_slashings: Vec<(usize, IdentitySecret)>,
+    directory: wire::Directory,
+    published_directory: Arc<Directory>,
+    pub updates: Vec<wire::ChainUpdate>,
+    head: wire::Checkpoint,
+    head_hash: Hash,
+}
+
+fn to_bytes(node: TreeNode) -> Bytes {
+    Bytes::copy_from_slice(node.as_bytes())
+}
+
+impl Registry {
+    /// All members are in bucket 0, from the first checkpoint on.
+    pub fn new(test: &TestNetwork, members: &[IdentitySecret]) -> Self {
+        let leaves: Vec<TreeNode> = members.iter().map(|secret| secret.compute_commitment().into()).collect();
+        let tree = MerkleTree::from_leaves(&leaves).expect("the members fit into the tree");
+        let relays = test.network.genesis.relays().map(|relay| relay.to_wire()).collect();
+        Self {
+            leaves,
+            first_root: tree.get_root(),
+            tree,
+            slashed: BTreeSet::new(),
+            unpublished_slashings: Vec::new(),
+            directory: wire::Directory { relays, handovers: Vec::new() },
+            published_directory: test.network.genesis.clone(),
+            updates: Vec::new(),
+            head: wire::Checkpoint::default(),
+            head_hash: test.network.id.0,
+        }
+    }
+
+    /// The first epoch in which a roster change can take effect.
+    pub fn get_lease_end(&self) -> Epoch {
+        Epoch(self.head.lease_end_epoch)
+    }
+
+    /// The roster of `epoch` under the newest checkpoint.
+    pub fn get_roster(&self, epoch: Epoch) -> Option<Arc<Roster>> {
+        self.published_directory.get_roster(epoch).cloned()
+    }
+
+    pub fn is_published(&self) -> bool {
+        self.unpublished_slashings.is_empty()
+    }
+
+    pub fn admit_relay(&mut self, entry: wire::RelayEntry) {
+        self.directory.relays.push(wire::RelayEntry { first_epoch: self.head.lease_end_epoch, ..entry });
+    }
+
+    pub fn remove_relay(&mut self, public_key: &[u8]) {
+        let entries = self.directory.relays.iter_mut().filter(|entry| entry.public_key == public_key);
+        entries.for_each(|entry| entry.end_epoch = Some(self.head.lease_end_epoch));
+    }
+
+    /// Makes a checkpoint if one is due.
+    pub fn make_checkpoint(&mut self, test: &TestNetwork, now: Timestamp) -> Option<wire::ChainUpdate> {
+        let directory = Bytes::from(self.directory.encode_to_vec());
+        let is_directory_new = self.head.directory_hash[..] != hash_bytes(&directory);
+        let lease_end_epoch = now.epoch().0 + LEASE_EPOCHS + 1;
+        let has_news =
+            is_directory_new || !self.unpublished_slashings.is_empty() || lease_end_epoch > self.head.lease_end_epoch;
+        if !has_news || now < Timestamp(self.head.time_ms) + CHECKPOINT_INTERVAL {
+            return None;
+        }
+        let slashings = std::mem::take(&mut self.unpublished_slashings);
+        let changes: Vec<_> = slashings.iter().map(|&(index, _)| (index as u32, TreeNode::EMPTY_LEAF)).collect();
+        self.tree.apply_changes(&changes).expect("the leaves are in the tree");
+        let describe_change = |&(index, value): &(u32, TreeNode)| wire::NodeChange {
+            index,
+            value: to_bytes(value),
+            previous: to_bytes(self.leaves[index as usize]),
+        };
+        let bucket_root = to_bytes(self.tree.get_bucket_root(0).expect("bucket 0 exists"));
+        let delta = wire::TreeDelta {
+            leaves: changes.iter().map(describe_change).collect(),
+            bucket_roots: vec![wire::NodeChange { index: 0, value: bucket_root, previous: Bytes::new() }],
+            leaves_omitted: self.updates.is_empty(),
+        };
+        let delta = Bytes::from(delta.encode_to_vec());
+        self.head = wire::Checkpoint {
+            height: self.head.height + 1,
+            time_ms: now.0,
+            previous_hash: self.head_hash.to_vec().into(),
+            root: self.tree.get_root().as_bytes().to_vec().into(),
+            directory_hash: hash_bytes(&directory).to_vec().into(),
+            lease_end_epoch,
+            delta_hash: hash_bytes(&delta).to_vec().into(),
+            slashed_secrets: slashings.iter().map(|(_, secret)| secret.expose_bytes().to_vec().into()).collect(),
+            replica_set_version: 0,
+        };
+        self.published_directory =
+            Arc::new(Directory::decode(&test.network, directory.clone()).expect("the directory is valid"));
+        let signed = test.sign_checkpoint(&self.head);
+        self.head_hash = hash_bytes(&signed.checkpoint);
+        let directory = if is_directory_new { directory } else { Bytes::new() };
+        self.updates.push(wire::ChainUpdate { checkpoint: Some(signed), delta, directory });
+        self.updates.last().cloned()
+    }
+
+    /// A replica's answers to `message`. Without `has_majority` it answers no call.
+    pub fn handle_message(&mut self, message: wire::RegistryMessage, has_majority: bool) -> Vec<chain_message::Body> {
+        match message.body.filter(|_| has_majority) {
+            Some(registry_message::Body::GetUpdatesAfter(height)) => {
+                self.updates.iter().skip(height as usize).cloned().map(chain_message::Body::Update).collect()
+            }
+            Some(registry_message::Body::Call(call)) => {
+                let body = self
+                    .answer_call(call.request)
+                    .unwrap_or_else(|rejection| registry_response::Body::Refusal(rejection.into()));
+                let response = Some(wire::RegistryResponse { body: Some(body) });
+                vec![chain_message::Body::Reply(wire::RegistryReply { call_id: call.call_id, response })]
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn answer_call(&mut self, request: Option<wire::RegistryRequest>) -> Result<registry_response::Body, Rejection> {
+        match request.and_then(|request| request.body) {
+            Some(registry_request::Body::GetBucket(wire::GetBucket { bucket_index: 0 })) => {
+                let leaves = self.tree.get_leaves().iter().flat_map(|leaf| *leaf.as_bytes()).collect();
+                Ok(registry_response::Body::Bucket(wire::Bucket { bucket_index: 0, height: self.head.height, leaves }))
+            }
+            Some(registry_request::Body::Slash(evidence)) => {
+                let secret = Evidence::from_wire(&evidence)?.secret().clone();
+                let leaf = TreeNode::from(secret.compute_commitment());
+                let index = self.leaves.iter().position(|known| *known == leaf);
+                let index =
+                    index.ok_or_else(|| Rejection::new(RejectionCode::Conflict, "the commitment is unknown"))?;
+                if self.slashed.insert(index) {
+                    self.unpublished_slashings.push((index, secret));
+                }
+                let status = wire::MemberStatus { state: wire::MemberState::Slashed.into(), ..Default::default() };
+                Ok(registry_response::Body::MemberStatus(status))
+            }
+            _ => Err(Rejection::malformed("the model does not serve this request")),
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! One run: the machines, the event loop and the steps of the scenario.
+
+use std::time::Duration;
+
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
+use selkie_client::Invite;
+use selkie_protocol::testing::TestNetwork;
+use selkie_protocol::wire::{chain_message, peer_frame::Body};
+use selkie_protocol::{Epoch, Timestamp, wire};
+use selkie_rln::IdentitySecret;
+use selkie_sim::world::get_regions;
+
+use crate::faults::Conditions;
+use crate::network::{ConnectionNumber, Connections, Packet};
+use crate::oracle::Oracle;
+use crate::phone::Phone;
+use crate::registry::Registry;
+use crate::relay_host::{RelayHost, Work};
+use crate::scenario::{CHANNEL_COUNT, Crash, PHONE_COUNT, REPLICA_COUNT, Step};
+use crate::scheduler::Scheduler;
+use crate::{Outcome, Scenario};
+
+const FIRST_EPOCH: Epoch = Epoch(30_000_000);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
+const REVIEW_INTERVAL: Duration = Duration::from_secs(5);
+/// P3's deadline, from the last step.
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Everything else must hold this long after the last step. A send may need two more epochs, and a seal after them.
+const SETTLING_TIMEOUT: Duration = Duration::from_secs(240);
+/// A relay that has left the roster stops once its last epoch is reconciled.
+const DEPARTURE_DELAY: Duration = Duration::from_secs(45);
+
+#[allow(clippy::large_enum_variant)]
+pub enum Wakeup {
+    Step(usize),
+    Arrival { number: ConnectionNumber, side: usize, packet: Packet },
+    Relay { relay: usize, start_count: u64, work: Work },
+    Phone { phone: usize, event: selkie_client::Event },
+    Frame { sender: usize, receiver: usize, body: Body },
+    Backup,
+    Depart { relay: usize },
+    Maintain,
+    Review,
+}
+
+pub struct World<'a> {
+    pub scenario: &'a Scenario,
+    pub rng: ChaCha8Rng,
+    pub scheduler: Scheduler<Wakeup>,
+    pub test: TestNetwork,
+    pub registry: Registry,
+    pub relays: Vec<RelayHost>,
+    pub phones: Vec<Phone>,
+    /// The phones' secrets, then the offenders'.
+    pub members: Vec<IdentitySecret>,
+    pub invites: Vec<Invite>,
+    pub connections: Connections,
+    pub conditions: Conditions,
+    pub oracle: Oracle,
+    joiner: Option<wire::RelayEntry>,
+    is_traced: bool,
+}
+
+impl<'a> World<'a> {
+    pub fn new(scenario: &'a Scenario, is_traced: bool) -> Self {
+        let (mut rng, mut joiner) = (ChaCha8Rng::seed_from_u64(!scenario.seed), None);
+        let test = TestNetwork::with_edit(scenario.relay_regions.len(), |file| {
+            file.first_epoch = FIRST_EPOCH.0;
+            for (relay, &region) in file.relays.iter_mut().zip(&scenario.relay_regions) {
+                relay.region = get_regions()[region].name.into();
+            }
+            joiner = file.relays.drain(scenario.founder_count..).find_map(|relay| relay.to_wire().ok());
+        });
+        let members: Vec<_> =
+            (0..PHONE_COUNT + scenario.offender_count).map(|_| IdentitySecret::generate(&mut rng)).collect();
+        Self {
+            scenario,
+            scheduler: Scheduler::new(),
+            registry: Registry::new(&test, &members),
+            relays: test.relay_keys.iter().cloned().map(RelayHost::new).collect(),
+            phones: Vec::new(),
+            invites: (0..CHANNEL_COUNT).map(|_| Invite::from_bytes(rng.random())).collect(),
+            connections: Connections::default(),
+            conditions: Conditions::default(),
+            oracle: Oracle::default(),
+            rng,
+            test,
+            members,
+            joiner,
+            is_traced,
+        }
+    }
+
+    /// The true time.
+    pub fn get_time(&self) -> Timestamp {
+        FIRST_EPOCH.start_time() + self.scenario.start_offset + self.scheduler.now()
+    }
+
+    pub fn run(mut self) -> Outcome {
+        self.trace(format_args!("{:?}", self.scenario));
+        (0..self.relays.len()).for_each(|relay| self.apply_relay_conditions(relay));
+        (0..PHONE_COUNT).for_each(|phone| self.start_phone(phone));
+        self.scheduler.schedule_at(Duration::ZERO, Wakeup::Maintain);
+        self.scheduler.schedule_at(Scenario::get_backup_time(), Wakeup::Backup);
+        self.scenario
+            .steps
+            .iter()
+            .enumerate()
+            .for_each(|(index, (time, _))| self.scheduler.schedule_at(*time, Wakeup::Step(index)));
+        self.scheduler.schedule_at(self.scenario.get_last_step_time() + REMOVAL_TIMEOUT, Wakeup::Review);
+        loop {
+            match self.scheduler.pop().expect("maintenance never ends") {
+                Wakeup::Step(index) => self.take_step(&self.scenario.steps[index].1),
+                Wakeup::Arrival { number, side, packet } => self.handle_arrival(number, side, packet),
+                Wakeup::Relay { relay, start_count, work } => self.run_work(relay, start_count, work),
+                Wakeup::Phone { phone, event } => self.handle_phone_event(phone, event),
+                Wakeup::Frame { sender, receiver, body } => self.send_frame(sender, receiver, body),
+                Wakeup::Backup => self.relays.iter_mut().for_each(|host| host.backup = (*host.disk).clone()),
+                Wakeup::Depart { relay } => {
+                    self.relays[relay].has_left = true;
+                    self.crash_relay(relay, Crash::Wipe);
+                }
+                Wakeup::Maintain => self.maintain(),
+                Wakeup::Review => {
+                    if let Some(unmet_obligations) = self.review() {
+                        return self.oracle.finish(unmet_obligations);
+                    }
+                }
+            }
+        }
+    }
+
+    fn take_step(&mut self, step: &Step) {
+        self.trace(format_args!("{step:?}"));
+        match *step {
+            Step::Send { phone, channel } => self.send_message(phone, channel),
+            Step::Attack(ref attack) => self.run_attack(attack),
+            Step::StartFault(index) => self.start_fault(index),
+            Step::EndFault(index) => self.end_fault(index),
+            Step::Join => self.joiner.take().into_iter().for_each(|entry| self.registry.admit_relay(entry)),
+            Step::Leave { relay } => {
+                self.registry.remove_relay(self.relays[relay].keys.public_key().as_bytes());
+                let remaining = self.registry.get_lease_end().start_time().duration_since(self.get_time());
+                self.scheduler.schedule_after(remaining + DEPARTURE_DELAY, Wakeup::Depart { relay });
+            }
+        }
+    }
+
+    pub fn send_frame_later(&mut self, sender: usize, receiver: usize, body: Body) {
+        self.scheduler.schedule_after(Duration::from_millis(300), Wakeup::Frame { sender, receiver, body });
+    }
+
+    fn maintain(&mut self) {
+        self.scheduler.schedule_after(MAINTENANCE_INTERVAL, Wakeup::Maintain);
+        self.maintain_connections();
+        let height = Some(self.registry.updates.len() as u64);
+        let mut founders = self.relays[..self.scenario.founder_count].iter().filter(|host| !host.has_left);
+        if self.registry.is_published() && founders.all(|host| host.get_height() == height) {
+            self.oracle.removed_everywhere.clone_from(&self.registry.slashed);
+        }
+        let replicas: Vec<_> = (0..REPLICA_COUNT).filter(|&replica| self.has_majority(replica)).collect();
+        let now = self.get_time();
+        if let Some(update) = replicas.first().and_then(|_| self.registry.make_checkpoint(&self.test, now)) {
+            replicas.into_iter().for_each(|replica| {
+                self.send_chain_message(replica, replica, chain_message::Body::Update(update.clone()))
+            });
+        }
+    }
+
+    /// Returns what is unmet once the run is over.
+    fn review(&mut self) -> Option<Vec<String>> {
+        let settling_time = self.scheduler.now() - self.scenario.get_last_step_time();
+        if settling_time == REMOVAL_TIMEOUT {
+            self.oracle.totals.add("offenders", self.oracle.list_offenders().len() as u64);
+            self.list_unslashed_offenders().into_iter().for_each(|violation| self.oracle.report(violation));
+        }
+        let unmet_obligations = self.list_unmet_obligations();
+        self.scheduler.schedule_after(REVIEW_INTERVAL, Wakeup::Review);
+        (unmet_obligations.is_empty() || settling_time >= SETTLING_TIMEOUT).then_some(unmet_obligations)
+    }
+
+    pub fn trace(&self, line: std::fmt::Arguments<'_>) {
+        if self.is_traced {
+            eprintln!("{:9.3} s, epoch {}: {line}", self.scheduler.now().as_secs_f64(), self.get_time().epoch());
+        }
+    }
+
+    pub fn trace_frame(&self, sender: usize, receiver: usize, body: &Body) {
+        let kind = match body {
+            Body::Ping(_) | Body::Pong(_) => return,
+            Body::StreamOpen(open) => open.kind().as_str_name(),
+            Body::StreamCancel(_) => "stream cancel",
+            Body::StreamReply(_) => "stream reply",
+            Body::Validation(_) => "validation",
+            Body::Write(_) => "write",
+            Body::WriteResult(_) => "write result",
+            Body::Store(_) => "store",
+            Body::Fanout(_) => "fanout",
+            Body::Chain(_) => "chain",
+            Body::Registry(_) => "registry",
+        };
+        self.trace(format_args!("relay {sender} to {receiver}: {kind}, {} bytes", body.encoded_len()));
+    }
+}
