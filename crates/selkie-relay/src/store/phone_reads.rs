@@ -12,6 +12,10 @@ use crate::stream::{Responder, SealedRequest, StreamKey};
 
 /// Reads that wait for a slice, started ones included.
 const MAX_QUEUED_READS: usize = 256;
+/// A larger request is refused once a quarter of the queue is in use, which bounds the queue's memory.
+const MAX_REGULAR_READ_BYTES: usize = 64 * 1024;
+/// Each proxy has one queue for the first slice of reads up to this size, and one for all other slices.
+const MAX_SHORT_READ_BYTES: usize = 4096;
 
 enum QueuedRead {
     Sealed(SealedRequest),
@@ -19,7 +23,8 @@ enum QueuedRead {
 }
 
 pub(super) struct PhoneReads {
-    queue: FairQueue<RelayId, QueuedRead>,
+    /// By proxy, and by whether the reads are short.
+    queue: FairQueue<(RelayId, bool), QueuedRead>,
     /// Whether a slice is running, and its request unless that was cancelled.
     running: Option<Option<Responder>>,
 }
@@ -30,16 +35,23 @@ impl PhoneReads {
     }
 
     pub fn queue_request(&mut self, context: &mut Context, request: SealedRequest) {
-        self.queue_read(context, request.key.proxy, QueuedRead::Sealed(request));
+        if request.sealed.len() > MAX_REGULAR_READ_BYTES && self.queue.len() >= MAX_QUEUED_READS / 4 {
+            return request.refuse(context, self.reject_overload());
+        }
+        let source = (request.key.proxy, request.sealed.len() <= MAX_SHORT_READ_BYTES);
+        self.queue_read(context, source, QueuedRead::Sealed(request));
     }
 
-    fn queue_read(&mut self, context: &mut Context, proxy: RelayId, read: QueuedRead) {
-        let reject = || Rejection::new(RejectionCode::Overloaded, format!("{MAX_QUEUED_READS} reads are queued"));
-        match self.queue.push(proxy, read) {
-            Some(QueuedRead::Sealed(request)) => request.refuse(context, reject()),
-            Some(QueuedRead::Started(responder, _)) => responder.refuse(context, reject()),
+    fn queue_read(&mut self, context: &mut Context, source: (RelayId, bool), read: QueuedRead) {
+        match self.queue.push(source, read) {
+            Some(QueuedRead::Sealed(request)) => request.refuse(context, self.reject_overload()),
+            Some(QueuedRead::Started(responder, _)) => responder.refuse(context, self.reject_overload()),
             None => {}
         }
+    }
+
+    fn reject_overload(&self) -> Rejection {
+        Rejection::new(RejectionCode::Overloaded, format!("{} reads are queued", self.queue.len()))
     }
 
     /// Starts the next slice unless one is running.
@@ -65,17 +77,18 @@ impl PhoneReads {
         if lookup.is_finished() {
             responder.finish(context, reply::Body::Listing(lookup.into_listing()));
         } else {
-            self.queue_read(context, responder.key.proxy, QueuedRead::Started(responder, lookup));
+            self.queue_read(context, (responder.key.proxy, false), QueuedRead::Started(responder, lookup));
         }
     }
 
     /// Drops the requests of `proxy` for which `is_cancelled` holds.
     pub fn cancel_reads(&mut self, proxy: RelayId, is_cancelled: impl Fn(StreamKey) -> bool) {
-        self.queue.retain_from(proxy, |read| match read {
+        let is_kept = |read: &QueuedRead| match read {
             QueuedRead::Sealed(SealedRequest { key, .. }) | QueuedRead::Started(Responder { key, .. }, _) => {
                 !is_cancelled(*key)
             }
-        });
+        };
+        [false, true].into_iter().for_each(|is_short| self.queue.retain_from((proxy, is_short), is_kept));
         if let Some(running) = &mut self.running {
             running.take_if(|responder| responder.key.proxy == proxy && is_cancelled(responder.key));
         }

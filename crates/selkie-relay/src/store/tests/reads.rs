@@ -83,17 +83,18 @@ fn unreadable_disk_is_never_reported_complete() {
 }
 
 #[test]
-fn request_for_a_long_history_delays_a_short_one_by_one_slice() {
+fn requests_for_all_history_delay_a_short_read_through_the_same_proxy_by_one_slice() {
     let mut cluster = Cluster::start();
     let store = cluster.list_stores()[0];
     cluster.run_past_seal(EPOCH);
-    let start_time = cluster.get_time();
-    let long_read =
-        Stream::open(&mut cluster, store, RequestKind::Read, &make_read(EPOCH, make_prefixes(MAX_READ_PREFIXES)));
+    let (start_time, read) = (cluster.get_time(), make_read(EPOCH, make_prefixes(MAX_READ_PREFIXES)));
+    let mut long_reads: Vec<_> = (0..70).map(|_| Stream::open(&mut cluster, store, RequestKind::Read, &read)).collect();
     let short_read = cluster.send_read(store, &make_read(EPOCH, make_prefixes(16)));
     assert_eq!(short_read.last_reply_time.duration_since(start_time), 2 * TASK_TIME);
-    let long_read = long_read.wait_until_ended(&mut cluster);
-    assert!(long_read.listing.is_some() && long_read.last_reply_time.duration_since(start_time) > 100 * TASK_TIME);
+
+    let refusals: Vec<_> = long_reads.iter_mut().filter_map(|stream| stream.poll_replies(&cluster).refusal).collect();
+    assert_eq!(refusals, [RejectionCode::Overloaded; 5]);
+    assert!(long_reads.remove(0).wait_until_ended(&mut cluster).listing.is_some());
 }
 
 #[test]
