@@ -240,5 +240,6 @@ fn describe_frame(frame: wire::ProxyFrame) -> Output {
         proxy_frame::Body::Reply(_) => Output::Reply(frame.request_id),
         proxy_frame::Body::Refusal(refusal) => Output::Refusal(refusal.code()),
         proxy_frame::Body::Keepalive(_) => Output::Keepalive,
+        proxy_frame::Body::Statistics(_) => unreachable!("no test requests statistics"),
     }
 }
