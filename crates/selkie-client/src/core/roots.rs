@@ -135,16 +135,17 @@ impl Roots {
         if let (None, Some(target)) = (&self.fetch, missing) {
             self.fetch = Some(Fetch { target, request_ids: Vec::new(), hedge_time: self.retry_time });
         }
-        let Some(fetch) = self.fetch.as_mut().filter(|fetch| context.is_due(fetch.hedge_time)) else { return };
-        if let Some(&late_id) = fetch.request_ids.last() {
-            proxies.probe_carrier(context, late_id);
+        let Some(fetch) = &mut self.fetch else { return };
+        let late_id = fetch.request_ids.last().copied();
+        if !late_id.is_some_and(|request_id| proxies.is_stalled(context.now, request_id))
+            && !context.is_due(fetch.hedge_time)
+        {
+            return;
         }
-        if fetch.request_ids.len() >= MAX_HEDGED_REQUESTS {
-            proxies.cancel_request(context, fetch.request_ids.remove(0));
-            self.failure_count += 1;
-        }
-        let late_proxy = fetch.request_ids.last().and_then(|&id| proxies.find_carrier(id)).map(|proxy| proxy.relay.id);
-        let Some(proxy) = proxies.choose_proxy(context.now, |proxy| Some(Some(proxy.relay.id) == late_proxy)) else {
+        let late_proxy = late_id.and_then(|request_id| proxies.find_carrier(request_id)).map(|proxy| proxy.relay.id);
+        let Some(proxy) = proxies.choose_proxy(context.now, |proxy| {
+            (!proxy.is_overdue(context.now)).then_some(Some(proxy.relay.id) == late_proxy)
+        }) else {
             return;
         };
         let Some(route) = proxies.draw_route(context, proxy, |_| ()) else { return };
@@ -152,9 +153,16 @@ impl Roots {
         if self.version.is_none() {
             delay += 2 * view.get_longest_round_trip();
         }
+        if late_id.is_some() {
+            proxies.probe_all(context);
+        }
+        if fetch.request_ids.len() >= MAX_HEDGED_REQUESTS {
+            proxies.cancel_request(context, fetch.request_ids.remove(0));
+            self.failure_count += 1;
+        }
         let request = BucketVersion::build_request(self.leaf_index, self.version.as_ref(), fetch.target);
         fetch.request_ids.push(proxies.send_request(context, &route, RequestKind::Tree, &request, None));
-        fetch.hedge_time = context.now + delay * (fetch.request_ids.len() as u32 + self.failure_count.min(8)).pow(2);
+        fetch.hedge_time = context.now + delay * (fetch.request_ids.len() as u32 + self.failure_count.min(16));
         context.wake_at(fetch.hedge_time);
     }
 

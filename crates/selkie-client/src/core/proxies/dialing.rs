@@ -18,24 +18,18 @@ const TARGET_PROXY_COUNT: usize = 2;
 const MAX_PROXIES: usize = 4;
 /// The most regions that race to be the nearest.
 const MAX_RACING_DIALS: usize = 8;
-/// Another relay is dialed when the last one has not admitted the phone for this long.
-const DIAL_HEDGE_DELAY: Duration = Duration::from_millis(500);
 const REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(4);
 const IDLE_REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(30);
 
 impl Proxies {
-    /// Dials until one proxy has admitted the phone, and then until a second has.
+    /// Dials until one proxy has admitted the phone, then until a second has, and whenever none answers.
     pub(super) fn advance_dialing(&mut self, context: &mut Context) -> Result<()> {
-        let established_count = self.proxies.iter().filter(|proxy| proxy.view.is_some()).count();
-        let is_needed = match self.proxies.iter().map(|proxy| proxy.dial_time).max() {
-            None => true,
-            Some(dial_time) if established_count == 0 => {
-                self.proxies.len() < MAX_PROXIES && context.is_due(dial_time + DIAL_HEDGE_DELAY)
-            }
-            // The standby waits, because its proof would compete with the first one.
-            Some(_) => self.proxies.len() < TARGET_PROXY_COUNT && self.is_admitted(),
-        };
-        if !is_needed || !context.is_due(self.redial_time) {
+        // The standby waits, because its admission proof would compete with the first one.
+        let target_count = if self.is_admitted() { TARGET_PROXY_COUNT } else { 1 };
+        let is_promising = |proxy: &&Proxy| proxy.view.is_some() || !proxy.is_overdue(context.now);
+        let is_needed = self.proxies.iter().filter(is_promising).count() < target_count
+            || self.proxies.iter().all(|proxy| proxy.is_overdue(context.now));
+        if !is_needed || self.proxies.len() >= MAX_PROXIES || !context.is_due(self.redial_time) {
             return Ok(());
         }
         if self.proxies.is_empty() && self.home_region.is_none() {
@@ -48,7 +42,7 @@ impl Proxies {
     /// Makes sure that a proxy outside `groups` is open or being dialed. Returns false if no relay qualifies.
     pub fn require_proxy_outside(&mut self, context: &mut Context, groups: [Group; 2]) -> Result<bool> {
         let is_outside = |relay_id| groups.iter().all(|group| !group.contains(relay_id));
-        if self.proxies.iter().any(|proxy| is_outside(proxy.relay.id)) {
+        if self.proxies.iter().any(|proxy| is_outside(proxy.relay.id) && !proxy.is_overdue(context.now)) {
             return Ok(true);
         }
         let (view, epoch) = (self.view.as_ref(), context.get_network_time().epoch());
@@ -61,7 +55,8 @@ impl Proxies {
         let is_unused = |proxy: &&Proxy| {
             proxy.is_admitted() && self.requests.values().all(|request| request.connection_id != proxy.connection_id)
         };
-        if let Some(unused) = self.proxies.iter().skip(MAX_PROXIES - 1).find(is_unused) {
+        if let Some(unused) = self.proxies.iter().skip(1).rfind(is_unused).filter(|_| self.proxies.len() >= MAX_PROXIES)
+        {
             self.close_proxy(context, unused.connection_id);
         }
         if self.proxies.len() < MAX_PROXIES && context.is_due(self.redial_time) {

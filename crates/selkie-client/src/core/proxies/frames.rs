@@ -6,7 +6,7 @@ use selkie_protocol::wire::{self, proxy_frame, reply};
 use selkie_protocol::{Rejection, RejectionCode, Timestamp};
 
 use super::proxy::Probe;
-use super::{Proxies, Reply};
+use super::{Proxies, Proxy, Reply};
 use crate::core::context::Context;
 use crate::core::roots::Roots;
 use crate::core::{ConnectionId, RequestId};
@@ -37,7 +37,8 @@ impl Proxies {
         let Some((proxy, body)) = self.find_proxy_mut(connection_id).zip(frame.body) else { return Ok(()) };
         (proxy.last_frame_time, proxy.unanswered_bytes) = (context.now, 0);
         if let Some(probe) = proxy.probe.take_if(|probe| probe.request_id == request_id) {
-            proxy.round_trip = proxy.round_trip.min(context.now.duration_since(probe.sent_time));
+            let sample = context.now.duration_since(probe.sent_time);
+            proxy.round_trip = if proxy.view.is_none() { sample } else { (proxy.round_trip + sample) / 2 };
             proxy.flush_time = probe.sent_time;
             return self.handle_probe_answer(context, connection_id, probe, body);
         }
@@ -77,11 +78,11 @@ impl Proxies {
             self.fail_proxy(context, connection_id);
             return Ok(());
         };
-        proxy.view = Some(view.clone());
-        let region = proxy.relay.region.clone();
-        if is_first_view {
+        if proxy.view.replace(view.clone()).is_none() {
+            let (region, now) = (proxy.relay.region.clone(), context.now);
             self.home_region.get_or_insert(region);
-            while let Some(slower) = self.proxies.iter().find(|proxy| proxy.view.is_none()) {
+            let has_lost = |proxy: &&Proxy| proxy.view.is_none() && (is_first_view || proxy.is_overdue(now));
+            while let Some(slower) = self.proxies.iter().find(has_lost) {
                 self.close_proxy(context, slower.connection_id);
             }
         }

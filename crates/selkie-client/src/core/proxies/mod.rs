@@ -134,10 +134,11 @@ impl Proxies {
         Some(Route { connection_id: proxy.connection_id, target })
     }
 
-    /// Whether `relay_id` is unreachable or has just failed.
+    /// Whether `relay_id` is unreachable, has just failed, or is a proxy that does not answer.
     pub fn is_avoided(&self, now: Timestamp, relay_id: RelayId) -> bool {
         self.avoided_until.get(&relay_id).is_some_and(|&time| now < time)
             || self.view.as_ref().is_some_and(|view| !view.is_reachable(relay_id))
+            || self.proxies.iter().any(|proxy| proxy.relay.id == relay_id && proxy.is_overdue(now))
     }
 
     pub fn avoid_relay(&mut self, now: Timestamp, relay_id: RelayId) {
@@ -186,6 +187,12 @@ impl Proxies {
         self.find_proxy(self.requests.get(&request_id)?.connection_id)
     }
 
+    /// Whether the proxy of an open request has stopped answering, while another could take the request.
+    pub fn is_stalled(&self, now: Timestamp, request_id: RequestId) -> bool {
+        self.find_carrier(request_id).is_some_and(|carrier| carrier.is_overdue(now))
+            && self.proxies.iter().any(|proxy| proxy.view.is_some() && !proxy.is_overdue(now))
+    }
+
     /// Checks that the proxy of a late request still answers, which also makes it send the replies that it holds back.
     pub fn probe_carrier(&mut self, context: &mut Context, request_id: RequestId) {
         let connection_id = self.requests.get(&request_id).map(|request| request.connection_id);
@@ -194,7 +201,7 @@ impl Proxies {
         }
     }
 
-    /// Checks every proxy now, so that no keepalive needs a wake-up of its own.
+    /// Checks that every proxy still answers.
     pub fn probe_all(&mut self, context: &mut Context) {
         self.proxies.iter_mut().filter(|proxy| proxy.view.is_some()).for_each(|proxy| proxy.send_probe(context, None));
     }
@@ -256,6 +263,7 @@ impl Proxies {
                 proxy.send_probe(context, None);
             }
         }
+        self.proxies.iter().filter_map(Proxy::get_overdue_time).for_each(|time| _ = context.is_due(time));
         while let Some(failed) = self.proxies.iter().find(|proxy| {
             proxy.get_failure_time().is_some_and(|time| context.is_due(time)) || proxy.admission.has_failed(context)
         }) {

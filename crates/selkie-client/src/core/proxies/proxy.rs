@@ -15,6 +15,8 @@ use crate::core::{Action, ConnectionId, RequestId};
 
 /// From the dial to the first view.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
+/// A dial that takes longer gets a competitor.
+const DIAL_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// A proxy that stays silent this long after a probe is given up.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A proxy that is silent for two round trips and this margin after a probe is used last.
@@ -25,11 +27,11 @@ const SLOW_UPLINK_BYTES_PER_MS: u64 = 16;
 pub struct Proxy {
     pub connection_id: ConnectionId,
     pub relay: Arc<RelayInfo>,
-    pub dial_time: Timestamp,
     pub view: Option<NetworkView>,
     pub admission: Admission,
-    /// The fastest answer to a probe.
+    /// A moving average over the probes.
     pub round_trip: Duration,
+    /// Before the first frame, when the dial started.
     pub last_frame_time: Timestamp,
     /// When the last answered probe left. The proxy sent every reply that it held back before that answer.
     pub flush_time: Timestamp,
@@ -55,10 +57,9 @@ impl Proxy {
         Self {
             connection_id,
             relay,
-            dial_time: context.now,
             view: None,
             admission: Admission::default(),
-            round_trip: PROBE_TIMEOUT,
+            round_trip: Duration::ZERO,
             last_frame_time: context.now,
             flush_time: context.now,
             view_request_time: context.now,
@@ -98,20 +99,31 @@ impl Proxy {
     /// Returns when the connection counts as dead, if it is waiting for an answer.
     pub fn get_failure_time(&self) -> Option<Timestamp> {
         if self.view.is_none() {
-            return Some(self.dial_time.max(self.last_frame_time) + CONNECT_TIMEOUT);
+            return Some(self.last_frame_time + CONNECT_TIMEOUT);
         }
         let upload_time = Duration::from_millis(self.unanswered_bytes / SLOW_UPLINK_BYTES_PER_MS);
         self.get_silence_start().map(|time| time + PROBE_TIMEOUT + upload_time)
     }
 
+    /// Returns when the dial or the open probe is overdue.
+    pub fn get_overdue_time(&self) -> Option<Timestamp> {
+        match self.view {
+            None => Some(self.last_frame_time + DIAL_HEDGE_DELAY),
+            Some(_) => self.get_silence_start().map(|time| time + 2 * self.round_trip + SUSPICION_MARGIN),
+        }
+    }
+
+    pub fn is_overdue(&self, now: Timestamp) -> bool {
+        self.get_overdue_time().is_some_and(|time| now >= time)
+    }
+
     /// Whether a probe is overdue, or the proxy is cut off from most relays.
     pub fn is_suspected(&self, now: Timestamp) -> bool {
-        let is_late = |time| now > time + 2 * self.round_trip + SUSPICION_MARGIN;
         let is_isolated = |view: &NetworkView| {
             let roster = view.directory.get_roster(view.checkpoint.time.epoch());
             roster.is_some_and(|roster| 2 * view.unreachable_relays.len() > roster.relays().len())
         };
-        self.get_silence_start().is_some_and(is_late) || self.view.as_ref().is_some_and(is_isolated)
+        self.is_overdue(now) || self.view.as_ref().is_some_and(is_isolated)
     }
 
     fn get_silence_start(&self) -> Option<Timestamp> {

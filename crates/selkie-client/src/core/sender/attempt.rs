@@ -97,6 +97,12 @@ impl Attempt {
         self.requests.iter().find(|(id, _)| *id == request_id).map(|&(_, sent_time)| sent_time)
     }
 
+    /// Whether the next request should leave: its time has come, or the last one's proxy has stopped answering.
+    pub fn is_send_due(&self, context: &mut Context, proxies: &Proxies) -> bool {
+        self.requests.last().is_some_and(|&(request_id, _)| proxies.is_stalled(context.now, request_id))
+            || context.is_due(self.next_send_time)
+    }
+
     pub fn cancel_requests(&mut self, context: &mut Context, proxies: &mut Proxies) {
         self.requests.drain(..).for_each(|(request_id, _)| proxies.cancel_request(context, request_id));
     }
@@ -110,9 +116,6 @@ impl Attempt {
         usual_latency: Duration,
     ) -> Result<()> {
         let late_id = self.requests.last().map(|&(request_id, _)| request_id);
-        if let Some(request_id) = late_id {
-            proxies.probe_carrier(context, request_id);
-        }
         let groups = self.get_groups();
         let max_overlaps =
             match groups.is_strict && proxies.require_proxy_outside(context, [groups.validators, groups.stores])? {
@@ -122,7 +125,7 @@ impl Attempt {
         let late_proxy = late_id.and_then(|request_id| proxies.find_carrier(request_id)).map(|proxy| proxy.relay.id);
         let Some(proxy) = proxies.choose_proxy(context.now, |proxy| {
             let overlap_count = groups.count_overlaps(proxy);
-            (proxy.is_admitted() && overlap_count <= max_overlaps)
+            (proxy.is_admitted() && !proxy.is_overdue(context.now) && overlap_count <= max_overlaps)
                 .then_some((Some(proxy.relay.id) == late_proxy, overlap_count))
         }) else {
             return Ok(());
@@ -140,6 +143,9 @@ impl Attempt {
         let path_time =
             proxy.round_trip + view.get_round_trip(&route.target.region) + view.get_longest_round_trip() * 3 / 2;
 
+        if late_id.is_some() {
+            proxies.probe_all(context);
+        }
         if self.requests.len() >= MAX_HEDGED_REQUESTS {
             proxies.cancel_request(context, self.requests.remove(0).0);
         }

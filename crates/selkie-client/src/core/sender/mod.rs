@@ -83,6 +83,8 @@ struct Pass<'a> {
     roots: &'a mut Roots,
     view: &'a NetworkView,
     secret: &'a IdentitySecret,
+    /// The current epoch's unbound ids, less one for each message that has no attempt.
+    spare_id_count: usize,
 }
 
 impl Sender {
@@ -125,8 +127,10 @@ impl Sender {
         let Some(view) = proxies.get_view() else { return Ok(()) };
         if !self.queue.is_empty() || !self.prepare_expiry_times.is_empty() {
             self.rotate_tables(context)?;
-            let pass = &mut Pass { context, proxies, roots, view: &view, secret: &self.secret };
             let current = self.current.as_mut().expect("rotate_tables has loaded the table");
+            let waiting_count = self.queue.iter().filter(|sending| sending.attempt.is_none()).count();
+            let spare_id_count = current.count_unbound().saturating_sub(waiting_count);
+            let pass = &mut Pass { context, proxies, roots, view: &view, secret: &self.secret, spare_id_count };
             for sending in &mut self.queue {
                 sending.advance(pass, current, self.previous.as_mut(), 2 * self.average_latency)?;
             }
@@ -254,7 +258,8 @@ impl Sending {
         if self.attempt.is_none() && self.first_epoch <= current.epoch {
             self.start_attempt(pass, current, false)?;
         }
-        let Some(attempt) = self.attempt.as_mut().filter(|attempt| pass.context.is_due(attempt.next_send_time)) else {
+        let Some(attempt) = self.attempt.as_mut().filter(|attempt| attempt.is_send_due(pass.context, pass.proxies))
+        else {
             return Ok(());
         };
         if pass.view.has_write_quorum(attempt.get_groups().stores) {
@@ -271,8 +276,9 @@ impl Sending {
         if attempt.no_quorum_count >= MAX_UNEXPLAINED_REFUSALS
             && attempt.get_groups().is_strict
             && self.abandoned.is_none_or(|(epoch, _)| epoch != current.epoch)
-            && current.count_unbound() > usize::from(MESSAGE_LIMIT / 2)
+            && pass.spare_id_count > usize::from(MESSAGE_LIMIT / 2)
         {
+            pass.spare_id_count -= 1;
             self.abandoned = Some((attempt.envelope.epoch(), attempt.message_id));
             self.end_attempt(pass.context, pass.proxies);
         }
@@ -348,8 +354,9 @@ impl Pass<'_> {
         abandoned: Option<(Epoch, u16)>,
     ) -> Option<impl Ord + use<>> {
         let groups = Groups::new(roster, roster.get_validators(&slot.nullifier), roster.get_stores(draft.tag.prefix()));
-        let carriers = self.proxies.iter().map(|proxy| (groups.count_overlaps(proxy), !proxy.is_admitted()));
-        let best_carrier = carriers.min()?;
+        let responsive = self.proxies.iter().filter(|proxy| !proxy.is_overdue(self.context.now));
+        let carriers = responsive.map(|proxy| (groups.count_overlaps(proxy), !proxy.is_admitted()));
+        let best_carrier = carriers.min().unwrap_or((usize::MAX, true));
         self.view.has_vote_quorum(groups.validators).then(|| {
             let needs_new_proxy = groups.is_strict && best_carrier.0 > 0;
             let is_abandoned = abandoned == Some((draft.epoch, slot.message_id));

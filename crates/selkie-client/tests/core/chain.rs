@@ -1,0 +1,102 @@
+//! A registry under full churn: the member's bucket changes with every checkpoint.
+
+use std::time::Duration;
+
+use prost::Message;
+use selkie_protocol::testing::TestNetwork;
+use selkie_protocol::{EPOCH_ROOT_AGE, Epoch, Timestamp, hash_bytes, wire};
+use selkie_rln::{MerkleRoot, MerkleTree, TreeNode};
+
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
+const LEASE_EPOCHS: u64 = 60;
+const LEAF_COUNT: u32 = 64;
+
+/// The member is leaf 0.
+pub struct Chain {
+    checkpoints: Vec<(wire::Checkpoint, MerkleTree)>,
+    tree: MerkleTree,
+    next_time: Timestamp,
+}
+
+fn derive_leaf(seed: u32) -> TreeNode {
+    let mut bytes = hash_bytes(&seed.to_le_bytes());
+    bytes[31] = 1;
+    TreeNode::from_bytes(&bytes).unwrap()
+}
+
+impl Chain {
+    pub fn new(member_leaf: TreeNode, start_time: Timestamp) -> Self {
+        let leaves: Vec<_> = [member_leaf].into_iter().chain((1..LEAF_COUNT).map(derive_leaf)).collect();
+        Self { checkpoints: Vec::new(), tree: MerkleTree::from_leaves(&leaves).unwrap(), next_time: start_time }
+    }
+
+    /// Adds the checkpoints that are due. Of a long gap it fills only the last two epochs.
+    pub fn advance(&mut self, test: &TestNetwork, now: Timestamp) {
+        self.next_time = self.next_time.max(now - Duration::from_secs(120));
+        while self.next_time <= now {
+            let height = self.checkpoints.len() as u32 + 1;
+            self.tree.apply_changes(&[(1 + height % (LEAF_COUNT - 1), derive_leaf(LEAF_COUNT + height))]).unwrap();
+            let previous_hash =
+                self.checkpoints.last().map_or([0; 32], |(previous, _)| hash_bytes(&previous.encode_to_vec()));
+            let checkpoint = wire::Checkpoint {
+                height: height.into(),
+                time_ms: self.next_time.0,
+                previous_hash: previous_hash.to_vec().into(),
+                root: self.tree.get_root().as_bytes().to_vec().into(),
+                directory_hash: test.network.genesis.hash().to_vec().into(),
+                lease_end_epoch: self.next_time.epoch().0 + LEASE_EPOCHS,
+                delta_hash: vec![0; 32].into(),
+                ..Default::default()
+            };
+            self.checkpoints.push((checkpoint, self.tree.clone()));
+            self.next_time = self.next_time + CHECKPOINT_INTERVAL;
+        }
+    }
+
+    pub fn remove_member(&mut self) {
+        self.tree.apply_changes(&[(0, TreeNode::EMPTY_LEAF)]).unwrap();
+    }
+
+    pub fn sign_head(&self, test: &TestNetwork) -> wire::SignedCheckpoint {
+        test.sign_checkpoint(&self.checkpoints.last().unwrap().0)
+    }
+
+    pub fn get_epoch_root(&self, epoch: Epoch) -> MerkleRoot {
+        self.checkpoints[self.find_epoch_index(epoch)].1.get_root()
+    }
+
+    /// Returns when `root` was published.
+    pub fn get_root_time(&self, root: MerkleRoot) -> Timestamp {
+        Timestamp(self.checkpoints.iter().rfind(|(_, tree)| tree.get_root() == root).unwrap().0.time_ms)
+    }
+
+    pub fn answer_request(&self, test: &TestNetwork, request: &wire::GetTree) -> wire::Tree {
+        let index = request.epoch.map_or(self.checkpoints.len() - 1, |epoch| self.find_epoch_index(Epoch(epoch)));
+        let (checkpoint, tree) = &self.checkpoints[index];
+        let mut answer = wire::Tree {
+            checkpoint: Some(test.sign_checkpoint(checkpoint)),
+            successor: self.checkpoints.get(index + 1).map(|(next, _)| next.encode_to_vec()).unwrap_or_default().into(),
+            upper_path: tree.get_upper_path(request.bucket_index).unwrap().to_bytes().into(),
+            is_whole_bucket: request.known_height == 0,
+            ..Default::default()
+        };
+        if answer.is_whole_bucket {
+            answer.leaves = tree.get_leaves().iter().flat_map(|leaf| *leaf.as_bytes()).collect();
+        } else {
+            let known_leaves = self.checkpoints[request.known_height as usize - 1].1.get_leaves();
+            let changed = (0..).zip(tree.get_leaves()).filter(|&(index, leaf)| known_leaves[index as usize] != leaf);
+            let encode = |(index, leaf): (u32, TreeNode)| wire::NodeChange {
+                index,
+                value: leaf.as_bytes().to_vec().into(),
+                ..Default::default()
+            };
+            answer.changes = changed.map(encode).collect();
+        }
+        answer
+    }
+
+    fn find_epoch_index(&self, epoch: Epoch) -> usize {
+        let latest_time = epoch.start_time() - EPOCH_ROOT_AGE;
+        self.checkpoints.iter().rposition(|(checkpoint, _)| checkpoint.time_ms <= latest_time.0).unwrap()
+    }
+}

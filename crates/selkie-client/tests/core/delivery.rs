@@ -1,0 +1,149 @@
+use std::time::Duration;
+
+use rand::RngExt;
+use selkie_client::Invite;
+use selkie_protocol::{EPOCH_DURATION, Epoch};
+
+use crate::world::{Costs, World};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn count_missing_epochs(world: &World) -> u64 {
+    world.core.get_status(world.time).unwrap().missing_epoch_count
+}
+
+#[test]
+fn resuming_at_another_relay_shows_no_gap_and_no_duplicate() {
+    let mut world = World::connect(30, 1);
+    let mut expected = Vec::new();
+    for index in 0..200 {
+        match index {
+            20 | 120 => world.kill_relay(world.get_first_proxy()),
+            40 => world.kill_relay(world.relays.subscribes.last().unwrap().target),
+            60 => _ = world.relays.paused.insert(world.get_first_proxy()),
+            80 | 140 => world.core.suspend(world.time),
+            110 => world.core.resume(world.time),
+            180 => world.restart_phone(),
+            _ => {}
+        }
+        expected.push(format!("{index:03}"));
+        world.publish_text(&expected[index]);
+        world.run_for(Duration::from_secs(3));
+    }
+    assert_eq!(world.take_texts(), expected);
+    world.run_for(EPOCH_DURATION);
+    assert_eq!(count_missing_epochs(&world), 0);
+}
+
+#[test]
+fn dead_proxy_delays_a_delivery_by_one_resubscription() {
+    let mut world = World::connect(30, 2);
+    world.kill_relay(world.get_first_proxy());
+    world.publish_text("hello");
+    world.run_for(Duration::from_millis(75));
+    assert_eq!(world.take_texts(), ["hello"]);
+}
+
+#[test]
+fn idle_subscription_outlives_its_relays() {
+    let mut world = World::connect(30, 3);
+    world.run_for(HOUR / 2);
+    let current = world.relays.subscribes.iter().rfind(|seen| seen.content.epoch == world.time.epoch().0).unwrap();
+    for relay_id in [current.target, current.proxy] {
+        world.kill_relay(relay_id);
+        world.run_for(Duration::from_secs(1));
+        world.publish_text("hello");
+        world.run_for(Duration::from_millis(25));
+        assert_eq!(world.take_texts(), ["hello"]);
+        world.run_for(HOUR / 4);
+    }
+}
+
+#[test]
+fn message_sealed_across_a_partition_arrives_after_the_heal() {
+    let mut world = World::connect(30, 4);
+    world.relays.is_completion_blocked = true;
+    let epoch = world.time.epoch();
+    world.run_for(4 * EPOCH_DURATION);
+    world.publish_text("live");
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(world.take_texts(), ["live"], "a hole holds nothing else up");
+    assert!(count_missing_epochs(&world) > 0);
+
+    let message = world.certify_text(&world.invite.clone(), epoch, "other side");
+    world.relays.store_message(message, false);
+    world.relays.is_completion_blocked = false;
+    world.run_for(Duration::from_secs(11));
+    assert_eq!((world.take_texts(), count_missing_epochs(&world)), (vec!["other side".to_owned()], 0));
+}
+
+#[test]
+fn store_that_claims_completeness_hides_nothing() {
+    for liar_index in 0..7 {
+        let mut world = World::connect(9, 5);
+        world.core.suspend(world.time);
+        let stores = world.relays.test.roster().get_stores(world.invite.derive_tag(world.time.epoch()).prefix());
+        world.relays.hiding.insert(stores.get_member(liar_index).unwrap().id);
+        world.publish_text("hello");
+        world.run_for(3 * EPOCH_DURATION);
+        world.core.resume(world.time);
+        world.run_for(Duration::from_secs(1));
+        assert_eq!(world.take_texts(), ["hello"], "liar {liar_index}");
+    }
+}
+
+#[test]
+fn uncertified_message_is_not_delivered_and_its_fanout_is_replaced() {
+    let mut world = World::connect(9, 6);
+    let mut message = world.certify_text(&world.invite.clone(), world.time.epoch(), "forged");
+    message.votes.pop();
+    let subscribe_count = world.relays.subscribes.len();
+    world.relays.push_everywhere(&message);
+    world.publish_text("real");
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(world.take_texts(), ["real"]);
+    assert!(world.relays.subscribes.len() > subscribe_count);
+}
+
+#[test]
+fn fifty_channels_catch_up_on_a_day_in_few_round_trips() {
+    let mut world = World::new(400, 7, 0);
+    let invites: Vec<_> = (0..49).map(|_| Invite::generate(&mut world.rng)).collect();
+    for (index, invite) in invites.iter().enumerate() {
+        world.core.join_channel(world.time, &index.to_string(), invite).unwrap();
+    }
+    world.core.suspend(world.time);
+    let first_epoch = world.time.epoch();
+    for index in 0..500 {
+        let epoch = Epoch(first_epoch.0 + world.rng.random_range(0..1440));
+        let message = world.certify_text(&invites[index % invites.len()], epoch, &index.to_string());
+        world.relays.store_message(message, false);
+    }
+    world.run_for(24 * HOUR + Duration::from_secs(40));
+    world.core.resume(world.time);
+    let start_time = world.time;
+    while !world.core.get_connectivity().is_caught_up {
+        world.run_for(Duration::from_millis(25));
+    }
+    let duration = world.time.duration_since(start_time);
+    println!("{duration:?}, {} reads, {:?}", world.relays.reads.len(), world.costs);
+    assert_eq!((world.take_texts().len(), count_missing_epochs(&world)), (500, 0));
+    assert!(
+        duration <= Duration::from_secs(1) && world.relays.reads.len() <= 300 && world.costs.frame_bytes < 3_000_000
+    );
+}
+
+#[test]
+fn idle_phone_stays_within_its_budget_under_full_churn() {
+    let mut world = World::connect(400, 8);
+    for index in 1..8 {
+        world.core.join_channel(world.time, &index.to_string(), &Invite::generate(&mut world.rng)).unwrap();
+    }
+    world.run_for(HOUR / 4);
+    let tree_request_count = world.relays.tree_request_count;
+    world.costs = Costs::default();
+    world.run_for(HOUR);
+    println!("{:?}", world.costs);
+    assert!(world.costs.wake_up_count <= 13 && world.costs.frame_bytes <= 20_000);
+    assert_eq!((world.relays.tree_request_count, world.relays.reads.len()), (tree_request_count, 0));
+}

@@ -1,0 +1,108 @@
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use selkie_client::SendState;
+use selkie_protocol::RejectionCode;
+
+use crate::relays::Verdict;
+use crate::world::World;
+
+#[test]
+fn every_send_is_accepted_within_two_seconds_with_a_tenth_of_the_relays_dead_or_paused() {
+    for seed in 0..20 {
+        let mut world = World::connect(30, seed);
+        let relay_ids: Vec<_> = world.relays.test.roster().relays().iter().map(|relay| relay.id).collect();
+        let failed: Vec<_> = relay_ids.sample(&mut world.rng, 2).copied().chain([world.get_first_proxy()]).collect();
+        match seed % 2 {
+            0 => failed.into_iter().for_each(|relay_id| world.kill_relay(relay_id)),
+            _ => world.relays.paused.extend(failed),
+        }
+        for index in 0..10 {
+            let id = world.send("hello");
+            world.run_for(Duration::from_secs(2));
+            assert_eq!(world.list_accepted(&[id]).len(), 1, "seed {seed}, message {index}");
+        }
+        assert_eq!((world.get_remaining_quota(), world.take_texts().len()), (10, 10), "seed {seed}");
+    }
+}
+
+#[test]
+fn lost_acknowledgement_and_a_retry_elsewhere_give_one_delivery() {
+    let mut world = World::connect(9, 1);
+    world.relays.verdicts.push(Verdict::StoreWithoutAnswer);
+    let id = world.send("hello");
+    world.run_for(Duration::from_secs(2));
+    let [first, second] = &world.relays.publishes[..] else { panic!("expected two requests") };
+    assert!(first.target != second.target && first.content == second.content);
+    assert_eq!((world.list_accepted(&[id]).len(), world.take_texts()), (1, vec!["hello".to_owned()]));
+}
+
+#[test]
+fn retry_in_the_next_epoch_gives_one_delivery() {
+    let mut world = World::connect(9, 2);
+    world.relays.default_verdict = Verdict::StoreWithoutAnswer;
+    let (epoch, id) = (world.time.epoch(), world.send("hello"));
+    world.run_until(epoch.close_time());
+    world.relays.default_verdict = Verdict::Accept;
+    world.run_for(Duration::from_secs(5));
+    assert_eq!((world.list_accepted(&[id]), world.take_texts()), (vec![epoch.next()], vec!["hello".to_owned()]));
+}
+
+#[test]
+fn one_lying_coordinator_neither_accepts_nor_rejects_a_message() {
+    for lie in [
+        Verdict::ForgeAcceptance,
+        Verdict::Refuse(RejectionCode::Slashed),
+        Verdict::Refuse(RejectionCode::NullifierUsed),
+    ] {
+        let mut world = World::connect(9, 3);
+        world.relays.verdicts.push(lie);
+        let id = world.send("hello");
+        world.run_for(Duration::from_secs(1));
+        assert_eq!(
+            (world.list_accepted(&[id]).len(), world.take_texts().len(), world.get_remaining_quota()),
+            (1, 1, 19)
+        );
+    }
+}
+
+#[test]
+fn final_rejection_is_reported_only_if_no_attempt_can_be_stored() {
+    let mut world = World::connect(9, 4);
+    world.relays.default_verdict = Verdict::Refuse(RejectionCode::BadProof);
+    let refused_id = world.send("refused");
+    world.run_for(Duration::from_secs(1));
+    assert!(matches!(
+        world.core.get_send_state(refused_id),
+        Ok(SendState::Rejected { code: RejectionCode::BadProof, .. })
+    ));
+
+    world.relays.verdicts.push(Verdict::StoreWithoutAnswer);
+    let stored_id = world.send("stored");
+    world.run_for(Duration::from_secs(120));
+    assert_eq!(world.core.get_send_state(stored_id).unwrap(), SendState::Pending);
+    assert_eq!(world.take_texts(), ["stored"]);
+}
+
+#[test]
+fn overload_is_retried_with_backoff() {
+    let mut world = World::connect(9, 5);
+    world.relays.default_verdict = Verdict::Refuse(RejectionCode::Overloaded);
+    let id = world.send("hello");
+    world.run_for(Duration::from_secs(20));
+    assert!(world.relays.publishes.len() < 10);
+    world.relays.default_verdict = Verdict::Accept;
+    world.run_for(Duration::from_secs(9));
+    assert_eq!((world.list_accepted(&[id]).len(), world.get_remaining_quota()), (1, 19));
+}
+
+#[test]
+fn network_change_and_restart_reuse_the_admission_proofs() {
+    let mut world = World::connect(9, 6);
+    world.core.handle_network_change(world.time);
+    world.run_for(Duration::from_secs(1));
+    world.restart_phone();
+    world.run_for(Duration::from_secs(1));
+    assert!(world.core.get_connectivity().is_subscribed);
+    assert_eq!((world.relays.proxies.len(), world.costs.proof_count), (2, 2));
+}

@@ -1,0 +1,9 @@
+//! The client's state machine against a scripted network, in virtual time.
+
+mod chain;
+mod delivery;
+mod failover;
+mod privacy;
+mod quota;
+mod relays;
+mod world;

@@ -1,0 +1,75 @@
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use prost::Message;
+use selkie_protocol::{EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Tag, wire};
+
+use crate::relays::Seen;
+use crate::world::World;
+
+#[test]
+fn proxy_is_in_neither_group_of_any_message() {
+    let mut world = World::connect(20, 1);
+    let ids = world.send_many(100);
+    world.run_for(4 * EPOCH_DURATION + Duration::from_secs(10));
+    assert_eq!(world.list_accepted(&ids).len(), 100);
+    let roster = world.relays.test.roster();
+    for seen in &world.relays.publishes {
+        let envelope = &seen.content.0;
+        let groups = [roster.get_validators(&envelope.ballot().nullifier), roster.get_stores(envelope.tag().prefix())];
+        assert!(groups.iter().all(|group| !group.contains(seen.proxy)));
+    }
+}
+
+#[test]
+fn root_is_the_newest_after_arrival_and_then_the_epoch_root() {
+    let mut world = World::connect(9, 2);
+    let arrival_epoch = world.time.epoch();
+    for _ in 0..20 {
+        world.send("hello");
+        world.run_for(Duration::from_secs(7));
+    }
+    assert_eq!(world.relays.publishes.len(), 20);
+    for seen in &world.relays.publishes {
+        let (epoch, root) = (seen.content.0.epoch(), seen.content.1);
+        if epoch == arrival_epoch {
+            assert!(seen.time.duration_since(world.relays.chain.get_root_time(root)) < Duration::from_secs(3));
+        } else {
+            assert_eq!(root, world.relays.chain.get_epoch_root(epoch));
+        }
+    }
+}
+
+#[test]
+fn each_epoch_has_a_new_nearby_fanout_at_a_new_moment_with_padded_tags() {
+    let mut world = World::connect(30, 3);
+    world.run_for(30 * EPOCH_DURATION);
+    let subscribes = &world.relays.subscribes;
+    assert!(subscribes.windows(2).all(|pair| pair[0].target != pair[1].target));
+    for seen in subscribes {
+        assert_ne!(seen.target, seen.proxy);
+        assert_eq!(world.relays.test.network.genesis.get_relay(seen.target).unwrap().region, "region-0");
+        assert_eq!(seen.content.tags.len(), 4 * Tag::BYTES);
+    }
+    let get_lead = |seen: &Seen<wire::Subscribe>| Epoch(seen.content.epoch).start_time().duration_since(seen.time);
+    let leads: BTreeSet<_> = subscribes[2..].iter().map(get_lead).collect();
+    assert!(leads.len() > 10 && leads.iter().all(|&lead| lead > EPOCH_ROOT_AGE / 2));
+}
+
+#[test]
+fn no_request_carries_a_channel_key() {
+    let mut world = World::connect(9, 4);
+    world.send("hello");
+    world.core.suspend(world.time);
+    world.run_for(3 * EPOCH_DURATION);
+    world.core.resume(world.time);
+    world.run_for(Duration::from_secs(2));
+    let relays = &world.relays;
+    assert!(!relays.publishes.is_empty() && !relays.reads.is_empty());
+    assert!(relays.reads.iter().all(|seen| seen.target != seen.proxy));
+    let plaintexts = (relays.publishes.iter().map(|seen| seen.content.0.to_wire().encode_to_vec()))
+        .chain(relays.subscribes.iter().map(|seen| seen.content.encode_to_vec()))
+        .chain(relays.reads.iter().map(|seen| seen.content.encode_to_vec()));
+    let secrets = [&world.invite.expose_secret()[..5], &world.invite.expose_routing_key()[..5], b"hello"];
+    assert!(plaintexts.into_iter().all(|plaintext| plaintext.windows(5).all(|window| !secrets.contains(&window))));
+}

@@ -1,0 +1,267 @@
+//! One phone, its scripted relays, and the event loop between them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use prost::Message;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use selkie_client::{
+    Action, ClientCore, ConnectionId, Environment, Event, Identity, Invite, MessageUid, PreparedProof, ProofSource,
+    Result, SendState, Store,
+};
+use selkie_protocol::testing::TestNetwork;
+use selkie_protocol::{Envelope, Epoch, RelayId, Timestamp, wire};
+use selkie_rln::{Nullifier, PROOF_BYTES, Proof, PublicInputs, Witness};
+use tempfile::TempDir;
+
+use crate::chain::Chain;
+use crate::relays::Relays;
+
+pub const CHANNEL: &str = "friends";
+/// Between the phone and any proxy, in each direction.
+pub const ONE_WAY_DELAY: Duration = Duration::from_millis(25);
+pub const PROVING_TIME: Duration = Duration::from_millis(200);
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+const START_TIME: Timestamp = Timestamp(30_000_000 * 60_000);
+/// Frames and timers that are closer together share one wake-up of the radio.
+const WAKE_UP_LENGTH: Duration = Duration::from_secs(1);
+
+/// The scripted relays verify no proof.
+struct BlankProver;
+
+impl ProofSource for BlankProver {
+    fn prepare(&self, _: &Witness) -> Result<Box<dyn PreparedProof>> {
+        Ok(Box::new(Self))
+    }
+}
+
+impl PreparedProof for BlankProver {
+    fn finish(self: Box<Self>, _: &PublicInputs) -> Proof {
+        Proof::from_bytes(&[0; PROOF_BYTES]).unwrap()
+    }
+}
+
+#[allow(clippy::large_enum_variant)]
+enum Task {
+    Phone(Event),
+    Relay(ConnectionId, wire::ClientFrame),
+    Tick,
+}
+
+/// What the phone has cost since the counters were reset.
+#[derive(Debug, Default)]
+pub struct Costs {
+    pub frame_bytes: usize,
+    pub wake_up_count: usize,
+    pub proof_count: usize,
+}
+
+pub struct World {
+    /// The network's time.
+    pub time: Timestamp,
+    pub core: ClientCore,
+    pub relays: Relays,
+    pub invite: Invite,
+    pub rng: StdRng,
+    pub costs: Costs,
+    clock_skew_ms: i64,
+    environment: Environment,
+    home: TempDir,
+    tasks: BTreeMap<(Timestamp, u64), Task>,
+    task_count: u64,
+    last_wake_time: Timestamp,
+}
+
+impl World {
+    /// A member of one channel, not yet connected, at the start of an epoch.
+    pub fn new(relay_count: usize, seed: u64, clock_skew_ms: i64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let (identity, invite, test) =
+            (Identity::generate(&mut rng), Invite::generate(&mut rng), TestNetwork::new(relay_count));
+        let environment = Environment {
+            proofs: Arc::new(BlankProver),
+            region: Some("region-0".into()),
+            ..Environment::new(test.network.clone())
+        };
+        let (home, now) = (tempfile::tempdir().unwrap(), Timestamp(START_TIME.0.strict_add_signed(clock_skew_ms)));
+        let mut core = open_core(&home, &environment, &mut rng, now);
+        let chain = Chain::new(identity.secret.compute_commitment().into(), START_TIME - Duration::from_secs(120));
+        core.adopt_identity(now, identity, 0).unwrap();
+        core.join_channel(now, CHANNEL, &invite).unwrap();
+        let (relays, tasks, costs) =
+            (Relays::new(test, chain), BTreeMap::from([((START_TIME, 0), Task::Tick)]), Costs::default());
+        Self {
+            time: START_TIME,
+            core,
+            relays,
+            invite,
+            rng,
+            costs,
+            clock_skew_ms,
+            environment,
+            home,
+            tasks,
+            task_count: 0,
+            last_wake_time: START_TIME,
+        }
+    }
+
+    /// The same, ten seconds later, with a proxy and a standby.
+    pub fn connect(relay_count: usize, seed: u64) -> Self {
+        let mut world = Self::new(relay_count, seed, 0);
+        world.run_for(Duration::from_secs(10));
+        assert!(world.core.get_connectivity().is_caught_up);
+        world
+    }
+
+    pub fn get_phone_time(&self) -> Timestamp {
+        Timestamp(self.time.0.strict_add_signed(self.clock_skew_ms))
+    }
+
+    pub fn send(&mut self, text: &str) -> MessageUid {
+        self.core.send(self.get_phone_time(), CHANNEL, text.as_bytes()).unwrap()
+    }
+
+    pub fn send_many(&mut self, message_count: usize) -> Vec<MessageUid> {
+        (0..message_count).map(|index| self.send(&index.to_string())).collect()
+    }
+
+    /// Returns the epoch of each accepted message among `ids`.
+    pub fn list_accepted(&self, ids: &[MessageUid]) -> Vec<Epoch> {
+        let get_epoch = |&id| match self.core.get_send_state(id).unwrap() {
+            SendState::Accepted { epoch } => Some(epoch),
+            _ => None,
+        };
+        ids.iter().filter_map(get_epoch).collect()
+    }
+
+    pub fn get_remaining_quota(&self) -> u16 {
+        self.core.get_quota(self.get_phone_time()).unwrap().remaining
+    }
+
+    /// Returns the unread texts, sorted.
+    pub fn take_texts(&mut self) -> Vec<String> {
+        let messages = std::iter::from_fn(|| self.core.take_message(None).unwrap());
+        let mut texts: Vec<_> = messages.map(|message| String::from_utf8(message.payload).unwrap()).collect();
+        texts.sort();
+        texts
+    }
+
+    /// Returns a certified message of another member.
+    pub fn certify_text(&mut self, invite: &Invite, epoch: Epoch, text: &str) -> wire::CertifiedEnvelope {
+        let payload = invite.encrypt(epoch, MessageUid(self.rng.random()), text.as_bytes()).unwrap();
+        let nullifier = Nullifier::from_bytes(&[&self.rng.random::<[u8; 31]>()[..], &[1]].concat()).unwrap();
+        self.relays.test.certify(Envelope::new(epoch, invite.derive_tag(epoch), payload, nullifier).unwrap()).to_wire()
+    }
+
+    /// Another member sends `text` to the channel now.
+    pub fn publish_text(&mut self, text: &str) {
+        let message = self.certify_text(&self.invite.clone(), self.time.epoch(), text);
+        self.relays.store_message(message, true);
+    }
+
+    /// The proxy that the phone connected to first.
+    pub fn get_first_proxy(&self) -> RelayId {
+        *self.relays.proxies.values().next().unwrap()
+    }
+
+    pub fn kill_relay(&mut self, relay_id: RelayId) {
+        self.relays.kill_relay(relay_id);
+        for (connection_id, _) in self.relays.proxies.clone().into_iter().filter(|&(_, proxy)| proxy == relay_id) {
+            self.relays.close_connection(connection_id);
+            self.schedule(ONE_WAY_DELAY, Task::Phone(Event::Disconnected(connection_id)));
+        }
+    }
+
+    /// Kills the phone's process and starts another on its database. What it has sent still arrives.
+    pub fn restart_phone(&mut self) {
+        for (_, task) in self.tasks.extract_if(.., |_, task| !matches!(task, Task::Tick)) {
+            if let Task::Relay(connection_id, frame) = task {
+                self.relays.handle_frame(self.time, connection_id, frame);
+            }
+        }
+        self.relays.proxies.clone().into_keys().for_each(|connection_id| self.relays.close_connection(connection_id));
+        self.relays.output.clear();
+        let now = self.get_phone_time();
+        self.core = open_core(&self.home, &self.environment, &mut self.rng, now);
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_until(self.time + duration);
+    }
+
+    pub fn run_until(&mut self, end_time: Timestamp) {
+        loop {
+            self.flush();
+            let deadline =
+                self.core.get_deadline().map(|deadline| self.time + deadline.duration_since(self.get_phone_time()));
+            let task_time = self.tasks.first_key_value().unwrap().0.0;
+            self.time = deadline.unwrap_or(task_time).min(task_time).min(end_time);
+            let task = match deadline {
+                _ if self.time == task_time => self.tasks.pop_first().unwrap().1,
+                Some(deadline) if self.time == deadline => Task::Phone(Event::Timeout),
+                _ => return,
+            };
+            self.run_task(task);
+        }
+    }
+
+    fn run_task(&mut self, task: Task) {
+        match task {
+            Task::Phone(event) => {
+                self.costs.wake_up_count += usize::from(self.time > self.last_wake_time + WAKE_UP_LENGTH);
+                self.last_wake_time = self.time;
+                self.core.handle_event(self.get_phone_time(), event);
+            }
+            Task::Relay(connection_id, frame) => self.relays.handle_frame(self.time, connection_id, frame),
+            Task::Tick => {
+                self.relays.handle_tick(self.time);
+                self.schedule(TICK_INTERVAL, Task::Tick);
+            }
+        }
+    }
+
+    fn flush(&mut self) {
+        while let Some(action) = self.core.poll_action() {
+            self.run_action(action);
+        }
+        for (connection_id, frame) in std::mem::take(&mut self.relays.output) {
+            self.costs.frame_bytes += frame.encoded_len();
+            self.schedule(ONE_WAY_DELAY, Task::Phone(Event::Frame(connection_id, frame)));
+        }
+    }
+
+    fn run_action(&mut self, action: Action) {
+        match action {
+            Action::Connect(id, relay) if self.relays.dead.contains(&relay.id) => {
+                self.schedule(2 * ONE_WAY_DELAY, Task::Phone(Event::Disconnected(id)));
+            }
+            Action::Connect(_, relay) if self.relays.paused.contains(&relay.id) => {}
+            Action::Connect(id, relay) => {
+                self.relays.proxies.insert(id, relay.id);
+                self.schedule(4 * ONE_WAY_DELAY, Task::Phone(Event::Connected(id)));
+            }
+            Action::Send(id, frame) => {
+                self.costs.frame_bytes += frame.encoded_len();
+                self.schedule(ONE_WAY_DELAY, Task::Relay(id, frame));
+            }
+            Action::Close(id) => self.relays.close_connection(id),
+            Action::PrepareProof(id, witness) => {
+                self.costs.proof_count += 1;
+                self.schedule(PROVING_TIME, Task::Phone(Event::ProofPrepared(id, BlankProver.prepare(&witness))));
+            }
+        }
+    }
+
+    fn schedule(&mut self, delay: Duration, task: Task) {
+        self.task_count += 1;
+        self.tasks.insert((self.time + delay, self.task_count), task);
+    }
+}
+
+fn open_core(home: &TempDir, environment: &Environment, rng: &mut StdRng, now: Timestamp) -> ClientCore {
+    let store = Store::open(&home.path().join("client.sqlite"), &environment.network.id).unwrap();
+    ClientCore::new(store, environment.clone(), rng.random(), now).unwrap()
+}
