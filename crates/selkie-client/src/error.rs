@@ -71,7 +71,7 @@ pub enum Error {
     #[error("no quota is left in epoch {epoch}; the next epoch starts in {} s", resets_in.as_millis().div_ceil(1000))]
     QuotaExhausted { epoch: Epoch, resets_in: Duration },
     /// The issuer gave no voucher.
-    #[error("{0}")]
+    #[error(transparent)]
     Issuer(Arc<IssuerError>),
     /// The connection to a relay failed.
     #[error("relay connection: {0}")]

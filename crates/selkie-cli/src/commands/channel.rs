@@ -23,11 +23,17 @@ pub enum Command {
         invite: Vec<String>,
     },
     /// Print a channel's invite code again
-    Invite { name: String },
+    Invite {
+        /// The channel
+        name: String,
+    },
     /// Print the names of the channels
     List,
     /// Leave a channel and delete its messages
-    Leave { name: String },
+    Leave {
+        /// The channel
+        name: String,
+    },
 }
 
 pub fn run_command(command: Command, home: &Home, output: Output) -> Result<()> {

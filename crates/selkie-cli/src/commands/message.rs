@@ -1,6 +1,7 @@
 //! `selkie send` and `selkie listen`.
 
 use std::io::{self, Read};
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -12,6 +13,11 @@ use serde_json::json;
 use crate::home::Home;
 use crate::output::{Output, escape_controls, start_spinner};
 use crate::timeout::{apply_timeout, parse_seconds};
+
+/// How long `listen` lets older epochs arrive before it prints, so that the backlog is in epoch order.
+const CATCH_UP_DELAY: Duration = Duration::from_secs(2);
+/// How long a command is without a relay before it says so.
+const OFFLINE_NOTICE_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct SendArguments {
@@ -57,7 +63,7 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
         );
     }
     let spinner = start_spinner("Sending");
-    let state = apply_timeout(arguments.timeout, client.wait_until_settled(id)).await;
+    let state = apply_timeout(arguments.timeout, report_outages(&client, client.wait_until_settled(id))).await;
     drop(spinner);
     match state.with_context(|| format!("message {id} is still queued"))?? {
         SendState::Accepted { epoch } => {
@@ -66,6 +72,20 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
         }
         SendState::Rejected { code, detail } => bail!("message {id} was rejected ({}): {detail}", code.name()),
         SendState::Pending => bail!("message {id} is still queued"),
+    }
+}
+
+/// Awaits `work`, and says on standard error when the client has lost the network.
+async fn report_outages<T>(client: &Client, work: impl Future<Output = T>) -> T {
+    let (mut work, mut was_connected) = (pin!(work), true);
+    loop {
+        if let Ok(result) = tokio::time::timeout(OFFLINE_NOTICE_DELAY, &mut work).await {
+            return result;
+        }
+        let is_connected = client.get_status().is_ok_and(|status| status.is_connected);
+        if std::mem::replace(&mut was_connected, is_connected) && !is_connected {
+            eprintln!("No relay has accepted a connection; retrying");
+        }
     }
 }
 
@@ -81,7 +101,11 @@ fn read_standard_input() -> Result<Vec<u8>> {
 pub async fn print_messages(arguments: ListenArguments, home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
     let mut printed_count = 0;
+    let catch_up_delay = arguments.timeout.map_or(CATCH_UP_DELAY, |timeout| CATCH_UP_DELAY.min(timeout / 2));
     let print_all = async {
+        client.get_invite(&arguments.name)?;
+        // Messages that are already in the inbox are printed whatever the outcome.
+        _ = tokio::time::timeout(catch_up_delay, client.wait_until_caught_up()).await;
         while arguments.count.is_none_or(|count| printed_count < count) {
             // Marked only once printed, so that a closed pipe or a kill loses no message.
             let message = client.peek(Some(&arguments.name)).await?;
@@ -91,7 +115,7 @@ pub async fn print_messages(arguments: ListenArguments, home: &Home, output: Out
         }
         Ok(())
     };
-    match (apply_timeout(arguments.timeout, print_all).await, arguments.count) {
+    match (apply_timeout(arguments.timeout, report_outages(&client, print_all)).await, arguments.count) {
         (Ok(result), _) => result,
         (Err(_), None) => Ok(()),
         (Err(timed_out), Some(count)) => {

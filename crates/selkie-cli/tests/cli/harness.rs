@@ -75,7 +75,12 @@ impl Workspace {
 
     fn build_command(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_selkie"));
-        command.args(arguments).current_dir(self.0.path()).env("HOME", self.0.path()).env_remove("SELKIE_HOME");
+        command
+            .args(arguments)
+            .current_dir(self.0.path())
+            .env("HOME", self.0.path())
+            .env("TMPDIR", self.0.path())
+            .env_remove("SELKIE_HOME");
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
         command
     }

@@ -1,4 +1,5 @@
 //! The `selkie` program as scripts use it: real processes, real sockets and real proofs.
 
+mod commands;
 mod harness;
 mod promises;

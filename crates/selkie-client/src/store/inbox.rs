@@ -41,7 +41,7 @@ impl Store {
         }
         let sql = "SELECT uid, name, epoch, payload, is_own, sequence
                    FROM inbox INDEXED BY unread_inbox CROSS JOIN channels ON channels.id = channel_id
-                   WHERE NOT is_read AND (?1 IS NULL OR name = ?1) ORDER BY sequence LIMIT 1";
+                   WHERE NOT is_read AND (?1 IS NULL OR name = ?1) ORDER BY epoch, sequence LIMIT 1";
         self.query_optional(sql, [channel], |row| {
             Ok(Message {
                 id: MessageUid(row.get(0)?),

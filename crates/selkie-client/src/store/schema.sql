@@ -68,7 +68,7 @@ CREATE TABLE inbox (
     payload BLOB NOT NULL,
     UNIQUE (channel_id, digest)
 ) STRICT;
-CREATE INDEX unread_inbox ON inbox (sequence) WHERE NOT is_read;
+CREATE INDEX unread_inbox ON inbox (epoch, sequence) WHERE NOT is_read;
 
 -- Encoded Admit frames. Each serves every connection to one relay in one hour.
 CREATE TABLE admissions (

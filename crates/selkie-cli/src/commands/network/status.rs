@@ -162,8 +162,8 @@ fn render_report(report: &Report) -> String {
         name, epoch, height, root, checkpoint_time, lease_end_epoch, accepted_per_s, deliveries_per_s, ..
     } = report;
     let registry = match (&report.leader, report.member_count) {
-        (Some(leader), Some(member_count)) => format!("{member_count} members, leader {leader}"),
-        (None, Some(member_count)) => format!("{member_count} members, no leader"),
+        (Some(leader), Some(member_count)) => format!("leader {leader}, {member_count} member(s)"),
+        (None, Some(member_count)) => format!("no leader, {member_count} member(s)"),
         (_, None) => "no answer".into(),
     };
     let rejections: Vec<_> = report.rejections.iter().map(|(code, count)| format!("{code} {count}")).collect();

@@ -1,0 +1,91 @@
+//! The output and exit status of the member's commands, `demo` and `verify`.
+
+use rustix::process::Signal;
+use selkie_groth16::snarkjs;
+use selkie_rln::{ExternalNullifier, IdentitySecret, MerkleTree, Prover, Signal as RlnSignal, Witness};
+use serde_json::json;
+
+use crate::harness::{Workspace, assert_failure, get_stdout, poll_until, reserve_machine};
+
+#[tokio::test]
+async fn demo_passes_and_leaves_no_file() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    assert!(workspace.run("demo").await.ends_with("Every check passed."));
+    assert_eq!(std::fs::read_dir(workspace.join("")).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_member_chats_moves_its_identity_and_withdraws() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_devnet().await;
+    workspace.expect_failure("--home alice status", 1, "register first").await;
+    workspace.register_members(&["alice", "bob"]).await;
+    let invite = workspace.run("--home alice channel create chat").await;
+    workspace.expect_failure(&format!("--home bob channel join chat {}", &invite[..40]), 1, "checksum").await;
+    let wrapped_invite = format!(" {}\r\n  {} ", &invite[..30], &invite[30..]);
+    get_stdout(&workspace.run_with_input(["--home", "bob", "channel", "join", "chat", &wrapped_invite], b"").await);
+    assert_eq!(workspace.run("--home bob channel list").await, "chat");
+
+    let send_input =
+        async |input: &[u8]| workspace.run_with_input("--home alice send chat --stdin".split(' '), input).await;
+    let receipt = workspace.run_json("--home alice send chat -héllo").await;
+    let expected = json!({ "id": receipt["id"], "epoch": receipt["epoch"], "text": "-héllo" });
+    assert_eq!(workspace.run_json("--home bob listen chat --count 1").await, expected);
+    get_stdout(&send_input(b"\x1b[2J\n").await);
+    assert_eq!(workspace.run("--home bob listen chat --count 1").await, r"\u{1b}[2J\n");
+    get_stdout(&send_input(&[0xff; 65_536]).await);
+    let message = workspace.run_json("--home bob listen chat --count 1").await;
+    assert_eq!(data_encoding::BASE64.decode(message["base64"].as_str().unwrap().as_bytes()).unwrap(), [0xff; 65_536]);
+    assert_failure(&send_input(&[b'x'; 65_537]).await, 1, "payload_too_large");
+    workspace.expect_failure("--home alice send other hi", 1, "no channel is named \"other\"").await;
+    workspace.expect_failure("--home bob listen chat --count 1 --timeout 0.2", 4, "received 0 of 1").await;
+    assert_eq!(workspace.run("--home bob listen chat --timeout 0.2").await, "");
+
+    let code = workspace.run("--home bob identity export").await;
+    let import = "--home copy identity import --network net/network.toml".split(' ');
+    get_stdout(&workspace.run_with_input(import, code.as_bytes()).await);
+    assert_eq!(workspace.run("--home copy channel invite chat").await, invite);
+
+    assert_eq!(workspace.run_json("--home alice withdraw").await["membership"], "leaving");
+    workspace.expect_failure("--home alice send chat hi", 1, "withdrawn").await;
+    workspace.expect_failure("--home alice refund", 1, "the membership is").await;
+    poll_until(async || {
+        (workspace.run_json("network status --network net/network.toml").await["member_count"] == 1).then_some(())
+    })
+    .await;
+    devnet.stop(Signal::TERM).await;
+    workspace.expect_failure("network status --network net/network.toml", 5, "no relay").await;
+    assert_eq!(workspace.run_json("--home bob status").await["is_current"], false);
+
+    // Pending messages reserve the quota, in whichever epoch is current.
+    for _ in 0..selkie_protocol::MESSAGE_LIMIT {
+        workspace.expect_failure("--home bob send chat hi --timeout 0", 4, "still queued").await;
+    }
+    workspace.expect_failure("--home bob send chat hi --no-wait", 3, "no quota is left").await;
+    assert_eq!(workspace.run_json("--home bob status").await["pending_count"], selkie_protocol::MESSAGE_LIMIT);
+}
+
+#[tokio::test]
+async fn verify_exits_with_0_only_for_a_valid_proof() {
+    let (workspace, rng) = (Workspace::new(), &mut rand::rng());
+    let (proving_key, verifying_key) = selkie_rln::generate_keys(rng);
+    let secret = IdentitySecret::generate(rng);
+    let path = MerkleTree::from_leaves(&[secret.compute_commitment().into()]).unwrap().get_path(0).unwrap();
+    let witness =
+        Witness { secret, path, external_nullifier: ExternalNullifier::derive("test", &[]), message_id: 0, limit: 20 };
+    let (mut inputs, proof) = Prover::new(proving_key).prove(&witness, RlnSignal::derive("test", &[]), rng).unwrap();
+    let write_file = |name, text: String| std::fs::write(workspace.join(name), text).unwrap();
+    write_file("key.json", snarkjs::write_key(&verifying_key));
+    write_file("proof.json", snarkjs::write_proof(&proof));
+    write_file("public.json", snarkjs::write_public_inputs(&inputs.to_scalars()));
+    inputs.limit += 1;
+    write_file("other.json", snarkjs::write_public_inputs(&inputs.to_scalars()));
+
+    assert_eq!(workspace.run("verify --key key.json --proof proof.json --public public.json").await, "valid");
+    workspace.expect_failure("verify --key key.json --proof proof.json --public other.json", 1, "error").await;
+    workspace.expect_failure("verify --key key.json --proof key.json --public public.json", 1, "--proof").await;
+    workspace
+        .expect_failure("verify --key missing.json --proof proof.json --public public.json", 1, "missing.json")
+        .await;
+    workspace.expect_failure("verify --key key.json", 2, "--proof <FILE>").await;
+}
