@@ -15,7 +15,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
-use crate::commands::{channel, demo, devnet, identity, member, message, network, relay, verify};
+use crate::commands::{channel, demo, devnet, identity, issuer, member, message, network, relay, roster, verify};
 use crate::home::Home;
 use crate::output::Output;
 
@@ -62,13 +62,18 @@ enum Command {
     /// Create and inspect a network
     #[command(subcommand)]
     Network(network::Command),
+    /// Admit and remove relays, and replace registry replicas
+    Roster(roster::Arguments),
+    /// Run the service that hands out stake, or make invitation codes for it
+    #[command(subcommand)]
+    Issuer(issuer::Command),
     /// Check a snarkjs proof with the verifier that relays use
     Verify(verify::Arguments),
 }
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    start_logging(if matches!(cli.command, Command::Relay(_)) { "warn,selkie=info" } else { "warn" });
+    start_logging(if matches!(cli.command, Command::Relay(_)) { "warn,selkie=info,openraft=off" } else { "warn" });
     match run_to_completion(cli) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit_code::report_error(&error),
@@ -108,6 +113,8 @@ async fn run_command(cli: Cli) -> Result<()> {
         Command::Identity(command) => identity::run_command(command, home, output),
         Command::Relay(arguments) => relay::run_command(arguments, output).await,
         Command::Network(command) => network::run_command(command, output).await,
+        Command::Roster(arguments) => roster::run_command(arguments, output).await,
+        Command::Issuer(command) => issuer::run_command(command, output).await,
         Command::Verify(arguments) => verify::run_command(&arguments, output),
     }
 }

@@ -1,7 +1,8 @@
-//! Measures one replica with many members: the bulk load, its first snapshot, a restart, and peak memory (on Linux).
+//! Measures one replica with many members: time to its first checkpoint, snapshot size and peak memory (on Linux).
+//! The first run on a directory is a bulk load, and each later one a restart from the snapshot.
 //!
 //! ```text
-//! cargo run --release -p selkie-registry --example capacity -- 2000000
+//! cargo run --release -p selkie-registry --example capacity -- 2000000 /tmp/registry
 //! ```
 
 use std::error::Error;
@@ -23,31 +24,27 @@ const QUIET_PERIOD: Duration = Duration::from_secs(5);
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn Error>> {
-    let member_count: u32 = std::env::args().nth(1).ok_or("usage: capacity MEMBER_COUNT")?.parse()?;
-    let rng = &mut rand::rng();
-    let issuer_key = IssuerSecretKey::generate(rng).get_public_key();
+    let [_, member_count, directory] = &std::env::args().collect::<Vec<_>>()[..] else {
+        return Err("usage: capacity MEMBER_COUNT DIRECTORY".into());
+    };
+    let issuer_key = IssuerSecretKey::from_pem(include_str!("../fixtures/test-issuer.pem"))?.get_public_key();
     let network = TestNetwork::with_edit(5, |file| {
         file.issuer.public_key = issuer_key.to_string();
         file.relays[1..].iter_mut().for_each(|relay| relay.is_replica = false);
     });
-    let directory = tempfile::tempdir()?;
-    let member_file = directory.path().join("members.bin");
-    write_bulk_load_file(&member_file, (0..member_count).map(|_| generate_member(rng)))?;
-    let storage = Storage::open(&directory.path().join("data"))?;
-
-    for phase in ["bulk load", "restart"] {
-        let start_time = Instant::now();
-        let replica = start_replica(&network, &storage, &member_file).await;
-        let elapsed = start_time.elapsed();
-        let disk_bytes = wait_for_snapshot(&storage).await;
-        let status = std::fs::read_to_string("/proc/self/status")?;
-        let peak_memory = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default().trim();
-        println!(
-            "{phase}: checkpoint after {elapsed:.1?}, disk {} MB, peak memory {peak_memory}",
-            disk_bytes / 1_000_000
-        );
-        replica.shutdown().await;
+    let storage = Storage::open(Path::new(directory))?;
+    let member_file = Path::new(directory).join("members.bin");
+    if !member_file.exists() {
+        write_bulk_load_file(&member_file, (0..member_count.parse()?).map(|_: u32| generate_member(&mut rand::rng())))?;
     }
+
+    let start_time = Instant::now();
+    let replica = start_replica(&network, &storage, &member_file).await;
+    println!("first checkpoint after {:.1?}", start_time.elapsed());
+    println!("{} MB on disk", wait_for_snapshot(&storage).await / 1_000_000);
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    println!("peak memory {}", status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default().trim());
+    replica.shutdown().await;
     Ok(())
 }
 

@@ -1,0 +1,89 @@
+//! `selkie issuer`: the service that hands out stake, and its invitation codes.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use selkie_protocol::Network;
+use selkie_registry::issuer::{InvitationKey, Issuer, Policy, Url};
+use selkie_storage::Storage;
+use selkie_voucher::IssuerSecretKey;
+use serde_json::json;
+use tokio::net::TcpListener;
+
+use crate::output::Output;
+use crate::shutdown::watch_signals;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Serve vouchers and refunds over HTTP until SIGINT or SIGTERM. By default a voucher takes an invitation code
+    Run(RunArguments),
+    /// Print single-use invitation codes, one on each line. The issuer need not be running
+    Invite {
+        /// The issuer.pem that `selkie network create` has written
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+        /// How many codes to print
+        #[arg(long, value_name = "N", default_value_t = 1)]
+        count: u32,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct RunArguments {
+    /// The network file
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// The issuer.pem that `selkie network create` has written
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// Holds the ledger of used codes and paid refunds. Back it up: without it each can be used again
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The socket to bind. It serves plain HTTP, so put a TLS proxy in front of it
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7480")]
+    listen: SocketAddr,
+    /// Instead of checking invitation codes, POST {"credential": "..."} here, and issue on a 2xx status
+    #[arg(long, value_name = "URL")]
+    hook: Option<Url>,
+    /// Give a voucher to anyone. Stake is then free, and nothing limits a spammer's memberships
+    #[arg(long, conflicts_with = "hook")]
+    open: bool,
+}
+
+pub async fn run_command(command: Command, output: Output) -> Result<()> {
+    match command {
+        Command::Run(arguments) => run_issuer(arguments, output).await,
+        Command::Invite { key, count } => print_invitations(&key, count, output),
+    }
+}
+
+async fn run_issuer(arguments: RunArguments, output: Output) -> Result<()> {
+    let policy = match arguments.hook {
+        Some(url) => Policy::Hook { url },
+        None if arguments.open => Policy::Open,
+        None => Policy::Invitations,
+    };
+    let (network, key) = (Arc::new(Network::load(&arguments.network)?), read_issuer_key(&arguments.key)?);
+    let issuer = Issuer::open(network, key, Storage::open(&arguments.data)?, policy)?;
+    let listener = TcpListener::bind(arguments.listen)
+        .await
+        .with_context(|| format!("cannot bind --listen {}", arguments.listen))?;
+    let (shutdown, address) = (watch_signals()?, listener.local_addr()?);
+    output.print_result(format_args!("The issuer listens on http://{address}"), json!({ "address": address }))?;
+    Ok(issuer.serve(listener, shutdown).await?)
+}
+
+fn print_invitations(key_file: &Path, count: u32, output: Output) -> Result<()> {
+    let invitation_key = InvitationKey::new(&read_issuer_key(key_file)?);
+    for _ in 0..count {
+        let code = invitation_key.generate_code(&mut rand::rng());
+        output.print_result(&code, json!({ "code": code }))?;
+    }
+    Ok(())
+}
+
+fn read_issuer_key(path: &Path) -> Result<IssuerSecretKey> {
+    IssuerSecretKey::from_pem(&fs_err::read_to_string(path)?).with_context(|| format!("--key {}", path.display()))
+}

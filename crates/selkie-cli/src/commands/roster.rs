@@ -1,0 +1,243 @@
+//! `selkie roster`: signed commands that change a live network's relays and registry replicas.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use selkie_client::{Environment, Error, Session};
+use selkie_protocol::wire::operator_command::Action;
+use selkie_protocol::wire::{self, ReplicaPhase, registry_request, registry_response};
+use selkie_protocol::{Directory, Epoch, RejectionCode, RelayId, RelayInfo, RelayKeys};
+use selkie_registry::sign_command;
+use selkie_relay::{Config, read_key_file};
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::commands::relay::read_entry_file;
+use crate::output::{Output, format_time, start_spinner};
+use crate::timeout::{apply_timeout, parse_seconds};
+
+const RETRY_DELAY: Duration = Duration::from_millis(300);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Give up after this long. A command that has reached the registry may still take effect
+    #[arg(long, global = true, value_name = "SECONDS", value_parser = parse_seconds, default_value = "60")]
+    timeout: Duration,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Add a relay from the end of the current lease, or change the name or address of an admitted one
+    Admit {
+        /// The entry.toml that `selkie relay init` has written
+        entry: PathBuf,
+        #[command(flatten)]
+        files: OperatorFiles,
+    },
+    /// Remove a relay at the end of the current lease
+    Remove {
+        /// The relay's name or id, as `selkie network status` shows it
+        relay: String,
+        #[command(flatten)]
+        files: OperatorFiles,
+    },
+    /// Remove your own relay at the end of the current lease, with its own key
+    Leave {
+        /// The relay's configuration file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Move a registry replica to another admitted relay. A majority of the replicas must be running
+    ReplaceReplica {
+        /// The name or id of the replica to replace, which may be dead
+        old: String,
+        /// The name or id of the relay that takes over
+        new: String,
+        #[command(flatten)]
+        files: OperatorFiles,
+    },
+    /// Resume recovering replicas without the unreachable ones. Entries that only those hold are lost
+    ForceRecovery {
+        #[command(flatten)]
+        files: OperatorFiles,
+    },
+}
+
+#[derive(clap::Args)]
+struct OperatorFiles {
+    /// The network file
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// The operator.key that `selkie network create` has written
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+}
+
+/// A key and a network in which it signs commands.
+struct Commander {
+    environment: Environment,
+    keys: RelayKeys,
+}
+
+/// A command's result, as text and as JSON.
+type Summary = (String, serde_json::Value);
+
+pub async fn run_command(arguments: Arguments, output: Output) -> Result<()> {
+    let spinner = start_spinner("Waiting for the registry");
+    let (text, json) = apply_timeout(Some(arguments.timeout), execute_command(arguments.command)).await??;
+    drop(spinner);
+    Ok(output.print_result(text, json)?)
+}
+
+async fn execute_command(command: Command) -> Result<Summary> {
+    match command {
+        Command::Admit { entry, files } => {
+            Commander::load(&files)?.admit_relay(read_entry_file(&entry)?.to_wire()?).await
+        }
+        Command::Remove { relay, files } => Commander::load(&files)?.remove_relay(&relay).await,
+        Command::Leave { config } => {
+            let Config { network_file, key_file, .. } = Config::load(&config)?;
+            let commander = Commander::load(&OperatorFiles { network: network_file, key: key_file })?;
+            commander.remove_relay(&commander.keys.relay_id().to_string()).await
+        }
+        Command::ReplaceReplica { old, new, files } => Commander::load(&files)?.replace_replica(&old, &new).await,
+        Command::ForceRecovery { files } => Commander::load(&files)?.force_recovery().await,
+    }
+}
+
+impl Commander {
+    fn load(files: &OperatorFiles) -> Result<Self> {
+        Ok(Self { environment: Environment::load(&files.network)?, keys: read_key_file(&files.key)? })
+    }
+
+    async fn admit_relay(&self, entry: wire::RelayEntry) -> Result<Summary> {
+        let RelayInfo { id, name, address, .. } = RelayInfo::from_wire(entry.clone())?;
+        self.submit_action(Action::AdmitRelay(entry)).await?;
+        let is_current =
+            |relay: &&Arc<RelayInfo>| relay.name == name && relay.address == address && relay.end_epoch.is_none();
+        let first_epoch =
+            self.wait_for_directory(|directory| Some(directory.get_relay(id).filter(is_current)?.first_epoch)).await?;
+        let text = format!("Relay {name} ({id}) is in the roster from {}.", describe_epoch(first_epoch));
+        Ok((text, json!({ "id": id.to_string(), "first_epoch": first_epoch.0 })))
+    }
+
+    async fn remove_relay(&self, label: &str) -> Result<Summary> {
+        let RelayInfo { id, name, public_key, end_epoch, .. } = self.find_relay(label).await?;
+        if end_epoch.is_none() {
+            self.submit_action(Action::RemoveRelay(public_key.as_bytes().to_vec().into())).await?;
+        }
+        let end_epoch = self.wait_for_directory(|directory| directory.get_relay(id)?.end_epoch).await?;
+        let text = format!(
+            "Relay {name} ({id}) is out of the roster from {}. Keep it running until then.",
+            describe_epoch(end_epoch)
+        );
+        Ok((text, json!({ "id": id.to_string(), "end_epoch": end_epoch.0 })))
+    }
+
+    async fn replace_replica(&self, old_label: &str, new_label: &str) -> Result<Summary> {
+        let (old, new) = (self.find_relay(old_label).await?, self.find_relay(new_label).await?);
+        let [old_public_key, new_public_key] = [&old, &new].map(|relay| relay.public_key.as_bytes().to_vec().into());
+        self.submit_action(Action::ReplaceReplica(wire::ReplaceReplica { old_public_key, new_public_key })).await?;
+        self.wait_until_running(&[new.id]).await?;
+        let text = format!("Relay {} has replaced {} as a registry replica.", new.name, old.name);
+        Ok((text, json!({ "old_id": old.id.to_string(), "new_id": new.id.to_string() })))
+    }
+
+    async fn force_recovery(&self) -> Result<Summary> {
+        let mut replicas = self.fetch_status().await?.replicas;
+        replicas.retain(|replica| replica.phase() == ReplicaPhase::Recovering);
+        ensure!(!replicas.is_empty(), "no reachable replica is recovering");
+        let recovery_ids = replicas.iter().map(|replica| replica.recovery_id).collect();
+        self.submit_action(Action::ForceRecovery(wire::ForceRecovery { recovery_ids })).await?;
+        let relay_ids: Vec<_> = replicas.iter().map(|replica| RelayId(replica.relay_id)).collect();
+        self.wait_until_running(&relay_ids).await?;
+        let labels: Vec<_> = relay_ids.iter().map(RelayId::to_string).collect();
+        Ok((format!("Resumed replica(s) {}.", labels.join(", ")), json!({ "resumed_ids": labels })))
+    }
+
+    /// Signs `action` with the next sequence number, and again if another command takes that number first.
+    async fn submit_action(&self, action: Action) -> Result<()> {
+        let mut last_sequence = self.fetch_status().await?.command_sequence;
+        loop {
+            let request = sign_command(&self.environment.network, &self.keys, last_sequence + 1, action.clone());
+            let Err(error) = self.call_registry(&request).await else { return Ok(()) };
+            sleep(RETRY_DELAY).await;
+            let sequence = self.fetch_status().await?.command_sequence;
+            if sequence <= last_sequence
+                || !matches!(&error, Error::Refused(rejection) if rejection.code == RejectionCode::Conflict)
+            {
+                return Err(error.into());
+            }
+            last_sequence = sequence;
+        }
+    }
+
+    async fn find_relay(&self, label: &str) -> Result<RelayInfo> {
+        let directory = self.query_network(async |session| Ok(session.get_view().directory)).await?;
+        let mut matches = directory.relays().filter(|relay| relay.name == label || relay.id.to_string() == label);
+        let relay = matches.next().with_context(|| format!("no relay has the name or id {label:?}"))?;
+        if let Some(other) = matches.next() {
+            bail!("{label:?} names several relays, such as {} and {}: give an id", relay.id, other.id);
+        }
+        Ok(RelayInfo::clone(relay))
+    }
+
+    /// Waits for a signed checkpoint whose directory makes `select` succeed.
+    async fn wait_for_directory<T>(&self, select: impl Fn(&Directory) -> Option<T>) -> Result<T> {
+        loop {
+            match self.query_network(async |session| Ok(select(&session.get_view().directory))).await? {
+                Some(value) => return Ok(value),
+                None => sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+
+    async fn wait_until_running(&self, relay_ids: &[RelayId]) -> Result<()> {
+        loop {
+            let replicas = self.fetch_status().await?.replicas;
+            let is_running = |id: &RelayId| {
+                replicas.iter().any(|replica| replica.relay_id == id.0 && replica.phase() == ReplicaPhase::Running)
+            };
+            if relay_ids.iter().all(is_running) {
+                return Ok(());
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn fetch_status(&self) -> Result<wire::RegistryStatus> {
+        let request = wire::RegistryRequest { body: Some(registry_request::Body::GetStatus(wire::GetStatus {})) };
+        match self.call_registry(&request).await?.body {
+            Some(registry_response::Body::Status(status)) => Ok(status),
+            _ => bail!("the registry's answer is not a status"),
+        }
+    }
+
+    async fn call_registry(&self, request: &wire::RegistryRequest) -> Result<wire::RegistryResponse, Error> {
+        self.query_network(async |session| session.call_registry(request.clone()).await).await
+    }
+
+    /// Runs `query` through one relay after another until it succeeds or fails for good.
+    async fn query_network<T>(&self, query: impl AsyncFn(Session) -> Result<T, Error>) -> Result<T, Error> {
+        let mut last_cause = String::new();
+        loop {
+            match async { query(Session::connect_any(&self.environment).await?).await }.await {
+                Err(error) if error.is_retryable() => {
+                    if std::mem::replace(&mut last_cause, error.to_string()) != last_cause {
+                        tracing::warn!(%error, "retrying");
+                    }
+                    sleep(RETRY_DELAY).await;
+                }
+                result => return result,
+            }
+        }
+    }
+}
+
+fn describe_epoch(epoch: Epoch) -> String {
+    format!("epoch {epoch} ({})", format_time(epoch.start_time()))
+}

@@ -1,0 +1,93 @@
+//! `selkie roster` and `selkie issuer` on a live network.
+
+use std::net::TcpListener;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harness::{Workspace, poll_until, reserve_machine};
+
+const OPERATOR: &str = "--network net/network.toml --key net/operator.key";
+
+async fn find_relay(workspace: &Workspace, name: &str) -> Value {
+    let status = workspace.run_json("network status --network net/network.toml").await;
+    status["relays"].as_array().unwrap().iter().find(|relay| relay["name"] == name).cloned().unwrap_or_default()
+}
+
+async fn wait_for_replica(workspace: &Workspace, name: &str, phase: &str) {
+    poll_until(async || (find_relay(workspace, name).await["replica"] == phase).then_some(())).await;
+}
+
+#[tokio::test]
+async fn new_relay_is_admitted_and_replaces_a_dead_replica() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_devnet().await;
+    workspace.register_members(&["alice"]).await;
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let settings = format!("--address {address} --listen {address} --metrics 127.0.0.1:0 --allow-test-key");
+    workspace
+        .run(&format!("relay init --dir new --name new --region local --network net/network.toml {settings}"))
+        .await;
+    let relay = workspace.spawn("relay --config new/relay.toml");
+
+    let with_own_key = "roster admit new/entry.toml --network net/network.toml --key new/relay.key";
+    workspace.expect_failure(with_own_key, 1, "not signed by the network's operator_key").await;
+    workspace.run(&format!("roster admit new/entry.toml {OPERATOR}")).await;
+    assert_eq!(find_relay(&workspace, "new").await["roster"], "joining");
+
+    workspace.kill_relay("relay-0");
+    workspace.expect_failure(&format!("roster remove relay-0 {OPERATOR}"), 1, "replace the replica first").await;
+    workspace.run(&format!("roster replace-replica relay-0 new {OPERATOR}")).await;
+    let removal = workspace.run_json(&format!("roster remove relay-0 {OPERATOR}")).await;
+    let departure = workspace.run_json("roster leave --config net/relay-8/relay.toml").await;
+    assert!(departure["end_epoch"].as_u64().unwrap() >= removal["end_epoch"].as_u64().unwrap());
+
+    // A majority now needs the new replica.
+    workspace.kill_relay("relay-1");
+    workspace.kill_relay("relay-2");
+    workspace.register_members(&["bob"]).await;
+    relay.stop(Signal::TERM).await;
+    devnet.stop(Signal::TERM).await;
+}
+
+#[tokio::test]
+async fn operator_forces_the_recovery_of_a_replica_that_restarts_with_two_others_down() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_devnet().await;
+    workspace.register_members(&["alice"]).await;
+    ["relay-2", "relay-0", "relay-1"].into_iter().for_each(|name| workspace.kill_relay(name));
+    wait_for_replica(&workspace, "relay-2", "unreachable").await;
+    let relay = workspace.spawn("relay --config net/relay-2/relay.toml");
+    wait_for_replica(&workspace, "relay-2", "recovering").await;
+
+    workspace.run(&format!("roster force-recovery {OPERATOR}")).await;
+    workspace.register_members(&["bob"]).await;
+    relay.stop(Signal::TERM).await;
+    devnet.stop(Signal::TERM).await;
+}
+
+#[tokio::test]
+async fn invitation_code_registers_one_member() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_devnet().await;
+    let mut issuer = workspace
+        .spawn("--json issuer run --network net/network.toml --key net/issuer.pem --data ledger --listen 127.0.0.1:0");
+    let mut network = selkie_protocol::Network::load(&workspace.join("net/network.toml")).unwrap();
+    network.file.issuer.url = format!("http://{}", issuer.read_json().await["address"].as_str().unwrap());
+    std::fs::write(workspace.join("net/invited.toml"), network.to_toml()).unwrap();
+
+    let code = workspace.run("issuer invite --key net/issuer.pem").await;
+    workspace
+        .expect_failure("--home alice register --network net/invited.toml", 1, "requires an invitation code")
+        .await;
+    workspace.run(&format!("--home alice register --network net/invited.toml --credential {code}")).await;
+    workspace
+        .expect_failure(
+            &format!("--home bob register --network net/invited.toml --credential {code}"),
+            1,
+            "already used",
+        )
+        .await;
+    issuer.stop(Signal::TERM).await;
+    devnet.stop(Signal::TERM).await;
+}
