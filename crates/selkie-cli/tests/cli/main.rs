@@ -4,3 +4,4 @@ mod commands;
 mod harness;
 mod promises;
 mod roster;
+mod shared_home;
