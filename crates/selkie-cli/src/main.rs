@@ -15,7 +15,9 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
-use crate::commands::{channel, demo, devnet, identity, issuer, member, message, network, relay, roster, verify};
+use crate::commands::{
+    ceremony, channel, demo, devnet, identity, issuer, member, message, network, relay, roster, verify,
+};
 use crate::home::Home;
 use crate::output::Output;
 
@@ -67,6 +69,9 @@ enum Command {
     /// Run the service that hands out stake, or make invitation codes for it
     #[command(subcommand)]
     Issuer(issuer::Command),
+    /// Make a network's proof keys in a multi-party setup with snarkjs
+    #[command(subcommand)]
+    Ceremony(ceremony::Command),
     /// Check a snarkjs proof with the verifier that relays use
     Verify(verify::Arguments),
 }
@@ -115,6 +120,7 @@ async fn run_command(cli: Cli) -> Result<()> {
         Command::Network(command) => network::run_command(command, output).await,
         Command::Roster(arguments) => roster::run_command(arguments, output).await,
         Command::Issuer(command) => issuer::run_command(command, output).await,
+        Command::Ceremony(command) => ceremony::run_command(command, output),
         Command::Verify(arguments) => verify::run_command(&arguments, output),
     }
 }

@@ -13,9 +13,7 @@ use selkie_protocol::{
     Timestamp,
 };
 use selkie_relay::write_key_file;
-use selkie_rln::{
-    ExternalNullifier, IdentitySecret, MerkleTree, Prover, ProvingKey, RlnVerifier, Signal, VerifyingKey, Witness,
-};
+use selkie_rln::{Prover, ProvingKey, RlnVerifier, VerifyingKey, ceremony};
 use selkie_voucher::IssuerSecretKey;
 use serde_json::json;
 
@@ -145,11 +143,6 @@ fn obtain_proof_keys(arguments: &Arguments) -> Result<(Vec<u8>, VerifyingKey)> {
 }
 
 fn check_key_pair(proving_key: ProvingKey, verifying_key: &VerifyingKey) -> Result<()> {
-    const DOMAIN: &str = "selkie key pair check v1";
-    let secret = IdentitySecret::generate(&mut rand::rng());
-    let path = MerkleTree::from_leaves(&[secret.compute_commitment().into()])?.get_path(0)?;
-    let witness =
-        Witness { secret, path, external_nullifier: ExternalNullifier::derive(DOMAIN, &[]), message_id: 0, limit: 1 };
-    let (inputs, proof) = Prover::new(proving_key).prove(&witness, Signal::derive(DOMAIN, &[]), &mut rand::rng())?;
+    let (inputs, proof) = ceremony::prove_sample(&Prover::new(proving_key), &mut rand::rng());
     Ok(RlnVerifier::new(verifying_key).verify(&inputs, &proof)?)
 }
