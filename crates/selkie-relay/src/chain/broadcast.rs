@@ -1,8 +1,8 @@
 //! The tree along which a new checkpoint spreads from the replicas to every relay.
 //!
 //! The replicas are its roots. The other relays follow in id order, rotated by the height, so that all take turns at
-//! forwarding and a relay that withholds updates has other children each time. Those children fetch the update when a
-//! heartbeat shows that they lack it.
+//! forwarding and a relay that withholds updates has other children each time. Those children fetch the update when an
+//! announcement or a heartbeat shows that they lack it.
 
 use selkie_protocol::{Checkpoint, Directory, RelayId};
 

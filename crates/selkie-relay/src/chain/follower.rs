@@ -29,6 +29,8 @@ const HISTORY_FETCH_INTERVAL: Duration = Duration::from_secs(2);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// Older updates are not forwarded: the other relays have them already.
 const MAX_FORWARD_AGE: Duration = Duration::from_secs(10);
+/// How many random peers hear of each new checkpoint, in case their parent in the broadcast tree withholds it.
+const ANNOUNCED_PEER_COUNT: usize = 8;
 
 pub struct Follower {
     ledger: Option<Ledger>,
@@ -99,6 +101,12 @@ impl Follower {
         match read_height(update.checkpoint.as_ref()) {
             Ok(height) if height > own_height + 1 => self.request_updates(context, peer),
             _ => self.handle_page(context, peer, wire::ChainPage { snapshot: None, updates: vec![update] }),
+        }
+    }
+
+    pub fn handle_announcement(&mut self, context: &mut Context, peer: RelayId, height: u64) {
+        if height == self.get_height() + 1 {
+            self.request_updates(context, peer);
         }
     }
 
@@ -203,6 +211,9 @@ impl Follower {
         }
         for recipient in recipients {
             send_chain_message(context, recipient, Body::Update(update.clone()));
+        }
+        for peer in context.peers.list_reachable().sample(&mut context.rng, ANNOUNCED_PEER_COUNT) {
+            send_chain_message(context, peer, Body::AnnouncedHeight(ledger.checkpoint().height));
         }
     }
 

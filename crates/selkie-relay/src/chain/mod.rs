@@ -173,6 +173,7 @@ impl Chain {
             Body::Snapshot(snapshot) => {
                 self.follower.handle_page(context, peer, wire::ChainPage { snapshot: Some(snapshot), updates: vec![] });
             }
+            Body::AnnouncedHeight(height) => self.follower.handle_announcement(context, peer, height),
             Body::Page(page) => self.follower.handle_page(context, peer, page),
             Body::History(history) => self.follower.handle_history(context, history),
             Body::GetUpdatesAfter(height) => self.follower.serve_updates(context, peer, height),

@@ -39,7 +39,9 @@ fn a_checkpoint_reaches_400_relays_in_three_hops_without_a_burst() {
     });
     let height = cluster.add_member(1);
     cluster.run_until_all(SECOND * 3 / 10, |_, chain| chain.get_height() == height);
-    assert_eq!(sent_counts.borrow().values().max(), Some(&12));
+    cluster.run_for(SECOND / 2);
+    // Eight children, four other replicas, and the eight peers that may answer an announcement.
+    assert!(sent_counts.borrow().values().all(|&count| count <= 20));
 }
 
 #[test]
@@ -62,7 +64,7 @@ fn liars_in_every_group_neither_withhold_a_checkpoint_nor_stop_a_relay_from_voti
     cluster.run_for(6 * SECOND);
     for number in 1..6 {
         let height = cluster.add_member(number);
-        cluster.run_until_all(2 * SECOND, |_, chain| {
+        cluster.run_until_all(SECOND, |_, chain| {
             assert!(chain.is_caught_up());
             chain.get_height() == height
         });
