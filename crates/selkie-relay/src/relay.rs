@@ -1,6 +1,7 @@
 //! Routes events to the roles.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
@@ -43,6 +44,8 @@ pub struct Relay {
     context: Context,
     clock: NetworkClock,
     local_time: Now,
+    /// The uptime at the first event since the last flush.
+    burst_start_time: Option<Duration>,
     chain: Chain,
     proxy: Proxy,
     coordinator: Coordinator,
@@ -66,6 +69,7 @@ impl Relay {
         Ok(Self {
             clock: NetworkClock::new(now),
             local_time: now,
+            burst_start_time: None,
             proxy: Proxy::new(&setup),
             coordinator: Coordinator::new(),
             validator: Validator::load(&mut context, storage, setup.verifier_threads)?,
@@ -105,6 +109,7 @@ impl Relay {
     /// Handles one event.
     pub fn handle_event(&mut self, now: Now, event: Event) {
         self.set_time(now);
+        self.burst_start_time.get_or_insert(now.uptime);
         match event {
             Event::Tick => self.handle_tick(),
             Event::LinkUp(peer) => {
@@ -132,6 +137,9 @@ impl Relay {
     /// grow because events accumulate while the relay is busy.
     pub fn flush(&mut self, now: Now) {
         self.set_time(now);
+        if let Some(start_time) = self.burst_start_time.take() {
+            self.coordinator.window.record_event_batch(now.uptime - start_time);
+        }
         loop {
             while let Some(body) = self.context.loopback.pop_front() {
                 self.handle_frame(self.context.id, body);
@@ -252,6 +260,7 @@ impl Relay {
         for finding in self.validator.take_findings() {
             match finding {
                 Finding::Examined(ballot) => self.coordinator.handle_examined(&mut self.context, &ballot),
+                Finding::BatchVerified(duration) => self.coordinator.window.record_proof_batch(duration),
                 Finding::Offense(evidence) => self.chain.report_evidence(&mut self.context, evidence),
             }
         }

@@ -1,6 +1,7 @@
 //! The coordinator: takes a phone's message, collects votes and receipts, and answers the phone.
 
 mod attempt;
+mod window;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use selkie_protocol::{
 };
 
 use self::attempt::{Attempt, Outcome};
+use self::window::Window;
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::fair_queue::FairQueue;
@@ -23,7 +25,6 @@ use crate::validator::{Validator, VoteRequest, send_validation};
 const MAX_QUEUED_REQUESTS: usize = 1024;
 /// A request that has waited this long is refused unopened.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(300);
-const MAX_ATTEMPTS: usize = 2048;
 const MAX_ATTEMPT_PAYLOAD_BYTES: usize = 24 << 20;
 const MAX_RESPONDERS_PER_ATTEMPT: usize = 4;
 /// A hedge waits for the round trip, this long, and three times the recent processing delay of a vote.
@@ -34,6 +35,7 @@ pub(crate) struct Coordinator {
     queue: FairQueue<RelayId, SealedRequest>,
     attempts: BTreeMap<MessageId, Attempt>,
     attempt_payload_bytes: usize,
+    pub window: Window,
     /// The moving average of how much longer than the round trip a vote takes. It keeps hedges from adding to a load
     /// that slows every validator.
     vote_delay: Duration,
@@ -52,6 +54,7 @@ impl Coordinator {
             queue: FairQueue::new(MAX_QUEUED_REQUESTS),
             attempts: BTreeMap::new(),
             attempt_payload_bytes: 0,
+            window: Window::new(),
             vote_delay: Duration::ZERO,
             notices: BTreeMap::new(),
             notice_time: Duration::ZERO,
@@ -67,7 +70,8 @@ impl Coordinator {
     /// Opens as many queued requests as `validator` has room for.
     pub fn start_attempts(&mut self, context: &mut Context, chain: &Chain, validator: &mut Validator) {
         for _ in 0..validator.get_spare_capacity() {
-            let has_room = self.attempts.len() < MAX_ATTEMPTS && self.attempt_payload_bytes < MAX_ATTEMPT_PAYLOAD_BYTES;
+            let has_room =
+                self.window.has_room(self.attempts.len()) && self.attempt_payload_bytes < MAX_ATTEMPT_PAYLOAD_BYTES;
             let Some(request) = has_room.then(|| self.queue.pop()).flatten() else { break };
             let Some((publish, responder)) = request.open(context) else { continue };
             match plan_attempt(context, chain, validator, publish) {
@@ -218,6 +222,7 @@ fn plan_attempt(
 impl Role for Coordinator {
     fn handle_tick(&mut self, context: &mut Context, _chain: &Chain) {
         let uptime = context.uptime;
+        self.window.handle_tick(self.attempts.len());
         for request in self.queue.take_expired(|request| uptime > request.arrival_time + MAX_QUEUE_DELAY) {
             request.refuse(context, reject_overload());
         }

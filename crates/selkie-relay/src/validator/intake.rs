@@ -114,13 +114,13 @@ impl Intake {
             && self.queue.len() >= if self.running_batches == 0 { 1 } else { MIN_PARALLEL_BATCH_PROOFS }
         {
             let requests: Vec<_> = std::iter::from_fn(|| self.queue.pop()).take(MAX_BATCH_PROOFS).collect();
-            let network_id = context.network.id;
+            let (network_id, start_time) = (context.network.id, context.uptime);
             self.running_batches += 1;
             context.spawn(Lane::MessageProofs, move |services| {
                 let to_statement =
                     |request: &VoteRequest| request.proof.to_message_statement(&network_id, &request.ballot);
                 let verdicts = services.verifier.verify_proofs(&requests.iter().map(to_statement).collect::<Vec<_>>());
-                Completion::Verified(requests.into_iter().zip(verdicts).collect())
+                Completion::Verified(start_time, requests.into_iter().zip(verdicts).collect())
             });
         }
     }

@@ -8,6 +8,8 @@ mod peer_messages;
 mod records;
 mod recovery;
 
+use std::time::Duration;
+
 use std::collections::BTreeSet;
 
 use selkie_protocol::wire::validation_message::Body as Validation;
@@ -32,7 +34,8 @@ use crate::role::Role;
 
 pub(crate) enum Completion {
     Loaded(Timestamp, Result<StoredState, StorageError>),
-    Verified(Vec<(VoteRequest, bool)>),
+    /// The uptime at which the batch started, and its verdicts.
+    Verified(Duration, Vec<(VoteRequest, bool)>),
     Committed(Commit, Result<(), StorageError>),
     BacklogLoaded(Epoch, Result<Vec<Record>, StorageError>),
     /// A peer's handoff has been matched against a closed epoch's segment.
@@ -58,6 +61,8 @@ pub(crate) enum Finding {
     /// The proof of this relay's own request is valid, and its share is the nullifier's first.
     Examined(Ballot),
     Offense(Evidence),
+    /// A batch of proofs has taken this long.
+    BatchVerified(Duration),
 }
 
 pub(crate) struct Validator {
@@ -161,7 +166,8 @@ impl Validator {
                 self.is_loading = false;
                 log_failure(stored).into_iter().for_each(|stored| self.start(context, stored, load_time));
             }
-            Completion::Verified(verdicts) => {
+            Completion::Verified(start_time, verdicts) => {
+                self.findings.push(Finding::BatchVerified(context.uptime - start_time));
                 self.intake.finish_batch();
                 context.counters.verified_proofs += verdicts.len() as u64;
                 verdicts
