@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::home::Request;
 use super::{Role, Shared, State};
 use crate::proof::prepare_proof;
-use crate::{Action, ConnectionId, Environment, Event};
+use crate::{Action, ConnectionId, Connectivity, Environment, Event};
 
 /// How often a process that is not the owner looks at the database and the lock.
 const FOLLOWER_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -42,7 +42,7 @@ pub(super) struct Driver {
     requests: Option<pipe::Receiver>,
     last_wake: (Instant, Timestamp),
     /// The store's data version, the core's revision and the connectivity that waiters were last told of.
-    announced: (i64, u64, crate::Connectivity),
+    announced: (i64, u64, Connectivity),
 }
 
 impl Driver {
@@ -110,21 +110,15 @@ impl Driver {
     fn update_role(&mut self, state: &mut State, now: Timestamp) {
         match (state.role, &self.shared.ownership) {
             (Role::Suspended, Some(ownership)) if self.requests.take().is_some() => ownership.release(),
-            (Role::Follower, Some(ownership)) => match ownership.try_acquire() {
-                Ok(None) => {}
-                Ok(requests) => {
-                    ownership.publish_connectivity(Default::default());
-                    self.requests = self.requests.take().or(requests);
-                    state.role = Role::Owner;
-                    state.core.resume(now);
-                }
+            (Role::Follower, Some(ownership)) if self.requests.is_none() => match ownership.try_acquire() {
+                Ok(requests) => (self.requests, state.lock_error) = (requests, None),
                 Err(error) => state.lock_error = Some(error),
             },
-            (Role::Follower, None) => {
-                state.role = Role::Owner;
-                state.core.resume(now);
-            }
             _ => {}
+        }
+        if state.role == Role::Follower && (self.requests.is_some() || self.shared.ownership.is_none()) {
+            state.role = Role::Owner;
+            state.core.resume(now);
         }
     }
 

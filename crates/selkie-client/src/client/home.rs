@@ -4,7 +4,7 @@
 //! that holds the lock file, the *owner*, does all network work. The others write to the database, wake the owner
 //! through a FIFO, and poll for the results and for the lock.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::fs::{DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -92,7 +92,10 @@ impl Ownership {
     /// Takes the lock if it is free, and returns the FIFO's reading end.
     pub fn try_acquire(&self) -> Result<Option<pipe::Receiver>> {
         let result = match self.lock.try_lock() {
-            Ok(()) => self.fifo.try_clone().and_then(pipe::Receiver::from_file).map(Some),
+            Ok(()) => {
+                self.publish_connectivity(Connectivity::default());
+                self.fifo.try_clone().and_then(pipe::Receiver::from_file).map(Some)
+            }
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error),
         };
@@ -118,7 +121,8 @@ impl Ownership {
     }
 
     pub fn read_connectivity(&self) -> Connectivity {
-        let level = fs::read(&self.lock_path).ok().and_then(|bytes| bytes.first().copied()).unwrap_or_default();
+        let mut content = [0];
+        let level = self.lock.read_exact_at(&mut content, 0).map_or(0, |()| content[0]);
         Connectivity { is_connected: level > 0, is_subscribed: level > 1, is_caught_up: level > 2 }
     }
 }

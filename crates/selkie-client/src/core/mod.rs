@@ -29,6 +29,8 @@ use crate::{Environment, Error, Membership, NetworkView, PreparedProof, Result, 
 
 /// How long the core stays offline after its store or prover has failed.
 const FAILURE_PAUSE: Duration = Duration::from_secs(2);
+/// Subscriptions are released early enough to absorb a smaller correction of the clock.
+const MAX_UNNOTICED_CORRECTION: Duration = Duration::from_secs(3);
 /// The first pruning waits, so that it never delays a short-lived process.
 const FIRST_PRUNE_DELAY: Duration = Duration::from_secs(30);
 const PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
@@ -153,11 +155,13 @@ impl ClientCore {
         }
         let Some((online, (_, roots))) = self.online.as_mut().zip(self.member.as_mut()) else { return };
         let clock_offset = self.context.clock_offset;
-        if let Err(error) = online.handle_event(&mut self.context, roots, event) {
-            self.handle_failure(error);
+        let result = online.handle_event(&mut self.context, roots, event);
+        // A corrected clock moves the epochs to subscribe to, and can move the channels' first epochs.
+        if self.context.clock_offset.get_distance(clock_offset) > MAX_UNNOTICED_CORRECTION {
+            online.subscriber.reset(&mut self.context, &mut online.proxies, &mut self.mailbox);
         }
-        // A corrected clock can move the channels' first epochs.
         self.needs_reload |= self.context.clock_offset != clock_offset;
+        result.unwrap_or_else(|error| self.handle_failure(error));
     }
 
     /// Returns the next thing to do.

@@ -46,6 +46,8 @@ struct Subscription {
     fanout: Option<RelayId>,
     /// When to send the request or, for one that the proxy does not hold, to stop waiting for its confirmation.
     timer: Option<Timestamp>,
+    /// By when the fanout of a held request must have confirmed. The proxy holds that reply back too.
+    held_deadline: Option<Timestamp>,
     failure_count: u32,
 }
 
@@ -159,6 +161,7 @@ impl Subscriber {
             request_id: None,
             fanout: None,
             timer: Some(context.now),
+            held_deadline: None,
             failure_count: 0,
         }));
     }
@@ -167,25 +170,22 @@ impl Subscriber {
 impl Subscription {
     /// Replaces a fanout that does not confirm. Returns false once the epoch is left to catch-up.
     fn check_timeouts(&mut self, context: &mut Context, proxies: &mut Proxies) -> bool {
-        if let Some((request_id, fanout)) = self.request_id.zip(self.fanout)
-            && self.timer.is_some_and(|time| context.is_due(time))
-        {
+        if let Some((request_id, fanout)) = self.request_id.zip(self.fanout) {
+            let completion_deadline = context.clock_offset.to_local_time(self.epoch.seal_time() + COMPLETION_TIMEOUT);
+            if has_missed(context, proxies, request_id, completion_deadline) {
+                proxies.cancel_request(context, request_id);
+                return false;
+            }
+            if !self.timer.is_some_and(|time| context.is_due(time))
+                && !self.held_deadline.is_some_and(|deadline| has_missed(context, proxies, request_id, deadline))
+            {
+                return true;
+            }
             proxies.probe_carrier(context, request_id);
             proxies.avoid_relay(context.now, fanout);
             self.fail(context, proxies);
         }
-        let Some(request_id) = self.request_id else {
-            return !context.is_network_time_due(self.epoch.seal_time());
-        };
-        // No timer is set for this. The completion may be among the replies that the proxy holds back.
-        let expiry_time = context.clock_offset.to_local_time(self.epoch.seal_time() + COMPLETION_TIMEOUT);
-        let is_expired = proxies.find_carrier(request_id).is_some_and(|proxy| proxy.flush_time >= expiry_time);
-        if is_expired {
-            proxies.cancel_request(context, request_id);
-        } else if context.now >= expiry_time {
-            proxies.probe_carrier(context, request_id);
-        }
-        !is_expired
+        !context.is_network_time_due(self.epoch.seal_time())
     }
 
     fn send_request(
@@ -201,10 +201,13 @@ impl Subscription {
             return;
         };
         let release_time = self.epoch.start_time() - context.draw_duration(RELEASE_LEAD);
-        let release_time = Some(release_time).filter(|&time| time > context.get_network_time());
+        // The proxy holds back the routine replies only of a request with a release time, so an idle phone always sets one.
+        let network_time = context.get_network_time();
+        let release_time = (release_time > network_time || context.is_idle()).then_some(release_time.max(network_time));
         let round_trip = proxy.round_trip + view.get_round_trip(&route.target.region) + view.get_longest_round_trip();
         let timeout = round_trip + CONFIRMATION_MARGIN * (1 << self.failure_count.min(3));
         self.timer = release_time.is_none().then_some(context.now + timeout);
+        self.held_deadline = release_time.map(|time| context.clock_offset.to_local_time(time) + timeout);
         self.timer.inspect(|&time| context.wake_at(time));
 
         let mut tags: Vec<Tag> = self.channels.keys().copied().collect();
@@ -226,7 +229,7 @@ impl Subscription {
         body: reply::Body,
     ) -> Result<(), Rejection> {
         match body {
-            reply::Body::Subscribed(_) => (self.timer, self.failure_count) = (None, 0),
+            reply::Body::Subscribed(_) => (self.timer, self.held_deadline, self.failure_count) = (None, None, 0),
             reply::Body::Delivery(message) => {
                 let message = verify_message(&context.environment, proxies.directory(), message)?;
                 let envelope = Some(message.envelope()).filter(|envelope| envelope.epoch() == self.epoch);
@@ -246,4 +249,15 @@ impl Subscription {
         self.failure_count += 1;
         self.timer = Some(context.get_retry_time(self.failure_count, RETRY_DELAYS));
     }
+}
+
+/// Whether a reply that the proxy may hold back was not sent by `deadline`. Once that has passed, a probe releases the
+/// held replies, and its answer decides. An idle phone does not wake for this.
+fn has_missed(context: &mut Context, proxies: &mut Proxies, request_id: RequestId, deadline: Timestamp) -> bool {
+    let is_flushed = proxies.find_carrier(request_id).is_some_and(|proxy| proxy.flush_time >= deadline);
+    let has_passed = if context.is_idle() { context.now >= deadline } else { context.is_due(deadline) };
+    if has_passed && !is_flushed {
+        proxies.probe_carrier(context, request_id);
+    }
+    is_flushed
 }

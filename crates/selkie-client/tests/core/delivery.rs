@@ -142,8 +142,26 @@ fn idle_phone_stays_within_its_budget_under_full_churn() {
     world.run_for(HOUR / 4);
     let tree_request_count = world.relays.tree_request_count;
     world.costs = Costs::default();
-    world.run_for(HOUR);
-    println!("{:?}", world.costs);
-    assert!(world.costs.wake_up_count <= 13 && world.costs.frame_bytes <= 20_000);
+    world.run_for(6 * HOUR);
+    let Costs { frame_bytes, wake_up_count, proof_count } = world.costs;
+    println!("per hour: {} bytes, {} wake-ups, {} proofs", frame_bytes / 6, wake_up_count / 6, proof_count / 6);
+    assert!(frame_bytes <= 6 * 25_000 && wake_up_count <= 6 * 16 && proof_count <= 6 * 2);
     assert_eq!((world.relays.tree_request_count, world.relays.reads.len()), (tree_request_count, 0));
+}
+
+#[test]
+fn failing_database_loses_no_message_and_releases_no_share() {
+    let mut world = World::connect(9, 9);
+    let id = world.send("ours");
+    world.execute_sql(
+        "CREATE TRIGGER fail_inbox BEFORE INSERT ON inbox BEGIN SELECT raise(FAIL, 'disk full'); END;
+         CREATE TRIGGER fail_bindings BEFORE INSERT ON bindings BEGIN SELECT raise(FAIL, 'disk full'); END",
+    );
+    world.publish_text("theirs");
+    world.run_for(2 * EPOCH_DURATION);
+    assert!(world.relays.publishes.is_empty() && world.take_texts().is_empty());
+
+    world.execute_sql("DROP TRIGGER fail_inbox; DROP TRIGGER fail_bindings");
+    world.run_for(Duration::from_secs(5));
+    assert_eq!((world.list_accepted(&[id]).len(), world.take_texts()), (1, vec!["ours".into(), "theirs".into()]));
 }

@@ -106,3 +106,26 @@ fn network_change_and_restart_reuse_the_admission_proofs() {
     assert!(world.core.get_connectivity().is_subscribed);
     assert_eq!((world.relays.proxies.len(), world.costs.proof_count), (2, 2));
 }
+
+#[test]
+fn proxy_that_lies_about_the_time_or_the_stores_blocks_nothing() {
+    for lie in 0..3 {
+        let mut world = World::connect(30, 7);
+        let proxy = world.get_first_proxy();
+        let mut view = world.relays.build_view(world.time, proxy);
+        let stores = world.relays.test.roster().get_stores(world.invite.derive_tag(world.time.epoch()).prefix());
+        match lie {
+            0 => view.time_ms += 600_000,
+            1 => view.time_ms += 86_400_000,
+            _ => view.unreachable_relays = stores.ids().map(|store| store.0).collect(),
+        }
+        world.relays.false_view = Some((proxy, view));
+        // The refusal makes the phone fetch new views.
+        world.relays.verdicts.push(Verdict::Refuse(RejectionCode::NotReady));
+        for _ in 0..2 {
+            let id = world.send("hello");
+            world.run_for(Duration::from_secs(3));
+            assert_eq!((world.list_accepted(&[id]).len(), world.take_texts().len()), (1, 1), "lie {lie}");
+        }
+    }
+}

@@ -57,6 +57,8 @@ pub struct Relays {
     pub paused: BTreeSet<RelayId>,
     /// Stores that list nothing and claim to be complete.
     pub hiding: BTreeSet<RelayId>,
+    /// Replaces the views of one proxy.
+    pub false_view: Option<(RelayId, wire::View)>,
     /// While set, no store or fanout is complete for any epoch.
     pub is_completion_blocked: bool,
     /// The verdicts of the next publishes, last first. Then comes `default_verdict`.
@@ -85,6 +87,7 @@ impl Relays {
             dead,
             paused,
             hiding,
+            false_view: None,
             is_completion_blocked: false,
             verdicts,
             default_verdict: Verdict::Accept,
@@ -109,12 +112,17 @@ impl Relays {
         self.chain.advance(&self.test, now);
         let id = (connection_id, frame.request_id);
         match frame.body.unwrap() {
-            client_frame::Body::GetView(_) => self.send_body(id, proxy_frame::Body::View(self.build_view(now))),
+            client_frame::Body::GetView(_) => {
+                self.send_body(id, proxy_frame::Body::View(self.build_view(now, self.proxies[&connection_id])))
+            }
             client_frame::Body::Admit(_) => self.send_body(id, proxy_frame::Body::Admitted(wire::Admitted {})),
             client_frame::Body::Keepalive(keepalive) => self.send_body(id, proxy_frame::Body::Keepalive(keepalive)),
             client_frame::Body::Cancel(_) => drop((self.held.remove(&id), self.streams.remove(&id))),
-            client_frame::Body::Forward(forward) if forward.release_time_ms > 0 => drop(self.held.insert(id, forward)),
+            client_frame::Body::Forward(forward) if forward.release_time_ms > now.0 => {
+                drop(self.held.insert(id, forward))
+            }
             client_frame::Body::Forward(forward) => self.forward_request(now, id, &forward),
+            _ => panic!("a phone sends no operator's request"),
         }
     }
 
@@ -171,7 +179,10 @@ impl Relays {
         !self.is_completion_blocked && now >= epoch.seal_time() + COMPLETION_DELAY
     }
 
-    fn build_view(&self, now: Timestamp) -> wire::View {
+    pub fn build_view(&self, now: Timestamp, proxy: RelayId) -> wire::View {
+        if let Some((_, view)) = self.false_view.as_ref().filter(|(liar, _)| *liar == proxy) {
+            return view.clone();
+        }
         let measure = |index| wire::RegionRoundTrip { region: format!("region-{index}"), round_trip_ms: 100 };
         wire::View {
             time_ms: now.0,
@@ -231,9 +242,11 @@ impl Relays {
             seen.content.0.ballot().nullifier == envelope.ballot().nullifier && seen.content.0 != envelope
         };
         assert!(!self.publishes.iter().any(is_second_share), "the phone has revealed its secret");
-        assert!(time.open_epochs().contains(&envelope.epoch()), "the epoch is not open");
         self.publishes.push(Seen { time, proxy, target, content: (envelope.clone(), root) });
 
+        if let Err(rejection) = envelope.epoch().check_within(&time.open_epochs()) {
+            return self.send_reply(id, reply::Body::Refusal(rejection.into()));
+        }
         let roster = self.test.roster().clone();
         let (validators, stores) =
             (roster.get_validators(&envelope.ballot().nullifier), roster.get_stores(envelope.tag().prefix()));
@@ -268,6 +281,9 @@ impl Relays {
 
     fn handle_subscribe(&mut self, id: StreamId, seen: Seen<wire::Subscribe>) {
         let (epoch, tags) = (Epoch(seen.content.epoch), Tag::decode_list(&seen.content.tags).unwrap());
+        if let Err(rejection) = epoch.check_within(&(Epoch(0)..=seen.time.epoch().next())) {
+            return self.send_reply(id, reply::Body::Refusal(rejection.into()));
+        }
         self.send_reply(id, reply::Body::Subscribed(wire::Subscribed {}));
         let known_ids = MessageId::decode_list(&seen.content.known_ids).unwrap();
         tags.iter().for_each(|tag| _ = self.deliver_stored(id, (epoch, tag.prefix()), &known_ids));
@@ -329,9 +345,13 @@ impl Relays {
         }
     }
 
+    pub fn send_deferred(&mut self, connection_id: ConnectionId) {
+        self.output.extend(self.deferred.extract_if(.., |(id, _)| *id == connection_id));
+    }
+
     fn send_body(&mut self, (connection_id, request_id): StreamId, body: proxy_frame::Body) {
         if !self.paused.contains(&self.proxies[&connection_id]) {
-            self.output.extend(self.deferred.extract_if(.., |(id, _)| *id == connection_id));
+            self.send_deferred(connection_id);
             self.output.push((connection_id, wire::ProxyFrame { request_id, body: Some(body) }));
         }
     }

@@ -23,6 +23,7 @@ pub const CHANNEL: &str = "friends";
 /// Between the phone and any proxy, in each direction.
 pub const ONE_WAY_DELAY: Duration = Duration::from_millis(25);
 pub const PROVING_TIME: Duration = Duration::from_millis(200);
+const DATABASE_FILE: &str = "client.sqlite";
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const START_TIME: Timestamp = Timestamp(30_000_000 * 60_000);
 /// Frames and timers that are closer together share one wake-up of the radio.
@@ -47,6 +48,8 @@ impl PreparedProof for BlankProver {
 enum Task {
     Phone(Event),
     Relay(ConnectionId, wire::ClientFrame),
+    /// A proxy ends a connection in the hour after its admission's.
+    Expiry(ConnectionId),
     Tick,
 }
 
@@ -170,9 +173,20 @@ impl World {
     pub fn kill_relay(&mut self, relay_id: RelayId) {
         self.relays.kill_relay(relay_id);
         for (connection_id, _) in self.relays.proxies.clone().into_iter().filter(|&(_, proxy)| proxy == relay_id) {
+            self.end_connection(connection_id);
+        }
+    }
+
+    fn end_connection(&mut self, connection_id: ConnectionId) {
+        if self.relays.proxies.contains_key(&connection_id) {
             self.relays.close_connection(connection_id);
             self.schedule(ONE_WAY_DELAY, Task::Phone(Event::Disconnected(connection_id)));
         }
+    }
+
+    /// Runs `sql` on the phone's database, behind its back.
+    pub fn execute_sql(&self, sql: &str) {
+        rusqlite::Connection::open(self.home.path().join(DATABASE_FILE)).unwrap().execute_batch(sql).unwrap();
     }
 
     /// Kills the phone's process and starts another on its database. What it has sent still arrives.
@@ -216,6 +230,11 @@ impl World {
                 self.core.handle_event(self.get_phone_time(), event);
             }
             Task::Relay(connection_id, frame) => self.relays.handle_frame(self.time, connection_id, frame),
+            Task::Expiry(connection_id) => {
+                self.relays.send_deferred(connection_id);
+                self.flush();
+                self.end_connection(connection_id);
+            }
             Task::Tick => {
                 self.relays.handle_tick(self.time);
                 self.schedule(TICK_INTERVAL, Task::Tick);
@@ -241,6 +260,9 @@ impl World {
             Action::Connect(_, relay) if self.relays.paused.contains(&relay.id) => {}
             Action::Connect(id, relay) => {
                 self.relays.proxies.insert(id, relay.id);
+                let expiry_time =
+                    Timestamp::from_hour(self.time.hour() + 2) - Duration::from_secs(self.rng.random_range(0..1800));
+                self.schedule(expiry_time.duration_since(self.time), Task::Expiry(id));
                 self.schedule(4 * ONE_WAY_DELAY, Task::Phone(Event::Connected(id)));
             }
             Action::Send(id, frame) => {
@@ -262,6 +284,6 @@ impl World {
 }
 
 fn open_core(home: &TempDir, environment: &Environment, rng: &mut StdRng, now: Timestamp) -> ClientCore {
-    let store = Store::open(&home.path().join("client.sqlite"), &environment.network.id).unwrap();
+    let store = Store::open(&home.path().join(DATABASE_FILE), &environment.network.id).unwrap();
     ClientCore::new(store, environment.clone(), rng.random(), now).unwrap()
 }

@@ -17,6 +17,9 @@ use crate::{NetworkView, Result};
 
 /// A new measurement replaces the clock offset if it differs by this much, plus its own uncertainty.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(250);
+/// Views that arrive this close together describe the same moment.
+const VIEW_SIMULTANEITY: Duration = Duration::from_secs(1);
+const TIME_DOUBT_PERIOD: Duration = Duration::from_secs(3600);
 
 impl Proxies {
     pub fn handle_connected(&mut self, context: &mut Context, connection_id: ConnectionId) -> Result<()> {
@@ -78,6 +81,10 @@ impl Proxies {
             self.fail_proxy(context, connection_id);
             return Ok(());
         };
+        proxy.view_time = context.now;
+        if Timestamp(answer.time_ms).epoch() >= view.checkpoint.lease_end_epoch {
+            proxy.doubt_end_time = context.now + TIME_DOUBT_PERIOD;
+        }
         if proxy.view.replace(view.clone()).is_none() {
             let (region, now) = (proxy.relay.region.clone(), context.now);
             self.home_region.get_or_insert(region);
@@ -87,12 +94,14 @@ impl Proxies {
             }
         }
         if self.choose_proxy(context.now, |_| Some(())).is_some_and(|best| best.connection_id == connection_id) {
+            self.time_source = Some(connection_id);
             adopt_time(context, ClockOffset::measure(&answer, probe.sent_time, context.now), probe.sent_time, &view)?;
         }
         self.adopt_view(context, view, answer)
     }
 
-    /// Combines the newest checkpoint with the measurements of the best proxy.
+    /// Combines the newest checkpoint with the recent view that reaches the most relays, so that one proxy's false
+    /// report of failures blocks no message.
     fn adopt_view(&mut self, context: &mut Context, view: NetworkView, answer: wire::View) -> Result<()> {
         let head = self.view.take().filter(|held| held.checkpoint.height > view.checkpoint.height).unwrap_or(view);
         if head.directory.hash() != self.directory.hash() && context.store.is_persistent() {
@@ -100,12 +109,22 @@ impl Proxies {
             context.store.save_cached(CacheKey::View, &wire::View { directory, ..answer })?;
         }
         self.directory = head.directory.clone();
-        self.view = Some(head.clone());
-        if let Some(mut best) = self.choose_proxy(context.now, |_| Some(())).and_then(|proxy| proxy.view.clone()) {
-            (best.checkpoint, best.directory) = (head.checkpoint, head.directory);
-            self.view = Some(best);
-        }
+        let newest_time = self.proxies.iter().map(|proxy| proxy.view_time).max().unwrap_or_default();
+        let fresh = self.proxies.iter().filter(|proxy| proxy.view_time + VIEW_SIMULTANEITY >= newest_time);
+        let views = fresh.filter_map(|proxy| Some((proxy.view.as_ref()?, self.get_distance(&proxy.relay))));
+        let best = views.min_by_key(|&(view, distance)| (view.unreachable_relays.len(), distance));
+        let mut merged = best.map_or(&head, |(view, _)| view).clone();
+        (merged.checkpoint, merged.directory) = (head.checkpoint, head.directory);
+        self.view = Some(merged);
         Ok(())
+    }
+
+    /// Takes the network time from another proxy, if there is one.
+    fn doubt_time(&mut self, context: &Context) {
+        if let Some(source) = self.time_source.and_then(|connection_id| self.find_proxy_mut(connection_id)) {
+            source.doubt_end_time = context.now + TIME_DOUBT_PERIOD;
+        }
+        self.invalidate_view();
     }
 
     fn handle_reply(
@@ -134,9 +153,13 @@ impl Proxies {
         } else if body.is_err() {
             self.cancel_request(context, request_id);
         }
-        if body.as_ref().is_err_and(|rejection| rejection.code == RejectionCode::Unreachable) {
-            self.avoid_relay(context.now, target);
-            self.invalidate_view();
+        match body.as_ref().map_err(|rejection| rejection.code) {
+            Err(RejectionCode::Unreachable) => {
+                self.avoid_relay(context.now, target);
+                self.invalidate_view();
+            }
+            Err(RejectionCode::BadEpoch) => self.doubt_time(context),
+            _ => {}
         }
         self.replies.push_back(Reply { request_id, kind, target, is_last: has_ended || body.is_err(), body });
     }

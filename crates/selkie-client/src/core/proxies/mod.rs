@@ -34,11 +34,13 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(600);
 pub struct Proxies {
     /// Oldest first.
     proxies: Vec<Proxy>,
-    /// The best proxy's measurements, with the newest checkpoint that any proxy has shown.
+    /// One proxy's measurements, with the newest checkpoint that any proxy has shown.
     view: Option<NetworkView>,
     /// That of `view`, or before the first view the last one known.
     directory: Arc<Directory>,
     home_region: Option<String>,
+    /// The proxy that gave the network time.
+    time_source: Option<ConnectionId>,
     requests: BTreeMap<RequestId, OpenRequest>,
     replies: VecDeque<Reply>,
     avoided_until: BTreeMap<RelayId, Timestamp>,
@@ -76,6 +78,7 @@ impl Proxies {
             view: None,
             directory,
             home_region,
+            time_source: None,
             requests: BTreeMap::new(),
             replies: VecDeque::new(),
             avoided_until: BTreeMap::new(),

@@ -37,6 +37,10 @@ pub struct Proxy {
     pub flush_time: Timestamp,
     /// When the last `GetView` left.
     pub view_request_time: Timestamp,
+    /// When `view` arrived.
+    pub view_time: Timestamp,
+    /// Until then its network time is in doubt, because it was past the lease or led to a refused epoch.
+    pub doubt_end_time: Timestamp,
     pub probe: Option<Probe>,
     /// Bytes sent since the last frame arrived.
     pub unanswered_bytes: u64,
@@ -63,6 +67,8 @@ impl Proxy {
             last_frame_time: context.now,
             flush_time: context.now,
             view_request_time: context.now,
+            view_time: Timestamp(0),
+            doubt_end_time: context.now,
             probe: None,
             unanswered_bytes: 0,
         }
@@ -117,13 +123,13 @@ impl Proxy {
         self.get_overdue_time().is_some_and(|time| now >= time)
     }
 
-    /// Whether a probe is overdue, or the proxy is cut off from most relays.
+    /// Whether a probe is overdue, its time is in doubt, or it is cut off from most relays.
     pub fn is_suspected(&self, now: Timestamp) -> bool {
         let is_isolated = |view: &NetworkView| {
             let roster = view.directory.get_roster(view.checkpoint.time.epoch());
             roster.is_some_and(|roster| 2 * view.unreachable_relays.len() > roster.relays().len())
         };
-        self.is_overdue(now) || self.view.as_ref().is_some_and(is_isolated)
+        self.is_overdue(now) || now < self.doubt_end_time || self.view.as_ref().is_some_and(is_isolated)
     }
 
     fn get_silence_start(&self) -> Option<Timestamp> {

@@ -186,7 +186,7 @@ impl Attempt {
                 self.no_quorum_count += 1;
                 proxies.invalidate_view();
             }
-            RejectionCode::BadEpoch | RejectionCode::WrongRelay | RejectionCode::NotReady => proxies.invalidate_view(),
+            RejectionCode::WrongRelay | RejectionCode::NotReady => proxies.invalidate_view(),
             code if code == RejectionCode::NullifierUsed || code.retry_class() == RetryClass::Never => {
                 self.unresolved_count -= 1;
                 if *self.first_refuser.get_or_insert(reply.target) != reply.target {

@@ -1,8 +1,7 @@
-//! Reads the holes in the cursors from the stores.
+//! One pass over a set of holes, in waves.
 //!
-//! A round takes all holes through waves. The first two waves each ask one more store per hole, and the second names
-//! the ids that the first brought, so each body is downloaded once. A hole that two stores reported complete is closed.
-//! The last wave asks all other stores for the rest, and what is still open then waits for the next round.
+//! The first waves each ask one more store per hole and name the ids that have arrived, so each body is downloaded
+//! once. A hole that two stores reported complete is closed. The last wave asks all other stores for the rest.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -13,16 +12,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use selkie_protocol::wire::{self, reply};
-use selkie_protocol::{
-    Epoch, Network, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind, TagPrefix, Timestamp,
-};
+use selkie_protocol::{Epoch, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind, TagPrefix, Timestamp};
 
-use super::RequestId;
-use super::context::Context;
-use super::mailbox::Mailbox;
-use super::proxies::{Proxies, Proxy, Reply, Route};
-use super::subscriber::{Subscriber, get_first_unsealed_epoch};
 use crate::NetworkView;
+use crate::core::RequestId;
+use crate::core::context::Context;
+use crate::core::mailbox::Mailbox;
+use crate::core::proxies::{Proxies, Proxy, Reply, Route};
+use crate::core::subscriber::Subscriber;
 use crate::error::reject_unexpected_reply;
 use crate::store::ChannelId;
 use crate::view::verify_message;
@@ -43,26 +40,14 @@ const READ_TIMEOUT: Duration = Duration::from_secs(15);
 const DISTANCE_STEP_MS: u128 = 60;
 /// How many random prefixes are tried, per relay, to find one of the asked store's.
 const PADDING_DRAWS_PER_RELAY: usize = 2;
-const RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(10);
-const IDLE_RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(600);
 /// The pause after a refusal for overload or quota.
 const OVERLOAD_DELAY: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(600);
 const MAX_BATCH_REFUSALS: u32 = 3;
 
-#[derive(Default)]
-pub struct CatchUp {
-    round: Option<Round>,
-    /// Rounds in a row that left holes, and when the next one starts.
-    failure_count: u32,
-    retry_time: Option<Timestamp>,
-    /// Whether every hole was asked for since the phone came online.
-    pub has_finished_round: bool,
-}
-
-struct Round {
+pub struct Round {
     holes: Vec<Hole>,
     /// The holes before this epoch did not fit, and get the next round.
-    remainder_end: Option<Epoch>,
+    pub remainder_end: Option<Epoch>,
     wave_count: u32,
     /// When the wave stops waiting for its open reads.
     wave_deadline: Timestamp,
@@ -100,82 +85,9 @@ struct Entry {
     hole_index: Option<usize>,
 }
 
-/// Returns the epochs that are sealed and still retained.
-pub fn get_readable_epochs(network: &Network, network_time: Timestamp) -> Range<Epoch> {
-    let oldest_epoch = (network_time - network.parameters().retention()).epoch();
-    oldest_epoch.max(Epoch(network.file.first_epoch))..get_first_unsealed_epoch(network_time)
-}
-
-impl CatchUp {
-    pub fn advance(
-        &mut self,
-        context: &mut Context,
-        proxies: &mut Proxies,
-        mailbox: &mut Mailbox,
-        subscriber: &Subscriber,
-    ) {
-        let Some(view) = proxies.get_view().filter(|_| proxies.is_admitted()) else { return };
-        let epochs = get_readable_epochs(&context.environment.network, context.get_network_time());
-        loop {
-            if self.round.is_none() {
-                if !std::mem::take(&mut mailbox.has_new_holes)
-                    && !self.retry_time.is_some_and(|time| context.is_due(time))
-                {
-                    return;
-                }
-                self.round = Some(Round::new(context, mailbox, subscriber, epochs.clone()));
-                self.retry_time = None;
-            }
-            let Some(round) = self.round.take_if(|round| !round.advance(context, proxies, mailbox, &view)) else {
-                return;
-            };
-            if round.holes.iter().any(|hole| !hole.is_closed) {
-                self.failure_count += 1;
-                let delays = if context.is_idle() { IDLE_RETRY_DELAYS } else { RETRY_DELAYS };
-                self.retry_time = Some(context.get_retry_time(self.failure_count + 1, delays));
-                proxies.invalidate_view();
-            } else if self.retry_time.is_none() {
-                self.failure_count = 0;
-            }
-            self.round =
-                round.remainder_end.map(|end_epoch| Round::new(context, mailbox, subscriber, epochs.start..end_epoch));
-            self.has_finished_round |= self.round.is_none();
-        }
-    }
-
-    pub fn handle_reply(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox, reply: Reply) {
-        let Some(round) = &mut self.round else { return };
-        let Some(mut batch) = round.open.remove(&reply.request_id) else { return };
-        let result = match reply.body {
-            Ok(reply::Body::Delivery(message)) if !reply.is_last => {
-                round.handle_delivery(context, proxies, mailbox, &mut batch, message)
-            }
-            Ok(reply::Body::Listing(listing)) => {
-                proxies.cancel_request(context, reply.request_id);
-                return round.handle_listing(context, mailbox, batch, &listing);
-            }
-            Ok(_) => Err(reject_unexpected_reply()),
-            Err(rejection) => Err(rejection),
-        };
-        let Err(rejection) = result else {
-            round.open.insert(reply.request_id, batch);
-            return;
-        };
-        tracing::debug!(%rejection, "read failed");
-        proxies.cancel_request(context, reply.request_id);
-        if matches!(rejection.code, RejectionCode::Overloaded | RejectionCode::QuotaExceeded)
-            && batch.refusal_count < MAX_BATCH_REFUSALS
-        {
-            batch.refusal_count += 1;
-            round.resume_time = context.now + context.draw_duration(OVERLOAD_DELAY);
-            round.queued.push_back(batch);
-        }
-    }
-}
-
 impl Round {
     /// Collects the holes in `epochs`, newest first.
-    fn new(context: &Context, mailbox: &Mailbox, subscriber: &Subscriber, epochs: Range<Epoch>) -> Self {
+    pub fn new(context: &Context, mailbox: &Mailbox, subscriber: &Subscriber, epochs: Range<Epoch>) -> Self {
         let gaps = mailbox.channels.values().flat_map(|channel| channel.list_gaps(epochs.clone()));
         let missing_epochs: rangemap::RangeSet<u64> = gaps.collect();
         let (mut holes, mut remainder_end) = (Vec::new(), None);
@@ -208,7 +120,13 @@ impl Round {
     }
 
     /// Sends what can be sent, and returns whether the round goes on.
-    fn advance(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &Mailbox, view: &NetworkView) -> bool {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        proxies: &mut Proxies,
+        mailbox: &Mailbox,
+        view: &NetworkView,
+    ) -> bool {
         self.open.retain(|&request_id, batch| {
             let is_expired = context.is_due(batch.progress_time + READ_TIMEOUT);
             if is_expired {
@@ -238,6 +156,38 @@ impl Round {
             return false;
         }
         true
+    }
+
+    pub fn has_open_holes(&self) -> bool {
+        self.holes.iter().any(|hole| !hole.is_closed)
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox, reply: Reply) {
+        let Some(mut batch) = self.open.remove(&reply.request_id) else { return };
+        let result = match reply.body {
+            Ok(reply::Body::Delivery(message)) if !reply.is_last => {
+                self.handle_delivery(context, proxies, mailbox, &mut batch, message)
+            }
+            Ok(reply::Body::Listing(listing)) => {
+                proxies.cancel_request(context, reply.request_id);
+                return self.handle_listing(context, mailbox, batch, &listing);
+            }
+            Ok(_) => Err(reject_unexpected_reply()),
+            Err(rejection) => Err(rejection),
+        };
+        let Err(rejection) = result else {
+            self.open.insert(reply.request_id, batch);
+            return;
+        };
+        tracing::debug!(%rejection, "read failed");
+        proxies.cancel_request(context, reply.request_id);
+        if matches!(rejection.code, RejectionCode::Overloaded | RejectionCode::QuotaExceeded)
+            && batch.refusal_count < MAX_BATCH_REFUSALS
+        {
+            batch.refusal_count += 1;
+            self.resume_time = context.now + context.draw_duration(OVERLOAD_DELAY);
+            self.queued.push_back(batch);
+        }
     }
 
     /// Assigns each open hole to its next stores. All holes rank the stores alike, which makes the batches few.

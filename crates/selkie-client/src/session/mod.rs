@@ -1,34 +1,30 @@
 //! One connection to one proxy, without storage, retries or quota.
 
-use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+mod link;
+
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::wire::{client_frame, proxy_frame, registry_response, reply};
 use selkie_protocol::{
-    Directory, Envelope, Epoch, MESSAGE_LIMIT, Rejection, RelayId, RelayInfo, ReplyOpener, RequestKind, Tag, Timestamp,
+    Directory, Envelope, Epoch, MESSAGE_LIMIT, Rejection, RelayId, RelayInfo, RequestKind, Tag, Timestamp,
     require_field, seal_request, wire,
 };
 use selkie_rln::{IdentitySecret, Nullifier, Signal};
-use selkie_transport::{FrameSender, TransportError};
-use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+pub use self::link::Replies;
+use self::link::{Link, REQUEST_TIMEOUT, apply_timeout};
 use crate::error::reject_unexpected_reply;
 use crate::proof::{Claim, build_admit, prepare_proof};
 use crate::tree::BucketVersion;
 use crate::view::{ClockOffset, draw_relay};
 use crate::{Environment, Error, MemberPath, NetworkView, Result};
 
-/// How long a connection attempt, or a request with one reply, may take.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// [`Session::connect_any`] tries another relay after this long.
 const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(400);
 const MAX_CONNECT_ATTEMPTS: usize = 16;
-/// With this many unread replies to one request, the session stops reading its connection.
-const MAX_UNREAD_REPLIES: usize = 16;
 
 /// A low-level connection for operator tools, tests and load generators.
 ///
@@ -46,17 +42,7 @@ pub struct Session {
 impl Session {
     /// Connects to `relay` and fetches its view.
     pub async fn connect(environment: &Environment, relay: Arc<RelayInfo>) -> Result<Self> {
-        let mut connection = apply_timeout(async { Ok(environment.connect(&relay).await?) }).await?;
-        let waiters = Mutex::new(Some(HashMap::new()));
-        let link = Arc::new(Link { sender: connection.sender().clone(), request_count: AtomicU64::new(0), waiters });
-        let mut reader = JoinSet::new();
-        let reader_link = link.clone();
-        reader.spawn(async move {
-            while let Ok(Some(frame)) = connection.receive_frame().await {
-                reader_link.dispatch_frame(frame).await;
-            }
-            reader_link.lock_waiters().take();
-        });
+        let (link, reader) = Link::start(apply_timeout(async { Ok(environment.connect(&relay).await?) }).await?);
         let view = Mutex::new(link.fetch_view(environment, &environment.network.genesis).await?);
         Ok(Self { environment: environment.clone(), proxy: relay, link, view, _reader: reader })
     }
@@ -207,9 +193,7 @@ impl Session {
         let relay = require_field("the target's directory entry", directory.get_relay(target))?;
         let (sealed, opener) = seal_request(&relay.sealing_key, kind, plaintext, &mut rand::rng())?;
         let forward = wire::Forward { relay_id: target.0, kind: kind.into(), sealed, release_time_ms: 0 };
-        let mut request = self.link.start_request(client_frame::Body::Forward(forward))?;
-        request.needs_cancel = true;
-        Ok(Replies { request, opener })
+        self.link.start_forward(forward, opener)
     }
 
     async fn call(&self, target: RelayId, kind: RequestKind, plaintext: &impl prost::Message) -> Result<reply::Body> {
@@ -245,103 +229,4 @@ impl Session {
     fn lock_view(&self) -> MutexGuard<'_, (NetworkView, ClockOffset)> {
         self.view.lock().expect("no panic occurs while the view is locked")
     }
-}
-
-/// The replies to one sealed request. Dropping it cancels the request.
-pub struct Replies {
-    request: OpenRequest,
-    opener: ReplyOpener,
-}
-
-impl Replies {
-    /// Waits for the next reply, or returns `None` after the last. A refusal is an error.
-    pub async fn next(&mut self) -> Result<Option<wire::Reply>> {
-        if !self.request.needs_cancel {
-            return Ok(None);
-        }
-        let body = self.request.receive_body().await;
-        self.request.needs_cancel = matches!(&body, Ok(proxy_frame::Body::Reply(sealed)) if !sealed.is_last);
-        let proxy_frame::Body::Reply(sealed) = body? else { return Err(reject_unexpected_reply().into()) };
-        match self.opener.open_reply(&sealed.ciphertext)? {
-            reply::Body::Refusal(refusal) => Err(Rejection::from(refusal).into()),
-            body => Ok(Some(wire::Reply { body: Some(body) })),
-        }
-    }
-}
-
-/// Routes the proxy's frames to the requests that wait for them.
-struct Link {
-    sender: FrameSender,
-    request_count: AtomicU64,
-    /// `None` once the connection has ended.
-    waiters: Mutex<Option<Waiters>>,
-}
-
-type Waiters = HashMap<u64, mpsc::Sender<proxy_frame::Body>>;
-
-impl Link {
-    fn start_request(self: &Arc<Self>, body: client_frame::Body) -> Result<OpenRequest> {
-        let request_id = self.request_count.fetch_add(1, Ordering::Relaxed) + 1;
-        let (waiter, bodies) = mpsc::channel(MAX_UNREAD_REPLIES);
-        self.lock_waiters().as_mut().ok_or(TransportError::Closed)?.insert(request_id, waiter);
-        let request = OpenRequest { link: self.clone(), request_id, bodies, needs_cancel: false };
-        self.sender.send_frame(&wire::ClientFrame { request_id, body: Some(body) })?;
-        Ok(request)
-    }
-
-    async fn dispatch_frame(&self, frame: wire::ProxyFrame) {
-        let waiter = self.lock_waiters().as_ref().and_then(|waiters| waiters.get(&frame.request_id).cloned());
-        if let Some((waiter, body)) = waiter.zip(frame.body) {
-            // It fails only if the request was dropped in the meantime.
-            let _ = waiter.send(body).await;
-        }
-    }
-
-    async fn fetch_view(
-        self: &Arc<Self>,
-        environment: &Environment,
-        held_directory: &Arc<Directory>,
-    ) -> Result<(NetworkView, ClockOffset)> {
-        let sent_time = environment.clock.get_time();
-        let request = wire::GetView { directory_hash: Bytes::copy_from_slice(held_directory.hash()) };
-        let body = apply_timeout(self.start_request(client_frame::Body::GetView(request))?.receive_body()).await?;
-        let proxy_frame::Body::View(view) = body else { return Err(reject_unexpected_reply().into()) };
-        let offset = ClockOffset::measure(&view, sent_time, environment.clock.get_time());
-        Ok((NetworkView::verify(environment, &view, held_directory)?, offset))
-    }
-
-    fn lock_waiters(&self) -> MutexGuard<'_, Option<Waiters>> {
-        self.waiters.lock().expect("no panic occurs while the waiters are locked")
-    }
-}
-
-struct OpenRequest {
-    link: Arc<Link>,
-    request_id: u64,
-    bodies: mpsc::Receiver<proxy_frame::Body>,
-    needs_cancel: bool,
-}
-
-impl OpenRequest {
-    async fn receive_body(&mut self) -> Result<proxy_frame::Body> {
-        match self.bodies.recv().await.ok_or(TransportError::Closed)? {
-            proxy_frame::Body::Refusal(refusal) => Err(Rejection::from(refusal).into()),
-            body => Ok(body),
-        }
-    }
-}
-
-impl Drop for OpenRequest {
-    fn drop(&mut self) {
-        self.link.lock_waiters().as_mut().map(|waiters| waiters.remove(&self.request_id));
-        if self.needs_cancel {
-            let body = Some(client_frame::Body::Cancel(wire::Cancel {}));
-            // On a closed connection there is nothing left to cancel.
-            let _ = self.link.sender.send_frame(&wire::ClientFrame { request_id: self.request_id, body });
-        }
-    }
-}
-
-async fn apply_timeout<T>(operation: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::time::timeout(REQUEST_TIMEOUT, operation).await.map_err(|_| Error::Timeout(REQUEST_TIMEOUT))?
 }

@@ -1,0 +1,77 @@
+//! Reads the holes in the cursors from the stores. A hole that stays open is retried, and holds nothing else up.
+
+mod round;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use selkie_protocol::{Epoch, Network, Timestamp};
+
+use self::round::Round;
+use super::context::Context;
+use super::mailbox::Mailbox;
+use super::proxies::{Proxies, Reply};
+use super::subscriber::{Subscriber, get_first_unsealed_epoch};
+
+const RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(10);
+const IDLE_RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(600);
+
+#[derive(Default)]
+pub struct CatchUp {
+    round: Option<Round>,
+    /// Rounds in a row that left holes, and when the next one starts.
+    failure_count: u32,
+    retry_time: Option<Timestamp>,
+    /// Whether every hole was asked for since the phone came online.
+    pub has_finished_round: bool,
+}
+
+/// Returns the epochs that are sealed and still retained.
+pub fn get_readable_epochs(network: &Network, network_time: Timestamp) -> Range<Epoch> {
+    let oldest_epoch = (network_time - network.parameters().retention()).epoch();
+    oldest_epoch.max(Epoch(network.file.first_epoch))..get_first_unsealed_epoch(network_time)
+}
+
+impl CatchUp {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        proxies: &mut Proxies,
+        mailbox: &mut Mailbox,
+        subscriber: &Subscriber,
+    ) {
+        let Some(view) = proxies.get_view().filter(|_| proxies.is_admitted()) else { return };
+        let epochs = get_readable_epochs(&context.environment.network, context.get_network_time());
+        loop {
+            if self.round.is_none() {
+                if !std::mem::take(&mut mailbox.has_new_holes)
+                    && !self.retry_time.is_some_and(|time| context.is_due(time))
+                {
+                    return;
+                }
+                self.round = Some(Round::new(context, mailbox, subscriber, epochs.clone()));
+                self.retry_time = None;
+            }
+            let Some(round) = self.round.take_if(|round| !round.advance(context, proxies, mailbox, &view)) else {
+                return;
+            };
+            if round.has_open_holes() {
+                self.failure_count += 1;
+                let delays = if context.is_idle() { IDLE_RETRY_DELAYS } else { RETRY_DELAYS };
+                self.retry_time = Some(context.get_retry_time(self.failure_count + 1, delays));
+                proxies.invalidate_view();
+            } else if self.retry_time.is_none() {
+                self.failure_count = 0;
+            }
+            self.round =
+                round.remainder_end.map(|end_epoch| Round::new(context, mailbox, subscriber, epochs.start..end_epoch));
+            self.has_finished_round |= self.round.is_none();
+        }
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox, reply: Reply) {
+        if let Some(round) = &mut self.round {
+            round.handle_reply(context, proxies, mailbox, reply);
+        }
+    }
+}
