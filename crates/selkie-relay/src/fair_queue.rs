@@ -20,10 +20,6 @@ impl<K: Ord + Copy, T> FairQueue<K, T> {
         self.length
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.length == 0
-    }
-
     /// Queues `item`. If that exceeds the capacity, returns the newest item of the longest queue, which the caller
     /// must refuse.
     #[must_use]
@@ -94,7 +90,7 @@ mod tests {
         assert_eq!(shed, [4, 5]);
         assert_eq!(queue.push('b', 100), Some(3));
         assert_eq!(std::iter::from_fn(|| queue.pop()).collect::<Vec<_>>(), [0, 100, 1, 2]);
-        assert!(queue.is_empty());
+        assert_eq!(queue.len(), 0);
     }
 
     #[test]

@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
 # Removes one safety mechanism at a time from a copy of the workspace, and expects the simulation to notice.
 set -euo pipefail
-cd "$(dirname "$0")/../.."
+cd "$(dirname "$0")/.."
 
 seed_count=${1:-200}
 copy=$PWD/target/mutations
 mkdir -p "$copy"
-git ls-files -z --cached --others --exclude-standard | xargs -0 cp --parents --preserve=timestamps -t "$copy"
+git ls-files -z --cached --others --exclude-standard | xargs -0 cp --parents -t "$copy"
 survivor_count=0
 
 # check_mutation NAME FILE ORIGINAL REPLACEMENT EXPECTED_VIOLATION

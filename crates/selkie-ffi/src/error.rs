@@ -1,0 +1,47 @@
+//! The client's errors, grouped by what an app does about them.
+
+use selkie_client::{CodeError, Error};
+
+/// Why a call failed. The message names the cause and holds nothing private.
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+#[uniffi(flat_error)]
+pub enum SelkieError {
+    /// This epoch's 20 messages are used.
+    #[error(transparent)]
+    QuotaExhausted(Error),
+    /// The network or the issuer is unreachable or busy. The same call can succeed later.
+    #[error(transparent)]
+    Unavailable(Error),
+    /// The member is unregistered, withdrawn or slashed.
+    #[error(transparent)]
+    Membership(Error),
+    /// An argument is invalid, or the network refuses the request for good.
+    #[error(transparent)]
+    Invalid(Error),
+    /// The home directory, the network file or the proving key is unusable.
+    #[error(transparent)]
+    Storage(Error),
+}
+
+impl From<Error> for SelkieError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::QuotaExhausted { .. } => Self::QuotaExhausted(error),
+            _ if error.is_retryable() => Self::Unavailable(error),
+            Error::Membership(_) => Self::Membership(error),
+            Error::NoHome(_)
+            | Error::File { .. }
+            | Error::Database(_)
+            | Error::UnsupportedStoreVersion { .. }
+            | Error::Network(_)
+            | Error::ProvingKey { .. } => Self::Storage(error),
+            _ => Self::Invalid(error),
+        }
+    }
+}
+
+impl From<CodeError> for SelkieError {
+    fn from(error: CodeError) -> Self {
+        Error::from(error).into()
+    }
+}

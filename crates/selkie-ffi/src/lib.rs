@@ -1,0 +1,128 @@
+//! Kotlin, Swift and Python bindings of [`selkie_client::Client`]. They convert types and nothing else.
+
+mod error;
+mod types;
+
+use std::path::Path;
+
+pub use error::SelkieError;
+pub use types::{HistoryEntry, Membership, Message, SendState, Status};
+
+uniffi::setup_scaffolding!("selkie");
+
+type Result<T> = std::result::Result<T, SelkieError>;
+
+/// One identity with its channels, outbox and inbox. It is safe to share between threads. The methods that are not
+/// asynchronous use only the local database.
+#[derive(uniffi::Object)]
+pub struct Client(selkie_client::Client);
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Client {
+    /// Opens the directory `home`, and first sets it up for the network in `network_file` if it is new.
+    #[uniffi::constructor]
+    pub async fn create(home: String, network_file: String) -> Result<Self> {
+        Ok(Self(selkie_client::Client::create(Path::new(&home), Path::new(&network_file))?))
+    }
+
+    /// Gets a voucher from the issuer with `credential`, such as an invitation code, and joins the network. Repeating
+    /// the call continues the same registration.
+    pub async fn register(&self, credential: Option<String>) -> Result<()> {
+        Ok(self.0.register(credential.as_deref()).await?)
+    }
+
+    /// Starts the withdrawal of the stake, or reports how far it has come. It cannot be undone.
+    pub async fn withdraw(&self) -> Result<Membership> {
+        Ok(self.0.withdraw().await?.into())
+    }
+
+    /// Spends a refunded stake on a new identity in this home.
+    pub async fn claim_refund(&self) -> Result<()> {
+        Ok(self.0.claim_refund().await?)
+    }
+
+    /// Returns the identity and the channels as a secret code. Two phones that use one identity get it slashed.
+    pub fn export_identity(&self) -> Result<String> {
+        Ok(self.0.export_identity()?)
+    }
+
+    /// Takes over an exported identity and joins its channels.
+    pub fn import_identity(&self, code: String) -> Result<()> {
+        Ok(self.0.import_identity(&code)?)
+    }
+
+    /// Creates and joins a channel, and returns its invite code.
+    pub fn create_channel(&self, name: String) -> Result<String> {
+        Ok(self.0.create_channel(&name)?.to_code())
+    }
+
+    /// Joins the channel of `invite_code` under a local `name`.
+    pub fn join_channel(&self, name: String, invite_code: String) -> Result<()> {
+        Ok(self.0.join_channel(&name, &invite_code.parse()?)?)
+    }
+
+    /// Leaves a channel and deletes its received messages.
+    pub fn leave_channel(&self, name: String) -> Result<()> {
+        Ok(self.0.leave_channel(&name)?)
+    }
+
+    /// Returns the names of the joined channels.
+    pub fn list_channels(&self) -> Result<Vec<String>> {
+        Ok(self.0.list_channels()?)
+    }
+
+    /// Returns the invite code of a joined channel.
+    pub fn get_invite(&self, name: String) -> Result<String> {
+        Ok(self.0.get_invite(&name)?.to_code())
+    }
+
+    /// Prepares the proof of one message. Call it when the user starts to type.
+    pub fn prepare(&self) {
+        self.0.prepare();
+    }
+
+    /// Puts up to 64 KiB into the durable outbox and returns the message's id. Without quota it waits there.
+    pub fn send(&self, channel: String, payload: Vec<u8>) -> Result<Vec<u8>> {
+        Ok(self.0.send(&channel, &payload)?.0.into())
+    }
+
+    /// Like `send`, but without quota it fails and queues nothing.
+    pub fn try_send(&self, channel: String, payload: Vec<u8>) -> Result<Vec<u8>> {
+        Ok(self.0.try_send(&channel, &payload)?.0.into())
+    }
+
+    /// Waits until the sent message `id` is accepted or rejected.
+    pub async fn wait_until_settled(&self, id: Vec<u8>) -> Result<SendState> {
+        Ok(self.0.wait_until_settled(types::parse_id(&id)?).await?.into())
+    }
+
+    /// Waits for the oldest unread message of `channel`, or of any channel, and marks it as read.
+    pub async fn receive(&self, channel: Option<String>) -> Result<Message> {
+        Ok(self.0.receive(channel.as_deref()).await?.into())
+    }
+
+    /// Returns the last `limit` sent and received messages of `channel`, oldest first.
+    pub fn list_history(&self, channel: String, limit: u32) -> Result<Vec<HistoryEntry>> {
+        Ok(self.0.list_history(&channel, limit as usize)?.into_iter().map(Into::into).collect())
+    }
+
+    /// Returns the membership, the quota and the sizes of the outbox and inbox.
+    pub fn get_status(&self) -> Result<Status> {
+        Ok(self.0.get_status()?.into())
+    }
+
+    /// Closes all connections until `go_online`. Call it before the app is suspended. Sends still queue.
+    pub fn go_offline(&self) {
+        self.0.suspend();
+    }
+
+    /// Reconnects, sends what is queued and catches up.
+    pub fn go_online(&self) {
+        self.0.resume();
+    }
+
+    /// Reconnects at once. Call it when the device changes its network.
+    pub fn handle_network_change(&self) {
+        self.0.handle_network_change();
+    }
+}

@@ -1,0 +1,137 @@
+//! The client's values in the types that foreign languages have.
+
+use std::time::{Duration, SystemTime};
+
+use selkie_client as client;
+
+use crate::Result;
+
+fn convert_time(unix_ms: u64) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms)
+}
+
+pub(crate) fn parse_id(id: &[u8]) -> Result<client::MessageUid> {
+    Ok(client::MessageUid(id.try_into().map_err(|_| client::Error::UnknownMessage)?))
+}
+
+/// A received message.
+#[derive(uniffi::Record)]
+pub struct Message {
+    /// The 16 bytes that the sender's `send` returned.
+    pub id: Vec<u8>,
+    /// This phone's name for the channel.
+    pub channel: String,
+    /// The minute, since 1970, in the sender's proof.
+    pub epoch: u64,
+    /// The decrypted content.
+    pub payload: Vec<u8>,
+    /// Whether this phone sent it.
+    pub is_own: bool,
+}
+
+impl From<client::Message> for Message {
+    fn from(message: client::Message) -> Self {
+        let client::Message { id, channel, epoch, payload, is_own, .. } = message;
+        Self { id: id.0.into(), channel, epoch: epoch.0, payload, is_own }
+    }
+}
+
+/// How far a sent message has come.
+#[derive(uniffi::Enum)]
+pub enum SendState {
+    /// It is in the outbox, and the library retries it.
+    Pending,
+    /// Four stores have it on disk.
+    Accepted { epoch: u64 },
+    /// It was not stored and never will be. `code` is a rejection code in snake case.
+    Rejected { code: String, detail: String },
+}
+
+impl From<client::SendState> for SendState {
+    fn from(state: client::SendState) -> Self {
+        match state {
+            client::SendState::Pending => Self::Pending,
+            client::SendState::Accepted { epoch } => Self::Accepted { epoch: epoch.0 },
+            client::SendState::Rejected { code, detail } => Self::Rejected { code: code.name(), detail },
+        }
+    }
+}
+
+/// A sent or received message of one channel.
+#[derive(uniffi::Record)]
+pub struct HistoryEntry {
+    /// The message's id.
+    pub id: Vec<u8>,
+    /// The content.
+    pub payload: Vec<u8>,
+    /// When this phone queued or received it.
+    pub time: SystemTime,
+    /// Absent for another member's message.
+    pub send_state: Option<SendState>,
+}
+
+impl From<client::HistoryEntry> for HistoryEntry {
+    fn from(client::HistoryEntry { id, payload, time, send_state }: client::HistoryEntry) -> Self {
+        Self { id: id.0.into(), payload, time: convert_time(time.0), send_state: send_state.map(Into::into) }
+    }
+}
+
+/// The member's state, as this phone last saw it.
+#[derive(uniffi::Enum)]
+pub enum Membership {
+    /// No registration has completed.
+    Unregistered,
+    /// The member can send and subscribe.
+    Active,
+    /// The member has withdrawn, but some relay may still accept its proofs.
+    Leaving,
+    /// The stake is unbonding until `refund_time`.
+    Removed { refund_time: SystemTime },
+    /// `claim_refund` can spend the stake.
+    Refunded,
+    /// The member exceeded its limit and has lost its stake.
+    Slashed,
+}
+
+impl From<client::Membership> for Membership {
+    fn from(membership: client::Membership) -> Self {
+        match membership {
+            client::Membership::Unregistered => Self::Unregistered,
+            client::Membership::Active => Self::Active,
+            client::Membership::Leaving => Self::Leaving,
+            client::Membership::Removed { refund_time } => Self::Removed { refund_time: convert_time(refund_time.0) },
+            client::Membership::Refunded => Self::Refunded,
+            client::Membership::Slashed => Self::Slashed,
+        }
+    }
+}
+
+/// A summary of the phone's state.
+#[derive(uniffi::Record)]
+pub struct Status {
+    /// The member's state.
+    pub membership: Membership,
+    /// How many more messages can leave in this epoch.
+    pub quota_remaining: u16,
+    /// The time until the next epoch.
+    pub quota_resets_in: Duration,
+    /// Whether a relay has admitted the phone.
+    pub is_connected: bool,
+    /// Sent messages that are neither accepted nor rejected.
+    pub pending_count: u64,
+    /// Messages that `receive` has not returned yet.
+    pub unread_count: u64,
+}
+
+impl From<client::Status> for Status {
+    fn from(status: client::Status) -> Self {
+        Self {
+            membership: status.membership.into(),
+            quota_remaining: status.quota.remaining,
+            quota_resets_in: status.quota.resets_in,
+            is_connected: status.is_connected,
+            pending_count: status.pending_count,
+            unread_count: status.unread_count,
+        }
+    }
+}

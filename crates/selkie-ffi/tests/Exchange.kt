@@ -1,0 +1,26 @@
+import kotlinx.coroutines.runBlocking
+import selkie.Client
+import selkie.Membership
+import selkie.SelkieException
+import selkie.SendState
+
+/** Two members exchange a message on a live network. Arguments: a network file and a scratch directory. */
+fun main(arguments: Array<String>) =
+    runBlocking {
+        val (networkFile, directory) = arguments
+        val sender = Client.create("$directory/sender", networkFile)
+        val receiver = Client.create("$directory/receiver", networkFile)
+        sender.register(null)
+        receiver.register(null)
+        check(sender.getStatus().membership == Membership.Active)
+        receiver.joinChannel("friends", sender.createChannel("friends"))
+
+        sender.prepare()
+        val id = sender.send("friends", "grüß dich".encodeToByteArray())
+        check(sender.waitUntilSettled(id) is SendState.Accepted)
+        val message = receiver.receive("friends")
+        check(message.id.contentEquals(id) && message.payload.decodeToString() == "grüß dich")
+
+        val error = runCatching { sender.send("unknown", ByteArray(0)) }.exceptionOrNull()
+        check(error is SelkieException.Invalid) { "expected SelkieException.Invalid, got $error" }
+    }

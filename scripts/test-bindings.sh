@@ -1,0 +1,26 @@
+#!/usr/bin/env bash
+# Sends and receives from Python and Kotlin on a local network.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+scripts/install-tools.sh
+export CONDA_PREFIX=$PWD/target/tools PATH=$PWD/target/tools/bin:$PATH
+scripts/generate-bindings.sh dev
+cargo build --locked --bin selkie
+
+scratch=$(mktemp -d)
+trap 'jobs -p | xargs -r kill; wait; rm -r "$scratch"' EXIT
+classpath=/usr/share/java/jna.jar:target/tools/libexec/kotlin/lib/kotlinx-coroutines-core-jvm.jar
+kotlinc -nowarn -classpath "$classpath" -include-runtime -d "$scratch/exchange.jar" \
+    target/bindings/kotlin crates/selkie-ffi/tests/Exchange.kt
+
+mkfifo "$scratch/output"
+target/debug/selkie devnet --dir "$scratch/network" >"$scratch/output" &
+read -r line <"$scratch/output"
+[[ $line == ready ]]
+
+network_file=$scratch/network/network.toml
+PYTHONPATH=target/bindings/python timeout 180 python crates/selkie-ffi/tests/exchange.py "$network_file" "$scratch/python"
+timeout 180 java --enable-native-access=ALL-UNNAMED -classpath "$classpath:$scratch/exchange.jar" \
+    -Djna.library.path=target/bindings/kotlin ExchangeKt "$network_file" "$scratch/kotlin"
+echo "bindings: 2 passed, 0 failed"
