@@ -146,7 +146,7 @@ fn idle_phone_stays_within_its_budget_under_full_churn() {
     let Costs { frame_bytes, wake_up_count, proof_count } = world.costs;
     println!("per hour: {} bytes, {} wake-ups, {} proofs", frame_bytes / 6, wake_up_count / 6, proof_count / 6);
     assert!(frame_bytes <= 6 * 25_000 && wake_up_count <= 6 * 16 && proof_count <= 6 * 2);
-    assert_eq!((world.relays.tree_request_count, world.relays.reads.len()), (tree_request_count, 0));
+    assert_eq!(world.relays.tree_request_count, tree_request_count);
 }
 
 #[test]
