@@ -1,5 +1,7 @@
 //! The byte encodings of points and scalars.
 
+use blst::BLST_ERROR;
+use blst::min_pk::PublicKey;
 use blstrs::{G1Affine, G2Affine};
 
 use crate::PointError;
@@ -38,16 +40,36 @@ fn check_coordinates(bytes: &[u8]) -> Result<(), PointError> {
     is_canonical.then_some(()).ok_or(PointError::NonCanonical)
 }
 
+fn convert_error(error: BLST_ERROR) -> PointError {
+    match error {
+        // blst reports the points of order 3 while decoding.
+        BLST_ERROR::BLST_POINT_NOT_IN_GROUP => PointError::NotInSubgroup,
+        _ => PointError::NotOnCurve,
+    }
+}
+
+/// Decodes a finite point of the curve that contains G1. It may be outside the subgroup.
+pub(crate) fn decode_curve_point(bytes: &G1Bytes) -> Result<G1Affine, PointError> {
+    check_coordinates(bytes)?;
+    let mut point = G1Affine::default();
+    *point.as_mut() = PublicKey::deserialize(bytes).map_err(convert_error)?.into();
+    Ok(point)
+}
+
+/// Decodes a finite point of the twist that contains G2. It may be outside the subgroup.
+pub(crate) fn decode_twist_point(bytes: &G2Bytes) -> Result<G2Affine, PointError> {
+    check_coordinates(bytes)?;
+    G2Affine::from_uncompressed_unchecked(bytes).into_option().ok_or(PointError::NotOnCurve)
+}
+
 /// Decodes an element of G1 other than the identity.
 pub(crate) fn decode_g1(bytes: &G1Bytes) -> Result<G1Affine, PointError> {
-    check_coordinates(bytes)?;
-    let point = G1Affine::from_uncompressed_unchecked(bytes).into_option().ok_or(PointError::NotOnCurve)?;
+    let point = decode_curve_point(bytes)?;
     bool::from(point.is_torsion_free()).then_some(point).ok_or(PointError::NotInSubgroup)
 }
 
 /// Decodes an element of G2 other than the identity.
 pub(crate) fn decode_g2(bytes: &G2Bytes) -> Result<G2Affine, PointError> {
-    check_coordinates(bytes)?;
-    let point = G2Affine::from_uncompressed_unchecked(bytes).into_option().ok_or(PointError::NotOnCurve)?;
+    let point = decode_twist_point(bytes)?;
     bool::from(point.is_torsion_free()).then_some(point).ok_or(PointError::NotInSubgroup)
 }

@@ -1,37 +1,56 @@
-//! Verification of single proofs and batches.
+//! The public verifier: decoding, the choice between combined and separate equations, and the choice of backend.
 
-use blst::blst_fp12;
-use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
-use ff::{Field, PrimeField};
+use crate::failure_rate::FailureRate;
+use crate::portable::PortableBackend;
+use crate::statement::{Candidate, Verdict};
+use crate::{Proof, PublicInput, Statement, VerifyError, VerifyingKey};
 
-use crate::encoding::{decode_g1, decode_g2};
-use crate::{Proof, ProofPoint, PublicInput, VerifyError, VerifyingKey};
+/// Batches are split at multiples of the vector width, so that no lane is idle.
+const SPLIT_ALIGNMENT: usize = 8;
+/// During a flood, the failure rate is consulted again after this many proofs.
+const SEPARATE_CHUNK_PROOFS: usize = 64;
 
-/// A proof with the public inputs that it claims to satisfy.
-#[derive(Clone, Copy)]
-pub struct Statement<'a> {
-    /// The proof, as received.
-    pub proof: &'a Proof,
-    /// The public inputs, in the key's order.
-    pub public_inputs: &'a [PublicInput],
+/// The subgroup checks and pairing equations of one instruction set.
+pub(crate) trait Backend: Send + Sync {
+    fn get_name(&self) -> &'static str;
+
+    /// Returns whether all `candidates`, at least two, are valid. Their equations are raised to secret random weights
+    /// and multiplied, so an invalid one is missed with a probability of at most 2^-64.
+    fn check_combined(&self, candidates: &[Candidate]) -> bool;
+
+    /// Returns the verdict of each candidate's own equation.
+    fn check_separately(&self, candidates: &[Candidate]) -> Vec<Verdict>;
 }
 
-/// Verifies proofs under one key. Construct it once and share it among threads.
+/// Verifies proofs under one key. Construction builds tables, so construct it once and share it among threads.
 pub struct Verifier {
-    key: VerifyingKey,
-}
-
-struct DecodedStatement {
-    a: G1Affine,
-    b: G2Affine,
-    c: G1Affine,
-    inputs: Vec<Scalar>,
+    input_count: usize,
+    backend: Box<dyn Backend>,
+    failure_rate: FailureRate,
 }
 
 impl Verifier {
-    /// Prepares `key` for verification.
+    /// Prepares `key` for the fastest backend that this CPU supports.
     pub fn new(key: &VerifyingKey) -> Self {
-        Self { key: key.clone() }
+        #[cfg(target_arch = "x86_64")]
+        if let Some(backend) = crate::ifma::IfmaBackend::new(key) {
+            return Self::with_backend(key, backend);
+        }
+        Self::new_portable(key)
+    }
+
+    /// Prepares `key` for the blst backend, which [`new`](Self::new) selects on a CPU without AVX-512 IFMA.
+    pub fn new_portable(key: &VerifyingKey) -> Self {
+        Self::with_backend(key, PortableBackend::new(key))
+    }
+
+    fn with_backend(key: &VerifyingKey, backend: impl Backend + 'static) -> Self {
+        Self { input_count: key.public_input_count(), backend: Box::new(backend), failure_rate: FailureRate::default() }
+    }
+
+    /// `"avx512-ifma"` or `"portable"`.
+    pub fn get_backend_name(&self) -> &'static str {
+        self.backend.get_name()
     }
 
     /// Verifies one proof.
@@ -41,57 +60,29 @@ impl Verifier {
 
     /// Returns the verdict of each statement, in order. An invalid statement does not affect the others' verdicts.
     pub fn verify_batch(&self, statements: &[Statement<'_>]) -> Vec<Result<(), VerifyError>> {
-        let decoded: Vec<_> = statements.iter().map(|statement| self.decode_statement(statement)).collect();
-        let candidates: Vec<_> = decoded.iter().flatten().collect();
-        let is_batch_valid = candidates.len() > 1 && self.check_equation(&candidates);
-        let decide = |statement: &Result<DecodedStatement, VerifyError>| match statement {
-            Ok(statement) if is_batch_valid || self.check_equation(&[statement]) => Ok(()),
-            Ok(_) => Err(VerifyError::PairingMismatch),
-            Err(error) => Err(*error),
-        };
-        decoded.iter().map(decide).collect()
+        let mut candidates = Vec::with_capacity(statements.len());
+        let decode = |statement: &Statement| statement.decode(self.input_count).map(|decoded| candidates.push(decoded));
+        let mut verdicts: Vec<Verdict> = statements.iter().map(decode).collect();
+        let undecided = verdicts.iter_mut().filter(|verdict| verdict.is_ok());
+        undecided.zip(self.check_candidates(&candidates)).for_each(|(slot, verdict)| *slot = verdict);
+        verdicts
     }
 
-    fn decode_statement(&self, statement: &Statement<'_>) -> Result<DecodedStatement, VerifyError> {
-        let (expected, actual) = (self.key.public_input_count(), statement.public_inputs.len());
-        if actual != expected {
-            return Err(VerifyError::InputCount { expected, actual });
-        }
-        let decode_input =
-            |(index, bytes)| Scalar::from_bytes_le(bytes).into_option().ok_or(VerifyError::NonCanonicalInput { index });
-        let name_error = |point| move |reason| VerifyError::InvalidPoint { point, reason };
-        let (a, b, c) = statement.proof.to_points();
-        Ok(DecodedStatement {
-            inputs: statement.public_inputs.iter().enumerate().map(decode_input).collect::<Result<_, _>>()?,
-            a: decode_g1(a).map_err(name_error(ProofPoint::A))?,
-            b: decode_g2(b).map_err(name_error(ProofPoint::B))?,
-            c: decode_g1(c).map_err(name_error(ProofPoint::C))?,
-        })
-    }
-
-    /// Checks the product of the statements' pairing equations, each but the first raised to a random 128-bit weight.
-    fn check_equation(&self, statements: &[&DecodedStatement]) -> bool {
-        let mut coefficients = vec![Scalar::ZERO; self.key.input_bases.len()];
-        let mut c_sum = G1Projective::from(G1Affine::default());
-        let mut pairs = Vec::new();
-        for (index, statement) in statements.iter().enumerate() {
-            let (weight, a, c) = if index == 0 {
-                (Scalar::ONE, statement.a, statement.c.into())
+    fn check_candidates(&self, mut candidates: &[Candidate]) -> Vec<Verdict> {
+        let mut verdicts = Vec::with_capacity(candidates.len());
+        while !candidates.is_empty() {
+            let combined_size = self.failure_rate.choose_combined_size();
+            let size = combined_size.unwrap_or(SEPARATE_CHUNK_PROOFS).next_multiple_of(SPLIT_ALIGNMENT);
+            let (chunk, rest) = candidates.split_at(size.min(candidates.len()));
+            let chunk_verdicts = if combined_size.is_some() && chunk.len() > 1 && self.backend.check_combined(chunk) {
+                vec![Ok(()); chunk.len()]
             } else {
-                let weight = Scalar::from_u128(rand::random::<u128>() | 1);
-                (weight, (statement.a * weight).into(), statement.c * weight)
+                self.backend.check_separately(chunk)
             };
-            coefficients[0] += weight;
-            coefficients[1..].iter_mut().zip(&statement.inputs).for_each(|(sum, input)| *sum += weight * input);
-            c_sum += c;
-            pairs.push((-a, statement.b));
+            self.failure_rate.record(chunk_verdicts.iter().filter(|verdict| verdict.is_err()).count(), chunk.len());
+            verdicts.extend(chunk_verdicts);
+            candidates = rest;
         }
-        let input_sum: G1Projective = self.key.input_bases.iter().zip(&coefficients).map(|(base, k)| base * k).sum();
-        pairs.push(((self.key.alpha * coefficients[0]).into(), self.key.beta));
-        pairs.push((input_sum.into(), self.key.gamma));
-        pairs.push((c_sum.into(), self.key.delta));
-        pairs.retain(|(p, _)| *p != G1Affine::default());
-        let (g1, g2): (Vec<_>, Vec<_>) = pairs.iter().map(|(p, q)| (*p.as_ref(), *q.as_ref())).unzip();
-        blst_fp12::miller_loop_n(&g2, &g1).final_exp() == blst_fp12::default()
+        verdicts
     }
 }

@@ -66,7 +66,7 @@ pub fn assert_verdicts(verifier: &Verifier, cases: &[Case]) {
 }
 
 pub fn build_verifiers(key: &VerifyingKey) -> Vec<Verifier> {
-    vec![Verifier::new(key)]
+    vec![Verifier::new(key), Verifier::new_portable(key)]
 }
 
 #[test]

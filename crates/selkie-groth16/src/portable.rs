@@ -1,0 +1,121 @@
+//! The backend for every CPU, on blst.
+
+use blst::{MultiPoint, blst_fp12, blst_p1, blst_p1_affine, p1_affines};
+use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
+use ff::PrimeField;
+
+use crate::bases::{KeyTables, Term};
+use crate::statement::{Candidate, Verdict, combine_coefficients, require_equation, require_subgroup};
+use crate::verifier::Backend;
+use crate::{ProofPoint, VerifyingKey};
+
+const WEIGHT_BITS: usize = u64::BITS as usize;
+
+pub(crate) struct PortableBackend {
+    key: VerifyingKey,
+    tables: Option<KeyTables>,
+    /// The Miller loop of alpha and beta.
+    alpha_beta: blst_fp12,
+}
+
+impl PortableBackend {
+    pub fn new(key: &VerifyingKey) -> Self {
+        let alpha_beta = blst_fp12::miller_loop(key.beta.as_ref(), key.alpha.as_ref());
+        Self { key: key.clone(), tables: KeyTables::new(key), alpha_beta }
+    }
+
+    /// The linear combination of the input bases with `coefficients`.
+    fn sum_inputs(&self, coefficients: &[Scalar]) -> G1Affine {
+        if let Some(tables) = &self.tables {
+            return sum_terms(tables.list_input_terms(coefficients));
+        }
+        let pairs = self.key.input_bases.iter().zip(coefficients).filter(|(base, _)| **base != G1Affine::default());
+        let (bases, scalars): (Vec<_>, Vec<_>) =
+            pairs.map(|(base, scalar)| (*base.as_ref(), scalar.to_bytes_le())).unzip();
+        if bases.is_empty() {
+            return G1Affine::default();
+        }
+        to_affine(bases.mult(scalars.as_flattened(), Scalar::NUM_BITS as usize))
+    }
+
+    fn multiply_alpha(&self, scalar: &Scalar) -> G1Affine {
+        match &self.tables {
+            Some(tables) => sum_terms(tables.alpha.list_terms(scalar)),
+            None => (self.key.alpha * scalar).into(),
+        }
+    }
+
+    fn check_candidate(&self, candidate: &Candidate) -> Verdict {
+        check_subgroups(candidate)?;
+        let product = run_miller_loop([
+            (*candidate.a.as_ref(), -candidate.b),
+            (*self.sum_inputs(&candidate.coefficients).as_ref(), self.key.gamma),
+            (*candidate.c.as_ref(), self.key.delta),
+        ]);
+        require_equation(is_pairing_one(product * self.alpha_beta))
+    }
+}
+
+impl Backend for PortableBackend {
+    fn get_name(&self) -> &'static str {
+        "portable"
+    }
+
+    fn check_combined(&self, candidates: &[Candidate]) -> bool {
+        if candidates.iter().any(|candidate| check_subgroups(candidate).is_err()) {
+            return false;
+        }
+        let weights: Vec<u64> = candidates.iter().map(|_| rand::random_range(1..=u64::MAX)).collect();
+        let weight_bytes: Vec<_> = weights.iter().map(|weight| weight.to_le_bytes()).collect();
+        let coefficients = combine_coefficients(candidates, weights.into_iter().map(Scalar::from));
+        let multiply_a =
+            |(candidate, weight): (&Candidate, &[u8; 8])| [*candidate.a.as_ref()].mult(weight, WEIGHT_BITS);
+        let weighted_a = p1_affines::from(&candidates.iter().zip(&weight_bytes).map(multiply_a).collect::<Vec<_>>());
+        let c_points: Vec<_> = candidates.iter().map(|candidate| *candidate.c.as_ref()).collect();
+        let key_pairs = [
+            (self.multiply_alpha(&coefficients[0]), self.key.beta),
+            (self.sum_inputs(&coefficients), self.key.gamma),
+            (to_affine(c_points.mult(weight_bytes.as_flattened(), WEIGHT_BITS)), self.key.delta),
+        ];
+        let proof_pairs = weighted_a.as_slice().iter().zip(candidates).map(|(a, candidate)| (*a, -candidate.b));
+        is_pairing_one(run_miller_loop(proof_pairs.chain(key_pairs.map(|(p, q)| (*p.as_ref(), q)))))
+    }
+
+    fn check_separately(&self, candidates: &[Candidate]) -> Vec<Verdict> {
+        candidates.iter().map(|candidate| self.check_candidate(candidate)).collect()
+    }
+}
+
+fn check_subgroups(candidate: &Candidate) -> Verdict {
+    require_subgroup(ProofPoint::A, candidate.a.is_torsion_free())?;
+    require_subgroup(ProofPoint::C, candidate.c.is_torsion_free())?;
+    require_subgroup(ProofPoint::B, candidate.b.is_torsion_free())
+}
+
+fn to_affine(raw: blst_p1) -> G1Affine {
+    let mut point = G1Projective::from(G1Affine::default());
+    *point.as_mut() = raw;
+    point.into()
+}
+
+fn sum_terms<'a>(terms: impl Iterator<Item = Term<'a>>) -> G1Affine {
+    let apply_sign = |term: Term| {
+        let mut point = G1Affine::default();
+        *point.as_mut() = *term.point;
+        *(if term.is_negated { -point } else { point }).as_ref()
+    };
+    let points: Vec<_> = terms.map(apply_sign).collect();
+    if points.is_empty() { G1Affine::default() } else { to_affine(points.add()) }
+}
+
+/// Skips the pairs whose G1 point is the identity, which `miller_loop_n` does not handle.
+fn run_miller_loop(pairs: impl IntoIterator<Item = (blst_p1_affine, G2Affine)>) -> blst_fp12 {
+    let finite_pairs = pairs.into_iter().filter(|(p, _)| *p != blst_p1_affine::default());
+    let (g1_points, g2_points): (Vec<_>, Vec<_>) = finite_pairs.map(|(p, q)| (p, *q.as_ref())).unzip();
+    blst_fp12::miller_loop_n(&g2_points, &g1_points)
+}
+
+fn is_pairing_one(miller_product: blst_fp12) -> bool {
+    // The default value of `blst_fp12` is one.
+    miller_product.final_exp() == blst_fp12::default()
+}
