@@ -5,6 +5,7 @@
 
 mod proving;
 mod timing;
+mod verification;
 mod zerokit;
 
 use timing::Report;
@@ -13,7 +14,7 @@ use zerokit::Zerokit;
 /// Measures one group of operations and records their speedups.
 type Section = fn(&Zerokit, &mut Report);
 
-const SECTIONS: &[(&str, Section)] = &[("prove", proving::run)];
+const SECTIONS: &[(&str, Section)] = &[("verify", verification::run), ("prove", proving::run)];
 
 fn main() {
     let filter = std::env::args().skip(1).find(|argument| !argument.starts_with('-'));
