@@ -7,7 +7,7 @@
 //! assert the two limits below on every formula (see [`Bound`]).
 //!
 //! - An [`Fp`] of bound `b` has `|limb| <= b 2^53` and `|value| <= 2 b p`. The limit is `b <= 512`.
-//! - A multiplication first adds `1024 p` to each operand and propagates carries. No limb exceeds `2^62 + 2^53` on the
+//! - An [`Operand`] is made by adding `1024 p` and propagating carries. No limb exceeds `2^62 + 2^53` on the
 //!   way. The operand is then in `[0, 2^11 p]`, below 2^392, so the low 52 bits of its limbs represent it exactly,
 //!   and those are the bits that the IFMA instructions read.
 //! - A [`WideFp`] of bound `b` has `|column| <= b 2^56` and `|value| <= b 2^22 p^2`. A product has bound 1, because a
@@ -16,7 +16,7 @@
 //!   is `(value + m p) / R` with `0 <= m < R`. As `p / R < 2^-35`, it lies in `(-p / 64, p + p / 64)`. One carry step
 //!   leaves `|limb| <= 2^52 + 2^11`, so the result has bound 1.
 
-use std::arch::x86_64::*;
+use std::ops::Neg;
 
 use blst::blst_fp;
 
@@ -24,7 +24,8 @@ use super::bound::Bound;
 use super::constants::{
     BLST_ONE, FROM_BLST_RADIX, LIMB_BITS, LIMB_COUNT, LIMB_MASK, Limbs, MODULUS, NEGATED_INVERSE, ONE, multiply_add,
 };
-use super::lanes::{LANE_COUNT, LaneMask, Lanes, get_first_lane, load, splat};
+use super::lanes::{LANE_COUNT, LaneMask, Lanes};
+use super::vector::Vector;
 
 const MAX_BOUND: u64 = 512;
 const MAX_WIDE_BOUND: u64 = 126;
@@ -32,64 +33,49 @@ const MAX_WIDE_BOUND: u64 = 126;
 const OFFSET: Limbs = multiply_add(MODULUS, 2 * MAX_BOUND, 0);
 const TOP: usize = LIMB_COUNT - 1;
 
-type LimbVectors = [__m512i; LIMB_COUNT];
-
 /// Eight field elements in a redundant representation.
 #[derive(Clone, Copy)]
 pub struct Fp {
-    limbs: LimbVectors,
+    limbs: [Vector; LIMB_COUNT],
     bound: Bound,
 }
+
+/// Eight non-negative factors of a product. Bits 52 to 63 of a limb are arbitrary, because IFMA ignores them.
+#[derive(Clone, Copy)]
+pub struct Operand([Vector; LIMB_COUNT]);
 
 /// Eight sums of products, before Montgomery reduction.
 #[derive(Clone, Copy)]
 pub struct WideFp {
-    limbs: [__m512i; 2 * LIMB_COUNT],
+    limbs: [Vector; 2 * LIMB_COUNT],
     bound: Bound,
 }
 
+/// Implements `+`, `-` and `*` by a small constant, limb by limb.
 macro_rules! impl_limb_arithmetic {
-    ($type:ident) => {
-        impl $type {
-            #[inline]
-            #[target_feature(enable = "avx512ifma")]
-            pub fn add(&self, other: &Self) -> Self {
-                let limbs = build_vectors!(index => _mm512_add_epi64(self.limbs[index], other.limbs[index]));
-                Self { limbs, bound: self.bound.plus(other.bound) }
-            }
-
-            #[inline]
-            #[target_feature(enable = "avx512ifma")]
-            pub fn sub(&self, other: &Self) -> Self {
-                let limbs = build_vectors!(index => _mm512_sub_epi64(self.limbs[index], other.limbs[index]));
-                Self { limbs, bound: self.bound.plus(other.bound) }
-            }
-
-            /// Multiplies by a constant below 16, with shifts and additions.
-            #[inline]
-            #[target_feature(enable = "avx512ifma")]
-            pub fn times<const FACTOR: u64>(&self) -> Self {
-                let limbs = build_vectors!(index => multiply_small::<FACTOR>(self.limbs[index]));
-                Self { limbs, bound: self.bound.times(FACTOR) }
-            }
-        }
+    ($type:ident, $build:ident) => {
+        impl_operator!(Add::add(self: $type, other: $type) => {
+            Self { limbs: $build!(index => self.limbs[index] + other.limbs[index]), bound: self.bound.plus(other.bound) }
+        });
+        impl_operator!(Sub::sub(self: $type, other: $type) => {
+            Self { limbs: $build!(index => self.limbs[index] - other.limbs[index]), bound: self.bound.plus(other.bound) }
+        });
+        impl_operator!(Mul::mul(self: $type, factor: u64) => {
+            Self { limbs: $build!(index => multiply_small(self.limbs[index], factor)), bound: self.bound.times(factor) }
+        });
     };
 }
 
-impl_limb_arithmetic!(Fp);
-impl_limb_arithmetic!(WideFp);
+impl_limb_arithmetic!(Fp, build_limbs);
+impl_limb_arithmetic!(WideFp, build_columns);
 
-#[inline]
-#[target_feature(enable = "avx512ifma")]
-fn multiply_small<const FACTOR: u64>(vector: __m512i) -> __m512i {
-    const { assert!(FACTOR < 16) };
-    let mut product = _mm512_setzero_si512();
-    for bit in 0..4 {
-        if FACTOR >> bit & 1 == 1 {
-            product = _mm512_add_epi64(product, _mm512_sllv_epi64(vector, splat(bit)));
-        }
+impl Neg for Fp {
+    type Output = Self;
+
+    #[inline(always)]
+    fn neg(self) -> Self {
+        Self { limbs: build_limbs!(index => self.limbs[0].splat(0) - self.limbs[index]), bound: self.bound }
     }
-    product
 }
 
 impl Fp {
@@ -97,7 +83,7 @@ impl Fp {
     #[inline]
     #[target_feature(enable = "avx512ifma")]
     pub fn splat(limbs: &Limbs) -> Self {
-        Self { limbs: build_vectors!(index => splat(limbs[index])), bound: Bound::UNIT }
+        Self { limbs: build_limbs!(index => Vector::zero() + limbs[index]), bound: Bound::UNIT }
     }
 
     #[inline]
@@ -112,131 +98,89 @@ impl Fp {
         Self::splat(&ONE)
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn neg(&self) -> Self {
-        Self { bound: self.bound, ..Self::zero().sub(self) }
-    }
-
     /// Takes the lanes in `mask` from `other`.
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[inline(always)]
     pub fn blend(&self, mask: LaneMask, other: &Self) -> Self {
-        let limbs = build_vectors!(index => _mm512_mask_blend_epi64(mask, self.limbs[index], other.limbs[index]));
+        let limbs = build_limbs!(index => self.limbs[index].blend(mask, other.limbs[index]));
         Self { limbs, bound: self.bound.max(other.bound) }
     }
 
     /// Lane `i` of the result is lane `sources[i]`.
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[inline(always)]
     pub fn permute(&self, sources: Lanes) -> Self {
-        let sources = load(sources);
-        Self { limbs: build_vectors!(index => _mm512_permutexvar_epi64(sources, self.limbs[index])), ..*self }
+        Self { limbs: build_limbs!(index => self.limbs[index].permute(sources)), bound: self.bound }
     }
 
-    /// Like [`permute`](Self::permute), where sources 8 to 15 are the lanes of `other`.
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn shuffle(&self, sources: Lanes, other: &Self) -> Self {
-        let sources = load(sources);
-        let limbs = build_vectors!(index => _mm512_permutex2var_epi64(self.limbs[index], sources, other.limbs[index]));
-        Self { limbs, bound: self.bound.max(other.bound) }
-    }
-
-    /// The limbs of a congruent non-negative integer. Bits 52 to 63 are not cleared, because IFMA ignores them.
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    fn to_operand(&self) -> LimbVectors {
+    #[inline(always)]
+    pub fn to_operand(self) -> Operand {
         self.bound.assert_at_most(MAX_BOUND);
-        propagate_carries(build_vectors!(index => _mm512_add_epi64(self.limbs[index], splat(OFFSET[index]))))
+        Operand(propagate_carries(build_limbs!(index => self.limbs[index] + OFFSET[index])))
     }
 
-    #[target_feature(enable = "avx512ifma")]
+    #[inline(always)]
     pub fn mul_wide(&self, other: &Self) -> WideFp {
-        let (left, right) = (self.to_operand(), other.to_operand());
-        let mut columns = [_mm512_setzero_si512(); 2 * LIMB_COUNT];
-        unroll!(row => unroll!(index => accumulate(&mut columns, row + index, left[row], right[index])));
-        WideFp { limbs: columns, bound: Bound::UNIT }
+        self.to_operand().mul_wide(&other.to_operand())
     }
 
-    #[target_feature(enable = "avx512ifma")]
+    #[inline(always)]
     pub fn square_wide(&self) -> WideFp {
-        let limbs = self.to_operand();
-        let mut columns = [_mm512_setzero_si512(); 2 * LIMB_COUNT];
+        let Operand(limbs) = self.to_operand();
+        let mut square = WideFp::zero_like(limbs[0]);
         unroll!(row => unroll!(index => if row < index {
-            accumulate(&mut columns, row + index, limbs[row], limbs[index]);
+            square.add_limb_product(row + index, limbs[row], limbs[index]);
         }));
-        columns = build_vectors!(index => _mm512_add_epi64(columns[index], columns[index]));
-        unroll!(index => accumulate(&mut columns, 2 * index, limbs[index], limbs[index]));
-        WideFp { limbs: columns, bound: Bound::UNIT }
+        square = square * 2;
+        unroll!(index => square.add_limb_product(2 * index, limbs[index], limbs[index]));
+        WideFp { bound: Bound::UNIT, ..square }
     }
 
-    #[inline]
+    #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
     pub fn mul(&self, other: &Self) -> Self {
         self.mul_wide(other).reduce()
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn square(&self) -> Self {
-        self.square_wide().reduce()
-    }
-
-    /// Restores bound 1 at a sixteenth of the cost of a multiplication.
+    /// Restores bound 1 at an eighth of the cost of a multiplication.
     ///
     /// The top limb of `OFFSET - value` is its quotient by 2^364, to within 2^10 + 1, and p / 2^364 exceeds 2^16. So
     /// `quotient` is `(OFFSET - value) / p` to within -1.1 and 0.1, and the result lies in `(-1.1 p, 0.1 p)`.
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[inline(always)]
     pub fn shrink(&self) -> Self {
         self.bound.assert_at_most(MAX_BOUND / 2);
-        let zero = _mm512_setzero_si512();
-        let reciprocal = splat((1 << LIMB_BITS) / (MODULUS[TOP] + 1));
-        let quotient = _mm512_madd52hi_epu64(zero, _mm512_sub_epi64(splat(OFFSET[TOP]), self.limbs[TOP]), reciprocal);
-        let mut limbs: LimbVectors = build_vectors!(index => _mm512_sub_epi64(self.limbs[index], splat(OFFSET[index])));
-        unroll!(index => {
-            limbs[index] = _mm512_madd52lo_epu64(limbs[index], quotient, splat(MODULUS[index]));
-            if let Some(next) = limbs.get_mut(index + 1) {
-                *next = _mm512_madd52hi_epu64(*next, quotient, splat(MODULUS[index]));
+        let zero = self.limbs[0].splat(0);
+        let reciprocal = zero + (1 << LIMB_BITS) / (MODULUS[TOP] + 1);
+        let quotient = zero.add_high_product(zero + OFFSET[TOP] - self.limbs[TOP], reciprocal);
+        carry_once(build_limbs!(index => {
+            let limb = (self.limbs[index] - OFFSET[index]).add_low_product(quotient, zero + MODULUS[index]);
+            match index.checked_sub(1) {
+                Some(lower) => limb.add_high_product(quotient, zero + MODULUS[lower]),
+                None => limb,
             }
-        });
-        carry_once(limbs)
+        }))
     }
 
     /// The limbs of `self * factor / R` in `[0, p)`. A single product is non-negative, so it reduces to below 2p.
     #[target_feature(enable = "avx512ifma")]
-    fn to_canonical(&self, factor: &Limbs) -> LimbVectors {
+    fn to_canonical(&self, factor: &Limbs) -> [Vector; LIMB_COUNT] {
         let value = self.mul(&Self::splat(factor));
-        let difference = propagate_carries(value.sub(&Self::splat(&MODULUS)).limbs);
-        let is_below_modulus = _mm512_cmplt_epi64_mask(difference[TOP], _mm512_setzero_si512());
-        let value = propagate_carries(value.limbs);
-        build_vectors!(index => {
-            let limb = _mm512_mask_blend_epi64(is_below_modulus, difference[index], value[index]);
-            _mm512_and_si512(limb, splat(LIMB_MASK))
-        })
+        let difference = propagate_carries((value - Self::splat(&MODULUS)).limbs);
+        let (is_below_modulus, value) = (difference[TOP].find_negative_lanes(), propagate_carries(value.limbs));
+        build_limbs!(index => difference[index].blend(is_below_modulus, value[index]) & LIMB_MASK)
     }
 
     #[target_feature(enable = "avx512ifma")]
     pub fn find_zero_lanes(&self) -> LaneMask {
-        let mut bits = _mm512_setzero_si512();
-        for limb in self.to_canonical(&ONE) {
-            bits = _mm512_or_si512(bits, limb);
-        }
-        _mm512_testn_epi64_mask(bits, bits)
+        self.to_canonical(&ONE).into_iter().fold(Vector::zero(), |bits, limb| bits | limb).find_zero_lanes()
     }
 
     /// Loads blst's limbs without changing the radix, which scales every element by 2^-32.
-    #[inline]
     #[target_feature(enable = "avx512ifma")]
     pub fn from_blst_scaled(elements: [&blst_fp; LANE_COUNT]) -> Self {
-        let words: [__m512i; 7] =
-            build_vectors!(index => load(elements.map(|element| element.l.get(index).copied().unwrap_or(0))));
-        let limbs = build_vectors!(index => {
+        let words =
+            build_limbs!(word => Vector::zero().load(build_limbs!(lane => *elements[lane].l.get(word).unwrap_or(&0))));
+        let limbs = build_limbs!(index => {
             let (word, shift) = locate_limb(index);
-            let low = _mm512_srlv_epi64(words[word], splat(shift));
-            let high = _mm512_sllv_epi64(words[word + 1], splat(64 - shift));
-            _mm512_and_si512(_mm512_or_si512(low, high), splat(LIMB_MASK))
+            ((words[word] >> shift) | (words[word + 1] << (64 - shift))) & LIMB_MASK
         });
         Self { limbs, bound: Bound::UNIT }
     }
@@ -251,7 +195,7 @@ impl Fp {
         let mut element = blst_fp::default();
         for (index, limb) in self.to_canonical(&BLST_ONE).into_iter().enumerate() {
             let (word, shift) = locate_limb(index);
-            let shifted = u128::from(get_first_lane(limb)) << shift;
+            let shifted = u128::from(limb.to_lanes()[0]) << shift;
             element.l[word] |= shifted as u64;
             if let Some(next_word) = element.l.get_mut(word + 1) {
                 *next_word |= (shifted >> 64) as u64;
@@ -261,49 +205,90 @@ impl Fp {
     }
 }
 
-impl WideFp {
-    /// Montgomery reduction: divides by R modulo p.
-    #[target_feature(enable = "avx512ifma")]
-    pub fn reduce(&self) -> Fp {
-        self.bound.assert_at_most(MAX_WIDE_BOUND);
-        let mut columns = self.limbs;
-        unroll!(row => {
-            let multiplier = _mm512_madd52lo_epu64(_mm512_setzero_si512(), columns[row], splat(NEGATED_INVERSE));
-            // The low half of `multiplier * MODULUS[0]` would round the column up to a multiple of 2^52.
-            let carry = _mm512_srai_epi64::<LIMB_BITS>(_mm512_add_epi64(columns[row], splat(LIMB_MASK)));
-            columns[row + 1] = _mm512_add_epi64(columns[row + 1], carry);
-            unroll!(index => accumulate(&mut columns, row + index, multiplier, splat(MODULUS[index])));
-        });
-        carry_once(build_vectors!(index => columns[LIMB_COUNT + index]))
+impl Operand {
+    #[inline(always)]
+    pub fn permute(&self, sources: Lanes) -> Self {
+        Self(build_limbs!(index => self.0[index].permute(sources)))
+    }
+
+    /// Like [`permute`](Self::permute), where sources 8 to 15 are the lanes of `other`.
+    #[inline(always)]
+    pub fn shuffle(&self, sources: Lanes, other: &Self) -> Self {
+        Self(build_limbs!(index => self.0[index].shuffle(sources, other.0[index])))
+    }
+
+    #[inline(always)]
+    pub fn mul_wide(&self, other: &Self) -> WideFp {
+        WideFp::zero_like(self.0[0]).add_product(self, other)
     }
 }
 
-/// Adds the 104-bit product of `left` and `right` to two adjacent columns.
-#[inline]
-#[target_feature(enable = "avx512ifma")]
-fn accumulate(columns: &mut [__m512i; 2 * LIMB_COUNT], index: usize, left: __m512i, right: __m512i) {
-    columns[index] = _mm512_madd52lo_epu64(columns[index], left, right);
-    columns[index + 1] = _mm512_madd52hi_epu64(columns[index + 1], left, right);
+impl WideFp {
+    #[inline(always)]
+    fn zero_like(vector: Vector) -> Self {
+        Self { limbs: [vector.splat(0); 2 * LIMB_COUNT], bound: Bound::UNIT.times(0) }
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn zero() -> Self {
+        Self::zero_like(Vector::zero())
+    }
+
+    /// Adds the 104-bit product of `left` and `right` to two adjacent columns.
+    #[inline(always)]
+    fn add_limb_product(&mut self, column: usize, left: Vector, right: Vector) {
+        self.limbs[column] = self.limbs[column].add_low_product(left, right);
+        self.limbs[column + 1] = self.limbs[column + 1].add_high_product(left, right);
+    }
+
+    #[inline(always)]
+    pub fn add_product(mut self, left: &Operand, right: &Operand) -> Self {
+        unroll!(row => unroll!(index => self.add_limb_product(row + index, left.0[row], right.0[index])));
+        Self { bound: self.bound.plus(Bound::UNIT), ..self }
+    }
+
+    /// Montgomery reduction: divides by R modulo p.
+    #[inline(always)]
+    pub fn reduce(mut self) -> Fp {
+        self.bound.assert_at_most(MAX_WIDE_BOUND);
+        let zero = self.limbs[0].splat(0);
+        unroll!(row => {
+            let multiplier = zero.add_low_product(self.limbs[row], zero + NEGATED_INVERSE);
+            // The low half of `multiplier * MODULUS[0]` would round the column up to a multiple of 2^52.
+            self.limbs[row + 1] = self.limbs[row + 1] + (self.limbs[row] + LIMB_MASK).get_carry();
+            unroll!(index => self.add_limb_product(row + index, multiplier, zero + MODULUS[index]));
+        });
+        carry_once(build_limbs!(index => self.limbs[LIMB_COUNT + index]))
+    }
+}
+
+/// Multiplies by a constant below 256, with shifts and additions.
+#[inline(always)]
+fn multiply_small(vector: Vector, factor: u64) -> Vector {
+    let mut product = vector.splat(0);
+    unroll!(bit => if factor >> bit & 1 == 1 {
+        product = product + (vector << bit as u64);
+    });
+    product
 }
 
 /// Adds each limb's carry to the next, in sequence, and leaves the carried bits set.
-#[inline]
-#[target_feature(enable = "avx512ifma")]
-fn propagate_carries(mut limbs: LimbVectors) -> LimbVectors {
-    for index in 0..TOP {
-        limbs[index + 1] = _mm512_add_epi64(limbs[index + 1], _mm512_srai_epi64::<LIMB_BITS>(limbs[index]));
-    }
-    limbs
+#[inline(always)]
+fn propagate_carries(limbs: [Vector; LIMB_COUNT]) -> [Vector; LIMB_COUNT] {
+    let mut limb = limbs[0].splat(0);
+    build_limbs!(index => {
+        limb = limbs[index] + limb.get_carry();
+        limb
+    })
 }
 
 /// Moves each limb's carry to the next, all at once, which restores the limb size of bound 1.
-#[inline]
-#[target_feature(enable = "avx512ifma")]
-fn carry_once(mut limbs: LimbVectors) -> Fp {
-    for index in (0..TOP).rev() {
-        limbs[index + 1] = _mm512_add_epi64(limbs[index + 1], _mm512_srai_epi64::<LIMB_BITS>(limbs[index]));
-        limbs[index] = _mm512_and_si512(limbs[index], splat(LIMB_MASK));
-    }
+#[inline(always)]
+fn carry_once(mut limbs: [Vector; LIMB_COUNT]) -> Fp {
+    unroll!(index in 6 5 4 3 2 1 0 => {
+        (limbs[index + 1], limbs[index]) = (limbs[index + 1] + limbs[index].get_carry(), limbs[index] & LIMB_MASK);
+    });
     Fp { limbs, bound: Bound::UNIT }
 }
 

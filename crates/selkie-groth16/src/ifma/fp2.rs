@@ -1,9 +1,14 @@
 //! `Fp2 = Fp[u] / (u^2 + 1)`, one element in each lane. The higher extensions are built with `ξ = 1 + u`.
+//!
+//! The multiplications here are the units of inlining: each keeps its limbs in registers, and is not inlined itself,
+//! so that a Miller step fits in the instruction cache.
+
+use std::ops::Neg;
 
 use blst::blst_fp2;
 
 use super::constants::Limbs;
-use super::fp::{Fp, WideFp};
+use super::fp::{Fp, Operand, WideFp};
 use super::inversion::invert_all;
 use super::lanes::{LANE_COUNT, LaneMask, Lanes};
 
@@ -13,6 +18,15 @@ pub struct Fp2 {
     pub c1: Fp,
 }
 
+/// `c0`, `c1` and `c0 + c1`: the operands of Karatsuba multiplication, for an element that is multiplied repeatedly.
+pub struct Operand2(pub [Operand; 3]);
+
+/// An operand and ξ times it: the latter serves the terms of an Fp12 product that wrap around `w^6 = ξ`.
+pub struct Multiplier {
+    pub plain: Operand2,
+    pub wrapped: Operand2,
+}
+
 /// A sum of Fp2 products, before reduction.
 #[derive(Clone, Copy)]
 pub struct WideFp2 {
@@ -20,29 +34,18 @@ pub struct WideFp2 {
     c1: WideFp,
 }
 
-macro_rules! impl_constant_products {
-    ($type:ident) => {
-        impl $type {
-            #[inline]
-            #[target_feature(enable = "avx512ifma")]
-            pub fn times<const FACTOR: u64>(&self) -> Self {
-                Self { c0: self.c0.times::<FACTOR>(), c1: self.c1.times::<FACTOR>() }
-            }
+impl_linear_operators!(Fp2 { c0, c1 });
+impl_linear_operators!(WideFp2 { c0, c1 });
+impl_blend!(Fp2 { c0, c1 });
 
-            #[inline]
-            #[target_feature(enable = "avx512ifma")]
-            pub fn mul_by_xi(&self) -> Self {
-                Self { c0: self.c0.sub(&self.c1), c1: self.c0.add(&self.c1) }
-            }
-        }
-    };
+impl Neg for Fp2 {
+    type Output = Self;
+
+    #[inline(always)]
+    fn neg(self) -> Self {
+        Self { c0: -self.c0, c1: -self.c1 }
+    }
 }
-
-impl_addition!(Fp2 { c0, c1 });
-impl_addition!(WideFp2 { c0, c1 });
-impl_constant_products!(Fp2);
-impl_constant_products!(WideFp2);
-impl_lane_moves!(Fp2 { c0, c1 });
 
 impl Fp2 {
     #[inline]
@@ -69,68 +72,97 @@ impl Fp2 {
         Self { c0, c1 }
     }
 
-    /// Like [`permute`](Self::permute), where sources 8 to 15 are the lanes of `other`.
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn shuffle(&self, sources: Lanes, other: &Self) -> Self {
-        Self { c0: self.c0.shuffle(sources, &other.c0), c1: self.c1.shuffle(sources, &other.c1) }
+    /// Lane `i` of the result is lane `sources[i]`.
+    #[inline(always)]
+    pub fn permute(&self, sources: Lanes) -> Self {
+        Self { c0: self.c0.permute(sources), c1: self.c1.permute(sources) }
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn neg(&self) -> Self {
-        Self { c0: self.c0.neg(), c1: self.c1.neg() }
+    #[inline(always)]
+    pub fn mul_by_xi(&self) -> Self {
+        Self { c0: self.c0 - self.c1, c1: self.c0 + self.c1 }
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[inline(always)]
     pub fn conjugate(&self) -> Self {
-        Self { c0: self.c0, c1: self.c1.neg() }
+        Self { c0: self.c0, c1: -self.c1 }
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[inline(always)]
     pub fn shrink(&self) -> Self {
         Self { c0: self.c0.shrink(), c1: self.c1.shrink() }
     }
 
-    /// Karatsuba multiplication: three products.
+    #[inline(always)]
+    pub fn to_operand(&self) -> Operand2 {
+        Operand2([self.c0.to_operand(), self.c1.to_operand(), (self.c0 + self.c1).to_operand()])
+    }
+
+    #[inline(always)]
+    fn multiply_inline(&self, other: &Self) -> WideFp2 {
+        let (low, high) = (self.c0.mul_wide(&other.c0), self.c1.mul_wide(&other.c1));
+        WideFp2::from_karatsuba([low, high, (self.c0 + self.c1).mul_wide(&(other.c0 + other.c1))])
+    }
+
+    #[inline(always)]
+    fn square_inline(&self) -> WideFp2 {
+        WideFp2 { c0: (self.c0 + self.c1).mul_wide(&(self.c0 - self.c1)), c1: (self.c0 * 2).mul_wide(&self.c1) }
+    }
+
+    #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
     pub fn mul_wide(&self, other: &Self) -> WideFp2 {
-        let low = self.c0.mul_wide(&other.c0);
-        let high = self.c1.mul_wide(&other.c1);
-        let sum = self.c0.add(&self.c1).mul_wide(&other.c0.add(&other.c1));
-        WideFp2 { c0: low.sub(&high), c1: sum.sub(&low).sub(&high) }
+        self.multiply_inline(other)
     }
 
+    #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
     pub fn square_wide(&self) -> WideFp2 {
-        let c0 = self.c0.add(&self.c1).mul_wide(&self.c0.sub(&self.c1));
-        WideFp2 { c0, c1: self.c0.times::<2>().mul_wide(&self.c1) }
+        self.square_inline()
     }
 
-    #[inline]
+    #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
     pub fn mul(&self, other: &Self) -> Self {
-        self.mul_wide(other).reduce()
+        self.multiply_inline(other).reduce_inline()
     }
 
-    #[inline]
+    #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
     pub fn square(&self) -> Self {
-        self.square_wide().reduce()
+        self.square_inline().reduce_inline()
     }
 
-    #[inline]
+    #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
     pub fn scale(&self, factor: &Fp) -> Self {
-        WideFp2 { c0: self.c0.mul_wide(factor), c1: self.c1.mul_wide(factor) }.reduce()
+        WideFp2 { c0: self.c0.mul_wide(factor), c1: self.c1.mul_wide(factor) }.reduce_inline()
+    }
+
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn compute_norm(&self) -> Fp {
+        (self.c0.square_wide() + self.c1.square_wide()).reduce()
+    }
+
+    /// The sum of the products of `pairs`. It accumulates in registers, and reduces once.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn sum_products(pairs: &[(&Operand2, &Operand2)]) -> Self {
+        let sums = build_array!(part in 0 1 2 => {
+            let mut sum = WideFp::zero();
+            for (left, right) in pairs {
+                sum = sum.add_product(&left.0[part], &right.0[part]);
+            }
+            sum
+        });
+        WideFp2::from_karatsuba(sums).reduce_inline()
     }
 
     /// A zero lane stays zero.
     #[target_feature(enable = "avx512ifma")]
     pub fn invert(&self) -> Self {
-        let mut norm = [self.c0.square_wide().add(&self.c1.square_wide()).reduce()];
+        let mut norm = [self.compute_norm()];
         invert_all(&mut norm);
         self.conjugate().scale(&norm[0])
     }
@@ -141,10 +173,34 @@ impl Fp2 {
     }
 }
 
+impl Multiplier {
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn new(value: &Fp2) -> Self {
+        Self { plain: value.to_operand(), wrapped: value.mul_by_xi().to_operand() }
+    }
+}
+
 impl WideFp2 {
-    #[inline]
+    /// Combines the products of the three parts of two [`Operand2`] values.
+    #[inline(always)]
+    pub fn from_karatsuba([low, high, sum]: [WideFp; 3]) -> Self {
+        Self { c0: low - high, c1: sum - low - high }
+    }
+
+    #[inline(always)]
+    pub fn mul_by_xi(&self) -> Self {
+        Self { c0: self.c0 - self.c1, c1: self.c0 + self.c1 }
+    }
+
+    #[inline(always)]
+    pub fn reduce_inline(&self) -> Fp2 {
+        Fp2 { c0: self.c0.reduce(), c1: self.c1.reduce() }
+    }
+
+    #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
     pub fn reduce(&self) -> Fp2 {
-        Fp2 { c0: self.c0.reduce(), c1: self.c1.reduce() }
+        self.reduce_inline()
     }
 }

@@ -17,7 +17,7 @@ pub struct WideFp6 {
     pub c2: WideFp2,
 }
 
-impl_addition!(Fp6 { c0, c1, c2 });
+impl_linear_operators!(Fp6 { c0, c1, c2 });
 
 impl Fp6 {
     #[inline]
@@ -31,9 +31,9 @@ impl Fp6 {
     pub fn mul_wide(&self, other: &Self) -> WideFp6 {
         let (t0, t1, t2) = (self.c0.mul_wide(&other.c0), self.c1.mul_wide(&other.c1), self.c2.mul_wide(&other.c2));
         WideFp6 {
-            c0: self.c1.add(&self.c2).mul_wide(&other.c1.add(&other.c2)).sub(&t1).sub(&t2).mul_by_xi().add(&t0),
-            c1: self.c0.add(&self.c1).mul_wide(&other.c0.add(&other.c1)).sub(&t0).sub(&t1).add(&t2.mul_by_xi()),
-            c2: self.c0.add(&self.c2).mul_wide(&other.c0.add(&other.c2)).sub(&t0).sub(&t2).add(&t1),
+            c0: ((self.c1 + self.c2).mul_wide(&(other.c1 + other.c2)) - t1 - t2).mul_by_xi() + t0,
+            c1: (self.c0 + self.c1).mul_wide(&(other.c0 + other.c1)) - t0 - t1 + t2.mul_by_xi(),
+            c2: (self.c0 + self.c2).mul_wide(&(other.c0 + other.c2)) - t0 - t2 + t1,
         }
     }
 
@@ -42,9 +42,9 @@ impl Fp6 {
     pub fn mul_wide_by_linear(&self, b0: &Fp2, b1: &Fp2) -> WideFp6 {
         let (t0, t1) = (self.c0.mul_wide(b0), self.c1.mul_wide(b1));
         WideFp6 {
-            c0: self.c2.mul_wide(b1).mul_by_xi().add(&t0),
-            c1: self.c0.add(&self.c1).mul_wide(&b0.add(b1)).sub(&t0).sub(&t1),
-            c2: self.c2.mul_wide(b0).add(&t1),
+            c0: self.c2.mul_wide(b1).mul_by_xi() + t0,
+            c1: (self.c0 + self.c1).mul_wide(&(*b0 + *b1)) - t0 - t1,
+            c2: self.c2.mul_wide(b0) + t1,
         }
     }
 

@@ -34,8 +34,9 @@ struct JacobianG1 {
     z: Fp,
 }
 
-impl_lane_moves!(AffineG1 { x, y });
-impl_lane_moves!(ProjectiveG1 { x, y, z });
+impl_blend!(AffineG1 { x, y });
+impl_blend!(JacobianG1 { x, y, z });
+impl_blend!(ProjectiveG1 { x, y, z });
 
 impl AffineG1 {
     #[target_feature(enable = "avx512ifma")]
@@ -70,7 +71,7 @@ impl AffineG1 {
                 let lanes = build_mask(|lane| digits[lane].rotation == rotation);
                 beta_power = beta_power.blend(lanes, &Fp::splat(&BETA_POWERS[rotation]));
             }
-            let y = selected.y.blend(build_mask(|lane| digits[lane].is_negated), &selected.y.neg());
+            let y = selected.y.blend(build_mask(|lane| digits[lane].is_negated), &(-selected.y));
             accumulate(&mut sum, &JacobianG1 { x: selected.x.mul(&beta_power), y, z: selected.z }.to_projective());
         });
         (subgroup_lanes, sum.expect("a weight has at least one window"))
@@ -82,32 +83,27 @@ impl AffineG1 {
         let first = JacobianG1 { x: self.x, y: self.y, z: Fp::one() }.multiply_by_z(visit);
         // A finite point times |z| is the identity only if its order divides z, and no such order exists.
         let ProjectiveG1 { x, y, z } = first.to_jacobian().multiply_by_z(|_, _| {});
-        let is_x_equal = self.x.mul(&Fp::splat(&BETA_POWERS[1])).mul(&z).sub(&x).find_zero_lanes();
-        is_x_equal & self.y.mul(&z).add(&y).find_zero_lanes() & !z.find_zero_lanes()
+        let is_x_equal = (self.x.mul(&Fp::splat(&BETA_POWERS[1])).mul(&z) - x).find_zero_lanes();
+        is_x_equal & (self.y.mul(&z) + y).find_zero_lanes() & !z.find_zero_lanes()
     }
 }
 
 impl JacobianG1 {
     #[target_feature(enable = "avx512ifma")]
-    fn blend(&self, mask: LaneMask, other: &Self) -> Self {
-        Self { x: self.x.blend(mask, &other.x), y: self.y.blend(mask, &other.y), z: self.z.blend(mask, &other.z) }
-    }
-
-    #[target_feature(enable = "avx512ifma")]
     fn double(&self) -> Self {
         let (xx, yy, yz) = (self.x.square_wide(), self.y.square_wide(), self.y.mul_wide(&self.z));
-        let (slope, yy) = (xx.reduce().times::<3>(), yy.reduce().times::<2>());
+        let (slope, yy) = (xx.reduce() * 3, yy.reduce() * 2);
         let (slope_squared, xyy) = (slope.square_wide(), self.x.mul_wide(&yy));
-        let (slope_squared, xyy) = (slope_squared.reduce(), xyy.reduce().times::<2>());
-        let x = slope_squared.sub(&xyy.times::<2>());
-        let y = yy.square_wide().times::<2>();
-        let y = slope.mul_wide(&xyy.sub(&x)).sub(&y);
-        Self { x, y: y.reduce(), z: yz.reduce().times::<2>() }
+        let (slope_squared, xyy) = (slope_squared.reduce(), xyy.reduce() * 2);
+        let x = slope_squared - xyy * 2;
+        let y = yy.square_wide() * 2;
+        let y = slope.mul_wide(&(xyy - x)) - y;
+        Self { x, y: y.reduce(), z: yz.reduce() * 2 }
     }
 
     #[target_feature(enable = "avx512ifma")]
     fn to_projective(&self) -> ProjectiveG1 {
-        let zz = self.z.square();
+        let zz = self.z.mul(&self.z);
         ProjectiveG1 { x: self.x.mul(&self.z), y: self.y, z: zz.mul(&self.z) }
     }
 
@@ -140,7 +136,7 @@ impl ProjectiveG1 {
         const ZERO: blst_fp = blst_fp { l: [0; 6] };
         let x = Fp::from_blst_scaled(terms.map(|term| term.map_or(&ZERO, |term| &term.point.x)));
         let y = Fp::from_blst_scaled(terms.map(|term| term.map_or(&ZERO, |term| &term.point.y)));
-        let y = y.blend(build_mask(|lane| terms[lane].is_some_and(|term| term.is_negated)), &y.neg());
+        let y = y.blend(build_mask(|lane| terms[lane].is_some_and(|term| term.is_negated)), &(-y));
         Self { x, y, z: Fp::splat(&BLST_ONE) }.blend(build_mask(|lane| terms[lane].is_none()), &Self::identity())
     }
 
@@ -165,29 +161,31 @@ impl ProjectiveG1 {
     /// The sum of all lanes, in every lane.
     #[target_feature(enable = "avx512ifma")]
     pub fn sum_lanes(&self) -> Self {
-        BUTTERFLY.iter().fold(*self, |sum, &permutation| sum.add(&sum.permute(permutation)))
+        BUTTERFLY.iter().fold(*self, |sum, &sources| {
+            sum.add(&Self { x: sum.x.permute(sources), y: sum.y.permute(sources), z: sum.z.permute(sources) })
+        })
     }
 
     /// The complete addition of Renes, Costello and Batina, with `3 b = 12`.
     #[target_feature(enable = "avx512ifma")]
     pub fn add(&self, other: &Self) -> Self {
         let (xx, yy, zz) = (self.x.mul(&other.x), self.y.mul(&other.y), self.z.mul(&other.z));
-        let xy = self.x.add(&self.y).mul(&other.x.add(&other.y)).sub(&xx).sub(&yy);
-        let yz = self.y.add(&self.z).mul(&other.y.add(&other.z)).sub(&yy).sub(&zz);
-        let xz = self.x.add(&self.z).mul(&other.x.add(&other.z)).sub(&xx).sub(&zz).times::<12>();
-        let (xx, zz) = (xx.times::<3>(), zz.times::<12>());
-        let (sum, difference) = (yy.add(&zz), yy.sub(&zz));
+        let xy = (self.x + self.y).mul(&(other.x + other.y)) - xx - yy;
+        let yz = (self.y + self.z).mul(&(other.y + other.z)) - yy - zz;
+        let xz = ((self.x + self.z).mul(&(other.x + other.z)) - xx - zz) * 12;
+        let (xx, zz) = (xx * 3, zz * 12);
+        let (sum, difference) = (yy + zz, yy - zz);
         Self {
-            x: xy.mul_wide(&difference).sub(&yz.mul_wide(&xz)).reduce(),
-            y: sum.mul_wide(&difference).add(&xx.mul_wide(&xz)).reduce(),
-            z: yz.mul_wide(&sum).add(&xx.mul_wide(&xy)).reduce(),
+            x: (xy.mul_wide(&difference) - yz.mul_wide(&xz)).reduce(),
+            y: (sum.mul_wide(&difference) + xx.mul_wide(&xz)).reduce(),
+            z: (yz.mul_wide(&sum) + xx.mul_wide(&xy)).reduce(),
         }
     }
 
     /// Valid for finite points.
     #[target_feature(enable = "avx512ifma")]
     fn to_jacobian(&self) -> JacobianG1 {
-        JacobianG1 { x: self.x.mul(&self.z), y: self.y.mul(&self.z.square()), z: self.z }
+        JacobianG1 { x: self.x.mul(&self.z), y: self.y.mul(&self.z.mul(&self.z)), z: self.z }
     }
 
     /// Converts all `points` with one inversion.

@@ -53,28 +53,28 @@ impl LineGenerator {
     #[target_feature(enable = "avx512ifma")]
     fn double(&mut self) -> Line {
         let (xx, yy, zz) = (self.x.square(), self.y.square(), self.z.square());
-        let xy_doubled = self.x.add(&self.y).square().sub(&xx).sub(&yy);
-        let yz_doubled = self.y.add(&self.z).square().sub(&yy).sub(&zz);
+        let xy_doubled = (self.x + self.y).square() - xx - yy;
+        let yz_doubled = (self.y + self.z).square() - yy - zz;
         // `3 b z^2`, for the twist's `b = 4ξ`.
-        let bzz = zz.mul_by_xi().times::<12>();
-        let bzz_tripled = bzz.times::<3>();
-        self.x = xy_doubled.mul(&yy.sub(&bzz_tripled));
-        self.y = yy.add(&bzz_tripled).square_wide().sub(&bzz.square_wide().times::<12>()).reduce();
-        self.z = yy.times::<4>().mul(&yz_doubled);
-        Line { c0: bzz.sub(&yy), c2: xx.times::<3>(), c3: yz_doubled.neg() }
+        let bzz = zz.mul_by_xi() * 12;
+        let bzz_tripled = bzz * 3;
+        self.x = xy_doubled.mul(&(yy - bzz_tripled));
+        self.y = ((yy + bzz_tripled).square_wide() - bzz.square_wide() * 12).reduce();
+        self.z = (yy * 4).mul(&yz_doubled);
+        Line { c0: bzz - yy, c2: xx * 3, c3: -yz_doubled }
     }
 
     #[target_feature(enable = "avx512ifma")]
     fn add_base(&mut self) -> Line {
-        let dx = self.x.sub(&self.base_x.mul(&self.z));
-        let dy = self.y.sub(&self.base_y.mul(&self.z));
+        let dx = self.x - self.base_x.mul(&self.z);
+        let dy = self.y - self.base_y.mul(&self.z);
         let dx_squared = dx.square();
         let (dx_cubed, scaled_x) = (dx.mul(&dx_squared), self.x.mul(&dx_squared));
-        let next_x = dx_cubed.add(&self.z.mul(&dy.square())).sub(&scaled_x.times::<2>());
+        let next_x = dx_cubed + self.z.mul(&dy.square()) - scaled_x * 2;
         self.x = dx.mul(&next_x);
-        self.y = dy.mul_wide(&scaled_x.sub(&next_x)).sub(&self.y.mul_wide(&dx_cubed)).reduce();
+        self.y = (dy.mul_wide(&(scaled_x - next_x)) - self.y.mul_wide(&dx_cubed)).reduce();
         self.z = self.z.mul(&dx_cubed);
-        Line { c0: dy.mul_wide(&self.base_x).sub(&dx.mul_wide(&self.base_y)).reduce(), c2: dy.neg(), c3: dx }
+        Line { c0: (dy.mul_wide(&self.base_x) - dx.mul_wide(&self.base_y)).reduce(), c2: -dy, c3: dx }
     }
 
     /// After the last step, the lanes whose Q is in G2, by Scott's test `ψ(Q) = [z]Q`.
@@ -83,8 +83,8 @@ impl LineGenerator {
     #[target_feature(enable = "avx512ifma")]
     pub fn find_subgroup_lanes(&self) -> LaneMask {
         let (x, y) = (self.x.mul(&Fp2::splat(&FROBENIUS_FACTORS[2])), self.y.mul(&Fp2::splat(&FROBENIUS_FACTORS[3])));
-        let is_x_equal = self.base_x.conjugate().mul(&self.z).sub(&x).find_zero_lanes();
-        let is_y_opposite = self.base_y.conjugate().mul(&self.z).add(&y).find_zero_lanes();
+        let is_x_equal = (self.base_x.conjugate().mul(&self.z) - x).find_zero_lanes();
+        let is_y_opposite = (self.base_y.conjugate().mul(&self.z) + y).find_zero_lanes();
         is_x_equal & is_y_opposite & !self.z.find_zero_lanes()
     }
 }

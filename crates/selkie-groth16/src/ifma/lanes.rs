@@ -1,6 +1,4 @@
-//! Lane masks, and conversions between vectors and arrays.
-
-use std::arch::x86_64::*;
+//! Lane masks and permutations.
 
 pub const LANE_COUNT: usize = 8;
 
@@ -32,23 +30,4 @@ pub fn contains_lane(mask: LaneMask, lane: usize) -> bool {
 /// Assigns `items`, at most eight, to the first lanes, and repeats the last item in the others.
 pub fn fill_lanes<'a, T, U>(items: &'a [T], project: impl Fn(&'a T) -> U) -> [U; LANE_COUNT] {
     std::array::from_fn(|lane| project(&items[lane.min(items.len() - 1)]))
-}
-
-#[inline]
-#[target_feature(enable = "avx512ifma")]
-pub fn load(lanes: Lanes) -> __m512i {
-    let [l0, l1, l2, l3, l4, l5, l6, l7] = lanes;
-    _mm512_setr_epi64(l0 as i64, l1 as i64, l2 as i64, l3 as i64, l4 as i64, l5 as i64, l6 as i64, l7 as i64)
-}
-
-#[inline]
-#[target_feature(enable = "avx512ifma")]
-pub fn splat(value: u64) -> __m512i {
-    _mm512_set1_epi64(value as i64)
-}
-
-#[inline]
-#[target_feature(enable = "avx512ifma")]
-pub fn get_first_lane(vector: __m512i) -> u64 {
-    _mm_cvtsi128_si64(_mm512_castsi512_si128(vector)) as u64
 }

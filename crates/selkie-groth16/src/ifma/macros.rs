@@ -1,65 +1,56 @@
-//! Code that is shared between types. Traits cannot share it, because a safe trait method cannot enable a target
-//! feature.
+//! Unrolling, and code that is shared between types. Traits cannot share code that enables a target feature.
 
-/// Like `array::from_fn`, with a plain loop: a closure with a target feature is not inlined into a function without.
-macro_rules! build_vectors {
-    ($index:ident => $vector:expr) => {{
-        let mut vectors = [std::arch::x86_64::_mm512_setzero_si512(); _];
-        for $index in 0..vectors.len() {
-            vectors[$index] = $vector;
-        }
-        vectors
-    }};
-}
-
-/// Repeats `body` for each limb index, so that all indices are constants and the limbs stay in registers.
-macro_rules! unroll {
-    ($index:ident => $body:expr) => {
-        unroll!($index in 0 1 2 3 4 5 6 7 => $body)
-    };
-    ($index:ident in $($value:literal)+ => $body:expr) => {{
-        $({
+/// Builds an array with one evaluation of `body` for each index. All indices are constants, so limbs stay in registers.
+macro_rules! build_array {
+    ($index:ident in $($value:literal)+ => $body:expr) => {
+        [$({
             let $index: usize = $value;
-            $body;
-        })+
-    }};
+            $body
+        }),+]
+    };
 }
 
-/// Implements addition and subtraction field by field.
-macro_rules! impl_addition {
-    ($type:ident { $($field:ident),+ }) => {
-        impl $type {
-            #[inline]
-            #[target_feature(enable = "avx512ifma")]
-            pub fn add(&self, other: &Self) -> Self {
-                Self { $($field: self.$field.add(&other.$field)),+ }
-            }
+macro_rules! build_limbs {
+    ($index:ident => $body:expr) => { build_array!($index in 0 1 2 3 4 5 6 7 => $body) };
+}
 
-            #[inline]
-            #[target_feature(enable = "avx512ifma")]
-            pub fn sub(&self, other: &Self) -> Self {
-                Self { $($field: self.$field.sub(&other.$field)),+ }
-            }
+macro_rules! build_columns {
+    ($index:ident => $body:expr) => { build_array!($index in 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 => $body) };
+}
+
+/// Repeats `body` for each limb index, or for the listed indices.
+macro_rules! unroll {
+    ($index:ident => $body:expr) => { _ = build_limbs!($index => $body) };
+    ($index:ident in $($value:literal)+ => $body:expr) => { _ = build_array!($index in $($value)+ => $body) };
+}
+
+macro_rules! impl_operator {
+    ($operator:ident::$method:ident($this:ident: $type:ty, $other:ident: $other_type:ty) => $body:block) => {
+        impl std::ops::$operator<$other_type> for $type {
+            type Output = Self;
+
+            #[inline(always)]
+            fn $method($this, $other: $other_type) -> Self $body
         }
     };
 }
 
-/// Implements the lane movements of [`Fp`](super::fp::Fp) field by field.
-macro_rules! impl_lane_moves {
+/// Implements `+`, `-` and `*` by a small constant, field by field.
+macro_rules! impl_linear_operators {
+    ($type:ident { $($field:ident),+ }) => {
+        impl_operator!(Add::add(self: $type, other: $type) => { Self { $($field: self.$field + other.$field),+ } });
+        impl_operator!(Sub::sub(self: $type, other: $type) => { Self { $($field: self.$field - other.$field),+ } });
+        impl_operator!(Mul::mul(self: $type, factor: u64) => { Self { $($field: self.$field * factor),+ } });
+    };
+}
+
+/// Implements `blend`, which takes the lanes in `mask` from `other`, field by field.
+macro_rules! impl_blend {
     ($type:ident { $($field:ident),+ }) => {
         impl $type {
-            /// Takes the lanes in `mask` from `other`.
-            #[inline]
-            #[target_feature(enable = "avx512ifma")]
+            #[inline(always)]
             pub fn blend(&self, mask: $crate::ifma::lanes::LaneMask, other: &Self) -> Self {
                 Self { $($field: self.$field.blend(mask, &other.$field)),+ }
-            }
-
-            /// Lane `i` of the result is lane `sources[i]`.
-            #[inline]
-            #[target_feature(enable = "avx512ifma")]
-            pub fn permute(&self, sources: $crate::ifma::lanes::Lanes) -> Self {
-                Self { $($field: self.$field.permute(sources)),+ }
             }
         }
     };

@@ -5,7 +5,7 @@
 use blst::blst_p2_affine;
 
 use super::constants::{Step, list_steps};
-use super::fp2::Fp2;
+use super::fp2::{Fp2, Multiplier};
 use super::fp12::Fp12;
 use super::g1::AffineG1;
 use super::g2::{Line, LineGenerator};
@@ -43,7 +43,7 @@ impl PairGroup {
     /// Pairs the first `b.len()` lanes of `a`, negated, with `b`.
     #[target_feature(enable = "avx512ifma")]
     pub fn new(a: &AffineG1, b: &[&blst_p2_affine]) -> Self {
-        let a = AffineG1::identity().blend(build_mask(|lane| lane < b.len()), &AffineG1 { x: a.x, y: a.y.neg() });
+        let a = AffineG1::identity().blend(build_mask(|lane| lane < b.len()), &AffineG1 { x: a.x, y: -a.y });
         Self { a, b: LineGenerator::new(fill_lanes(b, |point| *point)), pair_count: b.len() }
     }
 
@@ -93,14 +93,11 @@ impl KeyLines {
                 product = product.square();
             }
             for group in packed_groups.iter_mut() {
-                let lines = group.advance(step);
-                for lane in 0..group.pair_count {
-                    product = product.mul_by_line(&lines, lane);
-                }
+                product.mul_by_lines(&group.advance(step), group.pair_count);
             }
-            let key_lines = key_lines.scale(&coordinates);
+            let key_lines = Multiplier::new(&key_lines.scale(&coordinates));
             for &point in key_points {
-                product = product.mul_by_monic_line(&key_lines, point as usize);
+                product.mul_by_monic_line(&key_lines, point as usize);
             }
         }
         if lane_groups.is_empty() {

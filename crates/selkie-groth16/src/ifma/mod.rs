@@ -23,6 +23,7 @@ mod miller;
 mod packed;
 #[cfg(test)]
 mod tests;
+mod vector;
 mod weight;
 
 use blst::blst_fp;

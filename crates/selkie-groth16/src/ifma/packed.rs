@@ -3,24 +3,15 @@
 //! Lane `k` holds the coefficient of `w^k`. Lanes 6 and 7 hold values within the bounds that are never read.
 
 use super::constants::FROBENIUS_FACTORS;
-use super::fp2::{Fp2, WideFp2};
+use super::fp2::{Fp2, Multiplier, WideFp2};
+use super::fp::WideFp;
 use super::fp12::Fp12;
 use super::g2::Line;
-use super::lanes::{LaneMask, Lanes, broadcast};
+use super::lanes::{LANE_COUNT, LaneMask, Lanes, broadcast};
 
 const DEGREE: usize = 6;
 const COEFFICIENT_LANES: LaneMask = 0b11_1111;
 const ODD_LANES: LaneMask = 0b10_1010;
-
-/// `SHIFTS[k]` shuffles `f` and `ξ f` into `w^k f`.
-const SHIFTS: [Lanes; DEGREE] = [
-    [0, 1, 2, 3, 4, 5, 0, 0],
-    [13, 0, 1, 2, 3, 4, 0, 0],
-    [12, 13, 0, 1, 2, 3, 0, 0],
-    [11, 12, 13, 0, 1, 2, 0, 0],
-    [10, 11, 12, 13, 0, 1, 0, 0],
-    [9, 10, 11, 12, 13, 0, 0, 0],
-];
 
 #[derive(Clone, Copy)]
 pub struct PackedFp12(Fp2);
@@ -57,12 +48,12 @@ impl PackedFp12 {
 
     #[target_feature(enable = "avx512ifma")]
     pub fn is_one(&self) -> bool {
-        self.0.sub(&Self::one().0).find_zero_lanes() & COEFFICIENT_LANES == COEFFICIENT_LANES
+        (self.0 - Self::one().0).find_zero_lanes() & COEFFICIENT_LANES == COEFFICIENT_LANES
     }
 
     #[target_feature(enable = "avx512ifma")]
     fn conjugate(&self) -> Self {
-        Self(self.0.blend(ODD_LANES, &self.0.neg()))
+        Self(self.0.blend(ODD_LANES, &-self.0))
     }
 
     #[target_feature(enable = "avx512ifma")]
@@ -76,48 +67,54 @@ impl PackedFp12 {
         Self(self.0.mul(factor))
     }
 
-    /// Multiplies by `c w^power`, where `c` is in `lane` of `coefficients`.
+    /// Lane by lane, the sum over `terms` of a permutation of `self` times a shuffle of a multiplier.
+    #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
-    fn mul_wide_by_term(&self, power: usize, coefficients: &Fp2, lane: usize) -> WideFp2 {
-        self.0.shuffle(SHIFTS[power], &self.0.mul_by_xi()).mul_wide(&coefficients.permute(broadcast(lane)))
+    fn sum_products(&self, terms: &[(Lanes, &Multiplier, Lanes)]) -> Fp2 {
+        let operand = self.0.to_operand();
+        let sums = build_array!(part in 0 1 2 => {
+            let mut sum = WideFp::zero();
+            for &(left_sources, multiplier, right_sources) in terms {
+                let right = multiplier.plain.0[part].shuffle(right_sources, &multiplier.wrapped.0[part]);
+                sum = sum.add_product(&operand.0[part].permute(left_sources), &right);
+            }
+            sum
+        });
+        WideFp2::from_karatsuba(sums).reduce_inline()
     }
 
     /// Schoolbook multiplication: six vector products.
     #[target_feature(enable = "avx512ifma")]
     pub fn mul(&self, other: &Self) -> Self {
-        let mut product = self.mul_wide_by_term(0, &other.0, 0);
-        for power in 1..DEGREE {
-            product = product.add(&self.mul_wide_by_term(power, &other.0, power));
-        }
-        Self(product.reduce())
+        let multiplier = Multiplier::new(&other.0);
+        Self(self.sum_products(&build_array!(power in 0 1 2 3 4 5 => select_term(power, &multiplier, power))))
     }
 
-    /// Four vector products. Each coefficient of the square has two terms that occur once and two that occur twice.
+    /// Four vector products, because each coefficient of the square has at least two terms that occur twice.
     #[target_feature(enable = "avx512ifma")]
     pub fn square(&self) -> Self {
-        let wrapped = self.0.mul_by_xi();
-        let multiply = |left, right| self.0.permute(left).mul_wide(&self.0.shuffle(right, &wrapped));
-        let once = multiply([0, 0, 1, 0, 2, 0, 0, 0], [0, 1, 1, 3, 2, 5, 0, 0])
-            .add(&multiply([3, 1, 4, 3, 5, 5, 0, 0], [11, 0, 12, 0, 13, 0, 0, 0]));
-        let twice = multiply([1, 2, 0, 1, 0, 1, 0, 0], [13, 13, 2, 2, 4, 4, 0, 0])
-            .add(&multiply([2, 3, 3, 4, 1, 2, 0, 0], [12, 12, 13, 13, 3, 3, 0, 0]));
-        Self(once.add(&twice.times::<2>()).reduce())
+        let (once, twice) = (Multiplier::new(&self.0), Multiplier::new(&(self.0 * 2)));
+        Self(self.sum_products(&[
+            ([0, 0, 1, 0, 2, 0, 0, 0], &once, [0, 1, 1, 3, 2, 5, 0, 0]),
+            ([3, 1, 4, 3, 5, 5, 0, 0], &once, [11, 0, 12, 0, 13, 0, 0, 0]),
+            ([1, 2, 0, 1, 0, 1, 0, 0], &twice, [13, 13, 2, 2, 4, 4, 0, 0]),
+            ([2, 3, 3, 4, 1, 2, 0, 0], &twice, [12, 12, 13, 13, 3, 3, 0, 0]),
+        ]))
     }
 
-    /// Multiplies by the line in one lane of `lines`.
+    /// Multiplies by the lines in the first `count` lanes of `lines`.
     #[target_feature(enable = "avx512ifma")]
-    pub fn mul_by_line(&self, lines: &Line, lane: usize) -> Self {
-        let constant_product = self.0.mul_wide(&lines.c0.permute(broadcast(lane)));
-        let product = self.mul_wide_by_term(2, &lines.c2, lane).add(&self.mul_wide_by_term(3, &lines.c3, lane));
-        Self(product.add(&constant_product).reduce())
+    pub fn mul_by_lines(&mut self, lines: &Line, count: usize) {
+        let (c0, c2, c3) = (Multiplier::new(&lines.c0), Multiplier::new(&lines.c2), Multiplier::new(&lines.c3));
+        for lane in 0..count {
+            self.0 = self.sum_products(&[select_term(0, &c0, lane), select_term(2, &c2, lane), select_term(3, &c3, lane)]);
+        }
     }
 
     /// Multiplies by `1 + c2 w^2 + c3 w^3`, where `c2` and `c3` are in `lane` and `lane + 1` of `coefficients`.
     #[target_feature(enable = "avx512ifma")]
-    pub fn mul_by_monic_line(&self, coefficients: &Fp2, lane: usize) -> Self {
-        let product =
-            self.mul_wide_by_term(2, coefficients, lane).add(&self.mul_wide_by_term(3, coefficients, lane + 1));
-        Self(self.0.add(&product.reduce()))
+    pub fn mul_by_monic_line(&mut self, coefficients: &Multiplier, lane: usize) {
+        self.0 = self.sum_products(&[select_term(2, coefficients, lane), select_term(3, coefficients, lane + 1)]) + self.0;
     }
 
     /// Granger and Scott's squaring in one vector product. For the pair `(x, y)` in lanes `k` and `k + 3`, lane `k`
@@ -126,13 +123,21 @@ impl PackedFp12 {
     fn square_cyclotomic(&self) -> Self {
         const LOW_LANES: LaneMask = 0b111;
         let partner = self.0.permute([3, 4, 5, 0, 1, 2, 0, 0]);
-        let left = self.0.blend(LOW_LANES, &self.0.add(&partner));
-        let products = left.mul(&partner.blend(LOW_LANES, &self.0.add(&partner.mul_by_xi())));
+        let left = self.0.blend(LOW_LANES, &(self.0 + partner));
+        let products = left.mul(&partner.blend(LOW_LANES, &(self.0 + partner.mul_by_xi())));
         // `x^2 + ξ y^2` goes to an even lane and `2 x y` to an odd one; the one in lane 1 wraps around `w^6`.
         let cross = products.permute([3, 5, 4, 3, 5, 4, 0, 0]);
         let wrapped_cross = cross.mul_by_xi();
-        let even = products.permute([0, 0, 1, 0, 2, 0, 0, 0]).sub(&cross).sub(&wrapped_cross);
-        let squares = even.blend(ODD_LANES, &cross.blend(0b10, &wrapped_cross).times::<2>());
-        Self(squares.times::<3>().sub(&self.conjugate().0.times::<2>()).shrink())
+        let even = products.permute([0, 0, 1, 0, 2, 0, 0, 0]) - cross - wrapped_cross;
+        let squares = even.blend(ODD_LANES, &(cross.blend(0b10, &wrapped_cross) * 2));
+        Self((squares * 3 - self.conjugate().0 * 2).shrink())
     }
+}
+
+/// The argument of [`PackedFp12::sum_products`] that multiplies by `c w^power`, for the `c` in `lane` of `multiplier`.
+#[inline(always)]
+fn select_term(power: usize, multiplier: &Multiplier, lane: usize) -> (Lanes, &Multiplier, Lanes) {
+    let left_sources = build_limbs!(output => ((output + DEGREE - power) % DEGREE) as u64);
+    let right_sources = build_limbs!(output => (if output < power { LANE_COUNT + lane } else { lane }) as u64);
+    (left_sources, multiplier, right_sources)
 }
