@@ -1,11 +1,13 @@
 //! The Groth16 equation `e(-A, B) e(α, β) e(inputs, γ) e(C, δ) = 1`, in three lane layouts: one proof, eight proofs
 //! with a verdict each, and a combination of many proofs.
 
-use blst::blst_p1_affine;
+use blst::{blst_p1_affine, blst_p2_affine};
 
+use super::affine_loop::run_affine_loop;
+use super::g2::PairGroup;
 use super::g1::{AffineG1, ProjectiveG1, accumulate};
 use super::lanes::{ALL_LANES, LANE_COUNT, build_mask, contains_lane, fill_lanes};
-use super::miller::{KeyLines, KeyPoint, PairGroup};
+use super::miller::{KeyLines, KeyPoint};
 use super::packed::PackedFp12;
 use super::weight::Weight;
 use crate::bases::{KeyTables, Term};
@@ -14,6 +16,11 @@ use crate::{ProofPoint, VerifyingKey};
 
 /// Up to this many proofs are faster one after another than in one lane each.
 const MAX_SEQUENTIAL_PROOFS: usize = 3;
+
+/// From this size, affine lines and an accumulator in each lane repay their inversions and squarings.
+const MIN_AFFINE_PROOFS: usize = 25;
+
+const ALL_KEY_POINTS: [KeyPoint; 3] = [KeyPoint::Beta, KeyPoint::Gamma, KeyPoint::Delta];
 
 pub struct PreparedKey {
     tables: KeyTables,
@@ -52,7 +59,7 @@ impl PreparedKey {
         require_subgroup(ProofPoint::C, contains_lane(subgroup_lanes, 1))?;
         let input_sum = ProjectiveG1::sum_terms(self.tables.list_input_terms(&candidate.coefficients));
         let partners = points.blend(KeyPoint::Gamma.get_lanes(), &ProjectiveG1::to_affine(&[input_sum])[0]);
-        let mut groups = [PairGroup::new(&points, &[candidate.b.as_ref()])];
+        let mut groups = [PairGroup::new(&points.negate(), &[candidate.b.as_ref()])];
         let product = self.lines.run_shared_loop(&mut groups, &[KeyPoint::Gamma, KeyPoint::Delta], &partners);
         require_subgroup(ProofPoint::B, contains_lane(groups[0].find_subgroup_lanes(), 0))?;
         require_equation(product.mul(&self.alpha_beta).apply_final_exponentiation().is_one())
@@ -63,7 +70,7 @@ impl PreparedKey {
     fn check_lanes(&self, candidates: &[Candidate]) -> [Verdict; LANE_COUNT] {
         let a = AffineG1::from_blst(fill_lanes(candidates, |candidate| candidate.a.as_ref()));
         let c = AffineG1::from_blst(fill_lanes(candidates, |candidate| candidate.c.as_ref()));
-        let mut group = PairGroup::new(&a, &fill_lanes(candidates, |candidate| candidate.b.as_ref()));
+        let mut group = PairGroup::new(&a.negate(), &fill_lanes(candidates, |candidate| candidate.b.as_ref()));
         let products = self.lines.run_separate_loops(&mut group, &self.sum_lane_inputs(candidates), &c);
         let satisfied_lanes = products.mul(&self.alpha_beta.broadcast()).apply_final_exponentiation().find_one_lanes();
         let subgroup_lanes = [
@@ -101,22 +108,35 @@ impl PreparedKey {
     pub fn check_combined(&self, candidates: &[Candidate]) -> bool {
         let mut rng = rand::rng();
         let weights: Vec<_> = candidates.iter().map(|_| Weight::generate(&mut rng)).collect();
-        let Some((mut points, c_sum)) = weight_points(candidates, &weights) else { return false };
+        let Some((weighted_a, c_sum)) = weight_points(candidates, &weights) else { return false };
         let coefficients = combine_coefficients(candidates, weights.iter().map(Weight::to_scalar));
         let alpha_sum = ProjectiveG1::sum_terms(self.tables.alpha.list_terms(&coefficients[0]));
         let input_sum = ProjectiveG1::sum_terms(self.tables.list_input_terms(&coefficients));
-        points
-            .push(alpha_sum.blend(KeyPoint::Gamma.get_lanes(), &input_sum).blend(KeyPoint::Delta.get_lanes(), &c_sum));
-        let points = ProjectiveG1::to_affine(&points);
-        let (partners, weighted_a) = points.split_last().expect("the partners were appended");
-
+        let partners = alpha_sum.blend(KeyPoint::Gamma.get_lanes(), &input_sum).blend(KeyPoint::Delta.get_lanes(), &c_sum);
         let b: Vec<_> = candidates.iter().map(|candidate| candidate.b.as_ref()).collect();
-        let mut groups: Vec<_> =
-            weighted_a.iter().zip(b.chunks(LANE_COUNT)).map(|(a, b)| PairGroup::new(a, b)).collect();
-        let key_points = [KeyPoint::Beta, KeyPoint::Gamma, KeyPoint::Delta];
-        let product = self.lines.run_shared_loop(&mut groups, &key_points, partners);
-        groups.iter().all(|group| group.find_subgroup_lanes() == ALL_LANES)
-            && product.apply_final_exponentiation().is_one()
+        let product = if candidates.len() < MIN_AFFINE_PROOFS {
+            self.multiply_few_pairs(&weighted_a, &b, &partners)
+        } else {
+            self.multiply_many_pairs(&weighted_a, &b, &partners)
+        };
+        product.is_some_and(|product| product.apply_final_exponentiation().is_one())
+    }
+
+    /// The Miller loop of all `(-A, B)` and of the key's pairs, or `None` if a B is outside G2.
+    #[target_feature(enable = "avx512ifma")]
+    fn multiply_few_pairs(&self, a: &[ProjectiveG1], b: &[&blst_p2_affine], partners: &ProjectiveG1) -> Option<PackedFp12> {
+        let points = ProjectiveG1::to_affine(&[a, &[*partners]].concat());
+        let mut groups: Vec<_> = points.iter().zip(b.chunks(LANE_COUNT)).map(|(a, b)| PairGroup::new(&a.negate(), b)).collect();
+        let product = self.lines.run_shared_loop(&mut groups, &ALL_KEY_POINTS, &points[a.len()]);
+        groups.iter().all(|group| group.find_subgroup_lanes() == ALL_LANES).then_some(product)
+    }
+
+    /// Like [`multiply_few_pairs`](Self::multiply_few_pairs), with a higher fixed cost and a lower cost per pair.
+    #[target_feature(enable = "avx512ifma")]
+    fn multiply_many_pairs(&self, a: &[ProjectiveG1], b: &[&blst_p2_affine], partners: &ProjectiveG1) -> Option<PackedFp12> {
+        let lane_products = run_affine_loop(a, b)?;
+        let key_product = self.multiply_few_pairs(&[], &[], partners)?;
+        Some((0..LANE_COUNT).fold(key_product, |product, lane| product.mul(&PackedFp12::from_lane(&lane_products, lane))))
     }
 }
 

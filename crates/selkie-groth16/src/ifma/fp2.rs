@@ -27,15 +27,7 @@ pub struct Multiplier {
     pub wrapped: Operand2,
 }
 
-/// A sum of Fp2 products, before reduction.
-#[derive(Clone, Copy)]
-pub struct WideFp2 {
-    c0: WideFp,
-    c1: WideFp,
-}
-
 impl_linear_operators!(Fp2 { c0, c1 });
-impl_linear_operators!(WideFp2 { c0, c1 });
 impl_blend!(Fp2 { c0, c1 });
 
 impl Neg for Fp2 {
@@ -83,6 +75,12 @@ impl Fp2 {
         Self { c0: self.c0 - self.c1, c1: self.c0 + self.c1 }
     }
 
+    /// Multiplies by `1 - u`, which is `2 / ξ`.
+    #[inline(always)]
+    pub fn mul_by_conjugate_xi(&self) -> Self {
+        Self { c0: self.c0 + self.c1, c1: self.c1 - self.c0 }
+    }
+
     #[inline(always)]
     pub fn conjugate(&self) -> Self {
         Self { c0: self.c0, c1: -self.c1 }
@@ -93,50 +91,30 @@ impl Fp2 {
         Self { c0: self.c0.shrink(), c1: self.c1.shrink() }
     }
 
+    /// Combines and reduces the products of the three parts of two [`Operand2`] values.
     #[inline(always)]
-    pub fn to_operand(&self) -> Operand2 {
-        Operand2([self.c0.to_operand(), self.c1.to_operand(), (self.c0 + self.c1).to_operand()])
-    }
-
-    #[inline(always)]
-    fn multiply_inline(&self, other: &Self) -> WideFp2 {
-        let (low, high) = (self.c0.mul_wide(&other.c0), self.c1.mul_wide(&other.c1));
-        WideFp2::from_karatsuba([low, high, (self.c0 + self.c1).mul_wide(&(other.c0 + other.c1))])
-    }
-
-    #[inline(always)]
-    fn square_inline(&self) -> WideFp2 {
-        WideFp2 { c0: (self.c0 + self.c1).mul_wide(&(self.c0 - self.c1)), c1: (self.c0 * 2).mul_wide(&self.c1) }
-    }
-
-    #[inline(never)]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn mul_wide(&self, other: &Self) -> WideFp2 {
-        self.multiply_inline(other)
-    }
-
-    #[inline(never)]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn square_wide(&self) -> WideFp2 {
-        self.square_inline()
+    pub fn from_karatsuba([low, high, sum]: [WideFp; 3]) -> Self {
+        Self { c0: (low - high).reduce(), c1: (sum - low - high).reduce() }
     }
 
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
     pub fn mul(&self, other: &Self) -> Self {
-        self.multiply_inline(other).reduce_inline()
+        let (low, high) = (self.c0.mul_wide(&other.c0), self.c1.mul_wide(&other.c1));
+        Self::from_karatsuba([low, high, (self.c0 + self.c1).mul_wide(&(other.c0 + other.c1))])
     }
 
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
     pub fn square(&self) -> Self {
-        self.square_inline().reduce_inline()
+        let c0 = (self.c0 + self.c1).mul_wide(&(self.c0 - self.c1)).reduce();
+        Self { c0, c1: (self.c0 * 2).mul_wide(&self.c1).reduce() }
     }
 
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
     pub fn scale(&self, factor: &Fp) -> Self {
-        WideFp2 { c0: self.c0.mul_wide(factor), c1: self.c1.mul_wide(factor) }.reduce_inline()
+        Self { c0: self.c0.mul_wide(factor).reduce(), c1: self.c1.mul_wide(factor).reduce() }
     }
 
     #[inline(never)]
@@ -145,18 +123,18 @@ impl Fp2 {
         (self.c0.square_wide() + self.c1.square_wide()).reduce()
     }
 
-    /// The sum of the products of `pairs`. It accumulates in registers, and reduces once.
+    /// Stores the sum of the products of `pairs`, or adds it if `IS_ADDED`. The sum stays in registers.
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
-    pub fn sum_products(pairs: &[(&Operand2, &Operand2)]) -> Self {
-        let sums = build_array!(part in 0 1 2 => {
+    pub fn store_products<const IS_ADDED: bool>(&mut self, pairs: &[(&Operand2, &Operand2)]) {
+        let sum = Self::from_karatsuba(build_array!(part in 0 1 2 => {
             let mut sum = WideFp::zero();
             for (left, right) in pairs {
                 sum = sum.add_product(&left.0[part], &right.0[part]);
             }
             sum
-        });
-        WideFp2::from_karatsuba(sums).reduce_inline()
+        }));
+        *self = if IS_ADDED { *self + sum } else { sum };
     }
 
     /// A zero lane stays zero.
@@ -173,34 +151,25 @@ impl Fp2 {
     }
 }
 
-impl Multiplier {
+impl Operand2 {
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
     pub fn new(value: &Fp2) -> Self {
-        Self { plain: value.to_operand(), wrapped: value.mul_by_xi().to_operand() }
+        Self([value.c0.to_operand(), value.c1.to_operand(), (value.c0 + value.c1).to_operand()])
     }
 }
 
-impl WideFp2 {
-    /// Combines the products of the three parts of two [`Operand2`] values.
-    #[inline(always)]
-    pub fn from_karatsuba([low, high, sum]: [WideFp; 3]) -> Self {
-        Self { c0: low - high, c1: sum - low - high }
-    }
-
-    #[inline(always)]
-    pub fn mul_by_xi(&self) -> Self {
-        Self { c0: self.c0 - self.c1, c1: self.c0 + self.c1 }
-    }
-
-    #[inline(always)]
-    pub fn reduce_inline(&self) -> Fp2 {
-        Fp2 { c0: self.c0.reduce(), c1: self.c1.reduce() }
-    }
-
+impl Multiplier {
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
-    pub fn reduce(&self) -> Fp2 {
-        self.reduce_inline()
+    pub fn new(&Fp2 { c0, c1 }: &Fp2) -> Self {
+        Self {
+            plain: Operand2([c0.to_operand(), c1.to_operand(), (c0 + c1).to_operand()]),
+            wrapped: Operand2([(c0 - c1).to_operand(), (c0 + c1).to_operand(), (c0 * 2).to_operand()]),
+        }
+    }
+
+    pub fn select(&self, is_wrapped: bool) -> &Operand2 {
+        if is_wrapped { &self.wrapped } else { &self.plain }
     }
 }

@@ -21,9 +21,9 @@ pub struct AffineG1 {
 /// `(x / z, y / z)`: the coordinates with a complete addition formula.
 #[derive(Clone, Copy)]
 pub struct ProjectiveG1 {
-    x: Fp,
-    y: Fp,
-    z: Fp,
+    pub x: Fp,
+    pub y: Fp,
+    pub z: Fp,
 }
 
 /// `(x / z^2, y / z^3)`: the coordinates with the cheapest doubling.
@@ -45,8 +45,8 @@ impl AffineG1 {
     }
 
     #[target_feature(enable = "avx512ifma")]
-    pub fn identity() -> Self {
-        Self { x: Fp::zero(), y: Fp::zero() }
+    pub fn negate(&self) -> Self {
+        Self { x: self.x, y: -self.y }
     }
 
     /// The lanes whose finite point is in G1.

@@ -1,5 +1,7 @@
 //! Inversion of many field elements at the cost of one (Montgomery's trick), across vectors and then across lanes.
 
+use blst::blst_fp;
+
 use super::fp::Fp;
 use super::invert_with_blst;
 use super::lanes::{BUTTERFLY, LANE_COUNT};
@@ -7,26 +9,39 @@ use super::lanes::{BUTTERFLY, LANE_COUNT};
 /// Inverts every lane of every vector. A zero lane stays zero and does not affect the others.
 #[target_feature(enable = "avx512ifma")]
 pub fn invert_all(values: &mut [Fp]) {
-    let mut product = Fp::one();
-    let mut prefixes = Vec::with_capacity(values.len());
-    for value in values.iter_mut() {
-        let zero_lanes = value.find_zero_lanes();
-        prefixes.push(product.blend(zero_lanes, &Fp::zero()));
-        *value = value.blend(zero_lanes, &Fp::one());
+    let zero_lanes: Vec<_> = values.iter().map(|value| value.find_zero_lanes()).collect();
+    values.iter_mut().zip(&zero_lanes).for_each(|(value, &mask)| *value = value.blend(mask, &Fp::one()));
+    invert_nonzero(values).expect("zero lanes were replaced");
+    values.iter_mut().zip(&zero_lanes).for_each(|(value, &mask)| *value = value.blend(mask, &Fp::zero()));
+}
+
+/// Inverts every lane of every vector, or returns `None` and changes nothing if a lane is zero.
+#[target_feature(enable = "avx512ifma")]
+pub fn invert_nonzero(values: &mut [Fp]) -> Option<()> {
+    let Some((first, others)) = values.split_first_mut() else { return Some(()) };
+    let mut product = *first;
+    let mut prefixes = Vec::with_capacity(others.len());
+    for value in others.iter() {
+        prefixes.push(product);
         product = product.mul(value);
     }
-    let mut inverse = invert_nonzero_lanes(&product);
-    for (value, prefix) in values.iter_mut().zip(&prefixes).rev() {
+    let mut inverse = invert_lanes(&product)?;
+    for (value, prefix) in others.iter_mut().zip(&prefixes).rev() {
         (*value, inverse) = (inverse.mul(prefix), inverse.mul(value));
     }
+    *first = inverse;
+    Some(())
 }
 
 #[target_feature(enable = "avx512ifma")]
-fn invert_nonzero_lanes(value: &Fp) -> Fp {
-    let (mut all_lanes, mut other_lanes) = (*value, Fp::one());
-    for permutation in BUTTERFLY {
-        let partner = all_lanes.permute(permutation);
-        (all_lanes, other_lanes) = (all_lanes.mul(&partner), other_lanes.mul(&partner));
-    }
-    Fp::from_blst([&invert_with_blst(&all_lanes.first_lane_to_blst()); LANE_COUNT]).mul(&other_lanes)
+fn invert_lanes(value: &Fp) -> Option<Fp> {
+    let mut product = *value;
+    let partners = BUTTERFLY.map(|sources| {
+        let partner = product.permute(sources);
+        product = product.mul(&partner);
+        partner
+    });
+    let product = Some(product.first_lane_to_blst()).filter(|product| *product != blst_fp::default())?;
+    let inverse = Fp::from_blst([&invert_with_blst(&product); LANE_COUNT]);
+    Some(inverse.mul(&partners[2]).mul(&partners[0].mul(&partners[1])))
 }

@@ -14,6 +14,10 @@ macro_rules! build_limbs {
     ($index:ident => $body:expr) => { build_array!($index in 0 1 2 3 4 5 6 7 => $body) };
 }
 
+macro_rules! build_coefficients {
+    ($power:ident => $body:expr) => { build_array!($power in 0 1 2 3 4 5 => $body) };
+}
+
 macro_rules! build_columns {
     ($index:ident => $body:expr) => { build_array!($index in 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 => $body) };
 }
@@ -69,7 +73,7 @@ macro_rules! impl_final_exponentiation {
                 let power = power.raise_to_z().mul(&power.conjugate());
                 let power = power.raise_to_z().mul(&power.apply_frobenius());
                 let cofactor = power.apply_frobenius().apply_frobenius().mul(&power.conjugate());
-                power.raise_to_z().raise_to_z().mul(&cofactor).mul(&base.square()).mul(&base)
+                power.raise_to_z().raise_to_z().mul(&cofactor).mul(&base.raise_uncompressed(3))
             }
 
             /// Raises to the power `(p^6 - 1) (p^2 + 1)`. The division goes through the norms to Fp6 and Fp2.
@@ -80,21 +84,21 @@ macro_rules! impl_final_exponentiation {
                 let norm_image = norm.apply_frobenius().apply_frobenius();
                 let adjugate = norm_image.mul(&norm_image.apply_frobenius().apply_frobenius());
                 let norm_inverse = adjugate.scale(&norm.mul(&adjugate).get_constant_term().invert());
-                let unitary = conjugate.square().mul(&norm_inverse);
+                let unitary = conjugate.mul(&conjugate).mul(&norm_inverse);
                 unitary.apply_frobenius().apply_frobenius().mul(&unitary)
             }
 
-            /// Raises an element of the cyclotomic subgroup to the curve parameter z, which is negative.
+            /// Raises an element of the cyclotomic subgroup to a positive `exponent`.
             #[target_feature(enable = "avx512ifma")]
-            fn raise_to_z(&self) -> Self {
+            pub fn raise_uncompressed(&self, exponent: u64) -> Self {
                 let mut power = *self;
-                for step in $crate::ifma::constants::list_steps() {
-                    power = match step {
-                        $crate::ifma::constants::Step::Double => power.square_cyclotomic(),
-                        $crate::ifma::constants::Step::Add => power.mul(self),
-                    };
+                for bit in (0..exponent.ilog2()).rev() {
+                    power.square_cyclotomic();
+                    if exponent >> bit & 1 == 1 {
+                        power = power.mul(self);
+                    }
                 }
-                power.conjugate()
+                power
             }
         }
     };

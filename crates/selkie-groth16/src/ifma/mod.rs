@@ -8,13 +8,14 @@
 #[macro_use]
 mod macros;
 
+mod affine_loop;
 mod bound;
 mod constants;
+mod cyclotomic;
 mod equation;
 mod fp;
 mod fp12;
 mod fp2;
-mod fp6;
 mod g1;
 mod g2;
 mod inversion;

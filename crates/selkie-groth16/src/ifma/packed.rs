@@ -2,14 +2,13 @@
 //!
 //! Lane `k` holds the coefficient of `w^k`. Lanes 6 and 7 hold values within the bounds that are never read.
 
-use super::constants::FROBENIUS_FACTORS;
-use super::fp2::{Fp2, Multiplier, WideFp2};
+use super::constants::{FROBENIUS_FACTORS, Z_MAGNITUDE};
+use super::fp2::{Fp2, Multiplier, Operand2};
 use super::fp::WideFp;
-use super::fp12::Fp12;
+use super::fp12::{DEGREE, Fp12};
 use super::g2::Line;
 use super::lanes::{LANE_COUNT, LaneMask, Lanes, broadcast};
 
-const DEGREE: usize = 6;
 const COEFFICIENT_LANES: LaneMask = 0b11_1111;
 const ODD_LANES: LaneMask = 0b10_1010;
 
@@ -32,13 +31,13 @@ impl PackedFp12 {
     /// Extracts one lane of `elements`.
     #[target_feature(enable = "avx512ifma")]
     pub fn from_lane(elements: &Fp12, lane: usize) -> Self {
-        Self::gather(|power| elements.get_coefficients()[power].permute(broadcast(lane)))
+        Self::gather(|power| elements.0[power].permute(broadcast(lane)))
     }
 
     /// Copies this element to every lane.
     #[target_feature(enable = "avx512ifma")]
     pub fn broadcast(&self) -> Fp12 {
-        Fp12::from_coefficients(std::array::from_fn(|power| self.0.permute(broadcast(power))))
+        Fp12(build_coefficients!(power => self.0.permute(broadcast(power))))
     }
 
     #[target_feature(enable = "avx512ifma")]
@@ -71,7 +70,7 @@ impl PackedFp12 {
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
     fn sum_products(&self, terms: &[(Lanes, &Multiplier, Lanes)]) -> Fp2 {
-        let operand = self.0.to_operand();
+        let operand = Operand2::new(&self.0);
         let sums = build_array!(part in 0 1 2 => {
             let mut sum = WideFp::zero();
             for &(left_sources, multiplier, right_sources) in terms {
@@ -80,14 +79,14 @@ impl PackedFp12 {
             }
             sum
         });
-        WideFp2::from_karatsuba(sums).reduce_inline()
+        Fp2::from_karatsuba(sums)
     }
 
     /// Schoolbook multiplication: six vector products.
     #[target_feature(enable = "avx512ifma")]
     pub fn mul(&self, other: &Self) -> Self {
         let multiplier = Multiplier::new(&other.0);
-        Self(self.sum_products(&build_array!(power in 0 1 2 3 4 5 => select_term(power, &multiplier, power))))
+        Self(self.sum_products(&build_coefficients!(power => select_term(power, &multiplier, power))))
     }
 
     /// Four vector products, because each coefficient of the square has at least two terms that occur twice.
@@ -117,10 +116,16 @@ impl PackedFp12 {
         self.0 = self.sum_products(&[select_term(2, coefficients, lane), select_term(3, coefficients, lane + 1)]) + self.0;
     }
 
+    /// Raises an element of the cyclotomic subgroup to z, which is negative.
+    #[target_feature(enable = "avx512ifma")]
+    fn raise_to_z(&self) -> Self {
+        self.raise_uncompressed(Z_MAGNITUDE).conjugate()
+    }
+
     /// Granger and Scott's squaring in one vector product. For the pair `(x, y)` in lanes `k` and `k + 3`, lane `k`
     /// computes `(x + y) (x + ξ y)` and lane `k + 3` computes `x y`.
     #[target_feature(enable = "avx512ifma")]
-    fn square_cyclotomic(&self) -> Self {
+    fn square_cyclotomic(&mut self) {
         const LOW_LANES: LaneMask = 0b111;
         let partner = self.0.permute([3, 4, 5, 0, 1, 2, 0, 0]);
         let left = self.0.blend(LOW_LANES, &(self.0 + partner));
@@ -130,7 +135,7 @@ impl PackedFp12 {
         let wrapped_cross = cross.mul_by_xi();
         let even = products.permute([0, 0, 1, 0, 2, 0, 0, 0]) - cross - wrapped_cross;
         let squares = even.blend(ODD_LANES, &(cross.blend(0b10, &wrapped_cross) * 2));
-        Self((squares * 3 - self.conjugate().0 * 2).shrink())
+        self.0 = (squares * 3 - self.conjugate().0 * 2).shrink();
     }
 }
 
