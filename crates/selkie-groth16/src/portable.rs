@@ -1,6 +1,7 @@
 //! The backend for every CPU, on blst.
 
-use blst::{MultiPoint, blst_fp12, blst_p1, blst_p1_affine, p1_affines};
+use blst::{MultiPoint, blst_fp12, blst_p1, blst_p1_affine, p1_affines, p2_affines};
+use blst::min_pk::{PublicKey, Signature};
 use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
 use ff::PrimeField;
 
@@ -10,6 +11,8 @@ use crate::verifier::Backend;
 use crate::{ProofPoint, VerifyingKey};
 
 const WEIGHT_BITS: usize = u64::BITS as usize;
+/// From this size, checking the sums of random subsets is cheaper than checking each point.
+const MIN_SUBSET_POINTS: usize = 128;
 
 pub(crate) struct PortableBackend {
     key: VerifyingKey,
@@ -46,7 +49,9 @@ impl PortableBackend {
     }
 
     fn check_candidate(&self, candidate: &Candidate) -> Verdict {
-        check_subgroups(candidate)?;
+        require_subgroup(ProofPoint::A, candidate.a.is_torsion_free())?;
+        require_subgroup(ProofPoint::C, candidate.c.is_torsion_free())?;
+        require_subgroup(ProofPoint::B, candidate.b.is_torsion_free())?;
         let product = run_miller_loop([
             (*candidate.a.as_ref(), -candidate.b),
             (*self.sum_inputs(&candidate.coefficients).as_ref(), self.key.gamma),
@@ -62,7 +67,13 @@ impl Backend for PortableBackend {
     }
 
     fn check_combined(&self, candidates: &[Candidate]) -> bool {
-        if candidates.iter().any(|candidate| check_subgroups(candidate).is_err()) {
+        let g1_points: Vec<_> = candidates.iter().flat_map(|proof| [*proof.a.as_ref(), *proof.c.as_ref()]).collect();
+        let g2_points: Vec<_> = candidates.iter().map(|candidate| *candidate.b.as_ref()).collect();
+        let is_in_g1 = |point| PublicKey::from(point).validate().is_ok();
+        let is_in_g2 = |point| Signature::from(point).validate(false).is_ok();
+        if !check_all_points(&g1_points, |subset| p1_affines::from(&[subset.add()])[0], is_in_g1)
+            || !check_all_points(&g2_points, |subset| p2_affines::from(&[subset.add()])[0], is_in_g2)
+        {
             return false;
         }
         let weights: Vec<u64> = candidates.iter().map(|_| rand::random_range(1..=u64::MAX)).collect();
@@ -86,10 +97,18 @@ impl Backend for PortableBackend {
     }
 }
 
-fn check_subgroups(candidate: &Candidate) -> Verdict {
-    require_subgroup(ProofPoint::A, candidate.a.is_torsion_free())?;
-    require_subgroup(ProofPoint::C, candidate.c.is_torsion_free())?;
-    require_subgroup(ProofPoint::B, candidate.b.is_torsion_free())
+/// Checks many points through the sums of 64 random subsets. Including or omitting a point outside the subgroup cannot
+/// both give a sum in it, so each subset detects that point with a probability of at least one half.
+fn check_all_points<P: Copy>(points: &[P], sum: impl Fn(&[P]) -> P, is_in_subgroup: impl Fn(P) -> bool) -> bool {
+    if points.len() < MIN_SUBSET_POINTS {
+        return points.iter().copied().all(is_in_subgroup);
+    }
+    let memberships: Vec<u64> = points.iter().map(|_| rand::random()).collect();
+    (0..u64::BITS).all(|bit| {
+        let members = points.iter().zip(&memberships).filter(|(_, membership)| *membership >> bit & 1 == 1);
+        let subset: Vec<_> = members.map(|(point, _)| *point).collect();
+        subset.is_empty() || is_in_subgroup(sum(&subset))
+    })
 }
 
 fn to_affine(raw: blst_p1) -> G1Affine {

@@ -1,15 +1,17 @@
 //! The Groth16 equation `e(-A, B) e(α, β) e(inputs, γ) e(C, δ) = 1`, in three lane layouts: one proof, eight proofs
 //! with a verdict each, and a combination of many proofs.
 
-use blst::{blst_p1_affine, blst_p2_affine};
+use blst::blst_p2_affine;
 
 use super::affine_loop::run_affine_loop;
 use super::g2::PairGroup;
-use super::g1::{AffineG1, ProjectiveG1, accumulate};
-use super::lanes::{ALL_LANES, LANE_COUNT, build_mask, contains_lane, fill_lanes};
+use super::g1::{AffineG1, ProjectiveG1};
+use super::lanes::{ALL_LANES, LANE_COUNT, contains_lane, fill_lanes};
 use super::miller::{KeyLines, KeyPoint};
 use super::packed::PackedFp12;
+use super::subgroup::find_subgroup_lanes;
 use super::weight::Weight;
+use super::weighting::{WeightedPoints, apply_weights};
 use crate::bases::{KeyTables, Term};
 use crate::statement::{Candidate, Verdict, combine_coefficients, require_equation, require_subgroup};
 use crate::{ProofPoint, VerifyingKey};
@@ -18,7 +20,7 @@ use crate::{ProofPoint, VerifyingKey};
 const MAX_SEQUENTIAL_PROOFS: usize = 3;
 
 /// From this size, affine lines and an accumulator in each lane repay their inversions and squarings.
-const MIN_AFFINE_PROOFS: usize = 25;
+const MIN_AFFINE_PROOFS: usize = 29;
 
 const ALL_KEY_POINTS: [KeyPoint; 3] = [KeyPoint::Beta, KeyPoint::Gamma, KeyPoint::Delta];
 
@@ -54,7 +56,7 @@ impl PreparedKey {
     fn check_one(&self, candidate: &Candidate) -> Verdict {
         // A is in lane 0, and C in all others, which include those of delta.
         let points = AffineG1::from_blst(fill_lanes(&[&candidate.a, &candidate.c], |point| point.as_ref()));
-        let subgroup_lanes = points.find_subgroup_lanes();
+        let subgroup_lanes = find_subgroup_lanes(&points, |_, _| {});
         require_subgroup(ProofPoint::A, contains_lane(subgroup_lanes, 0))?;
         require_subgroup(ProofPoint::C, contains_lane(subgroup_lanes, 1))?;
         let input_sum = ProjectiveG1::sum_terms(self.tables.list_input_terms(&candidate.coefficients));
@@ -74,8 +76,8 @@ impl PreparedKey {
         let products = self.lines.run_separate_loops(&mut group, &self.sum_lane_inputs(candidates), &c);
         let satisfied_lanes = products.mul(&self.alpha_beta.broadcast()).apply_final_exponentiation().find_one_lanes();
         let subgroup_lanes = [
-            (ProofPoint::A, a.find_subgroup_lanes()),
-            (ProofPoint::C, c.find_subgroup_lanes()),
+            (ProofPoint::A, find_subgroup_lanes(&a, |_, _| {})),
+            (ProofPoint::C, find_subgroup_lanes(&c, |_, _| {})),
             (ProofPoint::B, group.find_subgroup_lanes()),
         ];
         std::array::from_fn(|lane| {
@@ -108,16 +110,16 @@ impl PreparedKey {
     pub fn check_combined(&self, candidates: &[Candidate]) -> bool {
         let mut rng = rand::rng();
         let weights: Vec<_> = candidates.iter().map(|_| Weight::generate(&mut rng)).collect();
-        let Some((weighted_a, c_sum)) = weight_points(candidates, &weights) else { return false };
+        let Some(WeightedPoints { a, c_sum }) = apply_weights(candidates, &weights) else { return false };
         let coefficients = combine_coefficients(candidates, weights.iter().map(Weight::to_scalar));
         let alpha_sum = ProjectiveG1::sum_terms(self.tables.alpha.list_terms(&coefficients[0]));
         let input_sum = ProjectiveG1::sum_terms(self.tables.list_input_terms(&coefficients));
         let partners = alpha_sum.blend(KeyPoint::Gamma.get_lanes(), &input_sum).blend(KeyPoint::Delta.get_lanes(), &c_sum);
         let b: Vec<_> = candidates.iter().map(|candidate| candidate.b.as_ref()).collect();
         let product = if candidates.len() < MIN_AFFINE_PROOFS {
-            self.multiply_few_pairs(&weighted_a, &b, &partners)
+            self.multiply_few_pairs(&a, &b, &partners)
         } else {
-            self.multiply_many_pairs(&weighted_a, &b, &partners)
+            self.multiply_many_pairs(&a, &b, &partners)
         };
         product.is_some_and(|product| product.apply_final_exponentiation().is_one())
     }
@@ -140,27 +142,3 @@ impl PreparedKey {
     }
 }
 
-/// Returns the weighted A points in vectors of eight, and the weighted sum of the C points in every lane, or `None`
-/// if a point is outside G1. The C points follow the A points without a gap, so a small batch fills one vector.
-#[target_feature(enable = "avx512ifma")]
-fn weight_points(candidates: &[Candidate], weights: &[Weight]) -> Option<(Vec<ProjectiveG1>, ProjectiveG1)> {
-    let a_points = candidates.iter().map(|candidate| candidate.a.as_ref()).zip(weights);
-    let c_points = candidates.iter().map(|candidate| candidate.c.as_ref()).zip(weights);
-    let points: Vec<(&blst_p1_affine, &Weight)> = a_points.chain(c_points).collect();
-    let (mut weighted_a, mut c_sum) = (Vec::new(), None);
-    for (start, chunk) in (0..).step_by(LANE_COUNT).zip(points.chunks(LANE_COUNT)) {
-        let vector = AffineG1::from_blst(fill_lanes(chunk, |(point, _)| *point));
-        let (subgroup_lanes, weighted) = vector.check_and_weight(fill_lanes(chunk, |(_, weight)| *weight));
-        if subgroup_lanes != ALL_LANES {
-            return None;
-        }
-        if start < candidates.len() {
-            weighted_a.push(weighted);
-        }
-        let c_lanes = build_mask(|lane| (candidates.len()..points.len()).contains(&(start + lane)));
-        if c_lanes != 0 {
-            accumulate(&mut c_sum, &ProjectiveG1::identity().blend(c_lanes, &weighted));
-        }
-    }
-    Some((weighted_a, c_sum?.sum_lanes()))
-}

@@ -52,7 +52,7 @@ impl PairGroup {
     #[target_feature(enable = "avx512ifma")]
     pub fn new(p: &AffineG1, q: &[&blst_p2_affine]) -> Self {
         let (pair_count, q) = (q.len(), AffineG2::from_blst(fill_lanes(q, |point| *point)));
-        let p = if pair_count == 1 { AffineG1 { x: p.x.permute(broadcast(0)), y: p.y.permute(broadcast(0)) } } else { *p };
+        let p = if pair_count == 1 { p.permute(broadcast(0)) } else { *p };
         Self { pair_count, p, q, x: q.x, y: q.y, z: Fp2::one() }
     }
 

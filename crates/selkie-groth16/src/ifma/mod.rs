@@ -22,10 +22,12 @@ mod inversion;
 mod lanes;
 mod miller;
 mod packed;
+mod subgroup;
 #[cfg(test)]
 mod tests;
 mod vector;
 mod weight;
+mod weighting;
 
 use blst::blst_fp;
 use equation::PreparedKey;
