@@ -14,6 +14,8 @@ mod portable;
 mod proof;
 pub mod snarkjs;
 mod statement;
+#[cfg(test)]
+mod tests;
 mod verifier;
 
 pub use encoding::{G1_BYTES, G1Bytes, G2_BYTES, G2Bytes, PublicInput};

@@ -1,7 +1,7 @@
 //! The backend for every CPU, on blst.
 
-use blst::{MultiPoint, blst_fp12, blst_p1, blst_p1_affine, p1_affines, p2_affines};
 use blst::min_pk::{PublicKey, Signature};
+use blst::{MultiPoint, blst_fp12, blst_p1, blst_p1_affine, p1_affines, p2_affines};
 use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
 use ff::PrimeField;
 

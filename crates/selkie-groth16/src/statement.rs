@@ -18,6 +18,7 @@ pub struct Statement<'a> {
 }
 
 /// Canonical inputs, and finite points on their curves. The subgroup checks are left to the backend.
+#[derive(Clone)]
 pub(crate) struct Candidate {
     pub a: G1Affine,
     pub b: G2Affine,

@@ -1,5 +1,7 @@
 //! The public verifier: decoding, the choice between combined and separate equations, and the choice of backend.
 
+use std::sync::Arc;
+
 use crate::failure_rate::FailureRate;
 use crate::portable::PortableBackend;
 use crate::statement::{Candidate, Verdict};
@@ -25,7 +27,7 @@ pub(crate) trait Backend: Send + Sync {
 /// Verifies proofs under one key. Construction builds tables, so construct it once and share it among threads.
 pub struct Verifier {
     input_count: usize,
-    backend: Box<dyn Backend>,
+    backend: Arc<dyn Backend>,
     failure_rate: FailureRate,
 }
 
@@ -45,7 +47,13 @@ impl Verifier {
     }
 
     fn with_backend(key: &VerifyingKey, backend: impl Backend + 'static) -> Self {
-        Self { input_count: key.public_input_count(), backend: Box::new(backend), failure_rate: FailureRate::default() }
+        Self { input_count: key.public_input_count(), backend: Arc::new(backend), failure_rate: FailureRate::default() }
+    }
+
+    /// A verifier that shares this one's tables, but adapts to invalid proofs on its own. Give untrusted traffic its
+    /// own, so that a flood does not stop the batching of other proofs.
+    pub fn fork(&self) -> Self {
+        Self { input_count: self.input_count, backend: self.backend.clone(), failure_rate: FailureRate::default() }
     }
 
     /// `"avx512-ifma"` or `"portable"`.

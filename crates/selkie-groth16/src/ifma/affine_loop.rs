@@ -16,6 +16,9 @@ use super::g2::AffineG2;
 use super::inversion::invert_nonzero;
 use super::lanes::{ALL_LANES, LANE_COUNT, build_mask, fill_lanes};
 
+/// Each line adds one to the bound of the product, so the bound is restored after this many.
+const SHRINK_INTERVAL: usize = 32;
+
 /// Up to eight pairs (P, Q), one in each lane. Both factors are zero in an unused lane, whose lines are then one.
 struct AffineGroup {
     base: AffineG2,
@@ -72,8 +75,11 @@ pub fn run_affine_loop(a: &[ProjectiveG1], b: &[&blst_p2_affine]) -> Option<Fp12
         norm_inverses.clear();
         norm_inverses.extend(groups.iter().map(|group| group.get_denominator(step).compute_norm()));
         invert_nonzero(&mut norm_inverses)?;
-        for (group, norm_inverse) in groups.iter_mut().zip(&norm_inverses) {
+        for (count, (group, norm_inverse)) in (1usize..).zip(groups.iter_mut().zip(&norm_inverses)) {
             group.advance(step, &group.get_denominator(step).conjugate().scale(norm_inverse), &mut products);
+            if count.is_multiple_of(SHRINK_INTERVAL) {
+                products.0.iter_mut().for_each(|coefficient| *coefficient = coefficient.shrink());
+            }
         }
     }
     let is_in_subgroup = |AffineGroup { base, multiple, .. }: &AffineGroup| {

@@ -4,8 +4,8 @@
 use blst::blst_p2_affine;
 
 use super::affine_loop::run_affine_loop;
-use super::g2::PairGroup;
 use super::g1::{AffineG1, ProjectiveG1};
+use super::g2::PairGroup;
 use super::lanes::{ALL_LANES, LANE_COUNT, contains_lane, fill_lanes};
 use super::miller::{KeyLines, KeyPoint};
 use super::packed::PackedFp12;
@@ -17,7 +17,7 @@ use crate::statement::{Candidate, Verdict, combine_coefficients, require_equatio
 use crate::{ProofPoint, VerifyingKey};
 
 /// Up to this many proofs are faster one after another than in one lane each.
-const MAX_SEQUENTIAL_PROOFS: usize = 3;
+const MAX_SEQUENTIAL_PROOFS: usize = 4;
 
 /// From this size, affine lines and an accumulator in each lane repay their inversions and squarings.
 const MIN_AFFINE_PROOFS: usize = 29;
@@ -111,10 +111,11 @@ impl PreparedKey {
         let mut rng = rand::rng();
         let weights: Vec<_> = candidates.iter().map(|_| Weight::generate(&mut rng)).collect();
         let Some(WeightedPoints { a, c_sum }) = apply_weights(candidates, &weights) else { return false };
-        let coefficients = combine_coefficients(candidates, weights.iter().map(Weight::to_scalar));
+        let coefficients = combine_coefficients(candidates, weights.into_iter().map(Weight::to_scalar));
         let alpha_sum = ProjectiveG1::sum_terms(self.tables.alpha.list_terms(&coefficients[0]));
         let input_sum = ProjectiveG1::sum_terms(self.tables.list_input_terms(&coefficients));
-        let partners = alpha_sum.blend(KeyPoint::Gamma.get_lanes(), &input_sum).blend(KeyPoint::Delta.get_lanes(), &c_sum);
+        let partners =
+            alpha_sum.blend(KeyPoint::Gamma.get_lanes(), &input_sum).blend(KeyPoint::Delta.get_lanes(), &c_sum);
         let b: Vec<_> = candidates.iter().map(|candidate| candidate.b.as_ref()).collect();
         let product = if candidates.len() < MIN_AFFINE_PROOFS {
             self.multiply_few_pairs(&a, &b, &partners)
@@ -126,19 +127,32 @@ impl PreparedKey {
 
     /// The Miller loop of all `(-A, B)` and of the key's pairs, or `None` if a B is outside G2.
     #[target_feature(enable = "avx512ifma")]
-    fn multiply_few_pairs(&self, a: &[ProjectiveG1], b: &[&blst_p2_affine], partners: &ProjectiveG1) -> Option<PackedFp12> {
+    fn multiply_few_pairs(
+        &self,
+        a: &[ProjectiveG1],
+        b: &[&blst_p2_affine],
+        partners: &ProjectiveG1,
+    ) -> Option<PackedFp12> {
         let points = ProjectiveG1::to_affine(&[a, &[*partners]].concat());
-        let mut groups: Vec<_> = points.iter().zip(b.chunks(LANE_COUNT)).map(|(a, b)| PairGroup::new(&a.negate(), b)).collect();
+        let mut groups: Vec<_> =
+            points.iter().zip(b.chunks(LANE_COUNT)).map(|(a, b)| PairGroup::new(&a.negate(), b)).collect();
         let product = self.lines.run_shared_loop(&mut groups, &ALL_KEY_POINTS, &points[a.len()]);
         groups.iter().all(|group| group.find_subgroup_lanes() == ALL_LANES).then_some(product)
     }
 
     /// Like [`multiply_few_pairs`](Self::multiply_few_pairs), with a higher fixed cost and a lower cost per pair.
     #[target_feature(enable = "avx512ifma")]
-    fn multiply_many_pairs(&self, a: &[ProjectiveG1], b: &[&blst_p2_affine], partners: &ProjectiveG1) -> Option<PackedFp12> {
+    fn multiply_many_pairs(
+        &self,
+        a: &[ProjectiveG1],
+        b: &[&blst_p2_affine],
+        partners: &ProjectiveG1,
+    ) -> Option<PackedFp12> {
         let lane_products = run_affine_loop(a, b)?;
         let key_product = self.multiply_few_pairs(&[], &[], partners)?;
-        Some((0..LANE_COUNT).fold(key_product, |product, lane| product.mul(&PackedFp12::from_lane(&lane_products, lane))))
+        Some(
+            (0..LANE_COUNT)
+                .fold(key_product, |product, lane| product.mul(&PackedFp12::from_lane(&lane_products, lane))),
+        )
     }
 }
-

@@ -161,7 +161,7 @@ impl Fp {
 
     /// The limbs of `self * factor / R` in `[0, p)`. A single product is non-negative, so it reduces to below 2p.
     #[target_feature(enable = "avx512ifma")]
-    fn to_canonical(&self, factor: &Limbs) -> [Vector; LIMB_COUNT] {
+    fn to_canonical(self, factor: &Limbs) -> [Vector; LIMB_COUNT] {
         let value = self.mul(&Self::splat(factor));
         let difference = propagate_carries((value - Self::splat(&MODULUS)).limbs);
         let (is_below_modulus, value) = (difference[TOP].find_negative_lanes(), propagate_carries(value.limbs));

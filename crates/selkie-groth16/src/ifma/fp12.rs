@@ -52,10 +52,11 @@ impl Fp12 {
     #[inline]
     #[target_feature(enable = "avx512ifma")]
     fn mul_by_terms<const IS_MONIC: bool, const COUNT: usize>(&mut self, terms: [(usize, &Multiplier); COUNT]) {
-        let operands = build_coefficients!(power => Operand2::new(&self.0[power]));
+        // An array of references to temporaries, because an array of values would be built by copying.
+        let operands = build_coefficients!(power => &Operand2::new(&self.0[power]));
         for (output, coefficient) in self.0.iter_mut().enumerate() {
             let pairs = terms.map(|(power, multiplier)| {
-                (&operands[(output + DEGREE - power) % DEGREE], multiplier.select(output < power))
+                (operands[(output + DEGREE - power) % DEGREE], multiplier.select(output < power))
             });
             coefficient.store_products::<IS_MONIC>(&pairs);
         }
@@ -63,19 +64,20 @@ impl Fp12 {
 
     #[target_feature(enable = "avx512ifma")]
     pub fn mul(&self, other: &Self) -> Self {
-        let (mut product, multipliers) = (*self, build_coefficients!(power => Multiplier::new(&other.0[power])));
-        product.mul_by_terms::<false, DEGREE>(build_coefficients!(power => (power, &multipliers[power])));
+        let multipliers = build_coefficients!(power => &Multiplier::new(&other.0[power]));
+        let mut product = *self;
+        product.mul_by_terms::<false, DEGREE>(build_coefficients!(power => (power, multipliers[power])));
         product
     }
 
     /// Twenty-one Fp2 products, because a product of distinct coefficients occurs twice.
     #[target_feature(enable = "avx512ifma")]
     pub fn square_in_place(&mut self) {
-        let [g0, g1, g2, g3, g4, g5] = &build_coefficients!(power => Operand2::new(&self.0[power]));
+        let [g0, g1, g2, g3, g4, g5] = build_coefficients!(power => &Operand2::new(&self.0[power]));
         // `d` is doubled, and `x` is multiplied by ξ.
-        let [d0, d1, d2] = &build_array!(power in 0 1 2 => Operand2::new(&(self.0[power] * 2)));
-        let [x3, x4, x5] = &build_array!(power in 3 4 5 => Operand2::new(&self.0[power].mul_by_xi()));
-        let [dx4, dx5] = &build_array!(power in 4 5 => Operand2::new(&(self.0[power].mul_by_xi() * 2)));
+        let [d0, d1, d2] = build_array!(power in 0 1 2 => &Operand2::new(&(self.0[power] * 2)));
+        let [x3, x4, x5] = build_array!(power in 3 4 5 => &Operand2::new(&self.0[power].mul_by_xi()));
+        let [dx4, dx5] = build_array!(power in 4 5 => &Operand2::new(&(self.0[power].mul_by_xi() * 2)));
         let terms: [&[_]; DEGREE] = [
             &[(g0, g0), (g1, dx5), (g2, dx4), (g3, x3)],
             &[(d0, g1), (g2, dx5), (g3, dx4)],

@@ -37,7 +37,7 @@ impl KeyLines {
     pub fn new(key: &VerifyingKey) -> Self {
         let points = [&key.beta, &key.beta, &key.gamma, &key.gamma, &key.delta, &key.delta];
         // Evaluating a line at (1, 1) leaves its coefficients.
-let mut group = PairGroup::new(&AffineG1 { x: Fp::one(), y: Fp::one() }, &points.map(|point| point.as_ref()));
+        let mut group = PairGroup::new(&AffineG1 { x: Fp::one(), y: Fp::one() }, &points.map(|point| point.as_ref()));
         let scale_line = |line: Line| line.c2.blend(Self::SECOND_LANES, &line.c3).mul(&line.c0.invert());
         Self(list_steps().map(|step| scale_line(group.advance(step))).collect())
     }
@@ -91,4 +91,3 @@ let mut group = PairGroup::new(&AffineG1 { x: Fp::one(), y: Fp::one() }, &points
         products
     }
 }
-

@@ -1,7 +1,8 @@
 //! The backend for x86-64 CPUs with AVX-512 IFMA, whose multiply-add instructions work on eight 52-bit lanes.
 //!
-//! This file holds all `unsafe` code of the crate. The submodules are safe Rust: their functions enable the target
-//! feature, so the compiler lets only other such functions call them. [`fp`] states and proves the limb bounds.
+//! The arithmetic is safe Rust over [`vector`], which wraps the intrinsics. [`fp`] states and proves the limb bounds.
+//! The only other `unsafe` code is in this file: the calls that follow the detection of the CPU feature, and one
+//! call into blst.
 //!
 //! Nothing here runs in constant time. Proofs are public, and a batch's weights are drawn after its proofs are fixed.
 

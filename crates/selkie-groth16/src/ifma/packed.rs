@@ -3,8 +3,8 @@
 //! Lane `k` holds the coefficient of `w^k`. Lanes 6 and 7 hold values within the bounds that are never read.
 
 use super::constants::{FROBENIUS_FACTORS, Z_MAGNITUDE};
-use super::fp2::{Fp2, Multiplier, Operand2};
 use super::fp::WideFp;
+use super::fp2::{Fp2, Multiplier, Operand2};
 use super::fp12::{DEGREE, Fp12};
 use super::g2::Line;
 use super::lanes::{LANE_COUNT, LaneMask, Lanes, broadcast};
@@ -106,14 +106,16 @@ impl PackedFp12 {
     pub fn mul_by_lines(&mut self, lines: &Line, count: usize) {
         let (c0, c2, c3) = (Multiplier::new(&lines.c0), Multiplier::new(&lines.c2), Multiplier::new(&lines.c3));
         for lane in 0..count {
-            self.0 = self.sum_products(&[select_term(0, &c0, lane), select_term(2, &c2, lane), select_term(3, &c3, lane)]);
+            self.0 =
+                self.sum_products(&[select_term(0, &c0, lane), select_term(2, &c2, lane), select_term(3, &c3, lane)]);
         }
     }
 
     /// Multiplies by `1 + c2 w^2 + c3 w^3`, where `c2` and `c3` are in `lane` and `lane + 1` of `coefficients`.
     #[target_feature(enable = "avx512ifma")]
     pub fn mul_by_monic_line(&mut self, coefficients: &Multiplier, lane: usize) {
-        self.0 = self.sum_products(&[select_term(2, coefficients, lane), select_term(3, coefficients, lane + 1)]) + self.0;
+        self.0 =
+            self.sum_products(&[select_term(2, coefficients, lane), select_term(3, coefficients, lane + 1)]) + self.0;
     }
 
     /// Raises an element of the cyclotomic subgroup to z, which is negative.

@@ -38,7 +38,7 @@ impl Weight {
         }))
     }
 
-    pub fn to_scalar(&self) -> Scalar {
+    pub fn to_scalar(self) -> Scalar {
         let mut sums = [[0u64; 2]; ROTATION_COUNT];
         for (window, digit) in self.0.iter().enumerate() {
             sums[digit.rotation][usize::from(digit.is_negated)] |= 1 << (WINDOW_BITS * window + digit.offset);

@@ -38,7 +38,8 @@ pub fn apply_weights(candidates: &[Candidate], weights: &[Weight]) -> Option<Wei
     }
     let (a, c) = (WeightedGroup::load_all(a), WeightedGroup::load_all(c));
     check_random_subsets(a.iter().chain(&c).map(|group| &group.points), &mut rand::rng()).then(|| {
-        let multiply = |group: &WeightedGroup| group.multiply(|visit| group.points.to_jacobian().visit_doublings(visit));
+        let multiply =
+            |group: &WeightedGroup| group.multiply(|visit| group.points.to_jacobian().visit_doublings(visit));
         WeightedPoints { a: a.iter().map(multiply).collect(), c_sum: sum_products(&c) }
     })
 }
