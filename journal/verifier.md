@@ -36,7 +36,8 @@ from 0.40 to 0.53 ns.
 
 The first vector version had a Karatsuba tower with lazy reduction, projective lines, one proof per lane for separate
 verdicts, and one Fp12 element across six lanes for whatever a batch does only once. At best it took about 900 µs for
-one proof, about 135 µs each in a batch of 64 and about 400 µs each in a flood. That design is commit `FIRST_COMMIT`.
+one proof, about 135 µs each in a batch of 64 and about 400 µs each in a flood. That design is the commit
+"Add an AVX-512 IFMA verifier backend".
 
 | Change | Time, relative to the version before | Kept |
 |---|---|---|

@@ -16,6 +16,11 @@ impl RlnVerifier {
         Self(Verifier::new(key))
     }
 
+    /// A verifier for another class of traffic; see [`Verifier::fork`].
+    pub fn fork(&self) -> Self {
+        Self(self.0.fork())
+    }
+
     /// Verifies one proof.
     pub fn verify(&self, inputs: &PublicInputs, proof: &Proof) -> Result<(), ProofError> {
         self.0.verify(proof, &inputs.to_scalars())
