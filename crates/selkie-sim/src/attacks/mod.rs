@@ -1,15 +1,39 @@
 //! The workload's abusive clients. They connect only to the testbed's own relays.
 
+mod active;
+mod floods;
+mod members;
+
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+pub use active::ActiveAttack;
+use anyhow::Result;
 
 use crate::run::Run;
+use crate::workload::AttackKind;
 
 /// Starts this machine's share of each attack.
-pub fn start_attacks(run: &Arc<Run>) -> Result<()> {
-    match run.get_plan().workload.attacks.first() {
-        Some(attack) => bail!("the attack kind {:?} is not implemented", attack.kind),
-        None => Ok(()),
+pub fn start_attacks(run: &Arc<Run>) {
+    for index in 0..run.get_plan().workload.attacks.len() {
+        run.spawn_task(execute_attack(run.clone(), index));
     }
+}
+
+async fn execute_attack(run: Arc<Run>, index: usize) -> Result<()> {
+    let Some(attack) = ActiveAttack::start(run, index).await else { return Ok(()) };
+    match attack.spec.kind {
+        AttackKind::DoubleSignal => members::execute_turns::<members::DoubleSignal>(attack).await,
+        AttackKind::MemberInvalidProof => members::execute_turns::<members::InvalidProof>(attack).await,
+        AttackKind::OverLimit => members::execute_turns::<members::OverLimit>(attack).await,
+        AttackKind::RemovedMember => members::execute_turns::<members::RemovedMember>(attack).await,
+        AttackKind::Replay => members::execute_turns::<members::Replay>(attack).await,
+        AttackKind::SlowSubscriber => members::execute_turns::<members::SlowSubscriber>(attack).await,
+        AttackKind::WrongEpoch => members::execute_turns::<members::WrongEpoch>(attack).await,
+        AttackKind::ConnectionFlood
+        | AttackKind::InvalidProof
+        | AttackKind::Malformed
+        | AttackKind::RegistrationFlood
+        | AttackKind::SubscriptionFlood => return floods::execute_flood(attack).await,
+    }
+    Ok(())
 }

@@ -63,10 +63,11 @@ impl RawMember {
         Session::connect_any(&self.environment).await?.fetch_path(leaf_index, None).await
     }
 
-    /// Encrypts and proves a new message for `channel`, in the slot `message_id` of `epoch`.
+    /// Encrypts and proves a new message for `channel`, in the slot `message_id` of `epoch`, under the root of `path`.
     pub async fn build_message(
         &self,
         session: &Session,
+        path: &MemberPath,
         epoch: Epoch,
         message_id: u16,
         channel: ChannelIndex,
@@ -75,7 +76,7 @@ impl RawMember {
         let invite = self.run.testbed.keys.derive_invite(channel);
         let payload = invite.encrypt(epoch, MessageUid(rand::random()), &encode_payload(key, PAYLOAD_BYTES))?;
         let tag = invite.derive_tag(epoch);
-        let publish = session.build_publish(&self.secret, &self.path, epoch, message_id, tag, payload).await?;
+        let publish = session.build_publish(&self.secret, path, epoch, message_id, tag, payload).await?;
         Ok(RawMessage { key, channel, origin: Origin::Raw { epoch: epoch.0 as u32, message_id }, publish })
     }
 

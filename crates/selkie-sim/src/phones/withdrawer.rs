@@ -37,7 +37,8 @@ pub(super) async fn withdraw_and_keep_sending(run: Arc<Run>, member: MemberIndex
         }
         if let Some(connected) = &session {
             let channel = plan.channels.draw_channel(&mut rng);
-            let message = sender.build_message(connected, connected.get_time().epoch(), message_id, channel).await?;
+            let epoch = connected.get_time().epoch();
+            let message = sender.build_message(connected, &sender.path, epoch, message_id, channel).await?;
             if let Err(Error::Transport(_) | Error::Timeout(_)) = sender.publish(connected, &message, None).await {
                 session = None;
             }

@@ -26,7 +26,7 @@ pub struct Members {
     pub online: Range<MemberIndex>,
     /// Each withdrawing member, and when it withdraws.
     pub withdrawals: Vec<(MemberIndex, TimeMs)>,
-    /// The members of each attack. Empty for the kinds without stake.
+    /// The members of each attack: its sources, then any accomplices. Empty for the kinds without stake.
     pub attackers: Vec<Range<MemberIndex>>,
     /// The member whose connections observe the relays. It is the last one that is bulk-loaded.
     pub probe: MemberIndex,
@@ -47,7 +47,7 @@ impl Members {
         let mut next_member = members.online + withdrawals.len() as u32;
         let mut attackers = Vec::new();
         for attack in &workload.attacks {
-            let count = if attack.kind.needs_members() { attack.sources } else { 0 };
+            let count = attack.count_members();
             attackers.push(next_member..next_member + count);
             next_member += count;
         }

@@ -97,7 +97,7 @@ async fn drive_run(run: &Arc<Run>, options: &RunOptions) -> Result<History> {
     probes::start_probes(run);
     phones::start_phones(run);
     faults::start_faults(run);
-    attacks::start_attacks(run)?;
+    attacks::start_attacks(run);
     run.spawn_task(monitor::watch_relays(run.clone()));
     run.spawn_task(monitor::print_progress(run.clone()));
     monitor::measure_resources(run).await?;

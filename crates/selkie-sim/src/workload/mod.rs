@@ -125,6 +125,22 @@ pub struct Attack {
     pub target: Target,
 }
 
+impl Attack {
+    /// Returns when the attack ends, in a workload of `duration_s`.
+    pub fn get_end_s(&self, duration_s: f64) -> f64 {
+        self.for_s.map_or(duration_s, |for_s| duration_s.min(self.at_s + for_s))
+    }
+
+    /// Returns how many registered members the attack needs. Each removed member has an accomplice.
+    pub fn count_members(&self) -> u32 {
+        match self.kind {
+            AttackKind::RemovedMember => 2 * self.sources,
+            kind if kind.needs_members() => self.sources,
+            _ => 0,
+        }
+    }
+}
+
 /// What an abusive client does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]

@@ -1,0 +1,100 @@
+//! The attacks of registered members. The sources take turns, at even intervals and without waiting for each other.
+
+mod double_signal;
+mod invalid_proof;
+mod over_limit;
+mod removed_member;
+mod replay;
+mod slow_subscriber;
+mod source;
+mod wrong_epoch;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+pub(super) use double_signal::DoubleSignal;
+pub(super) use invalid_proof::InvalidProof;
+pub(super) use over_limit::OverLimit;
+pub(super) use removed_member::RemovedMember;
+pub(super) use replay::Replay;
+use selkie_client::Result;
+pub(super) use slow_subscriber::SlowSubscriber;
+use source::Source;
+use tokio::sync::Semaphore;
+pub(super) use wrong_epoch::WrongEpoch;
+
+use super::ActiveAttack;
+use crate::history::{MemberIndex, TimeMs};
+use crate::phones::describe_error;
+use crate::workload::Attack;
+
+/// A source that has this many unfinished turns skips the next.
+const MAX_OPEN_TURNS: usize = 64;
+
+/// What one source of an attack kind does. The value holds the source's state.
+pub(super) trait Behavior: Default + Send + Sync + 'static {
+    /// Whether a source reuses a slot in its first turn, after which the relays must block it.
+    const IS_OFFENDER: bool = false;
+
+    /// Returns how many turns all sources together take each second.
+    fn get_turn_rate(spec: &Attack) -> f64 {
+        spec.rate_per_s
+    }
+
+    /// Takes the source's turn at `turn_index`. An error means that the turn sent nothing more.
+    fn take_turn(&self, source: &Source, turn_index: u64) -> impl Future<Output = Result<()>> + Send;
+}
+
+/// Starts each turn of this machine's sources, and returns when the attack ends.
+pub(super) async fn execute_turns<B: Behavior>(attack: Arc<ActiveAttack>) {
+    let run = &attack.run;
+    let first_member = run.get_plan().members.attackers[attack.index].start;
+    let source_count = u64::from(attack.spec.sources);
+    let mut sources = HashMap::new();
+    for (turn, time_ms) in (0..).zip(list_turn_times(attack.start_ms..attack.end_ms, B::get_turn_rate(&attack.spec))) {
+        let (member, turn_index) = (first_member + (turn % source_count) as MemberIndex, turn / source_count);
+        run.clock.sleep_until(time_ms).await;
+        if B::IS_OFFENDER && turn_index == 0 {
+            run.observations.watch_offender(member, time_ms);
+        }
+        if !run.testbed.shard.has_phone(member) {
+            continue;
+        }
+        let (state, open_turns) = sources.entry(member).or_insert_with(|| {
+            attack.edit_totals(|totals| totals.source_count += 1);
+            (Arc::new((B::default(), Source::new(attack.clone(), member))), Arc::new(Semaphore::new(MAX_OPEN_TURNS)))
+        });
+        let Ok(permit) = open_turns.clone().try_acquire_owned() else {
+            attack.count_result("skipped");
+            continue;
+        };
+        let state = state.clone();
+        run.spawn_task(async move {
+            let ((behavior, source), _permit) = (&*state, permit);
+            if let Err(error) = behavior.take_turn(source, turn_index).await {
+                source.attack.count_result(&format!("connection_{}", describe_error(&error)));
+            }
+            Ok(())
+        });
+    }
+    // The sources hold their connections until then.
+    run.clock.sleep_until(attack.end_ms).await;
+}
+
+/// Yields `rate_per_s` evenly spaced times per second of `span`, the first at its start.
+fn list_turn_times(span: std::ops::Range<TimeMs>, rate_per_s: f64) -> impl Iterator<Item = TimeMs> {
+    let turn_count = ((span.end - span.start) as f64 / 1e3 * rate_per_s).ceil() as u64;
+    (0..turn_count).map(move |turn| span.start + (turn as f64 * 1e3 / rate_per_s) as TimeMs)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_positive_rate_gives_a_turn_at_the_start() {
+        assert_eq!(Vec::from_iter(list_turn_times(1_000..2_000, 4.0)), [1_000, 1_250, 1_500, 1_750]);
+        assert_eq!(Vec::from_iter(list_turn_times(1_000..2_000, 0.001)), [1_000]);
+        assert_eq!(list_turn_times(1_000..2_000, 0.0).count(), 0);
+    }
+}
