@@ -17,6 +17,8 @@ use crate::state::CutOrder;
 
 /// The leader also checks whenever an entry is applied.
 const CUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The requests that an election has delayed all reach the new leader within this time.
+const TAKEOVER_PERIOD: Duration = Duration::from_secs(2);
 const REPLICA_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// An attempt to change the Raft membership starts again after this long, with the newest replica set.
 const MEMBERSHIP_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -46,10 +48,12 @@ impl Node {
 
     async fn cut_checkpoints(&self, raft: &Raft) -> Infallible {
         let mut applied = self.machine.applied.subscribe();
+        let takeover_end_time = Instant::now() + TAKEOVER_PERIOD;
         let mut last_cut_time: Option<Instant> = None;
         loop {
             let start_time = Instant::now();
-            if let Some(order) = self.plan_cut(last_cut_time.map_or(Duration::MAX, |time| start_time - time))
+            let elapsed = last_cut_time.map_or(Duration::MAX, |time| start_time - time);
+            if let Some(order) = self.plan_cut(elapsed, start_time < takeover_end_time)
                 && raft.client_write(Command::Cut(order)).await.is_ok()
             {
                 last_cut_time = Some(start_time);
@@ -58,7 +62,7 @@ impl Node {
         }
     }
 
-    fn plan_cut(&self, elapsed: Duration) -> Option<CutOrder> {
+    fn plan_cut(&self, elapsed: Duration, is_new_leader: bool) -> Option<CutOrder> {
         let (now, signed_height) = (self.get_median_time()?, self.get_signed_height());
         self.read_registry(|registry| {
             let confirmed_height = self.confirmations.lock().compute_confirmed_height(
@@ -71,7 +75,7 @@ impl Node {
                 cut.checkpoint.height > signed_height
                     && now.duration_since(cut.checkpoint.time).min(elapsed) > CLOCK_TOLERANCE / 2
             });
-            let is_due = is_signing_stalled || registry.is_cut_due(now, confirmed_height, elapsed);
+            let is_due = is_signing_stalled || registry.is_cut_due(now, confirmed_height, elapsed, is_new_leader);
             is_due.then(|| registry.make_cut_order(now, confirmed_height, signed_height))
         })
     }

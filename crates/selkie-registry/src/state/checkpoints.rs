@@ -16,9 +16,9 @@ use crate::codec::to_invalid_data;
 
 /// Keeps a checkpoint, its delta and the directory within one frame.
 pub const MAX_CHANGES_PER_CHECKPOINT: usize = 4096;
-/// The least time between two checkpoints.
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
-/// The same, for a slashing or a burst of changes.
+/// The least time between two checkpoints. `journal/checkpoint-signing.md` has the trade-off.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+/// The same, for a slashing, a burst of changes or a new leader.
 const URGENT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(200);
 /// Signed checkpoints that the state keeps, in case a power cut comes before any relay has stored them.
 const RETAINED_SIGNED_CUT_COUNT: u64 = 64;
@@ -47,7 +47,9 @@ pub struct Cut {
 
 impl Registry {
     /// Returns whether the leader should cut a checkpoint, `elapsed` after its previous one.
-    pub fn is_cut_due(&self, now: Timestamp, confirmed_height: u64, elapsed: Duration) -> bool {
+    ///
+    /// `is_new_leader` makes every change urgent, because requests have already waited through the election.
+    pub fn is_cut_due(&self, now: Timestamp, confirmed_height: u64, elapsed: Duration, is_new_leader: bool) -> bool {
         let Some(last_cut) = self.cuts.back() else { return true };
         let pending = &self.ledger.pending;
         let is_urgent = !pending.slashed_secrets.is_empty() || pending.leaves.len() >= MAX_CHANGES_PER_CHECKPOINT / 2;
@@ -55,7 +57,8 @@ impl Registry {
             || self.directory.hash() != last_cut.directory.hash()
             || self.compute_lease_end(now) > last_cut.checkpoint.lease_end_epoch
             || self.ledger.withdrawals.is_advance_due(now, confirmed_height);
-        is_urgent && elapsed >= URGENT_CHECKPOINT_INTERVAL || has_changes && elapsed >= CHECKPOINT_INTERVAL
+        let interval = if is_urgent || is_new_leader { URGENT_CHECKPOINT_INTERVAL } else { CHECKPOINT_INTERVAL };
+        (is_urgent || has_changes) && elapsed >= interval
     }
 
     /// Returns the command to cut a checkpoint at `now`.

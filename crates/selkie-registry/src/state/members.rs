@@ -34,7 +34,7 @@ impl Status {
         const MAX_VALUE: u32 = (1 << STATUS_VALUE_BITS) - 1;
         let (tag, value) = match self {
             Self::Active { leaf_index } => (0, leaf_index),
-            // 2^30 checkpoints take 68 years at the regular interval.
+            // 2^30 checkpoints take 34 years at the regular interval.
             Self::Withdrawn { height } => (1, height.min(MAX_VALUE.into()) as u32),
             Self::Refunded => (2, 0),
             Self::Slashed => (3, 0),

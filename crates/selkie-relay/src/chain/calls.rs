@@ -11,7 +11,7 @@ use selkie_protocol::{Directory, Rejection, RejectionCode, RelayId, RetryClass, 
 use super::{send_chain_message, send_registry_message};
 use crate::context::Context;
 
-/// A call goes to the next target too after this long. A registration waits up to 2 s for its checkpoint.
+/// A call goes to the next target too after this long. A registration takes up to about 2 s to be signed.
 const HEDGE_DELAY: Duration = Duration::from_secs(3);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Replicas whose round trips differ by less than this share the calls.

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use rand::rngs::ChaCha20Rng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -48,6 +49,33 @@ async fn registration_is_published_within_five_seconds_whenever_the_leader_crash
         };
         let ((), elapsed) = tokio::join!(crash_leader, register_member);
         assert!(elapsed < Duration::from_secs(5), "took {elapsed:?} with a crash after {crash_delay_ms} ms");
+        (0..9).for_each(|index| cluster.kill_relay(index));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn steady_registrations_are_published_within_five_seconds_through_a_leader_crash() {
+    for crash_delay_ms in (2000..4000).step_by(500) {
+        let cluster = Cluster::start().await;
+        let (leader, followers) = cluster.find_leader().await;
+        let register_member = async |index: u64| {
+            sleep(Duration::from_millis(index * 100)).await;
+            let (start_time, request) = (Instant::now(), TestMember::new(index).make_registration(&cluster.network));
+            for &follower in followers.iter().cycle().skip(index as usize).take(20) {
+                if cluster.call_replica(follower, &request).await.is_ok() {
+                    break;
+                }
+            }
+            start_time.elapsed()
+        };
+        let crash_leader = async {
+            sleep(Duration::from_millis(crash_delay_ms)).await;
+            cluster.kill_relay(leader);
+        };
+        let ((), durations) = tokio::join!(crash_leader, join_all((0..60).map(register_member)));
+        let longest = durations.into_iter().max().unwrap();
+        assert!(longest < Duration::from_secs(5), "took {longest:?} with a crash after {crash_delay_ms} ms");
+        cluster.expect_member_count(followers, 60).await;
         (0..9).for_each(|index| cluster.kill_relay(index));
     }
 }

@@ -85,7 +85,7 @@ fn burst_of_registrations_is_refused_at_the_limit_of_one_checkpoint() {
         fixture.registry.apply_request(&make_registration(limit)).err().unwrap().code,
         RejectionCode::Overloaded
     );
-    assert!(fixture.registry.is_cut_due(fixture.now, 0, SECOND / 4));
+    assert!(fixture.registry.is_cut_due(fixture.now, 0, SECOND / 4, false));
     assert!(fixture.cut_after(SECOND).delta.len() < 512 * 1024);
     assert!(fixture.registry.apply_request(&make_registration(limit)).is_ok());
 }
@@ -93,10 +93,10 @@ fn burst_of_registrations_is_refused_at_the_limit_of_one_checkpoint() {
 #[test]
 fn checkpoint_is_due_after_a_change_or_for_the_lease() {
     let (mut fixture, member) = (Fixture::new(9), TestMember::new(1));
-    let is_due = |fixture: &Fixture, elapsed| fixture.registry.is_cut_due(fixture.now + elapsed, 0, elapsed);
+    let is_due = |fixture: &Fixture, elapsed| fixture.registry.is_cut_due(fixture.now + elapsed, 0, elapsed, false);
     assert!(!is_due(&fixture, SECOND * 59) && is_due(&fixture, SECOND * 60));
     assert!(fixture.apply_request(&member.make_registration(&fixture.network)).is_ok());
-    assert!(!is_due(&fixture, SECOND) && is_due(&fixture, SECOND * 2));
+    assert!(!is_due(&fixture, SECOND / 2) && is_due(&fixture, SECOND));
     fixture.expect_outcome(&member.make_slashing(&fixture.network), Outcome::Slashed);
     assert!(is_due(&fixture, SECOND / 4));
 }
