@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use selkie_protocol::{Checkpoint, Directory, Epoch, Rejection, hash_bytes, wire};
+use selkie_protocol::{Checkpoint, Directory, Epoch, Rejection, decode_nodes, hash_bytes, wire};
 use selkie_rln::{BUCKET_LEAF_COUNT, Bucket, MerklePath, MerkleRoot, TreeNode, UpperPath};
 
 use crate::Environment;
@@ -73,7 +73,7 @@ impl BucketVersion {
 
 fn decode_bucket(environment: &Environment, leaves: &Bytes) -> Result<Bucket, Rejection> {
     environment.cache.buckets.get_or_insert_with(&hash_bytes(leaves), || {
-        let leaves = leaves.chunks(size_of::<TreeNode>()).map(TreeNode::from_bytes).collect::<Result<Vec<_>, _>>()?;
+        let leaves = decode_nodes("leaves", leaves)?;
         Bucket::from_leaves(&leaves).map_err(reject_tree_data)
     })
 }

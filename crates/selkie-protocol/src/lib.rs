@@ -12,6 +12,7 @@ mod hash;
 mod keys;
 mod limits;
 mod network;
+mod nodes;
 mod placement;
 mod rate_limit;
 mod receipt;
@@ -42,6 +43,7 @@ pub use network::{
     IssuerSection, NETWORK_FILE_VERSION, Network, NetworkError, NetworkFile, NetworkId, PROOF_SYSTEM, Parameters,
     ProofSection, RelaySection,
 };
+pub use nodes::{decode_nodes, encode_nodes};
 pub use placement::{Group, MIN_RELAY_COUNT, Roster, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, WRITE_QUORUM};
 pub use rate_limit::{ADMISSION_LIMIT, AdmissionScope, MESSAGE_LIMIT, MembershipProof};
 pub use receipt::{ReceiptStatement, sign_receipts};

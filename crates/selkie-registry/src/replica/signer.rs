@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::wire::{self, chain_message};
-use selkie_protocol::{NetworkId, RelayId, RelayKeys, Timestamp, sign_checkpoint};
-use selkie_rln::{MerkleTree, TreeNode};
+use selkie_protocol::{NetworkId, RelayId, RelayKeys, Timestamp, encode_nodes, sign_checkpoint};
+use selkie_rln::MerkleTree;
 
 use super::messages::CheckpointSignatures;
 use crate::state::Cut;
@@ -57,11 +57,6 @@ impl Head {
             bucket_roots: encode_nodes(&self.tree.get_bucket_roots()),
         })
     }
-}
-
-/// Concatenates tree nodes.
-pub fn encode_nodes(nodes: &[TreeNode]) -> Bytes {
-    nodes.iter().flat_map(TreeNode::as_bytes).copied().collect()
 }
 
 /// What [`Signer::advance`] produced.

@@ -16,7 +16,7 @@ use super::history::ADMISSION_ROOT_AGE;
 
 /// Above this, the oldest slashed secrets are dropped. They can then hold connections, but still send nothing.
 const MAX_SLASHED_COUNT: usize = 65_536;
-/// About 5 ms of hashing, which is how long a proof can wait behind it.
+/// About 7 ms of hashing, which is how long a write of the chain can wait behind it.
 const MAX_BATCH_JOB_COUNT: usize = 8;
 /// How long before its start the nullifiers of an epoch are computed.
 const EPOCH_LEAD: Duration = Duration::from_secs(30);

@@ -9,14 +9,13 @@ use std::num::NonZeroUsize;
 use bytes::Bytes;
 use lru::LruCache;
 use selkie_protocol::wire::{registry_request, registry_response};
-use selkie_protocol::{RelayId, wire};
+use selkie_protocol::{RelayId, decode_nodes, encode_nodes, wire};
 use selkie_rln::{BUCKET_LEAF_COUNT, Bucket, TreeNode};
 
 use super::Completion;
 use super::calls::{Calls, Target, list_replicas};
 use super::leaf_log::LeafLog;
 use super::ledger::Ledger;
-use super::nodes::{decode_nodes, encode_nodes};
 use crate::Lane;
 use crate::context::Context;
 

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rand::RngExt;
 use rand::seq::IteratorRandom;
 use selkie_protocol::wire::{chain_message::Body, registry_request};
 use selkie_protocol::{
@@ -37,7 +36,7 @@ const IDS_PER_PULL_INTERVAL: usize = 1024;
 const MAX_CALL_COUNT: usize = 128;
 /// Before a report is submitted again. A checkpoint normally ends it sooner.
 const RESUBMIT_DELAY: Duration = Duration::from_secs(3);
-/// Another origin's report is submitted after one to two times this delay.
+/// Another origin's report is submitted once it is this old.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
 const TAKEOVER_INTERVAL: Duration = Duration::from_secs(1);
 /// The final answers of this many replicas settle a report, so that one liar cannot suppress it.
@@ -50,6 +49,8 @@ struct Entry {
     /// How many reports of the same origin were held before this one.
     rank: usize,
     answered_by: Vec<RelayId>,
+    /// The uptime from which this relay may submit another origin's report.
+    takeover_time: Duration,
 }
 
 impl Entry {
@@ -67,9 +68,8 @@ pub struct EvidencePool {
     own_reports: BTreeMap<u64, OffenderId>,
     own_report_count: u64,
     sent_counts: BTreeMap<RelayId, u64>,
-    /// Due times of the submissions of own reports, and of others' reports.
+    /// When to submit each of this relay's own reports.
     submissions: BTreeSet<(Duration, OffenderId)>,
-    takeovers: BTreeSet<(Duration, OffenderId)>,
     calls: Calls<OffenderId>,
     settled: VecDeque<(Timestamp, OffenderId)>,
     pull_time: Duration,
@@ -89,7 +89,6 @@ impl EvidencePool {
             own_report_count: 0,
             sent_counts: BTreeMap::new(),
             submissions: BTreeSet::new(),
-            takeovers: BTreeSet::new(),
             calls: Calls::new(),
             settled: VecDeque::new(),
             pull_time: Duration::ZERO,
@@ -122,7 +121,7 @@ impl EvidencePool {
         let signature = context.keys.sign_digest(&hash_report(&context.network.id, evidence.secret()));
         let report = wire::EvidenceReport { evidence: Some(evidence.to_wire()), origin: self.own_id.0, signature };
         self.remove_report(id);
-        self.insert_report(blocklist, evidence.secret(), report.clone());
+        self.insert_report(context, blocklist, evidence.secret(), report.clone());
         self.own_reports.insert(self.own_report_count, id);
         self.own_report_count += 1;
         self.submissions.insert((context.uptime, id));
@@ -156,17 +155,25 @@ impl EvidencePool {
             }
             let (evidence_copy, signature) = (Some(evidence.to_wire()), Bytes::copy_from_slice(&report.signature));
             let report = wire::EvidenceReport { evidence: evidence_copy, origin: origin.id.0, signature };
-            self.insert_report(blocklist, evidence.secret(), report);
-            self.takeovers.insert((context.uptime + context.rng.random_range(TAKEOVER_DELAY..2 * TAKEOVER_DELAY), id));
+            self.insert_report(context, blocklist, evidence.secret(), report);
         }
         Ok(())
     }
 
-    fn insert_report(&mut self, blocklist: &mut Blocklist, secret: &IdentitySecret, report: wire::EvidenceReport) {
+    fn insert_report(
+        &mut self,
+        context: &Context,
+        blocklist: &mut Blocklist,
+        secret: &IdentitySecret,
+        report: wire::EvidenceReport,
+    ) {
         let rank = self.count_reports(RelayId(report.origin));
         self.origin_counts.insert(RelayId(report.origin), rank + 1);
         blocklist.add_suspect(secret, rank);
-        self.entries.insert(OffenderId::derive(secret), Entry { report, rank, answered_by: Vec::new() });
+        self.entries.insert(
+            OffenderId::derive(secret),
+            Entry { report, rank, answered_by: Vec::new(), takeover_time: context.uptime + TAKEOVER_DELAY },
+        );
     }
 
     /// Forgets a report. The schedules skip its id when they reach it.
@@ -265,23 +272,32 @@ impl EvidencePool {
         {
             self.submit_report(context, directory, id);
         }
-        while let Some(&(due_time, id)) = self.takeovers.first()
-            && due_time <= context.uptime
-            && (context.uptime >= self.takeover_time || self.get_open_report(&id).is_none())
-        {
-            self.takeovers.pop_first();
-            if self.submit_report(context, directory, id).is_some() {
-                self.takeover_time = context.uptime + TAKEOVER_INTERVAL;
+        if context.uptime >= self.takeover_time {
+            self.takeover_time = context.uptime + TAKEOVER_INTERVAL;
+            if let Some(id) = self.draw_takeover(context) {
+                self.submit_report(context, directory, id);
             }
         }
     }
 
-    fn submit_report(&mut self, context: &mut Context, directory: &Directory, id: OffenderId) -> Option<()> {
-        let evidence = self.get_open_report(&id)?.evidence.clone()?;
+    /// Draws an origin and then one of its overdue reports, so that one origin's junk delays no other's report.
+    fn draw_takeover(&mut self, context: &mut Context) -> Option<OffenderId> {
+        let mut overdue: BTreeMap<u32, Vec<_>> = BTreeMap::new();
+        for (id, entry) in &mut self.entries {
+            if entry.report.origin != self.own_id.0 && !entry.is_settled() && entry.takeover_time <= context.uptime {
+                overdue.entry(entry.report.origin).or_default().push((id, entry));
+            }
+        }
+        let (&id, entry) = overdue.into_values().choose(&mut context.rng)?.into_iter().choose(&mut context.rng)?;
+        entry.takeover_time = context.uptime + TAKEOVER_DELAY;
+        Some(id)
+    }
+
+    fn submit_report(&mut self, context: &mut Context, directory: &Directory, id: OffenderId) {
+        let Some(evidence) = self.get_open_report(&id).and_then(|report| report.evidence.clone()) else { return };
         let mut replicas = list_replicas(context, directory);
         replicas.retain(|replica| !self.entries[&id].answered_by.contains(&replica.relay_id()));
         self.calls.start_call(context, id, registry_request::Body::Slash(evidence), replicas);
-        Some(())
     }
 
     fn handle_outcome(&mut self, context: &Context, id: OffenderId, outcome: Outcome) {
@@ -289,10 +305,8 @@ impl EvidencePool {
         entry.answered_by.extend(outcome.ok().map(|(replica, _)| replica).filter(|id| !entry.answered_by.contains(id)));
         if entry.is_settled() {
             self.settled.push_back((context.now, id));
-        } else {
-            let schedule =
-                if entry.report.origin == self.own_id.0 { &mut self.submissions } else { &mut self.takeovers };
-            schedule.insert((context.uptime + RESUBMIT_DELAY, id));
+        } else if entry.report.origin == self.own_id.0 {
+            self.submissions.insert((context.uptime + RESUBMIT_DELAY, id));
         }
     }
 

@@ -7,7 +7,8 @@ use data_encoding::BASE64;
 use lru::LruCache;
 use selkie_protocol::wire::{registry_request, registry_response, reply};
 use selkie_protocol::{Directory, Network, Rejection, RejectionCode, RelayId, require_field, wire};
-use selkie_voucher::{IssuerPublicKey, OwnerPublicKey, Voucher};
+use selkie_registry::{Request, verify_request};
+use selkie_voucher::IssuerPublicKey;
 
 use super::calls::{Calls, Outcome, list_replicas};
 use super::request_queue::RequestQueue;
@@ -18,9 +19,10 @@ use crate::stream::{Responder, SealedRequest};
 const CREDIT_PER_TICK: i64 = 24;
 const CALL_COST: usize = 4;
 const MAX_CALL_COUNT: usize = 512;
-const MAX_SPENT_VOUCHER_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
-/// How long one replica's word that a voucher is spent is repeated without asking again.
-const SPENT_VOUCHER_LIFETIME: Duration = Duration::from_secs(30);
+const MAX_USED_VOUCHER_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+/// After a final answer, a voucher does not reach the replicas through this relay for this long. A successful
+/// registration can be replayed, and each answer to it carries a whole bucket.
+const USED_VOUCHER_LIFETIME: Duration = Duration::from_secs(10);
 
 struct Caller {
     responder: Responder,
@@ -31,10 +33,10 @@ struct Caller {
 pub struct Gateway {
     queue: RequestQueue,
     calls: Calls<Caller>,
-    /// `None` if the network file's key is invalid, in which case no voucher is valid.
+    /// `None` if the network file's key is invalid, which the replicas report.
     issuer_key: Option<IssuerPublicKey>,
-    /// Expiry times by owner key.
-    spent_vouchers: LruCache<[u8; 32], Duration>,
+    /// By owner key: until when, and how, a repeated registration is refused.
+    used_vouchers: LruCache<[u8; 32], (Duration, Rejection)>,
 }
 
 impl Gateway {
@@ -44,7 +46,7 @@ impl Gateway {
             queue: RequestQueue::new(CREDIT_PER_TICK),
             calls: Calls::new(),
             issuer_key: issuer_key.and_then(|der| IssuerPublicKey::from_der(&der).ok()),
-            spent_vouchers: LruCache::new(MAX_SPENT_VOUCHER_COUNT),
+            used_vouchers: LruCache::new(MAX_USED_VOUCHER_COUNT),
         }
     }
 
@@ -65,8 +67,9 @@ impl Gateway {
         while self.calls.len() < MAX_CALL_COUNT
             && let Some(request) = self.queue.pop_request()
         {
-            let Some((request, responder)) = request.open(context) else { continue };
-            match self.check_request(context, request) {
+            let Some((request, responder)) = request.open::<wire::RegistryRequest>(context) else { continue };
+            match self.check_request(context, &request).and_then(|key| Ok((require_field("body", request.body)?, key)))
+            {
                 Ok((body, owner_key)) => {
                     self.queue.charge_credit(CALL_COST);
                     let replicas = list_replicas(context, directory);
@@ -80,50 +83,42 @@ impl Gateway {
         }
     }
 
+    /// Returns the voucher's owner key, for a registration.
     fn check_request(
         &mut self,
         context: &Context,
-        request: wire::RegistryRequest,
-    ) -> Result<(registry_request::Body, Option<[u8; 32]>), Rejection> {
-        let body = require_field("body", request.body)?;
-        let owner_key = match &body {
-            registry_request::Body::Register(register) => Some(self.check_voucher(context, register)?),
-            registry_request::Body::Slash(_) | registry_request::Body::GetBucket(_) => {
-                return Err(Rejection::new(RejectionCode::Unauthorized, "only relays send slash and get_bucket"));
-            }
-            _ => None,
-        };
-        Ok((body, owner_key))
-    }
-
-    /// Returns the voucher's owner key.
-    fn check_voucher(&mut self, context: &Context, register: &wire::Register) -> Result<[u8; 32], Rejection> {
-        let refuse_voucher = |detail: String| Rejection::new(RejectionCode::BadVoucher, detail);
-        let voucher = require_field("voucher", register.voucher.as_ref())?;
-        let owner_key =
-            OwnerPublicKey::from_bytes(&voucher.owner_key).map_err(|error| refuse_voucher(error.to_string()))?;
-        if self.spent_vouchers.get(owner_key.as_bytes()).is_some_and(|&expiry| context.uptime < expiry) {
-            return Err(Rejection::new(RejectionCode::VoucherSpent, "the voucher has been spent"));
+        request: &wire::RegistryRequest,
+    ) -> Result<Option<[u8; 32]>, Rejection> {
+        if matches!(request.body, Some(registry_request::Body::Slash(_) | registry_request::Body::GetBucket(_))) {
+            return Err(Rejection::new(RejectionCode::Unauthorized, "only relays send slash and get_bucket"));
         }
-        let issuer_key =
-            self.issuer_key.as_ref().ok_or_else(|| refuse_voucher("issuer.public_key is invalid".into()))?;
-        let voucher = Voucher { owner_key, signature: voucher.signature.to_vec() };
-        voucher.verify(issuer_key, &context.network.id.0).map_err(|error| refuse_voucher(error.to_string()))?;
-        Ok(*owner_key.as_bytes())
+        let Some(issuer_key) = &self.issuer_key else { return Ok(None) };
+        let Request::Register { owner_key, .. } = verify_request(&context.network, issuer_key, request)? else {
+            return Ok(None);
+        };
+        match self.used_vouchers.get(owner_key.as_bytes()) {
+            Some((expiry, rejection)) if context.uptime < *expiry => Err(rejection.clone()),
+            _ => Ok(Some(*owner_key.as_bytes())),
+        }
     }
 
     fn answer_caller(&mut self, context: &mut Context, Caller { responder, owner_key }: Caller, outcome: Outcome) {
-        match outcome {
-            Ok((_, registry_response::Body::Refusal(refusal))) => {
-                if let Some(owner_key) = owner_key.filter(|_| refusal.code() == RejectionCode::VoucherSpent) {
-                    self.spent_vouchers.put(owner_key, context.uptime + SPENT_VOUCHER_LIFETIME);
+        let body = match outcome {
+            Ok((_, body)) => body,
+            Err(rejection) => return responder.refuse(context, rejection),
+        };
+        if let Some(owner_key) = owner_key {
+            let answer_to_repeats = match &body {
+                registry_response::Body::Refusal(refusal) if refusal.code() == RejectionCode::VoucherSpent => {
+                    refusal.clone().into()
                 }
-                responder.refuse(context, refusal.into());
-            }
-            Ok((_, body)) => {
-                responder.finish(context, reply::Body::Registry(wire::RegistryResponse { body: Some(body) }))
-            }
-            Err(rejection) => responder.refuse(context, rejection),
+                _ => Rejection::new(RejectionCode::Overloaded, "this relay has just answered for the same voucher"),
+            };
+            self.used_vouchers.put(owner_key, (context.uptime + USED_VOUCHER_LIFETIME, answer_to_repeats));
+        }
+        match body {
+            registry_response::Body::Refusal(refusal) => responder.refuse(context, refusal.into()),
+            body => responder.finish(context, reply::Body::Registry(wire::RegistryResponse { body: Some(body) })),
         }
     }
 }

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::{
-    Checkpoint, Directory, EPOCH_ROOT_AGE, Epoch, Network, Rejection, RejectionCode, hash_bytes, require_field, wire,
+    Checkpoint, Directory, EPOCH_ROOT_AGE, Epoch, Network, Rejection, RejectionCode, decode_nodes, encode_nodes,
+    hash_bytes, require_field, wire,
 };
 use selkie_rln::{BUCKET_COUNT, TreeNode, UpperTree};
 
 use super::history::History;
 use super::leaf_log::{LeafChange, LeafLog};
-use super::nodes::{decode_nodes, encode_nodes};
 
 /// The roots of the previous, the current and the next epoch.
 const MAX_EPOCH_ROOT_COUNT: usize = 3;

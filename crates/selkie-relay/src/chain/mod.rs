@@ -11,7 +11,6 @@ mod history;
 mod leaf_log;
 mod ledger;
 mod log_writer;
-mod nodes;
 mod paging;
 mod request_queue;
 #[cfg(test)]

@@ -7,9 +7,10 @@ use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, registry_request};
 use selkie_protocol::{RejectionCode, RequestKind};
-use selkie_voucher::{IssuerSecretKey, OwnerKey};
+use selkie_voucher::{IssuerSecretKey, OwnerKey, Statement};
 
 use super::cluster::{Cluster, REPLICA_COUNT, SECOND};
+use super::registry::make_secret;
 
 const GET_STATUS: registry_request::Body = registry_request::Body::GetStatus(wire::GetStatus {});
 
@@ -19,25 +20,35 @@ fn call_registry(cluster: &mut Cluster, body: registry_request::Body) -> Result<
 }
 
 #[test]
-fn forged_and_repeatedly_spent_vouchers_do_not_reach_a_replica() {
+fn forged_spent_and_replayed_vouchers_do_not_reach_a_replica() {
     let issuer_key = IssuerSecretKey::generate(&mut ChaCha12Rng::seed_from_u64(1));
     let public_key = BASE64.encode(&issuer_key.get_public_key().to_der());
     let mut cluster = Cluster::start_network(TestNetwork::with_edit(7, |file| file.issuer.public_key = public_key));
-    let voucher = issuer_key.issue_voucher(&cluster.network.network.id.0, &OwnerKey::from_seed(&[1; 32])).unwrap();
-    let make_request = |owner_key: &[u8]| {
-        let voucher =
-            wire::Voucher { owner_key: owner_key.to_vec().into(), signature: voucher.signature.clone().into() };
-        registry_request::Body::Register(wire::Register { voucher: Some(voucher), ..wire::Register::default() })
+    let network_id = cluster.network.network.id.0;
+    let make_request = |voucher_seed: u8, owner_seed: u8, member_number| {
+        let voucher = issuer_key.issue_voucher(&network_id, &OwnerKey::from_seed(&[voucher_seed; 32])).unwrap();
+        let (owner_key, commitment) =
+            (OwnerKey::from_seed(&[owner_seed; 32]), make_secret(member_number).compute_commitment());
+        let statement = Statement::Register { commitment: commitment.as_bytes() };
+        registry_request::Body::Register(wire::Register {
+            voucher: Some(wire::Voucher {
+                owner_key: owner_key.get_public_key().as_bytes().to_vec().into(),
+                signature: voucher.signature.into(),
+            }),
+            commitment: commitment.as_bytes().to_vec().into(),
+            signature: owner_key.sign_statement(&network_id, statement).to_vec().into(),
+        })
     };
-    assert_eq!(call_registry(&mut cluster, make_request(&[2; 32])), Err(RejectionCode::BadVoucher));
+    assert_eq!(call_registry(&mut cluster, make_request(1, 2, 0)), Err(RejectionCode::BadVoucher));
     assert_eq!(cluster.calls.len(), 0);
-    for _ in 0..3 {
-        assert_eq!(
-            call_registry(&mut cluster, make_request(voucher.owner_key.as_bytes())),
-            Err(RejectionCode::VoucherSpent)
-        );
+    for member_number in 1..4 {
+        assert_eq!(call_registry(&mut cluster, make_request(1, 1, member_number)), Err(RejectionCode::VoucherSpent));
     }
-    assert_eq!(cluster.calls.len(), 1);
+    assert_eq!(call_registry(&mut cluster, make_request(2, 2, 0)), Ok(()));
+    assert_eq!(call_registry(&mut cluster, make_request(2, 2, 0)), Err(RejectionCode::Overloaded));
+    assert_eq!(cluster.calls.len(), 2);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(call_registry(&mut cluster, make_request(2, 2, 0)), Ok(()));
 }
 
 #[test]

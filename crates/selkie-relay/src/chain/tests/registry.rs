@@ -7,10 +7,8 @@ use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{registry_request, registry_response};
-use selkie_protocol::{Evidence, Hash, Rejection, RejectionCode, Timestamp, hash_bytes, wire};
+use selkie_protocol::{Evidence, Hash, Rejection, RejectionCode, Timestamp, encode_nodes, hash_bytes, wire};
 use selkie_rln::{BUCKET_LEAF_COUNT, IdentitySecret, MerkleTree, TreeNode};
-
-use crate::chain::nodes::encode_nodes;
 
 pub fn make_secret(number: u64) -> IdentitySecret {
     let mut bytes = [0; 32];
@@ -122,7 +120,7 @@ impl TestRegistry {
         }
     }
 
-    /// Every voucher counts as spent.
+    /// A registration succeeds for a member's commitment. For any other, the voucher counts as spent.
     pub fn answer_request(&mut self, request: &registry_request::Body) -> registry_response::Body {
         let refuse = |code| registry_response::Body::Refusal(Rejection::new(code, "test").into());
         match request {
@@ -141,6 +139,11 @@ impl TestRegistry {
                 })
             }
             registry_request::Body::GetStatus(_) => registry_response::Body::Status(wire::RegistryStatus::default()),
+            registry_request::Body::Register(register)
+                if self.leaf_indices.contains_key(&TreeNode::from_bytes(&register.commitment).unwrap()) =>
+            {
+                registry_response::Body::Registered(wire::Registered::default())
+            }
             registry_request::Body::Register(_) => refuse(RejectionCode::VoucherSpent),
             _ => refuse(RejectionCode::Conflict),
         }

@@ -5,11 +5,10 @@ use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, chain_message, registry_response, reply};
-use selkie_protocol::{Checkpoint, Epoch, Rejection, RejectionCode, RequestKind};
+use selkie_protocol::{Checkpoint, Epoch, Rejection, RejectionCode, RequestKind, decode_nodes};
 use selkie_rln::{BUCKET_COUNT, BUCKET_LEAF_COUNT, Bucket, TreeNode, UpperPath};
 
 use super::cluster::{Cluster, SECOND, START_EPOCH};
-use crate::chain::nodes::decode_nodes;
 
 /// A phone's copy of one bucket.
 #[derive(Default)]
