@@ -1,10 +1,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use data_encoding::HEXLOWER;
 use prost::Message;
-use selkie_protocol::{EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Tag, wire};
+use selkie_protocol::{EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, RejectionCode, Tag, wire};
 
-use crate::relays::Seen;
+use crate::relays::{Seen, Verdict};
 use crate::world::World;
 
 #[test]
@@ -72,4 +73,34 @@ fn no_request_carries_a_channel_key() {
         .chain(relays.reads.iter().map(|seen| seen.content.encode_to_vec()));
     let secrets = [&world.invite.expose_secret()[..5], &world.invite.expose_routing_key()[..5], b"hello"];
     assert!(plaintexts.into_iter().all(|plaintext| plaintext.windows(5).all(|window| !secrets.contains(&window))));
+}
+
+#[test]
+fn log_at_the_most_verbose_level_holds_no_private_value() {
+    let log_file = tempfile::NamedTempFile::new().unwrap();
+    let subscriber =
+        tracing_subscriber::fmt().with_max_level(tracing::Level::TRACE).with_writer(log_file.reopen().unwrap());
+    // A global subscriber also takes the other tests' events. A thread's own would race with them for the call sites.
+    subscriber.init();
+    let mut world = World::connect(9, 5);
+    world.relays.verdicts.push(Verdict::Refuse(RejectionCode::NoQuorum));
+    world.send("private text");
+    world.kill_relay(world.relays.subscribes.last().unwrap().target);
+    world.run_for(Duration::from_secs(2));
+
+    let log = std::fs::read_to_string(log_file.path()).unwrap();
+    assert!(log.contains("publish request failed") && log.contains("subscription failed"));
+    let (envelope, invite) = (&world.relays.publishes[0].content.0, &world.invite);
+    let tag = envelope.tag();
+    for value in [
+        invite.expose_secret(),
+        invite.expose_routing_key(),
+        envelope.ballot().nullifier.as_bytes(),
+        &tag.as_bytes()[..],
+        b"private text",
+    ] {
+        let decimal = format!("{:?}", &value[..6]);
+        assert!(!log.contains(&HEXLOWER.encode(&value[..6])) && !log.contains(decimal.trim_matches(['[', ']'])));
+    }
+    assert!(!log.contains("private text") && !log.contains(".invalid:"), "no payload and no address");
 }

@@ -1,0 +1,51 @@
+# Failover on the phone
+
+## Problem
+
+With a tenth of the relays down, 99% of sends should be accepted within 2 s. A killed relay closes its connections,
+which is easy. A paused one keeps them open and says nothing. The member has only 20 ids per epoch, and at peak it uses
+all of them, so a retry that takes a new id delays some later message by up to a minute.
+
+All figures here come from the scripted network in `crates/selkie-client/tests/core`: virtual time, 50 ms to the proxy,
+200 ms per proof. Its pauses are never detected by other relays, which is harsher than a real network.
+
+## Design
+
+The core is level-triggered. After each burst of events every part looks at the whole state, does what is due and notes
+its next deadline. No part has timers to cancel, so a closed connection only has to fail its open requests.
+
+A hedge sends the same bytes to the next coordinator, through the standby proxy. It costs no id and no proof.
+
+## What the test found
+
+The test pauses or kills three of 30 relays, always including the phone's first proxy, and expects each of 10 sends to
+be accepted within 2 s, for 20 seeds. No run with killed relays failed. The first version failed three times with
+paused ones, each time for another reason:
+
+| Seed | Cause | Change |
+|---|---|---|
+| 1 | Not traced. By reading the code: a paused proxy still counted as the one outside the message's groups, and tree requests were hedged after 1, 4 and 9 delays. | A proxy with an overdue probe counts as missing. Tree hedges wait 1, 2 and 3 delays. |
+| 9 | The replacement proxy was paused too, and only a phone's first dial was hedged. The send waited for the 6 s connect timeout. | Every dial gets a competitor after 500 ms. |
+| 13 | The proxy and the standby were both paused. The tree request went back and forth between them. | A late request probes all proxies, and the phone dials when none answers. |
+
+The wrong guess behind all three was that one standby makes a second failure too rare to plan for. With a tenth of the
+relays down, it follows every tenth first failure.
+
+A later run showed a fourth gap. A fanout that never confirmed a held subscription was noticed only after the epoch's
+seal, because the proxy holds confirmations back to let the radio sleep. An active phone now probes its proxy when the
+confirmation is due, and the probe's answer proves that everything held back has arrived.
+
+## When to take another id
+
+| Option | Verdict |
+|---|---|
+| On every `no_quorum` | Not built. The refusal can be about the stores, which no id changes, so one blocked channel would use up the quota. |
+| Only when the proxy's view shows that the validators lack a quorum | Chosen. With four of a tag's stores dead, 20 queued messages bound one id in 25 s, and all 20 were accepted in the same epoch after the repair. |
+| Also after five refusals that the view does not explain | Added, once per message and epoch, while more than half of the quota is spare. The first version counted unbound ids, so messages that switched together overshot (11 ids for 8 messages, against a limit of 10). It now subtracts the waiting messages. |
+
+## One lying proxy
+
+A proxy's view is unsigned apart from its checkpoint. A false time, or a false list of unreachable relays, would block
+the phone for as long as it kept that proxy. The phone now asks all its proxies, takes the list with the fewest
+entries, and takes the time from another proxy after `bad_epoch`. Intersecting the lists was rejected: proxies on two
+sides of a partition would together show a whole network, and the phone would bind ids that have no quorum.

@@ -1,0 +1,36 @@
+# Idle traffic and catch-up
+
+Figures come from the scripted network in `crates/selkie-client/tests/core` (400 relays, virtual time) unless stated.
+
+## Idle
+
+Every epoch needs a new subscription, which would wake the phone at least 60 times an hour. The proxy holds five
+epochs' subscriptions and their routine replies instead. Five is a trade: a paused proxy is noticed only at a wake-up.
+
+| Version, 8 channels | Bytes per hour | Wake-ups per hour |
+|---|---|---|
+| First measurement, one hour | 17,506 | 12 |
+| The script ends each connection in the hour after its admission, as proxies do; six hours | 30,333 | 16 |
+| The script also sends held replies before it closes, as proxies do | 24,523 | 16 |
+| After a reconnection, an idle phone marks its current subscription as held too | 24,543 | 14 |
+
+The first figure was wrong because the script was kinder than a relay, and the second because it was harsher. Only the
+last row changed the client. The test once demanded that an idle phone never reads from a store. That is false: a
+connection that ends between an epoch's seal and its completion leaves a hole.
+
+## Catch-up
+
+A day of 50 channels is 72,000 prefixes, each to be read from two complete stores within 3 s.
+
+| Option | Verdict |
+|---|---|
+| Bodies from one store and ids from another, at once | Not built. One round trip, but a third request when they differ, and two code paths. |
+| One store after the other, naming the ids received | Chosen. Two round trips and one code path. Each body is downloaded once. |
+
+All holes of a wave rank the stores in one order, nearest first, so they gather at the stores that rank first in some
+group. That gave 202 requests for two waves on 400 relays, 2.7 MB in all, and 0.65 s from `resume` with 50 ms to the
+proxy and no further delay. Against nine real relays on loopback, a release build read an empty day in 0.36 to 0.41 s
+and used about as much CPU time. A day across world latencies was not measured.
+
+The phone does not compare a store's listed ids with what it delivered. A store that lies can as well list nothing, so
+the check would catch nothing that the second store does not.
