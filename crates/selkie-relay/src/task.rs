@@ -1,6 +1,6 @@
 //! Work that blocks or takes long: disk access and proof verification.
 
-use selkie_rln::{Proof, PublicInputs, RlnVerifier};
+use selkie_rln::{Proof, PublicInputs, RlnVerifier, VerifyingKey};
 use selkie_storage::Storage;
 
 use crate::{chain, proxy, store, validator};
@@ -9,11 +9,33 @@ use crate::{chain, proxy, store, validator};
 pub trait ProofVerifier: Send + Sync {
     /// Returns one verdict for each proof, in order.
     fn verify_proofs(&self, batch: &[(PublicInputs, Proof)]) -> Vec<bool>;
+
+    /// The same for admission proofs, which anyone can send.
+    fn verify_admissions(&self, batch: &[(PublicInputs, Proof)]) -> Vec<bool> {
+        self.verify_proofs(batch)
+    }
 }
 
-impl ProofVerifier for RlnVerifier {
+/// A verifier stops batching when it sees many invalid proofs, so forged admissions get one of their own.
+pub(crate) struct Groth16Verifiers {
+    messages: RlnVerifier,
+    admissions: RlnVerifier,
+}
+
+impl Groth16Verifiers {
+    pub(crate) fn new(key: &VerifyingKey) -> Self {
+        let messages = RlnVerifier::new(key);
+        Self { admissions: messages.fork(), messages }
+    }
+}
+
+impl ProofVerifier for Groth16Verifiers {
     fn verify_proofs(&self, batch: &[(PublicInputs, Proof)]) -> Vec<bool> {
-        self.verify_batch(batch).iter().map(Result::is_ok).collect()
+        self.messages.verify_batch(batch).iter().map(Result::is_ok).collect()
+    }
+
+    fn verify_admissions(&self, batch: &[(PublicInputs, Proof)]) -> Vec<bool> {
+        self.admissions.verify_batch(batch).iter().map(Result::is_ok).collect()
     }
 }
 

@@ -94,7 +94,7 @@ impl Proxy {
         }
         self.is_verifying = true;
         context.spawn(Lane::AdmissionProofs, move |services| {
-            Completion(claims.into_iter().zip(services.verifier.verify_proofs(&statements)).collect())
+            Completion(claims.into_iter().zip(services.verifier.verify_admissions(&statements)).collect())
         });
     }
 

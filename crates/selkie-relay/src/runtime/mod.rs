@@ -26,7 +26,6 @@ use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use selkie_protocol::Network;
-use selkie_rln::RlnVerifier;
 use selkie_storage::{FileDisk, Storage, StorageError};
 use tokio::net::TcpListener;
 use tracing::{info, warn};
@@ -37,6 +36,7 @@ use self::lanes::Lanes;
 use self::listener::MAX_UNAUTHENTICATED_SOCKETS;
 use self::registry::RegistryHost;
 use self::shared::Shared;
+use crate::task::Groth16Verifiers;
 use crate::token_bucket::Rate;
 use crate::{Config, Relay, RelaySetup, Services, read_key_file};
 
@@ -72,7 +72,8 @@ pub async fn run(
         warn!(relay = %shared.relay_id, "this relay is not in its directory; no relay links to it before its admission");
     }
     let listeners = bind_listeners(&config, &shared).await?;
-    let services = Services { storage: storage.clone(), verifier: Box::new(RlnVerifier::new(&network.verifying_key)) };
+    let services =
+        Services { storage: storage.clone(), verifier: Box::new(Groth16Verifiers::new(&network.verifying_key)) };
     let (lanes, workers) = Lanes::start(&shared, services, verifier_threads).map_err(RunError::Thread)?;
     let registry = RegistryHost::start(&shared, network, keys, storage.clone(), config.bulk_load_file.clone())
         .map_err(RunError::Thread)?;
