@@ -16,7 +16,7 @@ use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
-    ceremony, channel, demo, devnet, identity, issuer, member, message, network, relay, roster, verify,
+    ceremony, channel, chat, demo, devnet, identity, issuer, member, message, network, relay, roster, verify,
 };
 use crate::home::Home;
 use crate::output::Output;
@@ -50,6 +50,8 @@ enum Command {
     Send(message::SendArguments),
     /// Print a channel's unread messages, then new ones as they arrive
     Listen(message::ListenArguments),
+    /// Chat on a channel in the terminal
+    Chat(chat::Arguments),
     /// Show the membership, the quota and the message counts
     Status,
     /// Give up the membership, or show how far the withdrawal has come
@@ -78,7 +80,12 @@ enum Command {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    start_logging(if matches!(cli.command, Command::Relay(_)) { "warn,selkie=info,openraft=off" } else { "warn" });
+    start_logging(match cli.command {
+        Command::Relay(_) => "warn,selkie=info,openraft=off",
+        // Log lines would overwrite the screen.
+        Command::Chat(_) => "off",
+        _ => "warn",
+    });
     match run_to_completion(cli) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit_code::report_error(&error),
@@ -112,6 +119,7 @@ async fn run_command(cli: Cli) -> Result<()> {
         Command::Channel(command) => channel::run_command(command, home, output),
         Command::Send(arguments) => message::send_message(arguments, home, output).await,
         Command::Listen(arguments) => message::print_messages(arguments, home, output).await,
+        Command::Chat(arguments) => chat::run_chat(arguments, home).await,
         Command::Status => member::print_status(home, output).await,
         Command::Withdraw(arguments) => member::withdraw_member(arguments, home, output).await,
         Command::Refund => member::claim_refund(home, output).await,

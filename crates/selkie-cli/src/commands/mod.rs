@@ -2,6 +2,7 @@
 
 pub mod ceremony;
 pub mod channel;
+pub mod chat;
 pub mod demo;
 pub mod devnet;
 pub mod identity;

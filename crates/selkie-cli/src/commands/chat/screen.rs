@@ -1,0 +1,121 @@
+//! What the chat shows.
+
+use ratatui::Frame;
+use ratatui::layout::{Constraint, Layout, Rect};
+use ratatui::style::Stylize;
+use ratatui::text::{Line, Span};
+use ratatui::widgets::{Block, Padding, Paragraph};
+use selkie_client::{HistoryEntry, Membership, SendState, Status};
+use tui_input::Input;
+
+use crate::output::{escape_controls, format_time};
+
+/// The time and the state. Text starts to the right of it on every line, so it cannot imitate either.
+const GUTTER_WIDTH: usize = "12:34 accepted | ".len();
+
+pub struct Screen {
+    pub channel: String,
+    pub history: Vec<HistoryEntry>,
+    pub status: Status,
+    pub input: Input,
+    /// How far the view is above the newest line.
+    pub scroll_lines: usize,
+    /// Why the last message was not queued. Its text stays in `input`.
+    pub error: Option<String>,
+}
+
+impl Screen {
+    pub fn new(channel: String, history: Vec<HistoryEntry>, status: Status) -> Self {
+        Self { channel, history, status, input: Input::default(), scroll_lines: 0, error: None }
+    }
+
+    pub fn render(&mut self, frame: &mut Frame<'_>) {
+        let layout = Layout::vertical([Constraint::Fill(1), Constraint::Length(3), Constraint::Length(1)]);
+        let [history_area, input_area, status_area] = layout.areas(frame.area());
+        self.render_history(frame, history_area);
+        self.render_input(frame, input_area);
+        frame.render_widget(self.describe_status(), status_area);
+    }
+
+    fn render_history(&mut self, frame: &mut Frame<'_>, area: Rect) {
+        let title = Line::from(format!(" {} ", escape_controls(&self.channel))).bold();
+        let block = Block::bordered()
+            .title(title)
+            .title(Line::from(" UTC ").dim().right_aligned())
+            .padding(Padding::horizontal(1));
+        let (width, height) = (usize::from(block.inner(area).width), usize::from(block.inner(area).height));
+        let newest_first = self.history.iter().rev().flat_map(|entry| format_entry(entry, width).into_iter().rev());
+        let mut lines: Vec<Line<'_>> = newest_first.take(self.scroll_lines + height).collect();
+        self.scroll_lines = lines.len().saturating_sub(height);
+        lines.reverse();
+        frame.render_widget(Paragraph::new(lines).block(block), area);
+    }
+
+    fn render_input(&self, frame: &mut Frame<'_>, area: Rect) {
+        let block = Block::bordered().title(Line::from(" Enter sends · PgUp/PgDn scroll · Esc quits ").dim());
+        let inner = block.inner(area);
+        let before_cursor: String = self.input.value().chars().take(self.input.cursor()).collect();
+        let cursor = u16::try_from(Span::raw(escape_controls(&before_cursor)).width()).unwrap_or(u16::MAX);
+        let scroll = cursor.saturating_sub(inner.width.saturating_sub(1));
+        frame.render_widget(Paragraph::new(escape_controls(self.input.value())).scroll((0, scroll)).block(block), area);
+        frame.set_cursor_position((inner.x + (cursor - scroll), inner.y));
+    }
+
+    fn describe_status(&self) -> Line<'static> {
+        if let Some(error) = &self.error {
+            return format!(" not sent: {}", escape_controls(error)).red().into();
+        }
+        let Status { membership, quota, is_connected, .. } = self.status;
+        let state = match membership {
+            Membership::Active if is_connected => " connected".green(),
+            Membership::Active => " connecting".yellow(),
+            _ => format!(" {membership}").red(),
+        };
+        let (remaining, limit, seconds) = (quota.remaining, quota.limit, quota.resets_in.as_secs() + 1);
+        Line::from(vec![state, format!(" · {remaining} of {limit} messages left · new quota in {seconds} s").into()])
+    }
+}
+
+fn format_entry(entry: &HistoryEntry, width: usize) -> Vec<Line<'static>> {
+    let (state, reason) = match &entry.send_state {
+        None => ("        ".into(), None),
+        Some(SendState::Pending) => ("pending ".yellow(), None),
+        Some(SendState::Accepted { .. }) => ("accepted".green(), None),
+        Some(SendState::Rejected { code, .. }) => ("rejected".red(), Some(format!("({})", code.name()))),
+    };
+    let text = String::from_utf8_lossy(&entry.payload);
+    let paragraphs = text.split('\n').map(escape_controls).chain(reason).collect::<Vec<_>>().join("\n");
+    // Characters 11 to 15 of an RFC 3339 time are the hour and minute.
+    let mut gutter = Some([format!("{} ", &format_time(entry.time).to_string()[11..16]).dim(), state]);
+    let format_line = |text: std::borrow::Cow<'_, str>| {
+        let [time, state] = gutter.take().unwrap_or_else(|| ["      ".into(), "        ".into()]);
+        Line::from(vec![time, state, " │ ".dim(), text.into_owned().into()])
+    };
+    textwrap::wrap(&paragraphs, width.saturating_sub(GUTTER_WIDTH).max(1)).into_iter().map(format_line).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_client::MessageUid;
+    use selkie_protocol::{Epoch, Timestamp};
+
+    use super::*;
+
+    fn format_lines(payload: &[u8], send_state: Option<SendState>) -> Vec<String> {
+        let entry =
+            HistoryEntry { id: MessageUid([0; 16]), payload: payload.into(), time: Timestamp(45_240_000), send_state };
+        format_entry(&entry, 40).iter().map(ToString::to_string).collect()
+    }
+
+    #[test]
+    fn long_text_wraps_beside_its_state() {
+        let lines = format_lines(b"a message that needs two lines", Some(SendState::Accepted { epoch: Epoch(1) }));
+        assert_eq!(lines, ["12:34 accepted │ a message that needs", "               │ two lines"]);
+    }
+
+    #[test]
+    fn hostile_text_cannot_move_the_cursor_or_imitate_a_state() {
+        let lines = format_lines(b"\x1b[2J\xff\n12:35 accepted", None);
+        assert_eq!(lines, ["12:34          │ \\u{1b}[2J\u{fffd}", "               │ 12:35 accepted"]);
+    }
+}
