@@ -1,7 +1,5 @@
 //! `over_limit`: 100 messages in one epoch, which uses each slot five times.
 
-use std::time::Duration;
-
 use futures_util::future::try_join_all;
 use selkie_client::Result;
 use selkie_protocol::{EPOCH_DURATION, MESSAGE_LIMIT};
@@ -11,8 +9,6 @@ use super::source::Source;
 use crate::workload::Attack;
 
 const MESSAGES_PER_EPOCH: u16 = 100;
-/// Short enough that most messages leave before the evidence has reached the proxy.
-const SEND_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(in crate::attacks) struct OverLimit;
@@ -27,12 +23,13 @@ impl Behavior for OverLimit {
 
     async fn take_turn(&self, source: &Source, _: u64) -> Result<()> {
         let connection = &source.connect(source.draw_target()).await?;
-        let sends = (0..MESSAGES_PER_EPOCH).map(|index| async move {
-            tokio::time::sleep(SEND_INTERVAL * index.into()).await;
+        let send_message = |index| async move {
             let message_id = index % MESSAGE_LIMIT;
             let message = source.build_message(connection, &connection.path, connection.epoch, message_id).await?;
             source.publish(connection, &message).await
-        });
-        try_join_all(sends).await.map(drop)
+        };
+        // The quota is used up first, so that any further delivery exceeds it. The rest race the evidence.
+        try_join_all((0..MESSAGE_LIMIT).map(send_message)).await?;
+        try_join_all((MESSAGE_LIMIT..MESSAGES_PER_EPOCH).map(send_message)).await.map(drop)
     }
 }
