@@ -1,11 +1,115 @@
-//! The attacks of clients without stake.
+//! The attacks of clients without stake. Each attempt is one connection from one source address to one of the targets.
 
+mod bot;
+mod requests;
+mod scripts;
+
+use std::net::Ipv4Addr;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
+use rand::seq::IndexedRandom;
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
-use super::ActiveAttack;
+use self::bot::Bot;
+use self::requests::RequestFactory;
+use super::{ActiveAttack, list_turn_times};
+use crate::history::Event;
+use crate::plan::Plan;
+use crate::testbed::PhoneDialer;
+use crate::workload::AttackKind;
 
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// An attempt that the machine cannot start within this time of its turn is skipped, and is reported as such.
+const MAX_LAG_MS: i64 = 1000;
+const MIN_OPEN_ATTEMPTS: usize = 256;
+const MAX_OPEN_SOCKETS: u64 = 32_768;
+/// One new member in this many has the address of a bot, as it would behind the same NAT.
+const SHARED_ADDRESS_PERIOD: usize = 4;
+
+/// Runs the attack on threads of its own and of lower priority, so that bots, not honest phones, wait for a busy CPU.
 pub(super) async fn execute_flood(attack: Arc<ActiveAttack>) -> Result<()> {
-    bail!("the attack kind {:?} is not implemented", attack.spec.kind)
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .thread_name("flood")
+        .on_thread_start(|| _ = rustix::process::nice(10))
+        .enable_all()
+        .build()?;
+    let flood = runtime.spawn(start_attempts(attack));
+    // Also when the run is cancelled: a runtime must not be dropped in a way that blocks an async task.
+    let _shutdown = scopeguard::guard(runtime, tokio::runtime::Runtime::shutdown_background);
+    flood.await?
+}
+
+async fn start_attempts(attack: Arc<ActiveAttack>) -> Result<()> {
+    let (run, source_count) = (&attack.run, u64::from(attack.spec.sources));
+    let factory = Arc::new(RequestFactory::new(run.clone())?);
+    if attack.spec.kind == AttackKind::RegistrationFlood {
+        let (factory, bot) =
+            (factory.clone(), Bot::new(get_bot_address(run.get_plan(), 0), factory.get_relay(attack.targets[0])));
+        tokio::spawn(async move { factory.spend_voucher(&bot).await });
+    }
+    let max_open_count = compute_max_open_attempts(&attack);
+    let open_attempts = Arc::new(Semaphore::new(max_open_count));
+    for (turn, time_ms) in (0..).zip(list_turn_times(attack.start_ms..attack.end_ms, attack.spec.rate_per_s)) {
+        let source = (turn % source_count) as u32;
+        if !run.testbed.shard.has_phone(source) {
+            continue;
+        }
+        if run.clock.get_time_ms() < time_ms {
+            run.clock.sleep_until(time_ms).await;
+        }
+        let is_on_time = run.clock.get_time_ms() <= time_ms + MAX_LAG_MS;
+        let Some(permit) = open_attempts.clone().try_acquire_owned().ok().filter(|_| is_on_time) else {
+            attack.count_result("skipped");
+            continue;
+        };
+        attack.edit_totals(|totals| totals.source_count += u64::from(turn < source_count));
+        let proxy = *attack.targets.choose(&mut rand::rng()).expect("an active attack has a target");
+        let bot = Bot::new(get_bot_address(run.get_plan(), source), factory.get_relay(proxy));
+        let (attack, factory) = (attack.clone(), factory.clone());
+        tokio::spawn(async move {
+            make_attempt(&attack, &factory, bot).await;
+            drop(permit);
+        });
+    }
+    drop(open_attempts.acquire_many(max_open_count as u32).await?);
+    Ok(())
+}
+
+async fn make_attempt(attack: &ActiveAttack, factory: &RequestFactory, bot: Bot) {
+    match timeout(ATTEMPT_TIMEOUT, scripts::run_script(attack, factory, bot)).await {
+        Ok(Ok(result)) if result == bot::GRANTED => {
+            attack.count_result(&result);
+            attack.run.recorder.record_event(Event::ExternalCheck {
+                promise: "only members publish, subscribe and register".into(),
+                name: "stakeless_refused".into(),
+                judged_count: 1,
+                violations: vec![format!("a relay granted a request of attacks[{}]", attack.index)],
+            });
+        }
+        Ok(Ok(result)) => attack.count_result(&result),
+        Ok(Err(_)) => attack.count_result("closed"),
+        Err(_) => attack.count_result("timeout"),
+    }
+}
+
+/// The floods share half of the process's file descriptors, in proportion to their rates.
+fn compute_max_open_attempts(attack: &ActiveAttack) -> usize {
+    let floods = attack.run.get_plan().workload.attacks.iter().filter(|spec| !spec.kind.needs_members());
+    let share = attack.spec.rate_per_s / floods.map(|spec| spec.rate_per_s).sum::<f64>();
+    let socket_count = (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 2).min(MAX_OPEN_SOCKETS);
+    MIN_OPEN_ATTEMPTS.max((socket_count as f64 * share) as usize)
+}
+
+/// Bots use the upper half of 127/8, spread over all its /24s, except those that share a new member's address.
+fn get_bot_address(plan: &Plan, source: u32) -> Ipv4Addr {
+    match plan.members.joins.get(source as usize * SHARED_ADDRESS_PERIOD) {
+        Some(&(member, _)) => PhoneDialer::get_source_address(member),
+        None => {
+            Ipv4Addr::new(127, (128 + source % 127) as u8, (source / 127) as u8, (1 + source / (127 * 256) % 254) as u8)
+        }
+    }
 }

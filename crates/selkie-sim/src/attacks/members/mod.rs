@@ -23,8 +23,8 @@ use source::Source;
 use tokio::sync::Semaphore;
 pub(super) use wrong_epoch::WrongEpoch;
 
-use super::ActiveAttack;
-use crate::history::{MemberIndex, TimeMs};
+use super::{ActiveAttack, list_turn_times};
+use crate::history::MemberIndex;
 use crate::phones::describe_error;
 use crate::workload::Attack;
 
@@ -79,22 +79,4 @@ pub(super) async fn execute_turns<B: Behavior>(attack: Arc<ActiveAttack>) {
     }
     // The sources hold their connections until then.
     run.clock.sleep_until(attack.end_ms).await;
-}
-
-/// Yields `rate_per_s` evenly spaced times per second of `span`, the first at its start.
-fn list_turn_times(span: std::ops::Range<TimeMs>, rate_per_s: f64) -> impl Iterator<Item = TimeMs> {
-    let turn_count = ((span.end - span.start) as f64 / 1e3 * rate_per_s).ceil() as u64;
-    (0..turn_count).map(move |turn| span.start + (turn as f64 * 1e3 / rate_per_s) as TimeMs)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_positive_rate_gives_a_turn_at_the_start() {
-        assert_eq!(Vec::from_iter(list_turn_times(1_000..2_000, 4.0)), [1_000, 1_250, 1_500, 1_750]);
-        assert_eq!(Vec::from_iter(list_turn_times(1_000..2_000, 0.001)), [1_000]);
-        assert_eq!(list_turn_times(1_000..2_000, 0.0).count(), 0);
-    }
 }
