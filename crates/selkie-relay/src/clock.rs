@@ -79,3 +79,44 @@ impl NetworkClock {
 fn add_offset(uptime: Duration, offset_ms: i64) -> Timestamp {
     Timestamp((uptime.as_millis() as u64).saturating_add_signed(offset_ms))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TRUE_OFFSET_MS: i64 = 1_000_000_000;
+
+    /// Ticks at `uptime_s` with a wall clock that is off by `skew_ms`, and returns the error of the network time.
+    fn measure_error(clock: &mut NetworkClock, uptime_s: u64, skew_ms: i64, peer_errors_ms: &[i64]) -> i64 {
+        let uptime = Duration::from_secs(uptime_s);
+        let now = Now { uptime, wall_time: add_offset(uptime, TRUE_OFFSET_MS + skew_ms) };
+        clock.handle_tick(now, || peer_errors_ms.iter().map(|error| TRUE_OFFSET_MS + error).collect());
+        clock.read_time(now).0 as i64 - add_offset(uptime, TRUE_OFFSET_MS).0 as i64
+    }
+
+    fn start_clock() -> NetworkClock {
+        NetworkClock::new(Now { uptime: Duration::ZERO, wall_time: Timestamp(0) })
+    }
+
+    #[test]
+    fn peers_outvote_a_wrong_clock_and_a_liar() {
+        let mut clock = start_clock();
+        assert_eq!((measure_error(&mut clock, 1, 300_000, &[0, 0]), clock.is_checked()), (300_000, false));
+        assert_eq!((measure_error(&mut clock, 1, 300_000, &[0, 0, 0, 900_000]), clock.is_checked()), (0, true));
+    }
+
+    #[test]
+    fn a_jump_of_the_wall_clock_moves_nothing_even_without_peers() {
+        let mut clock = start_clock();
+        measure_error(&mut clock, 1, 0, &[0; 4]);
+        assert_eq!(measure_error(&mut clock, 2, -300_000, &[0; 4]), 0);
+        assert_eq!(measure_error(&mut clock, 3, -300_000, &[]), 0);
+    }
+
+    #[test]
+    fn a_small_correction_backward_is_a_standstill() {
+        let mut clock = start_clock();
+        assert_eq!(measure_error(&mut clock, 1, 0, &[3000; 4]), 3000);
+        assert_eq!([2, 3, 4, 5].map(|uptime_s| measure_error(&mut clock, uptime_s, 0, &[0; 4])), [2000, 1000, 0, 0]);
+    }
+}

@@ -18,6 +18,8 @@ mod runtime;
 mod store;
 mod stream;
 mod task;
+#[cfg(test)]
+mod test_cluster;
 mod token_bucket;
 mod validator;
 

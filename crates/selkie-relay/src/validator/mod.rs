@@ -7,6 +7,8 @@ mod ledger;
 mod peer_messages;
 mod records;
 mod recovery;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

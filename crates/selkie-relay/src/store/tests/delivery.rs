@@ -10,9 +10,9 @@ use selkie_protocol::wire::{self, fanout_message, store_message, store_response}
 use selkie_protocol::{CertifiedMessage, Epoch, MAX_SUBSCRIBE_TAGS, RejectionCode, RelayId, RequestKind, Tag};
 use selkie_storage::{DiskFault, Location, MemoryDisk};
 
-use super::cluster::{Cluster, EPOCH, TAG};
 use super::phone::{Stream, make_subscribe, sort_ids};
 use crate::store::Entry;
+use crate::test_cluster::{Cluster, EPOCH, TAG};
 
 const SECOND: Duration = Duration::from_secs(1);
 

@@ -8,9 +8,9 @@ use selkie_protocol::wire::Coverage;
 use selkie_protocol::{Epoch, TagPrefix};
 use selkie_storage::{Disk, Location, MemoryDisk, Storage};
 
-use super::cluster::{Cluster, EPOCH};
 use crate::store::entry::Entry;
 use crate::store::index::{IndexBuilder, read_index};
+use crate::test_cluster::{Cluster, EPOCH};
 
 const FIXTURES: [(&str, &[u8]); 2] = [
     ("messages-1000.seg", include_bytes!("fixtures/messages-1000.seg")),

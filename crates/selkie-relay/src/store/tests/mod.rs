@@ -1,6 +1,5 @@
 //! Tests of the store and fanout roles, on whole relays with in-memory disks and links.
 
-mod cluster;
 mod delivery;
 mod formats;
 mod measurements;

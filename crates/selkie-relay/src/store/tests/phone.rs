@@ -11,7 +11,7 @@ use selkie_protocol::{
     TagPrefix, Timestamp, seal_request,
 };
 
-use super::cluster::{Cluster, TAG, TESTER};
+use crate::test_cluster::{Cluster, TAG, TESTER};
 
 /// A request and its replies so far.
 pub struct Stream {

@@ -8,8 +8,8 @@ use selkie_protocol::{
 };
 use selkie_storage::{DiskFault, MemoryDisk};
 
-use super::cluster::{Cluster, EPOCH, TAG, TASK_TIME};
 use super::phone::{ReadResult, Stream, make_read};
+use crate::test_cluster::{Cluster, EPOCH, TAG, TASK_TIME};
 
 fn make_prefixes(count: usize) -> impl Iterator<Item = TagPrefix> {
     (0..count as u64).map(|key| key.to_le_bytes().into())

@@ -10,8 +10,8 @@ use selkie_protocol::wire::{self, store_message, store_request, store_response};
 use selkie_protocol::{Epoch, MessageId, RejectionCode, RelayId, Tag};
 use selkie_storage::{Disk, DiskFault, MemoryDisk};
 
-use super::cluster::{Cluster, ClusterPlan, EPOCH, TAG, TESTER};
 use super::phone::ReadResult;
+use crate::test_cluster::{Cluster, ClusterPlan, EPOCH, TAG, TESTER};
 
 const SECOND: Duration = Duration::from_secs(1);
 

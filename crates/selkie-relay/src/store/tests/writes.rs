@@ -7,7 +7,7 @@ use selkie_protocol::wire::{self, write_result};
 use selkie_protocol::{Epoch, MAX_PAYLOAD_BYTES, RejectionCode};
 use selkie_storage::{DiskFault, MemoryDisk};
 
-use super::cluster::{Cluster, ClusterPlan, EPOCH, TAG, TASK_TIME};
+use crate::test_cluster::{Cluster, ClusterPlan, EPOCH, TAG, TASK_TIME};
 
 fn list_write_results(cluster: &Cluster) -> Vec<&write_result::Body> {
     let bodies = cluster.received.iter().map(|(_, _, body)| body);

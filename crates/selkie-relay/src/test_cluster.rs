@@ -1,4 +1,4 @@
-//! Relays joined by in-memory links under a simulated clock. The test itself plays the coordinator and the proxy.
+//! Relays joined by in-memory links under a simulated clock. The test itself plays a proxy, and a coordinator that writes to stores.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -30,11 +30,12 @@ pub const TASK_TIME: Duration = Duration::from_millis(4);
 /// Edits or drops (by returning false) a frame from the first relay to the second.
 type FrameFilter = Box<dyn FnMut(RelayId, RelayId, &mut Body) -> bool>;
 
-struct NoVerifier;
+/// A proof is valid if its first byte is 1.
+struct FirstByteVerifier;
 
-impl ProofVerifier for NoVerifier {
-    fn verify_proofs(&self, _batch: &[(PublicInputs, Proof)]) -> Vec<bool> {
-        unreachable!("the tests send certified messages, which have no proof")
+impl ProofVerifier for FirstByteVerifier {
+    fn verify_proofs(&self, batch: &[(PublicInputs, Proof)]) -> Vec<bool> {
+        batch.iter().map(|(_, proof)| proof.as_bytes()[0] == 1).collect()
     }
 }
 
@@ -156,7 +157,7 @@ impl Cluster {
         let storage = self.open_storage(relay_id).with_budget(self.disk_budget_bytes);
         let relay = Relay::new(setup, &storage, self.read_clocks()).unwrap();
         let peers: Vec<_> = self.running.keys().copied().collect();
-        self.running.insert(relay_id, (relay, Services { storage, verifier: Box::new(NoVerifier) }));
+        self.running.insert(relay_id, (relay, Services { storage, verifier: Box::new(FirstByteVerifier) }));
         self.handle_event(relay_id, Event::Frame(relay_id, wire::PeerFrame { body: Some(self.make_snapshot()) }));
         self.handle_event(relay_id, Event::LinkUp(TESTER));
         peers.into_iter().for_each(|peer| self.connect_link(relay_id, peer));

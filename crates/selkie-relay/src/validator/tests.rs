@@ -1,0 +1,290 @@
+//! Publishing on whole relays. `selkie-dst` covers the same code under random faults.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::ChaCha12Rng;
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::wire::validation_message::Body as Validation;
+use selkie_protocol::wire::{reply, stream_reply};
+use selkie_protocol::{
+    Envelope, Epoch, MembershipProof, RejectionCode, RelayId, RequestKind, SignatureChecker, Timestamp, seal_request,
+    wire,
+};
+use selkie_rln::{IdentitySecret, PROOF_BYTES, Proof, Share, UpperTree};
+use selkie_storage::{DiskFault, MemoryDisk};
+
+use super::records::{Record, RecordLog};
+use crate::test_cluster::{Cluster, EPOCH, TAG, TESTER};
+
+/// Enough for a vote, a write and one hedge.
+const PUBLISH_TIME: Duration = Duration::from_millis(700);
+
+struct Message {
+    envelope: Envelope,
+    proof: MembershipProof,
+}
+
+fn make_message(cluster: &Cluster, epoch: Epoch, message_id: u16, text: &[u8]) -> Message {
+    let secret = IdentitySecret::from_bytes(&[5; 32]).unwrap();
+    let envelope = cluster.network.make_envelope(&secret, message_id, epoch, TAG.into(), text);
+    let scope = cluster.network.network.id.derive_external_nullifier(epoch);
+    let (_, y) = secret.compute_share(&scope, message_id, envelope.ballot().x);
+    let proof = Proof::from_bytes(&[1; PROOF_BYTES]).unwrap();
+    Message { envelope, proof: MembershipProof { proof, root: UpperTree::new().get_root(), y } }
+}
+
+fn invalidate_proof(message: Message) -> Message {
+    Message {
+        proof: MembershipProof { proof: Proof::from_bytes(&[0; PROOF_BYTES]).unwrap(), ..message.proof },
+        ..message
+    }
+}
+
+fn list_validators(cluster: &Cluster, message: &Message) -> Vec<RelayId> {
+    cluster.network.roster().get_validators(&message.envelope.ballot().nullifier).ids().collect()
+}
+
+/// Sends all `messages` at once, each to the validator at its index, and returns the outcomes.
+fn publish_all(cluster: &mut Cluster, messages: &[(&Message, usize)]) -> Vec<Result<(), RejectionCode>> {
+    cluster.received.clear();
+    let mut rng = ChaCha12Rng::seed_from_u64(cluster.draw_number());
+    let mut openers = Vec::new();
+    for (stream_id, (message, index)) in (0..).zip(messages) {
+        let coordinator = list_validators(cluster, message)[*index];
+        let publish =
+            wire::Publish { envelope: Some(message.envelope.to_wire()), proof: Some(message.proof.to_wire()) };
+        let key = cluster.network.get_keys(coordinator).sealing_key();
+        let (sealed, opener) = seal_request(&key, RequestKind::Publish, &publish, &mut rng).unwrap();
+        let open = wire::StreamOpen { stream_id, kind: RequestKind::Publish.into(), sealed, ..Default::default() };
+        cluster.send_frame(TESTER, coordinator, Body::StreamOpen(open));
+        openers.push(opener);
+    }
+    cluster.run_for(PUBLISH_TIME);
+    let mut outcomes = vec![Err(RejectionCode::Unspecified); messages.len()];
+    for (_, _, body) in &cluster.received {
+        let Body::StreamReply(wire::StreamReply { stream_id, body: Some(body) }) = body else { continue };
+        let index = *stream_id as usize;
+        outcomes[index] = match body {
+            stream_reply::Body::Refusal(refusal) => Err(refusal.code()),
+            stream_reply::Body::Reply(reply) => match openers[index].open_reply(&reply.ciphertext).unwrap() {
+                reply::Body::Accepted(accepted) => accepted
+                    .verify_receipts(
+                        &messages[index].0.envelope,
+                        cluster.network.roster(),
+                        &SignatureChecker::default(),
+                    )
+                    .map_err(|rejection| rejection.code),
+                reply::Body::Refusal(refusal) => Err(refusal.code()),
+                _ => panic!("a publish has no other reply"),
+            },
+        };
+    }
+    outcomes
+}
+
+fn publish(cluster: &mut Cluster, message: &Message, coordinator_index: usize) -> Result<(), RejectionCode> {
+    publish_all(cluster, &[(message, coordinator_index)])[0]
+}
+
+/// Counts the frames between relays for which `is_counted` holds.
+fn count_frames(cluster: &mut Cluster, is_counted: fn(&Body) -> bool) -> Rc<Cell<usize>> {
+    let count = Rc::new(Cell::new(0));
+    let counter = count.clone();
+    cluster.filter = Box::new(move |_, _, body| {
+        counter.set(counter.get() + usize::from(is_counted(body)));
+        true
+    });
+    count
+}
+
+fn is_vote(body: &Body) -> bool {
+    matches!(body, Body::Validation(wire::ValidationMessage { body: Some(Validation::Vote(_)) }))
+}
+
+fn is_evidence(body: &Body) -> bool {
+    matches!(body, Body::Chain(wire::ChainMessage { body: Some(wire::chain_message::Body::Evidence(evidence)) }) if !evidence.reports.is_empty())
+}
+
+fn count_records(cluster: &Cluster) -> usize {
+    let count_at = |relay_id| {
+        let storage = cluster.open_storage(relay_id);
+        let epochs = RecordLog::ALL.list_epochs(&storage).unwrap();
+        epochs.into_iter().map(|epoch| RecordLog::ALL.read_records(&storage, epoch).unwrap().len()).sum::<usize>()
+    };
+    cluster.list_relays().into_iter().map(count_at).sum()
+}
+
+#[test]
+fn five_validators_record_a_message_and_seven_stores_keep_it() {
+    let mut cluster = Cluster::start();
+    let message = make_message(&cluster, EPOCH, 0, b"first");
+    assert_eq!(publish(&mut cluster, &message, 0), Ok(()));
+    assert_eq!((count_records(&cluster), cluster.count_copies(message.envelope.id())), (5, 7));
+}
+
+#[test]
+fn a_second_signal_blocks_all_of_the_offenders_nullifiers() {
+    let mut cluster = Cluster::start();
+    let [first, second, other] =
+        [(0, b"a"), (0, b"b"), (1, b"c")].map(|(id, text)| make_message(&cluster, EPOCH, id, text));
+    assert_eq!(publish(&mut cluster, &first, 0), Ok(()));
+    assert!(publish(&mut cluster, &second, 7).is_err());
+    assert_eq!(publish(&mut cluster, &other, 3), Err(RejectionCode::Slashed));
+    assert_eq!(cluster.count_copies(second.envelope.id()), 0);
+}
+
+#[test]
+fn reuse_at_the_last_instant_of_an_epoch_is_caught() {
+    let mut cluster = Cluster::start();
+    let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+    assert_eq!(publish(&mut cluster, &first, 0), Ok(()));
+    cluster.run_until(EPOCH.close_time() - Duration::from_millis(3));
+    let evidence_count = count_frames(&mut cluster, is_evidence);
+    assert_eq!(publish(&mut cluster, &second, 0), Err(RejectionCode::NullifierUsed));
+    assert!(evidence_count.get() > 0);
+}
+
+#[test]
+fn a_replay_is_stored_once_and_slashes_nobody() {
+    let mut cluster = Cluster::start();
+    let evidence_count = count_frames(&mut cluster, is_evidence);
+    let mut message = make_message(&cluster, EPOCH, 0, b"first");
+    assert_eq!(publish(&mut cluster, &message, 0), Ok(()));
+    for relay_id in cluster.list_relays() {
+        cluster.kill_relay(relay_id);
+        cluster.start_relay(relay_id);
+    }
+    cluster.run_for(Duration::from_secs(3));
+    let mut rerandomized = [9; PROOF_BYTES];
+    rerandomized[0] = 1;
+    message.proof.proof = Proof::from_bytes(&rerandomized).unwrap();
+    assert_eq!(publish(&mut cluster, &message, 5), Ok(()));
+    cluster.run_until(EPOCH.close_time());
+    assert_eq!(publish(&mut cluster, &message, 2), Err(RejectionCode::BadEpoch));
+    assert!(cluster.list_stores().into_iter().all(|store| cluster.list_durable_ids(store) == [message.envelope.id()]));
+    assert_eq!(evidence_count.get(), 0);
+}
+
+#[test]
+fn bad_proofs_for_any_epoch_leave_no_record_and_displace_none() {
+    let mut cluster = Cluster::start();
+    let original = make_message(&cluster, EPOCH, 0, b"original");
+    let forged = invalidate_proof(make_message(&cluster, EPOCH, 0, b"forged"));
+    assert_eq!(publish(&mut cluster, &forged, 0), Err(RejectionCode::BadProof));
+    let distant: Vec<_> =
+        (2..2002).map(|offset| invalidate_proof(make_message(&cluster, Epoch(EPOCH.0 + offset), 0, b"far"))).collect();
+    for batch in distant.chunks(250) {
+        let outcomes = publish_all(&mut cluster, &batch.iter().zip((0..8).cycle()).collect::<Vec<_>>());
+        assert_eq!(outcomes, [Err(RejectionCode::BadEpoch); 250]);
+    }
+    assert_eq!(count_records(&cluster), 0);
+    assert_eq!(publish_all(&mut cluster, &[(&forged, 0), (&original, 0)]), [Err(RejectionCode::BadProof), Ok(())]);
+}
+
+#[test]
+fn a_validator_verifies_what_a_lying_coordinator_sends() {
+    let mut cluster = Cluster::start();
+    let forged = invalidate_proof(make_message(&cluster, EPOCH, 0, b"forged"));
+    let (validators, vote_count) = (list_validators(&cluster, &forged), count_frames(&mut cluster, is_vote));
+    let request = wire::VoteRequest {
+        ballot: Some(forged.envelope.ballot().to_wire()),
+        proof: Some(forged.proof.to_wire()),
+        stores: Vec::new(),
+    };
+    let body = Body::Validation(wire::ValidationMessage { body: Some(Validation::VoteRequest(request)) });
+    validators[1..].iter().for_each(|&validator| cluster.send_frame(validators[0], validator, body.clone()));
+    cluster.run_for(PUBLISH_TIME);
+    assert_eq!((vote_count.get(), count_records(&cluster)), (0, 0));
+}
+
+#[test]
+fn overload_is_refused_explicitly_and_leaves_nothing_behind() {
+    let mut cluster = Cluster::start();
+    let messages: Vec<_> = (0..1500).map(|message_id| make_message(&cluster, EPOCH, message_id, b"load")).collect();
+    let coordinator = cluster.list_relays()[0];
+    let find_index =
+        |message| Some((message, list_validators(&cluster, message).iter().position(|&id| id == coordinator)?));
+    let requests: Vec<_> = messages.iter().filter_map(find_index).collect();
+    let outcomes = publish_all(&mut cluster, &requests);
+    let accepted_count = outcomes.iter().filter(|outcome| outcome.is_ok()).count();
+    assert!(accepted_count > 0 && accepted_count < outcomes.len());
+    assert!(outcomes.iter().all(|outcome| matches!(outcome, Ok(()) | Err(RejectionCode::Overloaded))));
+    assert_eq!(cluster.list_durable_ids(cluster.list_stores()[0]).len(), accepted_count);
+}
+
+#[test]
+fn silent_and_full_validators_cost_one_hedge() {
+    let mut cluster = Cluster::start();
+    let message = make_message(&cluster, EPOCH, 0, b"first");
+    let mut validators = list_validators(&cluster, &message);
+    let coordinator = validators.remove(0);
+    validators.sort_by_key(|&validator| cluster.get_latency(coordinator, validator));
+    cluster.set_partition(&validators[..2]);
+    cluster.disks[&validators[2]].set_fault(Some(DiskFault::Full));
+    assert_eq!(publish(&mut cluster, &message, 0), Ok(()));
+}
+
+#[test]
+fn shares_on_two_sides_without_a_quorum_meet_an_hour_later_despite_restarts() {
+    let mut cluster = Cluster::start();
+    let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+    let validators = list_validators(&cluster, &first);
+    cluster.set_partition(&validators[..4]);
+    cluster.run_for(Duration::from_secs(2));
+    let vote_count = count_frames(&mut cluster, is_vote);
+    assert_eq!(publish_all(&mut cluster, &[(&first, 0), (&second, 7)]), [Err(RejectionCode::NoQuorum); 2]);
+    assert_eq!(vote_count.get(), 0);
+
+    let evidence_count = count_frames(&mut cluster, is_evidence);
+    for relay_id in [validators[0], validators[7]] {
+        cluster.kill_relay(relay_id);
+        cluster.start_relay(relay_id);
+    }
+    cluster.run_for(Duration::from_secs(3600));
+    assert_eq!(evidence_count.get(), 0);
+    cluster.set_partition(&[]);
+    cluster.run_for(Duration::from_secs(2));
+    assert!(evidence_count.get() > 0);
+    assert_eq!(RecordLog::UNCERTIFIED.list_epochs(&cluster.open_storage(validators[0])).unwrap(), []);
+}
+
+#[test]
+fn a_validator_with_an_empty_disk_abstains_until_it_has_its_peers_records() {
+    let mut cluster = Cluster::start();
+    let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+    let validators = list_validators(&cluster, &first);
+    assert_eq!(publish(&mut cluster, &first, 0), Ok(()));
+    cluster.set_partition(&validators[5..]);
+    cluster.replace_disk(validators[0], MemoryDisk::new());
+    cluster.run_for(Duration::from_secs(5));
+    let other = (1..)
+        .map(|id| make_message(&cluster, EPOCH, id, b"c"))
+        .find(|other| list_validators(&cluster, other) == validators)
+        .unwrap();
+    assert_eq!(publish(&mut cluster, &other, 0), Err(RejectionCode::NoQuorum));
+
+    cluster.set_partition(&[]);
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(publish(&mut cluster, &other, 0), Ok(()));
+    assert_eq!(publish(&mut cluster, &second, 0), Err(RejectionCode::NullifierUsed));
+}
+
+#[test]
+fn version_1_records_stay_readable() {
+    let storage = selkie_storage::Storage::new(std::sync::Arc::new(MemoryDisk::new())).unwrap();
+    let page = [&7u64.to_le_bytes()[..], &[1; 32], &[2; 32], &[3; 32]].concat();
+    let expected = Record {
+        nullifier: selkie_rln::Nullifier::from_bytes(&[1; 32]).unwrap(),
+        share: Share {
+            x: selkie_rln::Signal::from_bytes(&[2; 32]).unwrap(),
+            y: selkie_rln::ShareValue::from_bytes(&[3; 32]).unwrap(),
+        },
+    };
+    for (kind, log) in [("shares-v1", RecordLog::ALL), ("handoff-v1", RecordLog::UNCERTIFIED)] {
+        storage.append(selkie_storage::SegmentId { kind, number: EPOCH.0 }, [&page]).unwrap();
+        assert!(log.read_pages(&storage, EPOCH).unwrap() == [(Timestamp(7), vec![expected])]);
+    }
+}
