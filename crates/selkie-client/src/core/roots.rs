@@ -20,7 +20,7 @@ use crate::store::{CacheKey, Member};
 use crate::tree::{BucketVersion, check_epoch_root};
 use crate::{MemberPath, Result};
 
-/// A fetched root counts as the newest for this long: two checkpoint intervals.
+/// A fetched root counts as the newest for this long, so that a burst of messages needs one request.
 const NEWEST_ROOT_LIFETIME: Duration = Duration::from_secs(4);
 /// Proxies accept the roots of the last 24 hours, and a proof must last its whole hour.
 const ADMISSION_ROOT_LIFETIME: Duration = Duration::from_secs(22 * 3600);
