@@ -3,6 +3,7 @@
 mod ceremony;
 mod commands;
 mod harness;
+mod operations;
 mod promises;
 mod roster;
 mod shared_home;

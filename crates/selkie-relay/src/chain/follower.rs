@@ -28,7 +28,7 @@ const HISTORY_FETCH_INTERVAL: Duration = Duration::from_secs(2);
 /// How often the replicas are reminded of this relay's height.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// Older updates are not forwarded: the other relays have them already.
-const MAX_FORWARD_AGE: Duration = Duration::from_secs(10);
+const MAX_FORWARD_AGE: Duration = Duration::from_secs(5);
 /// How many random peers hear of each new checkpoint, in case their parent in the broadcast tree withholds it.
 const ANNOUNCED_PEER_COUNT: usize = 8;
 
@@ -112,7 +112,6 @@ impl Follower {
 
     pub fn handle_page(&mut self, context: &mut Context, peer: RelayId, page: wire::ChainPage) {
         let previous_height = self.get_height();
-        let last_update = page.updates.last().cloned();
         if let Err(error) = self.apply_page(context, peer, page) {
             tracing::debug!(%peer, %error, "refused chain data");
         }
@@ -124,13 +123,10 @@ impl Follower {
         self.fetch_time = None;
         if context.peers.get_heartbeat(peer).is_some_and(|heartbeat| heartbeat.chain_height > height) {
             self.request_updates(context, peer);
-        } else if let Some(update) = last_update.filter(|update| read_height(update.checkpoint.as_ref()) == Ok(height))
-        {
-            self.forward_update(context, peer, &update);
         }
     }
 
-    fn apply_page(&mut self, context: &Context, peer: RelayId, page: wire::ChainPage) -> Result<(), Rejection> {
+    fn apply_page(&mut self, context: &mut Context, peer: RelayId, page: wire::ChainPage) -> Result<(), Rejection> {
         if let Some(snapshot) = page.snapshot
             && self.needs_snapshot(context, peer, &snapshot)?
         {
@@ -140,7 +136,8 @@ impl Follower {
         }
         for update in page.updates {
             if read_height(update.checkpoint.as_ref())? == self.get_height() + 1 {
-                self.apply_and_store(&context.network, Body::Update(update))?;
+                self.apply_and_store(&context.network, Body::Update(update.clone()))?;
+                self.forward_update(context, peer, &update);
             }
         }
         Ok(())
@@ -197,6 +194,7 @@ impl Follower {
         Ok(())
     }
 
+    /// Passes on `update`, which has just become the head.
     fn forward_update(&self, context: &mut Context, source: RelayId, update: &wire::ChainUpdate) {
         let Some(ledger) = self.ledger().filter(|ledger| ledger.checkpoint().time + MAX_FORWARD_AGE > context.now)
         else {

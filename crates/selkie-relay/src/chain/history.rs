@@ -9,6 +9,8 @@ use selkie_rln::MerkleRoot;
 
 /// An admission proof may use any root that was current this recently.
 pub const ADMISSION_ROOT_AGE: Duration = Duration::from_secs(24 * 3600);
+/// A day of one checkpoint per second takes about 32 MiB. Beyond the limit, admissions need a younger root.
+const MAX_HISTORY_BYTES: usize = 48 << 20;
 
 struct Entry {
     time: Timestamp,
@@ -25,6 +27,7 @@ pub struct History {
     first_height: u64,
     /// The greatest height at which each root was current.
     root_heights: HashMap<MerkleRoot, u64>,
+    used_bytes: usize,
 }
 
 impl Entry {
@@ -33,28 +36,45 @@ impl Entry {
         let Checkpoint { time, root, previous_hash, .. } = *checkpoint;
         Self { time, root, previous_hash, encoded: Bytes::copy_from_slice(encoded) }
     }
+
+    /// Includes the entry of `root_heights`.
+    fn count_bytes(&self) -> usize {
+        self.encoded.len() + size_of::<Self>() + 2 * size_of::<(MerkleRoot, u64)>()
+    }
 }
 
 impl History {
     pub fn new(checkpoint: &Checkpoint, encoded: &[u8]) -> Self {
-        let mut history =
-            Self { entries: VecDeque::new(), first_height: checkpoint.height, root_heights: HashMap::new() };
+        let mut history = Self {
+            entries: VecDeque::new(),
+            first_height: checkpoint.height,
+            root_heights: HashMap::new(),
+            used_bytes: 0,
+        };
         history.append_checkpoint(checkpoint, encoded);
         history
     }
 
     /// Adds the successor of the head, and drops the checkpoints whose roots nothing accepts any more.
     pub fn append_checkpoint(&mut self, checkpoint: &Checkpoint, encoded: &[u8]) {
-        self.entries.push_back(Entry::new(checkpoint, encoded));
+        self.used_bytes += self.entries.push_back_mut(Entry::new(checkpoint, encoded)).count_bytes();
         self.root_heights.insert(checkpoint.root, checkpoint.height);
-        while self.entries.get(1).is_some_and(|second| second.time + ADMISSION_ROOT_AGE <= checkpoint.time) {
-            if let Some(first) = self.entries.pop_front()
-                && self.root_heights.get(&first.root) == Some(&self.first_height)
-            {
+        while self.entries.get(1).is_some_and(|second| self.is_complete_from(second))
+            && let Some(first) = self.entries.pop_front()
+        {
+            if self.root_heights.get(&first.root) == Some(&self.first_height) {
                 self.root_heights.remove(&first.root);
             }
+            self.used_bytes -= first.count_bytes();
             self.first_height += 1;
         }
+    }
+
+    /// Whether the history needs, and has room for, no checkpoint before `entry`.
+    fn is_complete_from(&self, entry: &Entry) -> bool {
+        let head_time = self.entries[self.entries.len() - 1].time;
+        entry.time + ADMISSION_ROOT_AGE <= head_time
+            || self.used_bytes - self.entries[0].count_bytes() > MAX_HISTORY_BYTES
     }
 
     /// Adds the predecessor of the oldest checkpoint, which that checkpoint's `previous_hash` authenticates.
@@ -64,16 +84,16 @@ impl History {
             let detail = format!("the checkpoint is not the predecessor of height {}", self.first_height);
             return Err(Rejection::new(RejectionCode::BadCertificate, detail));
         }
-        self.entries.push_front(Entry::new(&checkpoint, encoded));
+        self.used_bytes += self.entries.push_front_mut(Entry::new(&checkpoint, encoded)).count_bytes();
         self.root_heights.entry(checkpoint.root).or_insert(checkpoint.height);
         self.first_height = checkpoint.height;
         Ok(checkpoint)
     }
 
-    /// The height of the oldest checkpoint, unless the history reaches the first checkpoint or the oldest useful root.
+    /// The height of the oldest checkpoint, unless the history is full or reaches the oldest useful root.
     pub fn get_gap_height(&self) -> Option<u64> {
-        let span = self.entries[self.entries.len() - 1].time.duration_since(self.entries[0].time);
-        (self.first_height > 1 && span < ADMISSION_ROOT_AGE).then_some(self.first_height)
+        let has_room = self.used_bytes < MAX_HISTORY_BYTES;
+        (self.first_height > 1 && has_room && !self.is_complete_from(&self.entries[0])).then_some(self.first_height)
     }
 
     /// The encoded checkpoints below `height`, newest first. Empty if the one just below it is not held.
@@ -104,5 +124,31 @@ impl History {
             }
             _ => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memory_is_bounded_and_a_full_history_asks_for_no_more() {
+        let make_checkpoint = |height: u8| Checkpoint {
+            hash: [0; 32],
+            height: height.into(),
+            time: Timestamp(height.into()),
+            previous_hash: [0; 32],
+            root: MerkleRoot::from_bytes(&[height; 32]).unwrap(),
+            directory_hash: [0; 32],
+            lease_end_epoch: Epoch(0),
+            delta_hash: [0; 32],
+            slashed_secrets: Vec::new(),
+            replica_set_version: 0,
+        };
+        let encoded = vec![0; 1 << 20];
+        let mut history = History::new(&make_checkpoint(2), &encoded);
+        assert_eq!(history.get_gap_height(), Some(2));
+        (3..=100).for_each(|height| history.append_checkpoint(&make_checkpoint(height), &encoded));
+        assert_eq!((history.entries.len(), history.root_heights.len(), history.get_gap_height()), (48, 48, None));
     }
 }

@@ -11,7 +11,7 @@ use crate::Lane;
 use crate::context::Context;
 
 /// The segment is rewritten from the current state after this many appended records.
-const MAX_APPENDED_COUNT: usize = 256;
+pub const MAX_APPENDED_COUNT: usize = 1024;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 pub struct LogWriter<M> {

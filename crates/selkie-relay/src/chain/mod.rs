@@ -38,7 +38,8 @@ use crate::context::Context;
 use crate::stream::SealedRequest;
 
 /// A relay that has caught up may trail its peers by this many checkpoints, which are normally on their way to it.
-const MAX_LAG_HEIGHT: u64 = 2;
+/// Slashings make up to five in a second.
+const MAX_LAG_HEIGHT: u64 = 5;
 /// A relay compares its height with at least this many peers before it first votes.
 const MIN_COMPARED_PEER_COUNT: usize = 2;
 

@@ -10,6 +10,7 @@ use selkie_storage::{DiskFault, MemoryDisk};
 
 use super::cluster::{Cluster, SECOND, START_EPOCH};
 use super::registry::TestRegistry;
+use crate::chain::MAX_LAG_HEIGHT;
 
 fn is_update(body: &Body) -> bool {
     matches!(
@@ -75,14 +76,14 @@ fn liars_in_every_group_neither_withhold_a_checkpoint_nor_stop_a_relay_from_voti
 fn a_relay_that_is_behind_its_peers_is_not_caught_up() {
     let mut cluster = Cluster::start(9);
     cluster.filter = Box::new(|_, to, body| Some(body).filter(|body| to != 8 || !is_update(body)));
-    for number in 1..=3 {
+    for number in 1..=MAX_LAG_HEIGHT as u32 + 1 {
         assert!(cluster.nodes[8].chain.is_caught_up());
         cluster.add_member(number);
         cluster.run_for(SECOND);
     }
     assert!(!cluster.nodes[8].chain.is_caught_up());
     cluster.heal();
-    cluster.run_until_all(SECOND, |_, chain| chain.is_caught_up() && chain.get_height() == 4);
+    cluster.run_until_all(SECOND, |_, chain| chain.is_caught_up() && chain.get_height() == MAX_LAG_HEIGHT + 2);
 }
 
 #[test]

@@ -8,6 +8,7 @@ use selkie_storage::MemoryDisk;
 
 use super::cluster::{Cluster, SECOND, START_EPOCH};
 use super::registry::make_secret;
+use crate::chain::log_writer::MAX_APPENDED_COUNT;
 
 const HOUR: Duration = Duration::from_secs(3600);
 const ACCEPTED: Result<(), RejectionCode> = Ok(());
@@ -107,16 +108,17 @@ fn restarted_rolled_back_and_wiped_relays_accept_the_same_roots_as_their_peers()
     let mut cluster = Cluster::start(9);
     let old_disk = MemoryDisk::clone(&cluster.disks[6]);
     // Enough for a rewrite of the stored chain, and for the early updates to be replaced by a snapshot.
-    for number in 1..=270 {
+    let height = MAX_APPENDED_COUNT as u64 + 20;
+    for number in 1..height as u32 {
         cluster.skip_to(cluster.get_time() + 2 * SECOND);
         cluster.add_member(number);
-        cluster.run_for(SECOND / 4);
     }
+    cluster.run_for(SECOND);
     (cluster.disks[6], cluster.disks[7]) = (old_disk.into(), MemoryDisk::new().into());
     (5..8).for_each(|index| cluster.restart_node(index));
     let epoch = cluster.get_time().epoch();
     let list_verdicts =
-        |cluster: &Cluster, index| Vec::from_iter((1..=271).map(|height| judge_root(cluster, index, epoch, height)));
+        |cluster: &Cluster, index| Vec::from_iter((1..=height).map(|height| judge_root(cluster, index, epoch, height)));
     let expected = list_verdicts(&cluster, 0);
     assert!(expected.contains(&STALE) && expected.contains(&ACCEPTED) && !expected.contains(&UNKNOWN));
     assert_eq!(list_verdicts(&cluster, 5), expected);
