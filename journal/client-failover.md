@@ -49,3 +49,15 @@ A proxy's view is unsigned apart from its checkpoint. A false time, or a false l
 the phone for as long as it kept that proxy. The phone now asks all its proxies, takes the list with the fewest
 entries, and takes the time from another proxy after `bad_epoch`. Intersecting the lists was rejected: proxies on two
 sides of a partition would together show a whole network, and the phone would bind ids that have no quorum.
+
+## On real relays
+
+One run of `selkie-sim` (development build, 16 vCPUs of an AMD EPYC) had 40 relays on world latencies, 400 phones and
+120 messages/s for 110 s, with simulated proofs on all phones but one and `prepare` before each send. A tenth of the
+relays were killed for 20 s, and later a tenth were paused for 20 s. All 13,217 messages were accepted: p99 647 ms,
+maximum 1,984 ms. Delivery had a p99 of 502 ms and a maximum of 6,311 ms, and registration a maximum of 6,868 ms.
+
+The slow deliveries all fell into the first seconds of the pause. A subscriber probed its silent proxy after 4 s and
+then waited 3 s more to close it. Subscriptions now move to the standby as soon as the probe is overdue, which takes
+under 4.5 s in the scripted network. A registration now asks another relay after 2.5 s instead of 10 s. The run was not
+repeated after these two changes.

@@ -18,6 +18,8 @@ use crate::{Error, Identity, Membership, Result, Session, Store};
 
 /// A request to the registry or the issuer is retried for this long. Each is idempotent.
 const RETRY_PERIOD: Duration = Duration::from_secs(30);
+/// After this long another relay is asked. A registration usually takes one checkpoint interval.
+const FIRST_CALL_TIMEOUT: Duration = Duration::from_millis(2500);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -222,9 +224,13 @@ impl Client {
         check_response: impl Fn(&Session, registry_response::Body) -> Result<T, Rejection>,
     ) -> Result<T> {
         let (request, check_response) = (&wire::RegistryRequest { body: Some(request) }, &check_response);
+        let start = Instant::now();
         retry(|| async move {
             let session = self.open_session().await?;
-            let response = session.call_registry(request.clone()).await?.body.ok_or_else(reject_unexpected_reply);
+            let timeout = FIRST_CALL_TIMEOUT + start.elapsed() / 2;
+            let response = tokio::time::timeout(timeout, session.call_registry(request.clone())).await;
+            let response =
+                response.map_err(|_| Error::Timeout(start.elapsed()))??.body.ok_or_else(reject_unexpected_reply);
             // An invalid answer is the fault of one relay, so another is worth asking.
             let make_retryable = |rejection| Rejection { code: RejectionCode::Unreachable, ..rejection }.into();
             response.and_then(|response| check_response(&session, response)).map_err(make_retryable)

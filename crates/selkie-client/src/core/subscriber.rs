@@ -168,13 +168,17 @@ impl Subscriber {
 }
 
 impl Subscription {
-    /// Replaces a fanout that does not confirm. Returns false once the epoch is left to catch-up.
+    /// Leaves a proxy that does not answer, or a fanout that does not confirm. Returns false once the epoch is left to catch-up.
     fn check_timeouts(&mut self, context: &mut Context, proxies: &mut Proxies) -> bool {
         if let Some((request_id, fanout)) = self.request_id.zip(self.fanout) {
             let completion_deadline = context.clock_offset.to_local_time(self.epoch.seal_time() + COMPLETION_TIMEOUT);
             if has_missed(context, proxies, request_id, completion_deadline) {
                 proxies.cancel_request(context, request_id);
                 return false;
+            }
+            if proxies.is_stalled(context.now, request_id) {
+                self.fail(context, proxies);
+                return true;
             }
             if !self.timer.is_some_and(|time| context.is_due(time))
                 && !self.held_deadline.is_some_and(|deadline| has_missed(context, proxies, request_id, deadline))

@@ -165,3 +165,12 @@ fn failing_database_loses_no_message_and_releases_no_share() {
     world.run_for(Duration::from_secs(5));
     assert_eq!((world.list_accepted(&[id]).len(), world.take_texts()), (1, vec!["ours".into(), "theirs".into()]));
 }
+
+#[test]
+fn paused_proxy_delays_a_delivery_by_one_probe_interval() {
+    let mut world = World::connect(30, 10);
+    world.relays.paused.insert(world.get_first_proxy());
+    world.publish_text("hello");
+    world.run_for(Duration::from_millis(4500));
+    assert_eq!(world.take_texts(), ["hello"]);
+}

@@ -116,7 +116,12 @@ impl Proxies {
     /// Returns the best proxy that `rank` allows: a responsive one, then by `rank`, then the nearest and oldest.
     pub fn choose_proxy<K: Ord>(&self, now: Timestamp, rank: impl Fn(&Proxy) -> Option<K>) -> Option<&Proxy> {
         (self.proxies.iter().filter(|proxy| proxy.view.is_some()))
-            .filter_map(|proxy| Some(((proxy.is_suspected(now), rank(proxy)?, self.get_distance(&proxy.relay)), proxy)))
+            .filter_map(|proxy| {
+                Some((
+                    (proxy.is_overdue(now), proxy.is_suspected(now), rank(proxy)?, self.get_distance(&proxy.relay)),
+                    proxy,
+                ))
+            })
             .min_by(|left, right| left.0.cmp(&right.0))
             .map(|(_, proxy)| proxy)
     }
@@ -193,7 +198,7 @@ impl Proxies {
     /// Whether the proxy of an open request has stopped answering, while another could take the request.
     pub fn is_stalled(&self, now: Timestamp, request_id: RequestId) -> bool {
         self.find_carrier(request_id).is_some_and(|carrier| carrier.is_overdue(now))
-            && self.proxies.iter().any(|proxy| proxy.view.is_some() && !proxy.is_overdue(now))
+            && self.proxies.iter().any(|proxy| proxy.is_admitted() && !proxy.is_overdue(now))
     }
 
     /// Checks that the proxy of a late request still answers, which also makes it send the replies that it holds back.

@@ -123,13 +123,13 @@ impl Proxy {
         self.get_overdue_time().is_some_and(|time| now >= time)
     }
 
-    /// Whether a probe is overdue, its time is in doubt, or it is cut off from most relays.
+    /// Whether its time is in doubt, or it is cut off from most relays.
     pub fn is_suspected(&self, now: Timestamp) -> bool {
         let is_isolated = |view: &NetworkView| {
             let roster = view.directory.get_roster(view.checkpoint.time.epoch());
             roster.is_some_and(|roster| 2 * view.unreachable_relays.len() > roster.relays().len())
         };
-        self.is_overdue(now) || now < self.doubt_end_time || self.view.as_ref().is_some_and(is_isolated)
+        now < self.doubt_end_time || self.view.as_ref().is_some_and(is_isolated)
     }
 
     fn get_silence_start(&self) -> Option<Timestamp> {
