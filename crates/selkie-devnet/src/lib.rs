@@ -12,4 +12,4 @@ pub use blueprint::{Blueprint, RelayBlueprint};
 pub use devnet::Devnet;
 pub use layout::{Layout, RelayLayout};
 pub use ports::PortReservations;
-pub use process::{RelayProcess, exit_with_parent, follow_parent};
+pub use process::{RelayProcess, exit_with_parent, follow_parent, supervise};

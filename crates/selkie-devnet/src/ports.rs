@@ -24,6 +24,17 @@ impl PortReservations {
         address.with_context(|| format!("found no free port in {PORTS:?} in {MAX_ATTEMPT_COUNT} attempts"))
     }
 
+    /// Reserves `count` consecutive ports, and returns the first.
+    pub fn reserve_range(count: u16) -> Result<(u16, Self)> {
+        let reserve_from = |first_port: u16| {
+            let mut ports = Self::default();
+            let mut addresses = (first_port..first_port + count).map(|port| (Ipv4Addr::LOCALHOST, port).into());
+            addresses.all(|address| ports.reserve_address(address).is_ok()).then_some((first_port, ports))
+        };
+        let mut first_ports = (PORTS.start..PORTS.end.saturating_sub(count)).step_by(count.max(1).into());
+        first_ports.find_map(reserve_from).with_context(|| format!("found no {count} free ports in a row in {PORTS:?}"))
+    }
+
     /// Reserves `address`, as a network that resumes must.
     pub fn reserve_address(&mut self, address: SocketAddr) -> Result<()> {
         let reservation = UdpSocket::bind(address).and_then(|socket| TcpListener::bind(address).map(|_| socket));

@@ -32,6 +32,13 @@ pub fn follow_parent(handle_line: impl FnMut(String) + Send + 'static) {
     }
 }
 
+/// Makes the child of `command` end with this process, provided that it calls [`exit_with_parent`].
+///
+/// The caller must keep the child's standard input open.
+pub fn supervise(command: &mut Command) -> &mut Command {
+    command.env(SUPERVISED_VARIABLE, "1").stdin(Stdio::piped()).process_group(0).kill_on_drop(true)
+}
+
 /// A running relay. Dropping it kills the process.
 #[derive(Debug)]
 pub struct RelayProcess {
@@ -46,8 +53,8 @@ impl RelayProcess {
     pub fn spawn(program: &Path, layout: &RelayLayout, configure: impl FnOnce(&mut Command)) -> Result<Self> {
         let log = fs_err::OpenOptions::new().create(true).append(true).open(&layout.log_file)?.into_file();
         let mut command = Command::new(program);
-        command.args(["relay", "--config"]).arg(&layout.config_file).env(SUPERVISED_VARIABLE, "1");
-        command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).process_group(0).kill_on_drop(true);
+        supervise(&mut command).args(["relay", "--config"]).arg(&layout.config_file);
+        command.stdout(log.try_clone()?).stderr(log);
         configure(&mut command);
         let mut child = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;
         let input = child.stdin.take().expect("stdin is piped");

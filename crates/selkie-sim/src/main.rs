@@ -8,7 +8,6 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
 
 /// Drives a Selkie test network with load, attacks and faults, and checks every promise.
 ///
@@ -38,8 +37,8 @@ fn main() -> ExitCode {
 }
 
 fn execute_command(command: Command) -> Result<ExitCode> {
-    let default_level = if matches!(command, Command::Relay { .. }) { LevelFilter::INFO } else { LevelFilter::WARN };
-    let filter = EnvFilter::builder().with_default_directive(default_level.into()).from_env_lossy();
+    let default_filter = if matches!(command, Command::Relay { .. }) { "info,openraft=off" } else { "warn" };
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| default_filter.into());
     tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false).with_writer(std::io::stderr).init();
     match command {
         Command::Run(arguments) => commands::run::run_workload(arguments),

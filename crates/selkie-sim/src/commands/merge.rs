@@ -11,24 +11,28 @@ use selkie_sim::testbed::Shard;
 use selkie_sim::workload::Workload;
 
 use super::ReportArguments;
+use super::external_partition::ExternalPartition;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The history file of each machine, in any order
     #[arg(required = true, value_name = "FILE")]
     histories: Vec<PathBuf>,
+    /// These machines were cut off from the others, by something other than the workload, between two Unix times
+    #[arg(long = "partition", value_name = "FROM..TO:MACHINE[,MACHINE]")]
+    partitions: Vec<ExternalPartition>,
     #[command(flatten)]
     output: ReportArguments,
 }
 
-pub fn merge_histories(Arguments { histories, output }: Arguments) -> Result<ExitCode> {
+pub fn merge_histories(Arguments { histories, partitions, output }: Arguments) -> Result<ExitCode> {
     output.check_paths()?;
-    let (plan, history) = load_histories(&histories)?;
+    let (plan, history) = load_histories(&histories, &partitions)?;
     output.report_history(&plan, history)
 }
 
 /// Reads the history files of one run, which must be complete.
-pub fn load_histories(paths: &[PathBuf]) -> Result<(Plan, History)> {
+pub fn load_histories(paths: &[PathBuf], partitions: &[ExternalPartition]) -> Result<(Plan, History)> {
     let files: Vec<_> = paths.par_iter().map(|path| HistoryFile::load(path)).collect::<Result<_>>()?;
     let header = files.first().context("no history file was given")?.header.clone();
     let mut counts = vec![0; header.shard.get_machine_count() as usize];
@@ -45,6 +49,9 @@ pub fn load_histories(paths: &[PathBuf]) -> Result<(Plan, History)> {
     let prediction =
         Prediction { schedule: &plan.build_schedule(header.start_unix_ms), subscribers: &plan.topology.subscribers };
     let histories: Vec<_> = files.into_par_iter().map(|file| file.unpack(&prediction)).collect::<Result<_>>()?;
-    let history = histories.into_iter().reduce(History::merge).expect("there is a file");
+    let mut history = histories.into_iter().reduce(History::merge).expect("there is a file");
+    for (partition, index) in partitions.iter().zip(plan.workload.faults.len() as u32..) {
+        history.events.extend(partition.to_events(index, &plan, &header.shard, header.start_unix_ms));
+    }
     Ok((plan, history))
 }

@@ -1,7 +1,10 @@
 //! The subcommands, and the output that they share.
 
+mod external_partition;
+mod local_split;
 pub mod merge;
 pub mod run;
+mod split;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -10,6 +13,10 @@ use anyhow::Result;
 use selkie_sim::history::History;
 use selkie_sim::plan::Plan;
 use selkie_sim::report::Report;
+
+fn get_history_name(machine: u32) -> String {
+    format!("machine-{machine}.history")
+}
 
 /// Where the result goes, besides the summary on standard output.
 #[derive(clap::Args)]

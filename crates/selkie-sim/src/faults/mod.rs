@@ -25,6 +25,20 @@ pub fn start_faults(run: &Arc<Run>) {
     }
 }
 
+/// Records that this machine was restarted. Its earlier observations are lost, so its relays count as down until now.
+pub fn record_restart(run: &Run) {
+    let (index, relays) = (u32::MAX - run.testbed.shard.machine, Vec::from_iter(run.fleet.list_relays()));
+    let action = FaultAction::Kill;
+    run.recorder.record_event(Event::FaultStarted {
+        index,
+        action,
+        time_ms: 0,
+        relays: relays.clone(),
+        phones: vec![],
+    });
+    run.record_now(|time_ms| Event::FaultEnded { index, time_ms, relays });
+}
+
 async fn inject_fault(run: Arc<Run>, index: u32) -> Result<()> {
     let workload = &run.get_plan().workload;
     let fault = &workload.faults[index as usize];
@@ -66,9 +80,9 @@ async fn inject_fault(run: Arc<Run>, index: u32) -> Result<()> {
 /// Applies a fault to one process. Returns whether it was undone.
 async fn disturb_relay(run: &Run, index: u32, fault: &Fault, relay: RelayIndex) -> Result<bool> {
     let end_ms = fault.for_s.map(|for_s| convert_seconds(fault.at_s + for_s));
-    if matches!(fault.action, FaultAction::Wipe | FaultAction::Rollback) {
+    if let Some(end_ms) = end_ms.filter(|_| matches!(fault.action, FaultAction::Wipe | FaultAction::Rollback)) {
         let seal_time = run.clock.get_timestamp(run.clock.get_time_ms()).epoch().seal_time();
-        run.postpone_end(run.clock.convert_timestamp(seal_time).max(end_ms.unwrap_or(0)) + REPAIR_MS);
+        run.postpone_end(run.clock.convert_timestamp(seal_time).max(end_ms) + REPAIR_MS);
     }
     run.fleet.lock_host(relay).await.start_fault(index, fault).await?;
     let Some(end_ms) = end_ms else { return Ok(false) };

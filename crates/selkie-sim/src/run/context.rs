@@ -38,7 +38,7 @@ impl Run {
 
     /// Runs `task` until it ends or the run does. An error is the simulator's own, and aborts the run.
     pub fn spawn_task(&self, task: impl Future<Output = Result<()>> + Send + 'static) {
-        let (errors, cancellation) = (self.errors.clone(), self.cancellation.clone());
+        let (errors, cancellation) = (self.errors.clone(), self.cancellation.child_token());
         tokio::spawn(async move {
             if let Some(Err(error)) = cancellation.run_until_cancelled(task).await {
                 // Only the first error is reported.

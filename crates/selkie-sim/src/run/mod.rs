@@ -4,24 +4,23 @@ mod clock;
 mod context;
 mod drain;
 mod monitor;
+mod setup;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::Result;
 pub use clock::RunClock;
 pub use context::Run;
 use selkie_protocol::Timestamp;
+use setup::Setup;
 use tokio::sync::mpsc;
 
-use crate::fleet::{self, Fleet};
 use crate::history::{Event, History, Recorder};
-use crate::phones::{self, Subscribers};
-use crate::probes::{self, Observations};
-use crate::testbed::{MAX_SETUP_DURATION, Split, Testbed};
+use crate::testbed::{Split, Testbed};
 use crate::workload::FaultAction;
-use crate::{attacks, faults};
+use crate::{attacks, faults, fleet, phones, probes};
 
 /// On one machine, the measured time starts this long after the last phone has connected.
 const START_DELAY: Duration = Duration::from_secs(3);
@@ -36,16 +35,15 @@ pub struct RunOptions {
     pub drain: Duration,
 }
 
+impl RunOptions {
+    fn is_resuming(&self) -> bool {
+        self.split.as_ref().is_some_and(|split| split.is_resuming)
+    }
+}
+
 /// Runs this machine's share of the plan. Returns its history and when the measured time started.
 pub async fn execute_run(testbed: Arc<Testbed>, options: &RunOptions) -> Result<(History, Timestamp)> {
-    let timeout =
-        options.split.as_ref().map_or(MAX_SETUP_DURATION, |split| split.start_time.duration_since(get_wall_time()));
-    let mut stage = "the relays are not ready";
-    let Ok(setup) = tokio::time::timeout(timeout, set_up(&testbed, options, &mut stage)).await else {
-        bail!("the setup did not finish within {} s: {stage}", timeout.as_secs());
-    };
-    let (fleet, subscribers, observations) = setup?;
-
+    let Setup { fleet, subscribers, observations } = Setup::start(&testbed, options).await?;
     let start_time = options.split.as_ref().map_or(get_wall_time() + START_DELAY, |split| split.start_time);
     let (errors, mut error_receiver) = mpsc::channel(1);
     let run = Arc::new(Run {
@@ -72,31 +70,13 @@ fn get_wall_time() -> Timestamp {
     SystemTime::now().into()
 }
 
-async fn set_up(
-    testbed: &Arc<Testbed>,
-    options: &RunOptions,
-    stage: &mut &str,
-) -> Result<(Fleet, Subscribers, Observations)> {
-    let fleet = Fleet::start(testbed, &options.program).await?;
-    eprintln!("starting {} relays", fleet.list_relays().count());
-    fleet.wait_until_ready().await?;
-    *stage = "the registry has not loaded the members";
-    let observations = Observations::start(testbed).await;
-    *stage = "the phones have not connected";
-    let subscribers = Subscribers::connect(testbed).await?;
-    if testbed.plan.workload.has_fault(&[FaultAction::Rollback]) {
-        for relay in fleet.list_relays() {
-            fleet.lock_host(relay).await.take_snapshot()?;
-        }
-    }
-    Ok((fleet, subscribers, observations))
-}
-
 async fn drive_run(run: &Arc<Run>, options: &RunOptions) -> Result<History> {
-    ensure!(run.clock.get_time_ms() <= 0, "the setup ended {} ms after the start time", run.clock.get_time_ms());
     probes::start_probes(run);
     phones::start_phones(run);
-    faults::start_faults(run);
+    match options.is_resuming() {
+        true => faults::record_restart(run),
+        false => faults::start_faults(run),
+    }
     attacks::start_attacks(run);
     run.spawn_task(monitor::watch_relays(run.clone()));
     run.spawn_task(monitor::print_progress(run.clone()));
@@ -124,7 +104,7 @@ fn list_remaining_disks(run: &Run, history: &History) -> Vec<u32> {
     let has_left = |relay: &u32| {
         history.events.iter().any(|event| {
             matches!(event, Event::FaultEnded { index, relays, .. }
-                if faults[*index as usize].action == FaultAction::Leave && relays.contains(relay))
+                if faults.get(*index as usize).is_some_and(|fault| fault.action == FaultAction::Leave) && relays.contains(relay))
         })
     };
     run.fleet.list_relays().filter(|relay| !has_left(relay)).collect()

@@ -59,7 +59,8 @@ async fn take_usages(run: &Run) -> Vec<RelayUsage> {
 /// Prints this machine's counts to standard error every few seconds.
 pub(super) async fn print_progress(run: Arc<Run>) -> Result<()> {
     let duration_s = run.get_plan().get_duration_ms() / 1_000;
-    for time_ms in (0..).step_by(PROGRESS_INTERVAL_MS as usize) {
+    let start_ms = run.clock.get_time_ms();
+    for time_ms in (0..).step_by(PROGRESS_INTERVAL_MS as usize).skip_while(|time_ms| *time_ms < start_ms) {
         run.clock.sleep_until(time_ms).await;
         let (time_s, counts) = (time_ms / 1_000, run.recorder.get_counts());
         let phase = if time_s <= duration_s { format!("of {duration_s} s") } else { "draining".into() };

@@ -57,6 +57,9 @@ impl Testbed {
     /// Derives the network and writes this machine's files into `directory`.
     pub fn create(plan: Plan, split: Option<&Split>, directory: &Path) -> Result<Self> {
         let (keys, layout, mut ports) = (Keys::new(&plan), Layout::new(directory), PortReservations::default());
+        if split.is_some_and(|split| split.is_resuming) {
+            remove_key_files(&layout, keys.relays.len())?;
+        }
         let mut relays = Vec::new();
         for (index, (keys, region)) in keys.relays.iter().zip(&plan.relay_regions).enumerate() {
             let address = match split {
@@ -123,8 +126,12 @@ impl Testbed {
                 config.max_member_connections = config.max_member_connections.max(self.plan.members.online.len());
                 config.verifier_threads = NonZeroUsize::new(core_count.saturating_sub(1).max(1));
             })?;
-            // Runs that share a host start at different cores, because their ports differ.
-            let first_core = get_listen_address(&self.relays[0].address)?.port() as usize + relay.index * core_count;
+            // Consecutive ports are unique on a host. Random ones spread concurrent runs over the cores.
+            let slot = match self.shard.get_machine_count() {
+                1 => get_listen_address(&self.relays[0].address)?.port() as usize + relay.index,
+                _ => listen_address.port().into(),
+            };
+            let first_core = slot * core_count;
             let cores =
                 (first_core..first_core + core_count).map(|core| allowed_cores[core % allowed_cores.len()]).collect();
             let (network, may_lie) =
@@ -187,6 +194,13 @@ impl Testbed {
     pub(crate) fn edit_partitions(&self, edit: impl FnOnce(&mut Partitions)) {
         edit(&mut self.partitions.write().expect("no task panics while it holds the partitions"));
     }
+}
+
+/// Lets a machine that lost power write all its files again. Key files are never overwritten.
+fn remove_key_files(layout: &Layout, relay_count: usize) -> Result<()> {
+    let relay_key_files = (0..relay_count).map(|index| layout.get_relay(index).key_file);
+    let key_files = relay_key_files.chain([layout.get_operator_key_file(), layout.get_issuer_key_file()]);
+    Ok(key_files.filter(|path| path.exists()).try_for_each(fs_err::remove_file)?)
 }
 
 /// A relay with a loopback address listens only there. Any other listens on all interfaces.

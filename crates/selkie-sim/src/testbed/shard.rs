@@ -61,6 +61,8 @@ pub struct Split {
     pub base_port: u16,
     /// When the measured time starts.
     pub start_time: Timestamp,
+    /// Whether this machine has been restarted during the run. Its relays' data is kept.
+    pub is_resuming: bool,
 }
 
 impl Split {
@@ -95,7 +97,13 @@ mod tests {
     #[test]
     fn relays_on_one_host_get_different_ports() {
         let hosts = ["a", "b", "a"].map(String::from).into();
-        let split = Split { shard: Shard::new(0, 3, None).unwrap(), hosts, base_port: 100, start_time: Timestamp(0) };
+        let split = Split {
+            shard: Shard::new(0, 3, None).unwrap(),
+            hosts,
+            base_port: 100,
+            start_time: Timestamp(0),
+            is_resuming: false,
+        };
         let addresses: Vec<_> = (0..6).map(|relay| split.get_relay_address(relay).unwrap()).collect();
         assert_eq!(addresses, [("a", 100), ("b", 100), ("a", 101), ("a", 102), ("b", 101), ("a", 103)]);
     }

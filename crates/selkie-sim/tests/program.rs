@@ -1,0 +1,106 @@
+//! Runs the `selkie-sim` program, with real relay processes on loopback.
+
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, SystemTime};
+
+use selkie_devnet::PortReservations;
+use selkie_sim::check::CheckStatus;
+use selkie_sim::report::Report;
+
+const WORKLOAD: &str = "
+name = 'test'
+duration_s = 6
+network = { relays = 7 }
+members = { registered = 100, online = 12, reconnects_per_s = 0.5, offline_s = 2 }
+[traffic]
+payload_bytes = [[0, 0.5], [200, 0.4], [65536, 0.1]]
+real_provers = 1
+phases = [{ messages_per_s = 5 }]
+channel_classes = [{ name = 'group', channels = 4, subscribers = 5, share = 1.0 }]
+";
+
+fn build_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_selkie-sim"));
+    command.current_dir(directory).env("TMPDIR", directory).args(arguments.split_whitespace());
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+fn create_directory(workload_suffix: &str) -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("workload.toml"), format!("{WORKLOAD}{workload_suffix}")).unwrap();
+    directory
+}
+
+#[track_caller]
+fn expect_status(output: Output, expected_code: i32) -> String {
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert_eq!(output.status.code(), Some(expected_code), "{text}");
+    text
+}
+
+#[track_caller]
+fn run_to_report(directory: &Path, arguments: &str, expected_code: i32) -> Report {
+    expect_status(build_command(directory, arguments).arg("--report=report.json").output().unwrap(), expected_code);
+    serde_json::from_slice(&std::fs::read(directory.join("report.json")).unwrap()).unwrap()
+}
+
+fn get_status(report: &Report, name: &str) -> CheckStatus {
+    report.checks.iter().find(|check| check.name == name).unwrap().status
+}
+
+#[test]
+fn run_with_faults_keeps_its_promises_and_can_be_checked_again() {
+    let directory = create_directory(
+        "[[faults]]\naction = 'kill'\nat_s = 1\nfor_s = 2\ntarget = 'registry_leader'
+         [[faults]]\naction = 'partition'\nat_s = 4\nfor_s = 1\ntarget = 'busiest:1'",
+    );
+    let report = run_to_report(directory.path(), "run workload.toml --output-directory .", 0);
+    assert!(report.traffic.offered > 10 && report.traffic.accepted == report.traffic.offered);
+    assert_eq!(report.traffic.deliveries, 5 * report.traffic.accepted);
+    assert_eq!(report.faults.iter().filter(|fault| fault.relays.len() == 1 && fault.end_ms.is_some()).count(), 2);
+    assert!(report.min_replicas >= 3 && report.resources.relay_cpu_s > 0.0);
+    assert_eq!(get_status(&report, "offender_blocked"), CheckStatus::NotTested);
+
+    let merged = run_to_report(directory.path(), "merge machine-0.history", 0);
+    assert_eq!(serde_json::to_value(merged).unwrap(), serde_json::to_value(report).unwrap());
+    let names: Vec<_> = std::fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+    assert_eq!(names.len(), 3, "the temporary directory is among {names:?}");
+}
+
+#[test]
+fn losing_every_disk_is_a_violation() {
+    let directory = create_directory("[[faults]]\naction = 'wipe'\nat_s = 6\ntarget = 'all'");
+    let report = run_to_report(directory.path(), "run workload.toml --drain-s 1", 1);
+    assert_eq!((get_status(&report, "stored_on_three"), report.min_replicas), (CheckStatus::Violated, 0));
+}
+
+#[test]
+fn split_run_is_merged_only_when_complete() {
+    let directory = create_directory("");
+    let (base_port, _ports) = PortReservations::reserve_range(7).unwrap();
+    std::fs::write(directory.path().join("hosts"), "127.0.0.1\n".repeat(3)).unwrap();
+    let start_s = (SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(40)).as_secs();
+    let options =
+        format!("--hosts hosts --start-time {start_s} --base-port {base_port} --drain-s 15 --output-directory .");
+    let machines = [0, 1, 2].map(|machine| {
+        build_command(directory.path(), &format!("run workload.toml --machine {machine} {options}")).spawn().unwrap()
+    });
+    for output in machines.map(|machine| machine.wait_with_output().unwrap()) {
+        expect_status(output, 0);
+    }
+
+    let output = build_command(directory.path(), "merge machine-0.history machine-2.history").output().unwrap();
+    assert!(expect_status(output, 2).contains("machines [1]"));
+    let report = run_to_report(directory.path(), "merge machine-2.history machine-0.history machine-1.history", 0);
+    assert!(report.traffic.accepted > 10 && report.traffic.deliveries == 5 * report.traffic.accepted);
+    assert_eq!(report.resources.relays.len(), 7);
+}
+
+#[test]
+fn unknown_key_is_refused_by_name() {
+    let directory = create_directory("colour = 'red'");
+    let output = build_command(directory.path(), "run workload.toml").output().unwrap();
+    assert!(expect_status(output, 2).contains("colour"));
+}
