@@ -6,40 +6,54 @@ use std::time::Duration;
 
 use selkie_client::{MemberPath, Result, Session};
 use selkie_protocol::Checkpoint;
+use tokio::sync::watch;
 
 use crate::history::{Event, MemberIndex, RelayIndex};
+use crate::phones::retry_until_success;
 use crate::run::Run;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// One connection polls the relay's newest checkpoint. For each, another is admitted with a proof against its root.
 pub(super) async fn follow_roots(run: Arc<Run>, relay: RelayIndex) -> anyhow::Result<()> {
+    let (sender, mut receiver) = watch::channel(run.observations.first_path.checkpoint.clone());
+    receiver.mark_changed();
+    // The relay may be down, and its return is measured like everything else.
+    let polling = retry_until_success(|| poll_checkpoints(&run, relay, &sender));
+    let proving = async {
+        while receiver.changed().await.is_ok() {
+            retry_until_success(|| prove_root(&run, relay, receiver.borrow_and_update().clone())).await;
+        }
+    };
+    tokio::join!(polling, proving);
+    Ok(())
+}
+
+async fn poll_checkpoints(run: &Run, relay: RelayIndex, newest: &watch::Sender<Arc<Checkpoint>>) -> Result<Infallible> {
+    let session = Session::connect(&run.testbed.observer, run.testbed.get_relay_info(relay)).await?;
+    admit_probe(run, &session, session.get_view().checkpoint, 0).await?;
     loop {
-        // The relay may be down, and its return is measured like everything else.
-        let _ = follow_until_error(&run, relay).await;
+        let checkpoint = session.refresh_view().await?.checkpoint;
+        record_checkpoint(run, &checkpoint);
+        newest.send_if_modified(|known| std::mem::replace(known, checkpoint).hash != known.hash);
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
-/// Polls the relay's checkpoint, and for each new one is admitted on a new connection with a proof against its root.
-async fn follow_until_error(run: &Run, relay: RelayIndex) -> Result<Infallible> {
-    let (testbed, observations) = (&run.testbed, &run.observations);
-    let secret = testbed.keys.derive_secret(testbed.plan.members.probe);
-    loop {
-        let session = Session::connect(&testbed.observer, testbed.get_relay_info(relay)).await?;
-        let checkpoint = session.get_view().checkpoint;
-        let height = checkpoint.height;
-        record_checkpoint(run, &checkpoint);
-        // The probe never leaves the tree, so the statement is true, although the trapdoor needs no current path.
-        let path = MemberPath { root: checkpoint.root, checkpoint, ..MemberPath::clone(&observations.first_path) };
-        session.admit(&secret, &path, 0).await?;
-        run.record_now(|time_ms| Event::RootAccepted { relay, height, time_ms });
-        observations.lock_state().relay_heights.insert(relay, height);
+async fn prove_root(run: &Run, relay: RelayIndex, checkpoint: Arc<Checkpoint>) -> Result<()> {
+    let session = Session::connect(&run.testbed.observer, run.testbed.get_relay_info(relay)).await?;
+    // A relay refuses an unknown root when the proof arrives. The wait behind other admissions comes after that.
+    let (height, time_ms) = (checkpoint.height, run.clock.get_time_ms());
+    admit_probe(run, &session, checkpoint, 1).await?;
+    run.recorder.record_event(Event::RootAccepted { relay, height, time_ms });
+    run.observations.lock_state().relay_heights.insert(relay, height);
+    Ok(())
+}
 
-        while session.refresh_view().await?.checkpoint.height == height {
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-        record_checkpoint(run, &session.get_view().checkpoint);
-    }
+async fn admit_probe(run: &Run, session: &Session, checkpoint: Arc<Checkpoint>, slot: u16) -> Result<()> {
+    // The probe never leaves the tree, so the statement is true, although the trapdoor needs no current path.
+    let path = MemberPath { root: checkpoint.root, checkpoint, ..MemberPath::clone(&run.observations.first_path) };
+    session.admit(&run.testbed.keys.derive_secret(run.get_plan().members.probe), &path, slot).await
 }
 
 fn record_checkpoint(run: &Run, checkpoint: &Checkpoint) {
