@@ -1,0 +1,55 @@
+# Load generator and checker
+
+## Problem
+
+One tool had to run a small workload on a laptop and the peak on hundreds of machines, with real relay processes, without
+root, and without a fault switch in the production relay. Its verdict had to come from clients and disks.
+
+## No control channel
+
+The plan (keys, regions, channels, arrivals, senders, random targets) is a pure function of the workload and the start
+time. The start time enters because quotas reset with the epoch, and the peak uses the quota exactly: 60,000 phones times
+20 messages is 20,000 messages/s. About 1% of the arrivals at scale 0.05 find no sender (1,715 of 180,081), in the last
+second of each full epoch.
+
+Two targets depend on the running network. `registry_leader` is asked through the public status request on every machine.
+`busiest:N` is measured in a run on one machine, and estimated from the schedule in a split one.
+
+## History size
+
+The peak has 3.6 million sends, 19 million deliveries and 25 million stored copies. By estimate, self-contained sorted
+columns would cost about 43 bits for a send and 16 for a delivery, or 57 MB before the disks; that form was not built.
+Instead a file stores only the delay of each entry that the plan predicts, in the plan's order, and everything else in
+full. The checker does not depend on this: it sees the decoded history.
+
+| `peak.toml --scale 0.05` on four machines | Entries | Bytes | Bits each |
+|---|---|---|---|
+| Phones' machine | 179,000 sends, 946,000 deliveries | 1,336,679 | 9.5 |
+| Relays' machines | 1,256,000 copies | 466,941 | 3.0 |
+
+Merging and checking them took 0.9 s. A copy costs more bits on a larger network, where a relay holds a smaller part of the
+messages. Zstandard was the first choice, but Cargo allows one crate per native library, and the benchmark's zerokit
+already links an old one; the files use XZ.
+
+## Latency without root
+
+Each end of a link delays what it reads, in the task that reads anyway. A task that forwards delayed writes would add a
+wake-up and a copy to every frame in the process whose CPU time is being measured. Phones do pay for such a task, because
+a relay wraps only its links to other relays. A partition holds bytes and the close instead of dropping them, since a TCP
+stream cannot lose bytes in its middle.
+
+## Measuring when a root is accepted
+
+The first probe polled a relay's checkpoint, then asked for admission under the new root, and took the time of the answer.
+With relays at 90% of their core it reported a median of 2.5 s and a maximum of 7.4 s from the request to register. A relay
+checks the root when the proof arrives, but verifies admissions at a low priority, so this included a queue that messages
+do not pass through, and the probe did not poll while it waited. It now polls on one connection, proves on another, and
+takes the time at which it sent a proof that was then accepted.
+
+## A shared machine measures nothing
+
+The first runs of the peak at scale 0.05 were made beside compilers, at a load average of 180 on 32 cores, and accepted
+under 200 messages/s. Raising the priority changed nothing, because the kernel shared the CPU by session. Lock contention
+in the generator was a wrong guess: its threads had waited ten times longer in the run queue than they had run. On 16
+reserved cores the same build accepted about 600/s, and on four machines with 8 cores each all 1,000/s. The report
+therefore states the generator's lag and CPU time.
