@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use selkie_client::{Membership, Status};
 use serde_json::json;
 
@@ -44,7 +44,10 @@ pub async fn print_status(home: &Home, output: Output) -> Result<()> {
     let spinner = start_spinner("Checking the membership");
     let is_current = matches!(tokio::time::timeout(REFRESH_TIMEOUT, client.refresh_membership()).await, Ok(Ok(_)));
     drop(spinner);
-    let Status { membership, quota, pending_count, unread_count, channel_count, .. } = client.get_status()?;
+    let Status { membership, mut quota, pending_count, unread_count, channel_count, .. } = client.get_status()?;
+    if membership != Membership::Active {
+        quota.remaining = 0;
+    }
     let resets_in_s = quota.resets_in.as_millis().div_ceil(1000);
     let staleness = if is_current { "" } else { " (as last seen: the network did not answer)" };
     let text = format!(
@@ -90,7 +93,7 @@ pub async fn withdraw_member(arguments: WithdrawArguments, home: &Home, output: 
 pub async fn claim_refund(home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
     let spinner = start_spinner("Claiming the refund");
-    client.claim_refund().await?;
+    client.claim_refund().await.context("no refund")?;
     drop(spinner);
     let json = json!({ "membership": client.get_status()?.membership.name() });
     Ok(output.print_result("registered a new identity with the refunded stake", json)?)

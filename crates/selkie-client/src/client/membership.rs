@@ -121,6 +121,10 @@ impl Client {
 
     /// Once [`Self::withdraw`] reports [`Membership::Refunded`], spends the stake on a new identity in this home.
     pub async fn claim_refund(&self) -> Result<()> {
+        // The request for the certificate would start a withdrawal.
+        if self.read_store(Store::load_registered_member)?.membership == Membership::Active {
+            return Err(Error::Membership(Membership::Active));
+        }
         let (membership, certificate) = self.request_withdrawal().await?;
         if membership != Membership::Refunded {
             return Err(Error::Membership(membership));
