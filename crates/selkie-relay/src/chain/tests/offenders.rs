@@ -4,7 +4,7 @@ use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, chain_message, registry_request};
 use selkie_protocol::{Epoch, Evidence, MESSAGE_LIMIT};
 use selkie_rln::{ExternalNullifier, Nullifier, Share, Signal};
-use selkie_storage::MemoryDisk;
+use selkie_storage::{Disk, MemoryDisk};
 
 use super::cluster::{Cluster, REPLICA_COUNT, SECOND, START_EPOCH};
 use super::registry::make_secret;
@@ -197,4 +197,26 @@ fn junk_from_a_liar_is_bounded_and_waits_behind_real_evidence() {
     let batch = chain.blocklist.start_batch().unwrap();
     chain.blocklist.finish_batch(batch.compute_nullifiers());
     assert!(chain.is_blocked(START_EPOCH, &nullifier));
+}
+
+/// The files hold a snapshot at height 2, the history before it, the slashing of member 1 at height 3, and evidence
+/// against member 0.
+#[test]
+fn version_1_chain_and_evidence_load_without_help_from_peers() {
+    const FIXTURES: [(&str, &[u8]); 2] = [
+        ("chain-0.seg", include_bytes!("fixtures/chain-0.seg")),
+        ("evidence-0.seg", include_bytes!("fixtures/evidence-0.seg")),
+    ];
+    let (mut cluster, disk) = (Cluster::start(6), MemoryDisk::new());
+    for (name, content) in FIXTURES {
+        disk.write_at(name, 0, content).and_then(|()| disk.sync(name)).unwrap();
+    }
+    cluster.disks[5] = disk.into();
+    cluster.partition(|index| index == 5);
+    cluster.restart_node(5);
+    assert_eq!(cluster.nodes[5].chain.get_height(), 3);
+    assert!(cluster.nodes[5].chain.check_root(START_EPOCH, &cluster.registry.trees[1].get_root()).is_ok());
+    for number in [0, 1] {
+        wait_until_blocked(&mut cluster, 1, number, |index| index == 5);
+    }
 }
