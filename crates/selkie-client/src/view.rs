@@ -13,6 +13,8 @@ use crate::Environment;
 
 /// Assumed for a region that the proxy has not measured, and the most that its report is believed.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
+/// Two clocks that differ by at most this much confirm each other.
+const MAX_CONFIRMING_DISTANCE: Duration = Duration::from_secs(5);
 
 /// The newest checkpoint and directory that a proxy holds, and its own measurements.
 #[derive(Clone)]
@@ -134,6 +136,15 @@ impl ClockOffset {
     /// Estimates the offset from a view that was requested at `sent_time` and arrived at `now`, both local.
     pub fn measure(view: &wire::View, sent_time: Timestamp, now: Timestamp) -> Self {
         Self(view.time_ms.checked_signed_diff(sent_time.0.midpoint(now.0)).unwrap_or_default())
+    }
+
+    /// Returns the later of this offset and one that agrees with it, among `others` and the phone's own clock. One
+    /// relay's word is not enough to decide which epochs a restored identity has used.
+    pub fn confirm(self, others: impl IntoIterator<Item = Self>) -> Option<Self> {
+        let mut sources = others.into_iter().chain([Self(0)]);
+        sources
+            .find(|&other| self.get_distance(other) <= MAX_CONFIRMING_DISTANCE)
+            .map(|other| Self(self.0.max(other.0)))
     }
 
     pub fn to_network_time(self, local_time: Timestamp) -> Timestamp {

@@ -248,7 +248,8 @@ impl Client {
         let session = Session::connect_among(self.environment(), &directory).await?;
         self.update_store(|store| {
             store.save_clock_offset(session.get_clock_offset())?;
-            store.skip_used_epochs(session.get_time())
+            let confirmed = session.get_clock_offset().confirm([]);
+            confirmed.map_or(Ok(()), |offset| store.skip_used_epochs(offset.to_network_time(self.shared.get_time())))
         })?;
         Ok(session)
     }

@@ -173,7 +173,7 @@ impl Subscription {
         if let Some((request_id, fanout)) = self.request_id.zip(self.fanout) {
             let completion_deadline = context.clock_offset.to_local_time(self.epoch.seal_time() + COMPLETION_TIMEOUT);
             if has_missed(context, proxies, request_id, completion_deadline) {
-                proxies.cancel_request(context, request_id);
+                proxies.expire_request(context, request_id);
                 return false;
             }
             if proxies.is_stalled(context.now, request_id) {
@@ -187,6 +187,7 @@ impl Subscription {
             }
             proxies.probe_carrier(context, request_id);
             proxies.avoid_relay(context.now, fanout);
+            proxies.expire_request(context, request_id);
             self.fail(context, proxies);
         }
         !context.is_network_time_due(self.epoch.seal_time())

@@ -3,6 +3,7 @@
 mod chain;
 mod delivery;
 mod failover;
+mod lying_proxy;
 mod privacy;
 mod quota;
 mod relays;

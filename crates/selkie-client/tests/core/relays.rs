@@ -59,6 +59,8 @@ pub struct Relays {
     pub hiding: BTreeSet<RelayId>,
     /// Replaces the views of one proxy.
     pub false_view: Option<(RelayId, wire::View)>,
+    /// A proxy that forwards every request, and replaces each sealed reply with a refusal or, for `None`, drops it.
+    pub withholding_proxy: Option<(RelayId, Option<RejectionCode>)>,
     /// While set, no store or fanout is complete for any epoch.
     pub is_completion_blocked: bool,
     /// The verdicts of the next publishes, last first. Then comes `default_verdict`.
@@ -88,6 +90,7 @@ impl Relays {
             paused,
             hiding,
             false_view: None,
+            withholding_proxy: None,
             is_completion_blocked: false,
             verdicts,
             default_verdict: Verdict::Accept,
@@ -338,6 +341,10 @@ impl Relays {
         });
         if is_last {
             self.streams.remove(&id);
+        }
+        if let Some((_, code)) = self.withholding_proxy.filter(|(liar, _)| *liar == self.proxies[&id.0]) {
+            let refusal = code.map(|code| proxy_frame::Body::Refusal(Rejection::new(code, "scripted").into()));
+            return refusal.into_iter().for_each(|refusal| self.send_body(id, refusal));
         }
         match is_deferrable {
             true => self.deferred.push((id.0, wire::ProxyFrame { request_id: id.1, body: Some(body) })),

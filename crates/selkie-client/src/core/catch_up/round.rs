@@ -130,7 +130,7 @@ impl Round {
         self.open.retain(|&request_id, batch| {
             let is_expired = context.is_due(batch.progress_time + READ_TIMEOUT);
             if is_expired {
-                proxies.cancel_request(context, request_id);
+                proxies.expire_request(context, request_id);
             }
             !is_expired
         });

@@ -81,7 +81,8 @@ impl Proxies {
             self.fail_proxy(context, connection_id);
             return Ok(());
         };
-        proxy.view_time = context.now;
+        let offset = ClockOffset::measure(&answer, probe.sent_time, context.now);
+        (proxy.view_time, proxy.clock_offset) = (context.now, Some(offset));
         if Timestamp(answer.time_ms).epoch() >= view.checkpoint.lease_end_epoch {
             proxy.doubt_end_time = context.now + TIME_DOUBT_PERIOD;
         }
@@ -95,7 +96,11 @@ impl Proxies {
         }
         if self.choose_proxy(context.now, |_| Some(())).is_some_and(|best| best.connection_id == connection_id) {
             self.time_source = Some(connection_id);
-            adopt_time(context, ClockOffset::measure(&answer, probe.sent_time, context.now), probe.sent_time, &view)?;
+            adopt_time(context, offset, probe.sent_time)?;
+        }
+        let others = self.proxies.iter().filter(|proxy| proxy.connection_id != connection_id);
+        if let Some(confirmed) = offset.confirm(others.filter_map(|proxy| proxy.clock_offset)) {
+            context.store.skip_used_epochs(confirmed.to_network_time(context.now).max(view.checkpoint.time))?;
         }
         self.adopt_view(context, view, answer)
     }
@@ -139,15 +144,22 @@ impl Proxies {
             return;
         };
         let (kind, target) = (request.kind, request.target);
-        let (body, has_ended) = match body {
-            proxy_frame::Body::Reply(sealed) => match request.opener.open_reply(&sealed.ciphertext) {
-                Ok(reply::Body::Refusal(refusal)) => (Err(refusal.into()), sealed.is_last),
-                Ok(body) => (Ok(body), sealed.is_last),
-                Err(rejection) => (Err(Rejection { code: RejectionCode::Unreachable, ..rejection }), sealed.is_last),
-            },
+        let make_retryable = |rejection| Rejection { code: RejectionCode::Unreachable, ..rejection };
+        let (opened, has_ended) = match body {
+            proxy_frame::Body::Reply(sealed) => {
+                (request.opener.open_reply(&sealed.ciphertext).map_err(make_retryable), sealed.is_last)
+            }
             proxy_frame::Body::Refusal(refusal) => (Err(refusal.into()), true),
-            _ => (Err(Rejection { code: RejectionCode::Unreachable, ..reject_unexpected_reply() }), false),
+            _ => (Err(make_retryable(reject_unexpected_reply())), false),
         };
+        let forwarder = self.find_proxy_mut(connection_id).filter(|_| opened.is_err()).map(|proxy| {
+            proxy.request_failure_time = Some(context.now);
+            proxy.relay.id
+        });
+        let body = opened.and_then(|body| match body {
+            reply::Body::Refusal(refusal) => Err(refusal.into()),
+            body => Ok(body),
+        });
         if has_ended {
             self.requests.remove(&request_id);
         } else if body.is_err() {
@@ -161,16 +173,23 @@ impl Proxies {
             Err(RejectionCode::BadEpoch) => self.doubt_time(context),
             _ => {}
         }
-        self.replies.push_back(Reply { request_id, kind, target, is_last: has_ended || body.is_err(), body });
+        self.replies.push_back(Reply {
+            request_id,
+            kind,
+            target,
+            forwarder,
+            is_last: has_ended || body.is_err(),
+            body,
+        });
     }
 }
 
-/// Takes the network time from a verified view, but never one before the view's signed checkpoint.
-fn adopt_time(context: &mut Context, offset: ClockOffset, sent_time: Timestamp, view: &NetworkView) -> Result<()> {
+/// Takes the network time from a view that was requested at `sent_time`.
+fn adopt_time(context: &mut Context, offset: ClockOffset, sent_time: Timestamp) -> Result<()> {
     let uncertainty = context.now.duration_since(sent_time) / 2;
     if offset.get_distance(context.clock_offset) > CLOCK_TOLERANCE + uncertainty {
         context.store.save_clock_offset(offset)?;
         context.clock_offset = offset;
     }
-    context.store.skip_used_epochs(context.get_network_time().max(view.checkpoint.time))
+    Ok(())
 }

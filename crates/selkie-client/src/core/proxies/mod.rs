@@ -67,6 +67,8 @@ pub struct Reply {
     pub request_id: RequestId,
     pub kind: RequestKind,
     pub target: RelayId,
+    /// The proxy, if `body` is a refusal without the target's seal. Either of the two can have written it.
+    pub forwarder: Option<RelayId>,
     pub body: Result<reply::Body, Rejection>,
     pub is_last: bool,
 }
@@ -113,14 +115,13 @@ impl Proxies {
         self.proxies.iter().find(|proxy| proxy.connection_id == connection_id)
     }
 
-    /// Returns the best proxy that `rank` allows: a responsive one, then by `rank`, then the nearest and oldest.
+    /// Returns the best proxy that `rank` allows: a responsive one, then by `rank`, then the one whose last failed
+    /// request is older, then the nearest and oldest.
     pub fn choose_proxy<K: Ord>(&self, now: Timestamp, rank: impl Fn(&Proxy) -> Option<K>) -> Option<&Proxy> {
         (self.proxies.iter().filter(|proxy| proxy.view.is_some()))
             .filter_map(|proxy| {
-                Some((
-                    (proxy.is_overdue(now), proxy.is_suspected(now), rank(proxy)?, self.get_distance(&proxy.relay)),
-                    proxy,
-                ))
+                let health = (proxy.is_overdue(now), proxy.is_suspected(now));
+                Some(((health, rank(proxy)?, proxy.get_recent_failure(now), self.get_distance(&proxy.relay)), proxy))
             })
             .min_by(|left, right| left.0.cmp(&right.0))
             .map(|(_, proxy)| proxy)
@@ -176,7 +177,7 @@ impl Proxies {
             _ => {
                 self.avoid_relay(context.now, target);
                 let body = Err(Rejection::new(RejectionCode::Unreachable, "the relay's sealing_key is unusable"));
-                self.replies.push_back(Reply { request_id, kind, target, body, is_last: true });
+                self.replies.push_back(Reply { request_id, kind, target, forwarder: None, body, is_last: true });
             }
         }
         request_id
@@ -188,6 +189,15 @@ impl Proxies {
         if let Some(proxy) = connection_id.and_then(|connection_id| self.find_proxy_mut(connection_id)) {
             proxy.send_frame(context, request_id, client_frame::Body::Cancel(wire::Cancel {}));
         }
+    }
+
+    /// Ends a request whose replies have not come. Its proxy may withhold them, so the retry takes another.
+    pub fn expire_request(&mut self, context: &mut Context, request_id: RequestId) {
+        let connection_id = self.requests.get(&request_id).map(|request| request.connection_id);
+        if let Some(proxy) = connection_id.and_then(|connection_id| self.find_proxy_mut(connection_id)) {
+            proxy.request_failure_time = Some(context.now);
+        }
+        self.cancel_request(context, request_id);
     }
 
     /// Returns the proxy of an open request.
@@ -331,6 +341,7 @@ impl Proxies {
                 request_id,
                 kind: request.kind,
                 target: request.target,
+                forwarder: None,
                 body,
                 is_last: true,
             });

@@ -12,6 +12,7 @@ use super::admission::Admission;
 use crate::NetworkView;
 use crate::core::context::Context;
 use crate::core::{Action, ConnectionId, RequestId};
+use crate::view::ClockOffset;
 
 /// From the dial to the first view.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
@@ -21,6 +22,8 @@ const DIAL_HEDGE_DELAY: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A proxy that is silent for two round trips and this margin after a probe is used last.
 const SUSPICION_MARGIN: Duration = Duration::from_millis(200);
+/// For this long after a request has failed without its target's answer, its proxy yields to the others.
+const REQUEST_FAILURE_PERIOD: Duration = Duration::from_secs(60);
 /// A probe queues behind earlier requests, which a slow uplink sends at this rate.
 const SLOW_UPLINK_BYTES_PER_MS: u64 = 16;
 
@@ -41,6 +44,10 @@ pub struct Proxy {
     pub view_time: Timestamp,
     /// Until then its network time is in doubt, because it was past the lease or led to a refused epoch.
     pub doubt_end_time: Timestamp,
+    /// What its last view says about the network time.
+    pub clock_offset: Option<ClockOffset>,
+    /// When a request last ended without a sealed answer from its target.
+    pub request_failure_time: Option<Timestamp>,
     pub probe: Option<Probe>,
     /// Bytes sent since the last frame arrived.
     pub unanswered_bytes: u64,
@@ -69,6 +76,8 @@ impl Proxy {
             view_request_time: context.now,
             view_time: Timestamp(0),
             doubt_end_time: context.now,
+            clock_offset: None,
+            request_failure_time: None,
             probe: None,
             unanswered_bytes: 0,
         }
@@ -130,6 +139,12 @@ impl Proxy {
             roster.is_some_and(|roster| 2 * view.unreachable_relays.len() > roster.relays().len())
         };
         now < self.doubt_end_time || self.view.as_ref().is_some_and(is_isolated)
+    }
+
+    /// Returns when a request last failed, if that is recent. The phone cannot tell whether the proxy or the target is
+    /// at fault, so retries alternate between proxies, and none can withhold a reply for good.
+    pub fn get_recent_failure(&self, now: Timestamp) -> Option<Timestamp> {
+        self.request_failure_time.filter(|&time| now < time + REQUEST_FAILURE_PERIOD)
     }
 
     fn get_silence_start(&self) -> Option<Timestamp> {

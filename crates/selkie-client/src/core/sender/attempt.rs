@@ -66,8 +66,8 @@ pub struct Attempt {
     pub no_quorum_count: u32,
     /// Requests that have left and got no final refusal. Each may still be stored.
     pub unresolved_count: u32,
-    /// The first coordinator to give a final refusal. One relay may lie, so a second must confirm it.
-    first_refuser: Option<RelayId>,
+    /// The relays that can have written the first final refusal. One may lie, so others must confirm it.
+    first_refusers: Vec<RelayId>,
 }
 
 impl Attempt {
@@ -83,7 +83,7 @@ impl Attempt {
             failure_count: 0,
             no_quorum_count: 0,
             unresolved_count: 0,
-            first_refuser: None,
+            first_refusers: Vec::new(),
         }
     }
 
@@ -189,7 +189,10 @@ impl Attempt {
             RejectionCode::WrongRelay | RejectionCode::NotReady => proxies.invalidate_view(),
             code if code == RejectionCode::NullifierUsed || code.retry_class() == RetryClass::Never => {
                 self.unresolved_count -= 1;
-                if *self.first_refuser.get_or_insert(reply.target) != reply.target {
+                let mut refusers = reply.forwarder.into_iter().chain([reply.target]);
+                if self.first_refusers.is_empty() {
+                    self.first_refusers.extend(refusers);
+                } else if refusers.all(|relay_id| !self.first_refusers.contains(&relay_id)) {
                     return Outcome::Refused(rejection);
                 }
             }

@@ -1,0 +1,60 @@
+//! A proxy that answers every probe, and lies about something else.
+
+use std::time::Duration;
+
+use selkie_client::SendState;
+use selkie_protocol::{EPOCH_DURATION, RejectionCode};
+
+use crate::world::World;
+
+#[test]
+fn forged_final_refusals_reject_no_message() {
+    for (relay_count, seed) in [9, 30].into_iter().flat_map(|count| (0..6).map(move |seed| (count, seed))) {
+        let mut world = World::connect(relay_count, seed);
+        // The first message fetches the root, and leaves the phone with the proxies that the tag needs.
+        world.send("first");
+        world.run_for(Duration::from_secs(1));
+        world.relays.withholding_proxy = Some((world.relays.publishes[0].proxy, Some(RejectionCode::BadProof)));
+        let id = world.send("second");
+        world.run_for(Duration::from_secs(10));
+        assert_eq!(world.take_texts(), ["first", "second"], "{relay_count} relays, seed {seed}");
+        let state = world.core.get_send_state(id).unwrap();
+        assert!(!matches!(state, SendState::Rejected { .. }), "{relay_count} relays, seed {seed}: {state:?}");
+    }
+}
+
+#[test]
+fn withheld_replies_hide_no_message() {
+    for code in [None, Some(RejectionCode::Overloaded), Some(RejectionCode::Unreachable)] {
+        let mut world = World::connect(30, 1);
+        world.relays.withholding_proxy = Some((world.relays.subscribes[0].proxy, code));
+        for _ in 0..5 {
+            world.publish_text("hello");
+            world.run_for(2 * EPOCH_DURATION);
+            assert_eq!(world.take_texts(), ["hello"], "refusal {code:?}");
+        }
+    }
+}
+
+#[test]
+fn false_time_after_a_restore_reuses_no_id() {
+    for seed in 0..6 {
+        let mut world = World::connect(9, seed);
+        let liar = world.get_first_proxy();
+        let old_view = world.relays.build_view(world.time, liar);
+        world.run_for(EPOCH_DURATION);
+        let (used_epoch, ids) = (world.time.epoch(), world.send_many(20));
+        world.run_for(Duration::from_secs(5));
+        assert_eq!(world.list_accepted(&ids), [used_epoch; 20]);
+
+        world.relays.false_view = Some((liar, old_view));
+        world.execute_sql("DELETE FROM bindings; UPDATE device SET first_usable_epoch = NULL");
+        world.restart_phone();
+        world.run_for(Duration::from_secs(1));
+        world.relays.false_view = None;
+        world.core.handle_network_change(world.time);
+        let id = world.send("after the restore");
+        world.run_for(EPOCH_DURATION);
+        assert_eq!(world.list_accepted(&[id]), [used_epoch.next()], "seed {seed}");
+    }
+}
