@@ -19,6 +19,10 @@ enum Command {
     Run(commands::run::Arguments),
     /// Merge and check the histories of a run that was split over machines
     Merge(commands::merge::Arguments),
+    /// Print the summary of a JSON report, and write it as an HTML page or an SVG plot
+    Render(commands::render::Arguments),
+    /// Plot latency and acceptance against load, with one point for each JSON report
+    PlotLoad(commands::render::PlotLoadArguments),
     /// One relay of a run
     #[command(hide = true)]
     Relay {
@@ -43,6 +47,8 @@ fn execute_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Run(arguments) => commands::run::run_workload(arguments),
         Command::Merge(arguments) => commands::merge::merge_histories(arguments),
+        Command::Render(arguments) => commands::render::render_report(arguments).map(|()| ExitCode::SUCCESS),
+        Command::PlotLoad(arguments) => commands::render::write_load_plot(arguments).map(|()| ExitCode::SUCCESS),
         Command::Relay { config, conditions } => {
             selkie_sim::relay::run_relay(&config, &conditions).map(|()| ExitCode::SUCCESS)
         }

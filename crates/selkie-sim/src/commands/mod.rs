@@ -3,6 +3,7 @@
 mod external_partition;
 mod local_split;
 pub mod merge;
+pub mod render;
 pub mod run;
 mod split;
 
@@ -24,12 +25,14 @@ pub struct ReportArguments {
     /// Write the JSON report to this file
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
+    #[command(flatten)]
+    render: render::RenderOptions,
 }
 
 impl ReportArguments {
     /// Fails now, and not after the run, if the report cannot be written.
     fn check_paths(&self) -> Result<()> {
-        Ok(self.report.iter().try_for_each(|path| fs_err::write(path, ""))?)
+        Ok(self.report.iter().chain(self.render.list_paths()).try_for_each(|path| fs_err::write(path, ""))?)
     }
 
     /// Checks `history`, and writes the report.
@@ -39,6 +42,7 @@ impl ReportArguments {
             fs_err::write(path, serde_json::to_string_pretty(&report)? + "\n")?;
         }
         print!("{report}");
+        self.render.write_files(&report)?;
         Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }

@@ -1,6 +1,8 @@
 //! The JSON report of a run. `docs/simulator.md` defines each key.
 
+mod html;
 mod percentiles;
+mod plot;
 mod resources;
 mod summary;
 #[cfg(test)]
@@ -9,7 +11,10 @@ mod traffic;
 
 use std::collections::{BTreeMap, HashMap};
 
+use anyhow::{Result, ensure};
+pub use html::render_html;
 pub use percentiles::Percentiles;
+pub use plot::{plot_load, plot_timeline};
 pub use resources::ResourceFigures;
 use serde::{Deserialize, Serialize};
 pub use traffic::{TimelineEntry, TrafficFigures};
@@ -66,6 +71,29 @@ pub struct FaultRecord {
 }
 
 impl Report {
+    /// Parses the JSON form of a report.
+    pub fn parse(json: &str) -> Result<Self> {
+        let report: Self = serde_json::from_str(json)?;
+        ensure!(report.version == REPORT_VERSION, "version = {}, expected {REPORT_VERSION}", report.version);
+        report.workload.validate()?;
+        Ok(report)
+    }
+
+    /// Returns each latency that has samples, with its name.
+    fn list_latencies(&self) -> impl Iterator<Item = (&'static str, Percentiles)> {
+        let Self { traffic, resources, .. } = self;
+        let latencies = [
+            ("delivery", traffic.delivery_ms),
+            ("acceptance", traffic.accept_ms),
+            ("connect", self.connect_ms),
+            ("catch-up", self.catch_up_ms),
+            ("registration", self.registration_visible_ms),
+            ("removal", self.removal_ms),
+            ("generator lag", resources.generator_lag_percentiles_ms),
+        ];
+        latencies.into_iter().filter(|(_, percentiles)| percentiles.count > 0)
+    }
+
     /// Sorts, checks and summarizes `history`.
     pub fn new(workload: &Workload, topology: &Topology, history: &mut History) -> Self {
         let verdict = check::check_history(topology, history);

@@ -16,6 +16,13 @@ pub struct Percentiles {
     pub count: u64,
 }
 
+impl Percentiles {
+    /// Returns the percentiles, unless there is no sample.
+    pub fn get_measured(&self) -> Option<&Self> {
+        (self.count > 0).then_some(self)
+    }
+}
+
 /// The number of samples of each value.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Histogram(BTreeMap<TimeMs, u64>);

@@ -26,16 +26,7 @@ impl fmt::Display for Report {
             traffic.unresolved,
             traffic.accepted_per_s,
         )?;
-        let latencies = [
-            ("delivery", traffic.delivery_ms),
-            ("acceptance", traffic.accept_ms),
-            ("connect", self.connect_ms),
-            ("catch-up", self.catch_up_ms),
-            ("registration", self.registration_visible_ms),
-            ("removal", self.removal_ms),
-            ("generator lag", resources.generator_lag_percentiles_ms),
-        ];
-        for (name, percentiles) in latencies.iter().filter(|(_, percentiles)| percentiles.count > 0) {
+        for (name, percentiles) in self.list_latencies() {
             writeln!(formatter, "{name:<24}{percentiles}")?;
         }
         writeln!(

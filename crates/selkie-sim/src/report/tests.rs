@@ -56,3 +56,52 @@ fn json_is_flat_and_can_be_read_back() {
     assert_eq!(json["violations"][0]["promise"], "P4");
     assert_eq!(serde_json::from_value::<Report>(json).unwrap().traffic.offered, 3);
 }
+
+#[test]
+fn report_of_another_version_is_refused() {
+    let json = serde_json::to_string(&Report { version: 7, ..build_report() }).unwrap();
+    assert!(Report::parse(&json).unwrap_err().to_string().contains("version = 7"));
+}
+
+#[test]
+fn html_escapes_text_and_needs_no_other_file() {
+    let (mut report, markup) = (build_report(), "</pre><script src=x>");
+    report.workload.name = markup.into();
+    report.violations[0].detail = markup.into();
+    report.checks[0].promise = markup.into();
+    report.traffic.rejected.insert(markup.into(), 1);
+    let html = render_html(&report).unwrap();
+    // The name occurs in the title, the heading and the workload.
+    assert_eq!(html.matches("&lt;/pre&gt;&lt;script src=x&gt;").count(), 6);
+    for fragment in ["<script", "<link", "<img", "href=", "url("] {
+        assert!(!html.contains(fragment), "{fragment}");
+    }
+    assert!(html.contains("verdict violated") && html.contains("33.33%"));
+}
+
+#[test]
+fn timeline_has_one_lane_for_equal_faults() {
+    let mut report = build_report();
+    let fault = "action = 'partition'\nat_s = 1\nfor_s = 0.5\ntarget = 'random:2'\none_way = true";
+    report.workload.faults = vec![toml::from_str(fault).unwrap(); 2];
+    report.workload.attacks = vec![toml::from_str("kind = 'replay'\nsources = 1\nrate_per_s = 0.3").unwrap()];
+    let svg = plot_timeline(&report).unwrap();
+    assert_eq!(svg.matches("one-way partition random:2").count(), 1);
+    assert!(svg.contains("replay against all, 0.3/s"));
+}
+
+#[test]
+fn run_without_messages_can_be_plotted() {
+    let report = Report::new(&build_report().workload, &Topology::default(), &mut History::default());
+    assert!(render_html(&report).unwrap().contains("<dd>none</dd>"));
+    assert!(!plot_load(&[report]).unwrap().contains("NaN"));
+}
+
+#[test]
+fn load_plot_does_not_depend_on_the_order_of_reports() {
+    let (light, mut heavy) = (build_report(), build_report());
+    (heavy.traffic.offered, heavy.traffic.delivery_ms.p99) = (400, 900);
+    let svg = plot_load(&[light.clone(), heavy.clone()]).unwrap();
+    assert_eq!(svg, plot_load(&[heavy, light]).unwrap());
+    assert_eq!(svg.matches("<circle").count(), 2 * 4, "each report has a point in each of four series");
+}

@@ -1,5 +1,6 @@
 //! The workload file: its schema, validation and scaling. `docs/simulator.md` describes each key.
 
+mod describe;
 mod scale;
 mod target;
 #[cfg(test)]

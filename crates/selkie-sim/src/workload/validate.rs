@@ -21,7 +21,7 @@ fn check_range<T: PartialOrd + Display>(key: &str, value: T, range: RangeInclusi
 }
 
 impl Workload {
-    pub(super) fn validate(&self) -> Result<()> {
+    pub(crate) fn validate(&self) -> Result<()> {
         check_range("duration_s", self.duration_s, 1.0..=*SECONDS.end())?;
         self.validate_network()?;
         self.validate_members()?;
