@@ -10,7 +10,7 @@ use selkie_sim::testbed::{MAX_SETUP_DURATION, Shard, Split};
 #[derive(clap::Args)]
 pub struct SplitArguments {
     /// Run one share of the workload. The file has the name or address of each machine, one on each line
-    #[arg(long, value_name = "FILE", requires_all = ["machine", "start_time", "output_directory"], conflicts_with = "report")]
+    #[arg(long, value_name = "FILE", requires_all = ["machine", "start_time", "output_directory"], conflicts_with_all = ["report", "html", "svg"])]
     hosts: Option<PathBuf>,
     /// This machine's position in the host list, from 0
     #[arg(long, value_name = "INDEX", requires = "hosts")]

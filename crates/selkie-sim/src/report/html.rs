@@ -75,7 +75,7 @@ fn render_headline(Report { traffic, resources, .. }: &Report) -> Markup {
         ("Accepted", format_share(traffic.accepted)),
         ("Within 2 s", format_share(traffic.accepted_within_2_s)),
         ("Accepted per s", Some(format!("{:.1}", traffic.accepted_per_s))),
-        ("Busiest relay's CPU", Some(format!("{:.0}%", resources.relay_max_cpu_percent))),
+        ("Max relay CPU", Some(format!("{:.0}%", resources.relay_max_cpu_percent))),
     ];
     html! { dl { @for (name, value) in figures { div { dt { (name) } dd { (value.as_deref().unwrap_or("none")) } } } } }
 }

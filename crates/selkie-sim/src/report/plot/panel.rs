@@ -9,10 +9,10 @@ use plotters::style::text_anchor::{HPos, Pos, VPos};
 
 use super::{Area, FONT, RED, TEXT_COLOR, WIDTH};
 
-pub(super) const PANEL_HEIGHT: u32 = 270;
+pub(super) const PANEL_HEIGHT: u32 = 290;
 /// The pixels to the left and to the right of the x axis.
 pub(super) const MARGINS: (u32, u32) = (64, 24);
-const HEADER_HEIGHT: u32 = 36;
+const HEADER_HEIGHT: u32 = 44;
 const X_LABEL_HEIGHT: u32 = 46;
 const LEGEND_ENTRY_WIDTH: i32 = 150;
 
