@@ -70,6 +70,69 @@ fn run_with_faults_keeps_its_promises_and_can_be_checked_again() {
 }
 
 #[test]
+fn no_attack_kind_breaks_a_promise() {
+    // Each kind, its rate, and a result that shows that it reached the defense that it is meant to test.
+    let attacks = [
+        ("double_signal", 1, None),
+        ("over_limit", 100, Some("accepted")),
+        ("removed_member", 4, None),
+        ("replay", 4, Some("accepted")),
+        ("wrong_epoch", 4, Some("bad_epoch")),
+        ("member_invalid_proof", 4, Some("bad_proof")),
+        ("slow_subscriber", 2, Some("requested")),
+        ("invalid_proof", 4, None),
+        ("malformed", 4, None),
+        ("connection_flood", 4, None),
+        ("subscription_flood", 4, None),
+        ("registration_flood", 4, None),
+    ];
+    let format_attack = |(kind, rate, _)| format!("[[attacks]]\nkind = '{kind}'\nsources = 2\nrate_per_s = {rate}\n");
+    let directory = create_directory(&attacks.map(format_attack).concat());
+    let report = run_to_report(directory.path(), "run workload.toml --html report.html", 0);
+
+    assert_eq!(report.attacks.len(), attacks.len());
+    let html = std::fs::read_to_string(directory.path().join("report.html")).unwrap();
+    for (totals, (kind, _, expected_result)) in report.attacks.iter().zip(attacks) {
+        assert!(totals.attempt_count > 0, "{kind}: {totals:?}");
+        assert!(expected_result.is_none_or(|result| totals.results.contains_key(result)), "{kind}: {totals:?}");
+        assert!(html.contains(&format!(">{kind}</td>")), "{kind}");
+    }
+    // Both sources of double_signal and of removed_member, and the one of over_limit that gets a turn.
+    assert_eq!((report.offenders, report.offenders_removed), (5, 5));
+    for name in ["rate_cap", "offender_slashed", "honest_not_slashed", "invalid_not_stored", "delivered_once"] {
+        assert_eq!(get_status(&report, name), CheckStatus::Kept, "{name}");
+    }
+    assert_eq!(report.traffic.accepted, report.traffic.offered);
+
+    expect_status(build_command(directory.path(), "render report.json --html again.html").output().unwrap(), 0);
+    assert_eq!(std::fs::read_to_string(directory.path().join("again.html")).unwrap(), html);
+}
+
+/// It takes two to three minutes, nearly all idle: a relay leaves only after its lease and its last epoch.
+#[test]
+fn no_fault_action_breaks_a_promise() {
+    let faults = [
+        "action = 'lie'\nat_s = 0\nfor_s = 2\ntarget = 'random:1'",
+        "action = 'clock_skew'\nat_s = 0\nfor_s = 5\ntarget = 'random:1'\nskew_s = -300",
+        "action = 'disk_full'\nat_s = 0.5\nfor_s = 1\ntarget = 'random:1'",
+        "action = 'pause'\nat_s = 1\nfor_s = 1\ntarget = 'busiest:1'",
+        "action = 'partition'\nat_s = 2\nfor_s = 1\ntarget = 'random:2'\none_way = true",
+        "action = 'rollback'\nat_s = 3\nfor_s = 0.5\ntarget = 'registry:1'",
+        "action = 'wipe'\nat_s = 4\nfor_s = 0.5\ntarget = 'random:1'",
+        "action = 'kill'\nat_s = 5\nfor_s = 0.5\ntarget = 'all'",
+        "action = 'join'\nat_s = 6\ncount = 1",
+        "action = 'leave'\nat_s = 6\ntarget = 'registry:1'",
+    ];
+    let directory = create_directory(&faults.map(|fault| format!("[[faults]]\n{fault}\n")).concat());
+    let report = run_to_report(directory.path(), "run workload.toml", 0);
+
+    assert_eq!(report.faults.iter().filter(|fault| fault.end_ms.is_some()).count(), faults.len());
+    assert!(report.traffic.offered > 10 && report.traffic.accepted == report.traffic.offered);
+    assert_eq!(report.traffic.deliveries, 5 * report.traffic.accepted);
+    assert!(report.min_replicas >= 3);
+}
+
+#[test]
 fn losing_every_disk_is_a_violation() {
     let directory = create_directory("[[faults]]\naction = 'wipe'\nat_s = 6\ntarget = 'all'");
     let report = run_to_report(directory.path(), "run workload.toml --drain-s 1", 1);

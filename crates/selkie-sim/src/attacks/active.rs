@@ -59,6 +59,11 @@ impl ActiveAttack {
         edit(&mut self.totals.lock().expect("no task panics while it holds the totals"))
     }
 
+    /// Keeps the run going until the results of the next second have reached the history.
+    pub fn postpone_end(&self) {
+        self.run.postpone_end(self.run.clock.get_time_ms() + 3 * FLUSH_INTERVAL.as_millis() as TimeMs);
+    }
+
     async fn flush_totals(self: Arc<Self>) -> Result<()> {
         loop {
             tokio::time::sleep(FLUSH_INTERVAL).await;

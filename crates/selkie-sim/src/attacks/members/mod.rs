@@ -24,12 +24,14 @@ use tokio::sync::Semaphore;
 pub(super) use wrong_epoch::WrongEpoch;
 
 use super::{ActiveAttack, list_turn_times};
-use crate::history::MemberIndex;
-use crate::phones::describe_error;
+use crate::history::{MemberIndex, TimeMs};
+use crate::phones::{RETRY_DELAY, describe_error};
 use crate::workload::Attack;
 
 /// A source that has this many unfinished turns skips the next.
 const MAX_OPEN_TURNS: usize = 64;
+/// A run on one machine waits this long at most for the turns that are open when an attack ends.
+const MAX_COMPLETION_MS: TimeMs = 60_000;
 
 /// What one source of an attack kind does. The value holds the source's state.
 pub(super) trait Behavior: Default + Send + Sync + 'static {
@@ -45,7 +47,7 @@ pub(super) trait Behavior: Default + Send + Sync + 'static {
     fn take_turn(&self, source: &Source, turn_index: u64) -> impl Future<Output = Result<()>> + Send;
 }
 
-/// Starts each turn of this machine's sources, and returns when the attack ends.
+/// Starts each turn of this machine's sources, and returns when the attack and its turns have ended.
 pub(super) async fn execute_turns<B: Behavior>(attack: Arc<ActiveAttack>) {
     let run = &attack.run;
     let first_member = run.get_plan().members.attackers[attack.index].start;
@@ -79,4 +81,9 @@ pub(super) async fn execute_turns<B: Behavior>(attack: Arc<ActiveAttack>) {
     }
     // The sources hold their connections until then.
     run.clock.sleep_until(attack.end_ms).await;
+    let has_open_turns = || sources.values().any(|(_, open_turns)| open_turns.available_permits() < MAX_OPEN_TURNS);
+    while has_open_turns() && run.clock.get_time_ms() < attack.end_ms + MAX_COMPLETION_MS {
+        attack.postpone_end();
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
 }
