@@ -28,7 +28,7 @@ pub struct Members {
     pub withdrawals: Vec<(MemberIndex, TimeMs)>,
     /// The members of each attack: its sources, then any accomplices. Empty for the kinds without stake.
     pub attackers: Vec<Range<MemberIndex>>,
-    /// The member whose connections observe the relays. It is the last one that is bulk-loaded.
+    /// The last member that is bulk-loaded. The probes wait for its leaf.
     pub probe: MemberIndex,
     /// Each new member, and when it registers.
     pub joins: Vec<(MemberIndex, TimeMs)>,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use selkie_client::{MemberPath, Result, Session};
 use selkie_protocol::Checkpoint;
+use selkie_rln::IdentitySecret;
 use tokio::sync::watch;
 
 use crate::history::{Event, MemberIndex, RelayIndex};
@@ -31,7 +32,7 @@ pub(super) async fn follow_roots(run: Arc<Run>, relay: RelayIndex) -> anyhow::Re
 
 async fn poll_checkpoints(run: &Run, relay: RelayIndex, newest: &watch::Sender<Arc<Checkpoint>>) -> Result<Infallible> {
     let session = Session::connect(&run.testbed.observer, run.testbed.get_relay_info(relay)).await?;
-    admit_probe(run, &session, session.get_view().checkpoint, 0).await?;
+    admit_probe(run, &session, session.get_view().checkpoint).await?;
     loop {
         let checkpoint = session.refresh_view().await?.checkpoint;
         record_checkpoint(run, &checkpoint);
@@ -44,16 +45,18 @@ async fn prove_root(run: &Run, relay: RelayIndex, checkpoint: Arc<Checkpoint>) -
     let session = Session::connect(&run.testbed.observer, run.testbed.get_relay_info(relay)).await?;
     // A relay refuses an unknown root when the proof arrives. The wait behind other admissions comes after that.
     let (height, time_ms) = (checkpoint.height, run.clock.get_time_ms());
-    admit_probe(run, &session, checkpoint, 1).await?;
+    admit_probe(run, &session, checkpoint).await?;
     run.recorder.record_event(Event::RootAccepted { relay, height, time_ms });
     run.observations.lock_state().relay_heights.insert(relay, height);
     Ok(())
 }
 
-async fn admit_probe(run: &Run, session: &Session, checkpoint: Arc<Checkpoint>, slot: u16) -> Result<()> {
-    // The probe never leaves the tree, so the statement is true, although the trapdoor needs no current path.
+async fn admit_probe(run: &Run, session: &Session, checkpoint: Arc<Checkpoint>) -> Result<()> {
+    // A proxy admits one member only every 5 s, which is less often than checkpoints come. So each proof is by a new
+    // secret, which the trapdoor makes a member of any root.
+    let secret = IdentitySecret::generate(&mut rand::rng());
     let path = MemberPath { root: checkpoint.root, checkpoint, ..MemberPath::clone(&run.observations.first_path) };
-    session.admit(&run.testbed.keys.derive_secret(run.get_plan().members.probe), &path, slot).await
+    session.admit(&secret, &path, 0).await
 }
 
 fn record_checkpoint(run: &Run, checkpoint: &Checkpoint) {
