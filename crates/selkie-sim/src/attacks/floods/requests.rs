@@ -80,7 +80,7 @@ impl RequestFactory {
 
     /// Asks for the whole of a random bucket that has members.
     pub fn build_get_tree(&self) -> Result<Request> {
-        let bucket_index = rand::random_range(0..self.run.get_plan().members.loaded_count) / BUCKET_LEAF_COUNT as u32;
+        let bucket_index = rand::random_range(0..self.run.get_plan().members.loaded_count) / BUCKET_LEAF_COUNT;
         self.seal(RequestKind::Tree, &wire::GetTree { bucket_index, ..Default::default() })
     }
 
