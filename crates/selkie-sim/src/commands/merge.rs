@@ -21,13 +21,19 @@ pub struct Arguments {
     /// These machines were cut off from the others, by something other than the workload, between two Unix times
     #[arg(long = "partition", value_name = "FROM..TO:MACHINE[,MACHINE]")]
     partitions: Vec<ExternalPartition>,
+    /// Also write the history's events, other than sends and deliveries, to this file as JSON
+    #[arg(long, value_name = "FILE")]
+    events: Option<PathBuf>,
     #[command(flatten)]
     output: ReportArguments,
 }
 
-pub fn merge_histories(Arguments { histories, partitions, output }: Arguments) -> Result<ExitCode> {
+pub fn merge_histories(Arguments { histories, partitions, events, output }: Arguments) -> Result<ExitCode> {
     output.check_paths()?;
     let (plan, history) = load_histories(&histories, &partitions)?;
+    if let Some(path) = events {
+        fs_err::write(path, serde_json::to_vec(&history.events)?)?;
+    }
     output.report_history(&plan, history)
 }
 
