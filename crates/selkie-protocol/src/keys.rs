@@ -2,8 +2,10 @@
 
 use std::fmt;
 
-use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey};
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use ed25519_dalek::{Signature, Verifier, VerifyingKey};
 use rand::CryptoRng;
+use zeroize::Zeroizing;
 
 use crate::hash::take_prefix;
 use crate::sealing::OpeningKey;
@@ -57,14 +59,17 @@ impl PublicKey {
 /// The private keys of a relay, derived from one 32-byte seed. The operator's key has the same form.
 #[derive(Clone)]
 pub struct RelayKeys {
-    signing_key: SigningKey,
+    seed: Zeroizing<[u8; 32]>,
+    /// AWS-LC signs faster than dalek, which verifies faster.
+    signing_key: Ed25519KeyPair,
+    public_key: PublicKey,
     pub(crate) opening_key: OpeningKey,
 }
 
 impl RelayKeys {
     /// Makes keys from a random seed.
     pub fn generate(rng: &mut impl CryptoRng) -> Self {
-        let mut seed = zeroize::Zeroizing::new([0; 32]);
+        let mut seed = Zeroizing::new([0; 32]);
         rng.fill_bytes(&mut *seed);
         Self::from_seed(&seed)
     }
@@ -72,17 +77,19 @@ impl RelayKeys {
     /// Derives the keys. `seed` is also the Ed25519 private key.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         let opening_key = OpeningKey::derive(&hash_parts("selkie sealing key v1", &[seed]));
-        Self { signing_key: SigningKey::from_bytes(seed), opening_key }
+        let signing_key = Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are an Ed25519 seed");
+        let public_key = PublicKey::from_bytes(signing_key.public_key().as_ref()).expect("a derived key is valid");
+        Self { seed: Zeroizing::new(*seed), signing_key, public_key, opening_key }
     }
 
     /// The seed, for the key file and for TLS. The caller must not leak its copy.
     pub fn expose_seed(&self) -> &[u8; 32] {
-        self.signing_key.as_bytes()
+        &self.seed
     }
 
     /// The key that verifies this relay's signatures.
     pub fn public_key(&self) -> PublicKey {
-        PublicKey(self.signing_key.verifying_key())
+        self.public_key
     }
 
     /// The key to which phones seal requests for this relay.
@@ -97,7 +104,7 @@ impl RelayKeys {
 
     /// Signs `digest`, a domain-separated hash from [`hash_parts`].
     pub fn sign_digest(&self, digest: &Hash) -> bytes::Bytes {
-        self.signing_key.sign(digest).to_bytes().to_vec().into()
+        bytes::Bytes::copy_from_slice(self.signing_key.sign(digest).as_ref())
     }
 }
 

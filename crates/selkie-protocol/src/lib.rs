@@ -9,6 +9,7 @@ mod directory;
 mod envelope;
 mod evidence;
 mod hash;
+mod kem;
 mod keys;
 mod limits;
 mod network;

@@ -10,7 +10,7 @@ use zeroize::Zeroizing;
 
 use crate::{Rejection, RelayKeys, RequestKind, hash_parts, wire};
 
-type Kem = hpke::kem::X25519HkdfSha256;
+type Kem = crate::kem::X25519Kem;
 type Kdf = hpke::kdf::HkdfSha256;
 type RequestAead = hpke::aead::ChaCha20Poly1305;
 
