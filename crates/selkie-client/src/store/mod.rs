@@ -15,6 +15,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OptionalExtension, Params, Row, TransactionBehavior};
 use selkie_protocol::NetworkId;
 
@@ -70,6 +71,8 @@ impl Store {
 
     fn initialize(self, network_id: &NetworkId, file_id: &str) -> Result<Self> {
         self.connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
+        // Otherwise SQLite compiles a cached statement again whenever a bound value could change its plan.
+        self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
         self.connection.execute_batch("PRAGMA foreign_keys = ON")?;
         self.run_transaction(|| {
             match self.query_value("PRAGMA user_version", [])? {
