@@ -21,6 +21,9 @@ use crate::commands::{
 use crate::home::Home;
 use crate::output::Output;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Anonymous, rate-limited messaging over a network of volunteer relays.
 #[derive(Parser)]
 #[command(name = "selkie", version, after_help = exit_code::HELP)]

@@ -9,6 +9,9 @@ use anyhow::Result;
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Drives a Selkie test network with load, attacks and faults, and checks every promise.
 ///
 /// The exit status is 0 if every promise was kept, 1 if one was violated, and 2 if the run could not be made.
