@@ -5,6 +5,7 @@ use std::time::Duration;
 use selkie_client::SendState;
 use selkie_protocol::{EPOCH_DURATION, RejectionCode};
 
+use crate::relays::Verdict;
 use crate::world::World;
 
 #[test]
@@ -33,6 +34,24 @@ fn withheld_replies_hide_no_message() {
             world.run_for(2 * EPOCH_DURATION);
             assert_eq!(world.take_texts(), ["hello"], "refusal {code:?}");
         }
+    }
+}
+
+#[test]
+fn false_bad_epoch_refusal_does_not_promote_a_withholding_standby() {
+    for seed in 0..6 {
+        let mut world = World::connect(30, seed);
+        let standby = *world.relays.proxies.values().last().unwrap();
+        world.relays.verdicts.push(Verdict::Refuse(RejectionCode::BadEpoch));
+        world.send("ours");
+        world.run_for(Duration::from_secs(2));
+        assert_eq!(world.take_texts(), ["ours"]);
+
+        world.relays.withholding_proxy = Some((standby, None));
+        world.run_for(2 * EPOCH_DURATION);
+        world.publish_text("theirs");
+        world.run_for(2 * EPOCH_DURATION);
+        assert_eq!(world.take_texts(), ["theirs"], "seed {seed}");
     }
 }
 

@@ -98,8 +98,7 @@ impl Proxies {
             self.time_source = Some(connection_id);
             adopt_time(context, offset, probe.sent_time)?;
         }
-        let others = self.proxies.iter().filter(|proxy| proxy.connection_id != connection_id);
-        if let Some(confirmed) = offset.confirm(others.filter_map(|proxy| proxy.clock_offset)) {
+        if let Some(confirmed) = self.confirm_offset(connection_id) {
             context.store.skip_used_epochs(confirmed.to_network_time(context.now).max(view.checkpoint.time))?;
         }
         self.adopt_view(context, view, answer)
@@ -124,9 +123,16 @@ impl Proxies {
         Ok(())
     }
 
-    /// Takes the network time from another proxy, if there is one.
+    /// Returns the clock offset of a proxy if another proxy or the phone's own clock agrees with it.
+    fn confirm_offset(&self, connection_id: ConnectionId) -> Option<ClockOffset> {
+        let others = self.proxies.iter().filter(|proxy| proxy.connection_id != connection_id);
+        self.find_proxy(connection_id)?.clock_offset?.confirm(others.filter_map(|proxy| proxy.clock_offset))
+    }
+
+    /// Takes the network time from another proxy, unless a second clock confirms it: the refusal may be the lie.
     fn doubt_time(&mut self, context: &Context) {
-        if let Some(source) = self.time_source.and_then(|connection_id| self.find_proxy_mut(connection_id)) {
+        let source_id = self.time_source.filter(|&connection_id| self.confirm_offset(connection_id).is_none());
+        if let Some(source) = source_id.and_then(|connection_id| self.find_proxy_mut(connection_id)) {
             source.doubt_end_time = context.now + TIME_DOUBT_PERIOD;
         }
         self.invalidate_view();
