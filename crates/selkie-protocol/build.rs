@@ -1,5 +1,9 @@
 //! Generates the wire types from `proto/`.
 
+use std::path::Path;
+
+use protox::prost::Message;
+
 /// Messages that hold nothing private. Every other message has no `Debug`, so it cannot be printed.
 const PRINTABLE_MESSAGES: [&str; 3] = ["Refusal", "RelayEntry", "Heartbeat"];
 
@@ -12,6 +16,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .filter(|message| !PRINTABLE_MESSAGES.contains(&message.name()))
         .map(|message| format!(".selkie.v1.{}", message.name()))
         .collect();
+    std::fs::write(Path::new(&std::env::var("OUT_DIR")?).join("descriptors.bin"), descriptors.encode_to_vec())?;
     prost_build::Config::new().bytes(["."]).skip_debug(private_messages).compile_fds(descriptors)?;
     Ok(())
 }

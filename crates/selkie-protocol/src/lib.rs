@@ -28,6 +28,9 @@ pub mod wire {
     include!(concat!(env!("OUT_DIR"), "/selkie.v1.rs"));
 }
 
+/// The schema of [`wire`] as an encoded `FileDescriptorSet`, for tools that read messages by reflection.
+pub const WIRE_DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
+
 pub use batch_signature::SignatureChecker;
 pub use certificate::{CertifiedMessage, CheckedVote, VoteSet, VoteStatement, sign_votes};
 pub use checkpoint::{Checkpoint, EPOCH_ROOT_AGE, ReplicaSet, sign_checkpoint, sign_handover};

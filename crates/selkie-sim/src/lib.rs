@@ -4,6 +4,7 @@
 //! [`check`] judges and [`report`] summarizes.
 
 pub mod attacks;
+pub mod audit;
 pub mod check;
 pub mod faults;
 pub mod fleet;

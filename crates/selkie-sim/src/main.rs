@@ -7,7 +7,9 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
+use selkie_sim::audit::Tap;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::prelude::*;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -46,14 +48,17 @@ fn main() -> ExitCode {
 fn execute_command(command: Command) -> Result<ExitCode> {
     let default_filter = if matches!(command, Command::Relay { .. }) { "info,openraft=off" } else { "warn" };
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| default_filter.into());
-    tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false).with_writer(std::io::stderr).init();
+    let terminal = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(std::io::stderr).with_filter(filter);
+    let tap = if let Command::Relay { config, .. } = &command { Some(Tap::create(config)?) } else { None };
+    tracing_subscriber::registry().with(terminal).with(tap.as_ref().map(Tap::build_log_layer)).init();
     match command {
         Command::Run(arguments) => commands::run::run_workload(arguments),
         Command::Merge(arguments) => commands::merge::merge_histories(arguments),
         Command::Render(arguments) => commands::render::render_report(arguments).map(|()| ExitCode::SUCCESS),
         Command::PlotLoad(arguments) => commands::render::write_load_plot(arguments).map(|()| ExitCode::SUCCESS),
         Command::Relay { config, conditions } => {
-            selkie_sim::relay::run_relay(&config, &conditions).map(|()| ExitCode::SUCCESS)
+            selkie_sim::relay::run_relay(&config, &conditions, tap.expect("a relay has a tap"))
+                .map(|()| ExitCode::SUCCESS)
         }
     }
 }

@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use outages::Outages;
 use serde::{Deserialize, Serialize};
 
+use crate::audit::{self, PrivacyFigures};
 use crate::history::{Event, History, RelayIndex, TimeMs, Topology};
 
 /// A check lists this many violations in full, and counts the rest.
@@ -112,6 +113,7 @@ pub struct Verdict {
     pub removal_ms: Vec<TimeMs>,
     /// Obligations that were unmet at the end of the history although their deadlines had not passed.
     pub open_obligations: u64,
+    pub privacy: PrivacyFigures,
 }
 
 impl Verdict {
@@ -132,7 +134,9 @@ pub fn check_history(topology: &Topology, history: &mut History) -> Verdict {
     delivery::check_deliveries(&context, &mut verdict);
     validity::check_validity(&context, &mut verdict);
     verdict.checks.push(check_relay_exits(&context));
-    verdict.checks.extend(collect_external_checks(history));
+    let (audit_checks, privacy) = audit::judge_samples(history).unwrap_or_default();
+    verdict.checks.extend(collect_external_checks(history.events.iter().chain(&audit_checks)));
+    verdict.privacy = privacy;
     verdict
 }
 
@@ -175,9 +179,9 @@ fn check_relay_exits(context: &Context) -> Check {
     check
 }
 
-fn collect_external_checks(history: &History) -> impl Iterator<Item = Check> {
+fn collect_external_checks<'a>(events: impl Iterator<Item = &'a Event>) -> impl Iterator<Item = Check> {
     let mut checks = BTreeMap::new();
-    for event in &history.events {
+    for event in events {
         if let Event::ExternalCheck { promise, name, judged_count, violations } = event {
             let check = checks.entry(name).or_insert_with(|| Check::new(promise, name));
             check.add_cases(*judged_count);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{MemberIndex, RelayIndex, TimeMs};
+use crate::audit::Sample;
 use crate::workload::FaultAction;
 
 /// An observation. Add variants at the end: history files store the position.
@@ -50,6 +51,8 @@ pub enum Event {
     ExternalCheck { promise: String, name: String, judged_count: u64, violations: Vec<String> },
     /// The operator moved a registry replica to another relay.
     ReplicaReplaced { old_relay: RelayIndex, new_relay: RelayIndex, time_ms: TimeMs },
+    /// What the privacy audit saw at one machine's relays.
+    AuditSample(Box<Sample>),
 }
 
 /// What an attack did. Floods count here instead of recording each message.

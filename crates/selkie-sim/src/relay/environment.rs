@@ -14,6 +14,7 @@ use selkie_transport::BoxedStream;
 use super::disk::FillableDisk;
 use super::liar::Liar;
 use super::{RelaySettings, SharedConditions, Status};
+use crate::audit::Tap;
 use crate::history::RelayIndex;
 use crate::link::{self, Path};
 
@@ -23,14 +24,15 @@ pub(super) struct FaultEnvironment {
     settings: RelaySettings,
     conditions: SharedConditions,
     liar: Option<Mutex<Liar>>,
+    tap: Tap,
     tick_count: AtomicU32,
 }
 
 impl FaultEnvironment {
-    pub fn new(config: &Config, settings: RelaySettings, conditions: SharedConditions) -> Result<Self> {
+    pub fn new(config: &Config, settings: RelaySettings, conditions: SharedConditions, tap: Tap) -> Result<Self> {
         let (network, keys) = (Network::load(&config.network_file)?, selkie_relay::read_key_file(&config.key_file)?);
         let liar = settings.may_lie.then(|| Mutex::new(Liar::new(network.into(), keys.into())));
-        Ok(Self { settings, conditions, liar, tick_count: AtomicU32::new(0) })
+        Ok(Self { settings, conditions, liar, tap, tick_count: AtomicU32::new(0) })
     }
 }
 
@@ -58,13 +60,24 @@ impl Environment for FaultEnvironment {
     }
 
     fn intercept_event(&self, event: Event, extra_actions: &mut Vec<Action>) -> Option<Event> {
+        if let Event::Frame(_, frame) = &event {
+            self.tap.observe_received_frame(frame);
+        }
         let Some(liar) = &self.liar else { return Some(event) };
         let is_lying = self.conditions.read(|conditions| conditions.is_lying);
         liar.lock().expect("only the core thread takes the lock").intercept_event(event, is_lying, extra_actions)
     }
 
+    fn intercept_action(&self, action: Action) -> Option<Action> {
+        if let Action::Send(_, frame) = &action {
+            self.tap.observe_sent_frame(frame);
+        }
+        Some(action)
+    }
+
     fn observe_status(&self, status: &RelayStatus) {
         if self.tick_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(TICKS_PER_STATUS) {
+            self.tap.synchronize();
             let RelayStatus { is_ready, sent_bytes, verified_proofs, .. } = *status;
             let line =
                 serde_json::to_string(&Status { is_ready, sent_bytes, verified_proofs }).expect("a status is JSON");

@@ -17,6 +17,7 @@ use selkie_relay::Config;
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::audit::Tap;
 use crate::history::RelayIndex;
 use crate::link::Partitions;
 use crate::workload::NetworkSpec;
@@ -74,7 +75,7 @@ impl SharedConditions {
 }
 
 /// Runs the relay of `config_file` until SIGTERM. `conditions` is the JSON of those in force at the start.
-pub fn run_relay(config_file: &Path, conditions: &str) -> Result<()> {
+pub fn run_relay(config_file: &Path, conditions: &str, tap: Tap) -> Result<()> {
     let settings: RelaySettings = serde_json::from_slice(&fs_err::read(RelaySettings::get_path(config_file))?)?;
     if !settings.cores.is_empty() {
         let mut cores = CpuSet::new();
@@ -88,7 +89,7 @@ pub fn run_relay(config_file: &Path, conditions: &str) -> Result<()> {
     });
 
     let config = Config::load(config_file)?;
-    let environment = Arc::new(FaultEnvironment::new(&config, settings, conditions)?);
+    let environment = Arc::new(FaultEnvironment::new(&config, settings, conditions, tap)?);
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         Ok(selkie_relay::run(config, environment, async move { _ = terminate.recv().await }).await?)

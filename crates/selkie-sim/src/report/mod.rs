@@ -19,6 +19,7 @@ pub use resources::ResourceFigures;
 use serde::{Deserialize, Serialize};
 pub use traffic::{TimelineEntry, TrafficFigures};
 
+use crate::audit::PrivacyFigures;
 use crate::check::{self, Check, Violation};
 use crate::history::{AttackTotals, Event, History, KeySpace, MessageKey, Outcome, RelayIndex, TimeMs, Topology};
 use crate::workload::{FaultAction, Workload};
@@ -53,6 +54,8 @@ pub struct Report {
     pub catch_up_ms: Percentiles,
     pub faults: Vec<FaultRecord>,
     pub attacks: Vec<AttackTotals>,
+    #[serde(default)]
+    pub privacy: PrivacyFigures,
     #[serde(flatten)]
     pub resources: ResourceFigures,
     #[serde(flatten)]
@@ -126,6 +129,7 @@ impl Report {
                 _ => None,
             }),
             faults: collect_faults(history),
+            privacy: verdict.privacy,
             attacks: collect_attacks(history),
             resources: ResourceFigures::new(topology, history, workload.duration_s),
             traffic: TrafficFigures::new(history, workload.duration_s),

@@ -52,6 +52,8 @@ impl fmt::Display for Report {
                 }
             }?;
         }
+        writeln!(formatter, "{:<24}{}", "residual leaks", self.privacy.residual_leaks)?;
+        writeln!(formatter, "{:<24}{}", "  with a single writer", self.privacy.single_writer_residual_leaks)?;
         self.violations.iter().try_for_each(|violation| writeln!(formatter, "violation: {}", violation.detail))
     }
 }

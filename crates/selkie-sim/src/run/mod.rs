@@ -20,7 +20,7 @@ use tokio::sync::mpsc;
 use crate::history::{Event, History, Recorder};
 use crate::testbed::{Split, Testbed};
 use crate::workload::FaultAction;
-use crate::{attacks, faults, fleet, phones, probes};
+use crate::{attacks, audit, faults, fleet, phones, probes};
 
 /// On one machine, the measured time starts this long after the last phone has connected.
 const START_DELAY: Duration = Duration::from_secs(3);
@@ -71,6 +71,7 @@ fn get_wall_time() -> Timestamp {
 }
 
 async fn drive_run(run: &Arc<Run>, options: &RunOptions) -> Result<History> {
+    let audit = audit::start_audit(run);
     probes::start_probes(run);
     phones::start_phones(run);
     match options.is_resuming() {
@@ -90,11 +91,13 @@ async fn drive_run(run: &Arc<Run>, options: &RunOptions) -> Result<History> {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     run.subscribers.suspend_all();
+    let metrics = audit.fetch_metrics().await?;
     run.fleet.kill_all().await?;
 
     let (testbed, relays) = (run.testbed.clone(), list_remaining_disks(run, &history));
     eprintln!("reading {} disks", relays.len());
     history.disks = tokio::task::spawn_blocking(move || fleet::scan_disks(&testbed, relays)).await??;
+    history.events.push(Event::AuditSample(Box::new(audit.collect_sample(metrics).await?)));
     Ok(history)
 }
 

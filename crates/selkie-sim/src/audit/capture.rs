@@ -1,0 +1,119 @@
+//! The file in which one relay process records for the audit. It is read only by the run that wrote it.
+
+use std::io::{BufWriter, Write};
+use std::path::Path;
+
+use anyhow::Result;
+use prost::Message;
+use selkie_protocol::Ballot;
+use selkie_protocol::wire::{self, peer_frame, validation_message};
+use serde::{Deserialize, Serialize};
+
+use super::subjects::Prefix;
+
+const CAPTURE_DIRECTORY: &str = "audit";
+/// What one process writes at most for each [`Category`].
+const MAX_CATEGORY_BYTES: usize = 16 << 20;
+
+/// Each has its own size limit, so that none displaces another.
+#[derive(Clone, Copy)]
+pub enum Category {
+    /// Frames about followed messages and tags.
+    Watched,
+    /// Any other frames.
+    Sampled,
+    OwnLog,
+    DependencyLog,
+}
+
+/// One observation, at a Unix time in milliseconds by the machine's true clock.
+#[derive(Deserialize, Serialize)]
+pub struct Entry {
+    pub time_ms: u64,
+    pub content: Content,
+}
+
+#[derive(Deserialize, Serialize)]
+pub enum Content {
+    LogLine(Vec<u8>),
+    /// An encoded `PeerFrame` that the relay sent.
+    SentFrame(Vec<u8>),
+    /// An encoded `StreamOpen` that the relay received, and so can decrypt.
+    Request(Vec<u8>),
+    /// The relay, as a fanout, registered a followed tag with a store.
+    Registration(Prefix),
+}
+
+impl Entry {
+    /// Returns the ballot of a sent vote request or vote.
+    pub fn find_ballot(&self) -> Option<Ballot> {
+        let Content::SentFrame(bytes) = &self.content else { return None };
+        Ballot::from_wire(get_ballot(&wire::PeerFrame::decode(&bytes[..]).ok()?)).ok()
+    }
+}
+
+fn get_ballot(frame: &wire::PeerFrame) -> Option<&wire::Ballot> {
+    let peer_frame::Body::Validation(message) = frame.body.as_ref()? else { return None };
+    match message.body.as_ref()? {
+        validation_message::Body::VoteRequest(request) => request.ballot.as_ref(),
+        validation_message::Body::Vote(vote) => vote.ballot.as_ref(),
+        validation_message::Body::VoteRefusal(refusal) => refusal.ballot.as_ref(),
+        _ => None,
+    }
+}
+
+/// Returns the nullifier of a frame that is about one message.
+pub fn get_nullifier(frame: &wire::PeerFrame) -> Option<&[u8]> {
+    match frame.body.as_ref()? {
+        peer_frame::Body::Write(write) => Some(&write.message.as_ref()?.envelope.as_ref()?.nullifier),
+        _ => get_ballot(frame).map(|ballot| &ballot.nullifier[..]),
+    }
+}
+
+/// Appends entries to a new file. Each start of a relay has its own, because a kill can tear the last entry.
+pub struct CaptureWriter {
+    file: BufWriter<std::fs::File>,
+    written_bytes: [usize; 4],
+}
+
+impl CaptureWriter {
+    pub fn create(relay_directory: &Path) -> Result<Self> {
+        let directory = relay_directory.join(CAPTURE_DIRECTORY);
+        fs_err::create_dir_all(&directory)?;
+        let (file, _) = tempfile::Builder::new().prefix("capture-").tempfile_in(directory)?.keep()?;
+        Ok(Self { file: BufWriter::with_capacity(64 << 10, file), written_bytes: [0; 4] })
+    }
+
+    pub fn has_room(&self, category: Category) -> bool {
+        self.written_bytes[category as usize] < MAX_CATEGORY_BYTES
+    }
+
+    /// A failed write only lowers the number of cases that the report shows as judged.
+    pub fn append_entry(&mut self, category: Category, entry: &Entry) {
+        let bytes = postcard::to_vec(entry).expect("an entry is serializable");
+        self.written_bytes[category as usize] += bytes.len();
+        let _ = self.file.write_all(&bytes);
+    }
+
+    pub fn flush(&mut self) {
+        let _ = self.file.flush();
+    }
+}
+
+/// Returns the complete entries of all starts of a relay, in order of time.
+pub fn load_entries(relay_directory: &Path) -> Result<Vec<Entry>> {
+    let (directory, mut entries) = (relay_directory.join(CAPTURE_DIRECTORY), Vec::<Entry>::new());
+    if !directory.exists() {
+        return Ok(entries);
+    }
+    for file in fs_err::read_dir(directory)? {
+        let bytes = fs_err::read(file?.path())?;
+        let mut rest = &bytes[..];
+        while let Ok((entry, remainder)) = postcard::take_from_bytes(rest) {
+            entries.push(entry);
+            rest = remainder;
+        }
+    }
+    entries.sort_by_key(|entry| entry.time_ms);
+    Ok(entries)
+}

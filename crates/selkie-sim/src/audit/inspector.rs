@@ -1,0 +1,229 @@
+//! Reduces what one relay left behind to a [`Sample`].
+
+use prost::Message;
+use selkie_protocol::wire::{self, peer_frame, validation_message};
+use selkie_protocol::{Ballot, Epoch, RelayKeys, RequestKind, open_request};
+
+use super::capture::{Content, Entry, get_nullifier};
+use super::fields::list_fields;
+use super::sample::{Arrival, Evidence, Mention, MessageSlot, Sample, Trace};
+use super::scanner::{Hit, Scanner};
+use super::subjects::{Subjects, get_prefix};
+use crate::history::{RelayIndex, TimeMs};
+
+/// A long field is compared in pieces this far apart: one for each coordinate of a proof.
+const PIECE_STRIDE: usize = 48;
+const MAX_PIECES: usize = 8;
+/// In a file, a value is beside a message if it is this close to one of the message's identifiers.
+const NEIGHBORHOOD_BYTES: usize = 512;
+/// A log line is beside a message if the message's coordinator wrote it this close to the arrival.
+const NEIGHBORHOOD_MS: TimeMs = 250;
+
+/// The inputs for one relay.
+pub struct RelayEvidence<'a> {
+    pub relay: RelayIndex,
+    pub keys: &'a RelayKeys,
+    /// In order of time.
+    pub entries: Vec<Entry>,
+    pub standard_error: Vec<u8>,
+    pub metrics: Option<String>,
+    /// The name and contents of each file in the data directory.
+    pub files: Vec<(String, Vec<u8>)>,
+}
+
+/// Knows what to look for.
+pub struct Inspector<'a> {
+    subjects: &'a Subjects,
+    binary_scanner: Scanner,
+    text_scanner: Scanner,
+}
+
+impl<'a> Inspector<'a> {
+    /// `ballots` are those in the captures that will be inspected.
+    pub fn new(subjects: &'a Subjects, ballots: impl IntoIterator<Item = Ballot>) -> Self {
+        let (binary_scanner, text_scanner) = Scanner::build_pair(subjects, ballots);
+        Self { subjects, binary_scanner, text_scanner }
+    }
+
+    pub fn inspect_relay(&self, evidence: &RelayEvidence) -> Sample {
+        let mut inspection = Inspection {
+            inspector: self,
+            relay: evidence.relay,
+            sample: Sample::default(),
+            logged_mentions: Vec::new(),
+        };
+        evidence.entries.iter().for_each(|entry| inspection.inspect_entry(entry, evidence.keys));
+        inspection.attach_logged_mentions();
+        for line in evidence.standard_error.split_inclusive(|byte| *byte == b'\n') {
+            inspection.inspect_line(Evidence::LogLine, line);
+        }
+        for line in evidence.metrics.iter().flat_map(|page| page.lines()) {
+            inspection.inspect_line(Evidence::MetricsLine, line.as_bytes());
+        }
+        evidence.files.iter().for_each(|(name, contents)| inspection.inspect_file(name, contents));
+        inspection.sample
+    }
+}
+
+struct Inspection<'a> {
+    inspector: &'a Inspector<'a>,
+    relay: RelayIndex,
+    sample: Sample,
+    /// In order of time.
+    logged_mentions: Vec<(TimeMs, Mention)>,
+}
+
+impl Inspection<'_> {
+    fn inspect_entry(&mut self, entry: &Entry, keys: &RelayKeys) {
+        let subjects = self.inspector.subjects;
+        let time_ms = entry.time_ms as TimeMs - subjects.start_time.0 as TimeMs;
+        match &entry.content {
+            Content::LogLine(line) => {
+                let hits = self.inspect_line(Evidence::LogLine, line);
+                self.logged_mentions.extend(list_mentions(&hits).map(|mention| (time_ms, mention)));
+            }
+            Content::SentFrame(bytes) => self.inspect_frame(bytes, time_ms),
+            Content::Request(bytes) => _ = self.inspect_request(bytes, keys),
+            Content::Registration(prefix) => {
+                let Some(&(channel, epoch)) = subjects.tags.get(prefix) else { return };
+                let fanout = (self.relay, subjects.relays[self.relay as usize].1);
+                self.sample.fanouts.entry((epoch.0, channel)).or_default().insert(fanout);
+            }
+        }
+    }
+
+    /// Text may hold no private value at all.
+    fn inspect_line(&mut self, evidence: Evidence, line: &[u8]) -> Vec<(usize, Hit)> {
+        let hits = self.inspector.text_scanner.find_hits(line);
+        let leak = hits.iter().find(|(_, hit)| !matches!(hit, Hit::Mention(_)));
+        let describe = |(_, hit): &(_, Hit)| {
+            format!("{} is in the line {:.120?}", hit.describe(), String::from_utf8_lossy(line).trim_end())
+        };
+        self.record_case(evidence, leak.map(describe));
+        hits
+    }
+
+    /// Binary data may hold commitments, or messages, but not both, and never a key or an address.
+    fn inspect_data(&mut self, evidence: Evidence, name: &str, data: &[u8]) -> Vec<(usize, Hit)> {
+        let hits = self.inspector.binary_scanner.find_hits(data);
+        let has_message = hits.iter().any(|(_, hit)| matches!(hit, Hit::Message(_) | Hit::Tag(_)));
+        let leak = hits.iter().find_map(|(_, hit)| match hit {
+            Hit::Secret(_) | Hit::ChannelKey(_) | Hit::Address(_) => Some(format!("{} is in {name}", hit.describe())),
+            Hit::Commitment(_) if has_message => Some(format!("{} is beside a message in {name}", hit.describe())),
+            _ => None,
+        });
+        self.record_case(evidence, leak);
+        hits
+    }
+
+    fn record_case(&mut self, evidence: Evidence, finding: Option<String>) {
+        let search = self.sample.searches.entry(evidence).or_default();
+        search.judged_count += 1;
+        search.add_findings(finding.map(|finding| format!("relay {}: {finding}", self.relay)));
+    }
+
+    fn inspect_file(&mut self, name: &str, contents: &[u8]) {
+        let hits = self.inspect_data(Evidence::File, name, contents);
+        for (offset, hit) in &hits {
+            let Hit::Message(slot) = hit else { continue };
+            let start = hits.partition_point(|(other, _)| other + NEIGHBORHOOD_BYTES < *offset);
+            let end = hits.partition_point(|(other, _)| *other <= offset + NEIGHBORHOOD_BYTES);
+            for mention in list_mentions(&hits[start..end]) {
+                self.get_trace(*slot).mentions.insert(mention);
+            }
+        }
+    }
+
+    fn inspect_frame(&mut self, bytes: &[u8], time_ms: TimeMs) {
+        self.inspect_data(Evidence::Frame, "a frame that it sent", bytes);
+        // A power cut can damage the end of a capture.
+        let frame = wire::PeerFrame::decode(bytes).unwrap_or_default();
+        let Some(slot) = get_nullifier(&frame).and_then(|nullifier| self.inspector.subjects.find_slot(nullifier))
+        else {
+            return;
+        };
+        self.record_fields(slot, "PeerFrame", bytes);
+        let epoch_start_ms =
+            Epoch(slot.epoch).start_time().0 as TimeMs - self.inspector.subjects.start_time.0 as TimeMs;
+        let relay = self.relay;
+        let trace = self.get_trace(slot);
+        match frame.body {
+            Some(peer_frame::Body::Validation(message)) => match message.body {
+                Some(validation_message::Body::VoteRequest(_)) => {
+                    let epoch_offset_ms = time_ms - epoch_start_ms;
+                    trace.arrival.get_or_insert(Arrival { time_ms, epoch_offset_ms, coordinator: relay });
+                }
+                Some(validation_message::Body::Vote(_)) => _ = trace.signers.insert(relay),
+                _ => {}
+            },
+            Some(peer_frame::Body::Write(write)) => {
+                let envelope = write.message.and_then(|message| message.envelope);
+                trace.payload_bytes = envelope.map_or(0, |envelope| envelope.payload.len());
+                trace.stores.extend(write.stores);
+            }
+            _ => {}
+        }
+    }
+
+    /// Opens a sealed request with the relay's key. Returns `None` if a hostile client made it undecryptable.
+    fn inspect_request(&mut self, bytes: &[u8], keys: &RelayKeys) -> Option<()> {
+        let (request, subjects) = (wire::StreamOpen::decode(bytes).ok()?, self.inspector.subjects);
+        let plaintext = match request.kind() {
+            RequestKind::Publish => {
+                let publish: wire::Publish = open_plaintext(keys, &request)?;
+                let plaintext = publish.encode_to_vec();
+                if let Some(slot) = subjects.find_slot(&publish.envelope?.nullifier) {
+                    self.record_fields(slot, "Publish", &plaintext);
+                }
+                plaintext
+            }
+            RequestKind::Read => {
+                let read: wire::Read = open_plaintext(keys, &request)?;
+                let prefixes = read.queries.iter().flat_map(|query| query.prefixes.as_chunks().0);
+                let tags = prefixes.filter_map(|prefix| subjects.tags.get(prefix));
+                self.sample.reads.push(tags.map(|(channel, epoch)| (*channel, epoch.0)).collect());
+                read.encode_to_vec()
+            }
+            RequestKind::Subscribe => open_plaintext::<wire::Subscribe>(keys, &request)?.encode_to_vec(),
+            RequestKind::Tree => open_plaintext::<wire::GetTree>(keys, &request)?.encode_to_vec(),
+            RequestKind::Registry => open_plaintext::<wire::RegistryRequest>(keys, &request)?.encode_to_vec(),
+            RequestKind::Unspecified => return None,
+        };
+        self.inspect_data(Evidence::Frame, "a request that it decrypted", &[bytes, &plaintext].concat());
+        Some(())
+    }
+
+    fn record_fields(&mut self, slot: MessageSlot, message_name: &str, encoded: &[u8]) {
+        for (name, value) in list_fields(message_name, encoded) {
+            let hits = self.inspector.binary_scanner.find_hits(&value);
+            let pieces = value.chunks(PIECE_STRIDE).take(MAX_PIECES).filter_map(get_prefix).map(u64::from_le_bytes);
+            let trace = self.get_trace(slot);
+            trace.mentions.extend(list_mentions(&hits));
+            trace.values.entry(name).or_default().extend(pieces);
+        }
+    }
+
+    /// A line needs no identifier to be about a message: its time is enough.
+    fn attach_logged_mentions(&mut self) {
+        for trace in self.sample.traces.values_mut() {
+            let Some(Arrival { time_ms, .. }) = trace.arrival else { continue };
+            let start = self.logged_mentions.partition_point(|(logged_ms, _)| *logged_ms < time_ms - NEIGHBORHOOD_MS);
+            let nearby = self.logged_mentions[start..]
+                .iter()
+                .take_while(|(logged_ms, _)| *logged_ms <= time_ms + NEIGHBORHOOD_MS);
+            trace.mentions.extend(nearby.map(|(_, mention)| *mention));
+        }
+    }
+
+    fn get_trace(&mut self, slot: MessageSlot) -> &mut Trace {
+        self.sample.traces.entry(slot).or_default()
+    }
+}
+
+fn list_mentions(hits: &[(usize, Hit)]) -> impl Iterator<Item = Mention> {
+    hits.iter().filter_map(|(_, hit)| if let Hit::Mention(mention) = hit { Some(*mention) } else { None })
+}
+
+fn open_plaintext<T: Message + Default>(keys: &RelayKeys, request: &wire::StreamOpen) -> Option<T> {
+    open_request(keys, request.kind(), &request.sealed, &mut rand::rng()).ok().map(|(plaintext, _)| plaintext)
+}

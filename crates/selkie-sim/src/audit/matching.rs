@@ -1,0 +1,164 @@
+//! The statistical test: can one feature of messages tell whose they are?
+//!
+//! A trial takes two messages of different members that have the same size class and are neighbors in time. The matcher
+//! knows both members' messages of the previous epoch, and assigns the two by similarity. Size class and time cannot
+//! help it, so without a leak each assignment is right with probability one half, independently of the others.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use selkie_protocol::EPOCH_DURATION;
+use serde::{Deserialize, Serialize};
+
+use super::fields::{ROOT_FIELD, TAG_FIELD};
+use super::sample::{Arrival, Mention, MessageSlot, Trace};
+use super::significance::{FALSE_ALARM_RATE, bound_tail};
+use crate::history::{MemberIndex, TimeMs};
+
+const EPOCH_MS: TimeMs = EPOCH_DURATION.as_millis() as TimeMs;
+/// An arrival this close to its epoch shows latency, and not the sender's clock.
+const CLOCK_TOLERANCE_MS: TimeMs = 2_000;
+
+/// A message whose arrival was seen.
+#[derive(Clone, Copy)]
+pub struct Observation<'a> {
+    pub slot: MessageSlot,
+    pub arrival: Arrival,
+    pub trace: &'a Trace,
+    /// Its phone has just come back online, and so proves against the newest root by design.
+    pub is_returning: bool,
+}
+
+impl Observation<'_> {
+    pub fn list_values(&self, field: &str) -> Vec<u64> {
+        self.trace.values.get(field).into_iter().flatten().copied().collect()
+    }
+}
+
+/// Messages that share a feature's value by design are one trial, because their results would not be independent.
+#[derive(Clone, Copy)]
+enum Unit {
+    Message,
+    /// A member's first message in each epoch.
+    Member,
+    /// The first message with each tag.
+    Tag,
+}
+
+struct Feature {
+    name: &'static str,
+    unit: Unit,
+    extract: fn(&Observation) -> Vec<u64>,
+    get_epoch: fn(&Observation) -> u64,
+}
+
+impl Feature {
+    const fn new(name: &'static str, unit: Unit, extract: fn(&Observation) -> Vec<u64>) -> Self {
+        Self { name, unit, extract, get_epoch: |message| message.slot.epoch }
+    }
+}
+
+const FEATURES: [Feature; 9] =
+    [
+        Feature::new("root", Unit::Member, |message| {
+            if message.is_returning { Vec::new() } else { message.list_values(ROOT_FIELD) }
+        }),
+        Feature::new("tag", Unit::Message, |message| message.list_values(TAG_FIELD)),
+        Feature::new("stores", Unit::Tag, |message| message.trace.stores.iter().map(|id| u64::from(*id)).collect()),
+        Feature::new("signers", Unit::Message, |message| {
+            message.trace.signers.iter().map(|relay| u64::from(*relay)).collect()
+        }),
+        Feature::new("coordinator", Unit::Message, |message| vec![message.arrival.coordinator.into()]),
+        Feature::new("slot", Unit::Message, |message| vec![message.slot.message_id.into()]),
+        Feature::new("first_slot", Unit::Member, |message| vec![message.slot.message_id.into()]),
+        Feature::new("named_relays", Unit::Message, list_named_relays),
+        // Messages that arrive together but claim different epochs show their senders' clocks.
+        Feature {
+            get_epoch: |message| {
+                message.slot.epoch.saturating_add_signed(message.arrival.epoch_offset_ms.div_euclid(EPOCH_MS))
+            },
+            ..Feature::new("clock", Unit::Message, |message| match message.arrival.epoch_offset_ms {
+                offset_ms if offset_ms < -CLOCK_TOLERANCE_MS => vec![0],
+                offset_ms if offset_ms > EPOCH_MS + CLOCK_TOLERANCE_MS => vec![1],
+                _ => Vec::new(),
+            })
+        },
+    ];
+
+fn list_named_relays(message: &Observation) -> Vec<u64> {
+    let get_relay =
+        |mention: &Mention| if let Mention::Relay(relay) = mention { Some(u64::from(*relay)) } else { None };
+    message.trace.mentions.iter().filter_map(get_relay).collect()
+}
+
+/// How well one feature matched messages across epochs.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct MatchingResult {
+    pub feature: String,
+    pub trials: u64,
+    /// Trials with a right assignment. In those that are neither right nor wrong, the feature gave no preference.
+    pub right: u64,
+    pub wrong: u64,
+}
+
+impl MatchingResult {
+    /// Returns whether chance cannot explain the result. Too many wrong answers count too: they can be inverted.
+    pub fn is_significant(&self) -> bool {
+        bound_tail(self.right, self.right + self.wrong, 0.5) < FALSE_ALARM_RATE
+    }
+}
+
+/// Runs the trials of every feature. `messages` are in order of arrival.
+pub fn match_messages(messages: &[Observation]) -> Vec<MatchingResult> {
+    FEATURES.iter().map(|feature| match_by_feature(feature, messages)).collect()
+}
+
+/// How often each value occurs in one member's messages of one epoch.
+#[derive(Default)]
+struct Profile {
+    message_count: i64,
+    value_counts: HashMap<u64, i64>,
+}
+
+impl Profile {
+    fn count_matches(&self, values: &[u64]) -> i64 {
+        values.iter().filter_map(|value| self.value_counts.get(value)).sum()
+    }
+}
+
+fn match_by_feature(feature: &Feature, messages: &[Observation]) -> MatchingResult {
+    let mut profiles = HashMap::<(MemberIndex, u64), Profile>::new();
+    let mut strata = BTreeMap::<_, Vec<_>>::new();
+    let mut used_units = HashSet::new();
+    for message in messages {
+        let (member, epoch) = (message.slot.member, (feature.get_epoch)(message));
+        let is_first = match feature.unit {
+            Unit::Message => true,
+            Unit::Member => used_units.insert((epoch, vec![member.into()])),
+            Unit::Tag => used_units.insert((epoch, message.list_values(TAG_FIELD))),
+        };
+        if is_first {
+            let (values, profile) = ((feature.extract)(message), profiles.entry((member, epoch)).or_default());
+            profile.message_count += 1;
+            values.iter().for_each(|value| *profile.value_counts.entry(*value).or_default() += 1);
+            strata.entry((epoch, message.trace.payload_bytes)).or_default().push((member, values));
+        }
+    }
+    let mut result = MatchingResult { feature: feature.name.into(), ..MatchingResult::default() };
+    for ((epoch, _), stratum) in &strata {
+        let known =
+            stratum.iter().filter_map(|(member, values)| Some((member, profiles.get(&(*member, epoch - 1))?, values)));
+        for [(left_member, left, left_values), (right_member, right, right_values)] in
+            known.collect::<Vec<_>>().as_chunks().0
+        {
+            if left_member != right_member {
+                let preference = (left.count_matches(left_values) - left.count_matches(right_values))
+                    * right.message_count
+                    + (right.count_matches(right_values) - right.count_matches(left_values)) * left.message_count;
+                result.trials += 1;
+                result.right += u64::from(preference > 0);
+                result.wrong += u64::from(preference < 0);
+            }
+        }
+    }
+    result
+}

@@ -1,0 +1,133 @@
+//! The privacy audit of a run: does anything that relays log, export, store or send link a member's epochs?
+//!
+//! [`start_audit`] picks the members and channels to follow. Each relay's [`Tap`] captures its part. [`Audit`]
+//! reduces one machine's captures, metrics and disks to a [`Sample`] in the history, and [`judge_samples`] compares the
+//! samples of all machines. `docs/privacy.md` describes the checks.
+
+mod capture;
+mod fields;
+mod inspector;
+mod matching;
+mod residual;
+mod sample;
+mod scanner;
+mod significance;
+mod subjects;
+mod tap;
+#[cfg(test)]
+mod tests;
+mod verdict;
+
+use std::io::Read;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use capture::Entry;
+use inspector::{Inspector, RelayEvidence};
+pub use matching::MatchingResult;
+use rayon::prelude::*;
+pub use residual::ResidualLeaks;
+pub use sample::Sample;
+use subjects::Subjects;
+pub use tap::Tap;
+use tokio::task::{JoinHandle, spawn_blocking};
+pub use verdict::{PrivacyFigures, judge_samples};
+
+use crate::history::RelayIndex;
+use crate::run::Run;
+use crate::testbed::Testbed;
+
+/// The scan reads this much of each file, from its start.
+const MAX_FILE_BYTES: u64 = 4 << 20;
+/// The scan reads no further file of a data directory once it has read this much.
+const MAX_DIRECTORY_BYTES: usize = 64 << 20;
+const METRICS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// An audit in progress on this machine.
+pub struct Audit {
+    testbed: Arc<Testbed>,
+    subjects: JoinHandle<Result<Option<Subjects>>>,
+}
+
+/// Tells this machine's relays which messages and tags to capture.
+pub fn start_audit(run: &Run) -> Audit {
+    let (testbed, start_time) = (run.testbed.clone(), run.clock.start_time);
+    let select_subjects = move || {
+        if testbed.list_local_relays().next().is_none() {
+            return Ok(None);
+        }
+        let subjects = Subjects::select(&testbed, start_time);
+        subjects.build_watchlist().save(testbed.layout.get_directory())?;
+        Ok(Some(subjects))
+    };
+    Audit { testbed: run.testbed.clone(), subjects: spawn_blocking(select_subjects) }
+}
+
+impl Audit {
+    /// Fetches the metrics page of each local relay, in order. A relay that is down or paused has none.
+    pub async fn fetch_metrics(&self) -> Result<Vec<Option<String>>> {
+        let client = reqwest::Client::builder().no_proxy().timeout(METRICS_TIMEOUT).build()?;
+        let fetch_page = async |relay: RelayIndex| {
+            let log = fs_err::read_to_string(self.testbed.layout.get_relay(relay as usize).log_file).ok()?;
+            let address = log.rsplit_once("metrics_address=")?.1.split_whitespace().next()?;
+            client.get(format!("http://{address}/metrics")).send().await.ok()?.text().await.ok()
+        };
+        Ok(futures_util::future::join_all(self.testbed.list_local_relays().map(fetch_page)).await)
+    }
+
+    /// Inspects what the stopped local relays have left. `metrics` is the result of [`Audit::fetch_metrics`].
+    pub async fn collect_sample(self, metrics: Vec<Option<String>>) -> Result<Sample> {
+        let Self { testbed, subjects } = self;
+        let Some(subjects) = subjects.await?? else { return Ok(Sample::default()) };
+        spawn_blocking(move || inspect_relays(&testbed, &subjects, metrics)).await?
+    }
+}
+
+fn inspect_relays(testbed: &Testbed, subjects: &Subjects, metrics: Vec<Option<String>>) -> Result<Sample> {
+    let relays: Vec<_> = testbed.list_local_relays().zip(metrics).collect();
+    let load_entries = |relay: RelayIndex| capture::load_entries(&testbed.layout.get_relay(relay as usize).directory);
+    let list_ballots = |(relay, _): &(RelayIndex, _)| {
+        anyhow::Ok(load_entries(*relay)?.iter().filter_map(Entry::find_ballot).collect::<Vec<_>>())
+    };
+    let ballots: Vec<_> = relays.par_iter().map(list_ballots).collect::<Result<_>>()?;
+    let inspector = Inspector::new(subjects, ballots.into_iter().flatten());
+    let inspect_relay = |(relay, metrics): (RelayIndex, Option<String>)| {
+        let layout = testbed.layout.get_relay(relay as usize);
+        let evidence = RelayEvidence {
+            relay,
+            keys: &testbed.keys.relays[relay as usize],
+            entries: load_entries(relay)?,
+            standard_error: if layout.log_file.exists() { read_file_start(&layout.log_file)? } else { Vec::new() },
+            metrics,
+            files: read_directory(&layout.data_directory).with_context(|| format!("cannot audit relay {relay}"))?,
+        };
+        Ok(inspector.inspect_relay(&evidence))
+    };
+    relays.into_par_iter().map(inspect_relay).try_reduce(Sample::default, |left, right| Ok(left.merge(right)))
+}
+
+/// Returns the name and the start of each file, smallest first, so that the limit leaves out only bulk data.
+fn read_directory(directory: &Path) -> Result<Vec<(String, Vec<u8>)>> {
+    if !directory.exists() {
+        return Ok(Vec::new());
+    }
+    let mut entries = fs_err::read_dir(directory)?.collect::<Result<Vec<_>, _>>()?;
+    entries.sort_by_cached_key(|entry| entry.metadata().map_or(0, |metadata| metadata.len()));
+    let (mut files, mut total_bytes) = (Vec::new(), 0);
+    for entry in entries {
+        if total_bytes < MAX_DIRECTORY_BYTES {
+            let contents = read_file_start(&entry.path())?;
+            total_bytes += contents.len();
+            files.push((entry.file_name().to_string_lossy().into_owned(), contents));
+        }
+    }
+    Ok(files)
+}
+
+fn read_file_start(path: &Path) -> Result<Vec<u8>> {
+    let mut contents = Vec::new();
+    fs_err::File::open(path)?.take(MAX_FILE_BYTES).read_to_end(&mut contents)?;
+    Ok(contents)
+}

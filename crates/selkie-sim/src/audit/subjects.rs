@@ -1,0 +1,126 @@
+//! The members and channels that the audit follows. Their number is fixed, so its cost does not grow with the run.
+
+use std::collections::{HashMap, HashSet};
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use selkie_client::Invite;
+use selkie_protocol::{Epoch, MESSAGE_LIMIT, NetworkId, RelayId, Timestamp};
+use selkie_rln::{IdentitySecret, Nullifier};
+use serde::{Deserialize, Serialize};
+
+use super::sample::MessageSlot;
+use crate::history::{ChannelIndex, MemberIndex};
+use crate::testbed::{PhoneDialer, Testbed};
+use crate::world::RegionIndex;
+
+const MAX_MEMBERS: u32 = 128;
+const MAX_CHANNELS: usize = 256;
+const MAX_EPOCHS: usize = 12;
+const WATCHLIST_FILE: &str = "audit-watchlist";
+
+/// The first bytes of a value. They identify a nullifier, a tag or a key among all those of a run.
+pub type Prefix = [u8; 8];
+
+pub fn get_prefix(bytes: &[u8]) -> Option<Prefix> {
+    bytes.first_chunk().copied()
+}
+
+/// What a followed member must not reveal.
+pub struct Member {
+    pub secret: IdentitySecret,
+    pub address: Ipv4Addr,
+    pub leaf_index: u32,
+}
+
+/// Everything that the audit knows and a relay does not.
+pub struct Subjects {
+    pub start_time: Timestamp,
+    /// By member index. The first members include those with the real prover.
+    pub members: Vec<Member>,
+    pub channels: Vec<(ChannelIndex, Invite)>,
+    /// The id and region of each relay, by index.
+    pub relays: Vec<(RelayId, RegionIndex)>,
+    pub nullifiers: HashMap<Prefix, (Nullifier, MessageSlot)>,
+    pub tags: HashMap<Prefix, (ChannelIndex, Epoch)>,
+}
+
+impl Subjects {
+    /// Selects the same subjects on every machine of a run.
+    pub fn select(testbed: &Testbed, start_time: Timestamp) -> Self {
+        let Testbed { plan, keys, .. } = testbed;
+        let build_member = |member| Member {
+            secret: keys.derive_secret(member),
+            address: PhoneDialer::get_source_address(member),
+            leaf_index: plan.members.get_leaf_index(member),
+        };
+        let members = (0..plan.members.online.end.min(MAX_MEMBERS)).map(build_member).collect();
+        let channel_count = plan.topology.subscribers.len();
+        let channels = (0..channel_count as ChannelIndex).step_by(channel_count.div_ceil(MAX_CHANNELS));
+        let channels = channels.map(|channel| (channel, keys.derive_invite(channel))).collect();
+        let relays = keys.relays.iter().map(|keys| keys.relay_id()).zip(plan.relay_regions.clone()).collect();
+        let end_time = start_time + Duration::from_secs_f64(plan.workload.duration_s);
+        Self::new(&testbed.network.id, start_time..end_time, members, channels, relays)
+    }
+
+    /// Derives the nullifiers and tags of the epochs in `period`.
+    pub fn new(
+        network_id: &NetworkId,
+        period: std::ops::Range<Timestamp>,
+        members: Vec<Member>,
+        channels: Vec<(ChannelIndex, Invite)>,
+        relays: Vec<(RelayId, RegionIndex)>,
+    ) -> Self {
+        let epochs = period.start.epoch().through(period.end.epoch()).take(MAX_EPOCHS);
+        let (mut nullifiers, mut tags) = (HashMap::new(), HashMap::new());
+        for epoch in epochs {
+            let scope = &network_id.derive_external_nullifier(epoch);
+            nullifiers.par_extend(members.par_iter().enumerate().flat_map_iter(|(index, member)| {
+                (0..MESSAGE_LIMIT).map(move |message_id| {
+                    let nullifier = member.secret.compute_nullifier(scope, message_id);
+                    let slot = MessageSlot { member: index as MemberIndex, epoch: epoch.0, message_id };
+                    (get_prefix(nullifier.as_bytes()).expect("a nullifier has 32 bytes"), (nullifier, slot))
+                })
+            }));
+            for (channel, invite) in &channels {
+                tags.insert(*invite.derive_tag(epoch).prefix().as_bytes(), (*channel, epoch));
+            }
+        }
+        Self { start_time: period.start, members, channels, relays, nullifiers, tags }
+    }
+
+    /// Returns whose `nullifier` this is, if a followed member's.
+    pub fn find_slot(&self, nullifier: &[u8]) -> Option<MessageSlot> {
+        self.nullifiers.get(&get_prefix(nullifier)?).map(|(_, slot)| *slot)
+    }
+
+    pub fn build_watchlist(&self) -> Watchlist {
+        Watchlist(self.nullifiers.keys().chain(self.tags.keys()).copied().collect())
+    }
+}
+
+/// The nullifiers and tags whose frames a relay captures in full.
+#[derive(Deserialize, Serialize)]
+pub struct Watchlist(HashSet<Prefix>);
+
+impl Watchlist {
+    pub fn contains(&self, value: &[u8]) -> bool {
+        get_prefix(value).is_some_and(|prefix| self.0.contains(&prefix))
+    }
+
+    /// Writes the list atomically into the network's `directory`.
+    pub fn save(&self, directory: &Path) -> Result<()> {
+        let file = tempfile::NamedTempFile::new_in(directory)?;
+        fs_err::write(file.path(), postcard::to_vec(self)?)?;
+        file.persist(directory.join(WATCHLIST_FILE))?;
+        Ok(())
+    }
+
+    /// Returns `None` until the list is saved, shortly before the measured time.
+    pub fn load(directory: &Path) -> Option<Self> {
+        postcard::from_bytes(&std::fs::read(directory.join(WATCHLIST_FILE)).ok()?).ok()
+    }
+}

@@ -1,0 +1,192 @@
+//! The audit's part of a relay process: it captures log lines of every level, and frames in plaintext.
+//!
+//! Frames about followed messages are captured in full. Everything else is sampled for each log statement and each kind
+//! of frame, ever more sparsely, so that rare kinds are all seen and frequent ones cost next to nothing.
+
+use std::collections::HashMap;
+use std::io;
+use std::mem::{Discriminant, discriminant};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use prost::Message;
+use selkie_protocol::wire::{self, peer_frame, store_message};
+use selkie_protocol::{RequestKind, Timestamp};
+use tracing::callsite::Identifier;
+use tracing::{Metadata, Subscriber};
+use tracing_subscriber::Layer;
+use tracing_subscriber::filter::dynamic_filter_fn;
+use tracing_subscriber::fmt::MakeWriter;
+use tracing_subscriber::fmt::format::FmtSpan;
+use tracing_subscriber::registry::LookupSpan;
+
+use super::capture::{CaptureWriter, Category, Content, Entry, get_nullifier};
+use super::subjects::Watchlist;
+
+const MAX_LINE_BYTES: usize = 16 << 10;
+
+/// What is counted and sampled separately.
+#[derive(PartialEq, Eq, Hash)]
+enum Source {
+    OwnStatement(Identifier),
+    DependencyStatement(Identifier),
+    SentFrame(Option<Discriminant<peer_frame::Body>>),
+    Request(RequestKind),
+}
+
+impl Source {
+    fn from_statement(metadata: &Metadata) -> Self {
+        match metadata.target().starts_with("selkie") {
+            true => Self::OwnStatement(metadata.callsite()),
+            false => Self::DependencyStatement(metadata.callsite()),
+        }
+    }
+
+    fn get_category(&self) -> Category {
+        match self {
+            Self::OwnStatement(_) => Category::OwnLog,
+            Self::DependencyStatement(_) => Category::DependencyLog,
+            Self::SentFrame(_) | Self::Request(_) => Category::Sampled,
+        }
+    }
+
+    /// Returns how many occurrences are captured each time that their count doubles.
+    fn get_density(&self) -> u64 {
+        match self {
+            Self::OwnStatement(_) => 4096,
+            Self::Request(RequestKind::Read) => 256,
+            Self::SentFrame(_) | Self::Request(_) => 16,
+            Self::DependencyStatement(_) => 4,
+        }
+    }
+}
+
+/// Captures what one relay process logs, sends and is asked.
+#[derive(Clone)]
+pub struct Tap(Arc<Mutex<State>>);
+
+struct State {
+    network_directory: PathBuf,
+    watchlist: Option<Watchlist>,
+    writer: CaptureWriter,
+    counts: HashMap<Source, u64>,
+    /// A frame that goes to a whole group is captured once.
+    last_watched_frame: wire::PeerFrame,
+}
+
+impl State {
+    /// Counts an occurrence, and returns whether to capture it.
+    fn draw_sample(&mut self, source: Source) -> bool {
+        let (category, density) = (source.get_category(), source.get_density());
+        let count = self.counts.entry(source).or_default();
+        *count += 1;
+        count.is_multiple_of(((1 << count.ilog2()) / density).max(1)) && self.writer.has_room(category)
+    }
+
+    fn append_content(&mut self, category: Category, content: Content) {
+        if self.writer.has_room(category) {
+            self.writer.append_entry(category, &Entry { time_ms: Timestamp::from(SystemTime::now()).0, content });
+        }
+    }
+
+    fn is_watched(&self, value: &[u8]) -> bool {
+        self.watchlist.as_ref().is_some_and(|watchlist| watchlist.contains(value))
+    }
+}
+
+impl Tap {
+    /// Starts a capture beside the relay's `config_file`.
+    pub fn create(config_file: &Path) -> Result<Self> {
+        let relay_directory = config_file.parent().context("the configuration file has no directory")?;
+        Ok(Self(Arc::new(Mutex::new(State {
+            network_directory: relay_directory.join(".."),
+            watchlist: None,
+            writer: CaptureWriter::create(relay_directory)?,
+            counts: HashMap::new(),
+            last_watched_frame: wire::PeerFrame::default(),
+        }))))
+    }
+
+    /// Returns a log layer that takes events and spans of every level and crate.
+    pub fn build_log_layer<S: Subscriber + for<'a> LookupSpan<'a>>(&self) -> impl Layer<S> + use<S> {
+        let tap = self.clone();
+        let filter =
+            dynamic_filter_fn(move |metadata, _| tap.lock_state().draw_sample(Source::from_statement(metadata)));
+        let layer = tracing_subscriber::fmt::layer().with_ansi(false).without_time().with_span_events(FmtSpan::NEW);
+        layer.with_writer(self.clone()).with_filter(filter)
+    }
+
+    /// Sees a frame that the relay sends.
+    pub fn observe_sent_frame(&self, frame: &wire::PeerFrame) {
+        let mut state = self.lock_state();
+        if get_nullifier(frame).is_some_and(|nullifier| state.is_watched(nullifier)) {
+            if state.last_watched_frame != *frame {
+                state.last_watched_frame = frame.clone();
+                state.append_content(Category::Watched, Content::SentFrame(frame.encode_to_vec()));
+            }
+            return;
+        }
+        if let Some(peer_frame::Body::Store(message)) = &frame.body
+            && let Some(store_message::Body::Register(registration)) = &message.body
+        {
+            for prefix in registration.prefixes.as_chunks().0 {
+                if state.is_watched(prefix) {
+                    state.append_content(Category::Watched, Content::Registration(*prefix));
+                }
+            }
+        }
+        if state.draw_sample(Source::SentFrame(frame.body.as_ref().map(discriminant))) {
+            state.append_content(Category::Sampled, Content::SentFrame(frame.encode_to_vec()));
+        }
+    }
+
+    /// Sees a frame that the relay receives. Its sender captures it too, but cannot read a sealed request.
+    pub fn observe_received_frame(&self, frame: &wire::PeerFrame) {
+        let Some(peer_frame::Body::StreamOpen(request)) = &frame.body else { return };
+        let mut state = self.lock_state();
+        if state.draw_sample(Source::Request(request.kind())) {
+            state.append_content(Category::Sampled, Content::Request(request.encode_to_vec()));
+        }
+    }
+
+    /// Writes out what is captured, and reads the watchlist once it exists. Call it a few times per second.
+    pub fn synchronize(&self) {
+        let mut state = self.lock_state();
+        state.writer.flush();
+        if state.watchlist.is_none() {
+            state.watchlist = Watchlist::load(&state.network_directory);
+        }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("no thread panics while it holds the tap")
+    }
+}
+
+/// Takes one formatted log line in each `write`.
+pub struct LineWriter<'a>(&'a Tap, Category);
+
+impl<'a> MakeWriter<'a> for Tap {
+    type Writer = LineWriter<'a>;
+
+    fn make_writer(&'a self) -> Self::Writer {
+        LineWriter(self, Category::OwnLog)
+    }
+
+    fn make_writer_for(&'a self, metadata: &Metadata) -> Self::Writer {
+        LineWriter(self, Source::from_statement(metadata).get_category())
+    }
+}
+
+impl io::Write for LineWriter<'_> {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        self.0.lock_state().append_content(self.1, Content::LogLine(line[..line.len().min(MAX_LINE_BYTES)].to_vec()));
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

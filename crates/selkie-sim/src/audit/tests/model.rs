@@ -1,0 +1,187 @@
+//! Produces the frames, files and logs that relays would leave of some members' messages.
+
+use std::net::Ipv4Addr;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use prost::Message;
+use rand::RngExt;
+use rand::seq::index;
+use selkie_client::Invite;
+use selkie_protocol::wire::{self, peer_frame, validation_message};
+use selkie_protocol::{EPOCH_DURATION, Epoch, NetworkId, RelayKeys, RequestKind, Tag, TagPrefix, seal_request};
+use selkie_rln::IdentitySecret;
+
+use crate::audit::capture::{Content, Entry};
+use crate::audit::inspector::{Inspector, RelayEvidence};
+use crate::audit::subjects::{Member, Subjects};
+use crate::history::{ChannelIndex, Event, History, KeySpace, MemberIndex, MessageKey, Origin, Outcome, SentMessage};
+use crate::plan::derive_rng;
+
+const MEMBER_COUNT: u32 = 64;
+const RELAY_COUNT: u32 = 20;
+const MESSAGES_PER_EPOCH: usize = 6;
+const FIRST_EPOCH: Epoch = Epoch(30_000_000);
+const EPOCH_COUNT: u32 = 4;
+
+static RELAY_KEYS: LazyLock<Vec<RelayKeys>> =
+    LazyLock::new(|| (0..RELAY_COUNT).map(|index| RelayKeys::from_seed(&[index as u8; 32])).collect());
+
+pub static SUBJECTS: LazyLock<Subjects> = LazyLock::new(|| {
+    let rng = &mut derive_rng(0, "subjects", 0);
+    let build_member = |index| Member {
+        secret: IdentitySecret::generate(rng),
+        address: Ipv4Addr::new(127, 1 + index as u8, 0, 1),
+        leaf_index: index * 1_000,
+    };
+    let members = (0..MEMBER_COUNT).map(build_member).collect();
+    let channels = (0..4).map(|channel| (channel, Invite::generate(rng))).collect();
+    let relays = RELAY_KEYS.iter().enumerate().map(|(index, keys)| (keys.relay_id(), index % 2)).collect();
+    let start_time = FIRST_EPOCH.start_time();
+    Subjects::new(
+        &NetworkId([7; 32]),
+        start_time..start_time + EPOCH_DURATION * (EPOCH_COUNT - 1),
+        members,
+        channels,
+        relays,
+    )
+});
+
+static INSPECTOR: LazyLock<Inspector> = LazyLock::new(|| Inspector::new(&SUBJECTS, []));
+
+/// One message, before a test plants a leak in it.
+pub struct PlannedSend {
+    pub member: MemberIndex,
+    pub epoch: Epoch,
+    /// Its position among the member's messages of the epoch.
+    pub sequence: u16,
+    pub message_id: u16,
+    pub offset_ms: i64,
+    pub payload_bytes: usize,
+    pub tag: [u8; 16],
+    pub root: [u8; 32],
+    pub proof: [u8; 384],
+    pub first_validator: u32,
+    pub first_store: u32,
+    /// What the coordinator logs.
+    pub log_line: Option<String>,
+    /// What a store writes after the message.
+    pub stored_suffix: Vec<u8>,
+}
+
+impl PlannedSend {
+    pub fn get_nullifier(&self) -> Bytes {
+        let scope = NetworkId([7; 32]).derive_external_nullifier(self.epoch);
+        let nullifier = SUBJECTS.members[self.member as usize].secret.compute_nullifier(&scope, self.message_id);
+        Bytes::copy_from_slice(nullifier.as_bytes())
+    }
+}
+
+pub struct Model {
+    pub relays: Vec<RelayEvidence<'static>>,
+}
+
+impl Model {
+    pub fn generate(seed: u64, plant: impl Fn(&mut PlannedSend)) -> Self {
+        let build_relay = |(relay, keys)| RelayEvidence {
+            relay,
+            keys,
+            entries: Vec::new(),
+            standard_error: b"INFO listening\n".into(),
+            metrics: Some("selkie_ready 1".into()),
+            files: vec![("messages-0.seg".into(), Vec::new())],
+        };
+        let mut model = Self { relays: (0..).zip(&*RELAY_KEYS).map(build_relay).collect() };
+        let rng = &mut derive_rng(seed, "model", 0);
+        for epoch in (0..EPOCH_COUNT).map(|index| Epoch(FIRST_EPOCH.0 + u64::from(index))) {
+            let root = rng.random();
+            for member in 0..MEMBER_COUNT {
+                for (sequence, message_id) in (0..).zip(index::sample(rng, 20, MESSAGES_PER_EPOCH)) {
+                    let mut send = PlannedSend {
+                        member,
+                        epoch,
+                        sequence,
+                        message_id: message_id as u16,
+                        offset_ms: i64::from(sequence) * 10_000 + rng.random_range(0..10_000),
+                        payload_bytes: 320,
+                        tag: rng.random(),
+                        root,
+                        proof: rng.random(),
+                        first_validator: rng.random_range(0..RELAY_COUNT),
+                        first_store: rng.random_range(0..RELAY_COUNT),
+                        log_line: None,
+                        stored_suffix: Vec::new(),
+                    };
+                    plant(&mut send);
+                    model.record_send(send, rng);
+                }
+            }
+        }
+        model.relays.iter_mut().for_each(|relay| relay.entries.sort_by_key(|entry| entry.time_ms));
+        model
+    }
+
+    fn record_send(&mut self, send: PlannedSend, rng: &mut impl RngExt) {
+        let mut draw_bytes = |length| (0..length).map(|_| rng.random::<u8>()).collect::<Bytes>();
+        let list_group = |first: u32, size| (first..first + size).map(|relay| (relay % RELAY_COUNT) as usize);
+        let (nullifier, coordinator) = (send.get_nullifier(), (send.first_validator % RELAY_COUNT) as usize);
+        let time_ms = send.epoch.start_time().0.saturating_add_signed(send.offset_ms);
+        let stores: Vec<_> = list_group(send.first_store, 7).map(|relay| SUBJECTS.relays[relay].0.0).collect();
+        let ballot = Some(wire::Ballot { epoch: send.epoch.0, nullifier: nullifier.clone(), x: draw_bytes(32) });
+        let proof = wire::MembershipProof {
+            proof: send.proof.to_vec().into(),
+            root: send.root.to_vec().into(),
+            y: draw_bytes(32),
+        };
+        let (tag, payload) = (send.tag.to_vec().into(), draw_bytes(send.payload_bytes));
+        let envelope = wire::Envelope { epoch: send.epoch.0, tag, payload, nullifier };
+        let stored_record = [envelope.encode_to_vec(), send.stored_suffix].concat();
+        self.relays[(send.first_store % RELAY_COUNT) as usize].files[0].1.extend(stored_record);
+
+        let request = wire::VoteRequest { ballot: ballot.clone(), proof: Some(proof), stores: stores.clone() };
+        self.record_frame(coordinator, time_ms, wrap_validation(validation_message::Body::VoteRequest(request)));
+        let message = Some(wire::CertifiedEnvelope { envelope: Some(envelope), votes: Vec::new() });
+        self.record_frame(coordinator, time_ms, peer_frame::Body::Write(wire::Write { message, stores }));
+        for signer in list_group(send.first_validator, 5) {
+            let vote = wire::CastVote { ballot: ballot.clone(), vote: None };
+            self.record_frame(signer, time_ms + 50, wrap_validation(validation_message::Body::Vote(vote)));
+        }
+        if let Some(line) = send.log_line {
+            self.record_content(coordinator, time_ms, Content::LogLine(line.into()));
+        }
+    }
+
+    fn record_frame(&mut self, relay: usize, time_ms: u64, body: peer_frame::Body) {
+        self.record_content(relay, time_ms, Content::SentFrame(wire::PeerFrame { body: Some(body) }.encode_to_vec()));
+    }
+
+    pub fn record_content(&mut self, relay: usize, time_ms: u64, content: Content) {
+        self.relays[relay].entries.push(Entry { time_ms, content });
+    }
+
+    /// Seals a catch-up request for `tags` to relay 0.
+    pub fn record_read(&mut self, tags: impl Iterator<Item = (Epoch, Tag)>) {
+        let queries = tags
+            .map(|(epoch, tag)| wire::EpochQuery { epoch: epoch.0, prefixes: TagPrefix::encode_list([tag.prefix()]) });
+        let (read, kind) = (wire::Read { queries: queries.collect(), ..Default::default() }, RequestKind::Read);
+        let (sealed, _) =
+            seal_request(&RELAY_KEYS[0].sealing_key(), kind, &read, &mut derive_rng(0, "seal", 0)).unwrap();
+        let request = wire::StreamOpen { kind: kind.into(), sealed, ..Default::default() };
+        self.record_content(0, 0, Content::Request(request.encode_to_vec()));
+    }
+
+    /// Inspects each relay by itself, as the machines of a split run do.
+    pub fn build_history(&self) -> History {
+        let events = self.relays.iter().map(|relay| Event::AuditSample(Box::new(INSPECTOR.inspect_relay(relay))));
+        History { events: events.collect(), ..History::default() }
+    }
+}
+
+pub fn wrap_validation(body: validation_message::Body) -> peer_frame::Body {
+    peer_frame::Body::Validation(wire::ValidationMessage { body: Some(body) })
+}
+
+pub fn build_send(channel: ChannelIndex, member: MemberIndex) -> SentMessage {
+    let key = MessageKey::new(KeySpace::Member(member), channel);
+    SentMessage { key, member, channel, origin: Origin::Honest, scheduled_ms: 0, outcome: Outcome::Unresolved }
+}
