@@ -11,7 +11,7 @@ use selkie_relay::{
     Action, ClientAction, ClientEvent, ConnectionId, Event, Lane, Now, Relay, RelaySetup, Services, TICK_INTERVAL, Task,
 };
 use selkie_sim::relay::Liar;
-use selkie_storage::{MemoryDisk, Storage};
+use selkie_storage::{DiskFault, MemoryDisk, Storage};
 
 use crate::network::{ConnectionNumber, Node, Packet};
 use crate::proofs::HashVerifier;
@@ -131,6 +131,8 @@ impl World<'_> {
             Storage::new(host.disk.clone()).and_then(|storage| Ok((Relay::new(setup, &storage, now)?, storage)));
         let (relay, storage) = match started {
             Ok(started) => started,
+            // A relay exits if it cannot sync what it finds on its disk. It is started again when the fault ends.
+            Err(_) if self.conditions.get_disk_fault(self.scenario, index) == Some(DiskFault::SyncFails) => return,
             Err(error) => return self.oracle.report(format!("relay {index} does not start: {error}")),
         };
         let verifier = HashVerifier::default();
