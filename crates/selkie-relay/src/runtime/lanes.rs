@@ -5,10 +5,8 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
-
+use super::cpu_meter::meter_work;
 use super::{Input, Shared};
 use crate::{Lane, Services, Task};
 
@@ -42,22 +40,12 @@ impl Lanes {
 }
 
 fn run_tasks(lane: Lane, tasks: &flume::Receiver<Task>, shared: &Shared, services: &Services) {
-    let is_unauthenticated = lane == Lane::AdmissionProofs;
-    // On Linux this lowers the priority of the calling thread alone. Without it the CPU budget still applies.
-    #[cfg(target_os = "linux")]
-    if is_unauthenticated {
-        _ = rustix::process::nice(10);
-    }
     for task in tasks {
-        let cpu_time_before = is_unauthenticated.then(get_thread_cpu_time);
-        let result = catch_unwind(AssertUnwindSafe(|| task(services)));
-        if let Some(cpu_time_before) = cpu_time_before {
-            shared.public_tier.cpu_gate.charge((get_thread_cpu_time() - cpu_time_before).as_secs_f64());
-        }
+        let run_task = || catch_unwind(AssertUnwindSafe(|| task(services)));
+        let result = match lane {
+            Lane::AdmissionProofs => meter_work(run_task, |cost| shared.public_tier.cpu_gate.charge(cost)),
+            _ => run_task(),
+        };
         _ = shared.inboxes.local.send(result.map_or(Input::TaskPanicked(lane), Input::Completed));
     }
-}
-
-fn get_thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

@@ -1,26 +1,31 @@
 //! Accepts connections and rations their handshakes. This is the only code that sees a phone's address.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use selkie_transport::Remote;
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     sync::oneshot,
-    time::{Instant, sleep, timeout},
+    time::{sleep, timeout},
 };
 
-use super::{Shared, gate::Gate, link, phone, score_queue::ScoreQueue, usage::Source};
+use super::{Shared, cpu_meter::meter_future, gate::Gate, link, phone, score_queue::ScoreQueue, usage::Source};
 use crate::token_bucket::{Rate, TokenBucket};
 
 const LISTEN_BACKLOG: u32 = 4096;
-/// Connections beyond this rate wait in the kernel's backlog, where they cost the relay nothing.
-const ACCEPT_RATE: Rate = Rate { per_second: 5000.0, burst: 64.0 };
+/// CPU seconds for accepting and shedding sockets. Beyond it they wait in the kernel's backlog.
+const ACCEPT_CPU_BUDGET: Rate = Rate { per_second: 0.2, burst: 0.005 };
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(5);
 /// CPU seconds that one tier's connections may use before they are authenticated.
-const CPU_BUDGET: Rate = Rate { per_second: 0.25, burst: 0.05 };
-/// Estimated CPU seconds of one TLS handshake, its system calls included.
-const HANDSHAKE_COST: f64 = 150e-6;
+const CPU_BUDGET: Rate = Rate { per_second: 0.3, burst: 0.03 };
+/// CPU seconds charged at a handshake's turn, for what no meter covers: the core's part, and closing the socket.
+const UNMETERED_COST: f64 = 100e-6;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Accepted sockets of one tier that wait for their handshake.
 const MAX_WAITING_SOCKETS: usize = 512;
@@ -76,34 +81,35 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Queues each new socket in its tier. One that is evicted from there has cost only a few system calls.
 pub(super) async fn accept_sockets(shared: Arc<Shared>, listener: TcpListener) {
-    let (started_at, mut accept_budget) = (Instant::now(), TokenBucket::new(ACCEPT_RATE));
+    let mut budget = TokenBucket::new(ACCEPT_CPU_BUDGET);
     loop {
-        if !accept_budget.try_take(started_at.elapsed(), 1.0) {
-            sleep(ACCEPT_RETRY_DELAY).await;
-            continue;
+        if let Some(debt_duration) = budget.get_debt_duration(shared.get_uptime()) {
+            sleep(debt_duration).await;
         }
+        let accept =
+            async { listener.accept().await.map(|(stream, address)| enqueue_socket(&shared, stream, address.ip())) };
         // Errors concern one connection or a shortage of file descriptors, and both pass.
-        let Ok((stream, address)) = listener.accept().await else {
+        if meter_future(accept, |cost| budget.charge(shared.get_uptime(), cost)).await.is_err() {
             shared.metrics.accept_errors.inc();
             sleep(ACCEPT_RETRY_DELAY).await;
-            continue;
-        };
-        let address = address.ip();
-        let tier =
-            if shared.known_relays.read().has_address(address) { &shared.relay_tier } else { &shared.public_tier };
-        let source = shared.usage.lock().derive_source(address);
-        let score = shared.usage.lock().record_request(source);
-        shared.metrics.accepted_connections.inc();
-        if tier.cpu_gate.enqueue(score, Arrival { stream, source, score }).is_some() {
-            shared.metrics.shed_connections.inc();
         }
+    }
+}
+
+fn enqueue_socket(shared: &Shared, stream: TcpStream, address: IpAddr) {
+    let tier = if shared.known_relays.read().has_address(address) { &shared.relay_tier } else { &shared.public_tier };
+    let source = shared.usage.lock().derive_source(address);
+    let score = shared.usage.lock().record_request(source);
+    shared.metrics.accepted_connections.inc();
+    if tier.cpu_gate.enqueue(score, Arrival { stream, source, score }).is_some() {
+        shared.metrics.shed_connections.inc();
     }
 }
 
 /// Starts the handshakes of `tier` as fast as its CPU budget allows.
 pub(super) async fn start_handshakes(shared: Arc<Shared>, tier: Arc<Tier>) {
     loop {
-        let Arrival { stream, source, score } = tier.cpu_gate.wait_for_turn(HANDSHAKE_COST).await;
+        let Arrival { stream, source, score } = tier.cpu_gate.wait_for_turn(UNMETERED_COST).await;
         if stream.set_nodelay(true).is_err() {
             continue;
         }
@@ -113,14 +119,14 @@ pub(super) async fn start_handshakes(shared: Arc<Shared>, tier: Arc<Tier>) {
             shared.metrics.shed_connections.inc();
         }
         shared.spawn(serve_connection(shared.clone(), stream, slot, eviction));
+        // The handshake runs and is charged before the next turn.
+        tokio::task::yield_now().await;
     }
 }
 
 async fn serve_connection(shared: Arc<Shared>, stream: TcpStream, slot: Slot, mut eviction: Eviction) {
-    // The box keeps the handshake's state out of the memory that the connection holds for its whole life.
-    let handshake = Box::pin(timeout(HANDSHAKE_TIMEOUT, shared.endpoint.accept(stream)));
     let result = tokio::select! {
-        result = handshake => result,
+        result = meter_future(timeout(HANDSHAKE_TIMEOUT, shared.endpoint.accept(stream)), |cost| slot.tier.cpu_gate.charge(cost)) => result,
         _ = &mut eviction => return,
     };
     match result {

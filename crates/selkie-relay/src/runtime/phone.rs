@@ -15,6 +15,7 @@ use tokio::{
 
 use super::{
     Input, Shared,
+    cpu_meter::meter_future,
     listener::{Eviction, Slot},
 };
 use crate::ConnectionId;
@@ -24,8 +25,6 @@ pub(super) const MAX_WAITING_DOWNLOADS: usize = 256;
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bytes charged for an unauthenticated request until its answer's size is known: about one bucket of the tree.
 const RESERVED_BYTES: f64 = 40_000.0;
-/// Estimated CPU seconds of an unauthenticated request, here and at the relay that opens it.
-const REQUEST_COST: f64 = 50e-6;
 /// Established connections go on while their tier is in debt, but not beyond this.
 const MAX_CPU_DEBT: Duration = Duration::from_secs(2);
 
@@ -45,9 +44,10 @@ pub(super) async fn serve_phone(shared: &Shared, stream: ServerStream<TcpStream>
     let mut inbox = &shared.inboxes.unauthenticated;
     _ = inbox.send(Input::PhoneOpened { id, sender: connection.sender().clone(), answers: answer_sender }).await;
 
+    let tier = slot.tier.clone();
     let session = UnauthenticatedSession { shared, slot, answers, reserved_requests: Vec::new(), download_count: 0 };
     let admission = tokio::select! {
-        admission = Box::pin(session.serve_until_admitted(&mut connection)) => admission,
+        admission = meter_future(session.serve_until_admitted(&mut connection), |cost| tier.cpu_gate.charge(cost)) => admission,
         _ = eviction => None,
     };
     if admission.is_some() {
@@ -106,12 +106,10 @@ impl UnauthenticatedSession<'_> {
     }
 
     async fn submit_frame(&mut self, connection: &mut PhoneConnection, frame: ClientFrame) -> Option<()> {
-        let cpu_gate = &self.slot.tier.cpu_gate;
-        if cpu_gate.get_debt_duration() > Some(MAX_CPU_DEBT) {
+        if self.slot.tier.cpu_gate.get_debt_duration() > Some(MAX_CPU_DEBT) {
             self.shared.metrics.shed_connections.inc();
             return None;
         }
-        cpu_gate.charge(REQUEST_COST);
         if matches!(frame.body, Some(client_frame::Body::GetView(_) | client_frame::Body::Forward(_))) {
             let has_turn = tokio::select! {
                 has_turn = self.wait_for_download_turn() => has_turn,

@@ -30,9 +30,10 @@ impl<T> ScoreQueue<T> {
         self.remove_at(index)
     }
 
-    /// Removes the oldest entry with the lowest score or, once in `LOTTERY_PERIOD` turns, a random one.
+    /// Removes the newest entry with the lowest score or, once in `LOTTERY_PERIOD` turns, a random one. Under a flood,
+    /// oldest first would make every entry wait for the whole queue.
     pub(super) fn pop(&mut self, rng: &mut impl Rng) -> Option<T> {
-        let lowest_index = (0..self.entries.len()).min_by_key(|&index| self.entries[index].0)?;
+        let lowest_index = (0..self.entries.len()).rev().min_by_key(|&index| self.entries[index].0)?;
         self.turn_count = (self.turn_count + 1) % LOTTERY_PERIOD;
         let index = if self.turn_count == 0 { rng.random_range(0..self.entries.len()) } else { lowest_index };
         self.remove_at(index)

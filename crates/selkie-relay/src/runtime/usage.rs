@@ -46,12 +46,13 @@ impl UsageTable {
         }
     }
 
-    /// Counts one request and returns the source's score before it. Lower scores are served first.
+    /// Counts one request and returns the source's score before it. Lower scores are served first. The scale is
+    /// logarithmic, so that a phone's own few requests do not rank its address behind other bots' addresses.
     pub(super) fn record_request(&mut self, source: Source) -> u32 {
         let estimate = |[first, second]: [u32; 2]| self.counters[first as usize].min(self.counters[second as usize]);
         let score = HOST_WEIGHT * u32::from(estimate(source.host)) + u32::from(estimate(source.network));
         self.update_counters(source, |count| count.saturating_add(1));
-        score
+        (score + 1).ilog2()
     }
 
     /// Takes back `request_count` requests, because they led to a member's admission.
@@ -87,7 +88,7 @@ mod tests {
         ];
         for [busy_host, same_host, neighbour, other_network] in cases {
             let mut table = UsageTable::new();
-            (0..100).for_each(|_| _ = record_address(&mut table, busy_host));
+            (0..200).for_each(|_| _ = record_address(&mut table, busy_host));
             let scores = [same_host, neighbour, other_network].map(|address| record_address(&mut table, address));
             assert!(scores[0] > scores[1] && scores[1] > scores[2], "{scores:?}");
         }
