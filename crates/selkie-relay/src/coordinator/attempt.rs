@@ -20,7 +20,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 const ROUND_TRIP_RESOLUTION_MS: u128 = 15;
 /// Votes go straight to the stores, at the cost of about 30 more frames, if the way back to the coordinator takes at
 /// least half of this. `journal/vote-route.md` has the comparison.
-const DIRECT_ROUTE_ROUND_TRIP: Duration = Duration::MAX;
+const DIRECT_ROUTE_ROUND_TRIP: Duration = Duration::from_millis(30);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum VoterState {
