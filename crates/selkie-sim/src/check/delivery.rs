@@ -2,9 +2,11 @@
 
 use super::outages::Node;
 use super::{Check, Context, Verdict};
-use crate::history::{MemberIndex, MessageKey, Origin, Outcome, SentMessage};
+use crate::history::{MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs};
 
 const MIN_REPLICA_COUNT: u32 = 3;
+/// A retry may have to wait for the next epoch's quota, but no longer.
+const RESOLUTION_LIMIT_MS: TimeMs = 90_000;
 
 pub(super) fn check_deliveries(context: &Context, verdict: &mut Verdict) {
     let replica_counts = count_replicas(context);
@@ -13,7 +15,7 @@ pub(super) fn check_deliveries(context: &Context, verdict: &mut Verdict) {
     check_replicas(&accepted, verdict);
     check_completeness(context, &accepted, verdict);
     check_duplicates(context, verdict);
-    verdict.checks.push(check_rejections(context));
+    verdict.checks.extend([check_rejections(context), check_resolution(context)]);
 }
 
 /// Returns, for each send, the number of disks that hold it.
@@ -83,6 +85,24 @@ fn check_rejections(context: &Context) -> Check {
         if let Outcome::Rejected { reason, .. } = &send.outcome {
             let is_kept = context.history.get_deliveries(send.key).is_empty();
             check.judge_case(is_kept, || format!("{} was rejected as {reason}, and delivered", send.key));
+        }
+    }
+    check
+}
+
+/// Once no fault is in force, every honest send ends accepted or rejected.
+fn check_resolution(context: &Context) -> Check {
+    let Context { history, outages, .. } = context;
+    let mut check = Check::new("P4", "send_resolved");
+    let recovery_ms = outages.find_recovery_time(history.end_ms);
+    for send in history.sends.iter().filter(|send| send.origin == Origin::Honest) {
+        let is_resolved = send.outcome != Outcome::Unresolved;
+        let is_due =
+            recovery_ms.is_some_and(|time| time.max(send.scheduled_ms) + RESOLUTION_LIMIT_MS <= history.end_ms);
+        if is_resolved || is_due {
+            check.judge_case(is_resolved, || {
+                format!("{}, sent at {} ms, is still pending", send.key, send.scheduled_ms)
+            });
         }
     }
     check

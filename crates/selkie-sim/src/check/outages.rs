@@ -87,6 +87,22 @@ impl Outages {
         self.faults.get(&relay).into_iter().flatten().any(|(action, _)| *action == FaultAction::Lie)
     }
 
+    /// Returns whether `relay` was wiped or rolled back during `interval`.
+    pub fn has_lost_disk(&self, relay: RelayIndex, interval: &Interval) -> bool {
+        self.faults.get(&relay).into_iter().flatten().any(|(action, fault)| {
+            matches!(action, FaultAction::Wipe | FaultAction::Rollback) && interval.contains(&fault.start)
+        })
+    }
+
+    /// Returns since when no fault other than a change of the roster has been in force, if none is at `end_ms`.
+    pub fn find_recovery_time(&self, end_ms: TimeMs) -> Option<TimeMs> {
+        let faults = self.faults.values().flatten();
+        let faults = faults.filter(|(action, _)| !matches!(action, FaultAction::Join | FaultAction::Leave));
+        let partition_ends = self.partitions.values().map(|partition| partition.interval.end);
+        let last_end_ms = faults.map(|(_, interval)| interval.end).chain(partition_ends).fold(0, TimeMs::max);
+        (last_end_ms <= end_ms).then_some(last_end_ms)
+    }
+
     pub fn is_partitioned(&self, time_ms: TimeMs) -> bool {
         self.partitions.values().any(|partition| partition.interval.contains(&time_ms))
     }

@@ -7,11 +7,12 @@ use super::{Check, Context, Verdict};
 use crate::history::{Event, TimeMs};
 
 const VISIBILITY_LIMIT_MS: TimeMs = 10_000;
+/// A probe may notice a checkpoint this long after a phone got it from the same relay.
+const PROBE_DELAY_MS: TimeMs = 1_000;
 
 pub(super) fn check_registrations(context: &Context, verdict: &mut Verdict) {
     check_visibility(context, verdict);
-    verdict.checks.push(check_leaves(context));
-    verdict.checks.push(check_chain(context));
+    verdict.checks.extend([check_spreading(context), check_leaves(context), check_chain(context)]);
 }
 
 /// A client cannot see when a majority acknowledged its registration, so the clock starts earlier, at its request.
@@ -52,12 +53,60 @@ fn check_visibility(context: &Context, verdict: &mut Verdict) {
     verdict.checks.push(check);
 }
 
+/// An answer carries a signed checkpoint, which needs no registry to spread: only a relay that holds it.
+fn check_spreading(context: &Context) -> Check {
+    let Context { history, outages, .. } = context;
+    let mut check = Check::new("P1", "checkpoint_spreads");
+    for event in &history.events {
+        let Event::Registered { member, time_ms: start_ms, height } = *event else { continue };
+        let done_times: Vec<_> =
+            outages.list_relays().map(|relay| (relay, context.find_height_time(relay, height))).collect();
+        let holders =
+            done_times.iter().filter(|(_, done_ms)| done_ms.is_some_and(|time| time <= start_ms + PROBE_DELAY_MS));
+        let reaches_holder = |relay, time: TimeMs| {
+            holders.clone().any(|&(holder, _)| {
+                outages.is_serving(holder, time)
+                    && outages.are_connected(Node::Relay(relay), holder, time)
+                    && !outages.has_lost_disk(holder, &(start_ms..time.saturating_add(1)))
+            })
+        };
+        let deadline = Deadline { start_ms, limit_ms: VISIBILITY_LIMIT_MS };
+        let late =
+            done_times.iter().filter(|(_, done_ms)| done_ms.is_none_or(|time| time > start_ms + VISIBILITY_LIMIT_MS));
+        let progress = WorstProgress::from_iter(late.map(|&(relay, done_ms)| {
+            let intervals =
+                outages.collect_intervals(|time| !outages.is_serving(relay, time) || !reaches_holder(relay, time));
+            (relay, deadline.measure_progress(&intervals, done_ms, history.end_ms))
+        }));
+        match progress.describe_miss(VISIBILITY_LIMIT_MS) {
+            Some(miss) => check.judge_case(false, || format!("the answer to member {member} at {start_ms} ms {miss}")),
+            None => check.add_cases((!progress.is_open).into()),
+        }
+    }
+    check
+}
+
+/// A leaf that no relay serves counts as lost, unless a fault is still in force.
 fn check_leaves(context: &Context) -> Check {
+    let Context { history, outages, .. } = context;
     let mut check = Check::new("P1", "registration_kept");
-    for event in &context.history.events {
+    let (mut answer_times, mut read_ms) = (BTreeMap::new(), None);
+    for event in &history.events {
+        match *event {
+            Event::Registered { member, time_ms, .. } => _ = answer_times.insert(member, time_ms),
+            Event::LeafChecksStarted { time_ms } => read_ms = Some(read_ms.unwrap_or(time_ms).min(time_ms)),
+            _ => {}
+        }
+    }
+    for event in &history.events {
         if let Event::LeafChecked { member, is_present } = *event {
+            answer_times.remove(&member);
             check.judge_case(is_present, || format!("member {member} registered, but is not in the final tree"));
         }
+    }
+    let read_ms = read_ms.filter(|time_ms| outages.find_recovery_time(*time_ms).is_some());
+    for (member, _) in answer_times.iter().filter(|(_, time_ms)| Some(**time_ms) < read_ms) {
+        check.judge_case(false, || format!("member {member} registered, but no relay served its leaf at the end"));
     }
     check
 }

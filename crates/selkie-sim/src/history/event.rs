@@ -53,6 +53,8 @@ pub enum Event {
     ReplicaReplaced { old_relay: RelayIndex, new_relay: RelayIndex, time_ms: TimeMs },
     /// What the privacy audit saw at one machine's relays.
     AuditSample(Box<Sample>),
+    /// The leaves of all members that had registered by now are being read.
+    LeafChecksStarted { time_ms: TimeMs },
 }
 
 /// What an attack did. Floods count here instead of recording each message.

@@ -15,6 +15,7 @@ const CONCURRENCY: usize = 8;
 
 /// Reads the leaf of each member that registered from this machine.
 pub async fn check_leaves(run: Arc<Run>) -> Result<()> {
+    run.record_now(|time_ms| Event::LeafChecksStarted { time_ms });
     let leaves = run.observations.lock_state().leaves.clone();
     let checks = stream::iter(leaves).for_each_concurrent(CONCURRENCY, |(member, (leaf_index, height))| {
         check_leaf(run.clone(), member, leaf_index, height)

@@ -19,6 +19,9 @@ use crate::phones::retry_until_success;
 use crate::run::Run;
 use crate::testbed::Testbed;
 
+/// This many machines without relays follow the checkpoints too.
+const CHAIN_RECORDER_COUNT: u32 = 4;
+
 /// What this machine's probes know, and what they are asked to look for.
 pub struct Observations {
     /// A path to the root of the bulk load, under which the trapdoor can prove for any bulk-loaded member.
@@ -76,6 +79,10 @@ impl Observations {
 
 /// Starts the probes of this machine's relays.
 pub fn start_probes(run: &Arc<Run>) {
+    let shard = &run.testbed.shard;
+    if (shard.relay_machines.end..shard.relay_machines.end + CHAIN_RECORDER_COUNT).contains(&shard.machine) {
+        run.spawn_task(roots::record_chain(run.clone()));
+    }
     for relay in run.fleet.list_relays() {
         run.spawn_task(roots::follow_roots(run.clone(), relay));
         run.spawn_task(offenders::test_offenders(run.clone(), relay));

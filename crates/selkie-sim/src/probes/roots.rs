@@ -41,6 +41,13 @@ async fn poll_checkpoints(run: &Run, relay: RelayIndex, newest: &watch::Sender<A
     }
 }
 
+/// Records the checkpoints from a machine without relays, so that they stay known if a relay machine loses its history.
+pub(super) async fn record_chain(run: Arc<Run>) -> anyhow::Result<()> {
+    let (sender, _receiver) = watch::channel(run.observations.first_path.checkpoint.clone());
+    let relay_count = run.get_plan().topology.relay_count;
+    match retry_until_success(|| poll_checkpoints(&run, rand::random_range(0..relay_count), &sender)).await {}
+}
+
 async fn prove_root(run: &Run, relay: RelayIndex, checkpoint: Arc<Checkpoint>) -> Result<()> {
     let session = Session::connect(&run.testbed.observer, run.testbed.get_relay_info(relay)).await?;
     // A relay refuses an unknown root when the proof arrives. The wait behind other admissions comes after that.

@@ -43,6 +43,13 @@ impl fmt::Display for Report {
             "{:<24}{} real, {} simulated",
             "proofs", resources.real_proofs, resources.simulated_proofs
         )?;
+        if self.open_obligations > 0 {
+            writeln!(
+                formatter,
+                "{:<24}{} deadlines lie after the end of the run",
+                "not judged", self.open_obligations
+            )?;
+        }
         for check in &self.checks {
             match check.status {
                 CheckStatus::NotTested => writeln!(formatter, "{:<24}not tested", check.name),

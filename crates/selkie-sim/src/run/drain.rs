@@ -41,7 +41,6 @@ pub(super) async fn wait_until_drained(run: &Arc<Run>, options: &RunOptions) -> 
     {
         tokio::time::sleep(CHECK_INTERVAL).await;
     }
-    // A leaf that cannot be read in time is not judged.
     let timeout = Duration::from_millis(LEAF_CHECK_MS as u64);
     tokio::time::timeout(timeout, probes::check_leaves(run.clone())).await.unwrap_or(Ok(()))
 }

@@ -18,14 +18,14 @@ fn late_root_violates_p1() {
 #[test]
 fn registration_clock_starts_when_the_relay_or_the_registry_returns() {
     for (action, relays) in
-        [(FaultAction::Pause, &[6][..]), (FaultAction::Partition, &[6]), (FaultAction::Kill, &[0, 1, 2])]
+        [(FaultAction::Pause, &[6][..]), (FaultAction::Partition, &[6]), (FaultAction::Kill, &[0, 1, 2, 3, 4, 5])]
     {
         let mut scenario = Scenario::new();
         scenario.add_fault(action, relays, 1_500, Some(12_000));
         scenario.delay_roots(6, 2, Some(22_000));
         assert_eq!(scenario.expect_failures(&[]).registration_visible_ms, [10_000]);
         scenario.delay_roots(6, 2, Some(22_001));
-        scenario.expect_failures(&["registration_visible"]);
+        scenario.expect_failures(&["registration_visible", "checkpoint_spreads"]);
     }
 }
 
@@ -104,4 +104,22 @@ fn sending_after_removal_is_a_violation() {
         scenario.add_accepted(member, Origin::Raw { epoch: EPOCH, message_id: 2 }, removed_ms);
         scenario.expect_failures(&["removed_cannot_send"]);
     }
+}
+
+#[test]
+fn answered_registration_must_spread_without_the_registry() {
+    let mut scenario = Scenario::new();
+    scenario.add_fault(FaultAction::Kill, &[0, 1, 2], 2_500, Some(12_000));
+    scenario.delay_roots(6, 2, Some(12_001));
+    scenario.expect_failures(&["checkpoint_spreads"]);
+}
+
+#[test]
+fn unreadable_leaf_violates_p1_unless_a_fault_is_in_force() {
+    let mut scenario = Scenario::new();
+    scenario.history.events.retain(|event| !matches!(event, Event::LeafChecked { .. }));
+    scenario.history.events.push(Event::LeafChecksStarted { time_ms: 190_000 });
+    scenario.expect_failures(&["registration_kept"]);
+    scenario.add_fault(FaultAction::Pause, &[6], 100_000, None);
+    scenario.expect_failures(&[]);
 }

@@ -5,7 +5,7 @@ use super::*;
 #[test]
 fn twenty_first_message_violates_p2_even_if_no_subscriber_saw_all() {
     let mut scenario = Scenario::new();
-    let key = scenario.add_send(SENDER, Origin::Honest, 70, Outcome::Unresolved);
+    let key = scenario.add_send(SENDER, Origin::Honest, 190_000, Outcome::Unresolved);
     scenario.expect_failures(&[]);
     scenario.add_delivery(key, SUBSCRIBERS[1]);
     assert_eq!(scenario.expect_failures(&["rate_cap"]).excess_delivered, 1);
@@ -77,5 +77,15 @@ fn invalid_message_on_an_honest_disk_is_a_violation() {
     scenario.history.disks[6].keys.push(MessageKey::UNKNOWN);
     scenario.expect_failures(&["invalid_not_stored"]);
     scenario.add_fault(FaultAction::Lie, &[6], 100_000, Some(110_000));
+    scenario.expect_failures(&[]);
+}
+
+#[test]
+fn send_that_stays_pending_without_a_fault_violates_p4() {
+    let mut scenario = Scenario::new();
+    scenario.add_send(9, Origin::Honest, 70, Outcome::Unresolved);
+    scenario.add_fault(FaultAction::Kill, &[6], 100_000, Some(110_000));
+    scenario.expect_failures(&["send_resolved"]);
+    scenario.add_fault(FaultAction::Kill, &[6], 100_000, Some(110_001));
     scenario.expect_failures(&[]);
 }
