@@ -38,7 +38,10 @@ pub(super) async fn send_schedule(run: Arc<Run>) -> Result<()> {
     for (index, message) in (0..).zip(&run.schedule) {
         match message.sender {
             Some(sender) if run.testbed.shard.has_phone(sender) => {
-                run.clock.sleep_until(message.time_ms - TYPING_MS).await;
+                // Even an expired timer spends this task's tokio budget, which would cap the rate of sends.
+                if run.clock.get_time_ms() < message.time_ms - TYPING_MS {
+                    run.clock.sleep_until(message.time_ms - TYPING_MS).await;
+                }
                 run.spawn_task(send_message(tally.clone(), index, sender));
             }
             None if run.testbed.shard.has_phone(index) => tally.edit_totals(|totals| totals.not_offered += 1),
