@@ -25,6 +25,7 @@ use crate::{Environment, Error, MemberPath, NetworkView, Result};
 /// [`Session::connect_any`] tries another relay after this long.
 const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(400);
 const MAX_CONNECT_ATTEMPTS: usize = 16;
+const RACING_CONNECT_ATTEMPTS: usize = 4;
 
 /// A low-level connection for operator tools, tests and load generators.
 ///
@@ -71,6 +72,10 @@ impl Session {
                 tried_ids.push(relay.id);
                 let environment = environment.clone();
                 attempts.spawn(async move { Self::connect(&environment, relay).await });
+                // After a failure several attempts race, because a flooded relay takes connections by lot.
+                if tried_ids.len() > attempts.len() && attempts.len() < RACING_CONNECT_ATTEMPTS {
+                    continue;
+                }
             }
             match tokio::time::timeout(CONNECT_HEDGE_DELAY, attempts.join_next()).await {
                 Ok(Some(attempt)) => match attempt.expect("a connection attempt does not panic") {

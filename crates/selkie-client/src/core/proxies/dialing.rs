@@ -18,6 +18,9 @@ const TARGET_PROXY_COUNT: usize = 2;
 const MAX_PROXIES: usize = 4;
 /// The most regions that race to be the nearest.
 const MAX_RACING_DIALS: usize = 8;
+/// A flooded relay admits connections from a bot's address by lot. So an active phone whose dials keep failing makes
+/// `MAX_PROXIES` at once, and doubles its delay only after this many failures.
+const FAILURES_PER_BACKOFF_STEP: u32 = 8;
 const REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(4);
 const IDLE_REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(30);
 
@@ -29,13 +32,16 @@ impl Proxies {
         let is_promising = |proxy: &&Proxy| proxy.view.is_some() || !proxy.is_overdue(context.now);
         let is_needed = self.proxies.iter().filter(is_promising).count() < target_count
             || self.proxies.iter().all(|proxy| proxy.is_overdue(context.now));
-        if !is_needed || self.proxies.len() >= MAX_PROXIES || !context.is_due(self.redial_time) {
+        let is_racing =
+            self.failed_dial_count > 1 && !context.is_idle() && self.proxies.iter().all(|proxy| proxy.view.is_none());
+        if !(is_needed || is_racing) || self.proxies.len() >= MAX_PROXIES || !context.is_due(self.redial_time) {
             return Ok(());
         }
         if self.proxies.is_empty() && self.home_region.is_none() {
             self.dial_each_region(context)
         } else {
-            self.dial_relay(context, |_| true)
+            let dial_count = if is_racing { MAX_PROXIES - self.proxies.len() } else { 1 };
+            (0..dial_count).try_for_each(|_| self.dial_relay(context, |_| true))
         }
     }
 
@@ -68,8 +74,10 @@ impl Proxies {
     /// Backs off after a connection has failed.
     pub(super) fn delay_redial(&mut self, context: &mut Context) {
         self.failed_dial_count += 1;
-        let delays = if context.is_idle() { IDLE_REDIAL_DELAYS } else { REDIAL_DELAYS };
-        self.redial_time = context.get_retry_time(self.failed_dial_count, delays);
+        self.redial_time = match context.is_idle() {
+            true => context.get_retry_time(self.failed_dial_count, IDLE_REDIAL_DELAYS),
+            false => context.get_retry_time(1 + self.failed_dial_count / FAILURES_PER_BACKOFF_STEP, REDIAL_DELAYS),
+        };
     }
 
     fn dial_each_region(&mut self, context: &mut Context) -> Result<()> {
