@@ -9,6 +9,7 @@ use std::{
 
 use parking_lot::Mutex;
 use selkie_transport::Remote;
+use socket2::SockRef;
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     sync::oneshot,
@@ -20,7 +21,8 @@ use crate::token_bucket::{Rate, TokenBucket};
 
 const LISTEN_BACKLOG: u32 = 4096;
 /// CPU seconds for accepting and shedding sockets. Beyond it they wait in the kernel's backlog.
-const ACCEPT_CPU_BUDGET: Rate = Rate { per_second: 0.2, burst: 0.005 };
+const ACCEPT_CPU_BUDGET: Rate = Rate { per_second: 0.45, burst: 0.005 };
+const MAX_ACCEPT_BATCH: usize = 64;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(5);
 /// CPU seconds that one tier's connections may use before they are authenticated.
 const CPU_BUDGET: Rate = Rate { per_second: 0.3, burst: 0.03 };
@@ -28,7 +30,7 @@ const CPU_BUDGET: Rate = Rate { per_second: 0.3, burst: 0.03 };
 const UNMETERED_COST: f64 = 100e-6;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Accepted sockets of one tier that wait for their handshake.
-const MAX_WAITING_SOCKETS: usize = 512;
+const MAX_WAITING_SOCKETS: usize = 256;
 /// Connections of one tier that have had their turn and are not authenticated yet.
 const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 1024;
 /// File descriptors that both tiers can hold together.
@@ -49,9 +51,9 @@ impl Tier {
     }
 }
 
-/// An accepted socket, from which nothing has been read.
+/// An accepted socket, from which nothing has been read. It is not registered with the runtime yet.
 pub(super) struct Arrival {
-    stream: TcpStream,
+    stream: std::net::TcpStream,
     source: Source,
     score: u32,
 }
@@ -86,8 +88,7 @@ pub(super) async fn accept_sockets(shared: Arc<Shared>, listener: TcpListener) {
         if let Some(debt_duration) = budget.get_debt_duration(shared.get_uptime()) {
             sleep(debt_duration).await;
         }
-        let accept =
-            async { listener.accept().await.map(|(stream, address)| enqueue_socket(&shared, stream, address.ip())) };
+        let accept = async { enqueue_backlog(&shared, &listener, listener.accept().await?) };
         // Errors concern one connection or a shortage of file descriptors, and both pass.
         if meter_future(accept, |cost| budget.charge(shared.get_uptime(), cost)).await.is_err() {
             shared.metrics.accept_errors.inc();
@@ -96,7 +97,17 @@ pub(super) async fn accept_sockets(shared: Arc<Shared>, listener: TcpListener) {
     }
 }
 
-fn enqueue_socket(shared: &Shared, stream: TcpStream, address: IpAddr) {
+/// Queues `first` and what waits behind it. Those bypass the runtime, which would register each socket only to drop it.
+fn enqueue_backlog(shared: &Shared, listener: &TcpListener, first: (TcpStream, SocketAddr)) -> io::Result<()> {
+    enqueue_socket(shared, first.0.into_std()?, first.1.ip());
+    for _ in 1..MAX_ACCEPT_BATCH {
+        let Ok((socket, address)) = SockRef::from(listener).accept() else { break };
+        enqueue_socket(shared, socket.into(), address.as_socket().expect("the listener is an IP socket").ip());
+    }
+    Ok(())
+}
+
+fn enqueue_socket(shared: &Shared, stream: std::net::TcpStream, address: IpAddr) {
     let tier = if shared.known_relays.read().has_address(address) { &shared.relay_tier } else { &shared.public_tier };
     let source = shared.usage.lock().derive_source(address);
     let score = shared.usage.lock().record_request(source);
@@ -110,9 +121,7 @@ fn enqueue_socket(shared: &Shared, stream: TcpStream, address: IpAddr) {
 pub(super) async fn start_handshakes(shared: Arc<Shared>, tier: Arc<Tier>) {
     loop {
         let Arrival { stream, source, score } = tier.cpu_gate.wait_for_turn(UNMETERED_COST).await;
-        if stream.set_nodelay(true).is_err() {
-            continue;
-        }
+        let Ok(stream) = register_socket(stream) else { continue };
         let slot = Slot { id: shared.allocate_id(), tier: tier.clone(), source };
         let (eviction_sender, eviction) = oneshot::channel();
         if tier.slots.lock().push(score, (slot.id, eviction_sender)).is_some() {
@@ -122,6 +131,12 @@ pub(super) async fn start_handshakes(shared: Arc<Shared>, tier: Arc<Tier>) {
         // The handshake runs and is charged before the next turn.
         tokio::task::yield_now().await;
     }
+}
+
+fn register_socket(stream: std::net::TcpStream) -> io::Result<TcpStream> {
+    stream.set_nonblocking(true)?;
+    stream.set_nodelay(true)?;
+    TcpStream::from_std(stream)
 }
 
 async fn serve_connection(shared: Arc<Shared>, stream: TcpStream, slot: Slot, mut eviction: Eviction) {

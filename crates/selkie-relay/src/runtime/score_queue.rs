@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use rand::{Rng, RngExt};
 
 /// One turn in this many goes to a random entry. That is how a phone that shares its address with a bot gets in.
-const LOTTERY_PERIOD: u32 = 3;
+const LOTTERY_PERIOD: u32 = 2;
 
 pub(super) struct ScoreQueue<T> {
     /// Scores and items, oldest first.
