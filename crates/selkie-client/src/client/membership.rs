@@ -6,22 +6,18 @@ use bytes::Bytes;
 use selkie_protocol::wire::{self, MemberState, registry_request, registry_response};
 use selkie_protocol::{Rejection, RejectionCode, Timestamp};
 use selkie_voucher::{IssuerClient, Statement, Voucher};
-use tokio::time::Instant;
 
 use super::Client;
 use super::home::Request;
+use super::retry::{hedge_request, retry_request};
 use crate::error::reject_unexpected_reply;
 use crate::identity::Backup;
 use crate::store::{CacheKey, Member};
 use crate::tree::BucketVersion;
 use crate::{Error, Identity, Membership, Result, Session, Store};
 
-/// A request to the registry or the issuer is retried for this long. Each is idempotent.
-const RETRY_PERIOD: Duration = Duration::from_secs(30);
-/// After this long another relay is asked. A registration usually takes one checkpoint interval.
-const FIRST_CALL_TIMEOUT: Duration = Duration::from_millis(2500);
-const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// After this long another relay is asked too. A registration usually takes one checkpoint interval.
+const HEDGE_DELAY: Duration = Duration::from_millis(2500);
 
 impl Client {
     /// Gets a voucher from the network's issuer and spends it on a new identity. `credential` is what the issuer asks
@@ -39,7 +35,7 @@ impl Client {
             membership => return Err(Error::Membership(membership)),
         }
         let (issuer, owner_key) = (&self.create_issuer_client()?, &member.identity.owner_key);
-        let voucher = retry(|| async move { Ok(issuer.request_voucher(owner_key, credential).await?) }).await?;
+        let voucher = retry_request(|| async move { Ok(issuer.request_voucher(owner_key, credential).await?) }).await?;
         self.register_with(member.identity, voucher).await
     }
 
@@ -132,7 +128,7 @@ impl Client {
         let (withdrawn, _) = self.get_identity()?;
         let successor = withdrawn.derive_successor();
         let issuer = self.create_issuer_client()?;
-        let voucher = retry(|| async {
+        let voucher = retry_request(|| async {
             Ok(issuer.request_refund(&withdrawn.owner_key, &certificate, &successor.owner_key).await?)
         })
         .await?;
@@ -228,13 +224,9 @@ impl Client {
         check_response: impl Fn(&Session, registry_response::Body) -> Result<T, Rejection>,
     ) -> Result<T> {
         let (request, check_response) = (&wire::RegistryRequest { body: Some(request) }, &check_response);
-        let start = Instant::now();
-        retry(|| async move {
+        hedge_request(HEDGE_DELAY, || async move {
             let session = self.open_session().await?;
-            let timeout = FIRST_CALL_TIMEOUT + start.elapsed() / 2;
-            let response = tokio::time::timeout(timeout, session.call_registry(request.clone())).await;
-            let response =
-                response.map_err(|_| Error::Timeout(start.elapsed()))??.body.ok_or_else(reject_unexpected_reply);
+            let response = session.call_registry(request.clone()).await?.body.ok_or_else(reject_unexpected_reply);
             // An invalid answer is the fault of one relay, so another is worth asking.
             let make_retryable = |rejection| Rejection { code: RejectionCode::Unreachable, ..rejection }.into();
             response.and_then(|response| check_response(&session, response)).map_err(make_retryable)
@@ -267,17 +259,4 @@ impl Client {
 fn save_unregistered(store: &Store, identity: Identity) -> Result<Member> {
     let member = Member { identity, membership: Membership::Unregistered, leaf_index: 0, included_height: None };
     store.save_member(&member).map(|()| member)
-}
-
-/// Repeats `operation` while its error is retryable, for at most [`RETRY_PERIOD`].
-async fn retry<T, F: Future<Output = Result<T>>>(operation: impl Fn() -> F) -> Result<T> {
-    let (deadline, mut delay) = (Instant::now() + RETRY_PERIOD, FIRST_RETRY_DELAY);
-    loop {
-        match operation().await {
-            Err(error) if error.is_retryable() && Instant::now() < deadline => tracing::debug!(%error, "retrying"),
-            result => return result,
-        }
-        tokio::time::sleep(delay).await;
-        delay = (2 * delay).min(MAX_RETRY_DELAY);
-    }
 }

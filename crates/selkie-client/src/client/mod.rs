@@ -3,6 +3,7 @@
 mod driver;
 mod home;
 mod membership;
+mod retry;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
