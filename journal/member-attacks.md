@@ -26,7 +26,8 @@ slashing refuses the admission, so a root obtained this way contains the member.
 ## Findings
 
 The six harsher workloads first ran at scale 0.0015 (9 relays) on a shared machine, and at scale 0.05 on four machines
-each. In none was an accepted message lost or delivered twice. Both faults found were in the simulator.
+each. In none was an accepted message lost or delivered twice. They found two faults in the simulator and one in the
+client library.
 
 - **Successors without the bulk load.** In `roster-churn.toml` a removal missed 30 s and a registration took 13.3 s.
   Two replicas had been replaced by relays without `bulk_load_file`, which could append the log but not apply it, so one
@@ -37,3 +38,10 @@ each. In none was an accepted message lost or delivered twice. Both faults found
   `crashes.toml`, while new members had their first message accepted after 1.7 s. The probe was one member, which a proxy
   admits every 5 s after a burst of 30, and checkpoints came every second. The histories show roots accepted at exactly
   that period. The small runs had too few checkpoints to use up the burst. Each probe now has a new secret.
+- **A registration behind one attempt.** With the probe fixed, `partition.toml` at scale 0.05 still had one of 236
+  registrations take 10.8 s from the heal. The registry was cutting checkpoints a second after it. Of the phones that had
+  waited through the partition, all but two were answered within 7 s, and those two after 10.0 and 11.3 s. The client made
+  one attempt at a time, with a timeout that had by then grown to 10 s, so one lost attempt would explain both; the history
+  does not record attempts. The client now starts another attempt every 2.5 s and keeps the earlier ones. Registrations
+  also take 3.5 to 5.5 s for about 10 s after the heal, while the backlog of messages drains; without that load
+  (`flapping.toml` at 30 messages/s, 270 registrations) the slowest took 3.1 s.
