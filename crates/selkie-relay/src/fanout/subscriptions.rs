@@ -17,6 +17,8 @@ const MAX_EPOCH_TAGS: usize = 1 << 18;
 const MAX_EPOCH_DELIVERED_IDS: usize = 1 << 21;
 /// A subscription counts as at least this many tags, which bounds the number of subscriptions.
 const MIN_COUNTED_TAGS: usize = 8;
+/// A channel with more subscribers remembers what all of them have, since six stores announce each message again.
+const MAX_SCANNED_SUBSCRIBERS: usize = 4;
 
 struct Subscription {
     responder: Responder,
@@ -30,6 +32,8 @@ struct Subscription {
 /// The subscriptions to one prefix.
 pub(super) struct Channel {
     subscribers: Vec<StreamKey>,
+    /// A subset of every subscriber's `delivered_ids`.
+    common_ids: HashSet<MessageId>,
     pub ranking: Ranking,
     /// The complete stores whose every message has been delivered.
     pub confirming_stores: Vec<RelayId>,
@@ -91,16 +95,18 @@ impl Subscriptions {
         self.remove(key);
         tags.sort_unstable();
         tags.dedup();
+        let delivered_ids: HashSet<_> = known_ids.into_iter().collect();
         for prefix in list_prefixes(&tags) {
             let channel = self.by_prefix.entry(prefix).or_insert_with(|| Channel {
                 subscribers: Vec::new(),
+                common_ids: HashSet::new(),
                 ranking: rank_stores(prefix),
                 confirming_stores: Vec::new(),
             });
             register(prefix, channel.ranking, channel.subscribers.is_empty());
             channel.subscribers.push(key);
+            channel.common_ids.retain(|id| delivered_ids.contains(id));
         }
-        let delivered_ids: HashSet<_> = known_ids.into_iter().collect();
         *self.proxy_tag_counts.entry(key.proxy).or_default() += count_tags(&tags);
         self.tag_count += count_tags(&tags);
         self.delivered_id_count += delivered_ids.len();
@@ -149,14 +155,20 @@ impl Subscriptions {
 
     /// Whether some subscriber of `prefix` lacks the message.
     pub fn is_needed(&self, prefix: TagPrefix, id: MessageId) -> bool {
-        let mut subscribers = self.by_prefix.get(&prefix).into_iter().flat_map(|channel| &channel.subscribers);
+        let channel = self.by_prefix.get(&prefix).filter(|channel| !channel.common_ids.contains(&id));
+        // The newest subscriber is the likeliest to lack it.
+        let mut subscribers = channel.into_iter().flat_map(|channel| channel.subscribers.iter().rev());
         subscribers.any(|key| self.by_stream.get(key).is_some_and(|entry| !entry.delivered_ids.contains(&id)))
     }
 
     /// Sends `message` to each subscriber of its tag that lacks it.
     pub fn deliver_message(&mut self, context: &mut Context, message: &CertifiedMessage) {
         let (tag, id) = (message.envelope().tag(), message.envelope().id());
-        for key in self.by_prefix.get(&tag.prefix()).into_iter().flat_map(|channel| &channel.subscribers) {
+        let Some(channel) = self.by_prefix.get_mut(&tag.prefix()) else { return };
+        if channel.subscribers.len() > MAX_SCANNED_SUBSCRIBERS {
+            channel.common_ids.insert(id);
+        }
+        for key in &channel.subscribers {
             let Some(subscription) = self.by_stream.get_mut(key) else { continue };
             // A message for another tag with the same prefix is recorded too, so that it is not fetched again.
             let is_new = subscription.delivered_ids.insert(id);
