@@ -9,6 +9,7 @@ use rand::rngs::ChaCha12Rng;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::{Network, RejectionCode, RelayId, RelayKeys, SignatureChecker, Timestamp, wire};
 
+use crate::pacer::Pacer;
 use crate::peers::Peers;
 use crate::task::RoleCompletion;
 use crate::{Action, ClientAction, Completion, Lane, Now, Services};
@@ -46,6 +47,7 @@ pub(crate) struct Context {
     pub uptime: Duration,
     pub rng: ChaCha12Rng,
     pub peers: Peers,
+    pub pacer: Pacer,
     pub checker: Arc<SignatureChecker>,
     pub counters: Counters,
     pub actions: VecDeque<Action>,
@@ -65,6 +67,7 @@ impl Context {
             uptime: now.uptime,
             rng: ChaCha12Rng::from_seed(random_seed),
             peers: Peers::new(id),
+            pacer: Pacer::default(),
             checker: Arc::default(),
             counters: Counters::default(),
             actions: VecDeque::new(),
@@ -79,6 +82,11 @@ impl Context {
         } else if relay_id == self.id || self.peers.record_send(relay_id, self.uptime) {
             self.actions.push_back(Action::Send(relay_id, wire::PeerFrame { body: Some(body) }));
         }
+    }
+
+    /// Whether a batch may start, if the previous one of its kind did at `previous_start_time`.
+    pub fn is_batch_due(&self, previous_start_time: Duration) -> bool {
+        self.uptime >= previous_start_time + self.pacer.get_batch_interval()
     }
 
     /// Acts on a phone's connection.

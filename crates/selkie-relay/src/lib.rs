@@ -10,6 +10,7 @@ mod event;
 mod fair_queue;
 mod fanout;
 mod key_file;
+mod pacer;
 mod peers;
 mod proxy;
 mod relay;

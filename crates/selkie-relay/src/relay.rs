@@ -133,8 +133,8 @@ impl Relay {
         self.route_findings();
     }
 
-    /// Starts the work that the events since the last call have queued. Nothing waits for a batch to fill: batches
-    /// grow because events accumulate while the relay is busy.
+    /// Starts the work that the events since the last call have queued. Batches grow because events accumulate while
+    /// the relay is busy. Only under heavy load do they wait for a later call.
     pub fn flush(&mut self, now: Now) {
         self.set_time(now);
         if let Some(start_time) = self.burst_start_time.take() {
@@ -180,6 +180,7 @@ impl Relay {
         for peer in self.context.peers.handle_tick(self.context.uptime, self.validator.get_neighbors()) {
             self.for_each_role(|role, context, chain| role.handle_unreachable(context, chain, peer));
         }
+        self.context.pacer.handle_tick(self.context.counters.stored_messages);
         self.chain.handle_tick(&mut self.context);
         self.assembly.handle_tick(&self.context);
         for nullifier in self.chain.take_blocked_admissions() {

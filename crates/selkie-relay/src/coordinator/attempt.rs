@@ -19,7 +19,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Validators whose round trips differ by less than this are equally near, and share the load at random.
 const ROUND_TRIP_RESOLUTION_MS: u128 = 15;
 /// Votes go straight to the stores, at the cost of about 30 more frames, if the way back to the coordinator takes at
-/// least half of this. `journal/vote-route.md` has the comparison.
+/// least half of this and the relay is not busy. `journal/vote-route.md` has the comparison.
 const DIRECT_ROUTE_ROUND_TRIP: Duration = Duration::from_millis(30);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -90,7 +90,8 @@ impl Attempt {
         let get_initial_state =
             |id| if id == own_id { VoterState::Asked { time: context.uptime } } else { VoterState::Unasked };
         Self {
-            is_direct: last_voter.is_some_and(|&voter| context.peers.get_round_trip(voter) >= DIRECT_ROUTE_ROUND_TRIP),
+            is_direct: context.pacer.get_batch_interval().is_zero()
+                && last_voter.is_some_and(|&voter| context.peers.get_round_trip(voter) >= DIRECT_ROUTE_ROUND_TRIP),
             voters: voters.into_iter().map(|id| (id, get_initial_state(id))).collect(),
             stores,
             envelope,

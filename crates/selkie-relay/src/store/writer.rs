@@ -64,6 +64,7 @@ pub(super) struct Writer {
     queued_bytes: usize,
     /// The batch that is being synced.
     syncing: Vec<Write>,
+    batch_start_time: Duration,
     disk_state: DiskState,
 }
 
@@ -123,11 +124,12 @@ impl Writer {
         self.queued.push(write);
     }
 
-    /// Starts the next batch unless one is running.
+    /// Starts the next batch if it is due and none is running.
     pub fn start_batch(&mut self, context: &mut Context) {
-        if self.queued.is_empty() || !self.syncing.is_empty() {
+        if self.queued.is_empty() || !self.syncing.is_empty() || !context.is_batch_due(self.batch_start_time) {
             return;
         }
+        self.batch_start_time = context.uptime;
         std::mem::swap(&mut self.queued, &mut self.syncing);
         self.queued_bytes = 0;
         let mut batch = BTreeMap::<Epoch, Vec<Record>>::new();

@@ -14,7 +14,7 @@ use crate::fair_queue::FairQueue;
 
 const MAX_QUEUED_REQUESTS: usize = 2048;
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
-const MAX_BATCH_PROOFS: usize = 128;
+const MAX_BATCH_PROOFS: usize = 256;
 /// While one thread verifies, another starts only for this many proofs: small batches cost more per proof.
 const MIN_PARALLEL_BATCH_PROOFS: usize = 48;
 /// A phone can learn a checkpoint before this relay does, so a request with an unknown root waits this long for it.
@@ -70,12 +70,13 @@ pub struct Intake {
     held_height: u64,
     verifier_threads: usize,
     running_batches: usize,
+    batch_start_time: Duration,
 }
 
 impl Intake {
     pub fn new(verifier_threads: usize) -> Self {
         let (queue, held) = (FairQueue::new(MAX_QUEUED_REQUESTS), FairQueue::new(MAX_HELD_REQUESTS));
-        Self { queue, held, held_height: 0, verifier_threads, running_batches: 0 }
+        Self { queue, held, held_height: 0, verifier_threads, running_batches: 0, batch_start_time: Duration::ZERO }
     }
 
     /// How many new messages fit into the next batch. Votes on messages that are under way elsewhere come first.
@@ -112,10 +113,12 @@ impl Intake {
         }
         while self.running_batches < self.verifier_threads
             && self.queue.len() >= if self.running_batches == 0 { 1 } else { MIN_PARALLEL_BATCH_PROOFS }
+            && (context.is_batch_due(self.batch_start_time) || self.queue.len() >= MAX_BATCH_PROOFS)
         {
             let requests: Vec<_> = std::iter::from_fn(|| self.queue.pop()).take(MAX_BATCH_PROOFS).collect();
             let (network_id, start_time) = (context.network.id, context.uptime);
             self.running_batches += 1;
+            self.batch_start_time = start_time;
             context.spawn(Lane::MessageProofs, move |services| {
                 let to_statement =
                     |request: &VoteRequest| request.proof.to_message_statement(&network_id, &request.ballot);
