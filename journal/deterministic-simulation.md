@@ -42,5 +42,12 @@ it cannot make the records that it finds durable. Such a relay could neither vot
 starts it again, so the expectation was wrong. The simulation now allows that one error during that one fault, and starts
 the relay when the fault ends.
 
+Seeds 0 to 9,999 then ran on commit `9e9c376`: 9,998 passed. Seeds 8125 and 9653 found a real loss of durability. A
+store's fsync fails, and it is killed before its next append would have truncated the tail. The new process reads the
+records from the page cache, its own fsync succeeds because the pages are marked clean, and it signs a receipt for a
+message that is not on its disk. Every later append would have been lost behind the hole too. A failed append now
+truncates at once, and a new process rewrites the tail of a segment before it syncs it. The simulated disk had to learn
+that bytes written over themselves stay durable.
+
 It missed three bugs in the client that a lying proxy could trigger (`fault-check.md`), because its liar lies only as a
 validator, coordinator and store.

@@ -19,6 +19,14 @@ fn every_promise_holds() {
     }
 }
 
+/// In both, a store restarts between a failed fsync and a repeated write.
+#[test]
+fn seeds_that_once_failed_pass() {
+    for seed in [8125, 9653] {
+        assert_eq!(run_scenario(&Scenario::generate(seed), false).violations, [""; 0], "seed {seed}");
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let [first, second, other] = [7, 7, 8].map(|seed| run_scenario(&Scenario::generate(seed), false));

@@ -95,7 +95,13 @@ impl Disk for MemoryDisk {
         let data = if is_full { &data[..data.len() / 2] } else { data };
         let file = state.files.entry(name.to_owned()).or_default();
         let range = offset as usize..offset as usize + data.len();
-        file.mark_dirty(range.start);
+        // Bytes that are written over themselves stay as durable as they were.
+        let old_data = file.data.get(range.start..).unwrap_or_default();
+        let changed_offset = range.start + old_data.iter().zip(data).take_while(|(old, new)| old == new).count();
+        if changed_offset < range.end {
+            file.mark_dirty(changed_offset);
+        }
+        file.has_dropped_bytes &= is_full || !range.contains(&file.durable_bytes);
         file.data.resize(file.data.len().max(range.end), 0);
         file.data[range].copy_from_slice(data);
         if is_full { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }

@@ -1,4 +1,5 @@
 use std::collections::BTreeMap;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -12,6 +13,8 @@ use crate::{Disk, FileDisk, Location, SegmentId, StorageError};
 const SCAN_READ_AHEAD_BYTES: usize = 256 * 1024;
 /// Covers most records and their header in one read.
 const RECORD_READ_AHEAD_BYTES: usize = 4096;
+/// Exceeds the largest append, which is all that an earlier process can have left unsynced.
+const REWRITTEN_TAIL_BYTES: u64 = 32 << 20;
 const TEMPORARY_SUFFIX: &str = ".tmp";
 
 /// The segments of one data directory. Clones share their state, and any thread may call any method.
@@ -90,8 +93,8 @@ impl Storage {
 
     /// Appends `records` with one write and one fsync, and returns their locations. Creates a missing segment.
     ///
-    /// After an error the segment keeps every earlier record and takes new ones. If the process then stops before the
-    /// next append, a prefix of the failed records may reappear, as it may after a crash during this call.
+    /// After an error the segment keeps every earlier record and takes new ones. A prefix of the failed records may
+    /// reappear after a restart, as it may after a crash during this call.
     pub fn append(
         &self,
         segment: SegmentId,
@@ -112,7 +115,11 @@ impl Storage {
         if std::mem::replace(&mut *state, SegmentState::DirtyTail) == SegmentState::DirtyTail {
             disk.truncate(&name, length).map_err(segment.wrap_error())?;
         }
-        disk.write_at(&name, length, &data).and_then(|()| disk.sync(&name)).map_err(segment.wrap_error())?;
+        if let Err(error) = disk.write_at(&name, length, &data).and_then(|()| disk.sync(&name)) {
+            // If this fails too, the next append or the next process's first scan deals with the tail.
+            _ = disk.truncate(&name, length);
+            return Err(segment.wrap_error()(error));
+        }
         *state = SegmentState::Clean;
         self.set_length(&entry, length + data.len() as u64);
         Ok(locations)
@@ -250,7 +257,7 @@ impl Storage {
         if end.0 < length {
             tracing::warn!(%segment, intact_bytes = end.0, file_bytes = length, "segment ends in a torn record");
         }
-        disk.sync(&segment.to_string()).map_err(segment.wrap_error())?;
+        sync_inherited_file(disk, &segment.to_string(), end.0).map_err(segment.wrap_error())?;
         *state = SegmentState::DirtyTail;
         self.set_length(entry, end.0);
         Ok(())
@@ -281,5 +288,17 @@ impl Storage {
 fn remove_temporary_file(disk: &dyn Disk, name: &str) {
     if let Err(error) = disk.remove(name) {
         tracing::warn!(name, %error, "cannot remove temporary file");
+    }
+}
+
+/// Makes the first `length` bytes of an earlier process's file durable. An fsync alone is not enough: after a failed
+/// one, Linux keeps the pages readable but marks them clean. A full disk refuses the rewrite and must stay readable.
+fn sync_inherited_file(disk: &dyn Disk, name: &str, length: u64) -> io::Result<()> {
+    let mut offsets = (length.saturating_sub(REWRITTEN_TAIL_BYTES)..length).step_by(SCAN_READ_AHEAD_BYTES);
+    let rewritten =
+        offsets.try_for_each(|offset| disk.write_at(name, offset, &disk.read_at(name, offset, SCAN_READ_AHEAD_BYTES)?));
+    match rewritten {
+        Err(error) if error.kind() != io::ErrorKind::StorageFull => Err(error),
+        _ => disk.sync(name),
     }
 }

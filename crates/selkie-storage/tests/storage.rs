@@ -87,6 +87,25 @@ fn scan_makes_records_of_a_killed_process_durable() {
 }
 
 #[test]
+fn records_behind_a_failed_fsync_are_durable_once_a_later_process_has_read_them() {
+    let disk = Arc::new(MemoryDisk::new());
+    disk.write_at(FILE_NAME, 0, &read_file(&create_storage(&["unsynced"]).0)).unwrap();
+    disk.set_fault(Some(DiskFault::SyncFails));
+    assert!(open_storage(&disk).scan(SEGMENT).is_err());
+    disk.set_fault(None);
+    open_storage(&disk).append(SEGMENT, ["later"]).unwrap();
+    disk.lose_power(0);
+    assert_eq!(scan_text(&open_storage(&disk)), ["unsynced", "later"]);
+}
+
+#[test]
+fn a_full_disk_stays_readable_after_a_restart() {
+    let (disk, _) = create_storage(&["before"]);
+    disk.set_fault(Some(DiskFault::Full));
+    assert_eq!(scan_text(&open_storage(&disk)), ["before"]);
+}
+
+#[test]
 fn replace_is_atomic() {
     let (disk, storage) = create_storage(&["old", "older"]);
     for fault in [DiskFault::Full, DiskFault::SyncFails] {
