@@ -16,6 +16,7 @@ mod scheduler;
 mod world;
 
 pub use oracle::{Outcome, Totals};
+pub use registry::Registry;
 pub use scenario::Scenario;
 
 /// Runs `scenario` to its end. With `is_traced`, each fault, send and frame is printed to standard error.

@@ -1,6 +1,7 @@
 //! The audit on a model of a network, clean and with planted leaks.
 
 mod model;
+mod printing;
 mod tap;
 
 use std::collections::BTreeMap;
