@@ -1,0 +1,280 @@
+//! Every decoder that takes a whole input. The input's first byte selects one.
+
+use std::path::Path;
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use data_encoding::BASE32_NOPAD;
+use prost::Message;
+use selkie_client::{Client, Environment, Invite, MessageUid};
+use selkie_groth16::{Proof, Statement, Verifier, VerifyingKey, snarkjs};
+use selkie_protocol::wire::{self, operator_command, registry_request};
+use selkie_protocol::{
+    CertifiedMessage, Checkpoint, Directory, Network, ReplyOpener, RequestKind, SignatureChecker, seal_request,
+};
+use selkie_rln::{Bucket, MerklePath, MerkleTree, ProvingKey, UpperPath, UpperTree};
+use selkie_sim::workload::Workload;
+use selkie_storage::{Disk, MemoryDisk, SegmentId, Storage};
+use selkie_transport::{FrameDecoder, encode_frame};
+use selkie_voucher::{IssuerPublicKey, IssuerSecretKey, OwnerKey};
+
+use crate::fixture::{FIRST_EPOCH, ISSUER, ISSUER_PEM, MEMBERS, TEST, create_rng};
+
+const SEGMENT: SegmentId = SegmentId { kind: "test", number: 0 };
+const RELAY_CONFIG: &str = "network_file = 'n'\nkey_file = 'k'\ndata_directory = 'd'\nlisten_address = '[::]:1'";
+const IDENTITY_LABEL: &str = "selkie-identity1-";
+const IDENTITY_CODE: &str = include_str!("../../crates/selkie-client/tests/fixtures/identity-v1.txt");
+
+struct Decoder {
+    name: &'static str,
+    /// Returns whether the input is valid.
+    decode: fn(&[u8]) -> bool,
+    /// Returns a valid input, or the start of one where a whole one is too large.
+    build_seed: fn() -> Vec<u8>,
+}
+
+macro_rules! define_decoders {
+    ($($name:literal: $decode:expr, $seed:expr;)*) => {
+        const DECODERS: &[Decoder] = &[$(Decoder { name: $name, decode: $decode, build_seed: || $seed.into() }),*];
+    };
+}
+
+define_decoders! {
+    "frames": decode_frames, build_frames();
+    "certificate": decode_certificate, build_certificate().encode_to_vec();
+    "checkpoint": |input| Checkpoint::decode(input).is_ok(), build_checkpoint();
+    "directory": decode_directory, TEST.network.genesis.encoded().to_vec();
+    "registry-request": decode_registry_request, REGISTRY_REQUESTS[0].encode_to_vec();
+    "sealed-reply": |input| open_reply_stream().open_reply(input).is_ok(), [0; 40];
+    "network-file": decode_network_file, TEST.network.to_toml();
+    "relay-config": |input| toml::from_slice::<selkie_relay::Config>(input).is_ok(), RELAY_CONFIG;
+    "proof": verify_proof, snarkjs::read_proof(&read_vector("/valid/0/proof")).unwrap().as_bytes();
+    "verifying-key": decode_verifying_key, VECTOR_KEY.to_bytes();
+    "proving-key": |input| ProvingKey::from_bytes(input).is_ok(), &selkie_rln::generate_keys(&mut create_rng()).0.to_bytes()[..64];
+    "zkey": |input| selkie_rln::ceremony::import_zkey(input, &mut create_rng()).is_ok(), build_zkey_start();
+    "snarkjs-key": |input| snarkjs::read_key(input).is_ok(), read_vector("/verifying_key");
+    "snarkjs-proof": |input| snarkjs::read_proof(input).is_ok(), read_vector("/valid/0/proof");
+    "snarkjs-inputs": |input| snarkjs::read_public_inputs(input).is_ok(), read_vector("/valid/0/public_inputs");
+    "issuer-public-key": |input| decode_text(input, |text| text.parse::<IssuerPublicKey>().is_ok()), ISSUER.get_public_key().to_string();
+    "issuer-secret-key": |input| decode_text(input, |text| IssuerSecretKey::from_pem(text).is_ok()), ISSUER_PEM;
+    "merkle-path": |input| MerklePath::from_bytes(input).map(|path| assert_eq!(path.to_bytes(), input)).is_ok(), build_tree().get_path(1).unwrap().to_bytes();
+    "upper-path": |input| UpperPath::from_bytes(input).map(|path| assert_eq!(path.to_bytes(), input)).is_ok(), build_tree().get_upper_path(0).unwrap().to_bytes();
+    "tree": |input| MerkleTree::from_trusted_bytes(&fix_checksum(input)).map(|tree| tree.get_path(1)).is_ok(), build_tree().to_bytes();
+    "upper-tree": |input| UpperTree::from_trusted_bytes(&fix_checksum(input)).map(|tree| tree.get_upper_path(1)).is_ok(), UpperTree::from_bucket_roots(&build_tree().get_bucket_roots()).unwrap().to_bytes();
+    "bucket": |input| Bucket::from_trusted_bytes(&fix_checksum(input)).map(|bucket| bucket.get_leaves()).is_ok(), build_tree().get_bucket(0).unwrap().to_bytes();
+    "segment": decode_segment, build_segment();
+    "invite-code": decode_invite, Invite::from_bytes([2; 32]).to_code();
+    "identity-code": import_identity, read_identity_content();
+    "ciphertext": |input| Invite::from_bytes([2; 32]).decrypt(FIRST_EPOCH, input).is_some(), Invite::from_bytes([2; 32]).encrypt(FIRST_EPOCH, MessageUid([3; 16]), b"text").unwrap();
+    "workload": decode_workload, include_str!("../../workloads/crashes.toml");
+    "attack-workload": decode_workload, include_str!("../../workloads/botnet.toml");
+}
+
+/// Decodes `input` with the decoder that its first byte selects.
+pub fn decode_input(input: &[u8]) {
+    if let Some((decoder, content)) =
+        input.split_first().and_then(|(index, content)| Some((DECODERS.get(*index as usize)?, content)))
+    {
+        (decoder.decode)(content);
+    }
+}
+
+/// Writes one input for each decoder into the target's default corpus.
+pub fn write_seeds() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus/decoders");
+    std::fs::create_dir_all(&directory).unwrap();
+    for (index, Decoder { name, decode, build_seed }) in (0..).zip(DECODERS) {
+        let seed = build_seed();
+        eprintln!("the seed of {name} is {}", if decode(&seed) { "valid" } else { "not valid" });
+        std::fs::write(directory.join(name), [&[index], &seed[..]].concat()).unwrap();
+    }
+}
+
+fn decode_text(input: &[u8], decode: impl FnOnce(&str) -> bool) -> bool {
+    str::from_utf8(input).is_ok_and(decode)
+}
+
+fn build_frames() -> Vec<u8> {
+    let write = wire::Write { message: Some(build_certificate()), stores: vec![1, 2] };
+    let mut stream = Vec::new();
+    encode_frame(&wire::PeerFrame { body: Some(wire::peer_frame::Body::Write(write)) }, &mut stream);
+    encode_frame(&wire::ClientFrame::default(), &mut stream);
+    stream
+}
+
+/// The frames must not depend on how the stream is cut into reads.
+fn decode_frames(input: &[u8]) -> bool {
+    let split_stream = |read_bytes| {
+        let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
+        for read in input.chunks(read_bytes) {
+            decoder.push_bytes(read);
+            frames.extend(std::iter::from_fn(|| decoder.pop_frame(4096).ok()?));
+        }
+        frames
+    };
+    let frames = split_stream(usize::MAX);
+    assert_eq!(frames, split_stream(3));
+    let decode_frame = |frame: &Bytes| {
+        wire::PeerFrame::decode(frame.clone()).is_ok()
+            | wire::ClientFrame::decode(frame.clone()).is_ok()
+            | wire::ProxyFrame::decode(frame.clone()).is_ok()
+    };
+    frames.iter().all(decode_frame)
+}
+
+fn build_certificate() -> wire::CertifiedEnvelope {
+    TEST.certify(TEST.make_envelope(&MEMBERS[0], 0, FIRST_EPOCH, [7; 16].into(), b"text")).to_wire()
+}
+
+/// No edit may yield a certificate for another message.
+fn decode_certificate(input: &[u8]) -> bool {
+    static ORIGINAL: LazyLock<wire::CertifiedEnvelope> = LazyLock::new(build_certificate);
+    let Ok(message) = wire::CertifiedEnvelope::decode(input) else { return false };
+    let certified = CertifiedMessage::from_wire(message, TEST.roster(), &SignatureChecker::default());
+    certified.map(|certified| assert!(certified.to_wire().envelope == ORIGINAL.envelope)).is_ok()
+}
+
+fn build_checkpoint() -> Bytes {
+    let update = selkie_dst::Registry::new(&TEST, &*MEMBERS).make_checkpoint(&TEST, FIRST_EPOCH.start_time());
+    update.unwrap().checkpoint.unwrap().checkpoint
+}
+
+fn decode_directory(input: &[u8]) -> bool {
+    let Ok(directory) = Directory::decode(&TEST.network, Bytes::copy_from_slice(input)) else { return false };
+    directory.get_custodians(FIRST_EPOCH, [7; 8].into(), selkie_protocol::Epoch(u64::MAX));
+    true
+}
+
+/// A valid request of each kind.
+pub(crate) static REGISTRY_REQUESTS: LazyLock<Vec<wire::RegistryRequest>> = LazyLock::new(|| {
+    let (network_id, owner) = (&TEST.network.id.0, OwnerKey::from_seed(&[1; 32]));
+    let (commitment, owner_key) =
+        (*MEMBERS[0].compute_commitment().as_bytes(), Bytes::copy_from_slice(owner.get_public_key().as_bytes()));
+    let sign = |statement| Bytes::copy_from_slice(&owner.sign_statement(network_id, statement));
+    let voucher = wire::Voucher {
+        owner_key: owner_key.clone(),
+        signature: ISSUER.issue_voucher(network_id, &owner).unwrap().signature.into(),
+    };
+    let bodies = [
+        registry_request::Body::Register(wire::Register {
+            voucher: Some(voucher),
+            commitment: commitment.to_vec().into(),
+            signature: sign(selkie_voucher::Statement::Register { commitment: &commitment }),
+        }),
+        registry_request::Body::Withdraw(wire::Withdraw {
+            commitment: commitment.to_vec().into(),
+            signature: sign(selkie_voucher::Statement::Withdraw { commitment: &commitment }),
+            owner_key,
+        }),
+        registry_request::Body::GetBucket(wire::GetBucket::default()),
+    ];
+    let removal = operator_command::Action::RemoveRelay(TEST.relay_keys[4].public_key().as_bytes().to_vec().into());
+    let command = selkie_registry::sign_command(&TEST.network, &TEST.operator_keys, 0, removal);
+    bodies.into_iter().map(|body| wire::RegistryRequest { body: Some(body) }).chain([command]).collect()
+});
+
+fn decode_registry_request(input: &[u8]) -> bool {
+    static ISSUER_KEY: LazyLock<IssuerPublicKey> = LazyLock::new(|| ISSUER.get_public_key());
+    wire::RegistryRequest::decode(input)
+        .is_ok_and(|request| selkie_registry::verify_request(&TEST.network, &ISSUER_KEY, &request).is_ok())
+}
+
+fn open_reply_stream() -> ReplyOpener {
+    seal_request(&TEST.relay_keys[0].sealing_key(), RequestKind::Tree, &wire::GetTree::default(), &mut create_rng())
+        .unwrap()
+        .1
+}
+
+fn decode_network_file(input: &[u8]) -> bool {
+    let check_round_trip = |network: Network| assert!(Network::parse(&network.to_toml()).unwrap().id == network.id);
+    decode_text(input, |text| Network::parse(text).map(check_round_trip).is_ok())
+}
+
+fn read_vector(pointer: &str) -> Vec<u8> {
+    static VECTORS: LazyLock<serde_json::Value> = LazyLock::new(|| {
+        serde_json::from_str(include_str!("../../crates/selkie-groth16/tests/vectors/groth16-bls12-381.json")).unwrap()
+    });
+    serde_json::to_vec(VECTORS.pointer(pointer).unwrap()).unwrap()
+}
+
+static VECTOR_KEY: LazyLock<VerifyingKey> =
+    LazyLock::new(|| snarkjs::read_key(&read_vector("/verifying_key")).unwrap());
+
+/// The vectorized and the portable verifier must agree.
+fn verify_proof(input: &[u8]) -> bool {
+    static VERIFIERS: LazyLock<[Verifier; 2]> =
+        LazyLock::new(|| [Verifier::new(&VECTOR_KEY), Verifier::new_portable(&VECTOR_KEY)]);
+    let Ok(proof) = Proof::from_bytes(input) else { return false };
+    let public_inputs = &snarkjs::read_public_inputs(&read_vector("/valid/0/public_inputs")).unwrap();
+    let [first, second] = VERIFIERS
+        .each_ref()
+        .map(|verifier| verifier.verify_batch(&[Statement { proof: &proof, public_inputs }])[0].is_ok());
+    assert_eq!(first, second);
+    first
+}
+
+fn decode_verifying_key(input: &[u8]) -> bool {
+    VerifyingKey::from_bytes(input).map(|key| assert_eq!(key.to_bytes(), input)).is_ok()
+}
+
+/// The container's header, the protocol section and the start of the header section.
+fn build_zkey_start() -> Vec<u8> {
+    let words: [u32; 10] = [1, 2, 1, 4, 0, 1, 2, 100, 0, 48];
+    [b"zkey", words.map(u32::to_le_bytes).as_flattened(), &[0; 96]].concat()
+}
+
+fn build_tree() -> MerkleTree {
+    MerkleTree::from_leaves(&MEMBERS.each_ref().map(|secret| secret.compute_commitment().into())).unwrap()
+}
+
+/// Gives a tree snapshot the checksum of its content, which the fuzzer could not find.
+fn fix_checksum(snapshot: &[u8]) -> Vec<u8> {
+    match snapshot.split_last_chunk::<32>() {
+        Some((start @ [_, content @ ..], _)) => [start, blake3::hash(content).as_bytes()].concat(),
+        _ => snapshot.into(),
+    }
+}
+
+fn build_segment() -> Vec<u8> {
+    let disk = Arc::new(MemoryDisk::new());
+    Storage::new(disk.clone()).unwrap().append(SEGMENT, ["first", "", "third"]).unwrap();
+    disk.read_at(&SEGMENT.to_string(), 0, 1024).unwrap()
+}
+
+/// Whatever a readable file holds, an appended record must follow its intact records.
+fn decode_segment(input: &[u8]) -> bool {
+    let disk = Arc::new(MemoryDisk::new());
+    disk.write_at(&SEGMENT.to_string(), 0, input).unwrap();
+    let storage = Storage::new(disk.clone()).unwrap();
+    let Ok(mut expected) = storage.scan(SEGMENT) else { return false };
+    expected.push((storage.append(SEGMENT, ["new"]).unwrap()[0], "new".into()));
+    assert_eq!(Storage::new(disk).unwrap().scan(SEGMENT).unwrap(), expected);
+    true
+}
+
+fn decode_invite(input: &[u8]) -> bool {
+    decode_text(input, |text| {
+        text.parse().map(|invite: Invite| assert_eq!(invite.to_code().parse(), Ok(invite))).is_ok()
+    })
+}
+
+/// The fixture's content, followed by a field that replaces its network id.
+fn read_identity_content() -> Vec<u8> {
+    let digits = IDENTITY_CODE.trim()[IDENTITY_LABEL.len()..].to_uppercase();
+    let content = BASE32_NOPAD.decode(digits.as_bytes()).unwrap();
+    [&content[..content.len() - 5], &[0x0a, 32], &TEST.network.id.0].concat()
+}
+
+/// Imports the code that has `content` and the right checksum.
+fn import_identity(content: &[u8]) -> bool {
+    let checksum = blake3::derive_key("selkie code checksum v1", &[IDENTITY_LABEL.as_bytes(), content].concat());
+    let code = format!("{IDENTITY_LABEL}{}", BASE32_NOPAD.encode(&[content, &checksum[..5]].concat()));
+    // The runtime never runs, so the client dials nothing.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let _context = runtime.enter();
+    Client::open_with(None, Environment::new(TEST.network.clone())).unwrap().import_identity(&code).is_ok()
+}
+
+fn decode_workload(input: &[u8]) -> bool {
+    decode_text(input, |text| Workload::parse(text).and_then(|workload| workload.scale(0.05)).is_ok())
+}

@@ -1,0 +1,193 @@
+//! Running relays with a hostile peer, hostile phones, and stored records that pass their checksum but are wrong.
+
+use std::time::Duration;
+
+use arbitrary::{Result, Unstructured};
+use bytes::Bytes;
+use prost::Message;
+use selkie_protocol::wire::{self, client_frame, peer_frame::Body};
+use selkie_protocol::{Envelope, Epoch, RequestKind, Tag, TagPrefix, seal_request};
+use selkie_relay::{ClientEvent, ConnectionId, Event};
+use selkie_rln::PROOF_BYTES;
+use selkie_storage::{Disk, SegmentId, Storage};
+
+use crate::cluster::{Cluster, get_relay_id};
+use crate::fixture::{FIRST_EPOCH, MEMBERS, TEST, create_rng};
+use crate::mutator::Mutator;
+
+/// The relay whose frames are edited.
+const LIAR: usize = 0;
+const PROXY: usize = 1;
+const MAX_STEPS: usize = 48;
+const MAX_UPTIME: Duration = Duration::from_secs(150);
+const TAG: [u8; 16] = [7; 16];
+
+struct Script<'a> {
+    cluster: Cluster,
+    mutator: Mutator<'a>,
+    /// The frames that any relay has sent, apart from heartbeats.
+    frames: Vec<wire::PeerFrame>,
+    request_count: u64,
+}
+
+/// Takes the steps that `input` describes.
+pub fn run_script(input: &[u8]) {
+    let mutator = Mutator { input: Unstructured::new(input), numbers: Vec::new() };
+    let mut script =
+        Script { cluster: Cluster::start(), mutator, frames: vec![wire::PeerFrame::default()], request_count: 0 };
+    script.warm_up();
+    for _ in 0..MAX_STEPS {
+        if script.mutator.input.is_empty() || script.take_step().is_err() {
+            return;
+        }
+    }
+}
+
+impl Script<'_> {
+    /// Admits a phone and publishes one message, so that a script that reaches nothing fails instead of passing.
+    fn warm_up(&mut self) {
+        for _ in 0..6 {
+            self.cluster.advance_time(Duration::from_millis(500));
+            self.settle_cluster(false);
+        }
+        self.cluster.push_event(PROXY, Event::Client(ClientEvent::Connected(ConnectionId(0))));
+        self.cluster.push_event(PROXY, Event::Client(ClientEvent::Frame(ConnectionId(0), self.build_admission())));
+        self.settle_cluster(false);
+        // An empty input makes the first choice everywhere, which edits nothing.
+        let input = std::mem::replace(&mut self.mutator.input, Unstructured::new(&[]));
+        let publish = self.build_publish(FIRST_EPOCH).unwrap();
+        self.send_request(LIAR, RequestKind::Publish, &publish).unwrap();
+        self.settle_cluster(false);
+        self.mutator.input = input;
+        let (coordinator, _) = self.cluster.hosts[LIAR].process.as_ref().unwrap();
+        assert_eq!(coordinator.get_counters().accepted_messages, 1);
+    }
+
+    fn take_step(&mut self) -> Result<()> {
+        let now = self.cluster.get_time();
+        let relay_ids = (0..self.cluster.hosts.len()).map(|index| get_relay_id(index).0.into());
+        self.mutator.numbers = relay_ids.chain([now.0, now.hour(), now.epoch().0, FIRST_EPOCH.0]).collect();
+        let target = self.mutator.input.choose_index(self.cluster.hosts.len())?;
+        let (epoch, is_lying) =
+            (Epoch(now.epoch().0 - self.mutator.input.int_in_range(0..=2)? / 2), self.mutator.input.arbitrary()?);
+        match self.mutator.input.int_in_range(0..=11)? {
+            0 | 1 => {
+                let publish = self.build_publish(epoch)?;
+                self.send_request(target, RequestKind::Publish, &publish)?;
+            }
+            2 => {
+                let subscribe = wire::Subscribe { epoch: epoch.0, tags: TAG.to_vec().into(), ..Default::default() };
+                self.send_request(target, RequestKind::Subscribe, &subscribe)?;
+            }
+            3 => {
+                let query =
+                    wire::EpochQuery { epoch: epoch.0, prefixes: TagPrefix::encode_list([Tag::from(TAG).prefix()]) };
+                self.send_request(
+                    target,
+                    RequestKind::Read,
+                    &wire::Read { queries: vec![query], ..Default::default() },
+                )?;
+            }
+            4 => self.send_request(target, RequestKind::Tree, &wire::GetTree::default())?,
+            5 => self.send_request(target, RequestKind::Registry, &wire::RegistryRequest::default())?,
+            6 => {
+                let (id, frame) =
+                    (ConnectionId(self.request_count + 1), self.mutator.mutate_message(&self.build_admission())?);
+                self.request_count += 1;
+                self.cluster.push_event(PROXY, Event::Client(ClientEvent::Connected(id)));
+                self.cluster.push_event(PROXY, Event::Client(ClientEvent::Frame(id, frame)));
+            }
+            7 | 8 => {
+                let original = self.mutator.input.choose(&self.frames)?;
+                let frame = self.mutator.mutate_message(original)?;
+                self.cluster.push_event(target.max(LIAR + 1), Event::Frame(get_relay_id(LIAR), frame));
+            }
+            9 => self.damage_and_restart(target)?,
+            _ => {
+                for _ in 0..self.mutator.input.int_in_range(1..=40)? {
+                    if self.cluster.get_time() < FIRST_EPOCH.start_time() + MAX_UPTIME {
+                        self.cluster.advance_time(Duration::from_millis(700));
+                        self.settle_cluster(is_lying);
+                    }
+                }
+            }
+        }
+        self.settle_cluster(is_lying);
+        Ok(())
+    }
+
+    fn settle_cluster(&mut self, is_lying: bool) {
+        self.cluster.run_until_idle(|receiver, sender, frame| {
+            let is_heartbeat = matches!(frame.body, Some(Body::Ping(_) | Body::Pong(_)));
+            self.frames.extend((!is_heartbeat).then(|| frame.clone()));
+            let is_hostile = is_lying && sender == get_relay_id(LIAR) && receiver != LIAR;
+            if is_hostile && (!is_heartbeat || self.mutator.input.ratio(1, 16).unwrap_or(false)) {
+                *frame = self.mutator.mutate_message(frame).unwrap_or_default();
+            }
+        });
+    }
+
+    fn build_proof(&self, y: &[u8; 32]) -> Option<wire::MembershipProof> {
+        let root = self.cluster.registry.first_root.as_bytes().to_vec().into();
+        Some(wire::MembershipProof { proof: vec![0; PROOF_BYTES].into(), root, y: y.to_vec().into() })
+    }
+
+    fn build_admission(&self) -> wire::ClientFrame {
+        let nullifier = Bytes::from(vec![self.request_count as u8 % 16; 32]);
+        let admit = wire::Admit { hour: self.cluster.get_time().hour(), nullifier, proof: self.build_proof(&[1; 32]) };
+        wire::ClientFrame { request_id: 0, body: Some(client_frame::Body::Admit(admit)) }
+    }
+
+    /// The shares are real, so two texts under one `message_id` get the member slashed.
+    fn build_publish(&mut self, epoch: Epoch) -> Result<wire::Publish> {
+        let input = &mut self.mutator.input;
+        let (secret, message_id, text) =
+            (input.choose(&*MEMBERS)?, input.int_in_range(0..=7)?, [input.int_in_range(0..=1)?]);
+        let envelope: Envelope = TEST.make_envelope(secret, message_id, epoch, TAG.into(), &text);
+        let (_, y) =
+            secret.compute_share(&TEST.network.id.derive_external_nullifier(epoch), message_id, envelope.ballot().x);
+        Ok(wire::Publish { envelope: Some(envelope.to_wire()), proof: self.build_proof(y.as_bytes()) })
+    }
+
+    /// Edits the plaintext or the frame around it, or neither, and sends it on the member's connection.
+    fn send_request<T: Message + Default + Clone>(
+        &mut self,
+        target: usize,
+        kind: RequestKind,
+        request: &T,
+    ) -> Result<()> {
+        let variant = self.mutator.input.int_in_range(0..=3)?;
+        let request = if variant == 2 { self.mutator.mutate_message(request)? } else { request.clone() };
+        let (sealed, _) =
+            seal_request(&TEST.relay_keys[target].sealing_key(), kind, &request, &mut create_rng()).unwrap();
+        let forward = wire::Forward { relay_id: get_relay_id(target).0, kind: kind.into(), sealed, release_time_ms: 0 };
+        self.request_count += 1;
+        let frame =
+            wire::ClientFrame { request_id: self.request_count, body: Some(client_frame::Body::Forward(forward)) };
+        let frame = if variant == 3 { self.mutator.mutate_message(&frame)? } else { frame };
+        self.cluster.push_event(PROXY, Event::Client(ClientEvent::Frame(ConnectionId(0), frame)));
+        Ok(())
+    }
+
+    fn damage_and_restart(&mut self, target: usize) -> Result<()> {
+        let disk = self.cluster.hosts[target].disk.clone();
+        let mut files = disk.list_files().unwrap();
+        files.sort();
+        let (name, _) = self.mutator.input.choose(&files)?;
+        let storage = Storage::new(disk).unwrap();
+        if let Some(segment) = parse_segment_name(name) {
+            let mut records: Vec<_> = storage.scan(segment).unwrap().into_iter().map(|(_, record)| record).collect();
+            if let Some(record) = records.get_mut(self.mutator.input.int_in_range(0..=3)?) {
+                *record = self.mutator.edit_bytes(record)?;
+                storage.replace(segment, records).unwrap();
+            }
+        }
+        self.cluster.restart_relay(target);
+        Ok(())
+    }
+}
+
+fn parse_segment_name(name: &str) -> Option<SegmentId> {
+    let (kind, number) = name.strip_suffix(".seg")?.rsplit_once('-')?;
+    Some(SegmentId { kind: kind.to_owned().leak(), number: number.parse().ok()? })
+}
