@@ -1,5 +1,7 @@
 //! Reduces what one relay left behind to a [`Sample`].
 
+use std::time::Duration;
+
 use prost::Message;
 use selkie_protocol::wire::{self, peer_frame, validation_message};
 use selkie_protocol::{Ballot, Epoch, RelayKeys, RequestKind, open_request};
@@ -18,6 +20,8 @@ const MAX_PIECES: usize = 8;
 const NEIGHBORHOOD_BYTES: usize = 512;
 /// A log line is beside a message if the message's coordinator wrote it this close to the arrival.
 const NEIGHBORHOOD_MS: TimeMs = 250;
+/// Tags are registered up to this long before their epoch, so the tap misses some of a run's first epochs.
+const REGISTRATION_LEAD: Duration = Duration::from_secs(30);
 
 /// The inputs for one relay.
 pub struct RelayEvidence<'a> {
@@ -85,7 +89,9 @@ impl Inspection<'_> {
             Content::SentFrame(bytes) => self.inspect_frame(bytes, time_ms),
             Content::Request(bytes) => _ = self.inspect_request(bytes, keys),
             Content::Registration(prefix) => {
-                let Some(&(channel, epoch)) = subjects.tags.get(prefix) else { return };
+                let is_complete =
+                    |(_, epoch): &&(_, Epoch)| epoch.start_time() >= subjects.start_time + REGISTRATION_LEAD;
+                let Some(&(channel, epoch)) = subjects.tags.get(prefix).filter(is_complete) else { return };
                 let fanout = (self.relay, subjects.relays[self.relay as usize].1);
                 self.sample.fanouts.entry((epoch.0, channel)).or_default().insert(fanout);
             }

@@ -1,0 +1,63 @@
+# Auditing unlinkability
+
+## Problem
+
+The other promises can be judged from what clients saw. This one is about what relays keep and send, and "nothing links two
+messages" has no single symptom. The audit also runs inside every measurement, from 9 relays to 400 on separate machines,
+so it must not cost in proportion to the traffic.
+
+## What to capture
+
+| Option | Outcome |
+|---|---|
+| Every frame and every `trace` line | Not built. A message is some 50 frames and seven copies of its body. |
+| A random share of messages, chosen by nullifier bits | Not built. It needs no watchlist, but by calculation 2,000 messages an epoch at peak leave about 66 pairs from one member in neighboring epochs. |
+| All messages of 128 members | Chosen: up to 2,560 messages an epoch, all with a predecessor. The parent computes their nullifiers once, and a relay does one set lookup for each frame. |
+| A byte budget for everything else | Dropped on paper: heartbeats and Raft's logging would use it up, and a rare statement is where a leak hides. |
+| A separate, logarithmic sample for each log statement and frame kind | Chosen. A relay captured 0.4 to 1.5 MB in a 10 s run and 0.5 to 2.2 MB in a 200 s run. |
+
+With every message followed, 213 of the relays' 10,858 `perf` samples were in the tap, `tracing` or formatting.
+
+## The statistical test
+
+Scoring a classifier against a baseline from size and time needs a model of the baseline's variance. Pairing messages of
+equal size and neighboring time makes the baseline exactly one half, and the bound is then a binomial one. Three things
+would have made a clean run fail, and shaped the test before its first run:
+
+- Messages of one phone share a root, and messages of one channel share stores, so their trials are not independent. These
+  features get one trial for each member or tag.
+- "The n-th message has the same `message_id`" matches busy members with busy members through n, which no relay sees. The
+  test compares the ids alone, and the first of each epoch.
+- Four-byte values occur by chance in megabytes of ciphertext. Addresses and leaf indices are judged by frequency.
+
+`workloads/privacy.toml`, 20 relays, right and wrong assignments:
+
+| root | tag | stores | signers | coordinator | slot | first_slot | named_relays | clock |
+|---|---|---|---|---|---|---|---|---|
+| 2, 1 | 0, 0 | 154, 173 | 648, 597 | 389, 379 | 355, 368 | 18, 20 | 0, 0 | 0, 1 |
+
+Two leaks were then planted in the real code, for a 40 s run with 9 relays and 128 phones: a tag that ignores the epoch, and
+`trace!(%proxy, "publish")` at the coordinator, with no message identifier. The run failed with `no_shared_value`, and with
+`tag` at 407 to 1, `stores` at 92 to 11 and `named_relays` at 299 to 63. The stale root is planted only in the tests' model.
+
+## What remains
+
+**Fanouts.** The expectation was chance once the regions are equal. The run gave 40%: since a phone never repeats the last
+epoch's fanout, the same fanout means another channel. The rule stays, because a repeated fanout would hold both epochs' tags
+together with the proxy.
+
+**Nullifiers hint at proxies.** This came from reading the sender, not from the test, whose `signers` result above is within
+chance. A phone picks a `message_id` whose validators exclude a proxy that is not one of the tag's stores. A model (two
+proxies placed at random, one channel with one writer, a Bayesian matcher on the stored tag and nullifiers, 4,000 two-way
+choices for each cell, so ±1.6 points) gave:
+
+| Relays | 1 message an epoch | 10 messages an epoch |
+|---|---|---|
+| 20 | 54% | 77% |
+| 50 | 51% | 55% |
+| 100 | 51% | 50% |
+
+Drawing the id without regard to the proxies removes the leak. The message then needs a new connection and an admission
+proof whenever every proxy is in one of its groups: by calculation about a third of first messages with 20 relays, and 2%
+with 100. The fix is expensive exactly where the leak exists, so it was not made, and the threat model names the limit.
+Holding proxies at fixed distances on the ring would avoid both, at the price of distant proxies; that was not tried.
