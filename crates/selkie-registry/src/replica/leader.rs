@@ -102,7 +102,7 @@ impl Node {
         Some(wire::ReplicaHandover { public_keys, signatures })
     }
 
-    /// Makes the newest replica set the voters, once each new replica has the log.
+    /// Makes the newest replica set the voters, once each new replica has the log and has applied it.
     async fn update_membership(&self, raft: &Raft) -> Option<()> {
         let replica_ids: BTreeSet<u32> =
             self.read_registry(|registry| registry.get_directory().replicas().ids().map(|id| id.0).collect());
@@ -111,10 +111,14 @@ impl Node {
         if membership.get_joint_config()[..] == [replica_ids.clone()] {
             return Some(());
         }
-        let heartbeats = self.peers.list_reachable();
+        let (heartbeats, signed_height) = (self.peers.list_reachable(), self.get_signed_height().max(1));
         for &id in replica_ids.iter().filter(|&&id| membership.voter_ids().all(|voter_id| voter_id != id)) {
             heartbeats.get(&RelayId(id)).filter(|heartbeat| heartbeat.recovery_id.is_none())?;
             raft.add_learner(id, (), true).await.ok()?;
+            // Raft waits only for the entries to be stored. A replica reports a height once it has computed it too.
+            while self.peers.list_reachable().get(&RelayId(id))?.signed_height < signed_height {
+                sleep(REPLICA_CHECK_INTERVAL).await;
+            }
         }
         raft.change_membership(replica_ids, false).await.ok()?;
         tracing::info!("the registry's voters are now the newest replica set");

@@ -289,9 +289,9 @@ impl Node {
     fn is_snapshot_due(&self, applied: &Applied) -> bool {
         let snapshot_end = self.machine.snapshots.get_current_end();
         let entry_count = applied.meta.last_log_id.next_index().saturating_sub(snapshot_end.next_index());
-        // Without any snapshot, a restart would also hash the bulk-loaded members again.
+        // Bulk-loaded members are not in the log, so a new replica gets them only from a snapshot.
         let is_bulk_load_unsaved =
-            snapshot_end.is_none() && applied.registry.get_member_count() >= ENTRIES_PER_SNAPSHOT;
-        entry_count >= ENTRIES_PER_SNAPSHOT || entry_count > 0 && is_bulk_load_unsaved
+            snapshot_end.is_none() && self.host.config.bulk_load_file.is_some() && applied.registry.get_height() > 0;
+        entry_count >= ENTRIES_PER_SNAPSHOT || is_bulk_load_unsaved
     }
 }

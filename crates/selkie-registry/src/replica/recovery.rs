@@ -171,9 +171,13 @@ impl Node {
     async fn copy_log(&self, source: RelayId, report: &Report) -> io::Result<Log> {
         let snapshots = &self.machine.snapshots;
         let own_log = self.log.read_log().clone();
-        for log in [own_log, Log { purged: snapshots.get_current_end(), ..Log::default() }] {
-            if let Some(log) = self.extend_log(log, source, report.last_log_id).await? {
-                return Ok(log);
+        // The log may start from a bulk load, which a replica without the file gets from the snapshot.
+        let has_initial_state = snapshots.get_current().is_some() || self.host.config.bulk_load_file.is_some();
+        if has_initial_state || report.snapshot.is_none() {
+            for log in [own_log, Log { purged: snapshots.get_current_end(), ..Log::default() }] {
+                if let Some(log) = self.extend_log(log, source, report.last_log_id).await? {
+                    return Ok(log);
+                }
             }
         }
         let make_error = || io::Error::other(format!("the log of replica {source} changed while it was copied"));

@@ -123,6 +123,11 @@ impl Cluster {
         self.send_confirmations();
     }
 
+    /// Sets the file of the relays that start from now on.
+    pub fn set_bulk_load_file(&self, path: Option<PathBuf>) {
+        self.state.lock().bulk_load_file = path;
+    }
+
     /// Cuts the relay's power.
     pub fn kill_relay(&self, index: usize) {
         self.replace_disk(index, self.copy_disk(index));

@@ -3,10 +3,66 @@ use std::time::Duration;
 use selkie_protocol::wire::operator_command::Action;
 use selkie_protocol::wire::{self, ReplicaPhase};
 use selkie_storage::MemoryDisk;
+use tempfile::NamedTempFile;
 use tokio::time::{advance, sleep};
 
 use super::cluster::Cluster;
 use crate::testing::{TestMember, encode_public_key};
+use crate::write_bulk_load_file;
+
+fn write_members(member_count: u64) -> NamedTempFile {
+    let file = NamedTempFile::new().unwrap();
+    let members = (0..member_count).map(TestMember::new);
+    write_bulk_load_file(
+        file.path(),
+        members.map(|member| (member.get_commitment(), member.owner_key.get_public_key())),
+    )
+    .unwrap();
+    file
+}
+
+/// Starts a registry with three bulk-loaded members, and replaces replica 0 with relay 5, which has `new_file`.
+async fn replace_bulk_loaded_replica(new_file: Option<&NamedTempFile>) -> Cluster {
+    let file = write_members(3);
+    let cluster = Cluster::new(Some(file.path().into()));
+    (0..5).for_each(|index| cluster.start_relay(index));
+    cluster.wait_until_running(0..5).await;
+    cluster.set_bulk_load_file(new_file.map(|file| file.path().into()));
+    cluster.start_relay(5);
+    let [old_public_key, new_public_key] = [0, 5].map(|index| encode_public_key(&cluster.get_keys(index)));
+    let command = Action::ReplaceReplica(wire::ReplaceReplica { old_public_key, new_public_key });
+    cluster.run_command(1, command).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    cluster
+}
+
+/// Returns which of the first six relays are voters in the log of replica 1.
+fn list_voters(cluster: &Cluster) -> Vec<usize> {
+    let membership = cluster.get_replica(1).unwrap().node.get().unwrap().find_membership().unwrap();
+    (0..6).filter(|&index| membership.voter_ids().any(|id| id == cluster.get_keys(index).relay_id().0)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacement_without_the_bulk_load_file_gets_the_members_from_a_snapshot() {
+    let cluster = replace_bulk_loaded_replica(None).await;
+    assert_eq!(list_voters(&cluster), [1, 2, 3, 4, 5]);
+    (0..3).for_each(|index| cluster.kill_relay(index));
+    cluster.register_member(&TestMember::new(3)).await;
+    cluster.expect_member_count(3..6, 4).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacement_becomes_a_voter_only_once_it_can_apply_the_log() {
+    let cluster = replace_bulk_loaded_replica(Some(&write_members(2))).await;
+    assert_eq!(list_voters(&cluster), [0, 1, 2, 3, 4]);
+    cluster.register_member(&TestMember::new(3)).await;
+
+    cluster.replace_disk(5, MemoryDisk::new());
+    cluster.set_bulk_load_file(None);
+    cluster.start_relay(5);
+    cluster.wait_until("relay 5 is a voter", || list_voters(&cluster) == [1, 2, 3, 4, 5]).await;
+    cluster.expect_member_count(1..6, 4).await;
+}
 
 #[tokio::test(start_paused = true)]
 async fn every_replica_can_be_replaced_whether_dead_or_leading() {
