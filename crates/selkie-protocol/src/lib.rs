@@ -12,6 +12,7 @@ mod hash;
 mod kem;
 mod keys;
 mod limits;
+mod member_status;
 mod network;
 mod nodes;
 mod placement;
@@ -43,6 +44,7 @@ pub use evidence::Evidence;
 pub use hash::{Hash, hash_bytes, hash_parts, split_chunks, to_array};
 pub use keys::{PublicKey, RelayId, RelayKeys};
 pub use limits::{COMPLETE_STORE_QUORUM, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MAX_SUBSCRIBE_TAGS};
+pub use member_status::StatusStatement;
 pub use network::{
     IssuerSection, NETWORK_FILE_VERSION, Network, NetworkError, NetworkFile, NetworkId, PROOF_SYSTEM, Parameters,
     ProofSection, RelaySection,

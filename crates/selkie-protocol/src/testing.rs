@@ -9,8 +9,8 @@ use selkie_rln::{IdentitySecret, VerifyingKey};
 
 use crate::{
     CertifiedMessage, Envelope, Epoch, IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters,
-    ProofSection, RelayId, RelayKeys, RelaySection, Roster, SignatureChecker, Tag, VoteStatement, get_size_class,
-    hash_parts, sign_checkpoint, sign_votes, wire,
+    ProofSection, RelayId, RelayKeys, RelaySection, Roster, SignatureChecker, StatusStatement, Tag, VoteStatement,
+    get_size_class, hash_parts, sign_checkpoint, sign_votes, wire,
 };
 
 /// The generators of G1 and G2 stand for every point of the default verifying key, which no proof satisfies.
@@ -78,6 +78,16 @@ impl TestNetwork {
     /// The keys of `relay_id`.
     pub fn get_keys(&self, relay_id: RelayId) -> &RelayKeys {
         self.relay_keys.iter().find(|keys| keys.relay_id() == relay_id).expect("relay_id is in the test network")
+    }
+
+    /// Returns the encoded certificate of `statement` about `owner_key`, signed by the first `signer_count` replicas.
+    pub fn certify_status(&self, statement: StatusStatement, owner_key: &[u8; 32], signer_count: u32) -> Vec<u8> {
+        let digest = statement.compute_digest(&self.network.id, owner_key);
+        let signatures = ((0..signer_count).zip(&self.relay_keys))
+            .map(|(signer_index, keys)| wire::ReplicaSignature { signer_index, signature: keys.sign_digest(&digest) })
+            .collect();
+        wire::MemberCertificate { owner_key: owner_key.to_vec().into(), handovers: Vec::new(), signatures }
+            .encode_to_vec()
     }
 
     /// Signs `checkpoint` with the first replica set.

@@ -7,7 +7,6 @@ mod bulk_load;
 mod codec;
 pub mod issuer;
 mod raft;
-mod refund;
 mod replica;
 mod request;
 mod state;

@@ -23,7 +23,7 @@ pub struct RefundRequest {
     /// The blinded message of the new voucher.
     #[serde(with = "hex")]
     pub blinded_message: Vec<u8>,
-    /// The registry's encoded `RefundCertificate`.
+    /// The registry's encoded `MemberCertificate`.
     #[serde(with = "hex")]
     pub certificate: Vec<u8>,
     /// The withdrawn owner key's signature of [`crate::Statement::Refund`].

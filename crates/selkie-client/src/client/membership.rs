@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::wire::{self, MemberState, registry_request, registry_response};
-use selkie_protocol::{Rejection, RejectionCode, Timestamp};
+use selkie_protocol::{Network, Rejection, RejectionCode, Timestamp};
 use selkie_voucher::{IssuerClient, Statement, Voucher};
 
 use super::Client;
@@ -180,7 +180,7 @@ impl Client {
         })
     }
 
-    /// Returns the member's state and, once it is refunded, the certificate of that.
+    /// Returns the member's state and the replicas' certificate of it.
     async fn request_withdrawal(&self) -> Result<(Membership, Bytes)> {
         // The state changes first, so that the removal from the tree is never taken for a slashing.
         let member = self.update_store(|store| {
@@ -196,23 +196,9 @@ impl Client {
             signature: self.sign_statement(&member.identity, Statement::Withdraw { commitment: commitment.as_bytes() }),
             owner_key: Bytes::copy_from_slice(member.identity.owner_key.get_public_key().as_bytes()),
         });
-        let (membership, certificate) = self
-            .call_registry(request, |_, response| {
-                let registry_response::Body::MemberStatus(status) = response else {
-                    return Err(reject_unexpected_reply());
-                };
-                let membership = match status.state() {
-                    MemberState::Leaving => Membership::Leaving,
-                    MemberState::Removed => {
-                        Membership::Removed { refund_time: Timestamp(status.refund_time_ms.min(i64::MAX as u64)) }
-                    }
-                    MemberState::Refunded => Membership::Refunded,
-                    MemberState::Slashed => Membership::Slashed,
-                    MemberState::Unknown | MemberState::Active => return Err(reject_unexpected_reply()),
-                };
-                Ok((membership, status.refund_certificate))
-            })
-            .await?;
+        let (network, owner_key) = (&self.environment().network, member.identity.owner_key.get_public_key());
+        let (membership, certificate) =
+            self.call_registry(request, |_, response| verify_status(network, owner_key.as_bytes(), response)).await?;
         self.update_store(|store| store.save_membership(membership))?;
         Ok((membership, certificate))
     }
@@ -256,7 +242,59 @@ impl Client {
     }
 }
 
+/// Returns the state and certificate in the answer to a withdrawal, which one relay has passed on.
+fn verify_status(
+    network: &Network,
+    owner_key: &[u8; 32],
+    response: registry_response::Body,
+) -> Result<(Membership, Bytes), Rejection> {
+    let registry_response::Body::MemberStatus(status) = response else { return Err(reject_unexpected_reply()) };
+    status.verify(network, owner_key)?;
+    let membership = match status.state() {
+        MemberState::Leaving => Membership::Leaving,
+        MemberState::Removed => Membership::Removed { refund_time: Timestamp(status.refund_time_ms) },
+        MemberState::Refunded => Membership::Refunded,
+        MemberState::Slashed => Membership::Slashed,
+        MemberState::Unknown | MemberState::Active => return Err(reject_unexpected_reply()),
+    };
+    Ok((membership, status.certificate))
+}
+
 fn save_unregistered(store: &Store, identity: Identity) -> Result<Member> {
     let member = Member { identity, membership: Membership::Unregistered, leaf_index: 0, included_height: None };
     store.save_member(&member).map(|()| member)
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::StatusStatement;
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn final_state_needs_a_majority_that_attests_it_for_this_member() {
+        let (test, owner_key) = (TestNetwork::new(5), [1; 32]);
+        let verify = |StatusStatement { state, refund_time_ms }, certificate: Vec<u8>| {
+            let status = wire::MemberStatus { state: state.into(), refund_time_ms, certificate: certificate.into() };
+            let result = verify_status(&test.network, &owner_key, registry_response::Body::MemberStatus(status));
+            result.ok().map(|(membership, _)| membership)
+        };
+        let cases = [
+            (MemberState::Removed, 7, Membership::Removed { refund_time: Timestamp(7) }),
+            (MemberState::Removed, 8, Membership::Removed { refund_time: Timestamp(8) }),
+            (MemberState::Refunded, 0, Membership::Refunded),
+            (MemberState::Slashed, 0, Membership::Slashed),
+        ]
+        .map(|(state, refund_time_ms, expected)| (StatusStatement { state, refund_time_ms }, expected));
+        for (claimed, expected) in cases {
+            assert_eq!(verify(claimed, Vec::new()), None);
+            assert_eq!(verify(claimed, test.certify_status(claimed, &owner_key, 2)), None);
+            assert_eq!(verify(claimed, test.certify_status(claimed, &[2; 32], 3)), None);
+            for (signed, _) in cases {
+                let certificate = test.certify_status(signed, &owner_key, 3);
+                assert_eq!(verify(claimed, certificate), (signed == claimed).then_some(expected));
+            }
+        }
+    }
 }

@@ -15,10 +15,10 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
-use selkie_protocol::{Hash, Network, hash_bytes, hash_parts};
+use selkie_protocol::{Hash, Network, StatusStatement, hash_bytes, hash_parts};
 use selkie_storage::Storage;
 use selkie_voucher::api::{ErrorResponse, IssueRequest, IssueResponse, REFUNDS_PATH, RefundRequest, VOUCHERS_PATH};
-use selkie_voucher::{IssuerPublicKey, IssuerSecretKey, Statement};
+use selkie_voucher::{IssuerPublicKey, IssuerSecretKey, OwnerPublicKey, Statement};
 use serde::Serialize;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -27,7 +27,6 @@ pub use invitation::InvitationKey;
 use ledger::Ledger;
 pub use reqwest::Url;
 
-use crate::refund::verify_refund_certificate;
 use crate::run_blocking;
 
 const MAX_BODY_BYTES: usize = 64 * 1024;
@@ -169,7 +168,8 @@ impl Issuer {
     }
 
     fn verify_refund(&self, request: &RefundRequest) -> Result<Hash, Failure> {
-        let owner_key = verify_refund_certificate(&self.network, &request.certificate).map_err(Failure::forbid)?;
+        let owner_key = StatusStatement::REFUNDED.verify_certificate(&self.network, &request.certificate);
+        let owner_key = OwnerPublicKey::from_bytes(&owner_key.map_err(Failure::forbid)?).map_err(Failure::forbid)?;
         let statement = Statement::Refund { blinded_message: &request.blinded_message };
         owner_key.verify_statement(&self.network.id.0, statement, &request.signature).map_err(Failure::forbid)?;
         Ok(hash_parts("selkie refund claim v1", &[owner_key.as_bytes()]))

@@ -10,7 +10,6 @@ use selkie_voucher::{IssuerClient, IssuerError, OwnerKey, Voucher};
 use tokio::net::TcpListener;
 
 use super::{InvitationKey, Issuer, OpenError, Policy};
-use crate::refund::hash_refund;
 use crate::testing::{ISSUER_KEY, load_disk, make_network, save_disk};
 
 async fn bind_loopback() -> (TcpListener, String) {
@@ -99,19 +98,11 @@ async fn hook_decides_and_its_failure_is_retryable() {
 async fn refund_needs_a_majority_and_the_owner_key_and_is_paid_once() {
     let (keys, owner_key) = (make_network(5), make_key(1));
     let public_key = *owner_key.get_public_key().as_bytes();
-    let make_certificate = |signer_count| {
-        let digest = hash_refund(&keys.network, &public_key);
-        let signers = (0..signer_count).zip(&keys.relay_keys);
-        let signatures = signers
-            .map(|(signer_index, keys)| wire::ReplicaSignature { signer_index, signature: keys.sign_digest(&digest) });
-        wire::RefundCertificate {
-            owner_key: public_key.to_vec().into(),
-            handovers: Vec::new(),
-            signatures: signatures.collect(),
-        }
-        .encode_to_vec()
-    };
+    let make_certificate = |signer_count| keys.certify_status(StatusStatement::REFUNDED, &public_key, signer_count);
     let client = start_issuer(Policy::Invitations, &Arc::default()).await;
+    let slashed = StatusStatement { state: wire::MemberState::Slashed, refund_time_ms: 0 };
+    let result = client.request_refund(&owner_key, &keys.certify_status(slashed, &public_key, 5), &make_key(2)).await;
+    assert_eq!(get_status(result), 403);
     for (signer_count, signer_seed, new_seed, status) in
         [(2, 1, 2, 403), (3, 9, 2, 403), (3, 1, 2, 200), (3, 1, 2, 200), (4, 1, 3, 409)]
     {

@@ -10,10 +10,9 @@ use openraft::rt::WatchReceiver;
 use prost::Message;
 use selkie_protocol::wire::operator_command::Action;
 use selkie_protocol::wire::registry_response::Body;
-use selkie_protocol::wire::{self, MemberState, ReplicaPhase, registry_request};
-use selkie_protocol::{Rejection, RejectionCode, RelayId, encode_nodes, require_field};
+use selkie_protocol::wire::{self, ReplicaPhase, registry_request};
+use selkie_protocol::{Rejection, RejectionCode, RelayId, StatusStatement, encode_nodes, require_field};
 use selkie_rln::{BUCKET_LEAF_COUNT, Commitment, TreeError};
-use selkie_voucher::OwnerPublicKey;
 use tokio::time::{sleep, timeout};
 
 use super::call_limiter::Caller;
@@ -21,7 +20,6 @@ use super::messages::{Attestation, PeerRequest, PeerResponse};
 use super::node::Node;
 use super::signer::Head;
 use crate::raft::{Command, Raft};
-use crate::refund::hash_refund;
 use crate::state::{Outcome, Preview, decode_directory};
 use crate::{Request, run_blocking, verify_request};
 
@@ -84,21 +82,20 @@ impl Node {
             }
             _ => self.execute_request(&encoded, &request).await?,
         };
-        let make_status = |state: MemberState, refund_time_ms, refund_certificate| {
-            Body::MemberStatus(wire::MemberStatus { state: state.into(), refund_time_ms, refund_certificate })
+        if let (Outcome::Registered { leaf_index }, Request::Register { commitment, .. }) = (outcome, &request) {
+            return self.wait_for_checkpoint(leaf_index, *commitment).await.map(Body::Registered).map_err(to_malformed);
+        }
+        let Some(statement) = outcome.to_statement() else { return Ok(Body::Status(self.get_status())) };
+        let certificate = match request {
+            Request::Withdraw { commitment, owner_key } if outcome != Outcome::Leaving => {
+                let (commitment, owner_key) = (*commitment.as_bytes(), *owner_key.as_bytes());
+                let attestation = Attestation::Withdrawal { commitment, owner_key, outcome };
+                self.certify_status(statement, &owner_key, &attestation).await?
+            }
+            _ => Bytes::new(),
         };
-        Ok(match (outcome, request) {
-            (Outcome::Registered { leaf_index }, Request::Register { commitment, .. }) => {
-                Body::Registered(self.wait_for_checkpoint(leaf_index, commitment).await.map_err(to_malformed)?)
-            }
-            (Outcome::Refunded, Request::Withdraw { commitment, owner_key }) => {
-                make_status(MemberState::Refunded, 0, self.certify_refund(&commitment, &owner_key).await?)
-            }
-            (Outcome::Leaving, _) => make_status(MemberState::Leaving, 0, Bytes::new()),
-            (Outcome::Removed { refund_time_ms }, _) => make_status(MemberState::Removed, refund_time_ms, Bytes::new()),
-            (Outcome::Slashed, _) => make_status(MemberState::Slashed, 0, Bytes::new()),
-            _ => Body::Status(self.get_status()),
-        })
+        let StatusStatement { state, refund_time_ms } = statement;
+        Ok(Body::MemberStatus(wire::MemberStatus { state: state.into(), refund_time_ms, certificate }))
     }
 
     async fn verify_request(&self, encoded: &wire::RegistryRequest) -> Result<Request, Rejection> {
@@ -197,17 +194,20 @@ impl Node {
         })
     }
 
-    async fn certify_refund(&self, commitment: &Commitment, owner_key: &OwnerPublicKey) -> Result<Bytes, Rejection> {
+    async fn certify_status(
+        &self,
+        statement: StatusStatement,
+        owner_key: &[u8; 32],
+        attestation: &Attestation,
+    ) -> Result<Bytes, Rejection> {
         let directory = self.read_registry(|registry| registry.get_directory().clone());
-        let (replicas, digest) = (directory.replicas(), hash_refund(&self.machine.network, owner_key.as_bytes()));
-        let attestation = Attestation::Refund { commitment: *commitment.as_bytes(), owner_key: *owner_key.as_bytes() };
+        let (replicas, digest) = (directory.replicas(), statement.compute_digest(&self.machine.network.id, owner_key));
         let signatures = (self
-            .collect_attestations(replicas, &attestation, |signature| replicas.is_signature(&digest, signature)))
+            .collect_attestations(replicas, attestation, |signature| replicas.is_signature(&digest, signature)))
         .await
-        .ok_or_else(|| Rejection::new(RejectionCode::NoQuorum, "too few replicas signed the refund certificate"))?;
-        let (owner_key, handovers) =
-            (Bytes::copy_from_slice(owner_key.as_bytes()), decode_directory(&directory).handovers);
-        Ok(wire::RefundCertificate { owner_key, handovers, signatures }.encode_to_vec().into())
+        .ok_or_else(|| Rejection::new(RejectionCode::NoQuorum, "too few replicas signed the member certificate"))?;
+        let (owner_key, handovers) = (Bytes::copy_from_slice(owner_key), decode_directory(&directory).handovers);
+        Ok(wire::MemberCertificate { owner_key, handovers, signatures }.encode_to_vec().into())
     }
 
     fn get_bucket(&self, bucket_index: u32) -> Result<Body, Rejection> {

@@ -59,7 +59,7 @@ pub enum PeerResponse {
 /// A fact that a replica signs if its own state shows it.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Attestation {
-    Refund { commitment: [u8; 32], owner_key: [u8; 32] },
+    Withdrawal { commitment: [u8; 32], owner_key: [u8; 32], outcome: Outcome },
     Handover { version: u32, public_keys: Vec<Bytes> },
 }
 

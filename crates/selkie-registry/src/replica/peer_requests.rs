@@ -15,7 +15,6 @@ use super::messages::{Attestation, Message, PeerRequest, PeerResponse};
 use super::node::Node;
 use crate::raft::Raft;
 use crate::raft::state_machine::Snapshot;
-use crate::refund::hash_refund;
 use crate::state::Registry;
 
 /// How long a request waits for Raft to start or for an entry to be applied. Replicas do both at nearly the same time.
@@ -97,11 +96,11 @@ impl Node {
     async fn sign_attestation(&self, attestation: &Attestation) -> Option<Bytes> {
         let (keys, network) = (&self.host.config.keys, &self.machine.network);
         match attestation {
-            Attestation::Refund { commitment, owner_key } => {
+            Attestation::Withdrawal { commitment, owner_key, outcome } => {
                 let (commitment, key) =
                     (Commitment::from_bytes(commitment).ok()?, OwnerPublicKey::from_bytes(owner_key).ok()?);
-                self.wait_for_state(|registry| registry.is_refunded(&commitment, &key)).await?;
-                Some(keys.sign_digest(&hash_refund(network, owner_key)))
+                self.wait_for_state(|registry| registry.has_outcome(&commitment, &key, *outcome)).await?;
+                Some(keys.sign_digest(&outcome.to_statement()?.compute_digest(&network.id, owner_key)))
             }
             Attestation::Handover { version, public_keys } => {
                 self.wait_for_state(|registry| {

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use selkie_protocol::wire::MemberState;
 use selkie_protocol::wire::operator_command::Action;
-use selkie_protocol::{Directory, Hash, Rejection, RejectionCode};
+use selkie_protocol::{Directory, Hash, Rejection, RejectionCode, StatusStatement};
 use selkie_rln::{Commitment, IdentitySecret, LEAF_COUNT, TreeNode};
 use selkie_voucher::OwnerPublicKey;
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,20 @@ pub enum Outcome {
     Slashed,
     /// A command has taken effect.
     Done,
+}
+
+impl Outcome {
+    /// Returns the state that this outcome of a withdrawal or slashing reports.
+    pub fn to_statement(self) -> Option<StatusStatement> {
+        let (state, refund_time_ms) = match self {
+            Self::Leaving => (MemberState::Leaving, 0),
+            Self::Removed { refund_time_ms } => (MemberState::Removed, refund_time_ms),
+            Self::Refunded => (MemberState::Refunded, 0),
+            Self::Slashed => (MemberState::Slashed, 0),
+            Self::Registered { .. } | Self::Done => return None,
+        };
+        Some(StatusStatement { state, refund_time_ms })
+    }
 }
 
 /// What a request would do, judged without writing to the log.
@@ -74,10 +89,9 @@ impl Registry {
         }
     }
 
-    /// Returns whether the stake that `owner_key` put on `commitment` is released.
-    pub fn is_refunded(&self, commitment: &Commitment, owner_key: &OwnerPublicKey) -> bool {
-        let member = self.members.get(commitment);
-        member.is_some_and(|member| member.is_owned_by(owner_key) && member.get_status() == Status::Refunded)
+    /// Returns whether the withdrawal of `commitment` by `owner_key` is at `outcome`.
+    pub fn has_outcome(&self, commitment: &Commitment, owner_key: &OwnerPublicKey, outcome: Outcome) -> bool {
+        matches!(self.plan_withdrawal(commitment, owner_key), Ok(Plan::Settled(Ok(actual))) if actual == outcome)
     }
 
     fn plan_request<'a>(&self, request: &'a Request) -> Result<Plan<'a>, Rejection> {

@@ -5,7 +5,6 @@ use selkie_protocol::{RejectionCode, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
-use crate::refund::verify_refund_certificate;
 use crate::testing::{TestMember, make_request};
 use crate::write_bulk_load_file;
 
@@ -45,7 +44,9 @@ async fn withdrawal_waits_for_a_cut_off_side_and_ends_in_a_refund_certificate() 
     let get_status_after = async |duration| {
         cluster.advance_clock(duration);
         sleep(Duration::from_secs(4)).await;
-        cluster.get_member_status(&withdrawal).await
+        let status = cluster.get_member_status(&withdrawal).await;
+        status.verify(&cluster.network, member.owner_key.get_public_key().as_bytes()).unwrap();
+        status
     };
     cluster.register_member(&member).await;
     cluster.isolate_relays([7, 8]);
@@ -58,10 +59,16 @@ async fn withdrawal_waits_for_a_cut_off_side_and_ends_in_a_refund_certificate() 
     assert_eq!(status.state(), MemberState::Removed);
     let status = get_status_after(Timestamp(status.refund_time_ms).duration_since(cluster.get_time())).await;
     assert_eq!(status.state(), MemberState::Refunded);
-    assert_eq!(
-        verify_refund_certificate(&cluster.network, &status.refund_certificate),
-        Ok(member.owner_key.get_public_key())
-    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn slashed_member_that_withdraws_gets_a_certificate_of_its_slashing() {
+    let (cluster, member) = (Cluster::start().await, TestMember::new(1));
+    cluster.register_member(&member).await;
+    cluster.get_member_status(&member.make_slashing(&cluster.network)).await;
+    let status = cluster.get_member_status(&member.make_withdrawal(&cluster.network)).await;
+    assert_eq!(status.state(), MemberState::Slashed);
+    assert_eq!(status.verify(&cluster.network, member.owner_key.get_public_key().as_bytes()), Ok(()));
 }
 
 #[tokio::test(start_paused = true)]

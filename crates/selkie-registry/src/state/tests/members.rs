@@ -99,7 +99,11 @@ fn member_is_removed_when_the_last_epoch_with_its_root_is_sealed_and_refunded_af
         fixture.expect_outcome(&withdrawal, removed);
         fixture.cut_after(SECOND);
         fixture.expect_outcome(&withdrawal, Outcome::Refunded);
-        assert!(fixture.registry.is_refunded(&member.get_commitment(), &member.owner_key.get_public_key()));
+        assert!(fixture.registry.has_outcome(
+            &member.get_commitment(),
+            &member.owner_key.get_public_key(),
+            Outcome::Refunded
+        ));
         fixture.expect_refusal(&member.make_registration(&fixture.network), RejectionCode::CommitmentUsed);
     }
 }
