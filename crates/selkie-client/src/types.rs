@@ -40,6 +40,9 @@ pub enum SendState {
         /// The cause's parameter and public values.
         detail: String,
     },
+    /// The member was removed while an attempt was unanswered. Subscribers may have the message, but a removed member
+    /// can neither ask nor retry.
+    Unconfirmed,
 }
 
 /// A sent or received message of one channel.

@@ -45,6 +45,8 @@ pub enum SendState {
     Accepted { epoch: u64 },
     /// It was not stored and never will be. `code` is a rejection code in snake case.
     Rejected { code: String, detail: String },
+    /// The member was removed while an attempt was unanswered, so subscribers may or may not have it.
+    Unconfirmed,
 }
 
 impl From<client::SendState> for SendState {
@@ -53,6 +55,7 @@ impl From<client::SendState> for SendState {
             client::SendState::Pending => Self::Pending,
             client::SendState::Accepted { epoch } => Self::Accepted { epoch: epoch.0 },
             client::SendState::Rejected { code, detail } => Self::Rejected { code: code.name(), detail },
+            client::SendState::Unconfirmed => Self::Unconfirmed,
         }
     }
 }

@@ -71,6 +71,7 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
             Ok(output.print_result(format_args!("accepted {id} in epoch {epoch}"), json)?)
         }
         SendState::Rejected { code, detail } => bail!("message {id} was rejected ({}): {detail}", code.name()),
+        SendState::Unconfirmed => bail!("message {id} may have been delivered, but the member is removed"),
         SendState::Pending => bail!("message {id} is still queued"),
     }
 }

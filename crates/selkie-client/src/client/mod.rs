@@ -163,26 +163,21 @@ impl Client {
         self.read_store(|store| store.get_send_state(id))
     }
 
-    /// Waits until a message is accepted or rejected.
-    ///
-    /// It fails with [`Error::Membership`] if the member was removed while an attempt was unanswered, because the
-    /// outcome can then no longer be learned.
+    /// Waits until a message is no longer pending.
     pub async fn wait_until_settled(&self, id: MessageUid) -> Result<SendState> {
-        self.wait_for(Some(id), |state| {
-            Ok(Some(state.core.get_send_state(id)?).filter(|state| *state != SendState::Pending))
-        })
-        .await
+        self.wait_for(|state| Ok(Some(state.core.get_send_state(id)?).filter(|state| *state != SendState::Pending)))
+            .await
     }
 
     /// Waits for the oldest unread message of `channel`, or of any channel, and marks it as read. The phone's own
     /// messages arrive too. Cancelling the call loses nothing.
     pub async fn receive(&self, channel: Option<&str>) -> Result<Message> {
-        self.wait_for(None, |state| state.core.take_message(channel)).await
+        self.wait_for(|state| state.core.take_message(channel)).await
     }
 
     /// Like [`Self::receive`], but the message stays unread until [`Self::mark_read`], and so survives a crash.
     pub async fn peek(&self, channel: Option<&str>) -> Result<Message> {
-        self.wait_for(None, |state| state.core.peek_message(channel)).await
+        self.wait_for(|state| state.core.peek_message(channel)).await
     }
 
     /// Marks a message that [`Self::peek`] returned as read.
@@ -270,11 +265,11 @@ impl Client {
 
     async fn wait_for_connectivity(&self, is_reached: impl Fn(Connectivity) -> bool) -> Result<()> {
         self.update_core(Request::Connect, ClientCore::request_connection);
-        self.wait_for(None, |state| Ok(is_reached(state.connectivity).then_some(()))).await
+        self.wait_for(|state| Ok(is_reached(state.connectivity).then_some(()))).await
     }
 
     /// Calls `check` after each change, until it has a result or none can come.
-    async fn wait_for<T>(&self, sending: Option<MessageUid>, check: impl Fn(&State) -> Result<Option<T>>) -> Result<T> {
+    async fn wait_for<T>(&self, check: impl Fn(&State) -> Result<Option<T>>) -> Result<T> {
         let mut changes = self.watch_changes();
         loop {
             {
@@ -282,7 +277,7 @@ impl Client {
                 if let Some(value) = check(&state)? {
                     return Ok(value);
                 }
-                state.lock_error.clone().map_or_else(|| state.core.check_progress(sending), Err)?;
+                state.lock_error.clone().map_or_else(|| state.core.check_progress(), Err)?;
             }
             changes.changed().await.expect("the client holds the sender");
         }

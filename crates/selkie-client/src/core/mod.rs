@@ -287,14 +287,13 @@ impl ClientCore {
         Ok(())
     }
 
-    /// Goes offline, and rejects the messages that never left. The others stay pending: they may have been stored, and
-    /// a removed member cannot ask.
+    /// Goes offline, and settles the pending messages, which can no longer be sent.
     fn stop_removed_member(&mut self) -> Result<()> {
         let was_online = self.online.is_some();
         self.go_offline();
         let is_slashed = self.context.store.load_registered_member()?.membership == Membership::Slashed;
-        let rejected_count = self.context.store.reject_unattempted(&reject_removed_member(is_slashed))?;
-        self.context.revision += u64::from(was_online || rejected_count > 0);
+        let settled_count = self.context.store.abandon_pending(&reject_removed_member(is_slashed))?;
+        self.context.revision += u64::from(was_online || settled_count > 0);
         Ok(())
     }
 

@@ -106,9 +106,8 @@ impl ClientCore {
         })
     }
 
-    /// Fails if waiting for the network is pointless: the store or prover has failed, or the member is removed and no
-    /// request is under way for `sending`.
-    pub(crate) fn check_progress(&self, sending: Option<MessageUid>) -> Result<()> {
+    /// Fails if waiting for the network is pointless: the store or prover has failed, or the member is removed.
+    pub(crate) fn check_progress(&self) -> Result<()> {
         if let Some((error, _)) = &self.failure {
             return Err(error.clone());
         }
@@ -117,8 +116,8 @@ impl ClientCore {
         }
         let membership = self.get_membership()?;
         let is_removed = self.member.as_ref().is_some_and(|(_, roots)| roots.is_removed);
-        let is_rejection_due = sending.is_some_and(|uid| self.store().is_unattempted(uid).unwrap_or_default());
-        if (membership.can_send() && !is_removed) || is_rejection_due {
+        // A removed member's pending messages are about to be settled.
+        if (membership.can_send() && !is_removed) || self.store().count_pending()? > 0 {
             Ok(())
         } else {
             Err(Error::Membership(membership))

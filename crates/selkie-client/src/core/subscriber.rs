@@ -51,12 +51,6 @@ struct Subscription {
     failure_count: u32,
 }
 
-/// Returns the oldest epoch in which stores still take new messages.
-pub fn get_first_unsealed_epoch(network_time: Timestamp) -> Epoch {
-    let previous = network_time.epoch().previous();
-    if network_time < previous.seal_time() { previous } else { network_time.epoch() }
-}
-
 impl Subscriber {
     /// Whether every epoch that has started and is not sealed has a working fanout.
     pub fn is_subscribed(&self, network_time: Timestamp) -> bool {
@@ -130,7 +124,7 @@ impl Subscriber {
 
     fn plan_epochs(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox, view: &NetworkView) {
         loop {
-            let unsealed_epoch = get_first_unsealed_epoch(context.get_network_time());
+            let unsealed_epoch = context.get_network_time().first_unsealed_epoch();
             let (planned_epoch, plan_time) = self.next_plan.unwrap_or_default();
             if !context.is_network_time_due(plan_time) {
                 return;

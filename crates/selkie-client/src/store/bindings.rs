@@ -18,6 +18,9 @@ impl Store {
                 )? == 1;
             if is_bound {
                 self.execute("UPDATE outbox SET epoch = ? WHERE uid = ?", (epoch.0, uid.0))?;
+                if let Some(stamp) = &self.stamp {
+                    self.execute("UPDATE device SET file_id = ?", [stamp.renew_stamp()?])?;
+                }
             }
             Ok(is_bound)
         })

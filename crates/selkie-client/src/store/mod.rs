@@ -6,14 +6,15 @@ mod channels;
 mod inbox;
 mod member;
 mod outbox;
+mod stamp;
 #[cfg(test)]
 mod tests;
 
-use std::fs::{self, OpenOptions};
+use std::fs::OpenOptions;
 use std::io::ErrorKind;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OptionalExtension, Params, Row, TransactionBehavior};
@@ -28,6 +29,7 @@ pub use {
     channels::MAX_CHANNEL_NAME_BYTES, channels::MAX_CHANNELS, inbox::HISTORY_RETENTION, outbox::MAX_PENDING_MESSAGES,
 };
 
+use self::stamp::StampFile;
 use crate::view::ClockOffset;
 use crate::{Error, Result};
 
@@ -41,13 +43,14 @@ pub(crate) const OWNER_ONLY: u32 = 0o600;
 /// A phone's keys, channels, outbox, inbox and `message_id` bindings.
 pub struct Store {
     connection: Connection,
-    is_persistent: bool,
+    /// `None` for a database in memory.
+    stamp: Option<StampFile>,
 }
 
 impl Store {
     /// Opens the database at `path`, and creates it with owner-only permissions if it is missing.
     ///
-    /// A file that was copied or restored is recognized by its inode and creation time, and its owner then skips the
+    /// A database that was copied or restored does not match the stamp file beside it, and its owner then skips the
     /// epochs in which the original might have sent.
     pub fn open(path: &Path, network_id: &NetworkId) -> Result<Self> {
         // SQLite would create the file readable by all. Its journal files inherit these permissions.
@@ -58,7 +61,7 @@ impl Store {
         let connection = Connection::open(path)?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
         connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON")?;
-        Self { connection, is_persistent: true }.initialize(network_id, &read_file_id(path)?)
+        Self { connection, stamp: Some(StampFile::open(path)?) }.initialize(network_id)
     }
 
     /// Creates a database that lasts as long as this value.
@@ -66,15 +69,17 @@ impl Store {
         let connection = Connection::open_in_memory()?;
         // Most tables hold a few rows, and each takes a page.
         connection.execute_batch("PRAGMA page_size = 1024")?;
-        Self { connection, is_persistent: false }.initialize(network_id, "")
+        Self { connection, stamp: None }.initialize(network_id)
     }
 
-    fn initialize(self, network_id: &NetworkId, file_id: &str) -> Result<Self> {
+    fn initialize(self, network_id: &NetworkId) -> Result<Self> {
         self.connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
         // Otherwise SQLite compiles a cached statement again whenever a bound value could change its plan.
         self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
         self.connection.execute_batch("PRAGMA foreign_keys = ON")?;
         self.run_transaction(|| {
+            // Another process changes the stamp only under the write lock, which this transaction holds.
+            let file_id = &self.stamp.as_ref().map(StampFile::read_stamp).transpose()?.unwrap_or_default();
             match self.query_value("PRAGMA user_version", [])? {
                 0 => self.create_schema(network_id, file_id)?,
                 SCHEMA_VERSION => {}
@@ -83,8 +88,12 @@ impl Store {
             if self.query_value::<[u8; 32]>("SELECT network_id FROM device", [])? != network_id.0 {
                 return Err(Error::WrongNetwork);
             }
-            let sql = "UPDATE device SET file_id = ?1, first_usable_epoch = NULL WHERE file_id != ?1";
-            Ok(self.connection.execute(sql, [file_id])?)
+            if self.execute("UPDATE device SET file_id = ?1 WHERE file_id != ?1", [file_id])? > 0 {
+                self.invalidate_bindings()?;
+                // The original may have sent these, so none can be reported as rejected.
+                self.execute("UPDATE outbox SET epoch = 0 WHERE is_pending AND epoch IS NULL", [])?;
+            }
+            Ok(())
         })?;
         Ok(self)
     }
@@ -148,10 +157,4 @@ impl Store {
     ) -> Result<Vec<T>> {
         Ok(self.connection.prepare_cached(sql)?.query_map(parameters, read_row)?.collect::<Result<_, _>>()?)
     }
-}
-
-fn read_file_id(path: &Path) -> Result<String> {
-    let metadata = fs::metadata(path).map_err(|error| Error::from_io(path, error))?;
-    let created = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
-    Ok(format!("{}:{}", metadata.ino(), created.as_nanos()))
 }

@@ -1,4 +1,4 @@
-//! Sent messages, from the call to `send` until they are accepted or rejected.
+//! Sent messages, from the call to `send` until they are settled.
 
 use rusqlite::Row;
 use selkie_protocol::{Epoch, Rejection, RejectionCode, Timestamp};
@@ -68,15 +68,12 @@ impl Store {
         Ok(())
     }
 
-    /// Rejects every pending message that was never bound to an id, and returns their number.
-    pub(crate) fn reject_unattempted(&self, rejection: &Rejection) -> Result<usize> {
-        let sql = "UPDATE outbox SET is_pending = FALSE, rejection_code = ?, rejection_detail = ?
-                   WHERE is_pending AND epoch IS NULL";
+    /// Ends every pending message, and returns their number. One that was never bound to an id gets `rejection`, and
+    /// the others become [`SendState::Unconfirmed`].
+    pub(crate) fn abandon_pending(&self, rejection: &Rejection) -> Result<usize> {
+        let sql = "UPDATE outbox SET is_pending = FALSE, epoch = NULL, rejection_code = iif(epoch IS NULL, ?, NULL),
+                   rejection_detail = iif(epoch IS NULL, ?, NULL) WHERE is_pending";
         self.execute(sql, (rejection.code as i32, &rejection.detail))
-    }
-
-    pub(crate) fn is_unattempted(&self, uid: MessageUid) -> Result<bool> {
-        self.query_value("SELECT epoch IS NULL FROM outbox WHERE uid = ?", [uid.0])
     }
 
     pub(crate) fn get_send_state(&self, uid: MessageUid) -> Result<SendState> {
@@ -89,7 +86,9 @@ impl Store {
 pub(super) fn read_send_state(row: &Row) -> rusqlite::Result<SendState> {
     Ok(match (row.get(0)?, row.get::<_, Option<i32>>(2)?) {
         (true, _) => SendState::Pending,
-        (false, None) => SendState::Accepted { epoch: Epoch(row.get(1)?) },
+        (false, None) => row
+            .get::<_, Option<u64>>(1)?
+            .map_or(SendState::Unconfirmed, |epoch| SendState::Accepted { epoch: Epoch(epoch) }),
         (false, Some(code)) => {
             SendState::Rejected { code: RejectionCode::try_from(code).unwrap_or_default(), detail: row.get(3)? }
         }

@@ -3,7 +3,7 @@
 -- Exactly one row.
 CREATE TABLE device (
     network_id BLOB NOT NULL,
-    -- Inode and creation time of the database file. A copy has different ones.
+    -- Inode and times of the stamp file as of the last binding. A restored database has different ones.
     file_id TEXT NOT NULL,
     -- Network time minus the phone's clock.
     clock_offset_ms INTEGER NOT NULL DEFAULT 0,
@@ -48,6 +48,7 @@ CREATE TABLE outbox (
     time_ms INTEGER NOT NULL,
     is_pending INTEGER NOT NULL DEFAULT 1,
     -- The epoch of the latest binding, or once accepted, the epoch of the accepted attempt.
+    -- A settled message with neither an epoch nor a rejection is unconfirmed.
     epoch INTEGER,
     rejection_code INTEGER,
     rejection_detail TEXT,

@@ -1,3 +1,4 @@
+use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use selkie_protocol::{Epoch, RejectionCode, Timestamp};
@@ -56,6 +57,30 @@ fn copied_database_skips_every_epoch_that_was_open() {
     store.skip_used_epochs(EPOCH.end_time() - Duration::from_secs(2)).unwrap();
     assert_eq!([0, 1, 2].map(|offset| can_bind(Epoch(EPOCH.0 + offset))), [false, false, true]);
     assert_eq!(store.get_quota(TIME).unwrap().remaining, 0);
+}
+
+#[test]
+fn backup_that_is_written_over_the_original_files_is_detected() {
+    for names in [&["client.sqlite"][..], &["client.sqlite", "client.sqlite.stamp"]] {
+        let directory = tempfile::tempdir().unwrap();
+        let open_store = || Store::open(&directory.path().join("client.sqlite"), &NETWORK_ID).unwrap();
+        open_store().enqueue_message(UID, &Invite::from_bytes([2; 32]), b"queued", TIME).unwrap();
+        let read_file = |name| {
+            let path = directory.path().join(name);
+            (fs::read(&path).unwrap(), path.metadata().unwrap().modified().unwrap(), path)
+        };
+        let backup: Vec<_> = names.iter().map(read_file).collect();
+        assert!(open_store().bind_message_id(EPOCH, 7, derive_signal("a"), UID).unwrap());
+
+        // As `cp -a` does, this keeps each inode and restores the modification time.
+        for (content, modification_time, path) in backup {
+            fs::write(&path, content).unwrap();
+            fs::File::open(&path).unwrap().set_modified(modification_time).unwrap();
+        }
+        let restored = open_store();
+        assert!(!restored.bind_message_id(EPOCH, 7, derive_signal("b"), UID).unwrap(), "{names:?}");
+        assert!(restored.load_pending(0, 1).unwrap()[0].was_attempted, "{names:?}");
+    }
 }
 
 #[test]
@@ -132,7 +157,7 @@ fn files_are_owner_only() {
     let _store = Store::open(&directory.path().join("client.sqlite"), &NETWORK_ID).unwrap();
     let entries = fs::read_dir(directory.path()).unwrap();
     let modes: Vec<_> = entries.map(|entry| entry.unwrap().metadata().unwrap().permissions().mode() & 0o777).collect();
-    assert_eq!(modes, [OWNER_ONLY; 3], "the database, its log and its index");
+    assert_eq!(modes, [OWNER_ONLY; 4], "the database, its log, its index and its stamp");
 }
 
 #[test]

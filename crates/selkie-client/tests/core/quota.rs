@@ -133,3 +133,16 @@ fn removed_member_learns_its_state_and_its_messages_are_rejected() {
     assert!(world.relays.publishes.is_empty() && world.relays.proxies.is_empty());
     assert!(matches!(world.core.send(world.time, CHANNEL, b""), Err(Error::Membership(Membership::Slashed))));
 }
+
+#[test]
+fn removed_members_unanswered_message_ends_as_unconfirmed() {
+    let mut world = World::connect(9, 9);
+    world.relays.default_verdict = Verdict::StoreWithoutAnswer;
+    let id = world.send("stored");
+    world.run_for(Duration::from_secs(2));
+    world.relays.chain.remove_member();
+    world.run_for(3 * EPOCH_DURATION);
+    assert_eq!(world.core.get_send_state(id).unwrap(), SendState::Unconfirmed);
+    assert_eq!(world.core.get_status(world.time).unwrap().pending_count, 0);
+    assert_eq!(world.take_texts(), ["stored"]);
+}

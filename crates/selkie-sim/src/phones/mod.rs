@@ -64,6 +64,7 @@ impl HonestMessage {
         {
             Ok(id) => match client.wait_until_settled(id).await? {
                 SendState::Rejected { code, .. } => Some(code.name()),
+                SendState::Unconfirmed => anyhow::bail!("the member was removed while its message was unanswered"),
                 _ => None,
             },
             Err(Error::Membership(membership)) => Some(membership.name().into()),

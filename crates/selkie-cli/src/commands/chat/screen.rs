@@ -80,6 +80,7 @@ fn format_entry(entry: &HistoryEntry, width: usize) -> Vec<Line<'static>> {
     let (state, reason) = match &entry.send_state {
         None => ("        ".into(), None),
         Some(SendState::Pending) => ("pending ".yellow(), None),
+        Some(SendState::Unconfirmed) => ("unknown ".yellow(), None),
         Some(SendState::Accepted { .. }) => ("accepted".green(), None),
         Some(SendState::Rejected { code, .. }) => ("rejected".red(), Some(format!("({})", code.name()))),
     };

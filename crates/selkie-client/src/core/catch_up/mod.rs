@@ -11,7 +11,7 @@ use self::round::Round;
 use super::context::Context;
 use super::mailbox::Mailbox;
 use super::proxies::{Proxies, Reply};
-use super::subscriber::{Subscriber, get_first_unsealed_epoch};
+use super::subscriber::Subscriber;
 
 const RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(10);
 const IDLE_RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(600);
@@ -29,7 +29,7 @@ pub struct CatchUp {
 /// Returns the epochs that are sealed and still retained.
 pub fn get_readable_epochs(network: &Network, network_time: Timestamp) -> Range<Epoch> {
     let oldest_epoch = (network_time - network.parameters().retention()).epoch();
-    oldest_epoch.max(Epoch(network.file.first_epoch))..get_first_unsealed_epoch(network_time)
+    oldest_epoch.max(Epoch(network.file.first_epoch))..network_time.first_unsealed_epoch()
 }
 
 impl CatchUp {
