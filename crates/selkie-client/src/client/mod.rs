@@ -274,10 +274,12 @@ impl Client {
         loop {
             {
                 let state = self.shared.lock_state();
+                // This comes first, because another process may store the result between the two reads.
+                let progress = state.lock_error.clone().map_or_else(|| state.core.check_progress(), Err);
                 if let Some(value) = check(&state)? {
                     return Ok(value);
                 }
-                state.lock_error.clone().map_or_else(|| state.core.check_progress(), Err)?;
+                progress?;
             }
             changes.changed().await.expect("the client holds the sender");
         }

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use axum::{Json, Router};
-use prost::Message;
+use selkie_protocol::StatusStatement;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire;
 use selkie_storage::{DiskFault, MemoryDisk, Storage};
