@@ -77,3 +77,43 @@ fn false_time_after_a_restore_reuses_no_id() {
         assert_eq!(world.list_accepted(&[id]), [used_epoch.next()], "seed {seed}");
     }
 }
+
+#[test]
+fn withheld_or_forged_answers_only_delay_an_acceptance() {
+    let codes = [RejectionCode::BadProof, RejectionCode::StaleRoot, RejectionCode::Unreachable];
+    for code in codes.map(Some).into_iter().chain([None]) {
+        for (relay_count, seed) in [9, 20, 30].into_iter().flat_map(|count| (0..6).map(move |seed| (count, seed))) {
+            let mut world = World::connect(relay_count, seed);
+            world.send("first");
+            world.run_for(Duration::from_secs(1));
+            world.relays.withholding_proxy = Some((world.relays.publishes[0].proxy, code));
+            let id = world.send("second");
+            world.run_for(Duration::from_secs(15));
+            assert_eq!(world.list_accepted(&[id]).len(), 1, "refusal {code:?}, {relay_count} relays, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn forged_refusal_is_not_confirmed_by_a_later_one_for_another_cause() {
+    for seed in 0..6 {
+        let mut world = World::connect(9, seed);
+        world.send("first");
+        world.run_for(Duration::from_secs(1));
+        world.relays.withholding_proxy = Some((world.relays.publishes[0].proxy, Some(RejectionCode::BadProof)));
+        world.relays.verdicts.push(Verdict::Accept);
+        world.relays.default_verdict = Verdict::Refuse(RejectionCode::Slashed);
+        let id = world.send("stored");
+        world.run_for(Duration::from_secs(10));
+        assert!(!matches!(world.core.get_send_state(id).unwrap(), SendState::Rejected { .. }), "seed {seed}");
+    }
+}
+
+#[test]
+fn restored_phone_with_a_wrong_clock_takes_the_time_from_two_proxies() {
+    let mut world = World::new(9, 1, -300_000);
+    world.execute_sql("UPDATE device SET first_usable_epoch = NULL");
+    let (used_epoch, id) = (world.time.epoch(), world.send("hello"));
+    world.run_for(EPOCH_DURATION + Duration::from_secs(5));
+    assert_eq!(world.list_accepted(&[id]), [used_epoch.next()]);
+}

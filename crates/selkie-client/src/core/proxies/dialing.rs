@@ -45,10 +45,17 @@ impl Proxies {
         }
     }
 
-    /// Makes sure that a proxy outside `groups` is open or being dialed. Returns false if no relay qualifies.
-    pub fn require_proxy_outside(&mut self, context: &mut Context, groups: [Group; 2]) -> Result<bool> {
+    /// Makes sure that a proxy outside `groups`, other than `excluded`, is open or being dialed.
+    /// Returns false if no relay qualifies.
+    pub fn require_proxy_outside(
+        &mut self,
+        context: &mut Context,
+        groups: [Group; 2],
+        excluded: Option<RelayId>,
+    ) -> Result<bool> {
         let is_outside = |relay_id| groups.iter().all(|group| !group.contains(relay_id));
-        if self.proxies.iter().any(|proxy| is_outside(proxy.relay.id) && !proxy.is_overdue(context.now)) {
+        let is_usable = |proxy: &Proxy| Some(proxy.relay.id) != excluded && !proxy.is_overdue(context.now);
+        if self.proxies.iter().any(|proxy| is_outside(proxy.relay.id) && is_usable(proxy)) {
             return Ok(true);
         }
         let (view, epoch) = (self.view.as_ref(), context.get_network_time().epoch());

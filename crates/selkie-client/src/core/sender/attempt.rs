@@ -19,6 +19,8 @@ const MIN_SEPARATING_ROSTER: usize = 20;
 const HEDGE_MARGIN: Duration = Duration::from_millis(150);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
 const MAX_HEDGED_REQUESTS: usize = 3;
+/// After this many requests in a row through one proxy without a sealed answer, the next takes another, even a new one.
+const MAX_UNANSWERED_REQUESTS: u32 = 4;
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(60)..Duration::from_secs(2);
 const OVERLOAD_DELAYS: Range<Duration> = Duration::from_millis(400)..Duration::from_secs(8);
 
@@ -52,6 +54,14 @@ pub enum Outcome {
     Refused(Rejection),
 }
 
+/// A final refusal that one lying relay can have written, so that others must confirm it with the same code.
+struct SuspectRefusal {
+    code: RejectionCode,
+    /// The relays that can have written its first occurrence.
+    author_ids: Vec<RelayId>,
+    request_count: u32,
+}
+
 pub struct Attempt {
     pub envelope: Envelope,
     pub message_id: u16,
@@ -64,10 +74,11 @@ pub struct Attempt {
     pub next_send_time: Timestamp,
     failure_count: u32,
     pub no_quorum_count: u32,
-    /// Requests that have left and got no final refusal. Each may still be stored.
+    /// Requests that have left and got no confirmed final refusal. Each may still be stored.
     pub unresolved_count: u32,
-    /// The relays that can have written the first final refusal. One may lie, so others must confirm it.
-    first_refusers: Vec<RelayId>,
+    suspect_refusal: Option<SuspectRefusal>,
+    /// The last request's proxy, and how many requests in a row it has carried since the last sealed answer.
+    unanswered: Option<(RelayId, u32)>,
 }
 
 impl Attempt {
@@ -83,7 +94,8 @@ impl Attempt {
             failure_count: 0,
             no_quorum_count: 0,
             unresolved_count: 0,
-            first_refusers: Vec::new(),
+            suspect_refusal: None,
+            unanswered: None,
         }
     }
 
@@ -117,16 +129,18 @@ impl Attempt {
     ) -> Result<()> {
         let late_id = self.requests.last().map(|&(request_id, _)| request_id);
         let groups = self.get_groups();
-        let max_overlaps =
-            match groups.is_strict && proxies.require_proxy_outside(context, [groups.validators, groups.stores])? {
-                true => 0,
-                false => usize::MAX,
-            };
+        let withholder = self.unanswered.filter(|&(_, count)| count >= MAX_UNANSWERED_REQUESTS).map(|(id, _)| id);
+        let max_overlaps = match groups.is_strict
+            && proxies.require_proxy_outside(context, [groups.validators, groups.stores], withholder)?
+        {
+            true => 0,
+            false => usize::MAX,
+        };
         let late_proxy = late_id.and_then(|request_id| proxies.find_carrier(request_id)).map(|proxy| proxy.relay.id);
         let Some(proxy) = proxies.choose_proxy(context.now, |proxy| {
             let overlap_count = groups.count_overlaps(proxy);
             (proxy.is_admitted() && !proxy.is_overdue(context.now) && overlap_count <= max_overlaps)
-                .then_some((Some(proxy.relay.id) == late_proxy, overlap_count))
+                .then_some(([late_proxy, withholder].contains(&Some(proxy.relay.id)), overlap_count))
         }) else {
             return Ok(());
         };
@@ -143,6 +157,8 @@ impl Attempt {
         let path_time =
             proxy.round_trip + view.get_round_trip(&route.target.region) + view.get_longest_round_trip() * 3 / 2;
 
+        let previous = self.unanswered.filter(|&(relay_id, _)| relay_id == proxy.relay.id);
+        self.unanswered = Some((proxy.relay.id, previous.map_or(1, |(_, count)| count + 1)));
         if late_id.is_some() {
             proxies.probe_all(context);
         }
@@ -161,6 +177,7 @@ impl Attempt {
 
     pub fn handle_reply(&mut self, context: &mut Context, proxies: &mut Proxies, reply: Reply) -> Outcome {
         self.requests.retain(|&(request_id, _)| request_id != reply.request_id);
+        self.unanswered.take_if(|_| reply.forwarder.is_none());
         let rejection = match reply.body {
             Ok(body) => match self.verify_acceptance(context, body) {
                 Ok(()) => return Outcome::Accepted,
@@ -181,24 +198,37 @@ impl Attempt {
             _ => context.get_retry_time(self.failure_count, RETRY_DELAYS),
         };
         match rejection.code {
-            RejectionCode::StaleRoot if self.failure_count > 1 => return Outcome::StaleRoot,
+            RejectionCode::StaleRoot if self.failure_count > 1 && reply.forwarder.is_none() => {
+                return Outcome::StaleRoot;
+            }
             RejectionCode::NoQuorum => {
                 self.no_quorum_count += 1;
                 proxies.invalidate_view();
             }
             RejectionCode::WrongRelay | RejectionCode::NotReady => proxies.invalidate_view(),
             code if code == RejectionCode::NullifierUsed || code.retry_class() == RetryClass::Never => {
-                self.unresolved_count -= 1;
-                let mut refusers = reply.forwarder.into_iter().chain([reply.target]);
-                if self.first_refusers.is_empty() {
-                    self.first_refusers.extend(refusers);
-                } else if refusers.all(|relay_id| !self.first_refusers.contains(&relay_id)) {
+                let author_ids: Vec<_> = reply.forwarder.into_iter().chain([reply.target]).collect();
+                if self.confirm_refusal(code, author_ids) {
                     return Outcome::Refused(rejection);
                 }
             }
             _ => {}
         }
         Outcome::Undecided
+    }
+
+    /// Records a final refusal that one of `author_ids` has written, and returns whether it confirms an earlier one.
+    fn confirm_refusal(&mut self, code: RejectionCode, author_ids: Vec<RelayId>) -> bool {
+        let Some(suspect) = self.suspect_refusal.as_mut().filter(|suspect| suspect.code == code) else {
+            self.suspect_refusal = Some(SuspectRefusal { code, author_ids, request_count: 1 });
+            return false;
+        };
+        suspect.request_count += 1;
+        let is_confirmed = author_ids.iter().all(|relay_id| !suspect.author_ids.contains(relay_id));
+        if is_confirmed {
+            self.unresolved_count -= suspect.request_count;
+        }
+        is_confirmed
     }
 
     fn verify_acceptance(&self, context: &Context, body: reply::Body) -> Result<(), Rejection> {
