@@ -9,9 +9,21 @@ use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::*;
-use selkie_rln::{IdentitySecret, Share, ShareValue, Signal};
+use selkie_rln::{IdentitySecret, MerkleRoot, PROOF_BYTES, Proof, Share, ShareValue, Signal};
 
 const EPOCH: Epoch = Epoch(1000);
+/// Changes to each field, and a byte that moves from the tag to the payload.
+const ENVELOPE_EDITS: [fn(&mut wire::Envelope); 5] = [
+    |envelope| envelope.epoch += 1,
+    |envelope| envelope.tag = flip_bit(&envelope.tag),
+    |envelope| envelope.payload = flip_bit(&envelope.payload),
+    |envelope| envelope.nullifier = flip_bit(&envelope.nullifier),
+    |envelope| envelope.payload = [&envelope.tag.split_off(15)[..], &envelope.payload].concat().into(),
+];
+
+fn flip_bit(bytes: &Bytes) -> Bytes {
+    [&[bytes[0] ^ 1], &bytes[1..]].concat().into()
+}
 
 fn make_rng() -> ChaCha12Rng {
     ChaCha12Rng::seed_from_u64(1)
@@ -65,20 +77,33 @@ fn a_payload_must_have_a_size_class_and_at_most_64_kib() {
 fn changing_any_envelope_field_voids_the_certificate() {
     let test = TestNetwork::new(9);
     let original = test.certify(make_envelope(&test, 0)).to_wire();
-    let flip_bit = |bytes: &Bytes| Bytes::from([&[bytes[0] ^ 1], &bytes[1..]].concat());
-    let edits: [&dyn Fn(&mut wire::Envelope); 5] = [
-        &|envelope| envelope.epoch += 1,
-        &|envelope| envelope.tag = flip_bit(&envelope.tag),
-        &|envelope| envelope.payload = flip_bit(&envelope.payload),
-        &|envelope| envelope.nullifier = flip_bit(&envelope.nullifier),
-        &|envelope| envelope.payload = [&envelope.tag.split_off(15)[..], &envelope.payload].concat().into(),
-    ];
     let checker = SignatureChecker::default();
     assert!(CertifiedMessage::from_wire(original.clone(), test.roster(), &checker).is_ok());
-    for edit in edits {
+    for edit in ENVELOPE_EDITS {
         let mut edited = original.clone();
         edit(edited.envelope.as_mut().unwrap());
         assert!(CertifiedMessage::from_wire(edited, test.roster(), &checker).is_err());
+    }
+}
+
+#[test]
+fn a_proof_is_checked_against_its_network_and_every_envelope_field() {
+    let test = TestNetwork::new(9);
+    let proof = MembershipProof {
+        proof: Proof::from_bytes(&[1; PROOF_BYTES]).unwrap(),
+        root: MerkleRoot::from_bytes(&[2; 32]).unwrap(),
+        y: ShareValue::from_bytes(&[3; 32]).unwrap(),
+    };
+    let get_inputs = |network_id, envelope: wire::Envelope| {
+        Envelope::from_wire(Some(envelope)).map(|envelope| proof.to_message_statement(network_id, envelope.ballot()).0)
+    };
+    let original = make_envelope(&test, 0).to_wire();
+    let inputs = get_inputs(&test.network.id, original.clone());
+    assert!(inputs.is_ok() && get_inputs(&NetworkId([9; 32]), original.clone()) != inputs);
+    for edit in ENVELOPE_EDITS {
+        let mut edited = original.clone();
+        edit(&mut edited);
+        assert!(get_inputs(&test.network.id, edited) != inputs);
     }
 }
 

@@ -1,11 +1,13 @@
 //! The operator's path from nothing to a running network, as `docs/operations.md` describes it.
 
+use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::process::Signal;
 use selkie_devnet::PortReservations;
 
-use crate::harness::{Workspace, poll_until, reserve_machine};
+use crate::harness::{Process, Workspace, get_stdout, poll_until, reserve_machine};
 
 const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 const REPLICAS: &str = "--replicas a/entry.toml b/entry.toml c/entry.toml d/entry.toml e/entry.toml";
@@ -15,21 +17,40 @@ async fn wait_until_healthy(workspace: &Workspace) {
     poll_until(async || check().await.status.success().then_some(())).await;
 }
 
-#[tokio::test]
-async fn a_network_is_created_from_nothing_and_survives_a_rolling_restart() {
-    let (_machine, workspace, mut ports) = (reserve_machine().await, Workspace::new(), PortReservations::default());
-    let mut reserve_address = || ports.reserve_any().unwrap();
+async fn init_relays(workspace: &Workspace, ports: &mut PortReservations) {
     for name in NAMES {
-        let (address, metrics_address) = (reserve_address(), reserve_address());
+        let [address, metrics_address] = [(); 2].map(|()| ports.reserve_any().unwrap());
         let sockets = format!("--address {address} --listen {address} --metrics {metrics_address}");
         workspace
             .run(&format!("relay init --dir {name} --name {name} --region local {sockets} --allow-test-key"))
             .await;
     }
+}
+
+fn start_relay(workspace: &Workspace, name: &str) -> Process {
+    std::fs::copy(workspace.join("net/network.toml"), workspace.join(name).join("network.toml")).unwrap();
+    workspace.spawn(&format!("relay --config {name}/relay.toml"))
+}
+
+fn start_issuer(workspace: &Workspace, address: SocketAddr) -> Process {
+    workspace
+        .spawn(&format!("issuer run --network net/network.toml --key net/issuer.pem --data ledger --listen {address}"))
+}
+
+async fn register_invited_member(workspace: &Workspace) {
+    wait_until_healthy(workspace).await;
+    let code = workspace.run("issuer invite --key net/issuer.pem").await;
+    workspace.run(&format!("register --network net/network.toml --credential {code}")).await;
+}
+
+#[tokio::test]
+async fn a_network_is_created_from_nothing_and_survives_a_rolling_restart() {
+    let (_machine, workspace, mut ports) = (reserve_machine().await, Workspace::new(), PortReservations::default());
+    init_relays(&workspace, &mut ports).await;
     workspace.expect_failure("relay init --dir a --name a --region local --address a:1", 1, "a/relay.key").await;
     workspace.expect_failure("relay init --dir x --name x --region local --address x", 1, "host:port").await;
 
-    let issuer_address = reserve_address();
+    let issuer_address = ports.reserve_any().unwrap();
     let create = format!("network create --dir net --name test --issuer-url http://{issuer_address} --test-key");
     workspace.expect_failure(&format!("{create} --replicas a/entry.toml"), 1, "expected 5").await;
     workspace.run(&format!("{create} {REPLICAS} --relays f/entry.toml")).await;
@@ -38,28 +59,55 @@ async fn a_network_is_created_from_nothing_and_survives_a_rolling_restart() {
         assert_eq!(std::fs::metadata(workspace.join(secret_file)).unwrap().permissions().mode() & 0o777, 0o600);
     }
 
-    let start_relay = |name: &str| {
-        std::fs::copy(workspace.join("net/network.toml"), workspace.join(name).join("network.toml")).unwrap();
-        workspace.spawn(&format!("relay --config {name}/relay.toml"))
-    };
-    let relays = NAMES.map(start_relay);
-    let _issuer = workspace.spawn(&format!(
-        "issuer run --network net/network.toml --key net/issuer.pem --data ledger --listen {issuer_address}"
-    ));
-    wait_until_healthy(&workspace).await;
-    let code = workspace.run("issuer invite --key net/issuer.pem").await;
-    workspace.run(&format!("register --network net/network.toml --credential {code}")).await;
+    let relays = NAMES.map(|name| start_relay(&workspace, name));
+    let _issuer = start_issuer(&workspace, issuer_address);
+    register_invited_member(&workspace).await;
     workspace.run("channel create chat").await;
 
     let mut restarted_relays = Vec::new();
     for (name, relay) in NAMES.into_iter().zip(relays) {
         relay.stop(Signal::TERM).await;
         workspace.run(&format!("send chat {name}")).await;
-        restarted_relays.push(start_relay(name));
+        restarted_relays.push(start_relay(&workspace, name));
         wait_until_healthy(&workspace).await;
     }
     let output = workspace.run("listen chat --count 6").await;
     let mut texts: Vec<_> = output.lines().collect();
     texts.sort_unstable();
     assert_eq!(texts, NAMES);
+}
+
+/// Takes up to four minutes: the member's last epoch must be sealed, and then the shortest unbonding period must pass.
+#[tokio::test]
+async fn a_withdrawn_stake_registers_a_new_identity_after_the_unbonding_period() {
+    let (machine, workspace, mut ports) = (reserve_machine().await, Workspace::new(), PortReservations::default());
+    init_relays(&workspace, &mut ports).await;
+    let issuer_address = ports.reserve_any().unwrap();
+    let settings = format!("--issuer-url http://{issuer_address} --test-key --evidence-retention 120 --unbonding 121");
+    workspace.run(&format!("network create --dir net --name test {settings} {REPLICAS} --relays f/entry.toml")).await;
+    let _processes = (NAMES.map(|name| start_relay(&workspace, name)), start_issuer(&workspace, issuer_address));
+    register_invited_member(&workspace).await;
+    workspace.run("channel create chat").await;
+    let old_identity = workspace.run("identity export").await;
+
+    // The network is idle until the refund, so the other tests need not wait.
+    drop(machine);
+    let status = workspace.run_json("withdraw --wait").await;
+    assert_eq!(status["membership"], "removed");
+    workspace.expect_failure("refund", 1, "the membership is removed").await;
+    let refund_time = UNIX_EPOCH + Duration::from_millis(status["refund_time_ms"].as_u64().unwrap());
+    tokio::time::sleep(refund_time.duration_since(SystemTime::now()).unwrap_or_default()).await;
+    poll_until(async || (workspace.run_json("withdraw").await["membership"] == "refunded").then_some(())).await;
+
+    assert_eq!(workspace.run_json("refund").await["membership"], "active");
+    assert_ne!(workspace.run("identity export").await, old_identity);
+    workspace.run("send chat hello").await;
+    assert_eq!(workspace.run("listen chat --count 1").await, "hello");
+
+    // A second claim, from a copy of the old identity, finds the same registration.
+    let import = "--home copy identity import --network net/network.toml".split(' ');
+    get_stdout(&workspace.run_with_input(import, old_identity.as_bytes()).await);
+    workspace.run("--home copy withdraw").await;
+    workspace.run("--home copy refund").await;
+    assert_eq!(workspace.run_json("network status --network net/network.toml").await["member_count"], 1);
 }

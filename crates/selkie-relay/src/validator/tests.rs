@@ -13,7 +13,7 @@ use selkie_protocol::{
     Envelope, Epoch, MembershipProof, RejectionCode, RelayId, RequestKind, SignatureChecker, Timestamp, seal_request,
     wire,
 };
-use selkie_rln::{IdentitySecret, PROOF_BYTES, Proof, Share, UpperTree};
+use selkie_rln::{IdentitySecret, MerkleRoot, PROOF_BYTES, Proof, Share, UpperTree};
 use selkie_storage::{DiskFault, MemoryDisk};
 
 use super::records::{Record, RecordLog};
@@ -213,6 +213,52 @@ fn overload_is_refused_explicitly_and_leaves_nothing_behind() {
     assert!(accepted_count > 0 && accepted_count < outcomes.len());
     assert!(outcomes.iter().all(|outcome| matches!(outcome, Ok(()) | Err(RejectionCode::Overloaded))));
     assert_eq!(cluster.list_durable_ids(cluster.list_stores()[0]).len(), accepted_count);
+}
+
+#[test]
+fn overload_admits_no_bad_proof() {
+    let mut cluster = Cluster::start();
+    let make_load = |message_id| match make_message(&cluster, EPOCH, message_id, b"load") {
+        message if message_id % 4 == 0 => invalidate_proof(message),
+        message => message,
+    };
+    let messages: Vec<_> = (0..1500).map(make_load).collect();
+    let coordinator = cluster.list_relays()[0];
+    let find_index =
+        |message| Some((message, list_validators(&cluster, message).iter().position(|&id| id == coordinator)?));
+    let requests: Vec<_> = messages.iter().filter_map(find_index).collect();
+    let outcomes = publish_all(&mut cluster, &requests);
+    for outcome in [Ok(()), Err(RejectionCode::Overloaded), Err(RejectionCode::BadProof)] {
+        assert!(outcomes.contains(&outcome), "no outcome is {outcome:?}");
+    }
+    let stored_ids: Vec<_> = cluster.list_stores().into_iter().flat_map(|id| cluster.list_durable_ids(id)).collect();
+    assert!(messages.iter().step_by(4).all(|forged| !stored_ids.contains(&forged.envelope.id())));
+}
+
+#[test]
+fn a_message_under_a_home_made_root_leaves_no_record() {
+    let mut cluster = Cluster::start();
+    let mut message = make_message(&cluster, EPOCH, 0, b"first");
+    message.proof.root = MerkleRoot::from_bytes(&[3; 32]).unwrap();
+    assert_eq!(publish(&mut cluster, &message, 0), Err(RejectionCode::UnknownRoot));
+    assert_eq!((count_records(&cluster), cluster.count_copies(message.envelope.id())), (0, 0));
+}
+
+#[test]
+fn with_full_disks_a_message_is_refused_or_on_four_other_stores() {
+    for full_count in 1..=4 {
+        let mut cluster = Cluster::start();
+        let (message, stores) = (make_message(&cluster, EPOCH, 0, b"first"), cluster.list_stores());
+        let (full, healthy) = stores.split_at(full_count);
+        full.iter().for_each(|store| cluster.disks[store].set_fault(Some(DiskFault::Full)));
+        let coordinator_index = list_validators(&cluster, &message).iter().position(|id| !full.contains(id)).unwrap();
+        let outcome = publish(&mut cluster, &message, coordinator_index);
+        let copy_count = healthy.iter().filter(|&&store| !cluster.list_durable_ids(store).is_empty()).count();
+        match full_count {
+            ..4 => assert!(outcome.is_ok() && copy_count >= 4, "{full_count} full: {outcome:?}, {copy_count} copies"),
+            _ => assert_eq!(outcome, Err(RejectionCode::NoQuorum)),
+        }
+    }
 }
 
 #[test]
