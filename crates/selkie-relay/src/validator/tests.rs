@@ -49,6 +49,15 @@ fn list_validators(cluster: &Cluster, message: &Message) -> Vec<RelayId> {
 
 /// Sends all `messages` at once, each to the validator at its index, and returns the outcomes.
 fn publish_all(cluster: &mut Cluster, messages: &[(&Message, usize)]) -> Vec<Result<(), RejectionCode>> {
+    publish_within(cluster, messages, PUBLISH_TIME)
+}
+
+/// Like [`publish_all`]. A message without an answer after `timeout` has the code `Unspecified`.
+fn publish_within(
+    cluster: &mut Cluster,
+    messages: &[(&Message, usize)],
+    timeout: Duration,
+) -> Vec<Result<(), RejectionCode>> {
     cluster.received.clear();
     let mut rng = ChaCha12Rng::seed_from_u64(cluster.draw_number());
     let mut openers = Vec::new();
@@ -62,7 +71,7 @@ fn publish_all(cluster: &mut Cluster, messages: &[(&Message, usize)]) -> Vec<Res
         cluster.send_frame(TESTER, coordinator, Body::StreamOpen(open));
         openers.push(opener);
     }
-    cluster.run_for(PUBLISH_TIME);
+    cluster.run_for(timeout);
     let mut outcomes = vec![Err(RejectionCode::Unspecified); messages.len()];
     for (_, _, body) in &cluster.received {
         let Body::StreamReply(wire::StreamReply { stream_id, body: Some(body) }) = body else { continue };
@@ -240,7 +249,9 @@ fn a_message_under_a_home_made_root_leaves_no_record() {
     let mut cluster = Cluster::start();
     let mut message = make_message(&cluster, EPOCH, 0, b"first");
     message.proof.root = MerkleRoot::from_bytes(&[3; 32]).unwrap();
-    assert_eq!(publish(&mut cluster, &message, 0), Err(RejectionCode::UnknownRoot));
+    // A validator holds the request for 1 s, in case the root's checkpoint is on its way.
+    let outcomes = publish_within(&mut cluster, &[(&message, 0)], Duration::from_secs(2));
+    assert_eq!(outcomes, [Err(RejectionCode::UnknownRoot)]);
     assert_eq!((count_records(&cluster), cluster.count_copies(message.envelope.id())), (0, 0));
 }
 
@@ -256,7 +267,8 @@ fn with_full_disks_a_message_is_refused_or_on_four_other_stores() {
         let copy_count = healthy.iter().filter(|&&store| !cluster.list_durable_ids(store).is_empty()).count();
         match full_count {
             ..4 => assert!(outcome.is_ok() && copy_count >= 4, "{full_count} full: {outcome:?}, {copy_count} copies"),
-            _ => assert_eq!(outcome, Err(RejectionCode::NoQuorum)),
+            // The stores fail after the votes, so the refusal must say that the message may still be stored.
+            _ => assert_eq!(outcome, Err(RejectionCode::Timeout)),
         }
     }
 }
