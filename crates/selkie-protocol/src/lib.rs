@@ -22,6 +22,7 @@ mod rejection;
 mod sealing;
 pub mod testing;
 mod time;
+mod toml_file;
 
 /// The types generated from `proto/`. They are unvalidated, and those that can hold a private value have no `Debug`.
 #[allow(clippy::large_enum_variant, clippy::enum_variant_names)]
@@ -56,4 +57,5 @@ pub use receipt::{ReceiptStatement, sign_receipts};
 pub use rejection::{Rejection, RetryClass, require_field};
 pub use sealing::{ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
 pub use time::{EPOCH_DURATION, Epoch, Timestamp};
+pub use toml_file::parse_toml;
 pub use wire::{RejectionCode, RequestKind};

@@ -10,7 +10,8 @@ use selkie_rln::{PublicInputs, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Directory, Hash, MIN_RELAY_COUNT, PublicKey, Rejection, RelayKeys, ReplicaSet, hash_parts, to_array, wire,
+    Directory, Hash, MIN_RELAY_COUNT, PublicKey, Rejection, RelayKeys, ReplicaSet, hash_parts, parse_toml, to_array,
+    wire,
 };
 
 /// The `version` of the network files that this release reads and writes.
@@ -176,11 +177,19 @@ pub enum NetworkError {
         /// The operating system's error.
         cause: std::io::Error,
     },
+    /// The content of the file at `path` is unusable.
+    #[error("{}: {cause}", path.display())]
+    Content {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with its content.
+        cause: Box<NetworkError>,
+    },
     /// The file is not TOML of the expected shape. The message names the line.
-    #[error("network file: {0}")]
+    #[error("invalid network file: {0}")]
     Syntax(toml::de::Error),
     /// A value is invalid.
-    #[error("network file: {0}")]
+    #[error("invalid network file: {0}")]
     Invalid(String),
 }
 
@@ -209,12 +218,13 @@ pub struct Network {
 impl Network {
     /// Reads and validates the file at `path`.
     pub fn load(path: &Path) -> Result<Self, NetworkError> {
-        Self::parse(&std::fs::read_to_string(path).map_err(|cause| NetworkError::Read { path: path.into(), cause })?)
+        let text = std::fs::read_to_string(path).map_err(|cause| NetworkError::Read { path: path.into(), cause })?;
+        Self::parse(&text).map_err(|cause| NetworkError::Content { path: path.into(), cause: Box::new(cause) })
     }
 
     /// Validates the text of a network file.
     pub fn parse(text: &str) -> Result<Self, NetworkError> {
-        Self::new(toml::from_str(text).map_err(NetworkError::Syntax)?)
+        Self::new(parse_toml(text).map_err(NetworkError::Syntax)?)
     }
 
     /// Validates `file`.

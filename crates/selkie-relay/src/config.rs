@@ -7,6 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use selkie_protocol::parse_toml;
 use serde::{Deserialize, Serialize};
 
 const DEFAULT_METRICS_PORT: u16 = 9740;
@@ -81,7 +82,7 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let text = fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
         let mut config: Self =
-            toml::from_str(&text).map_err(|cause| ConfigError::Parse { path: path.into(), cause: Box::new(cause) })?;
+            parse_toml(&text).map_err(|cause| ConfigError::Parse { path: path.into(), cause: Box::new(cause) })?;
         let base_directory = path.parent().unwrap_or(Path::new(""));
         let required_paths = [&mut config.network_file, &mut config.key_file, &mut config.data_directory];
         for configured_path in required_paths.into_iter().chain(&mut config.bulk_load_file) {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use selkie_protocol::{Network, RelayInfo, RelayKeys, RelaySection};
+use selkie_protocol::{Network, RelayInfo, RelayKeys, RelaySection, parse_toml};
 use selkie_relay::{Config, SystemEnvironment, write_key_file};
 use serde_json::json;
 
@@ -126,5 +126,5 @@ fn build_config(arguments: &InitArguments) -> Result<Config> {
 
 /// Reads the `entry.toml` that `selkie relay init` has written.
 pub fn read_entry_file(path: &Path) -> Result<RelaySection> {
-    toml::from_str(&fs_err::read_to_string(path)?).with_context(|| format!("{} is not a relay entry", path.display()))
+    parse_toml(&fs_err::read_to_string(path)?).with_context(|| format!("{} is not a relay entry", path.display()))
 }
