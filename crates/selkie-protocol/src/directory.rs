@@ -44,7 +44,8 @@ impl RelayInfo {
                 return Err(Rejection::malformed(format!("relay {key} {label:.80?} is not {expected}")));
             }
         }
-        if !entry.address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok()) {
+        let is_host = |host: &str| !host.is_empty() && !host.contains('/');
+        if !entry.address.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && port.parse::<u16>().is_ok()) {
             return Err(Rejection::malformed(format!("relay address {:?} is not host:port", entry.address)));
         }
         let public_key = PublicKey::from_bytes(&entry.public_key)?;

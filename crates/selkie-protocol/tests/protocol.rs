@@ -306,6 +306,7 @@ fn a_bad_network_file_is_refused_by_name() {
         ("lease_s", "leese_s", "unknown field `leese_s`"),
         ("unbonding_s = 172800", "unbonding_s = 60", "unbonding_s 60 must exceed"),
         ("relay-1.invalid:7400", "relay-1.invalid", "is not host:port"),
+        ("relay-1.invalid:7400", "https://relay-1.invalid:7400", "is not host:port"),
         ("is_replica = true", "is_replica = false", "no entry of relays has is_replica"),
     ] {
         let message = Network::parse(&text.replace(original, replacement)).unwrap_err().to_string();
