@@ -28,15 +28,20 @@ pub fn encode_code(label: &'static str, content: &[u8]) -> String {
     format!("{label}{}", BASE32_NOPAD.encode(&bytes).to_ascii_lowercase())
 }
 
-/// Returns the content of `code`, ignoring whitespace and letter case.
+/// Returns the content of `code`, ignoring letter case and everything but letters and digits.
 pub fn decode_code(label: &'static str, code: &str) -> Result<Zeroizing<Vec<u8>>, CodeError> {
-    let code = Zeroizing::new(code.split_whitespace().collect::<String>().to_ascii_uppercase());
-    let digits = code.strip_prefix(&label.to_ascii_uppercase()).ok_or(CodeError::WrongLabel { expected: label })?;
+    let code = Zeroizing::new(normalize_code(code));
+    let digits = code.strip_prefix(&normalize_code(label)).ok_or(CodeError::WrongLabel { expected: label })?;
     let bytes = Zeroizing::new(BASE32_NOPAD.decode(digits.as_bytes()).map_err(|_| CodeError::ChecksumMismatch)?);
     match bytes.split_last_chunk() {
         Some((content, checksum)) if *checksum == compute_checksum(label, content) => Ok(content.to_vec().into()),
         _ => Err(CodeError::ChecksumMismatch),
     }
+}
+
+/// Messengers and editors add quotes, punctuation, zero-width spaces and typographic hyphens to a pasted code.
+fn normalize_code(code: &str) -> String {
+    code.chars().filter(char::is_ascii_alphanumeric).map(|character| character.to_ascii_uppercase()).collect()
 }
 
 fn compute_checksum(label: &str, content: &[u8]) -> [u8; CHECKSUM_BYTES] {
@@ -57,6 +62,17 @@ mod tests {
         let code = encode_code(LABEL, &[7; 32]);
         let pasted = format!("  {}\r\n {}\u{a0}\t{}\n", &code[..5], code[5..30].to_uppercase(), &code[30..]);
         assert_eq!(*decode_code(LABEL, &pasted).unwrap(), [7; 32]);
+    }
+
+    #[test]
+    fn decoding_ignores_punctuation_and_invisible_characters() {
+        let code = encode_code(LABEL, &[7; 32]);
+        let hyphenated = format!("\u{feff}{}-\n\u{200b}{}", &code[..30], &code[30..]);
+        for pasted in
+            [format!("\u{201c}{code}\u{201d}."), format!("`{code}`"), code.replace('-', "\u{2011}"), hyphenated]
+        {
+            assert_eq!(*decode_code(LABEL, &pasted).unwrap(), [7; 32], "{pasted:?}");
+        }
     }
 
     #[test]

@@ -27,9 +27,9 @@ impl InvitationKey {
         groups.join("-")
     }
 
-    /// Returns the serial of a valid code. Case, hyphens and white space do not matter.
+    /// Returns the serial of a valid code. Letter case, and all characters but letters and digits, are ignored.
     pub(super) fn verify_code(&self, code: &str) -> Option<[u8; SERIAL_BYTES]> {
-        let text: String = code.chars().filter(|&character| character != '-' && !character.is_whitespace()).collect();
+        let text: String = code.chars().filter(char::is_ascii_alphanumeric).collect();
         let bytes = BASE32_NOPAD.decode(text.to_ascii_uppercase().as_bytes()).ok()?;
         let (serial, mac) = bytes.split_first_chunk()?;
         // blake3 compares hashes in constant time.
