@@ -37,7 +37,7 @@ pub enum Error {
     /// The home directory or identity code was made for a different network file.
     #[error("the home directory or identity code belongs to another network")]
     WrongNetwork,
-    /// The proving key is damaged, or not the one that the network file pins.
+    /// The proving key is unreadable, damaged, or not the one that the network file pins.
     #[error("proving key {}: {detail}", path.display())]
     ProvingKey { path: PathBuf, detail: String },
     /// The prover refused its input.
@@ -58,9 +58,12 @@ pub enum Error {
     /// No channel has this name.
     #[error("no channel is named {0:?}")]
     UnknownChannel(String),
-    /// The name is taken by another channel, or the channel was joined under this other name.
+    /// The name is taken by another channel.
     #[error("channel {0:?} already exists")]
     ChannelExists(String),
+    /// The invite's channel was joined under this other name.
+    #[error("the invite's channel is already joined under the name {0:?}")]
+    ChannelJoined(String),
     /// No message in the outbox has this id.
     #[error("no sent message has this id")]
     UnknownMessage,

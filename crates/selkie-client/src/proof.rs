@@ -82,7 +82,10 @@ pub(crate) async fn prepare_proof(source: Arc<dyn ProofSource>, witness: Witness
 
 /// Reads a proving key file. A substituted key could reveal the prover's secret, so `expected_hash` pins it.
 pub(crate) fn read_proving_key(path: &Path, expected_hash: &Hash) -> Result<Vec<u8>> {
-    let bytes = std::fs::read(path).map_err(|error| Error::from_io(path, error))?;
+    let bytes = std::fs::read(path).map_err(|error| Error::ProvingKey {
+        path: path.into(),
+        detail: format!("{error}; the operator publishes this file together with the network file"),
+    })?;
     if hash_bytes(&bytes) != *expected_hash {
         let detail = "its hash differs from the network file's proving_key_hash".into();
         return Err(Error::ProvingKey { path: path.into(), detail });

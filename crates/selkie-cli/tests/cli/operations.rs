@@ -40,6 +40,8 @@ fn start_issuer(workspace: &Workspace, address: SocketAddr) -> Process {
 async fn register_invited_member(workspace: &Workspace) {
     wait_until_healthy(workspace).await;
     let code = workspace.run("issuer invite --key net/issuer.pem").await;
+    // The characters that an editor or a messenger adds to a pasted code.
+    let code = format!("\u{feff}\"{}\".", code.replace('-', "\u{2011}"));
     workspace.run(&format!("register --network net/network.toml --credential {code}")).await;
 }
 
@@ -58,9 +60,17 @@ async fn a_network_is_created_from_nothing_and_survives_a_rolling_restart() {
     for secret_file in ["net/operator.key", "net/issuer.pem", "a/relay.key"] {
         assert_eq!(std::fs::metadata(workspace.join(secret_file)).unwrap().permissions().mode() & 0o777, 0o600);
     }
+    for command in
+        ["network status --network", "relay --config", "relay init --dir x --name x --region x --address x:1 --network"]
+    {
+        for expected in ["a/relay.key", "holds a secret key"] {
+            workspace.expect_failure(&format!("{command} a/relay.key"), 1, expected).await;
+        }
+    }
 
     let relays = NAMES.map(|name| start_relay(&workspace, name));
     let _issuer = start_issuer(&workspace, issuer_address);
+    workspace.expect_failure("register --network a/network.toml", 1, "together with the network file").await;
     register_invited_member(&workspace).await;
     workspace.run("channel create chat").await;
 

@@ -55,7 +55,10 @@ impl Store {
             let sql = "SELECT name, name = ?1 AND secret = ?2 FROM channels WHERE name = ?1 OR secret = ?2";
             match self.query_optional(sql, (name, invite.expose_secret()), |row| Ok((row.get(0)?, row.get(1)?)))? {
                 Some((_, true)) => return Ok(()),
-                Some((existing_name, false)) => return Err(Error::ChannelExists(existing_name)),
+                Some((existing_name, false)) if existing_name == name => {
+                    return Err(Error::ChannelExists(existing_name));
+                }
+                Some((existing_name, false)) => return Err(Error::ChannelJoined(existing_name)),
                 None if self.query_value::<usize>("SELECT count(*) FROM channels", [])? >= MAX_CHANNELS => {
                     return Err(Error::LimitReached { name: "MAX_CHANNELS", limit: MAX_CHANNELS });
                 }

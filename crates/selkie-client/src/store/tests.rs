@@ -125,9 +125,9 @@ fn channel_conflicts_and_bad_names_are_refused() {
     let (store, channel) = create_store_with_channel();
     let other = Invite::from_bytes([3; 32]);
     store.add_channel("friends", &channel.invite, TIME).unwrap();
-    for (name, invite) in [("friends", &other), ("again", &channel.invite)] {
-        assert!(matches!(store.add_channel(name, invite, TIME), Err(Error::ChannelExists(name)) if name == "friends"));
-    }
+    assert!(matches!(store.add_channel("friends", &other, TIME), Err(Error::ChannelExists(name)) if name == "friends"));
+    let result = store.add_channel("again", &channel.invite, TIME);
+    assert!(matches!(result, Err(Error::ChannelJoined(name)) if name == "friends"));
     for name in ["", "escape\u{1b}[2J", &"n".repeat(MAX_CHANNEL_NAME_BYTES + 1)] {
         assert!(matches!(store.add_channel(name, &other, TIME), Err(Error::InvalidChannelName)));
     }

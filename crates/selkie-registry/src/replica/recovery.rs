@@ -3,7 +3,7 @@
 //! It asks its peers what they hold. Once enough have answered to include one holder of every acknowledged entry and
 //! vote, it adopts the highest vote and the most up-to-date log among them. `docs/registry.md` gives the argument.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -134,7 +134,12 @@ impl Node {
         };
         let is_sufficient = configurations.iter().all(|voter_ids| round.is_sufficient(voter_ids));
         if !is_sufficient && !self.recovery.is_forced.load(Ordering::Relaxed) {
-            return Err(io::Error::other(format!("too few replicas have answered: {:?}", round.reports.keys())));
+            let silent_ids: BTreeSet<_> = configurations
+                .iter()
+                .flatten()
+                .filter(|&id| *id != round.own_id && !round.reports.contains_key(id))
+                .collect();
+            return Err(io::Error::other(format!("waiting for an answer from the replicas {silent_ids:?}")));
         }
 
         let mut log = match source {
