@@ -46,7 +46,7 @@ are microbenchmarks, or shares of profiles that were taken at different loads.
 | SQLite: stable query plans, no memory statistics | Generator: kernel 15.6% to 8.4% of the profile. SQLite's own share did not fall |
 | The generator skips expired timers | Its p99 lag at 3,000/s went from 10.8 s to 2.2 s, though one run without the change had 1.1 s |
 | A large channel remembers the ids that all its subscribers have | The scan went from 7% to 2.4% of a relay's profile in overload |
-| Pacing proof and write batches | 18% less relay CPU time at 1,500/s, where the interval is 6 ms. At 3,000/s offered it kept about 1,900/s; without it acceptance fell to almost none within 10 s |
+| Pacing proof and write batches | 18% less relay CPU time at 1,500/s, where the interval is 6 ms. At 3,000/s offered it kept about 1,900/s; without it acceptance reached 3,000/s for a second, then fell to almost none within 10 s |
 
 ## What failed
 
