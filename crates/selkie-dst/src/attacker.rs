@@ -19,10 +19,12 @@ impl World<'_> {
                 let (envelope, proof) = self.make_message(*offender, 0, *signal);
                 self.publish(&envelope, proof.to_wire());
             }
-            Attack::Canvass { offender, signal, voters } => {
+            Attack::DirectVoteRequest { offender, signal, voters } => {
                 let (envelope, proof) = self.make_message(*offender, 0, *signal);
                 self.oracle.exempt_offender(envelope.ballot().nullifier);
-                voters.iter().for_each(|&voter| self.canvass(voter, &envelope, &proof));
+                for &voter in voters.iter() {
+                    self.request_vote(voter, &envelope, &proof);
+                }
             }
             Attack::InvalidProof => {
                 let (envelope, _) = self.make_message(0, 1, 0);
@@ -68,13 +70,13 @@ impl World<'_> {
             sealed,
             ..Default::default()
         };
-        let proxy = self.rng.random_range(0..self.scenario.founder_count);
-        self.find_relay(coordinator.id)
-            .into_iter()
-            .for_each(|coordinator| self.send_frame(proxy, coordinator, Body::StreamOpen(open.clone())));
+        let proxy = self.rng.random_range(0..self.scenario.initial_relay_count);
+        for coordinator in self.find_relay(coordinator.id) {
+            self.send_frame(proxy, coordinator, Body::StreamOpen(open));
+        }
     }
 
-    fn canvass(&mut self, voter: usize, envelope: &Envelope, proof: &MembershipProof) {
+    fn request_vote(&mut self, voter: usize, envelope: &Envelope, proof: &MembershipProof) {
         let Some(liar) = self.scenario.liar else { return };
         let ballot = envelope.ballot();
         let request =

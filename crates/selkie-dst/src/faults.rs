@@ -66,8 +66,12 @@ impl World<'_> {
     pub fn start_fault(&mut self, index: usize) {
         self.conditions.0.insert(index);
         match &self.scenario.faults[index] {
-            Fault::Crash { relays, crash } => relays.iter().for_each(|&relay| self.crash_relay(relay, *crash)),
-            Fault::Disk { relay, .. } => self.oracle.forget_examinations(*relay),
+            Fault::Crash { relays, crash } => {
+                for &relay in relays.iter() {
+                    self.crash_relay(relay, *crash);
+                }
+            }
+            Fault::Disk { relay, .. } => self.oracle.remove_verified_shares(*relay),
             _ => {}
         }
         self.apply_conditions();
@@ -79,6 +83,8 @@ impl World<'_> {
     }
 
     fn apply_conditions(&mut self) {
-        (0..self.relays.len()).for_each(|relay| self.apply_relay_conditions(relay));
+        for relay in 0..self.relays.len() {
+            self.apply_relay_conditions(relay);
+        }
     }
 }

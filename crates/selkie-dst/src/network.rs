@@ -52,7 +52,9 @@ impl World<'_> {
         let number = self.connections.count;
         let make_end = |node| End { node, is_open: true, last_arrival_time: Duration::ZERO, arrived: VecDeque::new() };
         self.connections.ends.insert(number, nodes.map(make_end));
-        nodes.into_iter().for_each(|node| self.send_packet(number, node, Packet::Open));
+        for node in nodes {
+            self.send_packet(number, node, Packet::Open);
+        }
         number
     }
 
@@ -77,11 +79,10 @@ impl World<'_> {
     /// Closes all of `node`'s connections, behind what it has sent on them.
     pub fn close_connections(&mut self, node: Node) {
         let numbers = self.connections.ends.iter().filter(|(_, ends)| ends.iter().any(|end| end.node == node));
-        numbers
-            .map(|(&number, _)| number)
-            .collect::<Vec<_>>()
-            .into_iter()
-            .for_each(|number| self.send_packet(number, node, Packet::Close));
+        let numbers: Vec<_> = numbers.map(|(&number, _)| number).collect();
+        for number in numbers {
+            self.send_packet(number, node, Packet::Close);
+        }
     }
 
     pub fn handle_arrival(&mut self, number: ConnectionNumber, side: usize, packet: Packet) {
@@ -117,12 +118,14 @@ impl World<'_> {
     /// link.
     pub fn maintain_connections(&mut self) {
         let now = self.scheduler.now();
-        let list_waiting = |ends: &[End; 2]| ends.iter().filter_map(|end| Some(end.arrived.front()?.0)).min();
+        let get_stall_time = |ends: &[End; 2]| ends.iter().filter_map(|end| Some(end.arrived.front()?.0)).min();
         let stalled: Vec<_> =
-            self.connections.ends.iter().filter_map(|(&number, ends)| Some((number, list_waiting(ends)?))).collect();
+            self.connections.ends.iter().filter_map(|(&number, ends)| Some((number, get_stall_time(ends)?))).collect();
         for (number, stall_time) in stalled {
             if now < stall_time + STALL_TIMEOUT {
-                (0..2).for_each(|side| self.deliver_arrived(number, side));
+                for side in 0..2 {
+                    self.deliver_arrived(number, side);
+                }
             } else if let Some([first, second]) = self.connections.ends.remove(&number) {
                 for (sender, receiver) in
                     [(&first, &second), (&second, &first)].into_iter().filter(|(_, end)| end.is_open)

@@ -21,14 +21,16 @@ use crate::world::World;
 /// A share that a relay verified this shortly before a crash may not have reached its disk.
 const COMMIT_DELAY: Duration = Duration::from_secs(1);
 
-/// How many cases of each kind were judged.
+/// How many cases of each kind were checked.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Totals(pub BTreeMap<&'static str, u64>);
 
 impl Totals {
     /// Adds the counts of two runs.
     pub fn merge(mut self, other: Self) -> Self {
-        other.0.into_iter().for_each(|(name, count)| self.add(name, count));
+        for (name, count) in other.0 {
+            self.add(name, count);
+        }
         self
     }
 
@@ -49,7 +51,7 @@ impl fmt::Display for Totals {
 pub struct Outcome {
     /// Empty if every promise held.
     pub violations: Vec<String>,
-    /// What was judged.
+    /// What was checked.
     pub totals: Totals,
     /// A hash of every frame between relays and its time. Two runs of one seed have the same.
     pub digest: [u8; 32],
@@ -66,7 +68,7 @@ struct AttackMessage {
     is_certified: bool,
 }
 
-struct Examination {
+struct VerifiedShare {
     relay: usize,
     time: Duration,
     nullifier: Nullifier,
@@ -87,7 +89,7 @@ pub struct Oracle {
     attacks: BTreeMap<MessageId, AttackMessage>,
     invalid_ids: BTreeSet<MessageId>,
     /// The shares that honest relays have verified and cannot have lost.
-    examinations: Vec<Examination>,
+    verified_shares: Vec<VerifiedShare>,
     exempt_nullifiers: BTreeSet<Nullifier>,
     /// The stores that have signed for each message.
     receipts: BTreeMap<MessageId, BTreeSet<usize>>,
@@ -152,19 +154,18 @@ impl Oracle {
         self.exempt_nullifiers.insert(nullifier);
     }
 
-    pub fn record_examination(&mut self, relay: usize, inputs: &PublicInputs, time: Duration) {
-        self.examinations.push(Examination { relay, time, nullifier: inputs.nullifier, x: inputs.x });
+    pub fn record_verified_share(&mut self, relay: usize, inputs: &PublicInputs, time: Duration) {
+        self.verified_shares.push(VerifiedShare { relay, time, nullifier: inputs.nullifier, x: inputs.x });
     }
 
-    pub fn forget_examinations(&mut self, relay: usize) {
-        self.examinations.retain(|examination| examination.relay != relay);
+    pub fn remove_verified_shares(&mut self, relay: usize) {
+        self.verified_shares.retain(|share| share.relay != relay);
     }
 
     pub fn record_crash(&mut self, relay: usize, crash: Crash, time: Duration) {
         self.totals.add("crashes", 1);
         let keeps_disk = matches!(crash, Crash::Kill | Crash::PowerLoss);
-        self.examinations
-            .retain(|examination| examination.relay != relay || (keeps_disk && examination.time + COMMIT_DELAY < time));
+        self.verified_shares.retain(|share| share.relay != relay || (keeps_disk && share.time + COMMIT_DELAY < time));
     }
 
     /// The messages seen between relays, with their proofs.
@@ -175,14 +176,14 @@ impl Oracle {
             .collect()
     }
 
-    /// The members of whom two shares of one nullifier were examined.
+    /// The members of whom two shares of one nullifier were verified.
     pub fn list_offenders(&self) -> BTreeSet<usize> {
-        let is_examined = |ballot: &Ballot| {
-            self.examinations.iter().any(|seen| (seen.nullifier, seen.x) == (ballot.nullifier, ballot.x))
+        let is_verified = |ballot: &Ballot| {
+            self.verified_shares.iter().any(|seen| (seen.nullifier, seen.x) == (ballot.nullifier, ballot.x))
         };
-        let examined = self.attacks.values().filter(|attack| is_examined(attack.envelope.ballot()));
+        let verified = self.attacks.values().filter(|attack| is_verified(attack.envelope.ballot()));
         let mut nullifiers = BTreeSet::new();
-        let repeated = examined
+        let repeated = verified
             .map(|attack| (attack.member, attack.envelope.ballot().nullifier))
             .filter(|(_, nullifier)| !nullifiers.insert(*nullifier));
         repeated

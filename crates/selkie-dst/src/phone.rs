@@ -144,10 +144,9 @@ impl World<'_> {
         };
         let number =
             self.phones[phone].connections.iter().find(|(_, id)| **id == connection_id).map(|(&number, _)| number);
-        number
-            .into_iter()
-            .zip([packet])
-            .for_each(|(number, packet)| self.send_packet(number, Node::Phone(phone), packet));
+        if let Some(number) = number {
+            self.send_packet(number, Node::Phone(phone), packet);
+        }
     }
 
     fn schedule_phone_event(&mut self, phone: usize, event: Event) {

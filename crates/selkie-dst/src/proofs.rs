@@ -32,7 +32,7 @@ impl PreparedProof for HashProver {
 pub struct HashVerifier(Arc<Mutex<Vec<PublicInputs>>>);
 
 impl HashVerifier {
-    pub fn take_examined(&self) -> Vec<PublicInputs> {
+    pub fn take_verified(&self) -> Vec<PublicInputs> {
         std::mem::take(&mut self.0.lock().expect("the simulation has one thread"))
     }
 }

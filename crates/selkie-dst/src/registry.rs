@@ -77,7 +77,9 @@ impl Registry {
 
     pub fn remove_relay(&mut self, public_key: &[u8]) {
         let entries = self.directory.relays.iter_mut().filter(|entry| entry.public_key == public_key);
-        entries.for_each(|entry| entry.end_epoch = Some(self.head.lease_end_epoch));
+        for entry in entries {
+            entry.end_epoch = Some(self.head.lease_end_epoch);
+        }
     }
 
     /// Makes a checkpoint if one is due.
@@ -85,9 +87,9 @@ impl Registry {
         let directory = Bytes::from(self.directory.encode_to_vec());
         let is_directory_new = self.head.directory_hash[..] != hash_bytes(&directory);
         let lease_end_epoch = now.epoch().0 + LEASE_EPOCHS + 1;
-        let has_news =
+        let has_changes =
             is_directory_new || !self.unpublished_slashings.is_empty() || lease_end_epoch > self.head.lease_end_epoch;
-        if !has_news || now < Timestamp(self.head.time_ms) + CHECKPOINT_INTERVAL {
+        if !has_changes || now < Timestamp(self.head.time_ms) + CHECKPOINT_INTERVAL {
             return None;
         }
         let slashings = std::mem::take(&mut self.unpublished_slashings);

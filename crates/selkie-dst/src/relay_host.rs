@@ -109,9 +109,9 @@ impl World<'_> {
             None if !host.has_left && !self.conditions.is_crashed(self.scenario, relay) => self.start_relay(relay),
             Some(process) if is_running => {
                 let start_count = host.start_count;
-                std::mem::take(&mut process.backlog)
-                    .into_iter()
-                    .for_each(|work| self.run_work(relay, start_count, work));
+                for work in std::mem::take(&mut process.backlog) {
+                    self.run_work(relay, start_count, work);
+                }
             }
             _ => {}
         }
@@ -191,10 +191,9 @@ impl World<'_> {
 
     fn call_replica(&mut self, replica: usize, caller: usize, message: wire::RegistryMessage) {
         let has_majority = self.has_majority(replica);
-        self.registry
-            .handle_message(message, has_majority)
-            .into_iter()
-            .for_each(|body| self.send_chain_message(replica, caller, body));
+        for body in self.registry.handle_message(message, has_majority) {
+            self.send_chain_message(replica, caller, body);
+        }
     }
 
     pub fn send_chain_message(&mut self, replica: usize, receiver: usize, body: chain_message::Body) {
@@ -237,18 +236,22 @@ impl World<'_> {
                 .schedule_after(TICK_INTERVAL, Wakeup::Relay { relay, start_count, work: Work::Event(Event::Tick) });
         }
         let is_reliable = process.liar.is_none() && self.conditions.get_disk_fault(self.scenario, relay).is_none();
-        for inputs in process.verifier.take_examined().into_iter().filter(|_| is_reliable) {
-            self.oracle.record_examination(relay, &inputs, now.uptime);
+        for inputs in process.verifier.take_verified().into_iter().filter(|_| is_reliable) {
+            self.oracle.record_verified_share(relay, &inputs, now.uptime);
         }
         let mut actions = Vec::new();
         let event = match &mut process.liar {
             Some(liar) => liar.intercept_event(event, true, &mut actions),
             None => Some(event),
         };
-        event.into_iter().for_each(|event| process.relay.handle_event(now, event));
+        for event in event {
+            process.relay.handle_event(now, event);
+        }
         process.relay.flush(now);
         actions.extend(std::iter::from_fn(|| process.relay.poll_action()));
-        actions.into_iter().for_each(|action| self.perform_action(relay, action));
+        for action in actions {
+            self.perform_action(relay, action);
+        }
     }
 
     fn perform_action(&mut self, relay: usize, action: Action) {

@@ -67,7 +67,7 @@ pub enum Attack {
         signal: u8,
     },
     /// The liar asks `voters` directly, and tells them that the message is certified so that they hand off nothing.
-    Canvass {
+    DirectVoteRequest {
         offender: usize,
         signal: u8,
         voters: Vec<usize>,
@@ -99,7 +99,7 @@ pub struct Scenario {
     pub(crate) seed: u64,
     pub(crate) relay_regions: Vec<RegionIndex>,
     /// The size of the first roster.
-    pub(crate) founder_count: usize,
+    pub(crate) initial_relay_count: usize,
     pub(crate) phone_regions: Vec<RegionIndex>,
     pub(crate) liar: Option<usize>,
     pub(crate) offender_count: usize,
@@ -119,16 +119,16 @@ impl Scenario {
     /// Draws the scenario of `seed`.
     pub fn generate(seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let founder_count = *[5, 6, 7, 8, 8, 9, 9, 9, 12].choose(&mut rng).expect("the list is not empty");
-        let (has_joiner, is_worldwide) = (rng.random_bool(0.15), rng.random_bool(0.7));
+        let initial_relay_count = *[5, 6, 7, 8, 8, 9, 9, 9, 12].choose(&mut rng).expect("the list is not empty");
+        let (has_new_relay, is_worldwide) = (rng.random_bool(0.15), rng.random_bool(0.7));
         let mut draw_regions =
             |count| (0..count).map(|_| if is_worldwide { select_region(rng.random()) } else { 0 }).collect();
         let scenario = Self {
             seed,
-            relay_regions: draw_regions(founder_count + usize::from(has_joiner)),
-            founder_count,
+            relay_regions: draw_regions(initial_relay_count + usize::from(has_new_relay)),
+            initial_relay_count,
             phone_regions: draw_regions(PHONE_COUNT),
-            liar: rng.random_bool(0.4).then(|| rng.random_range(0..founder_count)),
+            liar: rng.random_bool(0.4).then(|| rng.random_range(0..initial_relay_count)),
             offender_count: 0,
             start_offset: Duration::from_millis(rng.random_range(0..60_000)),
             faults: Vec::new(),
@@ -136,9 +136,11 @@ impl Scenario {
         };
         let mut generator = Generator { rng, scenario, lost_disk_count: 0 };
         generator.add_traffic();
-        generator.add_roster_changes(has_joiner);
+        generator.add_roster_changes(has_new_relay);
         generator.add_attacks();
-        (0..generator.rng.random_range(0..8)).for_each(|_| generator.add_random_fault());
+        for _ in 0..generator.rng.random_range(0..8) {
+            generator.add_random_fault();
+        }
         generator.scenario
     }
 
@@ -163,7 +165,7 @@ impl Generator {
     }
 
     fn draw_relay(&mut self) -> usize {
-        self.rng.random_range(0..self.scenario.founder_count)
+        self.rng.random_range(0..self.scenario.initial_relay_count)
     }
 
     fn draw_subset<T: FromIterator<usize>>(&mut self, count: usize) -> T {
@@ -183,13 +185,15 @@ impl Generator {
         }
         if self.rng.random_bool(0.15) {
             let time = self.draw_time();
-            (0..25).for_each(|_| self.add_send(time, 0));
+            for _ in 0..25 {
+                self.add_send(time, 0);
+            }
         }
     }
 
-    fn add_roster_changes(&mut self, has_joiner: bool) {
+    fn add_roster_changes(&mut self, has_new_relay: bool) {
         let (time, relay) = (self.draw_time() / 4, self.draw_relay());
-        self.scenario.steps.extend(has_joiner.then_some((time, Step::Join)));
+        self.scenario.steps.extend(has_new_relay.then_some((time, Step::Join)));
         if relay >= REPLICA_COUNT && self.rng.random_bool(0.3) {
             // Its copies are lost with it.
             self.lost_disk_count += 1;
@@ -224,22 +228,22 @@ impl Generator {
     /// remaining ones for the first.
     fn add_split_vote(&mut self, liar: usize) {
         let (offender, start_time) = (self.add_offender(), self.draw_time());
-        let honest: Vec<usize> = (0..self.scenario.founder_count).filter(|&relay| relay != liar).collect();
+        let honest: Vec<usize> = (0..self.scenario.initial_relay_count).filter(|&relay| relay != liar).collect();
         let shuffled: Vec<usize> = honest.sample(&mut self.rng, honest.len()).copied().collect();
         let (crashing, others) = shuffled.split_at(self.rng.random_range(1..=2));
         let (first_side, second_side) = others.split_at(others.len() / 2);
-        let add_canvass = |generator: &mut Self, time, signal, voters: &[usize]| {
-            let attack = Attack::Canvass { offender, signal, voters: voters.to_vec() };
+        let add_vote_request = |generator: &mut Self, time, signal, voters: &[usize]| {
+            let attack = Attack::DirectVoteRequest { offender, signal, voters: voters.to_vec() };
             generator.scenario.steps.push((time, Step::Attack(attack)));
         };
-        add_canvass(self, start_time, 0, crashing);
+        add_vote_request(self, start_time, 0, crashing);
         let crash = self.draw_crash(crashing.len());
         let crash_time = start_time + Duration::from_millis(400);
         self.add_fault(crash_time, Duration::from_millis(50), Fault::Crash { relays: crashing.to_vec(), crash });
         let is_early = self.rng.random_bool(0.5);
         let second_time = crash_time + Duration::from_millis(self.rng.random_range(1000..6000));
-        add_canvass(self, if is_early { start_time } else { second_time }, 0, first_side);
-        add_canvass(self, second_time, 1, &[crashing, second_side].concat());
+        add_vote_request(self, if is_early { start_time } else { second_time }, 0, first_side);
+        add_vote_request(self, second_time, 1, &[crashing, second_side].concat());
     }
 
     fn draw_crash(&mut self, relay_count: usize) -> Crash {

@@ -23,7 +23,7 @@ use crate::{Outcome, Scenario};
 
 const FIRST_EPOCH: Epoch = Epoch(30_000_000);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
-const REVIEW_INTERVAL: Duration = Duration::from_secs(5);
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// P3's deadline, from the last step.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Everything else must hold this long after the last step. A send may need two more epochs, and a seal after them.
@@ -41,7 +41,7 @@ pub enum Wakeup {
     Backup,
     Depart { relay: usize },
     Maintain,
-    Review,
+    CheckObligations,
 }
 
 pub struct World<'a> {
@@ -58,19 +58,19 @@ pub struct World<'a> {
     pub connections: Connections,
     pub conditions: Conditions,
     pub oracle: Oracle,
-    joiner: Option<wire::RelayEntry>,
+    new_relay: Option<wire::RelayEntry>,
     is_traced: bool,
 }
 
 impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario, is_traced: bool) -> Self {
-        let (mut rng, mut joiner) = (ChaCha8Rng::seed_from_u64(!scenario.seed), None);
+        let (mut rng, mut new_relay) = (ChaCha8Rng::seed_from_u64(!scenario.seed), None);
         let test = TestNetwork::with_edit(scenario.relay_regions.len(), |file| {
             file.first_epoch = FIRST_EPOCH.0;
             for (relay, &region) in file.relays.iter_mut().zip(&scenario.relay_regions) {
                 relay.region = get_regions()[region].name.into();
             }
-            joiner = file.relays.drain(scenario.founder_count..).find_map(|relay| relay.to_wire().ok());
+            new_relay = file.relays.drain(scenario.initial_relay_count..).find_map(|relay| relay.to_wire().ok());
         });
         let members: Vec<_> =
             (0..PHONE_COUNT + scenario.offender_count).map(|_| IdentitySecret::generate(&mut rng)).collect();
@@ -87,7 +87,7 @@ impl<'a> World<'a> {
             rng,
             test,
             members,
-            joiner,
+            new_relay,
             is_traced,
         }
     }
@@ -99,16 +99,18 @@ impl<'a> World<'a> {
 
     pub fn run(mut self) -> Outcome {
         self.trace(format_args!("{:?}", self.scenario));
-        (0..self.relays.len()).for_each(|relay| self.apply_relay_conditions(relay));
-        (0..PHONE_COUNT).for_each(|phone| self.start_phone(phone));
+        for relay in 0..self.relays.len() {
+            self.apply_relay_conditions(relay);
+        }
+        for phone in 0..PHONE_COUNT {
+            self.start_phone(phone);
+        }
         self.scheduler.schedule_at(Duration::ZERO, Wakeup::Maintain);
         self.scheduler.schedule_at(Scenario::get_backup_time(), Wakeup::Backup);
-        self.scenario
-            .steps
-            .iter()
-            .enumerate()
-            .for_each(|(index, (time, _))| self.scheduler.schedule_at(*time, Wakeup::Step(index)));
-        self.scheduler.schedule_at(self.scenario.get_last_step_time() + REMOVAL_TIMEOUT, Wakeup::Review);
+        for (index, (time, _)) in self.scenario.steps.iter().enumerate() {
+            self.scheduler.schedule_at(*time, Wakeup::Step(index));
+        }
+        self.scheduler.schedule_at(self.scenario.get_last_step_time() + REMOVAL_TIMEOUT, Wakeup::CheckObligations);
         loop {
             match self.scheduler.pop().expect("maintenance never ends") {
                 Wakeup::Step(index) => self.take_step(&self.scenario.steps[index].1),
@@ -116,14 +118,18 @@ impl<'a> World<'a> {
                 Wakeup::Relay { relay, start_count, work } => self.run_work(relay, start_count, work),
                 Wakeup::Phone { phone, event } => self.handle_phone_event(phone, event),
                 Wakeup::Frame { sender, receiver, body } => self.send_frame(sender, receiver, body),
-                Wakeup::Backup => self.relays.iter_mut().for_each(|host| host.backup = (*host.disk).clone()),
+                Wakeup::Backup => {
+                    for host in &mut self.relays {
+                        host.backup = (*host.disk).clone();
+                    }
+                }
                 Wakeup::Depart { relay } => {
                     self.relays[relay].has_left = true;
                     self.crash_relay(relay, Crash::Wipe);
                 }
-                Wakeup::Maintain => self.maintain(),
-                Wakeup::Review => {
-                    if let Some(unmet_obligations) = self.review() {
+                Wakeup::Maintain => self.run_maintenance(),
+                Wakeup::CheckObligations => {
+                    if let Some(unmet_obligations) = self.check_obligations() {
                         return self.oracle.finish(unmet_obligations);
                     }
                 }
@@ -138,7 +144,11 @@ impl<'a> World<'a> {
             Step::Attack(ref attack) => self.run_attack(attack),
             Step::StartFault(index) => self.start_fault(index),
             Step::EndFault(index) => self.end_fault(index),
-            Step::Join => self.joiner.take().into_iter().for_each(|entry| self.registry.admit_relay(entry)),
+            Step::Join => {
+                for entry in self.new_relay.take() {
+                    self.registry.admit_relay(entry);
+                }
+            }
             Step::Leave { relay } => {
                 self.registry.remove_relay(self.relays[relay].keys.public_key().as_bytes());
                 let remaining = self.registry.get_lease_end().start_time().duration_since(self.get_time());
@@ -151,32 +161,34 @@ impl<'a> World<'a> {
         self.scheduler.schedule_after(Duration::from_millis(300), Wakeup::Frame { sender, receiver, body });
     }
 
-    fn maintain(&mut self) {
+    fn run_maintenance(&mut self) {
         self.scheduler.schedule_after(MAINTENANCE_INTERVAL, Wakeup::Maintain);
         self.maintain_connections();
         let height = Some(self.registry.updates.len() as u64);
-        let mut founders = self.relays[..self.scenario.founder_count].iter().filter(|host| !host.has_left);
-        if self.registry.is_published() && founders.all(|host| host.get_height() == height) {
+        let mut initial_relays = self.relays[..self.scenario.initial_relay_count].iter().filter(|host| !host.has_left);
+        if self.registry.is_published() && initial_relays.all(|host| host.get_height() == height) {
             self.oracle.removed_everywhere.clone_from(&self.registry.slashed);
         }
         let replicas: Vec<_> = (0..REPLICA_COUNT).filter(|&replica| self.has_majority(replica)).collect();
         let now = self.get_time();
         if let Some(update) = replicas.first().and_then(|_| self.registry.make_checkpoint(&self.test, now)) {
-            replicas.into_iter().for_each(|replica| {
-                self.send_chain_message(replica, replica, chain_message::Body::Update(update.clone()))
-            });
+            for replica in replicas {
+                self.send_chain_message(replica, replica, chain_message::Body::Update(update.clone()));
+            }
         }
     }
 
     /// Returns what is unmet once the run is over.
-    fn review(&mut self) -> Option<Vec<String>> {
+    fn check_obligations(&mut self) -> Option<Vec<String>> {
         let settling_time = self.scheduler.now() - self.scenario.get_last_step_time();
         if settling_time == REMOVAL_TIMEOUT {
             self.oracle.totals.add("offenders", self.oracle.list_offenders().len() as u64);
-            self.list_unslashed_offenders().into_iter().for_each(|violation| self.oracle.report(violation));
+            for violation in self.list_unslashed_offenders() {
+                self.oracle.report(violation);
+            }
         }
         let unmet_obligations = self.list_unmet_obligations();
-        self.scheduler.schedule_after(REVIEW_INTERVAL, Wakeup::Review);
+        self.scheduler.schedule_after(CHECK_INTERVAL, Wakeup::CheckObligations);
         (unmet_obligations.is_empty() || settling_time >= SETTLING_TIMEOUT).then_some(unmet_obligations)
     }
 
