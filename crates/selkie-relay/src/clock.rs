@@ -9,11 +9,11 @@ use crate::Now;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// The time that a relay reports leans this far toward its wall clock. A majority of wall clocks therefore steers the
 /// network, while one that is wrong or jumps moves nothing.
-const MAX_WALL_PULL_MS: i64 = 50;
+const MAX_WALL_CORRECTION_MS: i64 = 50;
 /// A smaller correction backward makes the clock stand still instead.
 const MAX_STANDSTILL: Duration = Duration::from_secs(5);
 /// With this many peers the first median is trusted at once.
-const AMPLE_SAMPLE_COUNT: usize = 4;
+const SUFFICIENT_SAMPLE_COUNT: usize = 4;
 /// The fewest peers that outvote one wrong clock. They are trusted after [`SPARSE_SAMPLE_DELAY`].
 const MIN_SAMPLE_COUNT: usize = 2;
 const SPARSE_SAMPLE_DELAY: Duration = Duration::from_secs(2);
@@ -57,7 +57,7 @@ impl NetworkClock {
         }
         let mut offsets = list_offsets();
         let has_waited = now.uptime >= self.start_time + SPARSE_SAMPLE_DELAY;
-        if offsets.len() < if has_waited { MIN_SAMPLE_COUNT } else { AMPLE_SAMPLE_COUNT } {
+        if offsets.len() < if has_waited { MIN_SAMPLE_COUNT } else { SUFFICIENT_SAMPLE_COUNT } {
             return;
         }
         let own_offset = self.get_reported_offset(now);
@@ -71,7 +71,8 @@ impl NetworkClock {
     fn get_reported_offset(&self, now: Now) -> i64 {
         let wall_offset = now.wall_time.0 as i64 - now.uptime.as_millis() as i64;
         self.offset_ms.map_or(wall_offset, |offset| {
-            wall_offset.clamp(offset.saturating_sub(MAX_WALL_PULL_MS), offset.saturating_add(MAX_WALL_PULL_MS))
+            wall_offset
+                .clamp(offset.saturating_sub(MAX_WALL_CORRECTION_MS), offset.saturating_add(MAX_WALL_CORRECTION_MS))
         })
     }
 }

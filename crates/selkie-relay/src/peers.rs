@@ -167,7 +167,9 @@ impl Peers {
                 to_ping.push(relay_id);
             }
         }
-        to_ping.into_iter().for_each(|relay_id| self.start_ping(relay_id, uptime));
+        for relay_id in to_ping {
+            self.start_ping(relay_id, uptime);
+        }
         unreachable
     }
 

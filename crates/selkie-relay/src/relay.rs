@@ -21,7 +21,7 @@ use crate::role::Role;
 use crate::store::Store;
 use crate::stream::{SealedRequest, StreamKey};
 use crate::task::RoleCompletion;
-use crate::validator::{Finding, Validator};
+use crate::validator::{Validator, ValidatorEvent};
 use crate::{Action, Counters, Event, Now};
 
 /// What a relay is made from.
@@ -125,12 +125,14 @@ impl Relay {
             }
             Event::Frame(peer, frame) => {
                 self.context.peers.record_frame(peer);
-                frame.body.into_iter().for_each(|body| self.handle_frame(peer, body));
+                for body in frame.body {
+                    self.handle_frame(peer, body);
+                }
             }
             Event::Client(event) => self.proxy.handle_client_event(&mut self.context, &self.chain, event),
             Event::Completed(completion) => self.handle_completion(completion.0),
         }
-        self.route_findings();
+        self.route_validator_events();
     }
 
     /// Starts the work that the events since the last call have queued. Batches grow because events accumulate while
@@ -144,7 +146,7 @@ impl Relay {
             while let Some(body) = self.context.loopback.pop_front() {
                 self.handle_frame(self.context.id, body);
             }
-            self.route_findings();
+            self.route_validator_events();
             self.chain.flush(&mut self.context);
             self.coordinator.start_attempts(&mut self.context, &self.chain, &mut self.validator);
             self.for_each_role(|role, context, chain| role.flush(context, chain));
@@ -167,7 +169,9 @@ impl Relay {
     fn for_each_role(&mut self, mut visit: impl FnMut(&mut dyn Role, &mut Context, &Chain)) {
         let roles: [&mut dyn Role; 5] =
             [&mut self.proxy, &mut self.coordinator, &mut self.validator, &mut self.store, &mut self.fanout];
-        roles.into_iter().for_each(|role| visit(role, &mut self.context, &self.chain));
+        for role in roles {
+            visit(role, &mut self.context, &self.chain);
+        }
     }
 
     fn make_heartbeat(&self, sequence: u64) -> wire::Heartbeat {
@@ -213,10 +217,7 @@ impl Relay {
             }
             Body::StreamReply(reply) => self.proxy.handle_stream_reply(context, peer, reply),
             Body::Validation(message) => log_refused_frame(self.handle_validation(peer, message)),
-            Body::Write(write) => {
-                let write = self.assembly.handle_write(context, chain, peer, write);
-                log_refused_frame(write.map(|write| self.store_write(write)));
-            }
+            Body::Write(write) => log_refused_frame(self.handle_write(peer, write)),
             Body::WriteResult(result) => log_refused_frame(self.coordinator.handle_write_result(context, peer, result)),
             Body::Store(message) => self.store.handle_message(context, chain, peer, message),
             Body::Fanout(message) => self.fanout.handle_message(context, chain, peer, message),
@@ -244,25 +245,33 @@ impl Relay {
         if is_coordinator {
             self.coordinator.handle_vote(&mut self.context, voter, message_id, vote.clone());
         }
-        if !is_coordinator || self.assembly.is_waiting_for(&ballot) {
-            let write = self.assembly.handle_vote(&self.context, roster, ballot, vote);
+        if (!is_coordinator || self.assembly.is_waiting_for(&ballot))
+            && let Some(write) = self.assembly.handle_vote(&self.context, roster, ballot, vote)
+        {
             self.store_write(write);
         }
         Ok(())
     }
 
-    fn store_write(&mut self, write: Option<CertifiedWrite>) {
-        if let Some(CertifiedWrite { coordinator, message, stores }) = write {
-            self.store.handle_write(&mut self.context, &self.chain, coordinator, message, &stores);
+    fn handle_write(&mut self, coordinator: RelayId, write: wire::Write) -> Result<(), Rejection> {
+        if let Some(write) = self.assembly.handle_write(&self.context, &self.chain, coordinator, write)? {
+            self.store_write(write);
         }
+        Ok(())
     }
 
-    fn route_findings(&mut self) {
-        for finding in self.validator.take_findings() {
-            match finding {
-                Finding::Examined(ballot) => self.coordinator.handle_examined(&mut self.context, &ballot),
-                Finding::BatchVerified(duration) => self.coordinator.window.record_proof_batch(duration),
-                Finding::Offense(evidence) => self.chain.report_evidence(&mut self.context, evidence),
+    fn store_write(&mut self, CertifiedWrite { coordinator, message, stores }: CertifiedWrite) {
+        self.store.handle_write(&mut self.context, &self.chain, coordinator, message, &stores);
+    }
+
+    fn route_validator_events(&mut self) {
+        for event in self.validator.take_events() {
+            match event {
+                ValidatorEvent::ProofVerified(ballot) => {
+                    self.coordinator.handle_proof_verified(&mut self.context, &ballot)
+                }
+                ValidatorEvent::BatchVerified(duration) => self.coordinator.window.record_proof_batch(duration),
+                ValidatorEvent::Offense(evidence) => self.chain.report_evidence(&mut self.context, evidence),
             }
         }
     }

@@ -106,7 +106,9 @@ impl Cluster {
             sequence: 0,
             now: EPOCH.start_time() - Duration::from_secs(20),
         };
-        cluster.list_relays().into_iter().for_each(|relay_id| cluster.start_relay(relay_id));
+        for relay_id in cluster.list_relays() {
+            cluster.start_relay(relay_id);
+        }
         cluster.run_until(EPOCH.start_time());
         cluster
     }
@@ -116,7 +118,7 @@ impl Cluster {
     }
 
     /// A number that no earlier call has returned.
-    pub fn draw_number(&mut self) -> u64 {
+    pub fn allocate_number(&mut self) -> u64 {
         self.sequence += 1;
         self.sequence
     }
@@ -150,7 +152,7 @@ impl Cluster {
         let setup = RelaySetup {
             network: self.network.network.clone(),
             keys: Arc::new(keys),
-            random_seed: hash_bytes(&self.draw_number().to_le_bytes()),
+            random_seed: hash_bytes(&self.allocate_number().to_le_bytes()),
             verifier_threads: 1,
             max_member_connections: 1,
         };
@@ -160,7 +162,9 @@ impl Cluster {
         self.running.insert(relay_id, (relay, Services { storage, verifier: Box::new(FirstByteVerifier) }));
         self.handle_event(relay_id, Event::Frame(relay_id, wire::PeerFrame { body: Some(self.make_snapshot()) }));
         self.handle_event(relay_id, Event::LinkUp(TESTER));
-        peers.into_iter().for_each(|peer| self.connect_link(relay_id, peer));
+        for peer in peers {
+            self.connect_link(relay_id, peer);
+        }
     }
 
     /// Cuts the relay's power: it loses its memory, its links and whatever it has not synced.
@@ -168,7 +172,9 @@ impl Cluster {
         self.running.remove(&relay_id);
         self.disks[&relay_id].lose_power(0);
         self.inputs.retain(|_, (recipient, _)| *recipient != relay_id);
-        self.list_relays().into_iter().for_each(|peer| self.disconnect_link(relay_id, peer));
+        for peer in self.list_relays() {
+            self.disconnect_link(relay_id, peer);
+        }
     }
 
     /// Restarts the relay on `disk`.
@@ -226,7 +232,9 @@ impl Cluster {
             }
             self.now = tick_time.min(end_time);
             if self.now == tick_time {
-                self.list_relays().into_iter().for_each(|relay_id| self.handle_event(relay_id, Event::Tick));
+                for relay_id in self.list_relays() {
+                    self.handle_event(relay_id, Event::Tick);
+                }
             }
         }
     }
@@ -243,7 +251,7 @@ impl Cluster {
 
     pub fn make_message_with(&mut self, epoch: Epoch, tag: Tag, plaintext_bytes: usize) -> CertifiedMessage {
         let mut nullifier = [0; 32];
-        nullifier[1..31].copy_from_slice(&hash_bytes(&self.draw_number().to_le_bytes())[..30]);
+        nullifier[1..31].copy_from_slice(&hash_bytes(&self.allocate_number().to_le_bytes())[..30]);
         let payload = vec![0; get_size_class(plaintext_bytes).unwrap()];
         self.network
             .certify(Envelope::new(epoch, tag, payload.into(), Nullifier::from_bytes(&nullifier).unwrap()).unwrap())
@@ -252,7 +260,9 @@ impl Cluster {
     /// Sends `message` to `recipients` as a coordinator that writes to `named_stores`.
     pub fn send_write(&mut self, message: wire::CertifiedEnvelope, recipients: &[RelayId], named_stores: &[RelayId]) {
         let write = wire::Write { message: Some(message), stores: named_stores.iter().map(|store| store.0).collect() };
-        recipients.iter().for_each(|&store| self.send_frame(TESTER, store, Body::Write(write.clone())));
+        for &store in recipients.iter() {
+            self.send_frame(TESTER, store, Body::Write(write.clone()));
+        }
     }
 
     /// Writes `message` to `stores`, and returns the result of each that answers: a valid receipt, or a refusal.
@@ -285,7 +295,9 @@ impl Cluster {
     /// Writes `count` new messages for [`TAG`] to `stores` at once.
     pub fn store_messages(&mut self, count: usize, stores: &[RelayId]) -> Vec<MessageId> {
         let messages: Vec<_> = (0..count).map(|_| self.make_message()).collect();
-        messages.iter().for_each(|message| self.send_write(message.to_wire(), stores, stores));
+        for message in messages.iter() {
+            self.send_write(message.to_wire(), stores, stores);
+        }
         self.run_for(3 * TASK_TIME);
         messages.iter().map(|message| message.envelope().id()).collect()
     }
@@ -335,7 +347,7 @@ impl Cluster {
     }
 
     fn queue_input(&mut self, relay_id: RelayId, delay: Duration, input: Input) {
-        let sequence = self.draw_number();
+        let sequence = self.allocate_number();
         self.inputs.insert((self.now + delay, sequence), (relay_id, input));
     }
 

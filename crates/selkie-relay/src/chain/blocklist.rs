@@ -231,7 +231,9 @@ impl Blocklist {
     pub fn finish_batch(&mut self, HashedBatch(results): HashedBatch) -> Vec<Nullifier> {
         self.running_priority = None;
         for (scope, nullifier) in &results {
-            self.nullifiers.entry(*scope).and_modify(|nullifiers| _ = nullifiers.insert(*nullifier));
+            if let Some(nullifiers) = self.nullifiers.get_mut(scope) {
+                nullifiers.insert(*nullifier);
+            }
         }
         let admissions = results.into_iter().filter(|(scope, _)| matches!(scope, Scope::Admissions { .. }));
         admissions.map(|(_, nullifier)| nullifier).collect()

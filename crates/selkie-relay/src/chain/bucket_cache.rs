@@ -101,10 +101,9 @@ impl BucketCache {
 
     pub fn handle_tick(&mut self, context: &mut Context) {
         self.calls.handle_tick(context);
-        self.fetches
-            .values_mut()
-            .filter_map(|fetch| fetch.answer.as_mut())
-            .for_each(|(_, tick_count)| *tick_count += 1);
+        for (_, tick_count) in self.fetches.values_mut().filter_map(|fetch| fetch.answer.as_mut()) {
+            *tick_count += 1;
+        }
     }
 
     /// Advances the fetches, and returns the buckets whose fetch has ended.

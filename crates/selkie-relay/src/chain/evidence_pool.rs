@@ -274,14 +274,14 @@ impl EvidencePool {
         }
         if context.uptime >= self.takeover_time {
             self.takeover_time = context.uptime + TAKEOVER_INTERVAL;
-            if let Some(id) = self.draw_takeover(context) {
+            if let Some(id) = self.select_takeover(context) {
                 self.submit_report(context, directory, id);
             }
         }
     }
 
-    /// Draws an origin and then one of its overdue reports, so that one origin's junk delays no other's report.
-    fn draw_takeover(&mut self, context: &mut Context) -> Option<OffenderId> {
+    /// Draws an origin and then one of its overdue reports, so that one origin's invalid reports delay no other's report.
+    fn select_takeover(&mut self, context: &mut Context) -> Option<OffenderId> {
         let mut overdue: BTreeMap<u32, Vec<_>> = BTreeMap::new();
         for (id, entry) in &mut self.entries {
             if entry.report.origin != self.own_id.0 && !entry.is_settled() && entry.takeover_time <= context.uptime {
@@ -302,7 +302,11 @@ impl EvidencePool {
 
     fn handle_outcome(&mut self, context: &Context, id: OffenderId, outcome: Outcome) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
-        entry.answered_by.extend(outcome.ok().map(|(replica, _)| replica).filter(|id| !entry.answered_by.contains(id)));
+        if let Ok((replica, _)) = outcome
+            && !entry.answered_by.contains(&replica)
+        {
+            entry.answered_by.push(replica);
+        }
         if entry.is_settled() {
             self.settled.push_back((context.now, id));
         } else if entry.report.origin == self.own_id.0 {

@@ -184,13 +184,17 @@ impl Follower {
             (Body::History(history), Some(ledger)) => {
                 for encoded in &history.checkpoints {
                     let checkpoint = ledger.history.prepend_checkpoint(encoded)?;
-                    self.slashings.extend(Some(Arc::new(checkpoint)).filter(has_slashings));
+                    if !checkpoint.slashed_secrets.is_empty() {
+                        self.slashings.push(Arc::new(checkpoint));
+                    }
                 }
                 return Ok(());
             }
             _ => return Err(Rejection::malformed("the record is no snapshot, update or history")),
         };
-        self.slashings.extend(Some(ledger.checkpoint().clone()).filter(has_slashings));
+        if !ledger.checkpoint().slashed_secrets.is_empty() {
+            self.slashings.push(ledger.checkpoint().clone());
+        }
         Ok(())
     }
 
@@ -314,10 +318,6 @@ impl Follower {
 /// The reachable peers whose last heartbeat claims a height above `height`.
 pub fn list_peers_above(context: &Context, height: u64) -> impl Iterator<Item = RelayId> {
     context.peers.list_heartbeats().filter(move |(_, heartbeat)| heartbeat.chain_height > height).map(|(peer, _)| peer)
-}
-
-fn has_slashings(checkpoint: &Arc<Checkpoint>) -> bool {
-    !checkpoint.slashed_secrets.is_empty()
 }
 
 /// The height that an unverified checkpoint claims.

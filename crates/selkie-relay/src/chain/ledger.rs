@@ -89,7 +89,9 @@ impl Ledger {
         }
         self.head = verified.to_version(self.head.tree.clone());
         self.history.append_checkpoint(&verified.checkpoint, &verified.signed.checkpoint);
-        verified.leaves.into_iter().for_each(|change| self.leaf_log.record_change(change));
+        for change in verified.leaves {
+            self.leaf_log.record_change(change);
+        }
         if verified.are_leaves_omitted {
             for &(bucket_index, _) in &verified.bucket_roots {
                 self.leaf_log.record_omission(bucket_index, verified.checkpoint.height);

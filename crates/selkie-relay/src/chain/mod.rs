@@ -65,7 +65,9 @@ impl Chain {
         let mut follower = Follower::load(&context.network, storage)?;
         let mut blocklist = Blocklist::new(context.network.id, context.id);
         for checkpoint in follower.take_slashings() {
-            checkpoint.slashed_secrets.iter().for_each(|secret| blocklist.add_slashing(secret, checkpoint.time));
+            for secret in &checkpoint.slashed_secrets {
+                blocklist.add_slashing(secret, checkpoint.time);
+            }
         }
         Ok(Self {
             evidence: EvidencePool::load(context, storage, &mut blocklist)?,
@@ -212,7 +214,7 @@ impl Chain {
         self.evidence.handle_tick(context, self.follower.get_directory(), &mut self.blocklist, head_time);
         self.trees.handle_tick(context);
         self.gateway.handle_tick(context);
-        self.is_caught_up = self.judge_caught_up(context);
+        self.is_caught_up = self.compute_is_caught_up(context);
     }
 
     pub fn flush(&mut self, context: &mut Context) {
@@ -229,7 +231,7 @@ impl Chain {
 
     /// Heights in heartbeats are unproven, so it takes over a third of the reachable peers to hold a relay back. Liars
     /// are at most one in a group of seven.
-    fn judge_caught_up(&self, context: &Context) -> bool {
+    fn compute_is_caught_up(&self, context: &Context) -> bool {
         let peer_count = context.peers.list_reachable().count();
         let is_behind = |height| list_peers_above(context, height).count() > (peer_count / 3).max(1);
         if self.is_caught_up {

@@ -33,7 +33,10 @@ impl RequestQueue {
 
     /// Takes the next request and charges one unit for it, unless the credit is used up.
     pub fn pop_request(&mut self) -> Option<SealedRequest> {
-        let request = (self.credit > 0).then(|| self.queue.pop())??;
+        if self.credit <= 0 {
+            return None;
+        }
+        let request = self.queue.pop()?;
         self.charge_credit(1);
         Some(request)
     }

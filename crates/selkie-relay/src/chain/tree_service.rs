@@ -65,7 +65,9 @@ impl TreeService {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
-        self.queues.iter_mut().for_each(|queue| queue.handle_tick(context));
+        for queue in &mut self.queues {
+            queue.handle_tick(context);
+        }
         self.cache.handle_tick(context);
     }
 

@@ -45,7 +45,7 @@ pub struct Attempt {
     stores: Vec<RelayId>,
     is_direct: bool,
     /// Set once this relay has verified the proof. Nothing leaves the relay before that.
-    is_examined: bool,
+    is_verified: bool,
     votes: VoteSet,
     certified: Option<CertifiedMessage>,
     receipts: Vec<(RelayId, wire::Receipt)>,
@@ -98,7 +98,7 @@ impl Attempt {
             proof,
             responders: Vec::new(),
             roster,
-            is_examined: false,
+            is_verified: false,
             votes: VoteSet::default(),
             certified: None,
             receipts: Vec::new(),
@@ -107,8 +107,8 @@ impl Attempt {
         }
     }
 
-    pub fn is_examined(&self) -> bool {
-        self.is_examined
+    pub fn is_verified(&self) -> bool {
+        self.is_verified
     }
 
     fn get_vote_quorum(&self) -> usize {
@@ -128,8 +128,8 @@ impl Attempt {
     }
 
     /// Starts the vote, now that the proof is known to be valid.
-    pub fn handle_examined(&mut self, context: &mut Context) {
-        if self.list_vote_recipients().is_some() && !std::mem::replace(&mut self.is_examined, true) && self.is_direct {
+    pub fn handle_proof_verified(&mut self, context: &mut Context) {
+        if self.list_vote_recipients().is_some() && !std::mem::replace(&mut self.is_verified, true) && self.is_direct {
             self.send_writes(
                 context,
                 wire::CertifiedEnvelope { envelope: Some(self.envelope.to_wire()), votes: Vec::new() },
@@ -193,7 +193,7 @@ impl Attempt {
                 receipts: self.receipts.iter().map(|(_, receipt)| receipt.clone()).collect(),
             }));
         }
-        if context.uptime >= self.deadline || (self.is_examined && self.stores.len() < WRITE_QUORUM) {
+        if context.uptime >= self.deadline || (self.is_verified && self.stores.len() < WRITE_QUORUM) {
             return Some(Err(self.describe_failure()));
         }
         let is_hedge_due = self.hedge_time.take_if(|time| *time <= context.uptime).is_some();
@@ -201,13 +201,13 @@ impl Attempt {
             if is_hedge_due {
                 self.send_writes(context, certified.to_wire());
             }
-        } else if self.is_examined && !self.ask_voters(context, is_hedge_due, hedge_slack) {
+        } else if self.is_verified && !self.ask_voters(context, is_hedge_due, hedge_slack) {
             return Some(Err(self.describe_failure()));
         }
         None
     }
 
-    /// Asks as many validators as a certificate still needs, or all that are left. Returns false if there is no hope.
+    /// Asks as many validators as a certificate still needs, or all that are left. Returns false if too few remain.
     fn ask_voters(&mut self, context: &mut Context, is_hedge_due: bool, hedge_slack: Duration) -> bool {
         let vote_count = self.count_voters(VoterState::Voted);
         // With a quorum of votes and no certificate, one of them is outdated.
@@ -250,9 +250,9 @@ impl Attempt {
 
     /// Votes may exist by now, so the message may still be stored, unless two validators (one may lie) say otherwise.
     fn describe_failure(&self) -> Rejection {
-        let lasting_codes =
+        let permanent_codes =
             [RejectionCode::Slashed, RejectionCode::NullifierUsed, RejectionCode::BadEpoch, RejectionCode::StaleRoot];
-        let code = lasting_codes.into_iter().find(|&code| self.count_voters(VoterState::Refused(code)) >= 2);
+        let code = permanent_codes.into_iter().find(|&code| self.count_voters(VoterState::Refused(code)) >= 2);
         let (vote_count, receipt_count) = (self.count_voters(VoterState::Voted), self.receipts.len());
         let detail = format!("the attempt ended with {vote_count} votes and {receipt_count} receipts");
         Rejection::new(code.filter(|_| self.certified.is_none()).unwrap_or(RejectionCode::Timeout), detail)

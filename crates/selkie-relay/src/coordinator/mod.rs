@@ -72,7 +72,10 @@ impl Coordinator {
         for _ in 0..validator.get_spare_capacity() {
             let has_room =
                 self.window.has_room(self.attempts.len()) && self.attempt_payload_bytes < MAX_ATTEMPT_PAYLOAD_BYTES;
-            let Some(request) = has_room.then(|| self.queue.pop()).flatten() else { break };
+            if !has_room {
+                break;
+            }
+            let Some(request) = self.queue.pop() else { break };
             let Some((publish, responder)) = request.open(context) else { continue };
             match plan_attempt(context, chain, validator, publish) {
                 Ok(attempt) => self.start_attempt(context, chain, validator, attempt, responder),
@@ -90,8 +93,8 @@ impl Coordinator {
         responder: Responder,
     ) {
         if let Some(running) = self.attempts.get_mut(&attempt.envelope.id()) {
-            // A retry must not share the fate of someone else's invalid proof for the same envelope.
-            match running.is_examined() && running.responders.len() < MAX_RESPONDERS_PER_ATTEMPT {
+            // A retry must not fail with another sender's invalid proof for the same envelope.
+            match running.is_verified() && running.responders.len() < MAX_RESPONDERS_PER_ATTEMPT {
                 true => running.responders.push(responder),
                 false => {
                     responder.refuse(context, Rejection::new(RejectionCode::Overloaded, "the message is under way"))
@@ -116,8 +119,10 @@ impl Coordinator {
         self.attempts.contains_key(&message_id)
     }
 
-    pub fn handle_examined(&mut self, context: &mut Context, ballot: &Ballot) {
-        self.update_attempt(context, ballot.compute_message_id(), |context, attempt| attempt.handle_examined(context));
+    pub fn handle_proof_verified(&mut self, context: &mut Context, ballot: &Ballot) {
+        self.update_attempt(context, ballot.compute_message_id(), |context, attempt| {
+            attempt.handle_proof_verified(context)
+        });
     }
 
     pub fn handle_vote(&mut self, context: &mut Context, voter: RelayId, message_id: MessageId, vote: CheckedVote) {
@@ -136,7 +141,7 @@ impl Coordinator {
     ) -> Result<(), Rejection> {
         let message_id = Ballot::from_wire(refusal.ballot.as_ref())?.compute_message_id();
         let rejection = Rejection::from(require_field("refusal", refusal.refusal)?);
-        if voter == context.id && self.attempts.get(&message_id).is_some_and(|attempt| !attempt.is_examined()) {
+        if voter == context.id && self.attempts.get(&message_id).is_some_and(|attempt| !attempt.is_verified()) {
             self.finish_attempt(context, message_id, Err(rejection));
         } else {
             self.update_attempt(context, message_id, |_, attempt| attempt.handle_vote_refusal(voter, rejection.code));
@@ -180,7 +185,9 @@ impl Coordinator {
             .iter_mut()
             .filter_map(|(&id, attempt)| Some((id, attempt.advance(context, hedge_slack)?)))
             .collect();
-        outcomes.into_iter().for_each(|(message_id, outcome)| self.finish_attempt(context, message_id, outcome));
+        for (message_id, outcome) in outcomes {
+            self.finish_attempt(context, message_id, outcome);
+        }
     }
 
     fn finish_attempt(&mut self, context: &mut Context, message_id: MessageId, outcome: Outcome) {
@@ -238,7 +245,9 @@ impl Role for Coordinator {
 
     fn handle_link_down(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {
         self.queue.remove_source(peer);
-        self.attempts.values_mut().for_each(|attempt| attempt.handle_vote_refusal(peer, RejectionCode::Unreachable));
+        for attempt in self.attempts.values_mut() {
+            attempt.handle_vote_refusal(peer, RejectionCode::Unreachable);
+        }
         self.advance_attempts(context);
     }
 }

@@ -182,7 +182,9 @@ impl Role for Fanout {
             let Some(request) = self.requests.pop() else { break };
             self.subscribe(context, chain, request);
         }
-        self.epochs.list_subscriptions().for_each(|(_, subscriptions)| subscriptions.shed_largest(context));
+        for (_, subscriptions) in self.epochs.list_subscriptions() {
+            subscriptions.shed_largest(context);
+        }
         self.registrar.send_batches(context);
     }
 
@@ -201,11 +203,15 @@ impl Role for Fanout {
     fn handle_link_down(&mut self, _context: &mut Context, _chain: &Chain, peer: RelayId) {
         self.sources.remove(&peer);
         self.requests.remove_source(peer);
-        self.epochs.list_subscriptions().for_each(|(_, subscriptions)| subscriptions.remove_proxy(peer));
+        for (_, subscriptions) in self.epochs.list_subscriptions() {
+            subscriptions.remove_proxy(peer);
+        }
     }
 
     fn handle_cancel(&mut self, _context: &mut Context, stream: StreamKey) {
         self.requests.retain_from(stream.proxy, |request| request.key != stream);
-        self.epochs.list_subscriptions().for_each(|(_, subscriptions)| drop(subscriptions.remove(stream)));
+        for (_, subscriptions) in self.epochs.list_subscriptions() {
+            subscriptions.remove(stream);
+        }
     }
 }

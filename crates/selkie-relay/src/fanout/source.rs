@@ -109,7 +109,9 @@ impl Source {
         if let Some(Confirmation { epoch, prefixes, .. }) = self.confirmation.take_if(is_delivered)
             && let Some(subscriptions) = epochs.get_subscriptions(epoch)
         {
-            prefixes.into_iter().for_each(|prefix| subscriptions.confirm_prefix(context, prefix, self.store));
+            for prefix in prefixes {
+                subscriptions.confirm_prefix(context, prefix, self.store);
+            }
         }
     }
 
@@ -138,7 +140,9 @@ impl Source {
                 fetched.push(offer);
             }
         }
-        waiting.into_iter().rev().for_each(|offer| self.offers.push_front(offer));
+        for offer in waiting.into_iter().rev() {
+            self.offers.push_front(offer);
+        }
         let fetch = wire::FetchMessages { entries: Entry::encode_list(fetched.iter().map(|offer| &offer.entry)) };
         Some((fetched.first()?.epoch, store_request::Body::Fetch(fetch), Request::Fetch(fetched)))
     }
@@ -184,7 +188,9 @@ impl Source {
             }
         } else {
             // The response may have ended at its size limit.
-            offers.into_iter().rev().for_each(|offer| self.offers.push_front(offer));
+            for offer in offers.into_iter().rev() {
+                self.offers.push_front(offer);
+            }
         }
     }
 

@@ -117,11 +117,11 @@ impl Subscriptions {
     pub fn remove(&mut self, key: StreamKey) -> Option<Responder> {
         let Subscription { responder, tags, delivered_ids, .. } = self.by_stream.remove(&key)?;
         for prefix in list_prefixes(&tags) {
-            let remove_subscriber = |_: &TagPrefix, channel: &mut Channel| {
-                channel.subscribers.retain(|&subscriber| subscriber != key);
-                channel.subscribers.is_empty()
-            };
-            self.by_prefix.extract_if(prefix..=prefix, remove_subscriber).for_each(drop);
+            let Some(channel) = self.by_prefix.get_mut(&prefix) else { continue };
+            channel.subscribers.retain(|&subscriber| subscriber != key);
+            if channel.subscribers.is_empty() {
+                self.by_prefix.remove(&prefix);
+            }
         }
         *self.proxy_tag_counts.entry(key.proxy).or_default() -= count_tags(&tags);
         self.tag_count -= count_tags(&tags);

@@ -112,7 +112,9 @@ impl Proxy {
             if let Err(rejection) = result {
                 self.refuse_request(context, claim.id, claim.request_id, rejection);
             }
-            backlog.into_iter().for_each(|frame| self.dispatch_frame(context, chain, claim.id, frame));
+            for frame in backlog {
+                self.dispatch_frame(context, chain, claim.id, frame);
+            }
         }
     }
 

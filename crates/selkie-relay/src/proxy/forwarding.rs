@@ -146,7 +146,7 @@ impl Proxy {
     ) {
         match request.route {
             Route::Held { release_time } => _ = self.held_requests.remove(&(release_time, id, request_id)),
-            // The stream stays open for its verdict, so that hanging up does not avoid the ban for a bad proof.
+            // The stream stays open for its verdict, so that disconnecting does not avoid the ban for a bad proof.
             Route::Forwarded { target, stream_id } if request.kind == RequestKind::Publish => {
                 self.streams.entry((target, stream_id)).and_modify(|stream| stream.requester = None);
             }

@@ -134,7 +134,9 @@ impl Driver {
     }
 
     fn handle_events(&mut self, events: impl IntoIterator<Item = Event>) {
-        events.into_iter().for_each(|event| self.handle_event(event));
+        for event in events {
+            self.handle_event(event);
+        }
     }
 
     fn handle_event(&mut self, event: Event) {
@@ -142,7 +144,9 @@ impl Driver {
         if let Some(event) = self.shared.environment.intercept_event(event, &mut extra_actions) {
             self.relay.handle_event(self.shared.read_clocks(), event);
         }
-        extra_actions.into_iter().for_each(|action| self.perform_action(action));
+        for action in extra_actions {
+            self.perform_action(action);
+        }
     }
 
     fn perform_action(&mut self, action: Action) {

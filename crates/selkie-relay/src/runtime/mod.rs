@@ -93,7 +93,9 @@ pub async fn run(
     shared.stop_tasks().await;
     _ = tokio::task::spawn_blocking(|| {
         registry.stop_replica();
-        workers.into_iter().for_each(|worker| _ = worker.join());
+        for worker in workers {
+            worker.join();
+        }
     })
     .await;
     outcome.unwrap_or_else(|error| error.try_into_panic().map_or(Ok(()), |panic| resume_unwind(panic)))

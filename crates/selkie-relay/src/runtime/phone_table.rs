@@ -77,7 +77,9 @@ impl PhoneTable {
     /// Enforces the memory limit, and aborts the connections that were closing at the previous sweep already.
     pub(super) fn sweep_phones(&mut self) {
         self.abort_slowest_phones();
-        self.closing[1].drain(..).for_each(|sender| sender.abort());
+        for sender in self.closing[1].drain(..) {
+            sender.abort();
+        }
         self.closing.swap(0, 1);
     }
 

@@ -10,7 +10,7 @@ use std::{
 const COUNTER_COUNT: usize = 1 << 19;
 /// How often the runtime calls [`UsageTable::halve_counters`].
 pub(super) const USAGE_HALF_LIFE: Duration = Duration::from_secs(30);
-/// A host's own use weighs this many times as much as its neighbours'.
+/// A host's own use weighs this many times as much as its neighbors'.
 const HOST_WEIGHT: u32 = 8;
 
 /// Where a connection comes from, as indices derived with a per-process key. It cannot be printed.
@@ -62,7 +62,9 @@ impl UsageTable {
 
     pub(super) fn halve_counters(&mut self) {
         // Skipping zeros keeps the pages of an idle table unmapped.
-        self.counters.iter_mut().filter(|count| **count > 0).for_each(|count| *count /= 2);
+        for count in self.counters.iter_mut().filter(|count| **count > 0) {
+            *count /= 2;
+        }
     }
 
     fn update_counters(&mut self, source: Source, update: impl Fn(u16) -> u16) {
@@ -81,15 +83,15 @@ mod tests {
     }
 
     #[test]
-    fn host_scores_above_its_neighbour_and_the_neighbour_above_another_network() {
+    fn host_scores_above_its_neighbor_and_the_neighbor_above_another_network() {
         let cases = [
             ["192.0.2.1", "::ffff:192.0.2.1", "192.0.2.2", "198.51.100.1"],
             ["2001:db8:1:1::1", "2001:db8:1:1::2", "2001:db8:1:2::1", "2001:db8:2:1::1"],
         ];
-        for [busy_host, same_host, neighbour, other_network] in cases {
+        for [busy_host, same_host, neighbor, other_network] in cases {
             let mut table = UsageTable::new();
             (0..200).for_each(|_| _ = record_address(&mut table, busy_host));
-            let scores = [same_host, neighbour, other_network].map(|address| record_address(&mut table, address));
+            let scores = [same_host, neighbor, other_network].map(|address| record_address(&mut table, address));
             assert!(scores[0] > scores[1] && scores[1] > scores[2], "{scores:?}");
         }
     }

@@ -156,7 +156,9 @@ fn list_coverages(header: &IndexHeader) -> BTreeMap<u32, Coverage> {
 pub(super) fn remove_expired(storage: &Storage, first_retained_epoch: Epoch) -> Result<(), StorageError> {
     for kind in [INDEX_KIND, LOG_KIND] {
         let expired_numbers = storage.list(kind)?.into_iter().take_while(|&number| number < first_retained_epoch.0);
-        expired_numbers.into_iter().try_for_each(|number| storage.remove(SegmentId { kind, number }))?;
+        for number in expired_numbers {
+            storage.remove(SegmentId { kind, number })?;
+        }
     }
     Ok(())
 }

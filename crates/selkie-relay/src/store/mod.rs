@@ -164,7 +164,9 @@ impl Store {
             let roster = chain.get_directory().get_roster(epoch);
             let relay_count = roster.map_or(MIN_RELAY_COUNT, |roster| roster.relays().len());
             let result = self.notifier.register_prefixes(context, &self.writer.indexes, peer, request, relay_count);
-            result.unwrap_or_else(|rejection| tracing::debug!(%rejection, "registration ignored"));
+            if let Err(rejection) = result {
+                tracing::debug!(%rejection, "registration ignored");
+            }
         }
     }
 
@@ -182,11 +184,15 @@ impl Store {
             Completion::DiskProbed(result) => self.writer.finish_probe(context, result),
             Completion::PhoneSliceRead(lookup, failure) => {
                 self.phone_reads.finish_slice(context, lookup);
-                failure.into_iter().for_each(|(epoch, error)| self.handle_disk_error(context, epoch, &error));
+                for (epoch, error) in failure {
+                    self.handle_disk_error(context, epoch, &error);
+                }
             }
             Completion::PeerSliceRead(read, failure) => {
                 self.peer_reads.finish_slice(context, read);
-                failure.into_iter().for_each(|(epoch, error)| self.handle_disk_error(context, epoch, &error));
+                for (epoch, error) in failure {
+                    self.handle_disk_error(context, epoch, &error);
+                }
             }
             Completion::BacklogPrepared { epoch, was_damaged, result: Ok(backlog) } => {
                 self.writer.remove_epoch(epoch);
@@ -207,9 +213,8 @@ impl Store {
                 self.handle_disk_error(context, epoch, &error);
                 self.reconciler.finish_job(context, epoch, false);
             }
-            Completion::EpochsExpired(result) => {
-                result.unwrap_or_else(|error| tracing::warn!(%error, "cannot remove expired epochs"));
-            }
+            Completion::EpochsExpired(Ok(())) => {}
+            Completion::EpochsExpired(Err(error)) => tracing::warn!(%error, "cannot remove expired epochs"),
         }
     }
 
@@ -230,7 +235,9 @@ impl Store {
         self.reconciler.schedule.remove_expired(first_retained_epoch);
         let expired_epochs: Vec<_> =
             self.writer.indexes.range(..first_retained_epoch).map(|(&epoch, _)| epoch).collect();
-        expired_epochs.into_iter().for_each(|epoch| self.writer.remove_epoch(epoch));
+        for epoch in expired_epochs {
+            self.writer.remove_epoch(epoch);
+        }
         context.spawn(Lane::Archive, move |services| {
             Completion::EpochsExpired(archive::remove_expired(&services.storage, first_retained_epoch))
         });

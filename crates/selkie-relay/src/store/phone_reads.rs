@@ -88,7 +88,9 @@ impl PhoneReads {
                 !is_cancelled(*key)
             }
         };
-        [false, true].into_iter().for_each(|is_short| self.queue.retain_from((proxy, is_short), is_kept));
+        for is_short in [false, true] {
+            self.queue.retain_from((proxy, is_short), is_kept);
+        }
         if let Some(running) = &mut self.running {
             running.take_if(|responder| responder.key.proxy == proxy && is_cancelled(responder.key));
         }

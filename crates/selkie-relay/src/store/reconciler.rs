@@ -145,7 +145,9 @@ impl Reconciler {
                 idle_epochs.push(epoch);
             }
         }
-        idle_epochs.into_iter().for_each(|epoch| self.finish_job(context, epoch, true));
+        for epoch in idle_epochs {
+            self.finish_job(context, epoch, true);
+        }
     }
 
     pub fn handle_response(&mut self, context: &mut Context, peer: RelayId, response: wire::StoreResponse) {
@@ -208,7 +210,9 @@ impl Reconciler {
             tracing::debug!(%epoch, %error, "store operation failed");
         } else if self.damaged_epochs.insert(epoch) {
             tracing::warn!(%epoch, %error, "the store will repair the epoch from its peers");
-            self.schedule.add_epochs(Some(epoch).filter(|&epoch| epoch < sealing.get_first_open_epoch()));
+            if epoch < sealing.get_first_open_epoch() {
+                self.schedule.add_epochs([epoch]);
+            }
         }
         is_damage
     }
@@ -221,7 +225,9 @@ impl Reconciler {
         for (peer, request) in self.requests.extract_if(.., is_expired).collect::<Vec<_>>() {
             self.charge_source(uptime, request.epoch, peer, MAX_SOURCE_TIME);
             let merge = self.jobs.get_mut(&request.epoch).and_then(|job| job.merges.get_mut(&request.position));
-            merge.into_iter().for_each(GroupMerge::abandon_source);
+            if let Some(merge) = merge {
+                merge.abandon_source();
+            }
         }
     }
 }

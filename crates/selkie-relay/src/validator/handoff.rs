@@ -58,7 +58,7 @@ impl Handoff {
             .extend(epochs.into_iter().map(|epoch| (epoch, Backlog { records: Records::OnDisk, cursors: None })));
     }
 
-    pub fn watch(&mut self, context: &Context, epoch: Epoch, record: Record) {
+    pub fn track_record(&mut self, context: &Context, epoch: Epoch, record: Record) {
         self.undecided.push_back((context.uptime + HANDOFF_DELAY, epoch, record));
     }
 
@@ -69,7 +69,9 @@ impl Handoff {
                 uncertified.entry(epoch).or_default().push(record);
             }
         }
-        uncertified.into_iter().for_each(|(epoch, records)| self.add_records(context, chain, epoch, records));
+        for (epoch, records) in uncertified {
+            self.add_records(context, chain, epoch, records);
+        }
         self.pages.retain(|_, page| context.uptime < page.deadline);
         self.manage_backlogs(context);
         self.send_pages(context, chain);
@@ -170,10 +172,11 @@ impl Handoff {
         if let Some(Backlog { records: Records::Loaded(records), cursors: Some(cursors) }) =
             self.backlogs.get_mut(&page.epoch)
         {
-            match page.end_index < records.len() {
-                true => cursors.insert(peer, page.end_index),
-                false => cursors.remove(&peer),
-            };
+            if page.end_index < records.len() {
+                cursors.insert(peer, page.end_index);
+            } else {
+                cursors.remove(&peer);
+            }
         }
     }
 }

@@ -16,10 +16,10 @@ fn hash_claim(network_id: &NetworkId, claim: &wire::Incarnation) -> Hash {
     hash_parts("selkie incarnation v1", &[&network_id.0, numbers.as_flattened()])
 }
 
-/// What [`Incarnations::learn`] made of a claim.
+/// What [`Incarnations::merge_claim`] did to this relay's own number.
 #[derive(PartialEq, Eq)]
-pub enum Lesson {
-    Nothing,
+pub enum ClaimOutcome {
+    NumberKept,
     /// An earlier start of this relay used its current number or a higher one. It has taken a new number.
     Renumbered,
 }
@@ -75,10 +75,15 @@ impl Incarnations {
     }
 
     /// Adopts `claim` if it is newer than the known one and signed by the relay that it is about.
-    pub fn learn(&mut self, context: &mut Context, directory: &Directory, claim: &wire::Incarnation) -> Lesson {
+    pub fn merge_claim(
+        &mut self,
+        context: &mut Context,
+        directory: &Directory,
+        claim: &wire::Incarnation,
+    ) -> ClaimOutcome {
         let relay_id = RelayId(claim.relay_id);
         let is_own = relay_id == context.id;
-        let is_news = self.claims.get(&relay_id).is_none_or(|known| {
+        let is_newer = self.claims.get(&relay_id).is_none_or(|known| {
             claim.number > known.number
                 || (is_own && claim.number == known.number && claim.boot_nonce != known.boot_nonce)
         });
@@ -86,16 +91,16 @@ impl Incarnations {
             let digest = hash_claim(&context.network.id, claim);
             directory.get_relay(relay_id).is_some_and(|relay| relay.public_key.has_signed(&digest, &claim.signature))
         };
-        if !is_news || !is_signed() {
-            return Lesson::Nothing;
+        if !is_newer || !is_signed() {
+            return ClaimOutcome::NumberKept;
         }
         if is_own {
             self.claim_number(context, claim.number + 1);
-            return Lesson::Renumbered;
+            return ClaimOutcome::Renumbered;
         }
         // The copy frees the receive buffer that the signature points into.
         self.claims.insert(relay_id, wire::Incarnation { signature: claim.signature.to_vec().into(), ..*claim });
         self.is_dirty = true;
-        Lesson::Nothing
+        ClaimOutcome::NumberKept
     }
 }

@@ -109,7 +109,9 @@ impl Intake {
 
     pub fn start_batches(&mut self, context: &mut Context, chain: &Chain) {
         if std::mem::replace(&mut self.held_height, chain.get_height()) != chain.get_height() {
-            self.held.take_expired(|_| true).into_iter().for_each(|request| self.submit(context, chain, request));
+            for request in self.held.take_expired(|_| true) {
+                self.submit(context, chain, request);
+            }
         }
         while self.running_batches < self.verifier_threads
             && self.queue.len() >= if self.running_batches == 0 { 1 } else { MIN_PARALLEL_BATCH_PROOFS }

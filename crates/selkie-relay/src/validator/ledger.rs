@@ -153,8 +153,10 @@ impl Ledger {
         self.is_writing = false;
         self.retry_time = (!is_durable).then(|| context.uptime + WRITE_RETRY_INTERVAL);
         incarnations.is_dirty |= commit.has_incarnations && !is_durable;
-        for (epoch, record_count) in commit.record_counts.into_iter().filter(|_| is_durable) {
-            self.epochs.get_mut(&epoch).into_iter().for_each(|records| records.written_count = record_count);
+        for (epoch, record_count) in commit.record_counts {
+            if is_durable && let Some(records) = self.epochs.get_mut(&epoch) {
+                records.written_count = record_count;
+            }
         }
         commit.waiters
     }

@@ -59,9 +59,9 @@ pub(crate) enum Waiter {
 }
 
 /// What the validator tells the relay's other roles.
-pub(crate) enum Finding {
+pub(crate) enum ValidatorEvent {
     /// The proof of this relay's own request is valid, and its share is the nullifier's first.
-    Examined(Ballot),
+    ProofVerified(Ballot),
     Offense(Evidence),
     /// A batch of proofs has taken this long.
     BatchVerified(Duration),
@@ -80,7 +80,7 @@ pub(crate) struct Validator {
     neighbors_version: (u64, Epoch),
     /// The peers whose handoff is being matched on disk.
     matching_peers: BTreeSet<RelayId>,
-    findings: Vec<Finding>,
+    events: Vec<ValidatorEvent>,
 }
 
 fn reject_not_ready(detail: &'static str) -> Rejection {
@@ -110,7 +110,7 @@ impl Validator {
             neighbors: Vec::new(),
             neighbors_version: Default::default(),
             matching_peers: BTreeSet::new(),
-            findings: Vec::new(),
+            events: Vec::new(),
         })
     }
 
@@ -122,8 +122,8 @@ impl Validator {
         self.intake.get_spare_capacity()
     }
 
-    pub fn take_findings(&mut self) -> Vec<Finding> {
-        std::mem::take(&mut self.findings)
+    pub fn take_events(&mut self) -> Vec<ValidatorEvent> {
+        std::mem::take(&mut self.events)
     }
 
     /// Whether any request in the current epoch could get a vote.
@@ -149,32 +149,37 @@ impl Validator {
         if self.ledger.as_ref().is_none_or(Ledger::is_disk_failing) { Err(reject_disk_failure()) } else { Ok(()) }
     }
 
-    /// Examines a proof. This relay's own coordinator gets a [`Finding::Examined`] even if no vote can follow.
+    /// Verifies a proof. This relay's own coordinator gets a [`ValidatorEvent::ProofVerified`] even if no vote can follow.
     pub fn submit(&mut self, context: &mut Context, chain: &Chain, request: VoteRequest) {
-        let admission = match self.ledger {
-            None => Err(reject_not_ready("the validator is starting")),
-            Some(_) => request.ballot.epoch.check_within(&context.now.open_epochs()),
-        };
-        let is_own = request.coordinator == context.id;
-        match admission.and_then(|()| if is_own { Ok(()) } else { self.check_ready(chain, &request.ballot) }) {
+        match self.check_request(context, chain, &request) {
             Ok(()) => self.intake.submit(context, chain, request),
             Err(rejection) => request.refuse(context, rejection),
         }
+    }
+
+    fn check_request(&self, context: &Context, chain: &Chain, request: &VoteRequest) -> Result<(), Rejection> {
+        if self.ledger.is_none() {
+            return Err(reject_not_ready("the validator is starting"));
+        }
+        request.ballot.epoch.check_within(&context.now.open_epochs())?;
+        if request.coordinator == context.id { Ok(()) } else { self.check_ready(chain, &request.ballot) }
     }
 
     pub fn handle_completion(&mut self, context: &mut Context, chain: &Chain, completion: Completion) {
         match completion {
             Completion::Loaded(load_time, stored) => {
                 self.is_loading = false;
-                log_failure(stored).into_iter().for_each(|stored| self.start(context, stored, load_time));
+                for stored in log_failure(stored) {
+                    self.start(context, stored, load_time);
+                }
             }
             Completion::Verified(start_time, verdicts) => {
-                self.findings.push(Finding::BatchVerified(context.uptime - start_time));
+                self.events.push(ValidatorEvent::BatchVerified(context.uptime - start_time));
                 self.intake.finish_batch();
                 context.counters.verified_proofs += verdicts.len() as u64;
-                verdicts
-                    .into_iter()
-                    .for_each(|(request, is_valid)| self.handle_verdict(context, chain, request, is_valid));
+                for (request, is_valid) in verdicts {
+                    self.handle_verdict(context, chain, request, is_valid);
+                }
             }
             Completion::Committed(commit, result) => {
                 self.finish_commit(context, chain, commit, log_failure(result).is_some())
@@ -184,9 +189,9 @@ impl Validator {
             }
             Completion::Matched { peer, handoff_id, evidence } => {
                 self.matching_peers.remove(&peer);
-                log_failure(evidence)
-                    .into_iter()
-                    .for_each(|evidence| self.finish_handoff(context, peer, handoff_id, evidence));
+                for evidence in log_failure(evidence) {
+                    self.finish_handoff(context, peer, handoff_id, evidence);
+                }
             }
             Completion::Maintained(result) => drop(log_failure(result)),
         }
@@ -195,7 +200,9 @@ impl Validator {
     fn start(&mut self, context: &Context, mut stored: StoredState, load_time: Timestamp) {
         self.recovery.start(context);
         self.handoff.resume(std::mem::take(&mut stored.backlog_epochs));
-        stored.undecided.drain(..).for_each(|(epoch, record)| self.handoff.watch(context, epoch, record));
+        for (epoch, record) in stored.undecided.drain(..) {
+            self.handoff.track_record(context, epoch, record);
+        }
         self.ledger = Some(Ledger::new(stored, load_time));
     }
 
@@ -207,7 +214,7 @@ impl Validator {
             return request.refuse(context, rejection);
         }
         if request.coordinator == context.id {
-            self.findings.push(Finding::Examined(request.ballot));
+            self.events.push(ValidatorEvent::ProofVerified(request.ballot));
         }
         match self.ledger.as_mut().filter(|ledger| !ledger.is_disk_failing()) {
             Some(ledger) => ledger.wait_for_commit(Waiter::Vote(request)),
@@ -223,10 +230,10 @@ impl Validator {
             records.ok_or_else(|| Rejection::new(RejectionCode::BadEpoch, format!("epoch {epoch} is closed")))?;
         let record = Record { nullifier, share: Share { x, y: request.proof.y } };
         match records.insert(record) {
-            Insertion::First => self.handoff.watch(context, epoch, record),
+            Insertion::First => self.handoff.track_record(context, epoch, record),
             Insertion::Repeated => {}
             Insertion::Conflict(evidence) => {
-                self.findings.extend(evidence.map(Finding::Offense));
+                self.events.extend(evidence.map(ValidatorEvent::Offense));
                 return Err(reject_second_share());
             }
         }

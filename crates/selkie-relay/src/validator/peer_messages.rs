@@ -7,7 +7,7 @@ use selkie_protocol::{
 use selkie_rln::Nullifier;
 
 use super::records::{EpochRecords, Insertion, Record, RecordLog};
-use super::{Completion, Finding, Validator, VoteRequest, Waiter, send_validation};
+use super::{Completion, Validator, ValidatorEvent, VoteRequest, Waiter, send_validation};
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
@@ -60,10 +60,11 @@ impl Validator {
         peer: RelayId,
         handoff: &wire::Handoff,
     ) -> Result<(), Rejection> {
-        let (epoch, handoff_id, handed) =
+        let (epoch, handoff_id, handed_off) =
             (Epoch(handoff.epoch), handoff.handoff_id, Record::decode_list(&handoff.records)?);
-        let match_records =
-            move |records: &mut EpochRecords| handed.into_iter().filter_map(|record| records.witness(record)).collect();
+        let match_records = move |records: &mut EpochRecords| {
+            handed_off.into_iter().filter_map(|record| records.match_handoff(record)).collect()
+        };
         if let Some(records) = self.get_records(context, epoch) {
             let evidence = match_records(records);
             self.finish_handoff(context, peer, handoff_id, evidence);
@@ -86,7 +87,7 @@ impl Validator {
         handoff_id: u64,
         evidence: Vec<Evidence>,
     ) {
-        self.findings.extend(evidence.into_iter().map(Finding::Offense));
+        self.events.extend(evidence.into_iter().map(ValidatorEvent::Offense));
         send_validation(context, peer, Validation::HandoffAck(wire::HandoffAck { handoff_id }));
     }
 
@@ -100,7 +101,7 @@ impl Validator {
         let claim =
             require_field("incarnation", request.incarnation.as_ref().filter(|claim| claim.relay_id == peer.0))?;
         if let Some(ledger) = self.ledger.as_mut().filter(|ledger| !ledger.is_disk_failing()) {
-            self.recovery.incarnations.learn(context, chain.get_directory(), claim);
+            self.recovery.incarnations.merge_claim(context, chain.get_directory(), claim);
             ledger.wait_for_commit(Waiter::SendPage(peer, request));
         }
         Ok(())
@@ -132,10 +133,12 @@ impl Validator {
         let Some(records) = ledger.get_records(context.now, epoch) else { return Ok(()) };
         for record in merged {
             if let Insertion::Conflict(Some(evidence)) = records.insert(record) {
-                self.findings.push(Finding::Offense(evidence));
+                self.events.push(ValidatorEvent::Offense(evidence));
             }
         }
-        answer.into_iter().for_each(|answer| ledger.wait_for_commit(Waiter::CountAnswer(answer)));
+        for answer in answer {
+            ledger.wait_for_commit(Waiter::CountAnswer(answer));
+        }
         Ok(())
     }
 }

@@ -12,7 +12,7 @@ const RECORD_BYTES: usize = 96;
 /// The most records in one frame or storage record.
 pub const MAX_PAGE_RECORDS: usize = 2048;
 /// The most handed-off shares remembered per epoch.
-const MAX_WITNESSED_SHARES: usize = 100_000;
+const MAX_UNVERIFIED_SHARES: usize = 100_000;
 
 /// A share and its nullifier.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,7 +46,7 @@ impl Record {
     /// The evidence that this record and `other`, a share of the same nullifier, give. There is none if the signals
     /// are equal, or if a lying peer made up one of the shares.
     pub fn find_evidence(&self, other: Share) -> Option<Evidence> {
-        self.nullifier.has_shares(self.share, other).then(|| Evidence::new(self.share, other).ok())?
+        if self.nullifier.has_shares(self.share, other) { Evidence::new(self.share, other).ok() } else { None }
     }
 }
 
@@ -91,9 +91,7 @@ impl RecordLog {
 
     /// The epochs that have a segment, oldest first.
     pub fn list_epochs(self, storage: &Storage) -> Result<Vec<Epoch>, StorageError> {
-        let mut epochs: Vec<_> = storage.list(self.0)?.into_iter().map(Epoch).collect();
-        epochs.sort_unstable();
-        Ok(epochs)
+        Ok(storage.list(self.0)?.into_iter().map(Epoch).collect())
     }
 
     pub fn remove(self, storage: &Storage, epoch: Epoch) -> Result<(), StorageError> {
@@ -127,7 +125,7 @@ pub struct EpochRecords {
     records: Vec<Record>,
     slots: HashMap<Nullifier, Slot>,
     /// Shares that peers have handed off. They are unverified, so they can expose an offender but block no vote.
-    witnessed: HashMap<Nullifier, Share>,
+    unverified_shares: HashMap<Nullifier, Share>,
     /// How many of `records` are on disk.
     pub written_count: usize,
 }
@@ -136,7 +134,9 @@ impl EpochRecords {
     /// Restores the records that a segment holds.
     pub fn restore(records: Vec<Record>) -> Self {
         let mut restored = Self::default();
-        records.into_iter().for_each(|record| drop(restored.insert(record)));
+        for record in records {
+            restored.insert(record);
+        }
         restored.written_count = restored.records.len();
         restored
     }
@@ -148,7 +148,8 @@ impl EpochRecords {
     pub fn insert(&mut self, record: Record) -> Insertion {
         match self.slots.entry(record.nullifier) {
             Entry::Vacant(entry) => {
-                let evidence = self.witnessed.remove(&record.nullifier).and_then(|share| record.find_evidence(share));
+                let evidence =
+                    self.unverified_shares.remove(&record.nullifier).and_then(|share| record.find_evidence(share));
                 let has_conflict = evidence.is_some();
                 entry.insert(Slot { index: self.records.len() as u32, has_conflict, is_certified: false });
                 self.records.push(record);
@@ -169,11 +170,11 @@ impl EpochRecords {
     }
 
     /// Matches a handed-off share against the known ones, and remembers it if there is none.
-    pub fn witness(&mut self, record: Record) -> Option<Evidence> {
+    pub fn match_handoff(&mut self, record: Record) -> Option<Evidence> {
         let recorded = self.slots.get(&record.nullifier).map(|slot| self.records[slot.index as usize].share);
-        let known = recorded.or_else(|| self.witnessed.get(&record.nullifier).copied());
-        if known.is_none() && self.witnessed.len() < MAX_WITNESSED_SHARES {
-            self.witnessed.insert(record.nullifier, record.share);
+        let known = recorded.or_else(|| self.unverified_shares.get(&record.nullifier).copied());
+        if known.is_none() && self.unverified_shares.len() < MAX_UNVERIFIED_SHARES {
+            self.unverified_shares.insert(record.nullifier, record.share);
         }
         record.find_evidence(known?)
     }
@@ -183,7 +184,9 @@ impl EpochRecords {
     }
 
     pub fn mark_certified(&mut self, nullifier: &Nullifier) {
-        self.slots.get_mut(nullifier).into_iter().for_each(|slot| slot.is_certified = true);
+        for slot in self.slots.get_mut(nullifier) {
+            slot.is_certified = true;
+        }
     }
 
     pub fn is_certified(&self, nullifier: &Nullifier) -> bool {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{Epoch, Group, RelayId, Roster, VALIDATOR_GROUP_SIZE, wire};
 
-use super::incarnations::{Incarnations, Lesson};
+use super::incarnations::{ClaimOutcome, Incarnations};
 use super::intake::send_validation;
 use super::records::{MAX_PAGE_RECORDS, Record};
 use crate::chain::Chain;
@@ -46,56 +46,59 @@ struct Merge {
 pub struct Recovery {
     pub incarnations: Incarnations,
     /// The last epoch in which an earlier start can have voted. `None` until the clock is checked.
-    horizon: Option<Epoch>,
+    last_merge_epoch: Option<Epoch>,
     merges: BTreeMap<(Epoch, RelayId), Merge>,
-    /// Epochs up to `horizon` and ring positions of the groups whose records are complete.
+    /// Epochs up to `last_merge_epoch` and ring positions of the groups whose records are complete.
     recovered: BTreeSet<(Epoch, usize)>,
     /// The peers that have recorded this incarnation.
-    witnesses: BTreeSet<RelayId>,
+    informed_peers: BTreeSet<RelayId>,
 }
 
 impl Recovery {
     pub fn new(incarnations: Incarnations) -> Self {
         Self {
             incarnations,
-            horizon: None,
+            last_merge_epoch: None,
             merges: BTreeMap::new(),
             recovered: BTreeSet::new(),
-            witnesses: BTreeSet::new(),
+            informed_peers: BTreeSet::new(),
         }
     }
 
     /// Fixes the epochs that need a merge. Call it once, with a checked clock.
     pub fn start(&mut self, context: &Context) {
-        self.horizon = Some(*(context.now + CLOCK_MARGIN).open_epochs().end());
+        self.last_merge_epoch = Some(*(context.now + CLOCK_MARGIN).open_epochs().end());
     }
 
     fn is_recovered(&self, epoch: Epoch, group: Group<'_>) -> bool {
-        self.horizon.is_some_and(|horizon| epoch > horizon) || self.recovered.contains(&(epoch, group.position()))
+        self.last_merge_epoch.is_some_and(|last_merge_epoch| epoch > last_merge_epoch)
+            || self.recovered.contains(&(epoch, group.position()))
     }
 
     /// Even in an epoch that needs no merge, enough peers must know this incarnation that the next start's merge quorum
     /// reports it. Otherwise that start could take the same number, and the votes of this one would stay valid.
     pub fn may_vote(&self, epoch: Epoch, group: Group<'_>) -> bool {
         self.is_recovered(epoch, group)
-            && group.ids().filter(|relay_id| self.witnesses.contains(relay_id)).count() + 1 >= group.vote_quorum()
+            && group.ids().filter(|relay_id| self.informed_peers.contains(relay_id)).count() + 1 >= group.vote_quorum()
     }
 
     /// Asks every reachable neighbor whose records or acknowledgement is still needed.
     pub fn send_requests(&mut self, context: &mut Context, chain: &Chain, neighbors: &[RelayId]) {
-        let Some(horizon) = self.horizon else { return };
+        let Some(last_merge_epoch) = self.last_merge_epoch else { return };
         let first_open = *context.now.open_epochs().start();
         self.merges.retain(|&(epoch, _), _| epoch >= first_open);
-        for epoch in first_open.through(horizon) {
+        for epoch in first_open.through(last_merge_epoch) {
             let Ok(roster) = chain.get_roster(epoch) else { continue };
             let groups = roster.list_groups_of(context.id, VALIDATOR_GROUP_SIZE);
             let peers: BTreeSet<_> =
                 groups.filter(|&group| !self.is_recovered(epoch, group)).flat_map(Group::ids).collect();
-            peers.into_iter().for_each(|peer| self.send_request(context, peer, epoch));
+            for peer in peers {
+                self.send_request(context, peer, epoch);
+            }
         }
         for &peer in neighbors {
-            if !self.witnesses.contains(&peer) {
-                self.send_request(context, peer, context.now.epoch().max(horizon.next()));
+            if !self.informed_peers.contains(&peer) {
+                self.send_request(context, peer, context.now.epoch().max(last_merge_epoch.next()));
             }
         }
     }
@@ -107,7 +110,7 @@ impl Recovery {
         let merge = self.merges.entry((epoch, peer)).or_default();
         if context.uptime >= merge.next_request_time && merge.full_page_count < MAX_MERGE_PAGES {
             merge.next_request_time = context.uptime + REQUEST_TIMEOUT;
-            let cursor = if Some(epoch) > self.horizon { END_CURSOR } else { merge.cursor };
+            let cursor = if Some(epoch) > self.last_merge_epoch { END_CURSOR } else { merge.cursor };
             let incarnation = self.incarnations.get_claim(context.id).cloned();
             let request = wire::MergeRequest { incarnation, epoch: epoch.0, cursor };
             send_validation(context, peer, Validation::MergeRequest(request));
@@ -116,8 +119,9 @@ impl Recovery {
 
     /// A request on the old link may be lost.
     pub fn handle_link_up(&mut self, peer: RelayId) {
-        let merges = self.merges.iter_mut().filter(|((_, relay_id), _)| *relay_id == peer);
-        merges.for_each(|(_, merge)| merge.next_request_time = Duration::ZERO);
+        for (_, merge) in self.merges.iter_mut().filter(|((_, relay_id), _)| *relay_id == peer) {
+            merge.next_request_time = Duration::ZERO;
+        }
     }
 
     /// Answers `peer` from `records`, this validator's for the requested epoch. The requester's incarnation must be on
@@ -159,10 +163,10 @@ impl Recovery {
         let epoch = Epoch(request.epoch);
         self.merges.get(&(epoch, peer))?;
         let find_claim = |relay_id: RelayId| page.incarnations.iter().find(|claim| claim.relay_id == relay_id.0);
-        for claim in neighbors.iter().chain([&context.id.clone()]).filter_map(|&relay_id| find_claim(relay_id)) {
-            if self.incarnations.learn(context, chain.get_directory(), claim) == Lesson::Renumbered {
+        for claim in neighbors.iter().copied().chain([context.id]).filter_map(find_claim) {
+            if self.incarnations.merge_claim(context, chain.get_directory(), claim) == ClaimOutcome::Renumbered {
                 self.merges.clear();
-                self.witnesses.clear();
+                self.informed_peers.clear();
                 return None;
             }
         }
@@ -170,7 +174,7 @@ impl Recovery {
         if request.incarnation.as_ref() != Some(own_claim) || find_claim(context.id) != Some(own_claim) {
             return None;
         }
-        self.witnesses.insert(peer);
+        self.informed_peers.insert(peer);
 
         let peer_number = find_claim(peer)?.number;
         let merge = self.merges.get_mut(&(epoch, peer)).filter(|merge| merge.cursor == request.cursor)?;

@@ -59,7 +59,7 @@ fn publish_within(
     timeout: Duration,
 ) -> Vec<Result<(), RejectionCode>> {
     cluster.received.clear();
-    let mut rng = ChaCha12Rng::seed_from_u64(cluster.draw_number());
+    let mut rng = ChaCha12Rng::seed_from_u64(cluster.allocate_number());
     let mut openers = Vec::new();
     for (stream_id, (message, index)) in (0..).zip(messages) {
         let coordinator = list_validators(cluster, message)[*index];

@@ -34,7 +34,7 @@ pub struct ReadResult {
 
 impl Stream {
     pub fn open(cluster: &mut Cluster, target: RelayId, kind: RequestKind, request: &impl prost::Message) -> Self {
-        let stream_id = cluster.draw_number();
+        let stream_id = cluster.allocate_number();
         let key = cluster.network.get_keys(target).sealing_key();
         let (sealed, opener) = seal_request(&key, kind, request, &mut ChaCha12Rng::seed_from_u64(stream_id)).unwrap();
         let open = wire::StreamOpen { stream_id, kind: kind.into(), sealed, is_from_member: true };
