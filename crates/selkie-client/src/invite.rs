@@ -8,7 +8,7 @@ use chacha20poly1305::aead::{Aead, Payload};
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305, XNonce};
 use data_encoding::HEXLOWER;
 use rand::{CryptoRng, RngExt};
-use selkie_protocol::{Epoch, PAYLOAD_OVERHEAD_BYTES, Tag, get_size_class};
+use selkie_protocol::{Epoch, PAYLOAD_OVERHEAD_BYTES, Tag, get_size_class, take_prefix};
 use zeroize::ZeroizeOnDrop;
 
 use crate::Result;
@@ -79,7 +79,7 @@ impl Invite {
     /// Returns the channel's address in `epoch`.
     pub fn derive_tag(&self, epoch: Epoch) -> Tag {
         let hash = blake3::keyed_hash(&self.routing_key, &epoch.0.to_le_bytes());
-        Tag::from(*hash.as_bytes().first_chunk::<{ Tag::BYTES }>().expect("a hash is longer than a tag"))
+        Tag::from(take_prefix(hash.as_bytes()))
     }
 
     /// Pads `payload` to its size class and encrypts it.

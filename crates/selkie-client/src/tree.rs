@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use selkie_protocol::{Checkpoint, Directory, Epoch, Rejection, decode_nodes, hash_bytes, wire};
+use selkie_protocol::{Checkpoint, Directory, Epoch, Rejection, decode_nodes, encode_nodes, hash_bytes, wire};
 use selkie_rln::{BUCKET_LEAF_COUNT, Bucket, MerklePath, MerkleRoot, TreeNode, UpperPath};
 
 use crate::Environment;
@@ -66,7 +66,7 @@ impl BucketVersion {
 
     /// Turns `tree`, which this version was verified from, into a form that needs no base.
     pub fn to_whole_tree(&self, tree: wire::Tree) -> wire::Tree {
-        let leaves = self.bucket.get_leaves().iter().flat_map(|leaf| *leaf.as_bytes()).collect();
+        let leaves = encode_nodes(&self.bucket.get_leaves());
         wire::Tree { is_whole_bucket: true, leaves, changes: Vec::new(), ..tree }
     }
 }

@@ -122,7 +122,7 @@ pub(crate) fn draw_relay<K: Ord>(
     rng: &mut impl Rng,
     mut rank: impl FnMut(&RelayInfo) -> Option<K>,
 ) -> Option<Arc<RelayInfo>> {
-    (directory.relays().filter(|relay| relay.end_epoch.is_none_or(|end_epoch| epoch < end_epoch)))
+    (directory.relays().filter(|relay| !relay.has_departed(epoch)))
         .filter_map(|relay| Some(((relay.first_epoch > epoch, rank(relay)?, rng.random::<u32>()), relay)))
         .min_by(|left, right| left.0.cmp(&right.0))
         .map(|(_, relay)| relay.clone())

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use selkie_protocol::{MIN_RELAY_COUNT, Network, Parameters, RelayId, RelayKeys, Timestamp};
+use selkie_protocol::{MIN_RELAY_COUNT, Network, Parameters, REPLICA_COUNT, RelayId, RelayKeys, Timestamp};
 use selkie_registry::issuer::{Issuer, Policy};
 use selkie_relay::Config;
 use selkie_storage::Storage;
@@ -20,7 +20,6 @@ use crate::{Blueprint, Layout, PortReservations, RelayBlueprint, RelayProcess};
 
 const DEFAULT_RELAY_COUNT: usize = 9;
 const RELAY_COUNTS: RangeInclusive<usize> = MIN_RELAY_COUNT..=1_000;
-const REPLICA_COUNT: usize = 5;
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 

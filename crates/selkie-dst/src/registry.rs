@@ -9,7 +9,7 @@ use prost::Message;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{chain_message, registry_message, registry_request, registry_response};
 use selkie_protocol::{
-    Directory, Epoch, Evidence, Hash, Rejection, RejectionCode, Roster, Timestamp, hash_bytes, wire,
+    Directory, Epoch, Evidence, Hash, Rejection, RejectionCode, Roster, Timestamp, encode_nodes, hash_bytes, wire,
 };
 use selkie_rln::{IdentitySecret, MerkleRoot, MerkleTree, TreeNode};
 
@@ -147,7 +147,7 @@ impl Registry {
     fn answer_call(&mut self, request: Option<wire::RegistryRequest>) -> Result<registry_response::Body, Rejection> {
         match request.and_then(|request| request.body) {
             Some(registry_request::Body::GetBucket(wire::GetBucket { bucket_index: 0 })) => {
-                let leaves = self.tree.get_leaves().iter().flat_map(|leaf| *leaf.as_bytes()).collect();
+                let leaves = encode_nodes(&self.tree.get_leaves());
                 Ok(registry_response::Body::Bucket(wire::Bucket { bucket_index: 0, height: self.head.height, leaves }))
             }
             Some(registry_request::Body::Slash(evidence)) => {

@@ -116,6 +116,11 @@ impl ReplicaSet {
         self.keys.iter().map(PublicKey::relay_id)
     }
 
+    /// Whether `relay_id` is one of the replicas.
+    pub fn contains(&self, relay_id: RelayId) -> bool {
+        self.ids().any(|id| id == relay_id)
+    }
+
     /// The size of a majority.
     pub fn majority(&self) -> usize {
         self.keys.len() / 2 + 1

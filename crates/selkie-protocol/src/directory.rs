@@ -76,7 +76,12 @@ impl RelayInfo {
 
     /// Whether the roster of `epoch` has the relay.
     pub fn is_active(&self, epoch: Epoch) -> bool {
-        self.first_epoch <= epoch && self.end_epoch.is_none_or(|end_epoch| epoch < end_epoch)
+        self.first_epoch <= epoch && !self.has_departed(epoch)
+    }
+
+    /// Whether the relay has left the roster by `epoch`.
+    pub fn has_departed(&self, epoch: Epoch) -> bool {
+        self.end_epoch.is_some_and(|end_epoch| end_epoch <= epoch)
     }
 }
 

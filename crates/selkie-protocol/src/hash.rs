@@ -33,7 +33,7 @@ pub fn split_chunks<'a, const N: usize>(name: &str, bytes: &'a [u8]) -> Result<&
 }
 
 /// The first `N` bytes of a longer array.
-pub(crate) fn take_prefix<const N: usize, const M: usize>(bytes: &[u8; M]) -> [u8; N] {
+pub fn take_prefix<const N: usize, const M: usize>(bytes: &[u8; M]) -> [u8; N] {
     const { assert!(N <= M) };
     std::array::from_fn(|index| bytes[index])
 }

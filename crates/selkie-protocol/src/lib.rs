@@ -12,6 +12,7 @@ mod hash;
 mod kem;
 mod keys;
 mod limits;
+mod listing;
 mod member_status;
 mod network;
 mod nodes;
@@ -42,16 +43,19 @@ pub use envelope::{
     get_size_class,
 };
 pub use evidence::Evidence;
-pub use hash::{Hash, hash_bytes, hash_parts, split_chunks, to_array};
+pub use hash::{Hash, hash_bytes, hash_parts, split_chunks, take_prefix, to_array};
 pub use keys::{PublicKey, RelayId, RelayKeys};
 pub use limits::{COMPLETE_STORE_QUORUM, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MAX_SUBSCRIBE_TAGS};
+pub use listing::{is_prefix_complete, mark_prefix_complete};
 pub use member_status::StatusStatement;
 pub use network::{
     IssuerSection, NETWORK_FILE_VERSION, Network, NetworkError, NetworkFile, NetworkId, PROOF_SYSTEM, Parameters,
     ProofSection, RelaySection,
 };
 pub use nodes::{decode_nodes, encode_nodes};
-pub use placement::{Group, MIN_RELAY_COUNT, Roster, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, WRITE_QUORUM};
+pub use placement::{
+    Group, MIN_RELAY_COUNT, REPLICA_COUNT, Roster, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, WRITE_QUORUM,
+};
 pub use rate_limit::{ADMISSION_LIMIT, AdmissionScope, MESSAGE_LIMIT, MembershipProof};
 pub use receipt::{ReceiptStatement, sign_receipts};
 pub use rejection::{Rejection, RetryClass, require_field};

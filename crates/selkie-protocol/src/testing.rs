@@ -9,8 +9,8 @@ use selkie_rln::{IdentitySecret, VerifyingKey};
 
 use crate::{
     CertifiedMessage, Envelope, Epoch, IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters,
-    ProofSection, RelayId, RelayKeys, RelaySection, Roster, SignatureChecker, StatusStatement, Tag, VoteStatement,
-    get_size_class, hash_parts, sign_checkpoint, sign_votes, wire,
+    ProofSection, REPLICA_COUNT, RelayId, RelayKeys, RelaySection, Roster, SignatureChecker, StatusStatement, Tag,
+    VoteStatement, get_size_class, hash_parts, sign_checkpoint, sign_votes, wire,
 };
 
 /// The generators of G1 and G2 stand for every point of the default verifying key, which no proof satisfies.
@@ -51,7 +51,7 @@ impl TestNetwork {
         let operator_keys = derive_keys(u64::MAX);
         let describe_relay = |(index, keys)| {
             let (name, region) = (format!("relay-{index}"), format!("region-{}", index % 3));
-            RelaySection::new(keys, &name, &format!("{name}.invalid:7400"), &region, index < 5)
+            RelaySection::new(keys, &name, &format!("{name}.invalid:7400"), &region, index < REPLICA_COUNT)
         };
         let mut file = NetworkFile {
             version: NETWORK_FILE_VERSION,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use prost::Message;
 use selkie_protocol::testing::TestNetwork;
-use selkie_protocol::{EPOCH_ROOT_AGE, Epoch, Timestamp, hash_bytes, wire};
+use selkie_protocol::{EPOCH_ROOT_AGE, Epoch, Timestamp, encode_nodes, hash_bytes, wire};
 use selkie_rln::{MerkleRoot, MerkleTree, TreeNode};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
@@ -81,7 +81,7 @@ impl Chain {
             ..Default::default()
         };
         if answer.is_whole_bucket {
-            answer.leaves = tree.get_leaves().iter().flat_map(|leaf| *leaf.as_bytes()).collect();
+            answer.leaves = encode_nodes(&tree.get_leaves());
         } else {
             let known_leaves = self.checkpoints[request.known_height as usize - 1].1.get_leaves();
             let changed = (0..).zip(tree.get_leaves()).filter(|&(index, leaf)| known_leaves[index as usize] != leaf);

@@ -1,10 +1,10 @@
-//! The issuer's durable record of which credentials and refunds it has honoured.
+//! The issuer's durable record of which credentials and refunds it has redeemed.
 
 use std::collections::HashMap;
 use std::io;
 
 use parking_lot::Mutex;
-use selkie_protocol::Hash;
+use selkie_protocol::{Hash, take_prefix};
 use selkie_storage::{SegmentId, Storage};
 use serde::{Deserialize, Serialize};
 
@@ -40,12 +40,12 @@ impl Ledger {
 
     /// Returns whether `claim` is spent. Blocks.
     pub fn is_spent(&self, claim: &Hash) -> bool {
-        self.claims.lock().contains_key(&truncate_hash(claim))
+        self.claims.lock().contains_key(&take_prefix(claim))
     }
 
     /// Durably spends `claim` on the message with `message_hash`. Returns false if it is spent on another. Blocks.
     pub fn spend_claim(&self, claim: &Hash, message_hash: &Hash) -> io::Result<bool> {
-        let record = Record { claim: truncate_hash(claim), blinded_message: truncate_hash(message_hash) };
+        let record = Record { claim: take_prefix(claim), blinded_message: take_prefix(message_hash) };
         let mut claims = self.claims.lock();
         if let Some(blinded_message) = claims.get(&record.claim) {
             return Ok(*blinded_message == record.blinded_message);
@@ -54,8 +54,4 @@ impl Ledger {
         claims.insert(record.claim, record.blinded_message);
         Ok(true)
     }
-}
-
-fn truncate_hash(hash: &Hash) -> Digest {
-    std::array::from_fn(|index| hash[index])
 }

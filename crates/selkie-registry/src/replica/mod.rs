@@ -144,7 +144,7 @@ impl Drop for Replica {
 /// Waits until the relay is a replica, and loads its state.
 async fn open_node(host: &Arc<Host>) -> Arc<Node> {
     if !LogStore::exists(&host.config.storage) {
-        let is_replica = |directory: &Arc<Directory>| directory.replicas().ids().any(|id| id == host.id);
+        let is_replica = |directory: &Arc<Directory>| directory.replicas().contains(host.id);
         host.directory.subscribe().wait_for(is_replica).await.ok();
     }
     loop {

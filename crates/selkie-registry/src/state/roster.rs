@@ -46,7 +46,7 @@ impl DirectoryEditor<'_> {
     /// Ends a relay's service with the lease.
     pub fn remove_relay(&self, relay_id: RelayId) -> Result<Arc<Directory>, Rejection> {
         let relay = self.get_staying_relay(relay_id)?;
-        if self.directory.replicas().ids().any(|id| id == relay_id) {
+        if self.directory.replicas().contains(relay_id) {
             return Err(to_conflict(format!("relay {relay_id} is a registry replica; replace the replica first")));
         }
         if self.directory.relays().filter(|relay| relay.end_epoch.is_none()).count() <= MIN_RELAY_COUNT {
@@ -72,7 +72,7 @@ impl DirectoryEditor<'_> {
         let Some(index) = replicas.ids().position(|id| id == old_id) else {
             return Err(to_conflict(format!("relay {old_id} is not a registry replica")));
         };
-        if replicas.ids().any(|id| id == new_id) {
+        if replicas.contains(new_id) {
             return Err(to_conflict(format!("relay {new_id} is a registry replica already")));
         }
         let mut keys: Vec<_> = replicas.keys().iter().map(|key| Bytes::copy_from_slice(key.as_bytes())).collect();

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use selkie_protocol::{
-    ADMISSION_LIMIT, EPOCH_ROOT_AGE, Epoch, MESSAGE_LIMIT, NetworkId, RelayId, Timestamp, hash_parts,
+    ADMISSION_LIMIT, EPOCH_ROOT_AGE, Epoch, MESSAGE_LIMIT, NetworkId, RelayId, Timestamp, hash_parts, take_prefix,
 };
 use selkie_rln::{ExternalNullifier, IdentitySecret, Nullifier};
 
@@ -35,8 +35,7 @@ pub struct OffenderId(pub [u8; 16]);
 
 impl OffenderId {
     pub fn derive(secret: &IdentitySecret) -> Self {
-        let hash = hash_parts("selkie offender id v1", &[secret.expose_bytes()]);
-        Self(std::array::from_fn(|index| hash[index]))
+        Self(take_prefix(&hash_parts("selkie offender id v1", &[secret.expose_bytes()])))
     }
 }
 

@@ -291,7 +291,7 @@ impl Follower {
 
     /// Tells a replica that may have restarted how far the chain reaches.
     pub fn handle_link_up(&self, context: &mut Context, peer: RelayId) {
-        if self.get_directory().replicas().ids().any(|replica| replica == peer) {
+        if self.get_directory().replicas().contains(peer) {
             send_registry_message(context, peer, registry_message::Body::ConfirmedHeight(self.durable_height));
         }
     }

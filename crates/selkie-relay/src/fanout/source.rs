@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use selkie_protocol::wire::{self, store_message, store_request};
-use selkie_protocol::{Epoch, MessageId, RelayId, TagPrefix};
+use selkie_protocol::{Epoch, MessageId, RelayId, TagPrefix, is_prefix_complete};
 
 use super::epochs::Epochs;
 use crate::context::Context;
@@ -203,7 +203,7 @@ impl Source {
         let requested_count = listing.prefixes.len().min(MAX_LIST_PREFIXES);
         let listed_count =
             if page.truncated { requested_count.min(page.next_prefix_index as usize) } else { requested_count };
-        let is_complete = |index: usize| page.complete.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1);
+        let is_complete = |index| is_prefix_complete(&page.complete, index);
         let listed_prefixes = listing.prefixes.drain(..listed_count).enumerate();
         let prefixes = listed_prefixes.filter(|&(index, _)| is_complete(index)).map(|(_, prefix)| prefix).collect();
         self.confirmation = Some(Confirmation { epoch, entries, prefixes });

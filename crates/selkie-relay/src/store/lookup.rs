@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::wire::{self, Coverage};
-use selkie_protocol::{Directory, Epoch, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rejection, TagPrefix};
+use selkie_protocol::{
+    Directory, Epoch, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rejection, TagPrefix, mark_prefix_complete,
+};
 use selkie_storage::{Location, Storage, StorageError};
 
 use super::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, check_count};
@@ -159,7 +161,9 @@ impl Lookup {
                 self.entries.push(entry);
                 self.prefix_indices.push(self.next_index as u32);
             }
-            self.complete[self.next_index / 8] |= u8::from(is_complete) << (self.next_index % 8);
+            if is_complete {
+                mark_prefix_complete(&mut self.complete, self.next_index);
+            }
             (self.next_index, self.next_location) = (self.next_index + 1, Location::FIRST);
         }
         Ok(())

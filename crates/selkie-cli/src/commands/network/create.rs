@@ -9,8 +9,8 @@ use data_encoding::{BASE64, HEXLOWER};
 use fs_err::os::unix::fs::OpenOptionsExt;
 use selkie_groth16::snarkjs;
 use selkie_protocol::{
-    IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters, ProofSection, RelayKeys, RelaySection,
-    Timestamp,
+    IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters, ProofSection, REPLICA_COUNT, RelayKeys,
+    RelaySection, Timestamp,
 };
 use selkie_relay::write_key_file;
 use selkie_rln::{Prover, ProvingKey, RlnVerifier, VerifyingKey, ceremony};
@@ -24,8 +24,6 @@ const PROVING_KEY_FILE: &str = "proving.key";
 const OPERATOR_KEY_FILE: &str = "operator.key";
 const ISSUER_KEY_FILE: &str = "issuer.pem";
 const OWNER_ONLY_MODE: u32 = 0o600;
-/// The registry's recovery rules tolerate two failed replicas of this many.
-const REPLICA_COUNT: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Arguments {

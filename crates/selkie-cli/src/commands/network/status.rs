@@ -85,11 +85,10 @@ async fn build_report(environment: &Environment) -> Result<Report> {
     let session = Session::connect_any(environment).await.context("no relay of the network file answers")?;
     let (NetworkView { checkpoint, directory, .. }, epoch) = (session.get_view(), session.get_time().epoch());
     let registry = fetch_registry_status(&session).await.ok();
-    let mut entries: Vec<_> =
-        directory.relays().filter(|relay| relay.end_epoch.is_none_or(|end| epoch < end)).collect();
+    let mut entries: Vec<_> = directory.relays().filter(|relay| !relay.has_departed(epoch)).collect();
     entries.sort_by_key(|relay| (&relay.region, relay.name.len(), &relay.name));
     let queries = entries.into_iter().map(async |relay| {
-        let is_replica = directory.replicas().ids().any(|replica| replica == relay.id);
+        let is_replica = directory.replicas().contains(relay.id);
         let replica = is_replica.then(|| describe_replica(registry.as_ref(), relay.id));
         RelayReport { replica, ..query_relay(environment, relay, epoch).await }
     });

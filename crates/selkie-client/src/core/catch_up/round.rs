@@ -12,7 +12,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use selkie_protocol::wire::{self, reply};
-use selkie_protocol::{Epoch, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind, TagPrefix, Timestamp};
+use selkie_protocol::{
+    Epoch, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind, TagPrefix, Timestamp, is_prefix_complete,
+};
 
 use crate::NetworkView;
 use crate::core::RequestId;
@@ -280,7 +282,7 @@ impl Round {
             batch.entries.len()
         };
         for (index, entry) in batch.entries.drain(..final_count).enumerate() {
-            let is_complete = listing.complete.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1);
+            let is_complete = is_prefix_complete(&listing.complete, index);
             let Some(hole) = entry.hole_index.filter(|_| is_complete).map(|index| &mut self.holes[index]) else {
                 continue;
             };
