@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, NetworkError, Rejection, RetryClass};
+use selkie_protocol::{Epoch, NetworkError, Rejection, RejectionCode, RetryClass};
 use selkie_rln::{TreeError, WitnessError};
 use selkie_transport::TransportError;
 use selkie_voucher::IssuerError;
@@ -124,6 +124,11 @@ convert_shared!(
 
 pub(crate) fn reject_tree_data(error: TreeError) -> Rejection {
     Rejection::malformed(format!("tree data: {error}"))
+}
+
+/// An invalid reply is the fault of one relay, so the request can be retried through another.
+pub(crate) fn make_retryable(rejection: Rejection) -> Rejection {
+    Rejection { code: RejectionCode::Unreachable, ..rejection }
 }
 
 pub(crate) fn reject_unexpected_reply() -> Rejection {

@@ -1,17 +1,15 @@
 //! The keys and addresses of a new test network, and the files that hold them.
 
-use std::io::Write;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use data_encoding::HEXLOWER;
-use fs_err::os::unix::fs::OpenOptionsExt;
 use selkie_protocol::{
     Epoch, IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters, ProofSection, RelayKeys, RelaySection,
 };
-use selkie_relay::{Config, write_key_file};
+use selkie_relay::{Config, create_secret_file, write_key_file};
 use selkie_rln::{ProvingKey, VerifyingKey};
 use selkie_voucher::IssuerSecretKey;
 
@@ -62,9 +60,7 @@ impl Blueprint<'_> {
         fs_err::create_dir_all(layout.get_directory())?;
         fs_err::write(layout.get_directory().join(PROVING_KEY_FILE), proving_key)?;
         write_key_file(&layout.get_operator_key_file(), self.operator_keys)?;
-        let mut key_file =
-            fs_err::OpenOptions::new().write(true).create_new(true).mode(0o600).open(layout.get_issuer_key_file())?;
-        key_file.write_all(self.issuer_key.to_pem().as_bytes())?;
+        create_secret_file(&layout.get_issuer_key_file(), &self.issuer_key.to_pem())?;
         fs_err::write(layout.get_network_file(), network.to_toml())?;
         Ok(network)
     }

@@ -89,11 +89,6 @@ impl Devnet {
         &self.layout
     }
 
-    /// Returns the network file.
-    pub fn get_network(&self) -> &Arc<Network> {
-        &self.network
-    }
-
     /// Returns the number of relays, running or not.
     pub fn get_relay_count(&self) -> usize {
         self.relays.len()

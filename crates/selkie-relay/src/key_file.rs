@@ -31,12 +31,17 @@ pub fn read_key_file(path: &Path) -> Result<RelayKeys, KeyFileError> {
     seed.as_slice().try_into().map(RelayKeys::from_seed).map_err(|_| KeyFileError::Format { path: path.into() })
 }
 
-/// Durably stores `keys` in a new file that only its owner can read. An existing file is never overwritten.
+/// Stores `keys` at `path` with [`create_secret_file`].
 pub fn write_key_file(path: &Path, keys: &RelayKeys) -> Result<(), KeyFileError> {
     let digits = Zeroizing::new(HEXLOWER.encode(keys.expose_seed()));
+    create_secret_file(path, &Zeroizing::new([VERSION_TAG, &digits, "\n"].concat()))
+}
+
+/// Durably stores `content` in a new file that only its owner can read. An existing file is never overwritten.
+pub fn create_secret_file(path: &Path, content: &str) -> Result<(), KeyFileError> {
     let write = || {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY_MODE).open(path)?;
-        writeln!(file, "{VERSION_TAG}{}", *digits)?;
+        file.write_all(content.as_bytes())?;
         file.sync_all()
     };
     write().map_err(|cause| KeyFileError::Create { path: path.into(), cause })

@@ -27,7 +27,7 @@ mod validator;
 pub use config::{Config, ConfigError};
 pub use context::Counters;
 pub use event::{Action, Event, Now, TICK_INTERVAL};
-pub use key_file::{KeyFileError, read_key_file, write_key_file};
+pub use key_file::{KeyFileError, create_secret_file, read_key_file, write_key_file};
 pub use proxy::{ClientAction, ClientEvent, ConnectionId};
 pub use relay::{Relay, RelaySetup};
 pub use runtime::{Environment, RelayStatus, RunError, SystemEnvironment, run};

@@ -210,11 +210,7 @@ impl Commander {
     }
 
     async fn fetch_status(&self) -> Result<wire::RegistryStatus> {
-        let request = wire::RegistryRequest { body: Some(registry_request::Body::GetStatus(wire::GetStatus {})) };
-        match self.call_registry(&request).await?.body {
-            Some(registry_response::Body::Status(status)) => Ok(status),
-            _ => bail!("the registry's answer is not a status"),
-        }
+        Ok(self.query_network(async |session| session.fetch_registry_status().await).await?)
     }
 
     async fn call_registry(&self, request: &wire::RegistryRequest) -> Result<wire::RegistryResponse, Error> {

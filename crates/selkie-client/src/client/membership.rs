@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::wire::{self, MemberState, registry_request, registry_response};
-use selkie_protocol::{Network, Rejection, RejectionCode, Timestamp};
+use selkie_protocol::{Network, Rejection, Timestamp};
 use selkie_voucher::{IssuerClient, Statement, Voucher};
 
 use super::Client;
 use super::home::Request;
 use super::retry::{hedge_request, retry_request};
-use crate::error::reject_unexpected_reply;
+use crate::error::{make_retryable, reject_unexpected_reply};
 use crate::identity::Backup;
 use crate::store::{CacheKey, Member};
 use crate::tree::BucketVersion;
@@ -213,9 +213,7 @@ impl Client {
         hedge_request(HEDGE_DELAY, || async move {
             let session = self.open_session().await?;
             let response = session.call_registry(request.clone()).await?.body.ok_or_else(reject_unexpected_reply);
-            // An invalid answer is the fault of one relay, so another is worth asking.
-            let make_retryable = |rejection| Rejection { code: RejectionCode::Unreachable, ..rejection }.into();
-            response.and_then(|response| check_response(&session, response)).map_err(make_retryable)
+            Ok(response.and_then(|response| check_response(&session, response)).map_err(make_retryable)?)
         })
         .await
     }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use selkie_protocol::wire::{client_frame, proxy_frame, registry_response, reply};
+use selkie_protocol::wire::{client_frame, proxy_frame, registry_request, registry_response, reply};
 use selkie_protocol::{
     Directory, Envelope, Epoch, MESSAGE_LIMIT, Rejection, RelayId, RelayInfo, RequestKind, Tag, Timestamp,
     require_field, seal_request, wire,
@@ -188,6 +188,15 @@ impl Session {
                 Err(Rejection::from(refusal).into())
             }
             reply::Body::Registry(response) => Ok(response),
+            _ => Err(reject_unexpected_reply().into()),
+        }
+    }
+
+    /// Fetches the registry's status. Nothing in it is verified.
+    pub async fn fetch_registry_status(&self) -> Result<wire::RegistryStatus> {
+        let request = wire::RegistryRequest { body: Some(registry_request::Body::GetStatus(wire::GetStatus {})) };
+        match self.call_registry(request).await?.body {
+            Some(registry_response::Body::Status(status)) => Ok(status),
             _ => Err(reject_unexpected_reply().into()),
         }
     }

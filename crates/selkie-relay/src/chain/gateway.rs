@@ -3,7 +3,6 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use data_encoding::BASE64;
 use lru::LruCache;
 use selkie_protocol::wire::{registry_request, registry_response, reply};
 use selkie_protocol::{Directory, Network, Rejection, RejectionCode, RelayId, require_field, wire};
@@ -41,11 +40,10 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn new(network: &Network) -> Self {
-        let issuer_key = BASE64.decode(network.file.issuer.public_key.trim().as_bytes()).ok();
         Self {
             queue: RequestQueue::new(CREDIT_PER_TICK),
             calls: Calls::new(),
-            issuer_key: issuer_key.and_then(|der| IssuerPublicKey::from_der(&der).ok()),
+            issuer_key: network.file.issuer.public_key.parse().ok(),
             used_vouchers: LruCache::new(MAX_USED_VOUCHER_COUNT),
         }
     }

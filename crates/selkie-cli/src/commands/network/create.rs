@@ -1,18 +1,16 @@
 //! `selkie network create`: the keys and the network file of a new network.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use data_encoding::{BASE64, HEXLOWER};
-use fs_err::os::unix::fs::OpenOptionsExt;
+use data_encoding::HEXLOWER;
 use selkie_groth16::snarkjs;
 use selkie_protocol::{
     IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters, ProofSection, REPLICA_COUNT, RelayKeys,
     RelaySection, Timestamp,
 };
-use selkie_relay::write_key_file;
+use selkie_relay::{create_secret_file, write_key_file};
 use selkie_rln::{Prover, ProvingKey, RlnVerifier, VerifyingKey, ceremony};
 use selkie_voucher::IssuerSecretKey;
 use serde_json::json;
@@ -23,7 +21,6 @@ use crate::output::{Output, start_spinner};
 const PROVING_KEY_FILE: &str = "proving.key";
 const OPERATOR_KEY_FILE: &str = "operator.key";
 const ISSUER_KEY_FILE: &str = "issuer.pem";
-const OWNER_ONLY_MODE: u32 = 0o600;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -86,7 +83,7 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
         first_epoch: Timestamp::from(SystemTime::now()).epoch().previous().0,
         operator_key: HEXLOWER.encode(operator_keys.public_key().as_bytes()),
         proof: ProofSection::new(&verifying_key, &proving_key, Path::new(PROVING_KEY_FILE), arguments.test_key),
-        issuer: IssuerSection { url: url.clone(), public_key: BASE64.encode(&issuer_key.get_public_key().to_der()) },
+        issuer: IssuerSection { url: url.clone(), public_key: issuer_key.get_public_key().to_string() },
         parameters: Parameters {
             lease_s: arguments.lease,
             retention_s: arguments.retention,
@@ -99,9 +96,7 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
 
     fs_err::create_dir_all(&arguments.dir)?;
     write_key_file(operator_key_file, &operator_keys)?;
-    let mut file =
-        fs_err::OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY_MODE).open(issuer_key_file)?;
-    file.write_all(issuer_key.to_pem().as_bytes()).and_then(|()| file.sync_all())?;
+    create_secret_file(issuer_key_file, &issuer_key.to_pem())?;
     fs_err::write(proving_key_file, proving_key)?;
     fs_err::write(network_file, network.to_toml())?;
 

@@ -84,7 +84,7 @@ pub async fn print_status(arguments: &Arguments, output: Output) -> Result<()> {
 async fn build_report(environment: &Environment) -> Result<Report> {
     let session = Session::connect_any(environment).await.context("no relay of the network file answers")?;
     let (NetworkView { checkpoint, directory, .. }, epoch) = (session.get_view(), session.get_time().epoch());
-    let registry = fetch_registry_status(&session).await.ok();
+    let registry = apply_timeout(QUERY_TIMEOUT, session.fetch_registry_status()).await.ok().and_then(Result::ok);
     let mut entries: Vec<_> = directory.relays().filter(|relay| !relay.has_departed(epoch)).collect();
     entries.sort_by_key(|relay| (&relay.region, relay.name.len(), &relay.name));
     let queries = entries.into_iter().map(async |relay| {
@@ -114,14 +114,6 @@ async fn build_report(environment: &Environment) -> Result<Report> {
         rejections,
         relays,
     })
-}
-
-async fn fetch_registry_status(session: &Session) -> Result<wire::RegistryStatus> {
-    let request = wire::RegistryRequest { body: Some(registry_request::Body::GetStatus(wire::GetStatus {})) };
-    match apply_timeout(QUERY_TIMEOUT, session.call_registry(request)).await??.body {
-        Some(registry_response::Body::Status(status)) => Ok(status),
-        _ => bail!("the registry's answer is not a status"),
-    }
 }
 
 fn describe_replica(registry: Option<&wire::RegistryStatus>, relay_id: RelayId) -> String {

@@ -10,7 +10,7 @@ use super::{Proxies, Proxy, Reply};
 use crate::core::context::Context;
 use crate::core::roots::Roots;
 use crate::core::{ConnectionId, RequestId};
-use crate::error::reject_unexpected_reply;
+use crate::error::{make_retryable, reject_unexpected_reply};
 use crate::store::CacheKey;
 use crate::view::ClockOffset;
 use crate::{NetworkView, Result};
@@ -150,7 +150,6 @@ impl Proxies {
             return;
         };
         let (kind, target) = (request.kind, request.target);
-        let make_retryable = |rejection| Rejection { code: RejectionCode::Unreachable, ..rejection };
         let (opened, has_ended) = match body {
             proxy_frame::Body::Reply(sealed) => {
                 (request.opener.open_reply(&sealed.ciphertext).map_err(make_retryable), sealed.is_last)

@@ -10,7 +10,7 @@ use selkie_protocol::{Envelope, Group, Rejection, RejectionCode, RelayId, Reques
 use crate::core::RequestId;
 use crate::core::context::Context;
 use crate::core::proxies::{Proxies, Proxy, Reply, Route};
-use crate::error::reject_unexpected_reply;
+use crate::error::{make_retryable, reject_unexpected_reply};
 use crate::{NetworkView, Result};
 
 /// From this size on, a roster always has relays outside both groups of a message, and only those may carry it.
@@ -184,7 +184,7 @@ impl Attempt {
                 Err(rejection) => {
                     proxies.cancel_request(context, reply.request_id);
                     proxies.avoid_relay(context.now, reply.target);
-                    Rejection { code: RejectionCode::Unreachable, ..rejection }
+                    make_retryable(rejection)
                 }
             },
             Err(rejection) => rejection,
