@@ -1,4 +1,4 @@
-//! The phone library of the Selkie relay network. `docs/client.md` describes its behaviour and limits.
+//! The phone library of the Selkie relay network. `docs/client.md` describes its behavior and limits.
 //!
 //! ```no_run
 //! # async fn example() -> selkie_client::Result<()> {

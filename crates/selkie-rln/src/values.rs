@@ -191,9 +191,4 @@ impl PublicInputs {
     pub fn to_field_elements(&self) -> [Fr; Self::COUNT] {
         self.to_scalars().map(|bytes| field::decode_scalar(&bytes).expect("values are canonical by construction"))
     }
-
-    /// Returns the share that the statement discloses.
-    pub fn get_share(&self) -> Share {
-        Share { x: self.x, y: self.y }
-    }
 }

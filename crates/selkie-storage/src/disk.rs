@@ -1,3 +1,5 @@
+//! The interface between segments and a file system.
+
 use std::io;
 
 /// The file operations that [`Storage`](crate::Storage) needs, in one flat directory.

@@ -1,3 +1,5 @@
+//! The disk of a production relay.
+
 use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};

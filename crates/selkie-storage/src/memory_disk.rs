@@ -1,3 +1,5 @@
+//! The disk of tests and simulations.
+
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 

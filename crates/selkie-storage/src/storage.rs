@@ -1,3 +1,5 @@
+//! Appending to, replacing, scanning and removing segments.
+
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;

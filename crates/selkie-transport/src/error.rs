@@ -1,3 +1,5 @@
+//! The crate's error type.
+
 use std::io;
 
 /// Why a connection failed. No variant holds an address or the content of a frame.

@@ -1,4 +1,4 @@
-//! `selkie demo`: the whole system on this machine, with a check of every step that it narrates.
+//! `selkie demo`: the whole system on this machine, with a check of every step that it prints.
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -33,55 +33,55 @@ pub async fn run_demo() -> Result<()> {
 }
 
 async fn run_network(directory: &Path) -> Result<()> {
-    let narrator = Narrator { start_time: Instant::now() };
+    let logger = StepLogger { start_time: Instant::now() };
     let (network_directory, program) = (directory.join("network"), std::env::current_exe()?);
-    let devnet = narrator.run_step("Starting the network", Devnet::start(&network_directory, None, &program)).await?;
-    narrator.print_line(format_args!("{} relay processes are running; 5 hold the registry.", devnet.get_relay_count()));
-    let result = run_members(&narrator, directory, &devnet.get_layout().get_network_file()).await;
+    let devnet = logger.run_step("Starting the network", Devnet::start(&network_directory, None, &program)).await?;
+    logger.print_line(format_args!("{} relay processes are running; 5 hold the registry.", devnet.get_relay_count()));
+    let result = run_members(&logger, directory, &devnet.get_layout().get_network_file()).await;
     result.and(devnet.stop().await)
 }
 
-async fn run_members(narrator: &Narrator, directory: &Path, network_file: &Path) -> Result<()> {
+async fn run_members(logger: &StepLogger, directory: &Path, network_file: &Path) -> Result<()> {
     let register = async |name: &str| {
         let client = Client::create(&directory.join(name), network_file)?;
         client.register(None).await.map(|()| client)
     };
     let register_all = async { tokio::try_join!(register("alice"), register("bob"), register("mallory")) };
-    let (alice, bob, mallory) = narrator.run_step("Registering", register_all).await?;
-    narrator.print_line("Alice, Bob and Mallory have each spent a blind-signed voucher to register.");
+    let (alice, bob, mallory) = logger.run_step("Registering", register_all).await?;
+    logger.print_line("Alice, Bob and Mallory have each spent a blind-signed voucher to register.");
 
     let invite = alice.create_channel(CHANNEL)?;
     bob.join_channel(CHANNEL, &invite)?;
-    narrator.exchange_message("Alice to Bob", &alice, &bob, "Hello! No relay can tell who sent this.").await?;
-    narrator
+    logger.exchange_message("Alice to Bob", &alice, &bob, "Hello! No relay can tell who sent this.").await?;
+    logger
         .exchange_message("Bob to Alice", &bob, &alice, "Yet each of our messages proves its sender a member.")
         .await?;
 
-    let spammer = narrator.run_step("Connecting Mallory", Spammer::connect(&mallory, network_file, invite)).await?;
-    let spam_ids = narrator.run_step("Mallory is using up her quota", spammer.use_quota()).await?;
-    narrator.print_line(format_args!("Mallory sends {} messages in one epoch: all are accepted.", spam_ids.len()));
-    let code = narrator.run_step("Mallory is exceeding her quota", spammer.exceed_quota()).await?;
-    narrator.print_line(format_args!("One more must reuse a nullifier. It is refused: {}.", code.name()));
-    narrator.run_step("Waiting for the slashing", wait_until_slashed(&mallory)).await?;
-    narrator.print_line("Her two shares revealed her secret, and the registry has slashed her.");
-    let code = narrator.run_step("Mallory is reconnecting", spammer.reconnect()).await?;
-    narrator.print_line(format_args!(
+    let spammer = logger.run_step("Connecting Mallory", Spammer::connect(&mallory, network_file, invite)).await?;
+    let spam_ids = logger.run_step("Mallory is using up her quota", spammer.use_quota()).await?;
+    logger.print_line(format_args!("Mallory sends {} messages in one epoch: all are accepted.", spam_ids.len()));
+    let code = logger.run_step("Mallory is exceeding her quota", spammer.exceed_quota()).await?;
+    logger.print_line(format_args!("One more must reuse a nullifier. It is refused: {}.", code.name()));
+    logger.run_step("Waiting for the slashing", wait_until_slashed(&mallory)).await?;
+    logger.print_line("Her two shares revealed her secret, and the registry has slashed her.");
+    let code = logger.run_step("Mallory is reconnecting", spammer.reconnect()).await?;
+    logger.print_line(format_args!(
         "She reconnects with a root that still contains her. It is refused: {}.",
         code.name()
     ));
 
-    let received_ids = narrator.run_step("Receiving the spam", receive_messages(&bob, spam_ids.len())).await?;
+    let received_ids = logger.run_step("Receiving the spam", receive_messages(&bob, spam_ids.len())).await?;
     ensure!(received_ids == spam_ids, "Bob's messages differ from those that were accepted");
-    narrator.print_line(format_args!("Bob has received her first {} messages, each once.", received_ids.len()));
-    narrator.exchange_message("Alice to Bob", &alice, &bob, "Honest members carry on.").await
+    logger.print_line(format_args!("Bob has received her first {} messages, each once.", received_ids.len()));
+    logger.exchange_message("Alice to Bob", &alice, &bob, "Honest members carry on.").await
 }
 
 /// Prints each step with the time since the start.
-struct Narrator {
+struct StepLogger {
     start_time: Instant,
 }
 
-impl Narrator {
+impl StepLogger {
     fn print_line(&self, text: impl Display) {
         println!("[{:4.1} s] {text}", self.start_time.elapsed().as_secs_f64());
     }

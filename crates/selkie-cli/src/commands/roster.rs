@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use selkie_client::{Environment, Error, Session};
 use selkie_protocol::wire::operator_command::Action;
-use selkie_protocol::wire::{self, ReplicaPhase, registry_request, registry_response};
+use selkie_protocol::wire::{self, ReplicaPhase};
 use selkie_protocol::{Directory, Epoch, RejectionCode, RelayId, RelayInfo, RelayKeys};
 use selkie_registry::sign_command;
 use selkie_relay::{Config, read_key_file};
@@ -78,7 +78,7 @@ struct OperatorFiles {
 }
 
 /// A key and a network in which it signs commands.
-struct Commander {
+struct CommandSigner {
     environment: Environment,
     keys: RelayKeys,
 }
@@ -96,20 +96,20 @@ pub async fn run_command(arguments: Arguments, output: Output) -> Result<()> {
 async fn execute_command(command: Command) -> Result<Summary> {
     match command {
         Command::Admit { entry, files } => {
-            Commander::load(&files)?.admit_relay(read_entry_file(&entry)?.to_wire()?).await
+            CommandSigner::load(&files)?.admit_relay(read_entry_file(&entry)?.to_wire()?).await
         }
-        Command::Remove { relay, files } => Commander::load(&files)?.remove_relay(&relay).await,
+        Command::Remove { relay, files } => CommandSigner::load(&files)?.remove_relay(&relay).await,
         Command::Leave { config } => {
             let Config { network_file, key_file, .. } = Config::load(&config)?;
-            let commander = Commander::load(&OperatorFiles { network: network_file, key: key_file })?;
-            commander.remove_relay(&commander.keys.relay_id().to_string()).await
+            let signer = CommandSigner::load(&OperatorFiles { network: network_file, key: key_file })?;
+            signer.remove_relay(&signer.keys.relay_id().to_string()).await
         }
-        Command::ReplaceReplica { old, new, files } => Commander::load(&files)?.replace_replica(&old, &new).await,
-        Command::ForceRecovery { files } => Commander::load(&files)?.force_recovery().await,
+        Command::ReplaceReplica { old, new, files } => CommandSigner::load(&files)?.replace_replica(&old, &new).await,
+        Command::ForceRecovery { files } => CommandSigner::load(&files)?.force_recovery().await,
     }
 }
 
-impl Commander {
+impl CommandSigner {
     fn load(files: &OperatorFiles) -> Result<Self> {
         Ok(Self { environment: Environment::load(&files.network)?, keys: read_key_file(&files.key)? })
     }

@@ -162,12 +162,15 @@ impl Driver {
                 self.connections.insert(connection_id, (task, None));
             }
             Action::Send(connection_id, frame) => {
-                let sender = self.connections.get(&connection_id).and_then(|(_, sender)| sender.as_ref());
-                // A failure ends the connection, which its task reports.
-                let _ = sender.map(|sender| sender.send_frame(&frame));
+                if let Some((_, Some(sender))) = self.connections.get(&connection_id) {
+                    // A failure ends the connection, which its task reports.
+                    _ = sender.send_frame(&frame);
+                }
             }
             Action::Close(connection_id) => {
-                self.connections.remove(&connection_id).into_iter().for_each(|(task, _)| task.abort())
+                if let Some((task, _)) = self.connections.remove(&connection_id) {
+                    task.abort();
+                }
             }
             Action::PrepareProof(proof_id, witness) => {
                 let (source, inputs) = (environment.proofs.clone(), inputs.clone());

@@ -161,7 +161,9 @@ impl ClientCore {
             online.subscriber.reset(&mut self.context, &mut online.proxies, &mut self.mailbox);
         }
         self.needs_reload |= self.context.clock_offset != clock_offset;
-        result.unwrap_or_else(|error| self.handle_failure(error));
+        if let Err(error) = result {
+            self.handle_failure(error);
+        }
     }
 
     /// Returns the next thing to do.
@@ -252,7 +254,9 @@ impl ClientCore {
             self.context.last_activity_time = self.context.now;
         }
         if let Some(online) = &mut self.online {
-            (0..std::mem::take(&mut self.prepare_count)).for_each(|_| online.sender.handle_prepare(self.context.now));
+            for _ in 0..std::mem::take(&mut self.prepare_count) {
+                online.sender.handle_prepare(self.context.now);
+            }
             online.advance(&mut self.context, roots, &mut self.mailbox)?;
             self.directory = online.proxies.directory().clone();
         }
@@ -309,7 +313,9 @@ impl ClientCore {
         if let Some(mut online) = self.online.take() {
             online.proxies.close_all(&mut self.context);
         }
-        self.member.iter_mut().for_each(|(_, roots)| roots.handle_offline());
+        if let Some((_, roots)) = &mut self.member {
+            roots.handle_offline();
+        }
         self.connectivity = Connectivity::default();
     }
 

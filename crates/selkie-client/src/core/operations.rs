@@ -163,7 +163,9 @@ impl ClientCore {
         })?;
         self.request_connection(now);
         self.context.revision += 1;
-        self.online.iter_mut().for_each(|online| online.sender.is_outbox_changed = true);
+        if let Some(online) = &mut self.online {
+            online.sender.is_outbox_changed = true;
+        }
         Ok(uid)
     }
 }

@@ -142,7 +142,8 @@ impl Roots {
         {
             return;
         }
-        let late_proxy = late_id.and_then(|request_id| proxies.find_carrier(request_id)).map(|proxy| proxy.relay.id);
+        let late_proxy =
+            late_id.and_then(|request_id| proxies.find_request_proxy(request_id)).map(|proxy| proxy.relay.id);
         let Some(proxy) = proxies.choose_proxy(context.now, |proxy| {
             (!proxy.is_overdue(context.now)).then_some(Some(proxy.relay.id) == late_proxy)
         }) else {
@@ -172,7 +173,9 @@ impl Roots {
         };
         match reply.body.and_then(|body| self.verify_tree(context, proxies, fetch.target, body)) {
             Ok((version, tree)) => {
-                fetch.request_ids.into_iter().for_each(|request_id| proxies.cancel_request(context, request_id));
+                for request_id in fetch.request_ids {
+                    proxies.cancel_request(context, request_id);
+                }
                 return self.adopt_version(context, fetch.target, version, tree);
             }
             Err(rejection) => {

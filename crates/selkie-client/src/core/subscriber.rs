@@ -100,10 +100,9 @@ impl Subscriber {
         let subscription = &mut self.subscriptions[index];
         let result = match reply.body {
             Ok(reply::Body::EpochComplete(_)) => {
-                subscription
-                    .channels
-                    .values()
-                    .for_each(|&channel_id| mailbox.mark_complete(channel_id, subscription.epoch));
+                for &channel_id in subscription.channels.values() {
+                    mailbox.mark_complete(channel_id, subscription.epoch);
+                }
                 proxies.cancel_request(context, reply.request_id);
                 self.subscriptions.remove(index);
                 return;
@@ -179,7 +178,7 @@ impl Subscription {
             {
                 return true;
             }
-            proxies.probe_carrier(context, request_id);
+            proxies.probe_request_proxy(context, request_id);
             proxies.avoid_relay(context.now, fanout);
             proxies.expire_request(context, request_id);
             self.fail(context, proxies);
@@ -207,7 +206,9 @@ impl Subscription {
         let timeout = round_trip + CONFIRMATION_MARGIN * (1 << self.failure_count.min(3));
         self.timer = release_time.is_none().then_some(context.now + timeout);
         self.held_deadline = release_time.map(|time| context.clock_offset.to_local_time(time) + timeout);
-        self.timer.inspect(|&time| context.wake_at(time));
+        if let Some(time) = self.timer {
+            context.wake_at(time);
+        }
 
         let mut tags: Vec<Tag> = self.channels.keys().copied().collect();
         tags.resize_with(tags.len().next_power_of_two().max(MIN_TAG_COUNT), || {
@@ -231,10 +232,13 @@ impl Subscription {
             reply::Body::Subscribed(_) => (self.timer, self.held_deadline, self.failure_count) = (None, None, 0),
             reply::Body::Delivery(message) => {
                 let message = verify_message(&context.environment, proxies.directory(), message)?;
-                let envelope = Some(message.envelope()).filter(|envelope| envelope.epoch() == self.epoch);
-                let channel_id = envelope.and_then(|envelope| self.channels.get(&envelope.tag()));
+
                 // The tag may be one of the padding, under which any member can publish.
-                channel_id.map(|&channel_id| mailbox.accept_message(channel_id, &message));
+                if message.envelope().epoch() == self.epoch
+                    && let Some(&channel_id) = self.channels.get(&message.envelope().tag())
+                {
+                    mailbox.accept_message(channel_id, &message);
+                }
             }
             _ => return Err(reject_unexpected_reply()),
         }
@@ -253,10 +257,10 @@ impl Subscription {
 /// Whether a reply that the proxy may hold back was not sent by `deadline`. Once that has passed, a probe releases the
 /// held replies, and its answer decides. An idle phone does not wake for this.
 fn has_missed(context: &mut Context, proxies: &mut Proxies, request_id: RequestId, deadline: Timestamp) -> bool {
-    let is_flushed = proxies.find_carrier(request_id).is_some_and(|proxy| proxy.flush_time >= deadline);
+    let is_flushed = proxies.find_request_proxy(request_id).is_some_and(|proxy| proxy.flush_time >= deadline);
     let has_passed = if context.is_idle() { context.now >= deadline } else { context.is_due(deadline) };
     if has_passed && !is_flushed {
-        proxies.probe_carrier(context, request_id);
+        proxies.probe_request_proxy(context, request_id);
     }
     is_flushed
 }

@@ -127,7 +127,9 @@ impl OpenRequest {
 
 impl Drop for OpenRequest {
     fn drop(&mut self) {
-        self.link.lock_waiters().as_mut().map(|waiters| waiters.remove(&self.request_id));
+        if let Some(waiters) = self.link.lock_waiters().as_mut() {
+            waiters.remove(&self.request_id);
+        }
         if self.needs_cancel {
             let body = Some(client_frame::Body::Cancel(wire::Cancel {}));
             // On a closed connection there is nothing left to cancel.

@@ -53,7 +53,7 @@ pub enum OpenError {
     /// Its vouchers would be refused.
     #[error("the issuer key does not match issuer.public_key in the network file")]
     WrongKey,
-    /// Without its ledger, it could honour a credential twice.
+    /// Without its ledger, it could honor a credential twice.
     #[error("cannot read the issuer's ledger: {0}")]
     Ledger(io::Error),
     /// The hook could not be called.

@@ -143,7 +143,9 @@ impl LogStore {
             let storage = this.storage.lock();
             storage.append(SEGMENT, records.iter().map(codec::encode)).map_err(io::Error::other)?;
             let mut log = this.log.write();
-            records.into_iter().for_each(|record| log.apply_record(record));
+            for record in records {
+                log.apply_record(record);
+            }
             Ok(())
         })
         .await

@@ -109,7 +109,9 @@ impl SnapshotStore {
             };
             let obsolete: Vec<_> = catalog.complete.extract_if(..current_number, is_idle).collect();
             drop(catalog);
-            obsolete.into_iter().for_each(|(number, _)| remove_snapshot(&this.storage, number));
+            for (number, _) in obsolete {
+                remove_snapshot(&this.storage, number);
+            }
         })
         .await;
     }

@@ -64,7 +64,7 @@ struct Host {
     id: RelayId,
     config: ReplicaConfig,
     outbound: Outbound,
-    /// The relay's newest directory, which it may have learnt from its peers.
+    /// The relay's newest directory, which it may have learned from its peers.
     directory: watch::Sender<Arc<Directory>>,
     /// The height of the relay's chain, likewise.
     chain_height: AtomicU64,

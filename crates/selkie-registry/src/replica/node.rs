@@ -135,7 +135,9 @@ impl Node {
                 self.head.borrow().as_ref().filter(|head| head.get_height() > height).map(Head::to_snapshot),
             ),
         };
-        messages.into_iter().for_each(|message| self.host.send_chain_message(self.host.id, message));
+        for message in messages {
+            self.host.send_chain_message(self.host.id, message);
+        }
     }
 
     /// Handles a message from another replica.

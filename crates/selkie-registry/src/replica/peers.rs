@@ -72,10 +72,9 @@ impl Peers {
     /// Sends `message` to every other replica.
     pub fn broadcast_message(&self, message: &Message) {
         let targets = self.trusted_ids.lock().clone();
-        targets
-            .into_iter()
-            .filter(|&target| target != self.own_id)
-            .for_each(|target| self.send_message(target, message));
+        for target in targets.into_iter().filter(|&target| target != self.own_id) {
+            self.send_message(target, message);
+        }
     }
 
     /// Returns the answer of `target`, or [`PeerResponse::Unavailable`] if none comes within `call_timeout`.

@@ -3,8 +3,7 @@
 use anyhow::Result;
 use selkie_client::{Error, Session};
 use selkie_protocol::wire::operator_command::Action;
-use selkie_protocol::wire::{self, registry_request, registry_response};
-use selkie_protocol::{Rejection, RelayId};
+use selkie_protocol::{RelayId, wire};
 
 use super::REPAIR_MS;
 use crate::history::{Event, RelayIndex};
@@ -99,9 +98,6 @@ async fn send_command(run: &Run, relay: RelayIndex, mut build_action: impl FnMut
 /// Asks for the registry's status through a random relay, and returns that connection too.
 pub(super) async fn fetch_status(testbed: &Testbed) -> Result<(Session, wire::RegistryStatus), Error> {
     let session = connect_to_any(testbed).await?;
-    let request = wire::RegistryRequest { body: Some(registry_request::Body::GetStatus(wire::GetStatus {})) };
-    match session.call_registry(request).await?.body {
-        Some(registry_response::Body::Status(status)) => Ok((session, status)),
-        _ => Err(Rejection::malformed("the answer to GetStatus is not a status").into()),
-    }
+    let status = session.fetch_registry_status().await?;
+    Ok((session, status))
 }

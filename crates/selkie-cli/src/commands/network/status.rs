@@ -10,8 +10,7 @@ use comfy_table::{Table, presets};
 use data_encoding::HEXLOWER;
 use futures_util::{StreamExt, stream};
 use selkie_client::{Environment, NetworkView, Session};
-use selkie_protocol::wire::{self, registry_request, registry_response};
-use selkie_protocol::{EPOCH_DURATION, Epoch, RelayId, RelayInfo};
+use selkie_protocol::{EPOCH_DURATION, Epoch, RelayId, RelayInfo, wire};
 use serde::Serialize;
 
 use crate::output::{Output, format_time, start_spinner};
@@ -190,6 +189,8 @@ fn render_relays(relays: &[RelayReport]) -> String {
             &relay.rejections.values().copied().fold(0, u64::saturating_add).to_string(),
         ]);
     }
-    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    for column in table.column_iter_mut() {
+        column.set_padding((0, 2));
+    }
     table.trim_fmt()
 }

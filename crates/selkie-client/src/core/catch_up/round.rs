@@ -65,7 +65,7 @@ struct Hole {
     /// Bit i is set once custodian i was asked.
     asked_mask: u8,
     /// The first store that reported the hole complete.
-    first_witness: Option<RelayId>,
+    first_complete_store: Option<RelayId>,
     is_closed: bool,
 }
 
@@ -105,7 +105,7 @@ impl Round {
                 epoch,
                 prefix: channel.invite.derive_tag(epoch).prefix(),
                 asked_mask: 0,
-                first_witness: None,
+                first_complete_store: None,
                 is_closed: false,
             }));
         }
@@ -141,7 +141,7 @@ impl Round {
                 if !context.is_due(self.wave_deadline + 2 * view.get_longest_round_trip()) {
                     return true;
                 }
-                proxies.probe_carrier(context, late_id);
+                proxies.probe_request_proxy(context, late_id);
             }
             self.plan_wave(context, proxies, view);
         }
@@ -154,7 +154,9 @@ impl Round {
             batch.entries.iter().filter_map(|entry| entry.hole_index).any(|index| !self.holes[index].is_closed)
         };
         if self.queued.is_empty() && self.wave_count > NARROW_WAVE_COUNT && !self.open.values().any(is_needed) {
-            self.open.keys().for_each(|&request_id| proxies.cancel_request(context, request_id));
+            for &request_id in self.open.keys() {
+                proxies.cancel_request(context, request_id);
+            }
             return false;
         }
         true
@@ -286,7 +288,7 @@ impl Round {
             let Some(hole) = entry.hole_index.filter(|_| is_complete).map(|index| &mut self.holes[index]) else {
                 continue;
             };
-            if *hole.first_witness.get_or_insert(batch.store.id) != batch.store.id && !hole.is_closed {
+            if *hole.first_complete_store.get_or_insert(batch.store.id) != batch.store.id && !hole.is_closed {
                 hole.is_closed = true;
                 mailbox.mark_complete(hole.channel_id, hole.epoch);
             }

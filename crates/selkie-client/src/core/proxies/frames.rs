@@ -18,8 +18,8 @@ use crate::{NetworkView, Result};
 /// A new measurement replaces the clock offset if it differs by this much, plus its own uncertainty.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(250);
 /// Views that arrive this close together describe the same moment.
-const VIEW_SIMULTANEITY: Duration = Duration::from_secs(1);
-const TIME_DOUBT_PERIOD: Duration = Duration::from_secs(3600);
+const VIEW_MERGE_WINDOW: Duration = Duration::from_secs(1);
+const TIME_DISTRUST_PERIOD: Duration = Duration::from_secs(3600);
 
 impl Proxies {
     pub fn handle_connected(&mut self, context: &mut Context, connection_id: ConnectionId) -> Result<()> {
@@ -84,7 +84,7 @@ impl Proxies {
         let offset = ClockOffset::measure(&answer, probe.sent_time, context.now);
         (proxy.view_time, proxy.clock_offset) = (context.now, Some(offset));
         if Timestamp(answer.time_ms).epoch() >= view.checkpoint.lease_end_epoch {
-            proxy.doubt_end_time = context.now + TIME_DOUBT_PERIOD;
+            proxy.distrust_end_time = context.now + TIME_DISTRUST_PERIOD;
         }
         if proxy.view.replace(view.clone()).is_none() {
             let (region, now) = (proxy.relay.region.clone(), context.now);
@@ -114,7 +114,7 @@ impl Proxies {
         }
         self.directory = head.directory.clone();
         let newest_time = self.proxies.iter().map(|proxy| proxy.view_time).max().unwrap_or_default();
-        let fresh = self.proxies.iter().filter(|proxy| proxy.view_time + VIEW_SIMULTANEITY >= newest_time);
+        let fresh = self.proxies.iter().filter(|proxy| proxy.view_time + VIEW_MERGE_WINDOW >= newest_time);
         let views = fresh.filter_map(|proxy| Some((proxy.view.as_ref()?, self.get_distance(&proxy.relay))));
         let best = views.min_by_key(|&(view, distance)| (view.unreachable_relays.len(), distance));
         let mut merged = best.map_or(&head, |(view, _)| view).clone();
@@ -130,10 +130,10 @@ impl Proxies {
     }
 
     /// Takes the network time from another proxy, unless a second clock confirms it: the refusal may be the lie.
-    fn doubt_time(&mut self, context: &Context) {
+    fn distrust_time_source(&mut self, context: &Context) {
         let source_id = self.time_source.filter(|&connection_id| self.confirm_offset(connection_id).is_none());
         if let Some(source) = source_id.and_then(|connection_id| self.find_proxy_mut(connection_id)) {
-            source.doubt_end_time = context.now + TIME_DOUBT_PERIOD;
+            source.distrust_end_time = context.now + TIME_DISTRUST_PERIOD;
         }
         self.invalidate_view();
     }
@@ -175,7 +175,7 @@ impl Proxies {
                 self.avoid_relay(context.now, target);
                 self.invalidate_view();
             }
-            Err(RejectionCode::BadEpoch) => self.doubt_time(context),
+            Err(RejectionCode::BadEpoch) => self.distrust_time_source(context),
             _ => {}
         }
         self.replies.push_back(Reply {

@@ -201,18 +201,18 @@ impl Proxies {
     }
 
     /// Returns the proxy of an open request.
-    pub fn find_carrier(&self, request_id: RequestId) -> Option<&Proxy> {
+    pub fn find_request_proxy(&self, request_id: RequestId) -> Option<&Proxy> {
         self.find_proxy(self.requests.get(&request_id)?.connection_id)
     }
 
     /// Whether the proxy of an open request has stopped answering, while another could take the request.
     pub fn is_stalled(&self, now: Timestamp, request_id: RequestId) -> bool {
-        self.find_carrier(request_id).is_some_and(|carrier| carrier.is_overdue(now))
+        self.find_request_proxy(request_id).is_some_and(|proxy| proxy.is_overdue(now))
             && self.proxies.iter().any(|proxy| proxy.is_admitted() && !proxy.is_overdue(now))
     }
 
     /// Checks that the proxy of a late request still answers, which also makes it send the replies that it holds back.
-    pub fn probe_carrier(&mut self, context: &mut Context, request_id: RequestId) {
+    pub fn probe_request_proxy(&mut self, context: &mut Context, request_id: RequestId) {
         let connection_id = self.requests.get(&request_id).map(|request| request.connection_id);
         if let Some(proxy) = connection_id.and_then(|connection_id| self.find_proxy_mut(connection_id)) {
             proxy.send_probe(context, None);
@@ -221,7 +221,9 @@ impl Proxies {
 
     /// Checks that every proxy still answers.
     pub fn probe_all(&mut self, context: &mut Context) {
-        self.proxies.iter_mut().filter(|proxy| proxy.view.is_some()).for_each(|proxy| proxy.send_probe(context, None));
+        for proxy in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some()) {
+            proxy.send_probe(context, None);
+        }
     }
 
     /// Asks for a new view, because a reply has contradicted this one.
@@ -281,7 +283,9 @@ impl Proxies {
                 proxy.send_probe(context, None);
             }
         }
-        self.proxies.iter().filter_map(Proxy::get_overdue_time).for_each(|time| _ = context.is_due(time));
+        for time in self.proxies.iter().filter_map(Proxy::get_overdue_time) {
+            context.is_due(time);
+        }
         while let Some(failed) = self.proxies.iter().find(|proxy| {
             proxy.get_failure_time().is_some_and(|time| context.is_due(time)) || proxy.admission.has_failed(context)
         }) {

@@ -42,8 +42,8 @@ pub struct Proxy {
     pub view_request_time: Timestamp,
     /// When `view` arrived.
     pub view_time: Timestamp,
-    /// Until then its network time is in doubt, because it was past the lease or led to a refused epoch.
-    pub doubt_end_time: Timestamp,
+    /// Until then its network time is distrusted, because it was past the lease or led to a refused epoch.
+    pub distrust_end_time: Timestamp,
     /// What its last view says about the network time.
     pub clock_offset: Option<ClockOffset>,
     /// When a request last ended without a sealed answer from its target.
@@ -75,7 +75,7 @@ impl Proxy {
             flush_time: context.now,
             view_request_time: context.now,
             view_time: Timestamp(0),
-            doubt_end_time: context.now,
+            distrust_end_time: context.now,
             clock_offset: None,
             request_failure_time: None,
             probe: None,
@@ -132,13 +132,13 @@ impl Proxy {
         self.get_overdue_time().is_some_and(|time| now >= time)
     }
 
-    /// Whether its time is in doubt, or it is cut off from most relays.
+    /// Whether its time is distrusted, or it is cut off from most relays.
     pub fn is_suspected(&self, now: Timestamp) -> bool {
         let is_isolated = |view: &NetworkView| {
             let roster = view.directory.get_roster(view.checkpoint.time.epoch());
             roster.is_some_and(|roster| 2 * view.unreachable_relays.len() > roster.relays().len())
         };
-        now < self.doubt_end_time || self.view.as_ref().is_some_and(is_isolated)
+        now < self.distrust_end_time || self.view.as_ref().is_some_and(is_isolated)
     }
 
     /// Returns when a request last failed, if that is recent. The phone cannot tell whether the proxy or the target is

@@ -116,7 +116,9 @@ impl Attempt {
     }
 
     pub fn cancel_requests(&mut self, context: &mut Context, proxies: &mut Proxies) {
-        self.requests.drain(..).for_each(|(request_id, _)| proxies.cancel_request(context, request_id));
+        for (request_id, _) in self.requests.drain(..) {
+            proxies.cancel_request(context, request_id);
+        }
     }
 
     /// Sends the message to the next coordinator. `usual_latency` is what recent messages took, with a margin.
@@ -130,13 +132,11 @@ impl Attempt {
         let late_id = self.requests.last().map(|&(request_id, _)| request_id);
         let groups = self.get_groups();
         let withholder = self.unanswered.filter(|&(_, count)| count >= MAX_UNANSWERED_REQUESTS).map(|(id, _)| id);
-        let max_overlaps = match groups.is_strict
-            && proxies.require_proxy_outside(context, [groups.validators, groups.stores], withholder)?
-        {
-            true => 0,
-            false => usize::MAX,
-        };
-        let late_proxy = late_id.and_then(|request_id| proxies.find_carrier(request_id)).map(|proxy| proxy.relay.id);
+        let needs_outside_proxy = groups.is_strict
+            && proxies.require_proxy_outside(context, [groups.validators, groups.stores], withholder)?;
+        let max_overlaps = if needs_outside_proxy { 0 } else { usize::MAX };
+        let late_proxy =
+            late_id.and_then(|request_id| proxies.find_request_proxy(request_id)).map(|proxy| proxy.relay.id);
         let Some(proxy) = proxies.choose_proxy(context.now, |proxy| {
             let overlap_count = groups.count_overlaps(proxy);
             (proxy.is_admitted() && !proxy.is_overdue(context.now) && overlap_count <= max_overlaps)

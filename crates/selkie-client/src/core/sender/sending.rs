@@ -65,7 +65,7 @@ impl Sending {
         previous: Option<&mut SlotTable>,
         usual_latency: Duration,
     ) -> Result<()> {
-        if self.attempt.as_ref().is_some_and(|attempt| pass.is_hopeless(attempt)) {
+        if self.attempt.as_ref().is_some_and(|attempt| pass.should_abandon(attempt)) {
             self.end_attempt(pass.context, pass.proxies);
         }
         self.try_spare_id(pass, current);
@@ -152,7 +152,7 @@ impl Pass<'_> {
     }
 
     /// Whether another nullifier or the next epoch has a better chance than a further request.
-    fn is_hopeless(&mut self, attempt: &Attempt) -> bool {
+    fn should_abandon(&mut self, attempt: &Attempt) -> bool {
         let (epoch, groups) = (attempt.envelope.epoch(), attempt.get_groups());
         let network_time = self.context.get_network_time();
         let lacks_quorum = !self.view.has_vote_quorum(groups.validators)
@@ -172,12 +172,12 @@ impl Pass<'_> {
     ) -> Option<impl Ord + use<>> {
         let groups = Groups::new(roster, roster.get_validators(&slot.nullifier), roster.get_stores(draft.tag.prefix()));
         let responsive = self.proxies.iter().filter(|proxy| !proxy.is_overdue(self.context.now));
-        let carriers = responsive.map(|proxy| (groups.count_overlaps(proxy), !proxy.is_admitted()));
-        let best_carrier = carriers.min().unwrap_or((usize::MAX, true));
+        let proxy_ranks = responsive.map(|proxy| (groups.count_overlaps(proxy), !proxy.is_admitted()));
+        let best_proxy_rank = proxy_ranks.min().unwrap_or((usize::MAX, true));
         self.view.has_vote_quorum(groups.validators).then(|| {
-            let needs_new_proxy = groups.is_strict && best_carrier.0 > 0;
+            let needs_new_proxy = groups.is_strict && best_proxy_rank.0 > 0;
             let is_abandoned = abandoned == Some((draft.epoch, slot.message_id));
-            (is_abandoned, slot.binding.is_none(), needs_new_proxy, slot.rank_proof(), best_carrier)
+            (is_abandoned, slot.binding.is_none(), needs_new_proxy, slot.rank_proof(), best_proxy_rank)
         })
     }
 
