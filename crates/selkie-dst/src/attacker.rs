@@ -71,7 +71,7 @@ impl World<'_> {
             ..Default::default()
         };
         let proxy = self.rng.random_range(0..self.scenario.initial_relay_count);
-        for coordinator in self.find_relay(coordinator.id) {
+        if let Some(coordinator) = self.find_relay(coordinator.id) {
             self.send_frame(proxy, coordinator, Body::StreamOpen(open));
         }
     }

@@ -244,7 +244,7 @@ impl World<'_> {
             Some(liar) => liar.intercept_event(event, true, &mut actions),
             None => Some(event),
         };
-        for event in event {
+        if let Some(event) = event {
             process.relay.handle_event(now, event);
         }
         process.relay.flush(now);

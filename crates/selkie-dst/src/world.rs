@@ -145,7 +145,7 @@ impl<'a> World<'a> {
             Step::StartFault(index) => self.start_fault(index),
             Step::EndFault(index) => self.end_fault(index),
             Step::Join => {
-                for entry in self.new_relay.take() {
+                if let Some(entry) = self.new_relay.take() {
                     self.registry.admit_relay(entry);
                 }
             }

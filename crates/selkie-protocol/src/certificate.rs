@@ -60,9 +60,10 @@ impl CheckedVote {
                 let digest = hash_vote(roster, ballot, &vote.incarnations);
                 checker.has_signed(&signer.public_key, digest, vote.signature.as_ref())
             });
-        match is_valid {
-            true => Ok(Self(vote)),
-            false => Err(reject_certificate(format!("the vote with signer_index {} is invalid", vote.signer_index))),
+        if is_valid {
+            Ok(Self(vote))
+        } else {
+            Err(reject_certificate(format!("the vote with signer_index {} is invalid", vote.signer_index)))
         }
     }
 

@@ -125,7 +125,7 @@ impl Relay {
             }
             Event::Frame(peer, frame) => {
                 self.context.peers.record_frame(peer);
-                for body in frame.body {
+                if let Some(body) = frame.body {
                     self.handle_frame(peer, body);
                 }
             }

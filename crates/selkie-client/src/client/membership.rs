@@ -162,9 +162,10 @@ impl Client {
                 let path =
                     BucketVersion::verify(self.environment(), &session.get_view().directory, leaf_index, None, &tree)?
                         .path;
-                match path.leaf == commitment.into() {
-                    true => Ok((leaf_index, path.checkpoint.height, tree)),
-                    false => Err(Rejection::malformed("the registration's root does not contain the member")),
+                if path.leaf == commitment.into() {
+                    Ok((leaf_index, path.checkpoint.height, tree))
+                } else {
+                    Err(Rejection::malformed("the registration's root does not contain the member"))
                 }
             })
             .await?;

@@ -61,10 +61,7 @@ impl Store {
         let epoch = network_time.epoch();
         let sql = "SELECT (SELECT count(*) FROM bindings WHERE epoch = ?1)
                         + (SELECT count(*) FROM outbox WHERE is_pending AND epoch IS NOT ?1)";
-        let used_count = match self.is_usable_epoch(epoch)? {
-            true => self.query_value(sql, [epoch.0])?,
-            false => MESSAGE_LIMIT,
-        };
+        let used_count = if self.is_usable_epoch(epoch)? { self.query_value(sql, [epoch.0])? } else { MESSAGE_LIMIT };
         let resets_in = epoch.end_time().duration_since(network_time);
         Ok(Quota { epoch, limit: MESSAGE_LIMIT, remaining: MESSAGE_LIMIT.saturating_sub(used_count), resets_in })
     }

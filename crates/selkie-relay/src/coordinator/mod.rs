@@ -94,11 +94,10 @@ impl Coordinator {
     ) {
         if let Some(running) = self.attempts.get_mut(&attempt.envelope.id()) {
             // A retry must not fail with another sender's invalid proof for the same envelope.
-            match running.is_verified() && running.responders.len() < MAX_RESPONDERS_PER_ATTEMPT {
-                true => running.responders.push(responder),
-                false => {
-                    responder.refuse(context, Rejection::new(RejectionCode::Overloaded, "the message is under way"))
-                }
+            if running.is_verified() && running.responders.len() < MAX_RESPONDERS_PER_ATTEMPT {
+                running.responders.push(responder);
+            } else {
+                responder.refuse(context, Rejection::new(RejectionCode::Overloaded, "the message is under way"));
             }
             return;
         }

@@ -94,7 +94,7 @@ pub async fn run(
     _ = tokio::task::spawn_blocking(|| {
         registry.stop_replica();
         for worker in workers {
-            worker.join();
+            _ = worker.join();
         }
     })
     .await;

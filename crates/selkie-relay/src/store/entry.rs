@@ -57,8 +57,9 @@ impl Entry {
 
 /// Refuses a request whose list `name` has more than `max_count` items.
 pub(crate) fn check_count(name: &str, count: usize, max_count: usize) -> Result<(), Rejection> {
-    match count <= max_count {
-        true => Ok(()),
-        false => Err(Rejection::malformed(format!("{name} has {count} items, above the limit of {max_count}"))),
+    if count <= max_count {
+        Ok(())
+    } else {
+        Err(Rejection::malformed(format!("{name} has {count} items, above the limit of {max_count}")))
     }
 }

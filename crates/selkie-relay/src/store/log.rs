@@ -87,9 +87,10 @@ pub(super) fn scan_log(
 pub(super) fn read_message(storage: &Storage, epoch: Epoch, entry: &Entry) -> Result<Bytes, StorageError> {
     let segment = get_log_segment(epoch);
     let (stored_entry, record) = Record::decode(segment, entry.location, storage.read(segment, entry.location)?)?;
-    match stored_entry == *entry {
-        true => Ok(record.get_message()),
-        false => Err(StorageError::Corrupt { segment, offset: entry.location.0 }),
+    if stored_entry == *entry {
+        Ok(record.get_message())
+    } else {
+        Err(StorageError::Corrupt { segment, offset: entry.location.0 })
     }
 }
 

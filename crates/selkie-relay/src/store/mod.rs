@@ -184,13 +184,13 @@ impl Store {
             Completion::DiskProbed(result) => self.writer.finish_probe(context, result),
             Completion::PhoneSliceRead(lookup, failure) => {
                 self.phone_reads.finish_slice(context, lookup);
-                for (epoch, error) in failure {
+                if let Some((epoch, error)) = failure {
                     self.handle_disk_error(context, epoch, &error);
                 }
             }
             Completion::PeerSliceRead(read, failure) => {
                 self.peer_reads.finish_slice(context, read);
-                for (epoch, error) in failure {
+                if let Some((epoch, error)) = failure {
                     self.handle_disk_error(context, epoch, &error);
                 }
             }

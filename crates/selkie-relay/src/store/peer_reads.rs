@@ -159,9 +159,10 @@ impl Operation {
             }
             Self::ListPrefixes(mut lookup) => {
                 let error = lookup.run_slice(storage, view).err().map(|(_, error)| error);
-                match lookup.is_finished() {
-                    true => (Self::Respond(store_response::Body::PrefixPage(lookup.into_prefix_page())), error),
-                    false => (Self::ListPrefixes(lookup), error),
+                if lookup.is_finished() {
+                    (Self::Respond(store_response::Body::PrefixPage(lookup.into_prefix_page())), error)
+                } else {
+                    (Self::ListPrefixes(lookup), error)
                 }
             }
             // The locations come from the requester, so a failed read says nothing about the disk.
@@ -183,9 +184,10 @@ fn list_group(
 ) -> Result<Option<wire::GroupPage>, StorageError> {
     let Some(group) = index.header.groups.get(&position) else { return Ok(None) };
     let coverage = group.coverage().into();
-    let entries = match group.digest == digest {
-        true => Vec::new(),
-        false => index.list_entries(position, first, MAX_PAGE_ENTRIES + 1, |_| true)?,
+    let entries = if group.digest == digest {
+        Vec::new()
+    } else {
+        index.list_entries(position, first, MAX_PAGE_ENTRIES + 1, |_| true)?
     };
     let (page, next) = entries.split_at(entries.len().min(MAX_PAGE_ENTRIES));
     Ok(Some(wire::GroupPage { coverage, entries: Entry::encode_list(page), next_entry: Entry::encode_list(next) }))

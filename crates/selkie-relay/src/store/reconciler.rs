@@ -89,9 +89,10 @@ impl Reconciler {
                 directory: chain.get_directory().clone(),
                 current_epoch: context.now.epoch(),
             };
-            let history = match self.damaged_epochs.contains(&epoch) {
-                true => LogHistory::Damaged,
-                false => sealing.get_log_history(context, epoch),
+            let history = if self.damaged_epochs.contains(&epoch) {
+                LogHistory::Damaged
+            } else {
+                sealing.get_log_history(context, epoch)
             };
             let job = Job {
                 sealed: sealed.clone(),

@@ -169,7 +169,7 @@ impl Validator {
         match completion {
             Completion::Loaded(load_time, stored) => {
                 self.is_loading = false;
-                for stored in log_failure(stored) {
+                if let Some(stored) = log_failure(stored) {
                     self.start(context, stored, load_time);
                 }
             }
@@ -189,7 +189,7 @@ impl Validator {
             }
             Completion::Matched { peer, handoff_id, evidence } => {
                 self.matching_peers.remove(&peer);
-                for evidence in log_failure(evidence) {
+                if let Some(evidence) = log_failure(evidence) {
                     self.finish_handoff(context, peer, handoff_id, evidence);
                 }
             }

@@ -136,7 +136,7 @@ impl Validator {
                 self.events.push(ValidatorEvent::Offense(evidence));
             }
         }
-        for answer in answer {
+        if let Some(answer) = answer {
             ledger.wait_for_commit(Waiter::CountAnswer(answer));
         }
         Ok(())

@@ -184,7 +184,7 @@ impl EpochRecords {
     }
 
     pub fn mark_certified(&mut self, nullifier: &Nullifier) {
-        for slot in self.slots.get_mut(nullifier) {
+        if let Some(slot) = self.slots.get_mut(nullifier) {
             slot.is_certified = true;
         }
     }

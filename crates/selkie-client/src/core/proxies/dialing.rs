@@ -81,9 +81,10 @@ impl Proxies {
     /// Backs off after a connection has failed.
     pub(super) fn delay_redial(&mut self, context: &mut Context) {
         self.failed_dial_count += 1;
-        self.redial_time = match context.is_idle() {
-            true => context.get_retry_time(self.failed_dial_count, IDLE_REDIAL_DELAYS),
-            false => context.get_retry_time(1 + self.failed_dial_count / FAILURES_PER_BACKOFF_STEP, REDIAL_DELAYS),
+        self.redial_time = if context.is_idle() {
+            context.get_retry_time(self.failed_dial_count, IDLE_REDIAL_DELAYS)
+        } else {
+            context.get_retry_time(1 + self.failed_dial_count / FAILURES_PER_BACKOFF_STEP, REDIAL_DELAYS)
         };
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, proxy_frame, reply};
-use selkie_protocol::{Rejection, RejectionCode, Timestamp};
+use selkie_protocol::{RejectionCode, Timestamp};
 
 use super::proxy::Probe;
 use super::{Proxies, Proxy, Reply};

@@ -202,8 +202,9 @@ impl Sender {
 
 /// The rejection of a message that the member's removal has stopped before any attempt left.
 pub fn reject_removed_member(is_slashed: bool) -> Rejection {
-    match is_slashed {
-        true => Rejection::new(RejectionCode::Slashed, "the registry has removed the member"),
-        false => Rejection::new(RejectionCode::Unauthorized, "the member has withdrawn"),
+    if is_slashed {
+        Rejection::new(RejectionCode::Slashed, "the registry has removed the member")
+    } else {
+        Rejection::new(RejectionCode::Unauthorized, "the member has withdrawn")
     }
 }
