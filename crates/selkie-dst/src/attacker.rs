@@ -22,7 +22,7 @@ impl World<'_> {
             Attack::DirectVoteRequest { offender, signal, voters } => {
                 let (envelope, proof) = self.make_message(*offender, 0, *signal);
                 self.oracle.exempt_offender(envelope.ballot().nullifier);
-                for &voter in voters.iter() {
+                for &voter in voters {
                     self.request_vote(voter, &envelope, &proof);
                 }
             }

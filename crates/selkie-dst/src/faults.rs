@@ -67,7 +67,7 @@ impl World<'_> {
         self.conditions.0.insert(index);
         match &self.scenario.faults[index] {
             Fault::Crash { relays, crash } => {
-                for &relay in relays.iter() {
+                for &relay in relays {
                     self.crash_relay(relay, *crash);
                 }
             }

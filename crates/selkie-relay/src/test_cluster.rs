@@ -260,7 +260,7 @@ impl Cluster {
     /// Sends `message` to `recipients` as a coordinator that writes to `named_stores`.
     pub fn send_write(&mut self, message: wire::CertifiedEnvelope, recipients: &[RelayId], named_stores: &[RelayId]) {
         let write = wire::Write { message: Some(message), stores: named_stores.iter().map(|store| store.0).collect() };
-        for &store in recipients.iter() {
+        for &store in recipients {
             self.send_frame(TESTER, store, Body::Write(write.clone()));
         }
     }
@@ -295,7 +295,7 @@ impl Cluster {
     /// Writes `count` new messages for [`TAG`] to `stores` at once.
     pub fn store_messages(&mut self, count: usize, stores: &[RelayId]) -> Vec<MessageId> {
         let messages: Vec<_> = (0..count).map(|_| self.make_message()).collect();
-        for message in messages.iter() {
+        for message in &messages {
             self.send_write(message.to_wire(), stores, stores);
         }
         self.run_for(3 * TASK_TIME);

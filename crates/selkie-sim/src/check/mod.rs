@@ -1,5 +1,6 @@
 //! Judges a history against each promise. The checks read what clients saw and what is on disk, never relay metrics.
 
+mod deadline;
 mod delivery;
 mod outages;
 mod rate_cap;

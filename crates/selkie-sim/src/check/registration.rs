@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::outages::{Deadline, Node, WorstProgress};
+use super::deadline::{Deadline, WorstProgress};
+use super::outages::Node;
 use super::{Check, Context, Verdict};
 use crate::history::{Event, TimeMs};
 

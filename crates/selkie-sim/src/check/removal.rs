@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::outages::{Deadline, Node, Progress, WorstProgress};
+use super::deadline::{Deadline, Progress, WorstProgress};
+use super::outages::Node;
 use super::{Check, Context, Verdict};
 use crate::history::{Event, History, MemberIndex, Origin, Outcome, RelayIndex, SentMessage, TimeMs};
 

@@ -173,7 +173,7 @@ fn evidence_against_nobody_is_dropped_after_two_refusals() {
 }
 
 #[test]
-fn junk_from_a_liar_is_bounded_and_waits_behind_real_evidence() {
+fn invalid_reports_from_a_liar_are_bounded_and_wait_behind_real_evidence() {
     let mut cluster = Cluster::start(5);
     let (network, liar_id, honest_id) =
         (cluster.network.clone(), cluster.nodes[1].context.id, cluster.nodes[2].context.id);
@@ -181,9 +181,9 @@ fn junk_from_a_liar_is_bounded_and_waits_behind_real_evidence() {
         let signature = network.relay_keys[signer].sign_digest(&hash_report(&network.network.id, &make_secret(number)));
         wire::EvidenceReport { evidence: Some(make_evidence(number).to_wire()), origin: origin.0, signature }
     };
-    let junk: Vec<_> =
+    let invalid_reports: Vec<_> =
         (100..).take(MAX_REPORTS_PER_ORIGIN + 100).map(|number| sign_report(1, liar_id, number)).collect();
-    let pages = junk
+    let pages = invalid_reports
         .chunks(256)
         .map(<[_]>::to_vec)
         .chain([vec![sign_report(1, honest_id, 99)], vec![sign_report(2, honest_id, 0)]]);
