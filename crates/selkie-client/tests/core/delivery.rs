@@ -133,19 +133,34 @@ fn fifty_channels_catch_up_on_a_day_in_few_round_trips() {
     );
 }
 
-#[test]
-fn idle_phone_stays_within_its_budget_under_full_churn() {
+/// Returns a phone with 8 channels that has become idle, with its costs reset.
+fn create_idle_world() -> World {
     let mut world = World::connect(400, 8);
     for index in 1..8 {
         world.core.join_channel(world.time, &index.to_string(), &Invite::generate(&mut world.rng)).unwrap();
     }
     world.run_for(HOUR / 4);
-    let tree_request_count = world.relays.tree_request_count;
     world.costs = Costs::default();
+    world
+}
+
+/// The first connections expire after 90 minutes at the earliest.
+#[test]
+fn idle_phone_reads_from_no_store_between_reconnections() {
+    let mut world = create_idle_world();
+    world.run_for(HOUR);
+    assert!(world.costs.wake_up_count <= 13 && world.costs.frame_bytes <= 20_000, "{:?}", world.costs);
+    assert_eq!(world.relays.reads.len(), 0);
+}
+
+#[test]
+fn idle_phone_stays_within_its_budget_under_full_churn() {
+    let mut world = create_idle_world();
+    let tree_request_count = world.relays.tree_request_count;
     world.run_for(6 * HOUR);
     let Costs { frame_bytes, wake_up_count, proof_count } = world.costs;
     println!("per hour: {} bytes, {} wake-ups, {} proofs", frame_bytes / 6, wake_up_count / 6, proof_count / 6);
-    assert!(frame_bytes <= 6 * 25_000 && wake_up_count <= 6 * 16 && proof_count <= 6 * 2);
+    assert!(frame_bytes <= 6 * 25_000 && wake_up_count / 6 <= 14 && proof_count <= 6 * 2);
     assert_eq!(world.relays.tree_request_count, tree_request_count);
 }
 
