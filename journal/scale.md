@@ -1,0 +1,87 @@
+# The peak on separate machines
+
+## Setup
+
+All machines were virtual, with AMD EPYC vCPUs that have AVX-512 IFMA. Their traffic passed through a tunnel in user space,
+which used their own cores and added at least 2 ms to each round trip, on top of the simulated world latency. Each relay
+was pinned to one vCPU. Eight phones used the real prover and all others simulated proofs. Each row is one run of
+`selkie-sim run --hosts` and `selkie-sim merge`.
+
+## First attempt: six relays on a machine
+
+The unscaled peak on 67 relay machines and 30 phone machines of 8 vCPUs (`9e9c376`) accepted about 2% of the messages on the
+phone machine that was inspected, and was stopped after 65 s. Six relays on a machine had worked in a network of 80, so we
+expected it to work for 400. It did not: on the relay machine that was inspected the tunnel's thread was at 92% of a core,
+TCP round trips were 207 ms at the median and 7.9 s at the 90th percentile, and relays refused most requests as `unreachable`
+or `no_quorum`. Our explanation is that with 400 peers few frames share a packet. The network did not recover while the
+load lasted.
+
+## Unscaled runs
+
+400 relays on 200 machines and 60,000 phones on 48, each with 4 vCPUs; 2 million members; 20,000 messages/s for 180 s. TCP
+round trips on one relay machine were 12 ms at the median, and its vCPUs 86% busy.
+
+| Workload | Commit | Accepted | Delivery p50 / p99 (ms) | Registration max | Removal max | Violations |
+|---|---|---|---|---|---|---|
+| `peak` | `3aa9b50` | 3,573,048 of 3,573,048 | 347 / 613 | 3.3 s | no offender | 0 |
+| `crashes` | `6ff03e0` | 3,573,740 of 3,573,740 | 355 / 653 | 6.5 s | 2.8 s | 0 |
+
+- The peak made 467 real and 3,626,022 simulated proofs. The checker judged 19,367,038 deliveries, and found every message
+  on 7 disks. The histories took 56 MB, and merging them 52 s.
+- The peak misses three targets: p99 is 613 ms against 450, and the busiest relay used 65% of a core against 50% and
+  31.5 Mbit/s against 20. The median relay sent 17.1 Mbit/s. The largest replica had 257 MB and the largest other relay 75 MB.
+- Relays spent 10.8 ms of CPU per message, against 10.5 ms with 80 relays and 10.4 ms with 20 at the same load per relay.
+- In `crashes`, 99.87% of the messages were accepted within 2 s, and all 960 offenders were removed.
+
+## Vote routes
+
+80 relays on 40 machines and 12,000 phones on 9; 4,000 messages/s for 60 s; `3aa9b50`, without and with the change in `5ecc40f`.
+The runs of a pair were simultaneous, on different machines, and the third pair swapped the machines of the first.
+
+| Route | Delivery p50 (ms) | Delivery p99 (ms) | Acceptance p99 (ms) | Relay CPU (s) |
+|---|---|---|---|---|
+| Straight to the stores | 288, 290, 284 | 457, 458, 438 | 624, 637, 619 | 2,519, 2,490, 2,553 |
+| Back to the coordinator | 326, 333, 326 | 554, 560, 559 | 755, 758, 753 | 2,374, 2,361, 2,334 |
+
+The direct route is about 100 ms faster at p99 and costs 7% more CPU, so it is the one for a relay with CPU to spare.
+
+## Latency against load
+
+The same 80 relays and commit, with phones and channels in proportion to the rate.
+
+| Load per relay | Messages/s | Accepted | Delivery p50 / p99 (ms) | Busiest relay | Violations |
+|---|---|---|---|---|---|
+| 0.25 of the peak | 1,000 | 100% | 276 / 428 | 35% | 0 |
+| 1 | 4,000 | 100% | 288 / 457 | 69% | 0 |
+| 2.5 | 10,000 | 100% | 364 / 557 | 81% | 0 |
+| 5 | 20,000 | 10.6% | 19,489 / 64,737 | 88% | P1, P4 |
+
+Five times the peak collapses. Most registrations went unanswered, and after a drain of 12 s 13,224 of 450,036 due deliveries
+were missing. The drain was too short to tell whether they were lost or late. The busiest relay sent 378 Mbit/s. We did not
+find out whether the relays or the tunnels gave way first.
+
+## Faults at scale 0.05
+
+20 relays on three machines and 3,000 phones on one or two, each with 8 vCPUs. Every offered message was accepted in every run,
+and none was lost or delivered twice.
+
+| Workload | Commit | Registration max | Removal max | Violations |
+|---|---|---|---|---|
+| `crashes` | `1ac331c` | 3.0 s | 0.9 s | 0 |
+| `partition` | `1ac331c` | 10.8 s | 2.8 s | 1, of P1 |
+| `partition`, with hedged registry calls | `6ff03e0` | 6.5 s | 2.2 s | 0 |
+| `power-cuts` | `1ac331c` | 6.6 s | 4.1 s | 0 |
+| `flapping` | `1ac331c` | 4.8 s | 1.7 s | 0 |
+| `roster-churn` | `1ac331c` | 2.5 s | 1.1 s | 0 |
+| `lost-disks`, `liar`, `clock-skew` | just before `8a90648` | 7.7, 7.9, 7.0 s | 0.9 s | 0 |
+| Real partition of one relay machine and one phone machine, 40 s | `1ac331c` | 8.3 s | 2.4 s | 0 |
+| Real power loss: all relay machines twice, and one alone | `3aa9b50` | not measured | not measured | 0 |
+
+- The runs just before `8a90648` had a probe that ran into the proxy's admission limit and saw a root only every 5 s, and one
+  saturated phone machine. `partition`, `flapping` and `power-cuts` then had 39, 24 and 1 violations of P1. They were repeated
+  with the probe fixed and two phone machines, which left the one real miss above.
+- A power loss dropped what had not been synced. A restarted machine has lost its probes' records, so deadlines are judged
+  only from its last restart. The first such run reported 39 offenders as never slashed for that reason; phone machines
+  now record the checkpoints too.
+- On one machine with 16 vCPUs for the relays and the generator together, `peak` at this scale (`6ff03e0`) accepted everything,
+  but was overloaded for 45 s, in which 24 registrations took up to 15.9 s.
