@@ -38,3 +38,20 @@ that it had refused.
 
 The signal is local. It stands for the network because groups spread load evenly. A relay that is much slower than its
 neighbours stops coordinating, but they still ask it for votes and hedge around it.
+
+## After the cost work
+
+With pacing and faster signatures, the same three cores carried about 1,540 messages/s of 3,000 offered, so that was no
+longer three times the capacity. The workload now offers 5,400.
+
+| Experiment, one run each | Accepted per second under load | Verifications per message |
+|---|---|---|
+| 3,000 offered | 1,540 | 5.8 |
+| The same, with the phone's hedge margin at 600 ms instead of 150 | 1,475 | 5.3 |
+| 5,400 offered | 973, or 61% of the best 10 s of that run | 6.2 |
+
+The guess was that phones' hedges are what overload wastes its CPU on. A longer margin did save verifications but gained
+nothing, so it was dropped. At 5,400 all 73,794 messages were accepted and delivered in the end, 45 s after the load.
+What the relays spend the missing 39% on is not profiled. Refusing a message costs a proxy and a coordinator four frames,
+and a phone retries each queued message on its own timer; a back-off for the whole phone, or a refusal at the proxy, is
+the next thing to try.
