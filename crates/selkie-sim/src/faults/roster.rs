@@ -1,5 +1,7 @@
 //! `join` and `leave`, by the operator's commands.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use selkie_client::{Error, Session};
 use selkie_protocol::wire::operator_command::Action;
@@ -14,6 +16,7 @@ use crate::testbed::Testbed;
 
 /// A command that the registry refuses this often with an unchanged sequence number is given up.
 const MAX_REFUSAL_COUNT: u32 = 3;
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Admits `relay` and starts its process. Returns whether the registry agreed.
 pub(super) async fn admit_relay(run: &Run, relay: RelayIndex) -> Result<bool> {
@@ -59,10 +62,17 @@ async fn hand_over_replica(run: &Run, relay: RelayIndex, leaving: &[RelayIndex])
         Some(Action::ReplaceReplica(wire::ReplaceReplica { old_public_key, new_public_key }))
     })
     .await;
-    if let Some(new_relay) = successor.filter(|_| is_done) {
+    let Some(new_relay) = successor else { return is_done };
+    // The handover is signed some time after its command is committed, and a repeated command is refused meanwhile.
+    let handover = retry_until_success(|| async {
+        let directory = connect_to_any(testbed).await.map_err(drop)?.get_view().directory;
+        if directory.replicas().contains(testbed.keys.relays[relay as usize].relay_id()) { Err(()) } else { Ok(()) }
+    });
+    let is_replaced = tokio::time::timeout(HANDOVER_TIMEOUT, handover).await.is_ok();
+    if is_replaced {
         run.record_now(|time_ms| Event::ReplicaReplaced { old_relay: relay, new_relay, time_ms });
     }
-    is_done
+    is_replaced
 }
 
 fn encode_public_key(testbed: &Testbed, relay: RelayIndex) -> bytes::Bytes {
