@@ -39,3 +39,10 @@ join 3.0 s.
   7,000/s within 20% of a core. The backlog overflowed, and the simulator's probe, which needs a new connection for each
   root, reported registrations visible there after 15.7 s. Shed sockets now bypass the async runtime, and the budget is
   45%. The next run had no violation and no attempt timed out. A flood twice as fast may overflow it again.
+
+## At scale 0.05
+
+On 32 cores (`c980b38`), `botnet.toml` raised delivery p99 from 597 to 720 ms, 1.21 times, with everything accepted and no
+violation. A newcomer took 9.9 s at p99 against a goal of 5 s, while the median did not move. We take the tail to be the
+newcomers who share a bot's address and so compete by lot: relays closed 70% of the bots' attempts unanswered. That was not
+confirmed or profiled. The whole flood at one relay was not run at this scale.
