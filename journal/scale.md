@@ -25,6 +25,8 @@ round trips on one relay machine were 12 ms at the median, and its vCPUs 86% bus
 |---|---|---|---|---|---|---|
 | `peak` | `3aa9b50` | 3,573,048 of 3,573,048 | 347 / 613 | 3.3 s | no offender | 0 |
 | `crashes` | `6ff03e0` | 3,573,740 of 3,573,740 | 355 / 653 | 6.5 s | 2.8 s | 0 |
+| `partition` | `6ff03e0` | 3,029,936 of 3,029,936 | 815 / 100,821 | 106 s | 4.7 s | 2,085, of P1 |
+| `botnet` | `6ff03e0` | 3,344,002 of 3,345,088 | 1,327 / 125,483 | 40 s | 12.5 s | 1,118, of P1 |
 
 - The peak made 467 real and 3,626,022 simulated proofs. The checker judged 19,367,038 deliveries, and found every message
   on 7 disks. The histories took 56 MB, and merging them 52 s.
@@ -32,6 +34,15 @@ round trips on one relay machine were 12 ms at the median, and its vCPUs 86% bus
   31.5 Mbit/s against 20. The median relay sent 17.1 Mbit/s. The largest replica had 257 MB and the largest other relay 75 MB.
 - Relays spent 10.8 ms of CPU per message, against 10.5 ms with 80 relays and 10.4 ms with 20 at the same load per relay.
 - In `crashes`, 99.87% of the messages were accepted within 2 s, and all 960 offenders were removed.
+- `partition` breaks P1 for 2,085 of 4,433 registrations, and keeps the other promises. After the heal the backlog took the
+  network from about 1,100 to 35,000 acceptances a second, the registry went from term 2 to term 5, and one replica grew to
+  1,154 MB. Some registrations were answered 105 s after the heal. The cause is not known; at scale 0.05 it does not happen.
+- `botnet` breaks P1 for 1,118 of 4,433 registrations and is far from its latency target. 1,086 messages were pending after a
+  drain of 25 s. Nothing invalid or excess was delivered. The run is a poor model in both directions: the bots shared the
+  phone machines' 48 addresses, cores and tunnels with the honest phones (the generator lagged by up to 7 s), and they
+  made only 23% of the planned invalid-proof attempts and 45% of the planned connections.
+- In each of these two runs one relay machine's history is missing: in `partition` we moved its directory too early, and in
+  `botnet` the machine was lost. It was replaced by an empty history that marks its two relays as down, so those are not judged.
 
 ## Vote routes
 
@@ -73,6 +84,7 @@ and none was lost or delivered twice.
 | `power-cuts` | `1ac331c` | 6.6 s | 4.1 s | 0 |
 | `flapping` | `1ac331c` | 4.8 s | 1.7 s | 0 |
 | `roster-churn` | `1ac331c` | 2.5 s | 1.1 s | 0 |
+| `roster-churn`, with a new replica that has no bulk-load file | `0efc21c` | 2.5 s | 0.9 s | 0 |
 | `lost-disks`, `liar`, `clock-skew` | just before `8a90648` | 7.7, 7.9, 7.0 s | 0.9 s | 0 |
 | Real partition of one relay machine and one phone machine, 40 s | `1ac331c` | 8.3 s | 2.4 s | 0 |
 | Real power loss: all relay machines twice, and one alone | `3aa9b50` | not measured | not measured | 0 |
