@@ -107,10 +107,7 @@ impl Testbed {
     }
 
     fn write_relay_files(&self) -> Result<()> {
-        // Any relay may succeed a replica that leaves, and the log that it then replays starts after the bulk load.
-        let has_departures = self.plan.workload.has_fault(&[FaultAction::Leave]);
-        let needs_members = |relay: RelayIndex| has_departures || self.relays[relay as usize].is_replica;
-        if self.list_local_relays().any(needs_members) {
+        if self.list_local_relays().any(|relay| self.relays[relay as usize].is_replica) {
             self.keys.write_members(&self.plan, &self.layout.get_directory().join(MEMBERS_FILE))?;
         }
         let allowed_cores = rustix::thread::sched_getaffinity(None)?;
@@ -123,7 +120,7 @@ impl Testbed {
             let listen_address = get_listen_address(&relay.address)?;
             relay.write_files(&self.layout, listen_address, |config| {
                 config.metrics_address.set_port(0);
-                config.bulk_load_file = needs_members(index).then(|| Path::new("..").join(MEMBERS_FILE));
+                config.bulk_load_file = relay.is_replica.then(|| Path::new("..").join(MEMBERS_FILE));
                 // The run measures what a relay can carry, so no volunteer's budget applies.
                 config.bandwidth_budget_mbit_s = NonZeroU32::new(10_000).expect("the budget is not zero");
                 config.max_member_connections = config.max_member_connections.max(self.plan.members.online.len());
