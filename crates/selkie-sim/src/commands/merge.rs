@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use selkie_sim::history::{History, HistoryFile, HistoryHeader, Prediction};
+use selkie_sim::history::{Event, History, HistoryFile, HistoryHeader, Prediction};
 use selkie_sim::plan::Plan;
 use selkie_sim::testbed::Shard;
 use selkie_sim::workload::Workload;
@@ -32,7 +32,8 @@ pub fn merge_histories(Arguments { histories, partitions, events, output }: Argu
     output.check_paths()?;
     let (plan, history) = load_histories(&histories, &partitions)?;
     if let Some(path) = events {
-        fs_err::write(path, serde_json::to_vec(&history.events)?)?;
+        let events = history.events.iter().filter(|event| !matches!(event, Event::AuditSample(_)));
+        fs_err::write(path, serde_json::to_vec(&Vec::from_iter(events))?)?;
     }
     output.report_history(&plan, history)
 }
