@@ -77,8 +77,49 @@ the other proxy. On 30 relays it failed.
 A counter of consecutive failures was considered for the second fault and not built: a proxy that passes every third reply
 would reset it.
 
-Left as they are:
+A member's status was also unsigned, so a relay could misreport a withdrawal; the final states now carry a certificate.
+Left as it is: a restored phone whose clock is wrong and one of whose two proxies lies about the time sends nothing until
+it changes proxies.
 
-- A member's status is unsigned, so the relay that passes on a withdrawal can misreport it to that member.
-- A restored phone whose clock is wrong and one of whose two proxies lies about the time sends nothing until it changes
-  proxies.
+## The repeat on the final code
+
+The check ran once more at `bcfd266`, with the same recorder, schedule, limits and checker, on 16 vCPUs. **All 28 rows
+passed**, in 299 s: 139 members, 1,962 accepted messages, 3,695 accepted replays and 84 phone kills.
+
+| Promise | Cases | Worst |
+|---|---|---|
+| Every relay has a new member's checkpoint within 10 s of the answer | 1,236 | 0.8 s |
+| A relay admits the new member's proof within 10 s | 129 | 2.0 s |
+| No registration is lost, and no honest member is slashed | 91 | |
+| One checkpoint per height | 132 | |
+| At most 20 messages per member and epoch | 222 | 20, in 39 cases |
+| At most one of two messages under one id | 44 | |
+| Every relay blocks an offender within 30 s; of these, after a heal | 528; 72 | 10.4 s; 1.1 s |
+| A slashed member sends nothing; nor does a withdrawn one | 88; 4 | |
+| An invalid proof is neither stored nor delivered | 10 | |
+| Three copies at each of three complete stops | 4,911 | 4 copies; 7 after repair |
+| Exactly one delivery to each subscriber | 31,761 | 4.0 s after acceptance, if online |
+| No tag, nullifier or nonce in two epochs | 3,954 | |
+| No secret, address or plaintext in a relay's files or debug log | 264 files | |
+
+The rows cover all eight promises in [the guarantees](../docs/guarantees.md), but not every clause:
+
+- The checker sets no deadline for the slashing itself. In this record, all 44 offenders were in a checkpoint within 3.6 s.
+- It reads no frames between relays (P5), and judges neither overload, the end of a lease, the 85 s wait after a group's
+  restart, nor the states `rejected` and `unconfirmed`, which did not occur.
+- The gaps under Results remain. The load is light, so this run says nothing against the P1 misses that
+  [the large runs](scale.md) had under overload.
+
+## Tests that were changed after a failure
+
+Each change was read afresh for whether the test stayed as strict. Three did not.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `93d3281` | The simulator gave the bulk load to replacement replicas | **Weaker:** it avoided a defect of the registry. `1f55233` fixed the defect and `a941803` undid the change. `roster-churn.toml` passes without it. |
+| `4f35b5a` | The root probe takes its time before the admission, not after | **Weaker, and kept.** A relay checks the root on arrival and the admission must still succeed, but up to 10 s of waiting for verification no longer counts. The simulator's page says so now. The check above does count that wait. |
+| `6812baf`, `ae3b2e4` | An idle phone's hourly budget rose from 20 KB and 13 wake-ups to 25 KB and 16, and reads were allowed | **Weaker,** although the script became harsher too. `e91196b` restores the first limits for an hour without a reconnection. Six hours with reconnections allow 25 KB and 14 wake-ups per hour. |
+| `c06cb28` | The root probe uses a new secret for each proof | As strict. It removes the probe's own rate limit, and no root needs to be skipped. |
+| `9e9c376` | Machines without relays record checkpoints too | As strict: it adds observations, and three stricter checks. One unit test now kills six relays instead of three, and a new test covers three. |
+| `c875605` | `MemoryDisk` keeps bytes durable that are overwritten with themselves | As strict. With the storage fix removed, the new storage test and the test of seeds 8125 and 9653 fail on the new disk. |
+| `f2e599f` | The simulated operator waits up to 30 s for a replica handover | As strict. No assertion changed, the handover must now be seen in the directory, and the real command waits too. That the missing wait caused the one failure is inferred, not reproduced. |
