@@ -97,3 +97,18 @@ and none was lost or delivered twice.
   now record the checkpoints too.
 - On one machine with 16 vCPUs for the relays and the generator together, `peak` at this scale (`6ff03e0`) accepted everything,
   but was overloaded for 45 s, in which 24 registrations took up to 15.9 s.
+
+## The same faults on `c980b38`
+
+One run each, on three relay machines and two phone machines. All offered messages were accepted, with no violation.
+
+| Workload | Accepted | Delivery p50 / p99 (ms) | Registration max | Removal max |
+|---|---|---|---|---|
+| `crashes` | 178,870 | 305 / 737 | 2.5 s | 0.8 s |
+| `partition` | 165,162 | 352 / 78,080 | 6.6 s | 2.7 s |
+| `power-cuts` | 178,346 | 384 / 13,316 | 5.2 s | 1.8 s |
+| `lost-disks` | 178,870 | 301 / 768 | 3.8 s | 0.9 s |
+| `flapping` | 177,393 | 472 / 22,331 | 4.9 s | 1.7 s |
+| `liar` | 178,870 | 324 / 11,547 | 2.0 s | 0.9 s |
+| `clock-skew` | 178,870 | 292 / 730 | 3.2 s | 0.8 s |
+| `roster-churn` | 238,086 | 306 / 773 | 2.4 s | 1.2 s |
