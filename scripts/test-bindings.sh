@@ -6,7 +6,8 @@ cd "$(dirname "$0")/.."
 scripts/install-tools.sh
 export CONDA_PREFIX=$PWD/target/tools PATH=$PWD/target/tools/bin:$PATH
 scripts/generate-bindings.sh dev
-cargo build --locked --bin selkie
+# This builds target/debug/selkie with the features that the other tests use, so after them it is free.
+cargo test --locked --workspace --no-run
 
 scratch=$(mktemp -d)
 trap 'jobs -p | xargs -r kill; wait; rm -r "$scratch"' EXIT
