@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use data_encoding::HEXLOWER;
 use prost::Message;
-use selkie_rln::{IdentitySecret, VerifyingKey};
+use selkie_rln::{IdentitySecret, UpperTree, VerifyingKey};
 
 use crate::{
-    CertifiedMessage, Envelope, Epoch, IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters,
-    ProofSection, REPLICA_COUNT, RelayId, RelayKeys, RelaySection, Roster, SignatureChecker, StatusStatement, Tag,
-    VoteStatement, get_size_class, hash_parts, sign_checkpoint, sign_votes, wire,
+    CertifiedMessage, Directory, Envelope, Epoch, IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile,
+    Parameters, ProofSection, REPLICA_COUNT, RelayId, RelayKeys, RelaySection, Roster, SignatureChecker,
+    StatusStatement, Tag, VoteStatement, get_size_class, hash_bytes, hash_parts, sign_checkpoint, sign_votes, wire,
 };
 
 /// The generators of G1 and G2 stand for every point of the default verifying key, which no proof satisfies.
@@ -99,6 +99,23 @@ impl TestNetwork {
         };
         let signatures = (0..).zip(self.network.genesis.replicas().ids()).map(sign).collect();
         wire::SignedCheckpoint { checkpoint: encoded.into(), signatures }
+    }
+
+    /// A frame with one checkpoint that leases every roster of `directory`. Its tree is empty.
+    pub fn make_snapshot(&self, directory: &Directory) -> wire::PeerFrame {
+        let checkpoint = wire::Checkpoint {
+            height: 1,
+            previous_hash: self.network.id.0.to_vec().into(),
+            root: UpperTree::new().get_root().as_bytes().to_vec().into(),
+            directory_hash: directory.hash().to_vec().into(),
+            lease_end_epoch: u32::MAX.into(),
+            delta_hash: hash_bytes(&[]).to_vec().into(),
+            ..Default::default()
+        };
+        let (checkpoint, directory) = (Some(self.sign_checkpoint(&checkpoint)), directory.encoded().clone());
+        let snapshot = wire::ChainSnapshot { checkpoint, directory, ..Default::default() };
+        let message = wire::ChainMessage { body: Some(wire::chain_message::Body::Snapshot(snapshot)) };
+        wire::PeerFrame { body: Some(wire::peer_frame::Body::Chain(message)) }
     }
 
     /// An envelope of `text`, padded with zeros, under the nullifier `message_id` of `secret`.

@@ -7,12 +7,12 @@ use std::time::Duration;
 use prost::Message;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::peer_frame::Body;
-use selkie_protocol::wire::{self, chain_message, write_result};
+use selkie_protocol::wire::{self, write_result};
 use selkie_protocol::{
     CertifiedMessage, Directory, Envelope, Epoch, MessageId, RejectionCode, RelayId, RelayKeys, SignatureChecker, Tag,
     Timestamp, get_size_class, hash_bytes,
 };
-use selkie_rln::{Nullifier, Proof, PublicInputs, UpperTree};
+use selkie_rln::{Nullifier, Proof, PublicInputs};
 use selkie_storage::{MemoryDisk, Storage};
 
 use crate::{
@@ -160,7 +160,7 @@ impl Cluster {
         let relay = Relay::new(setup, &storage, self.read_clocks()).unwrap();
         let peers: Vec<_> = self.running.keys().copied().collect();
         self.running.insert(relay_id, (relay, Services { storage, verifier: Box::new(FirstByteVerifier) }));
-        self.handle_event(relay_id, Event::Frame(relay_id, wire::PeerFrame { body: Some(self.make_snapshot()) }));
+        self.handle_event(relay_id, Event::Frame(relay_id, self.network.make_snapshot(&self.directory)));
         self.handle_event(relay_id, Event::LinkUp(TESTER));
         for peer in peers {
             self.connect_link(relay_id, peer);
@@ -327,23 +327,6 @@ impl Cluster {
 
     fn read_clocks(&self) -> Now {
         Now { uptime: Duration::from_millis(self.now.0), wall_time: self.now }
-    }
-
-    /// One checkpoint that leases every roster.
-    fn make_snapshot(&self) -> Body {
-        let checkpoint = wire::Checkpoint {
-            height: 1,
-            previous_hash: self.network.network.id.0.to_vec().into(),
-            root: UpperTree::new().get_root().as_bytes().to_vec().into(),
-            directory_hash: self.directory.hash().to_vec().into(),
-            lease_end_epoch: u32::MAX.into(),
-            delta_hash: hash_bytes(&[]).to_vec().into(),
-            ..Default::default()
-        };
-        let (checkpoint, directory) =
-            (Some(self.network.sign_checkpoint(&checkpoint)), self.directory.encoded().clone());
-        let snapshot = wire::ChainSnapshot { checkpoint, directory, ..Default::default() };
-        Body::Chain(wire::ChainMessage { body: Some(chain_message::Body::Snapshot(snapshot)) })
     }
 
     fn queue_input(&mut self, relay_id: RelayId, delay: Duration, input: Input) {
