@@ -141,13 +141,14 @@ fn losing_every_disk_is_a_violation() {
 
 #[test]
 fn split_run_is_merged_only_when_complete() {
-    let directory = create_directory("");
+    let directory = create_directory("[[attacks]]\nkind = 'connection_flood'\nsources = 3\nrate_per_s = 2");
     let (base_port, _ports) = PortReservations::reserve_range(7).unwrap();
-    std::fs::write(directory.path().join("hosts"), "127.0.0.1\n".repeat(3)).unwrap();
+    std::fs::write(directory.path().join("hosts"), "127.0.0.1\n".repeat(4)).unwrap();
     let start_s = (SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(40)).as_secs();
-    let options =
-        format!("--hosts hosts --start-time {start_s} --base-port {base_port} --drain-s 15 --output-directory .");
-    let machines = [0, 1, 2].map(|machine| {
+    let options = format!(
+        "--hosts hosts --start-time {start_s} --base-port {base_port} --drain-s 15 --bot-machines 1 --output-directory ."
+    );
+    let machines = [0, 1, 2, 3].map(|machine| {
         build_command(directory.path(), &format!("run workload.toml --machine {machine} {options}")).spawn().unwrap()
     });
     for output in machines.map(|machine| machine.wait_with_output().unwrap()) {
@@ -155,8 +156,10 @@ fn split_run_is_merged_only_when_complete() {
     }
 
     let output = build_command(directory.path(), "merge machine-0.history machine-2.history").output().unwrap();
-    assert!(expect_status(output, 2).contains("machines [1]"));
-    let report = run_to_report(directory.path(), "merge machine-2.history machine-0.history machine-1.history", 0);
+    assert!(expect_status(output, 2).contains("machines [1, 3]"));
+    let histories = [2, 0, 3, 1].map(|machine| format!("machine-{machine}.history")).join(" ");
+    let report = run_to_report(directory.path(), &format!("merge {histories}"), 0);
+    assert_eq!((report.attacks[0].source_count, report.attacks[0].attempt_count), (3, 12));
     assert!(report.traffic.accepted > 10 && report.traffic.deliveries == 5 * report.traffic.accepted);
     assert_eq!(report.resources.relays.len(), 7);
 }

@@ -60,7 +60,7 @@ mod tests {
     #[test]
     fn partition_isolates_the_relays_and_phones_of_its_machines() {
         let text = "name = 'test'\nduration_s = 9\nnetwork.relays = 6\nmembers = { registered = 4, online = 4 }";
-        let (plan, shard) = (Plan::new(Workload::parse(text).unwrap()), Shard::new(0, 4, Some(2)).unwrap());
+        let (plan, shard) = (Plan::new(Workload::parse(text).unwrap()), Shard::new(0, 4, Some(2), 0).unwrap());
         let events = ExternalPartition::from_str("102..105:1,2").unwrap().to_events(7, &plan, &shard, 100_000);
         let (action, relays, phones) = (FaultAction::Partition, vec![1, 3, 5], vec![0, 2, 4]);
         assert_eq!(events[0], Event::FaultStarted { index: 7, action, time_ms: 2_000, relays: relays.clone(), phones });

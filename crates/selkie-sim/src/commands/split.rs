@@ -18,6 +18,9 @@ pub struct SplitArguments {
     /// The first N machines run the relays and the others the phones [default: all run both]
     #[arg(long, value_name = "N", requires = "hosts")]
     relay_machines: Option<u32>,
+    /// The last N machines run only the attacks without stake. With 0, the phones' machines run them
+    #[arg(long, default_value_t = 0, value_name = "N", requires = "hosts")]
+    bot_machines: u32,
     /// When the measured time starts, in Unix seconds. The setup must fit before it, and gets 600 s at most
     #[arg(long, value_name = "SECONDS", requires = "hosts")]
     start_time: Option<u32>,
@@ -36,7 +39,7 @@ impl SplitArguments {
             return Ok(None);
         };
         let hosts: Vec<_> = fs_err::read_to_string(path)?.split_whitespace().map(String::from).collect();
-        let shard = Shard::new(machine, hosts.len() as u32, self.relay_machines)?;
+        let shard = Shard::new(machine, hosts.len() as u32, self.relay_machines, self.bot_machines)?;
         let start_time = Timestamp(u64::from(start_s) * 1_000);
         let lead = start_time.duration_since(SystemTime::now().into());
         ensure!(
@@ -45,7 +48,7 @@ impl SplitArguments {
         );
         ensure!(
             !self.resume || shard.relay_machines.contains(&machine),
-            "--resume: machine {machine} runs phones, whose history is lost"
+            "--resume: machine {machine} runs phones or bots, whose history is lost"
         );
         Ok(Some(Split { shard, hosts, base_port: self.base_port, start_time, is_resuming: self.resume }))
     }

@@ -15,7 +15,7 @@ use crate::plan::PlannedMessage;
 use crate::testbed::Shard;
 
 const MAGIC: &[u8] = b"selkie-history";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const COMPRESSION_LEVEL: u32 = 6;
 
 /// Identifies the run and the machine that a history belongs to.
@@ -236,7 +236,7 @@ mod tests {
         let schedule = [plan_message(10, 1), plan_message(20, 3), plan_message(30, 2), plan_message(40, 1)];
         let prediction = Prediction { schedule: &schedule, subscribers: &[vec![1, 2, 3]] };
         let header =
-            HistoryHeader { workload: String::new(), start_unix_ms: 60_000, shard: Shard::new(1, 2, None).unwrap() };
+            HistoryHeader { workload: String::new(), start_unix_ms: 60_000, shard: Shard::new(1, 2, None, 0).unwrap() };
         let mut history = History {
             end_ms: 99,
             sends: prediction.list_sends(&header).map(|send| send.with_time(5_000)).collect(),

@@ -84,7 +84,11 @@ impl Dialer for PhoneDialer {
             }
             let handshake_delay = (0..2).map(|_| path.draw_delay(1, &mut rand::rng())).sum();
             tokio::time::sleep(handshake_delay).await;
-            let socket = link::delay_reads(Box::new(connect_from(source, &address).await?), path, is_downstream_cut);
+            let socket = link::delay_reads(
+                Box::new(connect_from(source, resolve_address(&address).await?).await?),
+                path,
+                is_downstream_cut,
+            );
             let (near_end, far_end) = tokio::io::duplex(PIPE_BYTES);
             let far_end = link::delay_reads(Box::new(far_end), path, is_upstream_cut);
             tokio::spawn(async move {
@@ -96,16 +100,20 @@ impl Dialer for PhoneDialer {
     }
 }
 
-/// Connects to `address`, from `source` if `address` is on loopback.
-pub async fn connect_from(source: Ipv4Addr, address: &str) -> io::Result<TcpStream> {
+/// Returns the IPv4 address of `address`, which is `host:port`.
+pub async fn resolve_address(address: &str) -> io::Result<SocketAddr> {
     let resolved = tokio::net::lookup_host(address).await?.find(SocketAddr::is_ipv4);
-    let resolved = resolved.ok_or_else(|| io::Error::other(format!("{address} has no IPv4 address")))?;
+    resolved.ok_or_else(|| io::Error::other(format!("{address} has no IPv4 address")))
+}
+
+/// Connects to `address`, from `source` if `address` is on loopback.
+pub async fn connect_from(source: Ipv4Addr, address: SocketAddr) -> io::Result<TcpStream> {
     let socket = TcpSocket::new_v4()?;
     socket.set_nodelay(true)?;
-    if resolved.ip().is_loopback() {
+    if address.ip().is_loopback() {
         socket.bind((source, 0).into())?;
     }
-    socket.connect(resolved).await
+    socket.connect(address).await
 }
 
 /// Copies in both directions until either stream ends.

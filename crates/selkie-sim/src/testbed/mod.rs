@@ -13,7 +13,7 @@ use std::sync::{Arc, RwLock};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-pub use dialer::{PhoneDialer, connect_from};
+pub use dialer::{PhoneDialer, connect_from, resolve_address};
 pub use keys::Keys;
 pub use proofs::ProofCounts;
 use proofs::{CountingProver, TrapdoorSource};

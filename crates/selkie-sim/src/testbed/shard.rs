@@ -1,4 +1,4 @@
-//! Which machine runs which relay and phone.
+//! Which machine runs which relay, phone and bot.
 
 use std::ops::Range;
 
@@ -7,32 +7,46 @@ use selkie_protocol::Timestamp;
 
 use crate::history::{MemberIndex, RelayIndex};
 
-/// One machine's part in a run. Relays and phones are dealt out in turn.
+/// One machine's part in a run. Relays, phones and bots are dealt out in turn.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Deserialize, serde::Serialize)]
 pub struct Shard {
     /// This machine's position in the host list.
     pub machine: u32,
     pub relay_machines: Range<u32>,
     pub phone_machines: Range<u32>,
+    /// The machines that run the attacks' sources without stake.
+    pub bot_machines: Range<u32>,
 }
 
 impl Shard {
     /// The only machine of a run.
-    pub const WHOLE: Self = Self { machine: 0, relay_machines: 0..1, phone_machines: 0..1 };
+    pub const WHOLE: Self = Self { machine: 0, relay_machines: 0..1, phone_machines: 0..1, bot_machines: 0..1 };
 
-    /// The first `relay_machine_count` machines run the relays and the rest the phones. If `None`, all run both.
-    pub fn new(machine: u32, machine_count: u32, relay_machine_count: Option<u32>) -> Result<Self> {
+    /// The last `bot_machine_count` machines run the bots; if it is 0, the phones' machines do. Of the others, the first
+    /// `relay_machine_count` run the relays and the rest the phones; if it is `None`, all run both.
+    pub fn new(
+        machine: u32,
+        machine_count: u32,
+        relay_machine_count: Option<u32>,
+        bot_machine_count: u32,
+    ) -> Result<Self> {
         ensure!(machine < machine_count, "machine {machine} is outside 0..{machine_count}, the host list");
-        let Some(count) = relay_machine_count else {
-            return Ok(Self { machine, relay_machines: 0..machine_count, phone_machines: 0..machine_count });
+        ensure!(bot_machine_count < machine_count, "bot_machines = {bot_machine_count} is outside 0..{machine_count}");
+        let end = machine_count - bot_machine_count;
+        let (relay_machines, phone_machines) = match relay_machine_count {
+            Some(count) => {
+                ensure!((1..end).contains(&count), "relay_machines = {count} is outside 1..{end}");
+                (0..count, count..end)
+            }
+            None => (0..end, 0..end),
         };
-        ensure!((1..machine_count).contains(&count), "relay_machines = {count} is outside 1..{machine_count}");
-        Ok(Self { machine, relay_machines: 0..count, phone_machines: count..machine_count })
+        let bot_machines = if bot_machine_count == 0 { phone_machines.clone() } else { end..machine_count };
+        Ok(Self { machine, relay_machines, phone_machines, bot_machines })
     }
 
     /// Returns the number of machines in the run.
     pub fn get_machine_count(&self) -> u32 {
-        self.phone_machines.end
+        self.bot_machines.end
     }
 
     /// Returns the machine that runs `relay`, and the relay's position among that machine's.
@@ -45,9 +59,18 @@ impl Shard {
         self.locate_relay(relay).0 == self.machine
     }
 
-    /// Returns whether this machine runs the phone of `member`. It also deals out an attack's numbered sources.
+    /// Returns whether this machine runs the phone of `member`.
     pub fn has_phone(&self, member: MemberIndex) -> bool {
-        self.phone_machines.start + member % self.phone_machines.len() as u32 == self.machine
+        self.has_share(&self.phone_machines, member)
+    }
+
+    /// Returns whether this machine runs the source at `source_index` of each attack without stake.
+    pub fn has_bot(&self, source_index: u32) -> bool {
+        self.has_share(&self.bot_machines, source_index)
+    }
+
+    fn has_share(&self, machines: &Range<u32>, index: u32) -> bool {
+        machines.start + index % machines.len() as u32 == self.machine
     }
 }
 
@@ -85,20 +108,36 @@ mod tests {
 
     #[test]
     fn each_relay_and_phone_is_on_one_machine() {
-        let shards: Vec<_> = (0..5).map(|machine| Shard::new(machine, 5, Some(3)).unwrap()).collect();
+        let shards: Vec<_> = (0..5).map(|machine| Shard::new(machine, 5, Some(3), 0).unwrap()).collect();
         for index in 0..20 {
             assert_eq!(shards[..3].iter().filter(|shard| shard.has_relay(index)).count(), 1);
             assert_eq!(shards[3..].iter().filter(|shard| shard.has_phone(index)).count(), 1);
             assert!(!shards[0].has_phone(index) && !shards[4].has_relay(index));
+            assert!(shards.iter().all(|shard| shard.has_bot(index) == shard.has_phone(index)));
         }
-        assert!(Shard::new(5, 5, None).is_err() && Shard::new(0, 5, Some(5)).is_err());
+        assert!(Shard::new(5, 5, None, 0).is_err() && Shard::new(0, 5, Some(5), 0).is_err());
+    }
+
+    #[test]
+    fn bot_machines_run_each_bot_and_nothing_else() {
+        for relay_machine_count in [None, Some(2)] {
+            let shards: Vec<_> =
+                (0..5).map(|machine| Shard::new(machine, 5, relay_machine_count, 2).unwrap()).collect();
+            assert_eq!(shards[0].get_machine_count(), 5);
+            for index in 0..20 {
+                assert!(shards[..3].iter().all(|shard| !shard.has_bot(index)));
+                assert_eq!(shards[3..].iter().filter(|shard| shard.has_bot(index)).count(), 1);
+                assert!(shards[3..].iter().all(|shard| !shard.has_phone(index) && !shard.has_relay(index)));
+            }
+        }
+        assert!(Shard::new(0, 5, None, 5).is_err() && Shard::new(0, 5, Some(3), 2).is_err());
     }
 
     #[test]
     fn relays_on_one_host_get_different_ports() {
         let hosts = ["a", "b", "a"].map(String::from).into();
         let split = Split {
-            shard: Shard::new(0, 3, None).unwrap(),
+            shard: Shard::new(0, 3, None, 0).unwrap(),
             hosts,
             base_port: 100,
             start_time: Timestamp(0),

@@ -1,41 +1,61 @@
 //! One connection of a client without stake.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use selkie_protocol::wire::{self, client_frame, proxy_frame, registry_response, reply};
 use selkie_protocol::{RelayInfo, ReplyOpener};
 use selkie_transport::{ClientStream, Connection, FrameLimits, connect_as_phone};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
-use crate::testbed::connect_from;
+use crate::history::RelayIndex;
+use crate::testbed::{Testbed, connect_from, resolve_address};
 
 /// The result of an attempt that got something for which stake is required.
 pub const GRANTED: &str = "granted";
+/// Bots have no simulated latency, so a SYN that is unanswered for this long was dropped. Waiting for its
+/// retransmission would hold more sockets than a process may have.
+const SYN_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A frame's body and, if it is sealed, the key to its replies.
 pub struct Request(pub client_frame::Body, pub Option<ReplyOpener>);
 
+/// One of the attack's targets. Its host name is resolved once, because a lookup costs more than an attempt.
+#[derive(Clone)]
+pub struct Proxy {
+    pub relay: Arc<RelayInfo>,
+    address: SocketAddr,
+}
+
+impl Proxy {
+    pub async fn resolve(testbed: &Testbed, index: RelayIndex) -> Result<Self> {
+        let relay = testbed.get_relay_info(index);
+        Ok(Self { address: resolve_address(&relay.address).await?, relay })
+    }
+}
+
 pub struct Bot {
     source: Ipv4Addr,
-    pub proxy: Arc<RelayInfo>,
+    pub proxy: Proxy,
 }
 
 impl Bot {
-    pub fn new(source: Ipv4Addr, proxy: Arc<RelayInfo>) -> Self {
+    pub fn new(source: Ipv4Addr, proxy: Proxy) -> Self {
         Self { source, proxy }
     }
 
     pub async fn connect_tcp(&self) -> Result<TcpStream> {
-        let stream = connect_from(self.source, &self.proxy.address).await?;
+        let stream = timeout(SYN_TIMEOUT, connect_from(self.source, self.proxy.address)).await??;
         // Closing with a reset keeps millions of sockets out of TIME_WAIT on the simulator's machine.
         stream.set_zero_linger()?;
         Ok(stream)
     }
 
     pub async fn connect_tls(&self) -> Result<ClientStream<TcpStream>> {
-        Ok(connect_as_phone(self.connect_tcp().await?, self.proxy.public_key.as_bytes()).await?)
+        Ok(connect_as_phone(self.connect_tcp().await?, self.proxy.relay.public_key.as_bytes()).await?)
     }
 
     /// Connects, sends all that `build_requests` returns at once, reads one answer for each, and names the last.

@@ -46,10 +46,6 @@ impl RequestFactory {
         })
     }
 
-    pub fn get_relay(&self, relay: RelayIndex) -> Arc<RelayInfo> {
-        self.relays[relay as usize].clone()
-    }
-
     /// An Admit that passes every check but the proof's, until `edit` changes it.
     pub fn forge_admit(&self, edit: impl FnOnce(&mut wire::Admit)) -> Request {
         let nullifier = draw_scalar().to_vec().into();

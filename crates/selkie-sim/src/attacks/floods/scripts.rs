@@ -69,7 +69,7 @@ async fn send_malformed_input(factory: &RequestFactory, bot: &Bot) -> Result<Str
         4 => factory.forge_admit(|admit| admit.nullifier = vec![0xff; 32].into()),
         5 => factory.forge_admit(|admit| admit.proof.get_or_insert_default().proof = draw_bytes(PROOF_BYTES)),
         _ => {
-            let (relay_id, kind) = (bot.proxy.id.0, RequestKind::Tree.into());
+            let (relay_id, kind) = (bot.proxy.relay.id.0, RequestKind::Tree.into());
             let forward =
                 wire::Forward { relay_id, kind, sealed: draw_bytes(random_range(0..128)), release_time_ms: 0 };
             Request(client_frame::Body::Forward(forward), None)
