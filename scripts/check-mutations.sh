@@ -40,6 +40,8 @@ check_mutation "crash vectors" selkie-protocol/src/certificate.rs \
     "!vote.is_outdated_by(other)" "true" "two certificates"
 check_mutation "share handoff" selkie-relay/src/validator/handoff.rs \
     "self.send_pages(context, chain);" "" "is not removed"
+check_mutation "second verifier" selkie-relay/src/validator/intake.rs \
+    "id == self.coordinator || " "" "invalid proof got a vote"
 
-echo "$((7 - survivor_count)) passed, $survivor_count failed"
+echo "$((8 - survivor_count)) passed, $survivor_count failed"
 [[ $survivor_count -eq 0 ]]

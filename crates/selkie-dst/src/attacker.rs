@@ -31,6 +31,7 @@ impl World<'_> {
                 let (_, proof_of_another_message) = self.make_message(0, 2, 0);
                 self.oracle.record_invalid(envelope.id());
                 self.publish(&envelope, proof_of_another_message.to_wire());
+                self.forge_attestations(&envelope, &proof_of_another_message);
             }
             Attack::Replay => {
                 if let Some((envelope, proof)) = self.oracle.list_published().choose(&mut self.rng).cloned() {
@@ -76,11 +77,31 @@ impl World<'_> {
         }
     }
 
+    /// The liar asks for votes on an invalid proof, names each relay in turn as the attester, and attests it itself.
+    fn forge_attestations(&mut self, envelope: &Envelope, proof: &MembershipProof) {
+        let Some(liar) = self.scenario.liar else { return };
+        let relay_ids: Vec<u32> = self.relays.iter().map(|host| host.keys.relay_id().0).collect();
+        let attestation = wire::Attestation { digests: proof.hash_statement(envelope.ballot()).to_vec().into() };
+        for voter in (0..relay_ids.len()).filter(|&voter| voter != liar) {
+            self.send_frame(liar, voter, wrap_validation(Validation::Attestation(attestation.clone())));
+            for &attester in &relay_ids {
+                let request = wire::VoteRequest {
+                    ballot: Some(envelope.ballot().to_wire()),
+                    proof: Some(proof.to_wire()),
+                    attester: Some(attester),
+                    attestation_recipients: relay_ids.clone(),
+                    ..Default::default()
+                };
+                self.send_frame(liar, voter, wrap_validation(Validation::VoteRequest(request)));
+            }
+        }
+    }
+
     fn request_vote(&mut self, voter: usize, envelope: &Envelope, proof: &MembershipProof) {
         let Some(liar) = self.scenario.liar else { return };
         let ballot = envelope.ballot();
         let request =
-            wire::VoteRequest { ballot: Some(ballot.to_wire()), proof: Some(proof.to_wire()), stores: Vec::new() };
+            wire::VoteRequest { ballot: Some(ballot.to_wire()), proof: Some(proof.to_wire()), ..Default::default() };
         self.send_frame(liar, voter, wrap_validation(Validation::VoteRequest(request)));
         let notice =
             wire::CertifiedNotice { epoch: ballot.epoch.0, nullifiers: ballot.nullifier.as_bytes().to_vec().into() };

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use selkie_rln::{ExternalNullifier, MerkleRoot, Nullifier, Proof, PublicInputs, ShareValue, Signal};
 
-use crate::{Ballot, Epoch, NetworkId, Rejection, RelayId, require_field, wire};
+use crate::{Ballot, Epoch, Hash, NetworkId, Rejection, RelayId, hash_parts, require_field, wire};
 
 /// Messages per member and epoch.
 pub const MESSAGE_LIMIT: u16 = 20;
@@ -66,6 +66,13 @@ impl MembershipProof {
             root: Bytes::copy_from_slice(self.root.as_bytes()),
             y: Bytes::copy_from_slice(self.y.as_bytes()),
         }
+    }
+
+    /// Identifies the statement about a message, whichever proof shows it.
+    pub fn hash_statement(&self, ballot: &Ballot) -> Hash {
+        let (epoch, Ballot { nullifier, x, .. }) = (ballot.epoch.0.to_le_bytes(), ballot);
+        let parts: [&[u8]; 5] = [&epoch, nullifier.as_bytes(), x.as_bytes(), self.y.as_bytes(), self.root.as_bytes()];
+        hash_parts("selkie attestation v1", &parts)
     }
 
     /// What the verifier checks for a message.

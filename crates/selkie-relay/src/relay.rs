@@ -267,8 +267,8 @@ impl Relay {
     fn route_validator_events(&mut self) {
         for event in self.validator.take_events() {
             match event {
-                ValidatorEvent::ProofVerified(ballot) => {
-                    self.coordinator.handle_proof_verified(&mut self.context, &ballot)
+                ValidatorEvent::ProofVerified(ballot, proof) => {
+                    self.coordinator.handle_proof_verified(&mut self.context, &ballot, proof)
                 }
                 ValidatorEvent::BatchVerified(duration) => self.coordinator.window.record_proof_batch(duration),
                 ValidatorEvent::Offense(evidence) => self.chain.report_evidence(&mut self.context, evidence),

@@ -317,6 +317,11 @@ impl Cluster {
         self.running.keys().filter(|&&relay_id| self.list_durable_ids(relay_id).contains(&id)).count()
     }
 
+    /// The total over the running relays.
+    pub fn count_verified_proofs(&self) -> u64 {
+        self.running.values().map(|(relay, _)| relay.get_counters().verified_proofs).sum()
+    }
+
     pub fn is_storing(&self, relay_id: RelayId) -> bool {
         self.running[&relay_id].0.get_heartbeat().is_storing
     }

@@ -30,6 +30,7 @@ pub fn name_frame(frame: &wire::PeerFrame) -> &'static str {
         Some(Body::Validation(message)) => match message.body {
             Some(Validation::VoteRequest(_)) => "vote request",
             Some(Validation::Vote(_)) => "vote",
+            Some(Validation::Attestation(_)) => "attestation",
             _ => "other validation",
         },
         Some(Body::Write(_)) => "write",

@@ -21,6 +21,8 @@ const ROUND_TRIP_RESOLUTION_MS: u128 = 15;
 /// Votes go straight to the stores, at the cost of about 30 more frames, if the way back to the coordinator takes at
 /// least half of this and the relay is not busy. `journal/vote-route.md` has the comparison.
 const DIRECT_ROUTE_ROUND_TRIP: Duration = Duration::from_millis(30);
+/// Waiting for an attester delays a vote by up to the round trip to it. This covers a region.
+const MAX_ATTESTER_ROUND_TRIP: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum VoterState {
@@ -127,8 +129,9 @@ impl Attempt {
         self.voters.iter().filter(move |(_, state)| is_certified && *state != VoterState::Unasked).map(|&(id, _)| id)
     }
 
-    /// Starts the vote, now that the proof is known to be valid.
-    pub fn handle_proof_verified(&mut self, context: &mut Context) {
+    /// Starts the vote, now that `proof` is known to be valid. It may be that of an earlier attempt for the same message.
+    pub fn handle_proof_verified(&mut self, context: &mut Context, proof: MembershipProof) {
+        self.proof = proof;
         if self.list_vote_recipients().is_some() && !std::mem::replace(&mut self.is_verified, true) && self.is_direct {
             self.send_writes(
                 context,
@@ -216,25 +219,43 @@ impl Attempt {
             matches!(state, VoterState::Asked { .. }) && context.peers.is_reachable(id)
         };
         let mut pending_count = self.voters.iter().filter(is_pending).count();
+        let mut asked = Vec::new();
         for index in 0..self.voters.len() {
             let (voter, state) = self.voters[index];
             if state == VoterState::Unasked
                 && (pending_count < needed_count || is_hedge_due)
                 && context.peers.is_reachable(voter)
             {
-                let request = wire::VoteRequest {
-                    ballot: Some(self.envelope.ballot().to_wire()),
-                    proof: Some(self.proof.to_wire()),
-                    stores: self.stores.iter().filter(|_| self.is_direct).map(|store| store.0).collect(),
-                };
-                send_validation(context, voter, Validation::VoteRequest(request));
+                asked.push(voter);
                 self.voters[index].1 = VoterState::Asked { time: context.uptime };
                 self.hedge_time =
                     self.hedge_time.max(Some(context.uptime + context.peers.get_round_trip(voter) + hedge_slack));
                 pending_count += 1;
             }
         }
+        self.send_vote_requests(context, &asked, !is_hedge_due);
         pending_count >= needed_count
+    }
+
+    /// With `allows_attester`, the nearest of `voters` verifies the proof for the others if it is near or the relay busy.
+    fn send_vote_requests(&self, context: &mut Context, voters: &[RelayId], allows_attester: bool) {
+        let Some((&nearest, others)) = voters.split_first() else { return };
+        let has_attester = allows_attester
+            && (!context.pacer.get_batch_interval().is_zero()
+                || context.peers.get_round_trip(nearest) <= MAX_ATTESTER_ROUND_TRIP);
+        let request = wire::VoteRequest {
+            ballot: Some(self.envelope.ballot().to_wire()),
+            proof: Some(self.proof.to_wire()),
+            stores: self.stores.iter().filter(|_| self.is_direct).map(|store| store.0).collect(),
+            ..Default::default()
+        };
+        let attestation_recipients = others.iter().filter(|_| has_attester).map(|voter| voter.0).collect();
+        let to_nearest = wire::VoteRequest { attestation_recipients, ..request.clone() };
+        send_validation(context, nearest, Validation::VoteRequest(to_nearest));
+        let to_others = wire::VoteRequest { attester: has_attester.then_some(nearest.0), ..request };
+        for &voter in others {
+            send_validation(context, voter, Validation::VoteRequest(to_others.clone()));
+        }
     }
 
     fn count_voters(&self, expected: VoterState) -> usize {

@@ -101,13 +101,12 @@ impl Coordinator {
             }
             return;
         }
-        let request = VoteRequest {
-            coordinator: context.id,
-            ballot: *attempt.envelope.ballot(),
-            proof: attempt.proof.clone(),
-            stores: attempt.list_vote_recipients(),
-            arrival_time: context.uptime,
-        };
+        let request = VoteRequest::new(
+            context,
+            *attempt.envelope.ballot(),
+            attempt.proof.clone(),
+            attempt.list_vote_recipients(),
+        );
         validator.submit(context, chain, request);
         attempt.responders.push(responder);
         self.attempt_payload_bytes += attempt.envelope.payload().len();
@@ -118,9 +117,9 @@ impl Coordinator {
         self.attempts.contains_key(&message_id)
     }
 
-    pub fn handle_proof_verified(&mut self, context: &mut Context, ballot: &Ballot) {
+    pub fn handle_proof_verified(&mut self, context: &mut Context, ballot: &Ballot, proof: MembershipProof) {
         self.update_attempt(context, ballot.compute_message_id(), |context, attempt| {
-            attempt.handle_proof_verified(context)
+            attempt.handle_proof_verified(context, proof)
         });
     }
 

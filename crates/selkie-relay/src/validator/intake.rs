@@ -1,12 +1,15 @@
-//! The way from a vote request to a verdict on its proof: cheap checks, a fair queue, and batches.
+//! The way from a vote request to a verdict on its proof: cheap checks, then an attestation or a batch.
 
 use std::time::Duration;
 
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Ballot, MembershipProof, Rejection, RejectionCode, RelayId, wire};
+use selkie_protocol::{
+    Ballot, Hash, MembershipProof, Rejection, RejectionCode, RelayId, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, wire,
+};
 
 use super::Completion;
+use super::attestations::{Attestations, Decision};
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
@@ -28,10 +31,33 @@ pub struct VoteRequest {
     pub proof: MembershipProof,
     /// The stores that get the vote too. `None` asks only to keep the share, for a coordinator without a quorum.
     pub stores: Option<Vec<RelayId>>,
+    /// The validator whose attestation can replace the verification.
+    pub attester: Option<RelayId>,
+    /// The validators that wait for this one's attestation.
+    pub attestation_recipients: Vec<RelayId>,
     pub arrival_time: Duration,
 }
 
 impl VoteRequest {
+    /// A request of this relay's coordinator.
+    pub fn new(context: &Context, ballot: Ballot, proof: MembershipProof, stores: Option<Vec<RelayId>>) -> Self {
+        let (coordinator, arrival_time) = (context.id, context.uptime);
+        Self { coordinator, ballot, proof, stores, attester: None, attestation_recipients: Vec::new(), arrival_time }
+    }
+
+    pub fn from_wire(context: &Context, coordinator: RelayId, request: wire::VoteRequest) -> Result<Self, Rejection> {
+        let list_relays = |ids: Vec<u32>, max_count| ids.into_iter().take(max_count).map(RelayId).collect();
+        Ok(Self {
+            coordinator,
+            ballot: Ballot::from_wire(request.ballot.as_ref())?,
+            proof: MembershipProof::from_wire(request.proof.as_ref())?,
+            stores: Some(list_relays(request.stores, STORE_GROUP_SIZE)),
+            attester: request.attester.map(RelayId),
+            attestation_recipients: list_relays(request.attestation_recipients, VALIDATOR_GROUP_SIZE),
+            arrival_time: context.uptime,
+        })
+    }
+
     pub fn refuse(self, context: &mut Context, rejection: Rejection) {
         send_refusal(context, self.coordinator, &self.ballot, rejection);
     }
@@ -42,6 +68,9 @@ impl VoteRequest {
         let group = chain.get_roster(epoch)?.get_validators(&nullifier);
         if !group.contains(context.id) || !group.contains(self.coordinator) {
             return Err(Rejection::new(RejectionCode::WrongRelay, "the relay is not in the nullifier's group"));
+        }
+        if self.attester.is_some_and(|id| id == self.coordinator || id == context.id || !group.contains(id)) {
+            return Err(Rejection::malformed("attester is not a third member of the nullifier's group"));
         }
         if chain.is_blocked(epoch, &nullifier) {
             return Err(Rejection::new(RejectionCode::Slashed, "the nullifier belongs to a slashed member"));
@@ -63,11 +92,26 @@ fn reject_overload() -> Rejection {
     Rejection::new(RejectionCode::Overloaded, "the validator's queue is full")
 }
 
+fn queue_request(
+    context: &mut Context,
+    chain: &Chain,
+    queue: &mut FairQueue<RelayId, VoteRequest>,
+    request: VoteRequest,
+) {
+    if let Some(shed) = queue.push(request.coordinator, request) {
+        let rejection = shed.check(context, chain).err().unwrap_or_else(reject_overload);
+        shed.refuse(context, rejection);
+    }
+}
+
 pub struct Intake {
     queue: FairQueue<RelayId, VoteRequest>,
     /// Requests whose root is unknown at `held_height`.
     held: FairQueue<RelayId, VoteRequest>,
     held_height: u64,
+    pub attestations: Attestations,
+    /// Requests that need no verification, until the next flush.
+    pub attested: Vec<VoteRequest>,
     verifier_threads: usize,
     running_batches: usize,
     batch_start_time: Duration,
@@ -76,7 +120,16 @@ pub struct Intake {
 impl Intake {
     pub fn new(verifier_threads: usize) -> Self {
         let (queue, held) = (FairQueue::new(MAX_QUEUED_REQUESTS), FairQueue::new(MAX_HELD_REQUESTS));
-        Self { queue, held, held_height: 0, verifier_threads, running_batches: 0, batch_start_time: Duration::ZERO }
+        Self {
+            queue,
+            held,
+            held_height: 0,
+            attestations: Attestations::default(),
+            attested: Vec::new(),
+            verifier_threads,
+            running_batches: 0,
+            batch_start_time: Duration::ZERO,
+        }
     }
 
     /// How many new messages fit into the next batch. Votes on messages that are under way elsewhere come first.
@@ -85,18 +138,27 @@ impl Intake {
     }
 
     pub fn submit(&mut self, context: &mut Context, chain: &Chain, request: VoteRequest) {
-        let queue = match request.check(context, chain) {
-            Ok(()) => &mut self.queue,
-            Err(rejection) if rejection.code == RejectionCode::UnknownRoot => &mut self.held,
-            Err(rejection) => return request.refuse(context, rejection),
-        };
-        if let Some(shed) = queue.push(request.coordinator, request) {
-            let rejection = shed.check(context, chain).err().unwrap_or_else(reject_overload);
-            shed.refuse(context, rejection);
+        match request.check(context, chain) {
+            Ok(()) => match self.attestations.match_request(context, request) {
+                Decision::Verify(request) => queue_request(context, chain, &mut self.queue, request),
+                Decision::Accept(request) => self.attested.push(request),
+                Decision::Wait => {}
+            },
+            Err(rejection) if rejection.code == RejectionCode::UnknownRoot => {
+                queue_request(context, chain, &mut self.held, request)
+            }
+            Err(rejection) => request.refuse(context, rejection),
         }
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context) {
+    pub fn handle_attestation(&mut self, context: &Context, attester: RelayId, digests: &[Hash]) {
+        self.attested.append(&mut self.attestations.match_digests(context, attester, digests));
+    }
+
+    pub fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {
+        for request in self.attestations.take_expired(context) {
+            queue_request(context, chain, &mut self.queue, request);
+        }
         let uptime = context.uptime;
         for request in self.queue.take_expired(|request| uptime > request.arrival_time + MAX_QUEUE_DELAY) {
             request.refuse(context, reject_overload());

@@ -67,6 +67,7 @@ pub struct Ledger {
     first_epoch: Epoch,
     waiters: Vec<Waiter>,
     is_writing: bool,
+    commit_start_time: Duration,
     /// Set after a failed write, until one succeeds.
     retry_time: Option<Duration>,
 }
@@ -75,7 +76,14 @@ impl Ledger {
     /// `load_time` is the time that [`StoredState::load`] was given.
     pub fn new(stored: StoredState, load_time: Timestamp) -> Self {
         let first_epoch = get_first_kept_epoch(load_time);
-        Self { epochs: stored.epochs, first_epoch, waiters: Vec::new(), is_writing: false, retry_time: None }
+        Self {
+            epochs: stored.epochs,
+            first_epoch,
+            waiters: Vec::new(),
+            is_writing: false,
+            commit_start_time: Duration::ZERO,
+            retry_time: None,
+        }
     }
 
     pub fn is_disk_failing(&self) -> bool {
@@ -117,10 +125,10 @@ impl Ledger {
             Some(retry_time) => context.uptime >= retry_time,
             None => !self.waiters.is_empty() || incarnations.is_dirty || self.epochs.values().any(has_unwritten),
         };
-        if self.is_writing || !is_due {
+        if self.is_writing || !is_due || !context.is_batch_due(self.commit_start_time) {
             return;
         }
-        self.is_writing = true;
+        (self.is_writing, self.commit_start_time) = (true, context.uptime);
         let unwritten: Vec<(Epoch, Vec<Record>)> = (self.epochs.iter().filter(|(_, records)| has_unwritten(records)))
             .map(|(&epoch, records)| (epoch, records.as_slice()[records.written_count..].to_vec()))
             .collect();

@@ -1,5 +1,6 @@
-//! The validator: verifies a proof, durably records its share, and votes for the first signal of each nullifier.
+//! The validator: makes sure that a proof is valid, durably records its share, and votes for the first signal of each nullifier.
 
+mod attestations;
 mod handoff;
 mod incarnations;
 mod intake;
@@ -16,12 +17,13 @@ use std::collections::BTreeSet;
 
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{
-    Ballot, Epoch, Evidence, Rejection, RejectionCode, RelayId, Timestamp, VALIDATOR_GROUP_SIZE, VoteStatement,
-    sign_votes, wire,
+    Ballot, Epoch, Evidence, MembershipProof, Rejection, RejectionCode, RelayId, Timestamp, VALIDATOR_GROUP_SIZE,
+    VoteStatement, sign_votes, wire,
 };
 use selkie_rln::Share;
 use selkie_storage::{Storage, StorageError};
 
+use self::attestations::send_attestations;
 use self::handoff::Handoff;
 use self::incarnations::Incarnations;
 use self::intake::Intake;
@@ -59,9 +61,10 @@ pub(crate) enum Waiter {
 }
 
 /// What the validator tells the relay's other roles.
+#[allow(clippy::large_enum_variant)]
 pub(crate) enum ValidatorEvent {
     /// The proof of this relay's own request is valid, and its share is the nullifier's first.
-    ProofVerified(Ballot),
+    ProofVerified(Ballot, MembershipProof),
     Offense(Evidence),
     /// A batch of proofs has taken this long.
     BatchVerified(Duration),
@@ -177,6 +180,10 @@ impl Validator {
                 self.events.push(ValidatorEvent::BatchVerified(context.uptime - start_time));
                 self.intake.finish_batch();
                 context.counters.verified_proofs += verdicts.len() as u64;
+                send_attestations(
+                    context,
+                    verdicts.iter().filter(|(_, is_valid)| *is_valid).map(|(request, _)| request),
+                );
                 for (request, is_valid) in verdicts {
                     self.handle_verdict(context, chain, request, is_valid);
                 }
@@ -208,13 +215,14 @@ impl Validator {
 
     fn handle_verdict(&mut self, context: &mut Context, chain: &Chain, request: VoteRequest, is_valid: bool) {
         if !is_valid {
+            self.intake.attestations.record_invalid_proof(request.coordinator);
             return request.refuse(context, Rejection::new(RejectionCode::BadProof, "the proof does not verify"));
         }
         if let Err(rejection) = self.record_share(context, &request).and_then(|()| request.check(context, chain)) {
             return request.refuse(context, rejection);
         }
         if request.coordinator == context.id {
-            self.events.push(ValidatorEvent::ProofVerified(request.ballot));
+            self.events.push(ValidatorEvent::ProofVerified(request.ballot, request.proof.clone()));
         }
         match self.ledger.as_mut().filter(|ledger| !ledger.is_disk_failing()) {
             Some(ledger) => ledger.wait_for_commit(Waiter::Vote(request)),
@@ -313,7 +321,7 @@ impl Validator {
 impl Role for Validator {
     fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {
         self.update_neighbors(context, chain);
-        self.intake.handle_tick(context);
+        self.intake.handle_tick(context, chain);
         if let Some(ledger) = &mut self.ledger {
             ledger.expire_epochs(context);
             self.handoff.handle_tick(context, chain, &ledger.epochs);
@@ -331,6 +339,9 @@ impl Role for Validator {
 
     fn flush(&mut self, context: &mut Context, chain: &Chain) {
         self.intake.start_batches(context, chain);
+        for request in std::mem::take(&mut self.intake.attested) {
+            self.handle_verdict(context, chain, request, true);
+        }
         if let Some(ledger) = &mut self.ledger {
             ledger.start_commit(context, &mut self.recovery.incarnations);
         }

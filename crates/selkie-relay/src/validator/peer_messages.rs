@@ -1,9 +1,7 @@
 //! What a validator does with each message from another relay.
 
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{
-    Ballot, Epoch, Evidence, MembershipProof, Rejection, RelayId, STORE_GROUP_SIZE, require_field, split_chunks, wire,
-};
+use selkie_protocol::{Epoch, Evidence, Rejection, RelayId, require_field, split_chunks, wire};
 use selkie_rln::Nullifier;
 
 use super::records::{EpochRecords, Insertion, Record, RecordLog};
@@ -23,14 +21,13 @@ impl Validator {
     ) -> Result<(), Rejection> {
         match body {
             Validation::VoteRequest(request) => {
-                let request = VoteRequest {
-                    coordinator: peer,
-                    ballot: Ballot::from_wire(request.ballot.as_ref())?,
-                    proof: MembershipProof::from_wire(request.proof.as_ref())?,
-                    stores: Some(request.stores.into_iter().take(STORE_GROUP_SIZE).map(RelayId).collect()),
-                    arrival_time: context.uptime,
-                };
+                let request = VoteRequest::from_wire(context, peer, request)?;
                 self.submit(context, chain, request);
+            }
+            Validation::Attestation(attestation) => {
+                if self.neighbors.binary_search(&peer).is_ok() {
+                    self.intake.handle_attestation(context, peer, split_chunks("digests", &attestation.digests)?);
+                }
             }
             Validation::Certified(notice) => {
                 if let Some(records) = self.get_records(context, Epoch(notice.epoch)) {

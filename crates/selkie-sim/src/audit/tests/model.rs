@@ -138,7 +138,12 @@ impl Model {
         let stored_record = [envelope.encode_to_vec(), send.stored_suffix].concat();
         self.relays[(send.first_store % RELAY_COUNT) as usize].files[0].1.extend(stored_record);
 
-        let request = wire::VoteRequest { ballot: ballot.clone(), proof: Some(proof), stores: stores.clone() };
+        let request = wire::VoteRequest {
+            ballot: ballot.clone(),
+            proof: Some(proof),
+            stores: stores.clone(),
+            ..Default::default()
+        };
         self.record_frame(coordinator, time_ms, wrap_validation(validation_message::Body::VoteRequest(request)));
         let message = Some(wire::CertifiedEnvelope { envelope: Some(envelope), votes: Vec::new() });
         self.record_frame(coordinator, time_ms, peer_frame::Body::Write(wire::Write { message, stores }));

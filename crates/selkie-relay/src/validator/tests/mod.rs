@@ -1,5 +1,7 @@
 //! Publishing on whole relays. `selkie-dst` covers the same code under random faults.
 
+mod attestations;
+
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
@@ -201,7 +203,7 @@ fn a_validator_verifies_what_a_lying_coordinator_sends() {
     let request = wire::VoteRequest {
         ballot: Some(forged.envelope.ballot().to_wire()),
         proof: Some(forged.proof.to_wire()),
-        stores: Vec::new(),
+        ..Default::default()
     };
     let body = Body::Validation(wire::ValidationMessage { body: Some(Validation::VoteRequest(request)) });
     validators[1..].iter().for_each(|&validator| cluster.send_frame(validators[0], validator, body.clone()));

@@ -1,0 +1,98 @@
+//! Votes that rest on two other validators' verifications.
+
+use super::*;
+
+fn send_validation(cluster: &mut Cluster, from: RelayId, to: RelayId, body: Validation) {
+    cluster.send_frame(from, to, Body::Validation(wire::ValidationMessage { body: Some(body) }));
+}
+
+fn make_request(message: &Message, attester: RelayId) -> Validation {
+    Validation::VoteRequest(wire::VoteRequest {
+        ballot: Some(message.envelope.ballot().to_wire()),
+        proof: Some(message.proof.to_wire()),
+        attester: Some(attester.0),
+        ..Default::default()
+    })
+}
+
+fn make_attestation(message: &Message) -> Validation {
+    let digest = message.proof.hash_statement(message.envelope.ballot());
+    Validation::Attestation(wire::Attestation { digests: digest.to_vec().into() })
+}
+
+/// Publishes 40 messages, and returns how many proofs the relays have verified.
+fn count_verifications(cluster: &mut Cluster) -> u64 {
+    let messages: Vec<_> = (0..40).map(|message_id| make_message(cluster, EPOCH, message_id, b"text")).collect();
+    assert_eq!(publish_all(cluster, &messages.iter().zip((0..8).cycle()).collect::<Vec<_>>()), [Ok(()); 40]);
+    cluster.count_verified_proofs()
+}
+
+#[test]
+fn two_validators_verify_a_proof_and_five_record_it() {
+    let mut cluster = Cluster::start();
+    let verified_count = count_verifications(&mut cluster);
+    assert!((80..110).contains(&verified_count), "{verified_count} verifications");
+    assert_eq!(count_records(&cluster), 200);
+}
+
+#[test]
+fn validators_verify_the_proof_when_the_attester_is_silent() {
+    let mut cluster = Cluster::start();
+    cluster.filter = Box::new(|_, _, body| {
+        !matches!(body, Body::Validation(wire::ValidationMessage { body: Some(Validation::Attestation(_)) }))
+    });
+    assert!(count_verifications(&mut cluster) >= 200);
+}
+
+#[test]
+fn one_lying_validator_gets_no_vote_for_an_invalid_proof() {
+    let mut cluster = Cluster::start();
+    let forged = invalidate_proof(make_message(&cluster, EPOCH, 0, b"forged"));
+    let (validators, vote_count) = (list_validators(&cluster, &forged), count_frames(&mut cluster, is_vote));
+    let outsider = cluster.list_relays().into_iter().find(|id| !validators.contains(id)).unwrap();
+    let liar = validators[0];
+    // A new voter for each case, because a voter that has caught the liar verifies everything from it.
+    let cases = [(liar, liar), (outsider, outsider), (validators[7], liar), (validators[4], liar)];
+    for (&voter, (named_attester, actual_attester)) in validators[1..].iter().zip(cases) {
+        send_validation(&mut cluster, actual_attester, voter, make_attestation(&forged));
+        send_validation(&mut cluster, liar, voter, make_request(&forged, named_attester));
+    }
+    cluster.run_for(PUBLISH_TIME);
+    assert_eq!((vote_count.get(), count_records(&cluster)), (0, 0));
+}
+
+#[test]
+fn an_attestation_covers_the_share() {
+    let mut cluster = Cluster::start();
+    let original = make_message(&cluster, EPOCH, 0, b"original");
+    let mut forged = invalidate_proof(make_message(&cluster, EPOCH, 0, b"original"));
+    forged.proof.y = selkie_rln::ShareValue::from_bytes(&[3; 32]).unwrap();
+    let validators = list_validators(&cluster, &original);
+    for &voter in &validators[2..] {
+        send_validation(&mut cluster, validators[1], voter, make_attestation(&original));
+        send_validation(&mut cluster, validators[0], voter, make_request(&forged, validators[1]));
+    }
+    cluster.run_for(PUBLISH_TIME);
+    assert_eq!(count_records(&cluster), 0);
+}
+
+#[test]
+fn a_spot_check_ends_the_trust_in_two_colluding_validators() {
+    let mut cluster = Cluster::start();
+    let [coordinator, attester, voter] = cluster.list_relays()[..3] else { unreachable!() };
+    let is_in_group = |message: &Message| {
+        [coordinator, attester, voter].iter().all(|id| list_validators(&cluster, message).contains(id))
+    };
+    let forged = (0..).map(|message_id| invalidate_proof(make_message(&cluster, EPOCH, message_id, b"forged")));
+    let forged: Vec<_> = forged.filter(is_in_group).take(400).collect();
+    let mut record_counts = Vec::new();
+    for messages in forged.chunks(200) {
+        for message in messages {
+            send_validation(&mut cluster, attester, voter, make_attestation(message));
+            send_validation(&mut cluster, coordinator, voter, make_request(message, attester));
+        }
+        cluster.run_for(PUBLISH_TIME);
+        record_counts.push(count_records(&cluster));
+    }
+    assert!(record_counts[0] > 0 && record_counts[1] == record_counts[0], "{record_counts:?} records");
+}
