@@ -17,14 +17,15 @@ pub(crate) struct StreamKey {
 }
 
 impl StreamKey {
-    fn send(self, context: &mut Context, body: stream_reply::Body) {
-        context.send(self.proxy, Body::StreamReply(wire::StreamReply { stream_id: self.stream_id, body: Some(body) }));
+    fn send(self, context: &mut Context, body: stream_reply::Body, is_from_registry: bool) {
+        let reply = wire::StreamReply { stream_id: self.stream_id, body: Some(body), is_from_registry };
+        context.send(self.proxy, Body::StreamReply(reply));
     }
 
     /// Ends the stream with a refusal that the proxy can read.
     fn refuse_openly(self, context: &mut Context, rejection: Rejection) {
         context.counters.count_rejection(rejection.code);
-        self.send(context, stream_reply::Body::Refusal(rejection.into()));
+        self.send(context, stream_reply::Body::Refusal(rejection.into()), false);
     }
 }
 
@@ -88,7 +89,8 @@ impl Responder {
     fn send_reply(&mut self, context: &mut Context, body: reply::Body, is_last: bool) {
         context.counters.deliveries += u64::from(matches!(body, reply::Body::Delivery(_)));
         let is_deferrable = matches!(body, reply::Body::Subscribed(_) | reply::Body::EpochComplete(_));
+        let is_from_registry = matches!(body, reply::Body::Registry(_));
         let reply = wire::SealedReply { ciphertext: self.sealer.seal_reply(body), is_last, is_deferrable };
-        self.key.send(context, stream_reply::Body::Reply(reply));
+        self.key.send(context, stream_reply::Body::Reply(reply), is_from_registry);
     }
 }

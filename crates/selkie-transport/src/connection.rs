@@ -2,12 +2,12 @@
 
 use std::{
     future::poll_fn,
-    mem::{self, MaybeUninit},
+    mem::MaybeUninit,
     pin::Pin,
     task::{Context, Poll, ready},
 };
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use prost::Message;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -23,8 +23,9 @@ pub struct Connection<S> {
     stream: S,
     decoder: FrameDecoder,
     sender: FrameSender,
-    /// The unwritten part of the batch that was last taken from the send queue.
-    batch: Bytes,
+    /// The batch that was last taken from the send queue, and how much of it the stream has accepted.
+    batch: Vec<u8>,
+    batch_offset: usize,
     needs_flush: bool,
     received_bytes: u64,
 }
@@ -37,7 +38,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             stream,
             decoder: FrameDecoder::default(),
             sender,
-            batch: Bytes::new(),
+            batch: Vec::new(),
+            batch_offset: 0,
             needs_flush: false,
             received_bytes: 0,
         }
@@ -55,11 +57,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     /// Waits for the next frame. Returns `None` once either end has closed the connection.
     pub async fn receive_frame<M: Message + Default>(&mut self) -> Result<Option<M>, TransportError> {
-        let body = poll_fn(|context| match self.poll_closed(context) {
+        Ok(self.receive_body().await?.map(M::decode).transpose()?)
+    }
+
+    /// Like [`Connection::receive_frame`], but leaves the frame's body encoded.
+    pub async fn receive_body(&mut self) -> Result<Option<Bytes>, TransportError> {
+        poll_fn(|context| match self.poll_closed(context) {
             Poll::Ready(result) => Poll::Ready(result.map(|()| None)),
             Poll::Pending => self.poll_frame(context),
-        });
-        Ok(body.await?.map(M::decode).transpose()?)
+        })
+        .await
     }
 
     /// Waits until the stream has accepted every queued frame.
@@ -74,7 +81,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     fn poll_closed(&mut self, context: &mut Context<'_>) -> Poll<Result<(), TransportError>> {
         let mut queue = self.sender.lock_queue();
-        let (status, is_idle) = (queue.status, queue.bytes.is_empty() && !self.needs_flush);
+        let (status, is_idle) = (queue.status, queue.is_empty() && !self.needs_flush);
         match status {
             QueueStatus::Aborted => return Poll::Ready(Ok(())),
             QueueStatus::Overflowed => {
@@ -93,10 +100,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     }
 
     fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<Result<(), TransportError>> {
-        while !self.batch.is_empty() || self.take_batch() {
-            match ready!(Pin::new(&mut self.stream).poll_write(context, &self.batch))? {
+        while self.batch_offset < self.batch.len() || self.take_batch() {
+            match ready!(Pin::new(&mut self.stream).poll_write(context, &self.batch[self.batch_offset..]))? {
                 0 => return Poll::Ready(Err(TransportError::Closed)),
-                written_bytes => self.batch.advance(written_bytes),
+                written_bytes => self.batch_offset += written_bytes,
             }
         }
         ready!(Pin::new(&mut self.stream).poll_flush(context))?;
@@ -104,11 +111,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         Poll::Ready(Ok(()))
     }
 
-    /// Moves everything that is queued into `batch`, and returns whether there was anything.
+    /// Replaces `batch` with the next one, and returns whether there was any.
     fn take_batch(&mut self) -> bool {
-        let mut queue = self.sender.lock_queue();
-        self.batch = mem::take(&mut queue.bytes).into();
-        queue.batch_bytes = self.batch.len();
+        (self.batch, self.batch_offset) = (self.sender.lock_queue().take_batch(), 0);
         self.needs_flush |= !self.batch.is_empty();
         !self.batch.is_empty()
     }

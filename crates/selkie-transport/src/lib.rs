@@ -20,7 +20,7 @@ pub use handshake::{
     ClientStream, Endpoint, PHONE_ALPN, RELAY_ALPN, Remote, ServerStream, connect_as_phone, connect_tcp,
 };
 pub use raw_key::PublicKey;
-pub use send_queue::FrameSender;
+pub use send_queue::{FrameClass, FrameSender, abort_slowest_connections};
 
 use tokio::io::{AsyncRead, AsyncWrite};
 

@@ -1,6 +1,8 @@
 //! The bounded queue between the code that produces frames and the task that owns the stream.
 
 use std::{
+    collections::VecDeque,
+    mem,
     sync::{Arc, Mutex, MutexGuard},
     task::Waker,
 };
@@ -8,6 +10,16 @@ use std::{
 use prost::Message;
 
 use crate::{FrameLimits, TransportError, encode_frame, frame::HEADER_BYTES};
+
+/// A batch takes no further frame once it is this long, so that a control frame never waits for a whole backlog.
+const FULL_BATCH_BYTES: usize = 32 * 1024;
+
+/// Frames of one class keep their order. Control frames overtake the data frames that are still queued.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameClass {
+    Control,
+    Data,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum QueueStatus {
@@ -18,19 +30,65 @@ pub(crate) enum QueueStatus {
     Overflowed,
 }
 
+/// Encoded frames that the connection has not taken yet.
+#[derive(Default)]
+struct Backlog {
+    control: Vec<u8>,
+    data_batches: VecDeque<Vec<u8>>,
+    byte_count: usize,
+}
+
+impl Backlog {
+    fn push_frame(&mut self, class: FrameClass, message: &impl Message, frame_bytes: usize) {
+        let buffer = match (class, self.data_batches.back_mut()) {
+            (FrameClass::Control, _) => &mut self.control,
+            (FrameClass::Data, Some(batch)) if batch.len() < FULL_BATCH_BYTES => batch,
+            (FrameClass::Data, _) => self.data_batches.push_back_mut(Vec::new()),
+        };
+        buffer.reserve(frame_bytes);
+        encode_frame(message, buffer);
+        self.byte_count += frame_bytes;
+    }
+
+    /// Returns the control frames followed by the oldest data batch.
+    fn pop_batch(&mut self) -> Vec<u8> {
+        let mut batch = self.data_batches.pop_front().unwrap_or_default();
+        if !self.control.is_empty() {
+            self.control.append(&mut batch);
+            batch = mem::take(&mut self.control);
+        }
+        self.byte_count -= batch.len();
+        batch
+    }
+}
+
 pub(crate) struct SendQueue {
     pub(crate) limits: FrameLimits,
     pub(crate) status: QueueStatus,
-    /// Encoded frames that the connection has not taken yet.
-    pub(crate) bytes: Vec<u8>,
+    backlog: Backlog,
     /// Size of the batch that the connection has taken and is still writing.
-    pub(crate) batch_bytes: usize,
+    batch_bytes: usize,
     /// Size of the part of an inbound frame that has arrived.
     pub(crate) partial_frame_bytes: usize,
     pub(crate) waker: Option<Waker>,
 }
 
 impl SendQueue {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.backlog.byte_count == 0
+    }
+
+    /// Takes the bytes to write next, which are empty if nothing is queued. The previous batch counts as written.
+    pub(crate) fn take_batch(&mut self) -> Vec<u8> {
+        let batch = self.backlog.pop_batch();
+        self.batch_bytes = batch.len();
+        batch
+    }
+
+    fn get_unsent_bytes(&self) -> usize {
+        self.batch_bytes + self.backlog.byte_count
+    }
+
     fn wake_connection(&mut self) {
         if let Some(waker) = self.waker.take() {
             waker.wake();
@@ -39,7 +97,7 @@ impl SendQueue {
 
     fn discard_frames(&mut self, status: QueueStatus) {
         self.status = status;
-        (self.bytes, self.batch_bytes, self.partial_frame_bytes) = (Vec::new(), 0, 0);
+        (self.backlog, self.batch_bytes, self.partial_frame_bytes) = (Backlog::default(), 0, 0);
         self.wake_connection();
     }
 }
@@ -55,7 +113,7 @@ impl FrameSender {
         let queue = SendQueue {
             limits,
             status: QueueStatus::Open,
-            bytes: Vec::new(),
+            backlog: Backlog::default(),
             batch_bytes: 0,
             partial_frame_bytes: 0,
             waker: None,
@@ -67,8 +125,13 @@ impl FrameSender {
         self.0.lock().expect("no code panics while it holds the send queue")
     }
 
-    /// Queues `message` and returns the frame's size. A full queue fails the connection, so the remote sees no gap.
+    /// Queues `message` as a data frame. See [`FrameSender::send_frame_as`].
     pub fn send_frame(&self, message: &impl Message) -> Result<usize, TransportError> {
+        self.send_frame_as(FrameClass::Data, message)
+    }
+
+    /// Queues `message` and returns the frame's size. A full queue fails the connection, so the remote sees no gap.
+    pub fn send_frame_as(&self, class: FrameClass, message: &impl Message) -> Result<usize, TransportError> {
         let length = message.encoded_len();
         let frame_bytes = HEADER_BYTES + length;
         let mut queue = self.lock_queue();
@@ -79,12 +142,11 @@ impl FrameSender {
         if length > limits.max_outbound_frame_bytes {
             return Err(TransportError::FrameTooLarge { length, maximum: limits.max_outbound_frame_bytes });
         }
-        if queue.batch_bytes + queue.bytes.len() + frame_bytes > limits.max_queued_bytes {
+        if queue.get_unsent_bytes() + frame_bytes > limits.max_queued_bytes {
             queue.discard_frames(QueueStatus::Overflowed);
             return Err(TransportError::SendQueueFull { maximum: limits.max_queued_bytes });
         }
-        queue.bytes.reserve(frame_bytes);
-        encode_frame(message, &mut queue.bytes);
+        queue.backlog.push_frame(class, message, frame_bytes);
         queue.wake_connection();
         Ok(frame_bytes)
     }
@@ -92,7 +154,7 @@ impl FrameSender {
     /// Bytes that the remote makes this end hold: frames that it has not read, and one that it has not finished.
     pub fn get_buffered_bytes(&self) -> usize {
         let queue = self.lock_queue();
-        queue.batch_bytes + queue.bytes.len() + queue.partial_frame_bytes
+        queue.get_unsent_bytes() + queue.partial_frame_bytes
     }
 
     /// Replaces the connection's limits, in both directions.
@@ -113,4 +175,19 @@ impl FrameSender {
     pub fn abort(&self) {
         self.lock_queue().discard_frames(QueueStatus::Aborted);
     }
+}
+
+/// Aborts the connections that buffer the most, until the rest buffer at most `max_total_bytes`. Returns their number.
+pub fn abort_slowest_connections<'a>(senders: impl Iterator<Item = &'a FrameSender>, max_total_bytes: usize) -> usize {
+    let mut queues: Vec<_> = senders.map(|sender| (sender.get_buffered_bytes(), sender)).collect();
+    queues.sort_unstable_by_key(|(buffered_bytes, _)| *buffered_bytes);
+    let (mut total_bytes, mut aborted_count) = (0, 0);
+    for (buffered_bytes, sender) in queues {
+        total_bytes += buffered_bytes;
+        if total_bytes > max_total_bytes {
+            sender.abort();
+            aborted_count += 1;
+        }
+    }
+    aborted_count
 }

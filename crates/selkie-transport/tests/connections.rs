@@ -1,6 +1,6 @@
 //! Handshakes and framed connections over in-memory streams.
 
-use selkie_transport::{Connection, Endpoint, FrameLimits, Remote, TransportError, connect_as_phone};
+use selkie_transport::{Connection, Endpoint, FrameClass, FrameLimits, Remote, TransportError, connect_as_phone};
 use tokio::io::{AsyncWriteExt, DuplexStream, duplex};
 
 const PIPE_BYTES: usize = 4096;
@@ -92,6 +92,29 @@ async fn full_send_queue_fails_the_connection() {
     let results = [(); 4].map(|()| connection.sender().send_frame(&message));
     assert!(matches!(results, [Ok(_), Ok(_), Err(TransportError::SendQueueFull { .. }), Err(TransportError::Closed)]));
     assert!(matches!(connection.receive_frame::<Vec<u8>>().await, Err(TransportError::SendQueueFull { .. })));
+}
+
+#[tokio::test]
+async fn control_frame_overtakes_the_backlog_and_data_frames_keep_their_order() {
+    let (mut local, remote) = create_plaintext_pair(FrameLimits::PEER);
+    let (sender, mut remote) = (local.sender().clone(), Connection::new(remote, FrameLimits::PEER));
+    let data_frames: Vec<_> = (0..200).map(|index| vec![index; 10_000]).collect();
+    for frame in &data_frames {
+        sender.send_frame(frame).unwrap();
+    }
+    let receive_all = async {
+        let mut received = vec![remote.receive_frame::<Vec<u8>>().await.unwrap().unwrap()];
+        sender.send_frame_as(FrameClass::Control, &b"ping".to_vec()).unwrap();
+        sender.close();
+        while let Some(frame) = remote.receive_frame().await.unwrap() {
+            received.push(frame);
+        }
+        received
+    };
+    let (closed, mut received) = tokio::join!(local.write_until_closed(), receive_all);
+    closed.unwrap();
+    assert_eq!(received.remove(4), b"ping");
+    assert_eq!(received, data_frames);
 }
 
 #[tokio::test]

@@ -76,6 +76,10 @@ impl Driver {
                     self.perform_action(action);
                 }
             }
+            if receivers.has_backlog() {
+                // Lets the connections write this burst's frames and read new control frames.
+                tokio::task::yield_now().await;
+            }
         }
     }
 

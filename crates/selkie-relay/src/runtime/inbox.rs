@@ -1,22 +1,30 @@
 //! The queues from connections and workers to the driver.
 
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::Poll;
 
 use selkie_protocol::RelayId;
 use selkie_protocol::wire::{ClientFrame, PeerFrame};
-use selkie_transport::FrameSender;
-use tokio::sync::mpsc;
+use selkie_transport::{FrameClass, FrameSender};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::frame_class::classify_frame;
 use super::phone::Answer;
 use crate::{Completion, ConnectionId, Lane};
 
-// A burst empties every queue, so these sizes are also each class's share of a saturated relay. Connections stop
+// What one burst takes from each queue, which is also each class's share of a saturated relay. Connections stop
 // reading while their queue is full.
 const MAX_LOCAL_BURST: usize = 1024;
-const MAX_PEER_INPUTS: usize = 512;
+const MAX_CONTROL_INPUTS: usize = 512;
+const MAX_DATA_BURST: usize = 512;
 const MAX_MEMBER_INPUTS: usize = 128;
 const MAX_UNAUTHENTICATED_INPUTS: usize = 32;
+
+/// Links read far ahead of the driver, because a control frame can overtake only what has left the socket.
+const MAX_QUEUED_DATA_BYTES: usize = 48 << 20;
+/// What a queued frame takes beyond its encoded length.
+const DECODED_FRAME_BYTES: usize = 1024;
 
 #[allow(clippy::large_enum_variant)]
 pub(super) enum Input {
@@ -48,39 +56,107 @@ pub(super) enum Input {
     PhoneClosed(ConnectionId),
 }
 
+/// A data frame that waits for the driver, with its share of [`MAX_QUEUED_DATA_BYTES`].
+type QueuedFrame = (Input, OwnedSemaphorePermit);
+
 /// Sending fails only once the driver has stopped, and every sender is about to be stopped too.
 pub(super) struct Inboxes {
     /// From workers and the replica, which bound their own output.
     pub(super) local: mpsc::UnboundedSender<Input>,
-    pub(super) peers: mpsc::Sender<Input>,
+    /// Links' control frames and changes of state.
+    pub(super) control: mpsc::Sender<Input>,
+    data: mpsc::UnboundedSender<QueuedFrame>,
+    data_memory: Arc<Semaphore>,
     pub(super) members: mpsc::Sender<Input>,
     pub(super) unauthenticated: mpsc::Sender<Input>,
 }
 
+impl Inboxes {
+    /// Queues a frame of `frame_bytes` from a link. Waits while the queue of its class is full.
+    pub(super) async fn send_peer_frame(&self, relay_id: RelayId, link_id: u64, frame: PeerFrame, frame_bytes: usize) {
+        let (class, charged_bytes) = (classify_frame(&frame), frame_bytes + DECODED_FRAME_BYTES);
+        let input = Input::PeerFrame { relay_id, link_id, frame };
+        if class == FrameClass::Control {
+            _ = self.control.send(input).await;
+        } else if let Ok(permit) = self.data_memory.clone().acquire_many_owned(charged_bytes as u32).await {
+            _ = self.data.send((input, permit));
+        }
+    }
+}
+
 pub(super) struct Receivers {
     local: mpsc::UnboundedReceiver<Input>,
-    /// In order of priority.
-    connections: [mpsc::Receiver<Input>; 3],
+    control: mpsc::Receiver<Input>,
+    data: mpsc::UnboundedReceiver<QueuedFrame>,
+    /// Members first.
+    phones: [mpsc::Receiver<Input>; 2],
+    data_burst: Vec<QueuedFrame>,
 }
 
 pub(super) fn create_inboxes() -> (Inboxes, Receivers) {
     let (local, local_receiver) = mpsc::unbounded_channel();
-    let [(peers, first), (members, second), (unauthenticated, third)] =
-        [MAX_PEER_INPUTS, MAX_MEMBER_INPUTS, MAX_UNAUTHENTICATED_INPUTS].map(mpsc::channel);
-    let receivers = Receivers { local: local_receiver, connections: [first, second, third] };
-    (Inboxes { local, peers, members, unauthenticated }, receivers)
+    let (data, data_receiver) = mpsc::unbounded_channel();
+    let [(control, control_receiver), (members, member_receiver), (unauthenticated, unauthenticated_receiver)] =
+        [MAX_CONTROL_INPUTS, MAX_MEMBER_INPUTS, MAX_UNAUTHENTICATED_INPUTS].map(mpsc::channel);
+    let receivers = Receivers {
+        local: local_receiver,
+        control: control_receiver,
+        data: data_receiver,
+        phones: [member_receiver, unauthenticated_receiver],
+        data_burst: Vec::new(),
+    };
+    let data_memory = Arc::new(Semaphore::new(MAX_QUEUED_DATA_BYTES));
+    (Inboxes { local, control, data, data_memory, members, unauthenticated }, receivers)
 }
 
 impl Receivers {
-    /// Waits for an input, and moves all that are waiting into the empty `burst`, by priority. Cancel-safe.
+    /// Waits for an input, and moves the next burst into the empty `burst`, by priority. Cancel-safe.
     pub(super) async fn receive_burst(&mut self, burst: &mut Vec<Input>) {
         poll_fn(|context| {
             _ = self.local.poll_recv_many(context, burst, MAX_LOCAL_BURST);
-            for receiver in &mut self.connections {
+            _ = self.control.poll_recv_many(context, burst, MAX_CONTROL_INPUTS);
+            _ = self.data.poll_recv_many(context, &mut self.data_burst, MAX_DATA_BURST);
+            burst.extend(self.data_burst.drain(..).map(|(input, _permit)| input));
+            for receiver in &mut self.phones {
                 _ = receiver.poll_recv_many(context, burst, receiver.max_capacity());
             }
             if burst.is_empty() { Poll::Pending } else { Poll::Ready(()) }
         })
         .await;
+    }
+
+    /// Whether data frames are left over from the last burst.
+    pub(super) fn has_backlog(&self) -> bool {
+        !self.data.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use selkie_protocol::wire::{Heartbeat, Write, peer_frame::Body};
+    use tokio::task::unconstrained;
+
+    use super::*;
+
+    /// Returns whether the inbox had room for the frame.
+    fn try_send_frame(inboxes: &Inboxes, body: Body, frame_bytes: usize) -> bool {
+        let frame = PeerFrame { body: Some(body) };
+        unconstrained(inboxes.send_peer_frame(RelayId(1), 1, frame, frame_bytes)).now_or_never().is_some()
+    }
+
+    #[tokio::test]
+    async fn ping_overtakes_a_full_backlog_of_data_frames() {
+        let (inboxes, mut receivers) = create_inboxes();
+        let send_write = || try_send_frame(&inboxes, Body::Write(Write::default()), 3 * DECODED_FRAME_BYTES);
+        let queued_count = std::iter::repeat_with(send_write).take_while(|is_queued| *is_queued).count();
+        assert_eq!(queued_count, MAX_QUEUED_DATA_BYTES / (4 * DECODED_FRAME_BYTES));
+        assert!(try_send_frame(&inboxes, Body::Ping(Heartbeat::default()), 20));
+
+        let mut burst = Vec::new();
+        receivers.receive_burst(&mut burst).await;
+        assert!(matches!(burst[0], Input::PeerFrame { frame: PeerFrame { body: Some(Body::Ping(_)) }, .. }));
+        assert_eq!(burst.len(), 1 + MAX_DATA_BURST);
+        assert!(receivers.has_backlog() && send_write());
     }
 }

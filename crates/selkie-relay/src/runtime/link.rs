@@ -4,8 +4,9 @@
 //! with the lower id picks among duplicates: the other sends a hello (an empty frame) on every connection, and uses
 //! only one on which the hello is returned.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
+use prost::Message;
 use selkie_protocol::{RelayId, RelayInfo, wire::PeerFrame};
 use selkie_transport::{BoxedStream, Connection, FrameLimits, PublicKey, ServerStream, TransportError, connect_tcp};
 use tokio::{net::TcpStream, time::timeout};
@@ -15,6 +16,9 @@ use super::{Input, Shared};
 
 /// Applies to the TCP and TLS handshakes together, and again to the hello.
 const SETUP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Keeps a backlog out of the kernel's buffer and in the send queue, where control frames overtake it.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_SOCKET_BYTES: u32 = 64 * 1024;
 
 pub(super) const HELLO: PeerFrame = PeerFrame { body: None };
 
@@ -22,7 +26,7 @@ pub(super) async fn dial_link(shared: Arc<Shared>, relay: Arc<RelayInfo>) {
     let public_key = relay.public_key.as_bytes();
     let connect = async {
         let stream = connect_tcp(&relay.address).await?;
-        let address = stream.peer_addr()?;
+        let address = prepare_socket(&stream)?;
         let stream = shared.endpoint.connect(stream, public_key).await?;
         shared.known_relays.write().record_address(public_key, address.ip());
         Ok(Box::new(stream))
@@ -31,12 +35,12 @@ pub(super) async fn dial_link(shared: Arc<Shared>, relay: Arc<RelayInfo>) {
         Ok(stream) => serve_link(&shared, relay.id, stream).await,
         Err(error) => debug!(relay = %relay.id, %error, "cannot dial the relay"),
     }
-    _ = shared.inboxes.peers.send(Input::DialEnded(relay.id)).await;
+    _ = shared.inboxes.control.send(Input::DialEnded(relay.id)).await;
 }
 
 /// Closes the connection unless `public_key` is in the directory.
 pub(super) async fn serve_accepted_link(shared: &Shared, stream: ServerStream<TcpStream>, public_key: PublicKey) {
-    let Ok(address) = stream.get_ref().0.peer_addr() else { return };
+    let Ok(address) = prepare_socket(stream.get_ref().0) else { return };
     let relay_id = shared.known_relays.write().record_address(&public_key, address.ip());
     match relay_id {
         Some(relay_id) => serve_link(shared, relay_id, Box::new(stream)).await,
@@ -50,7 +54,7 @@ async fn serve_link(shared: &Shared, relay_id: RelayId, stream: BoxedStream) {
     if let Err(error) = forward_frames(shared, relay_id, link_id, &mut connection).await {
         debug!(relay = %relay_id, %error, "the link failed");
     }
-    _ = shared.inboxes.peers.send(Input::LinkClosed { relay_id, link_id }).await;
+    _ = shared.inboxes.control.send(Input::LinkClosed { relay_id, link_id }).await;
 }
 
 async fn forward_frames(
@@ -65,14 +69,26 @@ async fn forward_frames(
     if run_with_timeout(connection.receive_frame::<PeerFrame>()).await?.is_none() {
         return Ok(());
     }
-    let inbox = &shared.inboxes.peers;
-    _ = inbox.send(Input::LinkOpened { relay_id, link_id, sender: connection.sender().clone() }).await;
-    while let Some(frame) = connection.receive_frame().await? {
-        _ = inbox.send(Input::PeerFrame { relay_id, link_id, frame }).await;
+    _ = shared.inboxes.control.send(Input::LinkOpened { relay_id, link_id, sender: connection.sender().clone() }).await;
+    while let Some(body) = connection.receive_body().await? {
+        let (frame_bytes, frame) = (body.len(), PeerFrame::decode(body)?);
+        // A full inbox stops the reading, but not the writing.
+        tokio::select! {
+            biased;
+            () = shared.inboxes.send_peer_frame(relay_id, link_id, frame, frame_bytes) => {}
+            result = connection.write_until_closed() => return result,
+        }
     }
     Ok(())
 }
 
+/// Sets a link's socket options, and returns the remote address.
+fn prepare_socket(stream: &TcpStream) -> io::Result<SocketAddr> {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(stream).set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)?;
+    stream.peer_addr()
+}
+
 async fn run_with_timeout<T>(step: impl Future<Output = Result<T, TransportError>>) -> Result<T, TransportError> {
-    timeout(SETUP_TIMEOUT, step).await.map_err(std::io::Error::from)?
+    timeout(SETUP_TIMEOUT, step).await.map_err(io::Error::from)?
 }

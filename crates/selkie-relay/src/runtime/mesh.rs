@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, wire};
-use selkie_transport::{FrameSender, PublicKey};
+use selkie_transport::{FrameClass, FrameSender, PublicKey, abort_slowest_connections};
 use tracing::{debug, warn};
 
 use super::Shared;
+use super::frame_class::classify_frame;
 use super::link::{HELLO, dial_link};
 use crate::Event;
 
@@ -25,6 +26,8 @@ const MAX_REDIAL_DELAY: Duration = Duration::from_secs(2);
 const DEPARTED_REDIAL_DELAY: Duration = Duration::from_secs(60);
 /// Dials started per maintenance, so that handshakes with hundreds of relays do not stall the relay.
 const MAX_DIALS_PER_MAINTENANCE: usize = 32;
+/// Unsent and partly received frames of all links together. Beyond it, the links that hold the most are closed.
+const MAX_TOTAL_BUFFERED_BYTES: usize = 64 << 20;
 
 /// The directory's keys, with the address from which each relay was last seen, for the connections' tasks.
 #[derive(Default)]
@@ -92,7 +95,7 @@ impl Mesh {
     /// Returns the frame's size, or 0 if it was dropped. A full send queue closes the link.
     pub(super) fn send_frame(&self, relay_id: RelayId, frame: &wire::PeerFrame) -> usize {
         let Some(link) = self.peers.get(&relay_id).and_then(|peer| peer.link.as_ref()) else { return 0 };
-        link.sender.send_frame(frame).unwrap_or_else(|error| {
+        link.sender.send_frame_as(classify_frame(frame), frame).unwrap_or_else(|error| {
             if !matches!(error, selkie_transport::TransportError::Closed) {
                 warn!(relay = %relay_id, %error, "closing the link, because a frame cannot be queued");
             }
@@ -113,7 +116,7 @@ impl Mesh {
         let Some(peer) = self.peers.get_mut(&relay_id) else { return Vec::new() };
         if self.shared.relay_id < relay_id {
             let is_duplicate = peer.link.as_ref().is_some_and(|link| link.silence < DUPLICATE_WINDOW);
-            if is_duplicate || link.sender.send_frame(&HELLO).is_err() {
+            if is_duplicate || link.sender.send_frame_as(FrameClass::Control, &HELLO).is_err() {
                 return Vec::new();
             }
         }
@@ -138,9 +141,10 @@ impl Mesh {
             (peer.redial_delay * 2).min(if has_departed { DEPARTED_REDIAL_DELAY } else { MAX_REDIAL_DELAY });
     }
 
-    /// Follows `directory`, closes silent links and dials missing ones. Returns the events for the core.
+    /// Follows `directory`, closes silent and backlogged links, and dials missing ones. Returns the events for the core.
     pub(super) fn maintain_links(&mut self, directory: &Arc<Directory>, uptime: Duration) -> Vec<Event> {
         let mut events = self.follow_directory(directory, uptime);
+        self.abort_slowest_links();
         let mut dial_count = 0;
         for (&relay_id, peer) in &mut self.peers {
             if let Some(link) = &mut peer.link {
@@ -158,6 +162,14 @@ impl Mesh {
             }
         }
         events
+    }
+
+    fn abort_slowest_links(&self) {
+        let senders = self.peers.values().filter_map(|peer| Some(&peer.link.as_ref()?.sender));
+        let link_count = abort_slowest_connections(senders, MAX_TOTAL_BUFFERED_BYTES);
+        if link_count > 0 {
+            warn!(link_count, max_bytes = MAX_TOTAL_BUFFERED_BYTES, "closing the links with the longest send queues");
+        }
     }
 
     fn follow_directory(&mut self, directory: &Arc<Directory>, uptime: Duration) -> Vec<Event> {

@@ -7,6 +7,7 @@ mod cpu_meter;
 mod driver;
 mod environment;
 mod error;
+mod frame_class;
 mod gate;
 mod inbox;
 mod lanes;

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use selkie_protocol::wire::{ProxyFrame, proxy_frame};
-use selkie_transport::FrameSender;
+use selkie_transport::{FrameSender, abort_slowest_connections};
 use tokio::sync::mpsc;
 
 use super::phone::Answer;
@@ -85,15 +85,7 @@ impl PhoneTable {
 
     fn abort_slowest_phones(&mut self) {
         self.uncounted_bytes = 0;
-        let mut queues: Vec<_> = self.phones.values().map(|phone| (phone.sender.get_buffered_bytes(), phone)).collect();
-        queues.sort_unstable_by_key(|(buffered_bytes, _)| *buffered_bytes);
-        let mut total_bytes = 0;
-        for (buffered_bytes, phone) in queues {
-            total_bytes += buffered_bytes;
-            if total_bytes > MAX_TOTAL_BUFFERED_BYTES {
-                phone.sender.abort();
-            }
-        }
+        abort_slowest_connections(self.phones.values().map(|phone| &phone.sender), MAX_TOTAL_BUFFERED_BYTES);
     }
 }
 

@@ -194,7 +194,8 @@ impl Harness {
     /// Answers the stream that was opened last.
     fn answer_stream(&mut self, peer: RelayId, body: stream_reply::Body) {
         let stream_id = self.opened_streams.last().unwrap().stream_id;
-        self.receive_peer_frame(peer, peer_frame::Body::StreamReply(wire::StreamReply { stream_id, body: Some(body) }));
+        let reply = wire::StreamReply { stream_id, body: Some(body), is_from_registry: false };
+        self.receive_peer_frame(peer, peer_frame::Body::StreamReply(reply));
     }
 
     fn reply_to_stream(&mut self, is_last: bool, is_deferrable: bool) {

@@ -59,7 +59,7 @@ impl Stream {
     pub fn poll_replies(&mut self, cluster: &Cluster) -> &mut Self {
         let checker = SignatureChecker::default();
         for (_, time, body) in &cluster.received[self.received_count..] {
-            let Body::StreamReply(wire::StreamReply { stream_id, body: Some(body) }) = body else { continue };
+            let Body::StreamReply(wire::StreamReply { stream_id, body: Some(body), .. }) = body else { continue };
             let body = match body {
                 _ if *stream_id != self.stream_id => continue,
                 stream_reply::Body::Reply(reply) => self.opener.open_reply(&reply.ciphertext).unwrap(),

@@ -76,7 +76,7 @@ fn publish_within(
     cluster.run_for(timeout);
     let mut outcomes = vec![Err(RejectionCode::Unspecified); messages.len()];
     for (_, _, body) in &cluster.received {
-        let Body::StreamReply(wire::StreamReply { stream_id, body: Some(body) }) = body else { continue };
+        let Body::StreamReply(wire::StreamReply { stream_id, body: Some(body), .. }) = body else { continue };
         let index = *stream_id as usize;
         outcomes[index] = match body {
             stream_reply::Body::Refusal(refusal) => Err(refusal.code()),
