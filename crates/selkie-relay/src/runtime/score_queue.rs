@@ -30,12 +30,14 @@ impl<T> ScoreQueue<T> {
         self.remove_at(index)
     }
 
-    /// Removes the newest entry with the lowest score or, once in `LOTTERY_PERIOD` turns, a random one. Under a flood,
-    /// oldest first would make every entry wait for the whole queue.
+    /// Removes the newest entry with the lowest score or, once in `LOTTERY_PERIOD` turns, a random one of the newer
+    /// half. No eviction has thinned that half, so the odds do not depend on the score. Under a flood, oldest first
+    /// would make every entry wait for the whole queue.
     pub(super) fn pop(&mut self, rng: &mut impl Rng) -> Option<T> {
         let lowest_index = (0..self.entries.len()).rev().min_by_key(|&index| self.entries[index].0)?;
         self.turn_count = (self.turn_count + 1) % LOTTERY_PERIOD;
-        let index = if self.turn_count == 0 { rng.random_range(0..self.entries.len()) } else { lowest_index };
+        let newer_half = self.entries.len() / 2..self.entries.len();
+        let index = if self.turn_count == 0 { rng.random_range(newer_half) } else { lowest_index };
         self.remove_at(index)
     }
 
@@ -80,8 +82,9 @@ mod tests {
     }
 
     #[test]
-    fn source_with_the_highest_score_is_still_served() {
+    fn source_with_the_highest_score_has_the_average_odds_of_the_lottery() {
+        // Of four arrivals, one is served for its score, and one of the other three by lot.
         let served_share = measure_served_share(u32::MAX, 2);
-        assert!((0.04..0.5).contains(&served_share), "{served_share}");
+        assert!((0.27..0.40).contains(&served_share), "{served_share}");
     }
 }
