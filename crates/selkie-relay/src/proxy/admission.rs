@@ -1,5 +1,7 @@
 //! Turns an unauthenticated connection into a member's, and bans members.
 
+use std::time::Duration;
+
 use prost::Message;
 use rand::RngExt;
 use selkie_protocol::wire::proxy_frame::Body;
@@ -7,8 +9,8 @@ use selkie_protocol::{Hash, MembershipProof, Rejection, RejectionCode, Timestamp
 use selkie_rln::{Nullifier, Proof, PublicInputs};
 
 use super::limits::{
-    ADMISSION_EXPIRY_SPREAD, ADMISSION_HOUR_SLACK, MAX_ADMISSION_BATCH, MAX_MEMBER_RECORDS, MAX_QUEUED_ADMISSIONS,
-    Quotas, create_quota_rejection,
+    ADMISSION_EXPIRY_SPREAD, ADMISSION_HOUR_SLACK, MAX_ADMISSION_BATCH, MAX_ADMISSION_BATCH_DELAY, MAX_MEMBER_RECORDS,
+    MAX_QUEUED_ADMISSIONS, MIN_FORGED_ADMISSION_BATCH, Quotas, create_quota_rejection,
 };
 use super::{ConnectionId, Proxy};
 use crate::Lane;
@@ -43,6 +45,7 @@ struct Claim {
 pub(super) struct PendingAdmission {
     claim: Claim,
     statement: (PublicInputs, Proof),
+    arrival_time: Duration,
 }
 
 /// A verified batch of claims, each with whether its proof is valid.
@@ -76,13 +79,13 @@ impl Proxy {
         }
         let scope = context.network.id.derive_admission_scope(context.id, admit.hour);
         let statement = proof.to_admission_statement(&scope, nullifier);
-        self.admission_queue.push_back(PendingAdmission { claim, statement });
+        self.admission_queue.push_back(PendingAdmission { claim, statement, arrival_time: context.uptime });
         self.connections.entry(id).and_modify(|connection| connection.backlog = Some(Vec::new()));
         Ok(())
     }
 
     pub(super) fn verify_queued_admissions(&mut self, context: &mut Context) {
-        if self.is_verifying {
+        if self.is_verifying || self.is_filling_batch(context.uptime) {
             return;
         }
         let queued = std::iter::from_fn(|| self.admission_queue.pop_front());
@@ -98,8 +101,19 @@ impl Proxy {
         });
     }
 
+    /// Forged proofs are checked in SIMD lanes, and an empty lane costs as much as a full one.
+    fn is_filling_batch(&self, uptime: Duration) -> bool {
+        self.has_forged_admissions
+            && self.admission_queue.len() < MIN_FORGED_ADMISSION_BATCH
+            && self
+                .admission_queue
+                .front()
+                .is_some_and(|oldest| uptime < oldest.arrival_time + MAX_ADMISSION_BATCH_DELAY)
+    }
+
     pub fn handle_completion(&mut self, context: &mut Context, chain: &Chain, Completion(verdicts): Completion) {
         self.is_verifying = false;
+        self.has_forged_admissions = verdicts.iter().any(|(_, is_valid)| !is_valid);
         context.counters.verified_proofs += verdicts.len() as u64;
         for (claim, is_valid) in verdicts {
             let Some(connection) = self.connections.get_mut(&claim.id) else { continue };

@@ -31,6 +31,9 @@ pub(super) const ADMISSION_EXPIRY_SPREAD: Duration = Duration::from_secs(30 * 60
 pub(super) const ADMISSION_HOUR_SLACK: Duration = Duration::from_secs(5 * 60);
 pub(super) const MAX_QUEUED_ADMISSIONS: usize = 512;
 pub(super) const MAX_ADMISSION_BATCH: usize = 32;
+/// After a batch with a forged proof, the next one waits for this many proofs, or for `MAX_ADMISSION_BATCH_DELAY`.
+pub(super) const MIN_FORGED_ADMISSION_BATCH: usize = 8;
+pub(super) const MAX_ADMISSION_BATCH_DELAY: Duration = Duration::from_millis(50);
 /// Admission nullifiers whose quotas and bans are remembered.
 pub(super) const MAX_MEMBER_RECORDS: usize = 65_536;
 

@@ -67,6 +67,8 @@ pub(crate) struct Proxy {
     members: BTreeMap<Nullifier, Member>,
     admission_queue: VecDeque<PendingAdmission>,
     is_verifying: bool,
+    /// Whether the last batch of admission proofs had a forged one.
+    has_forged_admissions: bool,
     /// By target and stream id.
     streams: BTreeMap<(RelayId, u64), Stream>,
     held_requests: HeldRequests,

@@ -3,7 +3,9 @@ use rand::rngs::ChaCha12Rng;
 
 use super::Output::{Admitted, Closed, Keepalive, Refusal};
 use super::*;
-use crate::proxy::limits::{MAX_QUEUED_ADMISSIONS, MAX_UNAUTHENTICATED_FRAMES};
+use crate::proxy::limits::{
+    MAX_ADMISSION_BATCH_DELAY, MAX_QUEUED_ADMISSIONS, MAX_UNAUTHENTICATED_FRAMES, MIN_FORGED_ADMISSION_BATCH,
+};
 
 const KEEPALIVE: client_frame::Body = client_frame::Body::Keepalive(wire::Keepalive {});
 
@@ -50,7 +52,26 @@ fn forged_admission_costs_its_connection_and_does_not_displace_the_member() {
     let (member, forger) = (harness.connect_member(1), harness.connect_phone());
     assert_eq!(harness.send_request(forger, make_admit(1, forge_proof)), [Refusal(RejectionCode::BadProof), Closed]);
     assert_eq!(harness.send_request(member, KEEPALIVE), [Keepalive]);
-    harness.connect_member(1);
+}
+
+#[test]
+fn after_a_forged_admission_the_next_waits_for_a_full_batch_or_the_delay() {
+    for (other_count, delay) in [(MIN_FORGED_ADMISSION_BATCH - 1, Duration::ZERO), (0, MAX_ADMISSION_BATCH_DELAY)] {
+        let mut harness = Harness::new();
+        let (member, forger) = (harness.connect_phone(), harness.connect_phone());
+        harness.send_request(forger, make_admit(1, forge_proof));
+        assert_eq!(harness.send_request(member, make_admit(1, |_| {})), []);
+        for member_index in 0..other_count {
+            let other = harness.connect_phone();
+            harness.send_request(other, make_admit(2 + member_index as u8, |_| {}));
+        }
+        harness.run_for(delay);
+        assert_eq!(harness.take_outputs(member), [Admitted]);
+        // That batch had no forged proof, so the next admission is immediate.
+        let reconnected = harness.connect_phone();
+        let reproved = make_admit(1, |admit| admit.proof.as_mut().unwrap().y = vec![1; 32].into());
+        assert_eq!(harness.send_request(reconnected, reproved), [Admitted]);
+    }
 }
 
 #[test]
@@ -68,6 +89,7 @@ fn frames_behind_an_admit_wait_for_its_verdict() {
     for (admit, expected_stream_count) in [(make_admit(1, forge_proof), 0), (make_admit(1, |_| {}), 1)] {
         let (phone, publish) = (harness.connect_phone(), harness.make_forward(RequestKind::Publish, 0));
         harness.handle_burst(vec![make_frame_event(phone, 1, admit), make_frame_event(phone, 2, publish)]);
+        harness.run_for(MAX_ADMISSION_BATCH_DELAY);
         assert_eq!(harness.opened_streams.len(), expected_stream_count);
     }
 }
