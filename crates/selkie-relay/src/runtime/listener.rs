@@ -16,12 +16,21 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Shared, cpu_meter::meter_future, gate::Gate, link, phone, score_queue::ScoreQueue, usage::Source};
+use super::{
+    Shared,
+    cpu_meter::{meter_future, meter_work},
+    gate::Gate,
+    link, phone,
+    score_queue::ScoreQueue,
+    usage::Source,
+};
 use crate::token_bucket::{Rate, TokenBucket};
 
 const LISTEN_BACKLOG: u32 = 4096;
-/// CPU seconds for accepting and shedding sockets. Beyond it they wait in the kernel's backlog.
-const ACCEPT_CPU_BUDGET: Rate = Rate { per_second: 0.45, burst: 0.005 };
+/// CPU seconds for accepting and shedding sockets. Beyond it the relay pauses accepting.
+const ACCEPT_CPU_BUDGET: Rate = Rate { per_second: 0.15, burst: 0.015 };
+/// Long enough to amortize the kernel's compilation of the SYN filter.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const MAX_ACCEPT_BATCH: usize = 64;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(5);
 /// CPU seconds that one tier's connections may use before they are authenticated.
@@ -85,26 +94,51 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 pub(super) async fn accept_sockets(shared: Arc<Shared>, listener: TcpListener) {
     let mut budget = TokenBucket::new(ACCEPT_CPU_BUDGET);
     loop {
-        if let Some(debt_duration) = budget.get_debt_duration(shared.get_uptime()) {
-            sleep(debt_duration).await;
-        }
-        let accept = async { enqueue_backlog(&shared, &listener, listener.accept().await?) };
+        let result = if budget.get_debt_duration(shared.get_uptime()).is_some() {
+            pause_accepting(&shared, &listener, &mut budget).await
+        } else {
+            let accept = async { enqueue_batch(&shared, &listener, listener.accept().await?) };
+            meter_future(accept, |cost| budget.charge(shared.get_uptime(), cost)).await
+        };
         // Errors concern one connection or a shortage of file descriptors, and both pass.
-        if meter_future(accept, |cost| budget.charge(shared.get_uptime(), cost)).await.is_err() {
+        if result.is_err() {
             shared.metrics.accept_errors.inc();
             sleep(ACCEPT_RETRY_DELAY).await;
         }
     }
 }
 
-/// Queues `first` and what waits behind it. Those bypass the runtime, which would register each socket only to drop it.
-fn enqueue_backlog(shared: &Shared, listener: &TcpListener, first: (TcpStream, SocketAddr)) -> io::Result<()> {
+/// Lets only relays connect, until the backlog is empty and `budget` has recovered.
+async fn pause_accepting(shared: &Shared, listener: &TcpListener, budget: &mut TokenBucket) -> io::Result<()> {
+    shared.metrics.accept_pauses.inc();
+    #[cfg(target_os = "linux")]
+    let filter = super::syn_filter::SynFilter::attach(listener, shared.known_relays.read().list_addresses());
+    for _ in (0..LISTEN_BACKLOG).step_by(MAX_ACCEPT_BATCH) {
+        sleep(budget.get_debt_duration(shared.get_uptime()).unwrap_or_default()).await;
+        if !meter_work(|| enqueue_backlog(shared, listener), |cost| budget.charge(shared.get_uptime(), cost)) {
+            break;
+        }
+    }
+    sleep(ACCEPT_PAUSE).await;
+    #[cfg(target_os = "linux")]
+    filter?;
+    Ok(())
+}
+
+fn enqueue_batch(shared: &Shared, listener: &TcpListener, first: (TcpStream, SocketAddr)) -> io::Result<()> {
     enqueue_socket(shared, first.0.into_std()?, first.1.ip());
-    for _ in 1..MAX_ACCEPT_BATCH {
-        let Ok((socket, address)) = SockRef::from(listener).accept() else { break };
+    enqueue_backlog(shared, listener);
+    Ok(())
+}
+
+/// Queues sockets of the backlog, and returns whether it may have more. They bypass the runtime, which would register
+/// each only to drop it.
+fn enqueue_backlog(shared: &Shared, listener: &TcpListener) -> bool {
+    for _ in 0..MAX_ACCEPT_BATCH {
+        let Ok((socket, address)) = SockRef::from(listener).accept() else { return false };
         enqueue_socket(shared, socket.into(), address.as_socket().expect("the listener is an IP socket").ip());
     }
-    Ok(())
+    true
 }
 
 fn enqueue_socket(shared: &Shared, stream: std::net::TcpStream, address: IpAddr) {

@@ -34,9 +34,12 @@ const MAX_TOTAL_BUFFERED_BYTES: usize = 64 << 20;
 pub(super) struct KnownRelays(HashMap<PublicKey, (RelayId, Option<IpAddr>)>);
 
 impl KnownRelays {
+    pub(super) fn list_addresses(&self) -> impl Iterator<Item = IpAddr> {
+        self.0.values().filter_map(|(_, address)| *address)
+    }
+
     pub(super) fn has_address(&self, address: IpAddr) -> bool {
-        let address = Some(address.to_canonical());
-        self.0.values().any(|(_, known_address)| *known_address == address)
+        self.list_addresses().any(|known_address| known_address == address.to_canonical())
     }
 
     /// Notes where the holder of `public_key` is, and returns its id if it is in the directory.

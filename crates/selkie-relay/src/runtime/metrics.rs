@@ -62,6 +62,7 @@ define_metrics! {
     rejections: Family<[(&'static str, String); 1], Counter> = "Phones' requests refused, by code",
     accepted_connections: Counter = "TCP connections accepted",
     accept_errors: Counter = "Failed accept calls, usually for lack of file descriptors",
+    accept_pauses: Counter = "Times that accepting connections used up its CPU budget",
     failed_handshakes: Counter = "Inbound TLS handshakes that failed, timed out or showed an unknown relay key",
     shed_connections: Counter = "Unauthenticated connections closed because their share of resources was used up",
     shed_requests: Counter = "Requests refused because a bandwidth budget was used up",

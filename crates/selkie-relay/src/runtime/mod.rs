@@ -20,6 +20,8 @@ mod phone_table;
 mod registry;
 mod score_queue;
 mod shared;
+#[cfg(target_os = "linux")]
+mod syn_filter;
 mod usage;
 
 use std::num::NonZeroUsize;
