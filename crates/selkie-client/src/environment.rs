@@ -12,6 +12,7 @@ use selkie_protocol::{Checkpoint, Directory, Hash, Network, RelayId, RelayInfo, 
 use selkie_rln::Bucket;
 use selkie_transport::{BoxedStream, ClientStream, Connection, FrameLimits, TransportError};
 
+use crate::redial::RedialPolicy;
 use crate::{Groth16Source, ProofSource, Result};
 
 const MAX_CACHED_DIRECTORIES: usize = 8;
@@ -65,10 +66,13 @@ impl Environment {
     pub(crate) async fn connect(
         &self,
         relay: &RelayInfo,
+        redial_policy: RedialPolicy,
     ) -> Result<Connection<ClientStream<BoxedStream>>, TransportError> {
-        let stream = self.dialer.dial(relay.id, &relay.address).await?;
-        let stream = selkie_transport::connect_as_phone(stream, relay.public_key.as_bytes()).await?;
-        Ok(Connection::new(stream, FrameLimits::PHONE))
+        let dial = || async {
+            let stream = self.dialer.dial(relay.id, &relay.address).await?;
+            selkie_transport::connect_as_phone(stream, relay.public_key.as_bytes()).await
+        };
+        Ok(Connection::new(redial_policy.connect(dial).await?, FrameLimits::PHONE))
     }
 }
 

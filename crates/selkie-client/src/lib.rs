@@ -31,6 +31,7 @@ mod error;
 mod identity;
 mod invite;
 mod proof;
+mod redial;
 mod session;
 mod store;
 mod tree;

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use super::home::Request;
 use super::{Role, Shared, State};
 use crate::proof::prepare_proof;
+use crate::redial::RedialPolicy;
 use crate::{Action, ConnectionId, Connectivity, Environment, Event};
 
 /// How often a process that is not the owner looks at the database and the lock.
@@ -92,7 +93,7 @@ impl Driver {
             state.core.handle_event(now, self.convert_input(input));
         }
         while let Some(action) = state.core.poll_action() {
-            self.run_action(action);
+            self.run_action(action, state.core.get_redial_policy());
         }
         while self.tasks.try_join_next().is_some() {}
         self.announce_changes(state);
@@ -154,12 +155,12 @@ impl Driver {
         }
     }
 
-    fn run_action(&mut self, action: Action) {
+    fn run_action(&mut self, action: Action, redial_policy: RedialPolicy) {
         let (environment, inputs) = (&self.shared.environment, &self.input_sender);
         match action {
             Action::Connect(connection_id, relay) => {
-                let task = self.tasks.spawn(run_connection(environment.clone(), connection_id, relay, inputs.clone()));
-                self.connections.insert(connection_id, (task, None));
+                let task = run_connection(environment.clone(), connection_id, relay, redial_policy, inputs.clone());
+                self.connections.insert(connection_id, (self.tasks.spawn(task), None));
             }
             Action::Send(connection_id, frame) => {
                 if let Some((_, Some(sender))) = self.connections.get(&connection_id) {
@@ -187,10 +188,11 @@ async fn run_connection(
     environment: Environment,
     connection_id: ConnectionId,
     relay: Arc<RelayInfo>,
+    redial_policy: RedialPolicy,
     inputs: mpsc::Sender<Input>,
 ) {
     // The driver outlives its tasks, so a send cannot fail.
-    if let Ok(mut connection) = Box::pin(environment.connect(&relay)).await {
+    if let Ok(mut connection) = Box::pin(environment.connect(&relay, redial_policy)).await {
         let _ = inputs.send(Input::Connected(connection_id, connection.sender().clone())).await;
         while let Ok(Some(frame)) = connection.receive_frame().await {
             let _ = inputs.send(Input::Event(Event::Frame(connection_id, frame))).await;

@@ -24,6 +24,7 @@ use self::mailbox::Mailbox;
 use self::online::Online;
 use self::roots::Roots;
 use self::sender::reject_removed_member;
+use crate::redial::RedialPolicy;
 use crate::store::{CacheKey, Member};
 use crate::{Environment, Error, Membership, NetworkView, PreparedProof, Result, Store};
 
@@ -196,6 +197,12 @@ impl ClientCore {
     /// Returns the state of the connections as of the last [`Self::poll_action`].
     pub fn get_connectivity(&self) -> Connectivity {
         self.connectivity
+    }
+
+    /// Returns how the driver carries out an [`Action::Connect`] at a flooded relay.
+    pub(crate) fn get_redial_policy(&self) -> RedialPolicy {
+        let is_arriving = self.online.as_ref().is_some_and(|online| online.proxies.is_arriving(self.context.now));
+        if is_arriving { RedialPolicy::ARRIVAL } else { RedialPolicy::REPLACEMENT }
     }
 
     /// Closes all connections until [`Self::resume`]. Messages can still be queued and read.

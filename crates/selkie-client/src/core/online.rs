@@ -31,7 +31,7 @@ impl Online {
             admitting_ids.iter().find_map(|&relay_id| directory.get_relay(relay_id)).map(|relay| &relay.region);
         let home_region = context.environment.region.as_ref().or(last_region).cloned();
         Ok(Self {
-            proxies: Proxies::new(directory, home_region),
+            proxies: Proxies::new(context.now, directory, home_region),
             sender: Sender::new(secret.clone()),
             subscriber: Subscriber::default(),
             catch_up: CatchUp::default(),

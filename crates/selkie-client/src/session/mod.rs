@@ -18,6 +18,7 @@ pub use self::link::Replies;
 use self::link::{Link, REQUEST_TIMEOUT, apply_timeout};
 use crate::error::reject_unexpected_reply;
 use crate::proof::{Claim, build_admit, prepare_proof};
+use crate::redial::RedialPolicy;
 use crate::tree::BucketVersion;
 use crate::view::{ClockOffset, draw_relay};
 use crate::{Environment, Error, MemberPath, NetworkView, Result};
@@ -25,7 +26,6 @@ use crate::{Environment, Error, MemberPath, NetworkView, Result};
 /// [`Session::connect_any`] tries another relay after this long.
 const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(400);
 const MAX_CONNECT_ATTEMPTS: usize = 16;
-const RACING_CONNECT_ATTEMPTS: usize = 4;
 
 /// A low-level connection for operator tools, tests and load generators.
 ///
@@ -43,7 +43,8 @@ pub struct Session {
 impl Session {
     /// Connects to `relay` and fetches its view.
     pub async fn connect(environment: &Environment, relay: Arc<RelayInfo>) -> Result<Self> {
-        let (link, reader) = Link::start(apply_timeout(async { Ok(environment.connect(&relay).await?) }).await?);
+        let connect = async { Ok(environment.connect(&relay, RedialPolicy::ARRIVAL).await?) };
+        let (link, reader) = Link::start(apply_timeout(connect).await?);
         let view = Mutex::new(link.fetch_view(environment, &environment.network.genesis).await?);
         Ok(Self { environment: environment.clone(), proxy: relay, link, view, _reader: reader })
     }
@@ -72,10 +73,6 @@ impl Session {
                 tried_ids.push(relay.id);
                 let environment = environment.clone();
                 attempts.spawn(async move { Self::connect(&environment, relay).await });
-                // After a failure several attempts race, because a flooded relay takes connections by lot.
-                if tried_ids.len() > attempts.len() && attempts.len() < RACING_CONNECT_ATTEMPTS {
-                    continue;
-                }
             }
             match tokio::time::timeout(CONNECT_HEDGE_DELAY, attempts.join_next()).await {
                 Ok(Some(attempt)) => match attempt.expect("a connection attempt does not panic") {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{Group, RelayId, RelayInfo, STORE_GROUP_SIZE};
+use selkie_protocol::{Group, RelayId, RelayInfo, STORE_GROUP_SIZE, Timestamp};
 
 use super::{Proxies, Proxy};
 use crate::Result;
@@ -18,9 +18,8 @@ const TARGET_PROXY_COUNT: usize = 2;
 const MAX_PROXIES: usize = 4;
 /// The most regions that race to be the nearest.
 const MAX_RACING_DIALS: usize = 8;
-/// A flooded relay admits connections from a bot's address by lot. So an active phone whose dials keep failing makes
-/// `MAX_PROXIES` at once, and doubles its delay only after this many failures.
-const FAILURES_PER_BACKOFF_STEP: u32 = 8;
+/// A phone counts as arriving for this long after it has gone online or changed its network.
+const ARRIVAL_PERIOD: Duration = Duration::from_secs(10);
 const REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(4);
 const IDLE_REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(30);
 
@@ -32,16 +31,13 @@ impl Proxies {
         let is_viable = |proxy: &&Proxy| proxy.view.is_some() || !proxy.is_overdue(context.now);
         let is_needed = self.proxies.iter().filter(is_viable).count() < target_count
             || self.proxies.iter().all(|proxy| proxy.is_overdue(context.now));
-        let is_racing =
-            self.failed_dial_count > 1 && !context.is_idle() && self.proxies.iter().all(|proxy| proxy.view.is_none());
-        if !(is_needed || is_racing) || self.proxies.len() >= MAX_PROXIES || !context.is_due(self.redial_time) {
+        if !is_needed || self.proxies.len() >= MAX_PROXIES || !context.is_due(self.redial_time) {
             return Ok(());
         }
         if self.proxies.is_empty() && self.home_region.is_none() {
             self.dial_each_region(context)
         } else {
-            let dial_count = if is_racing { MAX_PROXIES - self.proxies.len() } else { 1 };
-            (0..dial_count).try_for_each(|_| self.dial_relay(context, |_| true))
+            self.dial_relay(context, |_| true)
         }
     }
 
@@ -81,11 +77,12 @@ impl Proxies {
     /// Backs off after a connection has failed.
     pub(super) fn delay_redial(&mut self, context: &mut Context) {
         self.failed_dial_count += 1;
-        self.redial_time = if context.is_idle() {
-            context.get_retry_time(self.failed_dial_count, IDLE_REDIAL_DELAYS)
-        } else {
-            context.get_retry_time(1 + self.failed_dial_count / FAILURES_PER_BACKOFF_STEP, REDIAL_DELAYS)
-        };
+        let delays = if context.is_idle() { IDLE_REDIAL_DELAYS } else { REDIAL_DELAYS };
+        self.redial_time = context.get_retry_time(self.failed_dial_count, delays);
+    }
+
+    pub fn is_arriving(&self, now: Timestamp) -> bool {
+        now < self.arrival_time + ARRIVAL_PERIOD
     }
 
     fn dial_each_region(&mut self, context: &mut Context) -> Result<()> {

@@ -47,6 +47,8 @@ pub struct Proxies {
     is_view_stale: bool,
     failed_dial_count: u32,
     redial_time: Timestamp,
+    /// When the phone went online, or last changed its network.
+    arrival_time: Timestamp,
 }
 
 struct OpenRequest {
@@ -74,7 +76,7 @@ pub struct Reply {
 }
 
 impl Proxies {
-    pub fn new(directory: Arc<Directory>, home_region: Option<String>) -> Self {
+    pub fn new(now: Timestamp, directory: Arc<Directory>, home_region: Option<String>) -> Self {
         Self {
             proxies: Vec::new(),
             view: None,
@@ -87,6 +89,7 @@ impl Proxies {
             is_view_stale: false,
             failed_dial_count: 0,
             redial_time: Timestamp(0),
+            arrival_time: now,
         }
     }
 
@@ -256,7 +259,7 @@ impl Proxies {
         }
         self.home_region.clone_from(&context.environment.region);
         self.avoided_until.clear();
-        (self.failed_dial_count, self.redial_time) = (0, context.now);
+        (self.failed_dial_count, self.redial_time, self.arrival_time) = (0, context.now, context.now);
     }
 
     pub fn advance_admissions(
