@@ -80,6 +80,8 @@ fn no_attack_kind_breaks_a_promise() {
         ("wrong_epoch", 4, Some("bad_epoch")),
         ("member_invalid_proof", 4, Some("bad_proof")),
         ("slow_subscriber", 2, Some("requested")),
+        ("busy_channel", 4, Some("accepted")),
+        ("history_reader", 2, Some("accepted")),
         ("invalid_proof", 4, None),
         ("malformed", 4, None),
         ("connection_flood", 4, None),

@@ -23,7 +23,9 @@ pub fn start_attacks(run: &Arc<Run>) {
 async fn execute_attack(run: Arc<Run>, index: usize) -> Result<()> {
     let Some(attack) = ActiveAttack::start(run, index).await else { return Ok(()) };
     match attack.spec.kind {
+        AttackKind::BusyChannel => members::execute_turns::<members::BusyChannel>(attack).await,
         AttackKind::DoubleSignal => members::execute_turns::<members::DoubleSignal>(attack).await,
+        AttackKind::HistoryReader => members::execute_turns::<members::HistoryReader>(attack).await,
         AttackKind::MemberInvalidProof => members::execute_turns::<members::InvalidProof>(attack).await,
         AttackKind::OverLimit => members::execute_turns::<members::OverLimit>(attack).await,
         AttackKind::RemovedMember => members::execute_turns::<members::RemovedMember>(attack).await,

@@ -158,6 +158,8 @@ pub enum AttackKind {
     RegistrationFlood,
     RemovedMember,
     SlowSubscriber,
+    BusyChannel,
+    HistoryReader,
 }
 
 impl AttackKind {

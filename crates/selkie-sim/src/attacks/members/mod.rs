@@ -1,6 +1,8 @@
 //! The attacks of registered members. The sources take turns, at even intervals and without waiting for each other.
 
+mod busy_channel;
 mod double_signal;
+mod history_reader;
 mod invalid_proof;
 mod over_limit;
 mod removed_member;
@@ -12,7 +14,9 @@ mod wrong_epoch;
 use std::collections::HashMap;
 use std::sync::Arc;
 
+pub(super) use busy_channel::BusyChannel;
 pub(super) use double_signal::DoubleSignal;
+pub(super) use history_reader::HistoryReader;
 pub(super) use invalid_proof::InvalidProof;
 pub(super) use over_limit::OverLimit;
 pub(super) use removed_member::RemovedMember;
