@@ -160,7 +160,7 @@ impl Script<'_> {
         let request = if variant == 2 { self.mutator.mutate_message(request)? } else { request.clone() };
         let (sealed, _) =
             seal_request(&TEST.relay_keys[target].sealing_key(), kind, &request, &mut create_rng()).unwrap();
-        let forward = wire::Forward { relay_id: get_relay_id(target).0, kind: kind.into(), sealed, release_time_ms: 0 };
+        let forward = wire::Forward { relay_id: get_relay_id(target).0, kind: kind.into(), sealed, ..Default::default() };
         self.request_count += 1;
         let frame =
             wire::ClientFrame { request_id: self.request_count, body: Some(client_frame::Body::Forward(forward)) };

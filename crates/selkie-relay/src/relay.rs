@@ -1,7 +1,6 @@
 //! Routes events to the roles.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
@@ -44,8 +43,6 @@ pub struct Relay {
     context: Context,
     clock: NetworkClock,
     local_time: Now,
-    /// The uptime at the first event since the last flush.
-    burst_start_time: Option<Duration>,
     chain: Chain,
     proxy: Proxy,
     coordinator: Coordinator,
@@ -69,7 +66,6 @@ impl Relay {
         Ok(Self {
             clock: NetworkClock::new(now),
             local_time: now,
-            burst_start_time: None,
             proxy: Proxy::new(&setup),
             coordinator: Coordinator::new(),
             validator: Validator::load(&mut context, storage, setup.verifier_threads)?,
@@ -109,7 +105,6 @@ impl Relay {
     /// Handles one event.
     pub fn handle_event(&mut self, now: Now, event: Event) {
         self.set_time(now);
-        self.burst_start_time.get_or_insert(now.uptime);
         match event {
             Event::Tick => self.handle_tick(),
             Event::LinkUp(peer) => {
@@ -139,9 +134,6 @@ impl Relay {
     /// the relay is busy. Only under heavy load do they wait for a later call.
     pub fn flush(&mut self, now: Now) {
         self.set_time(now);
-        if let Some(start_time) = self.burst_start_time.take() {
-            self.coordinator.window.record_event_batch(now.uptime - start_time);
-        }
         loop {
             while let Some(body) = self.context.loopback.pop_front() {
                 self.handle_frame(self.context.id, body);
@@ -270,7 +262,6 @@ impl Relay {
                 ValidatorEvent::ProofVerified(ballot, proof) => {
                     self.coordinator.handle_proof_verified(&mut self.context, &ballot, proof)
                 }
-                ValidatorEvent::BatchVerified(duration) => self.coordinator.window.record_proof_batch(duration),
                 ValidatorEvent::Offense(evidence) => self.chain.report_evidence(&mut self.context, evidence),
             }
         }
@@ -282,7 +273,7 @@ impl Relay {
         let (kind, is_from_member) = (open.kind(), open.is_from_member);
         let request = SealedRequest { key, kind, arrival_time: context.uptime, sealed: open.sealed, is_from_member };
         match request.kind {
-            RequestKind::Publish => self.coordinator.handle_request(context, request),
+            RequestKind::Publish => self.coordinator.handle_request(context, request, open.is_low_priority),
             RequestKind::Subscribe => self.fanout.handle_request(context, request),
             RequestKind::Read => self.store.handle_request(context, request),
             RequestKind::Tree | RequestKind::Registry => chain.handle_request(context, request),

@@ -14,7 +14,7 @@ use selkie_rln::TreeNode;
 
 use super::RequestId;
 use super::context::Context;
-use super::proxies::{Proxies, Reply};
+use super::proxies::{Proxies, Reply, Schedule};
 use crate::error::reject_unexpected_reply;
 use crate::store::{CacheKey, Member};
 use crate::tree::{BucketVersion, check_epoch_root};
@@ -162,7 +162,7 @@ impl Roots {
             self.failure_count += 1;
         }
         let request = BucketVersion::build_request(self.leaf_index, self.version.as_ref(), fetch.target);
-        fetch.request_ids.push(proxies.send_request(context, &route, RequestKind::Tree, &request, None));
+        fetch.request_ids.push(proxies.send_request(context, &route, RequestKind::Tree, &request, Schedule::Immediate));
         fetch.hedge_time = context.now + delay * (fetch.request_ids.len() as u32 + self.failure_count.min(16));
         context.wake_at(fetch.hedge_time);
     }

@@ -11,7 +11,7 @@ use selkie_protocol::{Epoch, MAX_SUBSCRIBE_TAGS, Rejection, RejectionCode, Relay
 use super::RequestId;
 use super::context::Context;
 use super::mailbox::Mailbox;
-use super::proxies::{Proxies, Reply};
+use super::proxies::{Proxies, Reply, Schedule};
 use crate::NetworkView;
 use crate::error::reject_unexpected_reply;
 use crate::store::ChannelId;
@@ -217,7 +217,8 @@ impl Subscription {
         tags.sort_unstable();
         let known_ids = mailbox.encode_known_ids(self.channels.values().map(|&channel_id| (self.epoch, channel_id)));
         let request = wire::Subscribe { epoch: self.epoch.0, tags: Tag::encode_list(tags), known_ids };
-        self.request_id = Some(proxies.send_request(context, &route, RequestKind::Subscribe, &request, release_time));
+        let schedule = release_time.map_or(Schedule::Immediate, Schedule::Held);
+        self.request_id = Some(proxies.send_request(context, &route, RequestKind::Subscribe, &request, schedule));
         self.fanout = Some(route.target.id);
     }
 

@@ -203,7 +203,7 @@ impl Session {
         let directory = self.get_view().directory;
         let relay = require_field("the target's directory entry", directory.get_relay(target))?;
         let (sealed, opener) = seal_request(&relay.sealing_key, kind, plaintext, &mut rand::rng())?;
-        let forward = wire::Forward { relay_id: target.0, kind: kind.into(), sealed, release_time_ms: 0 };
+        let forward = wire::Forward { relay_id: target.0, kind: kind.into(), sealed, ..Default::default() };
         self.link.start_forward(forward, opener)
     }
 

@@ -140,7 +140,7 @@ impl Attempt {
         }
     }
 
-    /// Counts a vote, and returns how much longer than the round trip it took.
+    /// Counts a vote, and returns how long after its request it came.
     pub fn handle_vote(
         &mut self,
         context: &mut Context,
@@ -159,7 +159,7 @@ impl Attempt {
                     Some(context.uptime + if self.is_direct { round_trip + hedge_slack } else { Duration::ZERO });
             }
         }
-        Some((context.uptime - time).saturating_sub(context.peers.get_round_trip(voter)))
+        Some(context.uptime - time)
     }
 
     pub fn handle_vote_refusal(&mut self, voter: RelayId, code: RejectionCode) {

@@ -23,8 +23,9 @@ use crate::stream::{Responder, SealedRequest};
 use crate::validator::{Validator, VoteRequest, send_validation};
 
 const MAX_QUEUED_REQUESTS: usize = 1024;
-/// A request that has waited this long is refused unopened.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(300);
+/// A request that has waited this long is refused unopened. Under overload every request waits so long, and a phone
+/// hedges soon after.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 const MAX_ATTEMPT_PAYLOAD_BYTES: usize = 24 << 20;
 const MAX_RESPONDERS_PER_ATTEMPT: usize = 4;
 /// A hedge waits for the round trip, this long, and three times the recent processing delay of a vote.
@@ -32,10 +33,11 @@ const MIN_HEDGE_SLACK: Duration = Duration::from_millis(60);
 const NOTICE_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct Coordinator {
-    queue: FairQueue<RelayId, SealedRequest>,
+    /// New messages, then low-priority ones.
+    queues: [FairQueue<RelayId, SealedRequest>; 2],
     attempts: BTreeMap<MessageId, Attempt>,
     attempt_payload_bytes: usize,
-    pub window: Window,
+    window: Window,
     /// The moving average of how much longer than the round trip a vote takes. It keeps hedges from adding to a load
     /// that slows every validator.
     vote_delay: Duration,
@@ -51,7 +53,7 @@ fn reject_overload() -> Rejection {
 impl Coordinator {
     pub fn new() -> Self {
         Self {
-            queue: FairQueue::new(MAX_QUEUED_REQUESTS),
+            queues: std::array::from_fn(|_| FairQueue::new(MAX_QUEUED_REQUESTS)),
             attempts: BTreeMap::new(),
             attempt_payload_bytes: 0,
             window: Window::new(),
@@ -61,8 +63,8 @@ impl Coordinator {
         }
     }
 
-    pub fn handle_request(&mut self, context: &mut Context, request: SealedRequest) {
-        if let Some(shed) = self.queue.push(request.key.proxy, request) {
+    pub fn handle_request(&mut self, context: &mut Context, request: SealedRequest, is_low_priority: bool) {
+        if let Some(shed) = self.queues[usize::from(is_low_priority)].push(request.key.proxy, request) {
             shed.refuse(context, reject_overload());
         }
     }
@@ -70,18 +72,21 @@ impl Coordinator {
     /// Opens as many queued requests as `validator` has room for.
     pub fn start_attempts(&mut self, context: &mut Context, chain: &Chain, validator: &mut Validator) {
         for _ in 0..validator.get_spare_capacity() {
-            let has_room =
-                self.window.has_room(self.attempts.len()) && self.attempt_payload_bytes < MAX_ATTEMPT_PAYLOAD_BYTES;
-            if !has_room {
-                break;
-            }
-            let Some(request) = self.queue.pop() else { break };
+            let Some(request) = self.pop_request() else { break };
             let Some((publish, responder)) = request.open(context) else { continue };
             match plan_attempt(context, chain, validator, publish) {
                 Ok(attempt) => self.start_attempt(context, chain, validator, attempt, responder),
                 Err(rejection) => responder.refuse(context, rejection),
             }
         }
+    }
+
+    /// Takes the next request that the window has room for.
+    fn pop_request(&mut self) -> Option<SealedRequest> {
+        let is_low_priority = self.queues[0].len() == 0;
+        let has_room = self.window.has_room(self.attempts.len(), is_low_priority)
+            && self.attempt_payload_bytes < MAX_ATTEMPT_PAYLOAD_BYTES;
+        has_room.then(|| self.queues[usize::from(is_low_priority)].pop())?
     }
 
     fn start_attempt(
@@ -124,11 +129,15 @@ impl Coordinator {
     }
 
     pub fn handle_vote(&mut self, context: &mut Context, voter: RelayId, message_id: MessageId, vote: CheckedVote) {
-        let (hedge_slack, mut delay) = (self.get_hedge_slack(), None);
+        let (hedge_slack, mut latency) = (self.get_hedge_slack(), None);
         self.update_attempt(context, message_id, |context, attempt| {
-            delay = attempt.handle_vote(context, voter, vote, hedge_slack)
+            latency = attempt.handle_vote(context, voter, vote, hedge_slack)
         });
-        self.vote_delay = delay.map_or(self.vote_delay, |delay| (self.vote_delay * 63 + delay) / 64);
+        if let Some(latency) = latency {
+            let round_trip = context.peers.get_round_trip(voter);
+            self.window.record_vote(voter, latency, round_trip);
+            self.vote_delay = (self.vote_delay * 63 + latency.saturating_sub(round_trip)) / 64;
+        }
     }
 
     pub fn handle_vote_refusal(
@@ -227,8 +236,9 @@ fn plan_attempt(
 impl Role for Coordinator {
     fn handle_tick(&mut self, context: &mut Context, _chain: &Chain) {
         let uptime = context.uptime;
-        self.window.handle_tick(self.attempts.len());
-        for request in self.queue.take_expired(|request| uptime > request.arrival_time + MAX_QUEUE_DELAY) {
+        self.window.handle_tick(uptime, self.attempts.len());
+        let is_expired = |request: &SealedRequest| uptime > request.arrival_time + MAX_QUEUE_DELAY;
+        for request in self.queues.iter_mut().flat_map(|queue| queue.take_expired(is_expired)) {
             request.refuse(context, reject_overload());
         }
         self.advance_attempts(context);
@@ -242,7 +252,7 @@ impl Role for Coordinator {
     }
 
     fn handle_link_down(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {
-        self.queue.remove_source(peer);
+        self.queues.iter_mut().for_each(|queue| queue.remove_source(peer));
         for attempt in self.attempts.values_mut() {
             attempt.handle_vote_refusal(peer, RejectionCode::Unreachable);
         }

@@ -213,9 +213,11 @@ impl Proxy {
         };
         self.streams.insert((target, stream_id), stream);
         self.set_route(id, request_id, kind, Route::Forwarded { target, stream_id });
-        // No target needs to know it for any other kind.
+        // No target needs to know these for any other kind.
+        let is_low_priority = kind == RequestKind::Publish && forward.is_low_priority;
         let is_from_member = kind == RequestKind::Tree && stream.member.is_some();
-        let open = wire::StreamOpen { stream_id, kind: forward.kind, sealed: forward.sealed, is_from_member };
+        let open =
+            wire::StreamOpen { stream_id, kind: forward.kind, sealed: forward.sealed, is_from_member, is_low_priority };
         context.send(target, peer_frame::Body::StreamOpen(open));
     }
 

@@ -180,14 +180,14 @@ impl Intake {
             && (context.is_batch_due(self.batch_start_time) || self.queue.len() >= MAX_BATCH_PROOFS)
         {
             let requests: Vec<_> = std::iter::from_fn(|| self.queue.pop()).take(MAX_BATCH_PROOFS).collect();
-            let (network_id, start_time) = (context.network.id, context.uptime);
+            let network_id = context.network.id;
             self.running_batches += 1;
-            self.batch_start_time = start_time;
+            self.batch_start_time = context.uptime;
             context.spawn(Lane::MessageProofs, move |services| {
                 let to_statement =
                     |request: &VoteRequest| request.proof.to_message_statement(&network_id, &request.ballot);
                 let verdicts = services.verifier.verify_proofs(&requests.iter().map(to_statement).collect::<Vec<_>>());
-                Completion::Verified(start_time, requests.into_iter().zip(verdicts).collect())
+                Completion::Verified(requests.into_iter().zip(verdicts).collect())
             });
         }
     }

@@ -11,8 +11,6 @@ mod recovery;
 #[cfg(test)]
 mod tests;
 
-use std::time::Duration;
-
 use std::collections::BTreeSet;
 
 use selkie_protocol::wire::validation_message::Body as Validation;
@@ -38,8 +36,7 @@ use crate::role::Role;
 
 pub(crate) enum Completion {
     Loaded(Timestamp, Result<StoredState, StorageError>),
-    /// The uptime at which the batch started, and its verdicts.
-    Verified(Duration, Vec<(VoteRequest, bool)>),
+    Verified(Vec<(VoteRequest, bool)>),
     Committed(Commit, Result<(), StorageError>),
     BacklogLoaded(Epoch, Result<Vec<Record>, StorageError>),
     /// A peer's handoff has been matched against a closed epoch's segment.
@@ -66,8 +63,6 @@ pub(crate) enum ValidatorEvent {
     /// The proof of this relay's own request is valid, and its share is the nullifier's first.
     ProofVerified(Ballot, MembershipProof),
     Offense(Evidence),
-    /// A batch of proofs has taken this long.
-    BatchVerified(Duration),
 }
 
 pub(crate) struct Validator {
@@ -176,8 +171,7 @@ impl Validator {
                     self.start(context, stored, load_time);
                 }
             }
-            Completion::Verified(start_time, verdicts) => {
-                self.events.push(ValidatorEvent::BatchVerified(context.uptime - start_time));
+            Completion::Verified(verdicts) => {
                 self.intake.finish_batch();
                 context.counters.verified_proofs += verdicts.len() as u64;
                 send_attestations(

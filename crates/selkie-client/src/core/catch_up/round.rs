@@ -20,7 +20,7 @@ use crate::NetworkView;
 use crate::core::RequestId;
 use crate::core::context::Context;
 use crate::core::mailbox::Mailbox;
-use crate::core::proxies::{Proxies, Proxy, Reply, Route};
+use crate::core::proxies::{Proxies, Proxy, Reply, Route, Schedule};
 use crate::core::subscriber::Subscriber;
 use crate::error::reject_unexpected_reply;
 use crate::store::ChannelId;
@@ -248,7 +248,8 @@ impl Round {
         }
         self.wave_deadline = self.wave_deadline.max(batch.progress_time + proxy.round_trip + WAVE_MARGIN);
         context.wake_at(batch.progress_time + READ_TIMEOUT);
-        self.open.insert(proxies.send_request(context, &route, RequestKind::Read, &request, None), batch);
+        self.open
+            .insert(proxies.send_request(context, &route, RequestKind::Read, &request, Schedule::Immediate), batch);
     }
 
     fn handle_delivery(

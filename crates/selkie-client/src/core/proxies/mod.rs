@@ -64,6 +64,16 @@ pub struct Route {
     pub target: Arc<RelayInfo>,
 }
 
+/// When a request is served.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Schedule {
+    Immediate,
+    /// A busy target serves other requests first.
+    LowPriority,
+    /// The proxy holds the request until this network time.
+    Held(Timestamp),
+}
+
 /// One decrypted reply, or the refusal that ends a request.
 pub struct Reply {
     pub request_id: RequestId,
@@ -158,21 +168,26 @@ impl Proxies {
         self.avoided_until.insert(relay_id, now + AVOIDANCE_PERIOD);
     }
 
-    /// Seals `plaintext` to the route's target. The proxy holds it until `release_time`, a network time, if given.
+    /// Seals `plaintext` to the route's target.
     pub fn send_request(
         &mut self,
         context: &mut Context,
         route: &Route,
         kind: RequestKind,
         plaintext: &impl prost::Message,
-        release_time: Option<Timestamp>,
+        schedule: Schedule,
     ) -> RequestId {
         let (request_id, target) = (RequestId(context.allocate_id()), route.target.id);
         let sealed = seal_request(&route.target.sealing_key, kind, plaintext, &mut context.rng);
         match (sealed, self.find_proxy_mut(route.connection_id)) {
             (Ok((sealed, opener)), Some(proxy)) => {
-                let release_time_ms = release_time.unwrap_or_default().0;
-                let forward = wire::Forward { relay_id: target.0, kind: kind.into(), sealed, release_time_ms };
+                let forward = wire::Forward {
+                    relay_id: target.0,
+                    kind: kind.into(),
+                    sealed,
+                    release_time_ms: if let Schedule::Held(release_time) = schedule { release_time.0 } else { 0 },
+                    is_low_priority: schedule == Schedule::LowPriority,
+                };
                 proxy.send_frame(context, request_id, client_frame::Body::Forward(forward));
                 self.requests
                     .insert(request_id, OpenRequest { connection_id: route.connection_id, target, kind, opener });

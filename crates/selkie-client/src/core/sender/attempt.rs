@@ -7,9 +7,10 @@ use std::time::Duration;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{Envelope, Group, Rejection, RejectionCode, RelayId, RequestKind, RetryClass, Roster, Timestamp};
 
+use super::backlog::Backlog;
 use crate::core::RequestId;
 use crate::core::context::Context;
-use crate::core::proxies::{Proxies, Proxy, Reply, Route};
+use crate::core::proxies::{Proxies, Proxy, Reply, Route, Schedule};
 use crate::error::{make_retryable, reject_unexpected_reply};
 use crate::{NetworkView, Result};
 
@@ -22,7 +23,6 @@ const MAX_HEDGED_REQUESTS: usize = 3;
 /// After this many requests in a row through one proxy without a sealed answer, the next takes another, even a new one.
 const MAX_UNANSWERED_REQUESTS: u32 = 4;
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(60)..Duration::from_secs(2);
-const OVERLOAD_DELAYS: Range<Duration> = Duration::from_millis(400)..Duration::from_secs(8);
 
 /// The validators and stores of a message.
 #[derive(Clone, Copy)]
@@ -62,13 +62,23 @@ struct SuspectRefusal {
     request_count: u32,
 }
 
+/// An open request.
+struct Request {
+    id: RequestId,
+    sent_time: Timestamp,
+    /// Whether it has waited for the [`Backlog`].
+    is_paced: bool,
+}
+
 pub struct Attempt {
     pub envelope: Envelope,
     pub message_id: u16,
     pub roster: Arc<Roster>,
     publish: wire::Publish,
-    /// The open requests, oldest first, and when each left.
-    requests: Vec<(RequestId, Timestamp)>,
+    /// Oldest first.
+    requests: Vec<Request>,
+    /// Whether the next request waits for the [`Backlog`]: the message is delayed, or was last refused as overload.
+    is_paced: bool,
     /// How many coordinators of the nullifier's order were tried or skipped.
     coordinator_index: usize,
     pub next_send_time: Timestamp,
@@ -82,13 +92,20 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(envelope: Envelope, message_id: u16, proof: wire::MembershipProof, roster: Arc<Roster>) -> Self {
+    pub fn new(
+        envelope: Envelope,
+        message_id: u16,
+        proof: wire::MembershipProof,
+        roster: Arc<Roster>,
+        is_delayed: bool,
+    ) -> Self {
         Self {
             publish: wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(proof) },
             envelope,
             message_id,
             roster,
             requests: Vec::new(),
+            is_paced: is_delayed,
             coordinator_index: 0,
             next_send_time: Timestamp(0),
             failure_count: 0,
@@ -106,18 +123,18 @@ impl Attempt {
 
     /// Returns when the open request `request_id` left.
     pub fn get_sent_time(&self, request_id: RequestId) -> Option<Timestamp> {
-        self.requests.iter().find(|(id, _)| *id == request_id).map(|&(_, sent_time)| sent_time)
+        self.requests.iter().find(|request| request.id == request_id).map(|request| request.sent_time)
     }
 
     /// Whether the next request should leave: its time has come, or the last one's proxy has stopped answering.
-    pub fn is_send_due(&self, context: &mut Context, proxies: &Proxies) -> bool {
-        self.requests.last().is_some_and(|&(request_id, _)| proxies.is_stalled(context.now, request_id))
-            || context.is_due(self.next_send_time)
+    pub fn is_send_due(&self, context: &mut Context, proxies: &Proxies, backlog: &Backlog) -> bool {
+        let is_stalled = self.requests.last().is_some_and(|request| proxies.is_stalled(context.now, request.id));
+        (is_stalled || context.is_due(self.next_send_time)) && (!self.is_paced || backlog.is_send_due(context))
     }
 
     pub fn cancel_requests(&mut self, context: &mut Context, proxies: &mut Proxies) {
-        for (request_id, _) in self.requests.drain(..) {
-            proxies.cancel_request(context, request_id);
+        for request in self.requests.drain(..) {
+            proxies.cancel_request(context, request.id);
         }
     }
 
@@ -126,10 +143,11 @@ impl Attempt {
         &mut self,
         context: &mut Context,
         proxies: &mut Proxies,
+        backlog: &mut Backlog,
         view: &NetworkView,
         usual_latency: Duration,
     ) -> Result<()> {
-        let late_id = self.requests.last().map(|&(request_id, _)| request_id);
+        let late_id = self.requests.last().map(|request| request.id);
         let groups = self.get_groups();
         let withholder = self.unanswered.filter(|&(_, count)| count >= MAX_UNANSWERED_REQUESTS).map(|(id, _)| id);
         let needs_outside_proxy = groups.is_strict
@@ -163,10 +181,15 @@ impl Attempt {
             proxies.probe_all(context);
         }
         if self.requests.len() >= MAX_HEDGED_REQUESTS {
-            proxies.cancel_request(context, self.requests.remove(0).0);
+            proxies.cancel_request(context, self.requests.remove(0).id);
         }
-        self.requests
-            .push((proxies.send_request(context, &route, RequestKind::Publish, &self.publish, None), context.now));
+        let is_paced = std::mem::take(&mut self.is_paced);
+        if is_paced {
+            backlog.record_request(context.now);
+        }
+        let schedule = if is_paced || self.coordinator_index > 0 { Schedule::LowPriority } else { Schedule::Immediate };
+        let id = proxies.send_request(context, &route, RequestKind::Publish, &self.publish, schedule);
+        self.requests.push(Request { id, sent_time: context.now, is_paced });
         self.coordinator_index = index + 1;
         self.unresolved_count += 1;
         let hedge_delay = (path_time + HEDGE_MARGIN).max(usual_latency) * self.requests.len() as u32;
@@ -175,12 +198,24 @@ impl Attempt {
         Ok(())
     }
 
-    pub fn handle_reply(&mut self, context: &mut Context, proxies: &mut Proxies, reply: Reply) -> Outcome {
-        self.requests.retain(|&(request_id, _)| request_id != reply.request_id);
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        proxies: &mut Proxies,
+        backlog: &mut Backlog,
+        reply: Reply,
+    ) -> Outcome {
+        let was_paced =
+            self.requests.extract_if(.., |request| request.id == reply.request_id).any(|request| request.is_paced);
         self.unanswered.take_if(|_| reply.forwarder.is_none());
         let rejection = match reply.body {
             Ok(body) => match self.verify_acceptance(context, body) {
-                Ok(()) => return Outcome::Accepted,
+                Ok(()) => {
+                    if was_paced {
+                        backlog.record_acceptance();
+                    }
+                    return Outcome::Accepted;
+                }
                 Err(rejection) => {
                     proxies.cancel_request(context, reply.request_id);
                     proxies.avoid_relay(context.now, reply.target);
@@ -190,13 +225,12 @@ impl Attempt {
             Err(rejection) => rejection,
         };
         tracing::debug!(%rejection, "publish request failed");
+        if matches!(rejection.code, RejectionCode::Overloaded | RejectionCode::QuotaExceeded) {
+            self.handle_overload(context, backlog, was_paced);
+            return Outcome::Undecided;
+        }
         self.failure_count += 1;
-        self.next_send_time = match rejection.code {
-            RejectionCode::Overloaded | RejectionCode::QuotaExceeded => {
-                context.get_retry_time(self.failure_count + 1, OVERLOAD_DELAYS)
-            }
-            _ => context.get_retry_time(self.failure_count, RETRY_DELAYS),
-        };
+        self.next_send_time = context.get_retry_time(self.failure_count, RETRY_DELAYS);
         match rejection.code {
             RejectionCode::StaleRoot if self.failure_count > 1 && reply.forwarder.is_none() => {
                 return Outcome::StaleRoot;
@@ -215,6 +249,18 @@ impl Attempt {
             _ => {}
         }
         Outcome::Undecided
+    }
+
+    fn handle_overload(&mut self, context: &mut Context, backlog: &mut Backlog, was_paced: bool) {
+        if was_paced {
+            backlog.record_refusal(context)
+        } else {
+            backlog.record_first_refusal(context)
+        }
+        self.is_paced = true;
+        if self.requests.is_empty() {
+            self.next_send_time = context.now;
+        }
     }
 
     /// Records a final refusal that one of `author_ids` has written, and returns whether it confirms an earlier one.

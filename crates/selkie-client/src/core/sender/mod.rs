@@ -2,6 +2,7 @@
 //! nullifier, else in the next epoch. No id is bound while the view shows that its message would find no quorum.
 
 mod attempt;
+mod backlog;
 mod sending;
 mod slots;
 
@@ -13,6 +14,7 @@ use selkie_protocol::{EPOCH_DURATION, Rejection, RejectionCode, Timestamp};
 use selkie_rln::IdentitySecret;
 
 use self::attempt::Outcome;
+use self::backlog::Backlog;
 use self::sending::{BLOCKED_VIEW_INTERVAL, Pass, Sending};
 use self::slots::SlotTable;
 use super::context::{Context, ProofJob};
@@ -34,6 +36,7 @@ pub struct Sender {
     secret: IdentitySecret,
     /// Oldest first.
     queue: Vec<Sending>,
+    backlog: Backlog,
     last_sequence: i64,
     /// Whether the outbox may have pending messages after `last_sequence`.
     pub is_outbox_changed: bool,
@@ -52,6 +55,7 @@ impl Sender {
         Self {
             secret,
             queue: Vec::new(),
+            backlog: Backlog::default(),
             last_sequence: 0,
             is_outbox_changed: true,
             current: None,
@@ -90,7 +94,8 @@ impl Sender {
             let current = self.current.as_mut().expect("rotate_tables has loaded the table");
             let waiting_count = self.queue.iter().filter(|sending| sending.attempt.is_none()).count();
             let spare_id_count = current.count_unbound().saturating_sub(waiting_count);
-            let pass = &mut Pass { context, proxies, roots, view: &view, secret: &self.secret, spare_id_count };
+            let (backlog, secret) = (&mut self.backlog, &self.secret);
+            let pass = &mut Pass { context, proxies, roots, backlog, view: &view, secret, spare_id_count };
             for sending in &mut self.queue {
                 sending.advance(pass, current, self.previous.as_mut(), 2 * self.average_latency)?;
             }
@@ -115,7 +120,7 @@ impl Sender {
             return Ok(());
         };
         let (epoch, message_id) = (attempt.envelope.epoch(), attempt.message_id);
-        let outcome = attempt.handle_reply(context, proxies, reply);
+        let outcome = attempt.handle_reply(context, proxies, &mut self.backlog, reply);
         let sending = &mut self.queue[index];
         if !matches!(outcome, Outcome::Undecided) {
             sending.end_attempt(context, proxies);
@@ -162,7 +167,7 @@ impl Sender {
         }
         for outgoing in context.store.load_pending(self.last_sequence, MAX_QUEUED_MESSAGES - self.queue.len())? {
             self.last_sequence = outgoing.sequence;
-            self.queue.push(Sending::new(outgoing));
+            self.queue.push(Sending::new(outgoing, context.now));
             self.prepare_expiry_times.pop_front();
             (self.last_use_time, context.last_activity_time) = (Some(context.now), context.now);
         }

@@ -4,16 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use selkie_protocol::{Envelope, Epoch, MESSAGE_LIMIT, Roster, Tag};
+use selkie_protocol::{Envelope, Epoch, MESSAGE_LIMIT, Roster, Tag, Timestamp};
 use selkie_rln::{IdentitySecret, Signal};
 
 use super::attempt::{Attempt, Groups};
+use super::backlog::Backlog;
 use super::slots::{Slot, SlotTable};
 use crate::core::context::{Context, ProofJob};
 use crate::core::proxies::Proxies;
 use crate::core::roots::Roots;
 use crate::store::Outgoing;
-use crate::{MessageUid, NetworkView, Result};
+use crate::{NetworkView, Result};
 
 /// An attempt ends this long before validators close its epoch.
 const CLOSE_MARGIN: Duration = Duration::from_secs(3);
@@ -21,10 +22,13 @@ const CLOSE_MARGIN: Duration = Duration::from_secs(3);
 pub const BLOCKED_VIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// After this many `NO_QUORUM` refusals that the view does not explain, a spare id is tried.
 const MAX_UNEXPLAINED_REFUSALS: u32 = 5;
+/// A message whose attempt starts this long after it was queued is part of the [`Backlog`].
+const MAX_PROMPT_DELAY: Duration = Duration::from_secs(3);
 
 /// A pending message.
 pub struct Sending {
     pub outgoing: Outgoing,
+    queue_time: Timestamp,
     draft: Option<Draft>,
     pub attempt: Option<Attempt>,
     /// An id that this message has given up.
@@ -47,6 +51,7 @@ pub struct Pass<'a> {
     pub context: &'a mut Context,
     pub proxies: &'a mut Proxies,
     pub roots: &'a mut Roots,
+    pub backlog: &'a mut Backlog,
     pub view: &'a NetworkView,
     pub secret: &'a IdentitySecret,
     /// The current epoch's unbound ids, less one for each message that has no attempt.
@@ -54,8 +59,8 @@ pub struct Pass<'a> {
 }
 
 impl Sending {
-    pub fn new(outgoing: Outgoing) -> Self {
-        Self { outgoing, draft: None, attempt: None, abandoned: None, first_epoch: Epoch(0) }
+    pub fn new(outgoing: Outgoing, queue_time: Timestamp) -> Self {
+        Self { outgoing, queue_time, draft: None, attempt: None, abandoned: None, first_epoch: Epoch(0) }
     }
 
     pub fn advance(
@@ -75,12 +80,13 @@ impl Sending {
         if self.attempt.is_none() && self.first_epoch <= current.epoch {
             self.start_attempt(pass, current, false)?;
         }
-        let Some(attempt) = self.attempt.as_mut().filter(|attempt| attempt.is_send_due(pass.context, pass.proxies))
+        let Some(attempt) =
+            self.attempt.as_mut().filter(|attempt| attempt.is_send_due(pass.context, pass.proxies, pass.backlog))
         else {
             return Ok(());
         };
         if pass.view.has_write_quorum(attempt.get_groups().stores) {
-            return attempt.send_next(pass.context, pass.proxies, pass.view, usual_latency);
+            return attempt.send_next(pass.context, pass.proxies, pass.backlog, pass.view, usual_latency);
         }
         pass.wait_for_view();
         Ok(())
@@ -122,7 +128,7 @@ impl Sending {
             table.reserve_slot(pass.context, pass.roots, pass.secret, index)?;
         }
         if pass.proxies.is_admitted() {
-            self.attempt = pass.bind_slot(&mut table.slots[index], draft, roster, self.outgoing.uid)?;
+            self.attempt = pass.bind_slot(&mut table.slots[index], draft, roster, self)?;
         }
         Ok(())
     }
@@ -187,10 +193,10 @@ impl Pass<'_> {
         slot: &mut Slot,
         draft: Draft,
         roster: &Arc<Roster>,
-        uid: MessageUid,
+        sending: &Sending,
     ) -> Result<Option<Attempt>> {
         let Some((claim, prepared)) = ProofJob::take_prepared(&mut slot.job) else { return Ok(None) };
-        if !self.context.store.bind_message_id(draft.epoch, slot.message_id, draft.x, uid)? {
+        if !self.context.store.bind_message_id(draft.epoch, slot.message_id, draft.x, sending.outgoing.uid)? {
             // No signal is zero, so the slot is out of use.
             slot.binding = Some([0; 32]);
             self.context.wake_at(self.context.now);
@@ -199,7 +205,8 @@ impl Pass<'_> {
         slot.binding = Some(*draft.x.as_bytes());
         let (nullifier, proof) = claim.finish_proof(self.secret, prepared, draft.x);
         let envelope = Envelope::new(draft.epoch, draft.tag, draft.ciphertext, nullifier)?;
-        Ok(Some(Attempt::new(envelope, slot.message_id, proof, roster.clone())))
+        let is_delayed = self.context.now >= sending.queue_time + MAX_PROMPT_DELAY;
+        Ok(Some(Attempt::new(envelope, slot.message_id, proof, roster.clone(), is_delayed)))
     }
 
     /// Keeps a proof ready for a message that does not exist yet.

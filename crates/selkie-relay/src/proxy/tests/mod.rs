@@ -184,7 +184,13 @@ impl Harness {
 
     fn make_forward(&self, kind: RequestKind, release_time_ms: u64) -> client_frame::Body {
         let (relay_id, sealed) = (self.get_target().0, Bytes::from_static(b"sealed"));
-        client_frame::Body::Forward(wire::Forward { relay_id, kind: kind.into(), sealed, release_time_ms })
+        client_frame::Body::Forward(wire::Forward {
+            relay_id,
+            kind: kind.into(),
+            sealed,
+            release_time_ms,
+            is_low_priority: false,
+        })
     }
 
     fn forward_request(&mut self, id: ConnectionId, kind: RequestKind) -> Vec<Output> {

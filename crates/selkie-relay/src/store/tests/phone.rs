@@ -37,7 +37,8 @@ impl Stream {
         let stream_id = cluster.allocate_number();
         let key = cluster.network.get_keys(target).sealing_key();
         let (sealed, opener) = seal_request(&key, kind, request, &mut ChaCha12Rng::seed_from_u64(stream_id)).unwrap();
-        let open = wire::StreamOpen { stream_id, kind: kind.into(), sealed, is_from_member: true };
+        let open =
+            wire::StreamOpen { stream_id, kind: kind.into(), sealed, is_from_member: true, is_low_priority: false };
         cluster.send_frame(TESTER, target, Body::StreamOpen(open));
         Self {
             stream_id,

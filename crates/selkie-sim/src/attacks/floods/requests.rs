@@ -120,7 +120,7 @@ impl RequestFactory {
     fn seal(&self, kind: RequestKind, request: &impl Message) -> Result<Request> {
         let target = self.relays.choose(&mut rand::rng()).expect("a network has relays");
         let (sealed, opener) = seal_request(&target.sealing_key, kind, request, &mut rand::rng())?;
-        let forward = wire::Forward { relay_id: target.id.0, kind: kind.into(), sealed, release_time_ms: 0 };
+        let forward = wire::Forward { relay_id: target.id.0, kind: kind.into(), sealed, ..Default::default() };
         Ok(Request(client_frame::Body::Forward(forward), Some(opener)))
     }
 

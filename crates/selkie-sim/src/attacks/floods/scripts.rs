@@ -71,7 +71,7 @@ async fn send_malformed_input(factory: &RequestFactory, bot: &Bot) -> Result<Str
         _ => {
             let (relay_id, kind) = (bot.proxy.relay.id.0, RequestKind::Tree.into());
             let forward =
-                wire::Forward { relay_id, kind, sealed: draw_bytes(random_range(0..128)), release_time_ms: 0 };
+                wire::Forward { relay_id, kind, sealed: draw_bytes(random_range(0..128)), ..Default::default() };
             Request(client_frame::Body::Forward(forward), None)
         }
     };
