@@ -11,6 +11,7 @@ use selkie_protocol::{
     WRITE_QUORUM, wire,
 };
 
+use super::window::Priority;
 use crate::context::Context;
 use crate::stream::Responder;
 use crate::validator::send_validation;
@@ -38,6 +39,7 @@ pub type Outcome = Result<wire::Accepted, Rejection>;
 pub struct Attempt {
     pub envelope: Envelope,
     pub proof: MembershipProof,
+    pub priority: Priority,
     /// The phone's first request and its retries.
     pub responders: Vec<Responder>,
     roster: Arc<Roster>,
@@ -77,6 +79,7 @@ impl Attempt {
         roster: Arc<Roster>,
         envelope: Envelope,
         proof: MembershipProof,
+        priority: Priority,
         has_own_vote: bool,
     ) -> Self {
         let (own_id, group) = (context.id, roster.get_validators(&envelope.ballot().nullifier));
@@ -98,6 +101,7 @@ impl Attempt {
             stores,
             envelope,
             proof,
+            priority,
             responders: Vec::new(),
             roster,
             is_verified: false,

@@ -14,7 +14,7 @@ use selkie_protocol::{
 };
 
 use self::attempt::{Attempt, Outcome};
-use self::window::Window;
+use self::window::{Priority, Windows};
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::fair_queue::FairQueue;
@@ -33,11 +33,11 @@ const MIN_HEDGE_SLACK: Duration = Duration::from_millis(60);
 const NOTICE_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct Coordinator {
-    /// New messages, then low-priority ones.
+    /// One for each [`Priority`].
     queues: [FairQueue<RelayId, SealedRequest>; 2],
     attempts: BTreeMap<MessageId, Attempt>,
     attempt_payload_bytes: usize,
-    window: Window,
+    windows: Windows,
     /// The moving average of how much longer than the round trip a vote takes. It keeps hedges from adding to a load
     /// that slows every validator.
     vote_delay: Duration,
@@ -56,7 +56,7 @@ impl Coordinator {
             queues: std::array::from_fn(|_| FairQueue::new(MAX_QUEUED_REQUESTS)),
             attempts: BTreeMap::new(),
             attempt_payload_bytes: 0,
-            window: Window::new(),
+            windows: Windows::new(),
             vote_delay: Duration::ZERO,
             notices: BTreeMap::new(),
             notice_time: Duration::ZERO,
@@ -64,7 +64,8 @@ impl Coordinator {
     }
 
     pub fn handle_request(&mut self, context: &mut Context, request: SealedRequest, is_low_priority: bool) {
-        if let Some(shed) = self.queues[usize::from(is_low_priority)].push(request.key.proxy, request) {
+        let priority = if is_low_priority { Priority::Low } else { Priority::Normal };
+        if let Some(shed) = self.queues[priority as usize].push(request.key.proxy, request) {
             shed.refuse(context, reject_overload());
         }
     }
@@ -72,21 +73,21 @@ impl Coordinator {
     /// Opens as many queued requests as `validator` has room for.
     pub fn start_attempts(&mut self, context: &mut Context, chain: &Chain, validator: &mut Validator) {
         for _ in 0..validator.get_spare_capacity() {
-            let Some(request) = self.pop_request() else { break };
+            let Some((request, priority)) = self.pop_request() else { break };
             let Some((publish, responder)) = request.open(context) else { continue };
-            match plan_attempt(context, chain, validator, publish) {
+            match plan_attempt(context, chain, validator, publish, priority) {
                 Ok(attempt) => self.start_attempt(context, chain, validator, attempt, responder),
                 Err(rejection) => responder.refuse(context, rejection),
             }
         }
     }
 
-    /// Takes the next request that the window has room for.
-    fn pop_request(&mut self) -> Option<SealedRequest> {
-        let is_low_priority = self.queues[0].len() == 0;
-        let has_room = self.window.has_room(self.attempts.len(), is_low_priority)
-            && self.attempt_payload_bytes < MAX_ATTEMPT_PAYLOAD_BYTES;
-        has_room.then(|| self.queues[usize::from(is_low_priority)].pop())?
+    /// Takes the next request whose window has room.
+    fn pop_request(&mut self) -> Option<(SealedRequest, Priority)> {
+        let has_memory = self.attempt_payload_bytes < MAX_ATTEMPT_PAYLOAD_BYTES;
+        let mut open_classes =
+            Priority::ALL.into_iter().filter(|&priority| has_memory && self.windows.has_room(priority));
+        open_classes.find_map(|priority| Some((self.queues[priority as usize].pop()?, priority)))
     }
 
     fn start_attempt(
@@ -114,6 +115,7 @@ impl Coordinator {
         );
         validator.submit(context, chain, request);
         attempt.responders.push(responder);
+        self.windows.add_attempt(attempt.priority);
         self.attempt_payload_bytes += attempt.envelope.payload().len();
         self.attempts.insert(attempt.envelope.id(), attempt);
     }
@@ -135,7 +137,7 @@ impl Coordinator {
         });
         if let Some(latency) = latency {
             let round_trip = context.peers.get_round_trip(voter);
-            self.window.record_vote(voter, latency, round_trip);
+            self.windows.record_vote(voter, latency, round_trip);
             self.vote_delay = (self.vote_delay * 63 + latency.saturating_sub(round_trip)) / 64;
         }
     }
@@ -199,6 +201,7 @@ impl Coordinator {
 
     fn finish_attempt(&mut self, context: &mut Context, message_id: MessageId, outcome: Outcome) {
         let Some(attempt) = self.attempts.remove(&message_id) else { return };
+        self.windows.remove_attempt(attempt.priority);
         self.attempt_payload_bytes -= attempt.envelope.payload().len();
         let Ballot { epoch, nullifier, .. } = *attempt.envelope.ballot();
         for voter in attempt.list_settled_voters() {
@@ -222,6 +225,7 @@ fn plan_attempt(
     chain: &Chain,
     validator: &Validator,
     publish: wire::Publish,
+    priority: Priority,
 ) -> Result<Attempt, Rejection> {
     let envelope = Envelope::from_wire(publish.envelope)?;
     let proof = MembershipProof::from_wire(publish.proof.as_ref())?;
@@ -230,13 +234,13 @@ fn plan_attempt(
     }
     let roster = chain.get_roster(envelope.epoch())?.clone();
     let has_own_vote = validator.check_ready(chain, envelope.ballot()).is_ok();
-    Ok(Attempt::new(context, roster, envelope, proof, has_own_vote))
+    Ok(Attempt::new(context, roster, envelope, proof, priority, has_own_vote))
 }
 
 impl Role for Coordinator {
     fn handle_tick(&mut self, context: &mut Context, _chain: &Chain) {
         let uptime = context.uptime;
-        self.window.handle_tick(uptime, self.attempts.len());
+        self.windows.handle_tick(uptime);
         let is_expired = |request: &SealedRequest| uptime > request.arrival_time + MAX_QUEUE_DELAY;
         for request in self.queues.iter_mut().flat_map(|queue| queue.take_expired(is_expired)) {
             request.refuse(context, reject_overload());

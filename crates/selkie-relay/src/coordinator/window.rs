@@ -10,52 +10,84 @@ use std::time::Duration;
 
 use selkie_protocol::RelayId;
 
-const MIN_ATTEMPTS: f64 = 4.0;
+const MIN_ATTEMPTS: f64 = 8.0;
 const MAX_ATTEMPTS: f64 = 2048.0;
-/// The window is at most twice the attempts under way plus this, which bounds the overshoot when a load sets in.
+/// A window is at most twice the attempts under way plus this, which bounds the overshoot when a load sets in.
 const IDLE_ATTEMPTS: f64 = 32.0;
-/// New messages may exceed the window by this much, so that they find room while a backlog fills it.
-const RESERVE_FACTOR: f64 = 1.25;
-const RESERVE_ATTEMPTS: f64 = 8.0;
-/// The window settles where votes queue for this long. A longer delay gives larger batches and a higher latency.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(120);
-/// The most that one vote changes the window. With five votes for each attempt, that is half of it in a round trip.
+/// The most that one vote changes a window. With five votes for each attempt, that is half of it in a round trip.
 const GAIN: f64 = 0.1;
 /// A validator's fastest vote is remembered for one to two of these periods, so that a slower route stops counting as
 /// a queue.
 const BASELINE_PERIOD: Duration = Duration::from_secs(30);
 
-pub struct Window {
-    size: f64,
+/// The class of a publish request, in the order of service.
+#[derive(Clone, Copy)]
+pub enum Priority {
+    /// A new message's first request.
+    Normal,
+    /// A retry, a hedge or a delayed message. These use what capacity the new messages leave.
+    Low,
+}
+
+impl Priority {
+    pub const ALL: [Self; 2] = [Self::Normal, Self::Low];
+
+    /// The class's window settles where votes queue for this long. A longer delay gives larger batches, which cost less
+    /// for each message.
+    fn get_target_delay(self) -> Duration {
+        match self {
+            Self::Normal => Duration::from_millis(120),
+            Self::Low => Duration::from_millis(50),
+        }
+    }
+}
+
+/// One window for each [`Priority`].
+pub struct Windows {
+    sizes: [f64; 2],
+    attempt_counts: [u32; 2],
     /// Each validator's shortest latency, in the current and the previous period.
     min_latencies: [BTreeMap<RelayId, Duration>; 2],
     period_end_time: Duration,
 }
 
-impl Window {
+impl Windows {
     pub fn new() -> Self {
-        Self { size: IDLE_ATTEMPTS, min_latencies: Default::default(), period_end_time: Duration::ZERO }
+        let (attempt_counts, min_latencies, period_end_time) = Default::default();
+        Self { sizes: [IDLE_ATTEMPTS; 2], attempt_counts, min_latencies, period_end_time }
     }
 
-    pub fn has_room(&self, attempt_count: usize, is_low_priority: bool) -> bool {
-        (attempt_count as f64) < if is_low_priority { self.size } else { self.size * RESERVE_FACTOR + RESERVE_ATTEMPTS }
+    pub fn has_room(&self, priority: Priority) -> bool {
+        f64::from(self.attempt_counts[priority as usize]) < self.sizes[priority as usize]
+    }
+
+    pub fn add_attempt(&mut self, priority: Priority) {
+        self.attempt_counts[priority as usize] += 1;
+    }
+
+    pub fn remove_attempt(&mut self, priority: Priority) {
+        self.attempt_counts[priority as usize] -= 1;
     }
 
     /// Notes a vote that came `latency` after its request, over a link with the given `round_trip`.
     ///
-    /// Each vote has the same bounded weight, so a minority of slow or lying validators cannot close the window.
+    /// Each vote has the same bounded weight, so a minority of slow or lying validators cannot close a window.
     pub fn record_vote(&mut self, voter: RelayId, latency: Duration, round_trip: Duration) {
         let [current, previous] = &mut self.min_latencies;
         let current_min = *current.entry(voter).and_modify(|min| *min = latency.min(*min)).or_insert(latency);
         let baseline = previous.get(&voter).map_or(current_min, |&previous_min| previous_min.min(current_min));
-        // A vote on a slow disk waits for the running fsync before its own, whatever the load.
-        let target = TARGET_QUEUE_DELAY + baseline.saturating_sub(round_trip);
-        let headroom = (1.0 - (latency - baseline).div_duration_f64(target)).max(-1.0);
-        self.size = (self.size + GAIN * headroom).max(MIN_ATTEMPTS);
+        for (size, priority) in self.sizes.iter_mut().zip(Priority::ALL) {
+            // A vote on a slow disk waits for the running fsync before its own, whatever the load.
+            let target = priority.get_target_delay() + baseline.saturating_sub(round_trip);
+            let headroom = (1.0 - (latency - baseline).div_duration_f64(target)).max(-1.0);
+            *size = (*size + GAIN * headroom).max(MIN_ATTEMPTS);
+        }
     }
 
-    pub fn handle_tick(&mut self, uptime: Duration, attempt_count: usize) {
-        self.size = self.size.min(MAX_ATTEMPTS).min(2.0 * attempt_count as f64 + IDLE_ATTEMPTS);
+    pub fn handle_tick(&mut self, uptime: Duration) {
+        for (size, attempt_count) in self.sizes.iter_mut().zip(self.attempt_counts) {
+            *size = size.min(MAX_ATTEMPTS).min(2.0 * f64::from(attempt_count) + IDLE_ATTEMPTS);
+        }
         if uptime >= self.period_end_time {
             self.period_end_time = uptime + BASELINE_PERIOD;
             self.min_latencies[1] = std::mem::take(&mut self.min_latencies[0]);
@@ -68,44 +100,61 @@ mod tests {
     use super::*;
 
     const ROUND_TRIP: Duration = Duration::from_millis(200);
+    const MIN_SIZE: u32 = MIN_ATTEMPTS as u32;
+    const MAX_SIZE: u32 = MAX_ATTEMPTS as u32;
 
-    /// Keeps the window full for `duration`. `get_delay` gives a voter's delay from the number of attempts under way.
-    fn saturate_window(duration: Duration, get_delay: impl Fn(u32, u32) -> Duration) -> usize {
-        let mut window = Window::new();
+    /// Offers `demands` attempts of each class in every round trip of `duration`, after one attempt alone, and returns
+    /// how many were last under way. `get_delay` gives a voter's delay from their total.
+    fn offer_attempts(duration: Duration, demands: [u32; 2], get_delay: impl Fn(u32, u32) -> Duration) -> [u32; 2] {
+        let mut windows = Windows::new();
         for round in 0..duration.div_duration_f64(ROUND_TRIP) as u32 {
-            let attempt_count = if round == 0 { 1 } else { window.size as u32 };
+            windows.attempt_counts =
+                if round == 0 { [1, 0] } else { [0, 1].map(|index| demands[index].min(windows.sizes[index] as u32)) };
+            let attempt_count = windows.attempt_counts.iter().sum();
             for voter in (0..attempt_count).flat_map(|_| 0..5) {
-                window.record_vote(RelayId(voter), ROUND_TRIP + get_delay(voter, attempt_count), ROUND_TRIP);
+                windows.record_vote(RelayId(voter), ROUND_TRIP + get_delay(voter, attempt_count), ROUND_TRIP);
             }
-            window.handle_tick(ROUND_TRIP * round, attempt_count as usize);
+            windows.handle_tick(ROUND_TRIP * round);
         }
-        window.size as usize
+        windows.attempt_counts
     }
 
     #[test]
     fn window_settles_at_the_target_delay() {
-        for (cost_us, expected_size) in [(200, 600), (2000, 60), (12_000, 10)] {
-            let size = saturate_window(BASELINE_PERIOD, |_, count| Duration::from_micros(cost_us) * count);
-            assert!(size.abs_diff(expected_size) <= 3, "{size} attempts at {cost_us} µs each");
+        for (cost_us, expected_count) in [(200, 600), (2000, 60), (10_000, 12)] {
+            let get_delay = |_, count| Duration::from_micros(cost_us) * count;
+            let [count, _] = offer_attempts(BASELINE_PERIOD, [u32::MAX, 0], get_delay);
+            assert!(count.abs_diff(expected_count) <= 3, "{count} attempts at {cost_us} µs each");
         }
     }
 
     #[test]
-    fn two_stalling_voters_of_five_leave_the_window_open() {
+    fn low_priority_takes_only_the_spare_capacity() {
+        for (demand, expected_counts) in [(0, [0, 250]), (100, [100, 150]), (u32::MAX, [592, MIN_SIZE])] {
+            let counts = offer_attempts(BASELINE_PERIOD, [demand, u32::MAX], |_, count| ROUND_TRIP * count / 1000);
+            assert!(
+                counts.iter().zip(expected_counts).all(|(count, expected)| count.abs_diff(expected) <= 3),
+                "{counts:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn two_stalling_voters_of_five_leave_the_windows_open() {
         let get_delay = |voter, count| Duration::from_secs(u64::from(voter < 2 && count > 1) * 2);
-        assert_eq!(saturate_window(BASELINE_PERIOD, get_delay), MAX_ATTEMPTS as usize);
+        assert_eq!(offer_attempts(BASELINE_PERIOD, [u32::MAX; 2], get_delay), [MAX_SIZE; 2]);
     }
 
     #[test]
     fn slow_disks_are_no_congestion() {
         let get_delay = |voter, count| Duration::from_millis(400 + if count > 1 { 100 * u64::from(voter) } else { 0 });
-        assert_eq!(saturate_window(BASELINE_PERIOD, get_delay), MAX_ATTEMPTS as usize);
+        assert_eq!(offer_attempts(BASELINE_PERIOD, [u32::MAX; 2], get_delay), [MAX_SIZE; 2]);
     }
 
     #[test]
     fn lasting_delay_that_load_does_not_cause_is_forgotten() {
         let get_delay = |_, count| Duration::from_millis(if count > 1 { 500 } else { 0 });
-        assert_eq!(saturate_window(BASELINE_PERIOD / 2, get_delay), MIN_ATTEMPTS as usize);
-        assert_eq!(saturate_window(BASELINE_PERIOD * 3, get_delay), MAX_ATTEMPTS as usize);
+        assert_eq!(offer_attempts(BASELINE_PERIOD / 2, [u32::MAX; 2], get_delay), [MIN_SIZE; 2]);
+        assert_eq!(offer_attempts(BASELINE_PERIOD * 3, [u32::MAX; 2], get_delay), [MAX_SIZE; 2]);
     }
 }
