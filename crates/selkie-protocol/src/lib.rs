@@ -59,7 +59,7 @@ pub use placement::{
 pub use rate_limit::{ADMISSION_LIMIT, AdmissionScope, MESSAGE_LIMIT, MembershipProof};
 pub use receipt::{ReceiptStatement, sign_receipts};
 pub use rejection::{Rejection, RetryClass, require_field};
-pub use sealing::{ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
+pub use sealing::{EncodedReply, ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
 pub use time::{EPOCH_DURATION, Epoch, Timestamp};
 pub use toml_file::parse_toml;
 pub use wire::{RejectionCode, RequestKind};

@@ -1,8 +1,7 @@
 //! Requests that only their target relay can read (HPKE, RFC 9180), and the stream of replies to each.
 
+use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
 use bytes::Bytes;
-use chacha20poly1305::aead::Aead;
-use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
 use hpke::{Deserializable, HpkeError, Kem as _, OpModeR, OpModeS, Serializable};
 use prost::Message;
 use rand::CryptoRng;
@@ -97,21 +96,31 @@ impl From<HpkeError> for Rejection {
 
 /// The nonce counts replies, so a proxy can neither drop nor reorder one unnoticed.
 struct ReplyCipher {
-    aead: ChaCha20Poly1305,
+    key: LessSafeKey,
     reply_count: u64,
 }
 
 impl ReplyCipher {
     fn new(secret: &[u8; 32], salt: &[u8]) -> Self {
-        let key = hash_parts("selkie reply key v1", &[secret, salt]);
-        Self { aead: ChaCha20Poly1305::new(&key.into()), reply_count: 0 }
+        let key_bytes = Zeroizing::new(hash_parts("selkie reply key v1", &[secret, salt]));
+        let key = UnboundKey::new(&CHACHA20_POLY1305, &*key_bytes).expect("a hash has the length of a key");
+        Self { key: LessSafeKey::new(key), reply_count: 0 }
     }
 
     fn take_nonce(&mut self) -> Nonce {
-        let mut nonce = Nonce::default();
+        let mut nonce = [0; NONCE_LEN];
         nonce[..8].copy_from_slice(&self.reply_count.to_le_bytes());
         self.reply_count += 1;
-        nonce
+        Nonce::assume_unique_for_key(nonce)
+    }
+}
+
+/// The plaintext of a reply, which can be sealed for any number of streams.
+pub struct EncodedReply(Vec<u8>);
+
+impl From<wire::reply::Body> for EncodedReply {
+    fn from(body: wire::reply::Body) -> Self {
+        Self(wire::Reply { body: Some(body) }.encode_to_vec())
     }
 }
 
@@ -124,13 +133,20 @@ pub struct ReplySealer {
 impl ReplySealer {
     /// Encrypts the next reply.
     pub fn seal_reply(&mut self, body: wire::reply::Body) -> Bytes {
+        self.seal_encoded(&body.into())
+    }
+
+    /// Encrypts the next reply, which is encoded already.
+    pub fn seal_encoded(&mut self, EncodedReply(plaintext): &EncodedReply) -> Bytes {
+        let salt = self.unsent_salt.take();
+        let salt = salt.as_slice().as_flattened();
+        let mut sealed = Vec::with_capacity(salt.len() + plaintext.len() + MAX_TAG_LEN);
+        sealed.extend_from_slice(salt);
+        sealed.extend_from_slice(plaintext);
         let nonce = self.cipher.take_nonce();
-        let plaintext = wire::Reply { body: Some(body) }.encode_to_vec();
-        let ciphertext = self.cipher.aead.encrypt(&nonce, &*plaintext).expect("a reply is far below the AEAD's limit");
-        match self.unsent_salt.take() {
-            Some(salt) => [&salt[..], &ciphertext].concat().into(),
-            None => ciphertext.into(),
-        }
+        let tag = self.cipher.key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut sealed[salt.len()..]);
+        sealed.extend_from_slice(tag.expect("a reply is far below the AEAD's limit").as_ref());
+        sealed.into()
     }
 }
 
@@ -152,7 +168,30 @@ impl ReplyOpener {
             }
         };
         let nonce = cipher.take_nonce();
-        let plaintext = cipher.aead.decrypt(&nonce, ciphertext).map_err(|_| undecryptable())?;
-        crate::require_field("reply body", wire::Reply::decode(Bytes::from(plaintext))?.body)
+        let mut buffer = ciphertext.to_vec();
+        let length = cipher.key.open_in_place(nonce, Aad::empty(), &mut buffer).map_err(|_| undecryptable())?.len();
+        buffer.truncate(length);
+        crate::require_field("reply body", wire::Reply::decode(Bytes::from(buffer))?.body)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chacha20poly1305::aead::Aead;
+    use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
+
+    use super::*;
+
+    #[test]
+    fn replies_match_another_implementation_of_the_cipher() {
+        let (secret, salt) = ([1; 32], [2; SALT_BYTES]);
+        let mut sealer = ReplySealer { cipher: ReplyCipher::new(&secret, &salt), unsent_salt: Some(salt) };
+        let reference = ChaCha20Poly1305::new(&hash_parts("selkie reply key v1", &[&secret, &salt]).into());
+        let reply = EncodedReply(vec![3; 300]);
+        for (index, prefix) in [(0, &salt[..]), (1, &[])] {
+            let nonce = [index, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
+            let expected = reference.encrypt(&nonce.into(), &*reply.0).unwrap();
+            assert_eq!(sealer.seal_encoded(&reply), [prefix, &expected].concat());
+        }
     }
 }

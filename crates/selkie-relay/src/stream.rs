@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{reply, stream_reply};
-use selkie_protocol::{Rejection, RelayId, ReplySealer, RequestKind, open_request, wire};
+use selkie_protocol::{EncodedReply, Rejection, RelayId, ReplySealer, RequestKind, open_request, wire};
 
 use crate::context::Context;
 
@@ -68,6 +68,13 @@ impl Responder {
     /// Sends a reply that is not the last.
     pub fn send(&mut self, context: &mut Context, body: reply::Body) {
         self.send_reply(context, body, false);
+    }
+
+    /// Sends a delivery that was encoded once for all its subscribers.
+    pub fn send_delivery(&mut self, context: &mut Context, delivery: &EncodedReply) {
+        context.counters.deliveries += 1;
+        let reply = wire::SealedReply { ciphertext: self.sealer.seal_encoded(delivery), ..Default::default() };
+        self.key.send(context, stream_reply::Body::Reply(reply), false);
     }
 
     /// Sends the last reply.

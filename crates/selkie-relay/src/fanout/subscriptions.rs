@@ -168,13 +168,14 @@ impl Subscriptions {
         if channel.subscribers.len() > MAX_SCANNED_SUBSCRIBERS {
             channel.common_ids.insert(id);
         }
+        let delivery = reply::Body::Delivery(message.to_wire()).into();
         for key in &channel.subscribers {
             let Some(subscription) = self.by_stream.get_mut(key) else { continue };
             // A message for another tag with the same prefix is recorded too, so that it is not fetched again.
             let is_new = subscription.delivered_ids.insert(id);
             self.delivered_id_count += usize::from(is_new);
             if is_new && subscription.tags.binary_search(&tag).is_ok() {
-                subscription.responder.send(context, reply::Body::Delivery(message.to_wire()));
+                subscription.responder.send_delivery(context, &delivery);
             }
         }
     }
