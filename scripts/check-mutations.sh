@@ -37,7 +37,7 @@ check_mutation "deduplication" selkie-client/src/store/schema.sql \
 check_mutation "merge after a restart" selkie-relay/src/validator/peer_messages.rs \
     "for record in merged {" "for record in merged.into_iter().take(0) {" "two certificates"
 check_mutation "crash vectors" selkie-protocol/src/certificate.rs \
-    "!vote.is_outdated_by(other)" "true" "two certificates"
+    "!is_outdated_by(vote, other)" "true" "two certificates"
 check_mutation "share handoff" selkie-relay/src/validator/handoff.rs \
     "self.send_pages(context, chain);" "" "is not removed"
 check_mutation "second verifier" selkie-relay/src/validator/intake.rs \

@@ -4,18 +4,42 @@ use std::collections::HashSet;
 
 use parking_lot::Mutex;
 
-use crate::{Hash, PublicKey, RelayKeys, hash_parts, wire};
+use crate::{Hash, PublicKey, RelayKeys, hash_parts, take_prefix, wire};
 
 const MAX_PATH_LENGTH: usize = 8;
 const MAX_BATCH_STATEMENTS: usize = 1 << MAX_PATH_LENGTH;
 /// The checker remembers between one and two times this many signatures.
 const CHECKER_GENERATION_SIZE: usize = 14_000;
+/// The slots of a relay's [`NodeCache`], 97 bytes each.
+const RELAY_NODE_SLOT_COUNT: usize = 4096;
 /// The sibling of the last node of a level with an odd length.
 const PADDING: Hash = [0; 32];
 
 /// Keyed BLAKE3 separates inner nodes from statements at no cost in input length.
-fn hash_children(left: &Hash, right: &Hash) -> Hash {
-    blake3::keyed_hash(b"selkie batch signature node v1\0\0", [*left, *right].as_flattened()).into()
+fn hash_children(children: &[Hash; 2]) -> Hash {
+    blake3::keyed_hash(b"selkie batch signature node v1\0\0", children.as_flattened()).into()
+}
+
+/// A direct-mapped cache of [`hash_children`]. The paths of one batch share their upper nodes.
+#[derive(Debug, Default)]
+struct NodeCache(Vec<Option<([Hash; 2], Hash)>>);
+
+impl NodeCache {
+    fn hash_children(&mut self, children: [Hash; 2]) -> Hash {
+        let index = usize::from(u16::from_le_bytes(take_prefix(&children[0]))) % RELAY_NODE_SLOT_COUNT;
+        match self.0.get_mut(index) {
+            Some(Some((cached_children, parent))) if *cached_children == children => *parent,
+            Some(slot) => slot.insert((children, hash_children(&children))).1,
+            None => hash_children(&children),
+        }
+    }
+
+    /// Bit `i` of `index` says whether the path's node at height `i` is a right child.
+    fn compute_root(&mut self, leaf: Hash, index: u32, siblings: &[Hash]) -> Hash {
+        siblings.iter().enumerate().fold(leaf, |node, (height, &sibling)| {
+            self.hash_children(if index >> height & 1 == 0 { [node, sibling] } else { [sibling, node] })
+        })
+    }
 }
 
 fn hash_root(root: &Hash) -> Hash {
@@ -34,11 +58,13 @@ pub(crate) fn sign_batch(
         let mut level = batch.to_vec();
         while level.len() > 1 {
             level.resize(level.len().next_multiple_of(2), PADDING);
-            let parents = level.as_chunks().0.iter().map(|[left, right]| hash_children(left, right)).collect();
+            let parents = level.as_chunks().0.iter().map(hash_children).collect();
             levels.push(std::mem::replace(&mut level, parents));
         }
         let signature = keys.sign_digest(&hash_root(&level[0]));
-        checker.remember(compute_cache_key(&keys.public_key(), &level[0], &signature));
+        if let Some(cache_key) = compute_cache_key(&keys.public_key(), &level[0], &signature) {
+            checker.remember(cache_key);
+        }
         signatures.extend((0..batch.len()).map(|index| {
             let siblings: Vec<Hash> =
                 levels.iter().enumerate().map(|(depth, nodes)| nodes[(index >> depth) ^ 1]).collect();
@@ -53,8 +79,10 @@ pub(crate) fn sign_batch(
 }
 
 /// The key covers the signature bytes. Otherwise a store could accept, and pass on, a vote that only it finds valid.
-fn compute_cache_key(signer: &PublicKey, root: &Hash, signature: &[u8]) -> Hash {
-    blake3::Hasher::new_keyed(signer.as_bytes()).update(root).update(signature).finalize().into()
+/// A `signature` of the wrong length has none.
+fn compute_cache_key(signer: &PublicKey, root: &Hash, signature: &[u8]) -> Option<Hash> {
+    let ([first_half, second_half], []) = signature.as_chunks() else { return None };
+    Some(blake3::keyed_hash(signer.as_bytes(), [*root, *first_half, *second_half].as_flattened()).into())
 }
 
 /// Verifies batch signatures, and remembers the recent ones so that each batch costs one Ed25519 verification.
@@ -62,9 +90,15 @@ fn compute_cache_key(signer: &PublicKey, root: &Hash, signature: &[u8]) -> Hash 
 pub struct SignatureChecker {
     /// The current generation of verified signatures, then the previous one.
     generations: Mutex<[HashSet<Hash>; 2]>,
+    nodes: Mutex<NodeCache>,
 }
 
 impl SignatureChecker {
+    /// A checker for a relay, which sees many statements of each batch. It takes 400 KB more than the default.
+    pub fn with_node_cache() -> Self {
+        Self { nodes: NodeCache(vec![None; RELAY_NODE_SLOT_COUNT]).into(), ..Self::default() }
+    }
+
     /// Whether `signer` has signed a batch that contains `statement`.
     pub(crate) fn has_signed(
         &self,
@@ -77,11 +111,8 @@ impl SignatureChecker {
         if siblings.len() > MAX_PATH_LENGTH || index >> siblings.len() != 0 {
             return false;
         }
-        let root = siblings.iter().enumerate().fold(statement, |node, (depth, sibling)| match index >> depth & 1 {
-            0 => hash_children(&node, sibling),
-            _ => hash_children(sibling, &node),
-        });
-        let cache_key = compute_cache_key(signer, &root, signature);
+        let root = self.nodes.lock().compute_root(statement, *index, siblings);
+        let Some(cache_key) = compute_cache_key(signer, &root, signature) else { return false };
         if self.generations.lock().iter().any(|generation| generation.contains(&cache_key)) {
             return true;
         }
@@ -99,5 +130,27 @@ impl SignatureChecker {
             generations[0].clear();
         }
         generations[0].insert(cache_key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cached_nodes_admit_no_other_statement_or_path() {
+        let (keys, checker) = (RelayKeys::from_seed(&[1; 32]), SignatureChecker::with_node_cache());
+        let statements: Vec<Hash> = (0..20).map(|index| [index; 32]).collect();
+        let signatures = sign_batch(&keys, &SignatureChecker::default(), &statements);
+        let has_signed = |statement, signature: &_| checker.has_signed(&keys.public_key(), statement, Some(signature));
+        for (&statement, signature) in statements.iter().zip(&signatures) {
+            assert!(has_signed(statement, signature));
+            assert!(!has_signed([99; 32], signature));
+            for byte_index in (31..signature.path.len()).step_by(32) {
+                let mut path = signature.path.to_vec();
+                path[byte_index] ^= 1;
+                assert!(!has_signed(statement, &wire::BatchSignature { path: path.into(), ..signature.clone() }));
+            }
+        }
     }
 }

@@ -22,11 +22,11 @@ impl VoteStatement {
 }
 
 fn hash_vote(roster: &Roster, ballot: &Ballot, incarnations: &[u64]) -> Hash {
-    let incarnations: Vec<u8> = incarnations.iter().flat_map(|number| number.to_le_bytes()).collect();
+    let incarnations: Vec<_> = incarnations.iter().map(|number| number.to_le_bytes()).collect();
     let epoch = ballot.epoch.0.to_le_bytes();
     hash_parts(
         "selkie vote v1",
-        &[roster.hash(), &epoch, ballot.nullifier.as_bytes(), ballot.x.as_bytes(), &incarnations],
+        &[roster.hash(), &epoch, ballot.nullifier.as_bytes(), ballot.x.as_bytes(), incarnations.as_flattened()],
     )
 }
 
@@ -42,6 +42,40 @@ pub fn sign_votes(keys: &RelayKeys, checker: &SignatureChecker, statements: Vec<
         .collect()
 }
 
+/// Verifies that members of the ballot's group have signed `votes`. Their statements are usually the same.
+fn verify_votes(
+    votes: &[wire::Vote],
+    ballot: &Ballot,
+    roster: &Roster,
+    checker: &SignatureChecker,
+) -> Result<(), Rejection> {
+    let group = roster.get_validators(&ballot.nullifier);
+    for run in votes.chunk_by(|left, right| left.incarnations == right.incarnations) {
+        let incarnations = &run[0].incarnations;
+        let digest = (incarnations.len() == group.size()).then(|| hash_vote(roster, ballot, incarnations));
+        for wire::Vote { signer_index, signature, .. } in run {
+            let signed = group.get_member(*signer_index as usize).zip(digest);
+            if !signed
+                .is_some_and(|(signer, digest)| checker.has_signed(&signer.public_key, digest, signature.as_ref()))
+            {
+                return Err(reject_certificate(format!("the vote with signer_index {signer_index} is invalid")));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether the verified `vote` comes from an incarnation that the signer of `other` knows to be over.
+fn is_outdated_by(vote: &wire::Vote, other: &wire::Vote) -> bool {
+    let signer_index = vote.signer_index as usize;
+    vote.incarnations[signer_index] < other.incarnations[signer_index]
+}
+
+/// Whether none of the verified `votes` outdates another.
+fn are_consistent<'a>(votes: impl Iterator<Item = &'a wire::Vote> + Clone) -> bool {
+    votes.clone().all(|vote| votes.clone().all(|other| !is_outdated_by(vote, other)))
+}
+
 /// A vote with a valid signature by a member of its ballot's group.
 #[derive(Clone)]
 pub struct CheckedVote(wire::Vote);
@@ -54,37 +88,19 @@ impl CheckedVote {
         roster: &Roster,
         checker: &SignatureChecker,
     ) -> Result<Self, Rejection> {
-        let group = roster.get_validators(&ballot.nullifier);
-        let is_valid = vote.incarnations.len() == group.size()
-            && group.get_member(vote.signer_index as usize).is_some_and(|signer| {
-                let digest = hash_vote(roster, ballot, &vote.incarnations);
-                checker.has_signed(&signer.public_key, digest, vote.signature.as_ref())
-            });
-        if is_valid {
-            Ok(Self(vote))
-        } else {
-            Err(reject_certificate(format!("the vote with signer_index {} is invalid", vote.signer_index)))
-        }
-    }
-
-    fn signer_index(&self) -> usize {
-        self.0.signer_index as usize
-    }
-
-    /// Whether this vote comes from an incarnation that the signer of `other` knows to be over.
-    fn is_outdated_by(&self, other: &Self) -> bool {
-        self.0.incarnations[self.signer_index()] < other.0.incarnations[self.signer_index()]
+        verify_votes(std::slice::from_ref(&vote), ballot, roster, checker)?;
+        Ok(Self(vote))
     }
 }
 
 /// The votes for one ballot so far: the latest of each validator.
 #[derive(Clone, Default)]
-pub struct VoteSet(Vec<CheckedVote>);
+pub struct VoteSet(Vec<wire::Vote>);
 
 impl VoteSet {
     /// Adds a vote that was checked against this set's ballot.
-    pub fn insert(&mut self, vote: CheckedVote) {
-        self.0.retain(|known| known.signer_index() != vote.signer_index());
+    pub fn insert(&mut self, CheckedVote(vote): CheckedVote) {
+        self.0.retain(|known| known.signer_index != vote.signer_index);
         self.0.push(vote);
     }
 
@@ -94,10 +110,8 @@ impl VoteSet {
         let select = |mask: u32| {
             self.0.iter().enumerate().filter(move |(index, _)| mask >> index & 1 == 1).map(|(_, vote)| vote)
         };
-        let is_consistent =
-            |&mask: &u32| select(mask).all(|vote| select(mask).all(|other| !vote.is_outdated_by(other)));
-        let mask = (0..1u32 << self.0.len()).filter(|mask| mask.count_ones() as usize == quorum).find(is_consistent)?;
-        Some(select(mask).map(|vote| vote.0.clone()).collect())
+        let mut masks = ((1u32 << quorum) - 1..1 << self.0.len()).filter(|mask| mask.count_ones() as usize == quorum);
+        Some(select(masks.find(|&mask| are_consistent(select(mask)))?).cloned().collect())
     }
 
     /// Makes the certificate of `envelope`, the message of this set's ballot, if the votes suffice.
@@ -126,12 +140,12 @@ impl CertifiedMessage {
         if votes.len() != quorum {
             return Err(reject_certificate(format!("certificate has {} votes, expected {quorum}", votes.len())));
         }
-        let mut vote_set = VoteSet::default();
-        for vote in votes {
-            vote_set.insert(CheckedVote::new(vote, envelope.ballot(), roster, checker)?);
+        verify_votes(&votes, envelope.ballot(), roster, checker)?;
+        let signers = votes.iter().fold(0u32, |signers, vote| signers | 1 << vote.signer_index);
+        if signers.count_ones() as usize != quorum || !are_consistent(votes.iter()) {
+            return Err(reject_certificate("certificate repeats a signer or has an outdated vote".into()));
         }
-        let certified = vote_set.certify(&envelope, roster);
-        certified.ok_or_else(|| reject_certificate("certificate repeats a signer or has an outdated vote".into()))
+        Ok(Self { envelope, votes })
     }
 
     /// Validates a wire message against the `roster` of its epoch, which [`wire::CertifiedEnvelope::epoch`] gives.
@@ -145,7 +159,12 @@ impl CertifiedMessage {
 
     /// Encodes the message.
     pub fn to_wire(&self) -> wire::CertifiedEnvelope {
-        wire::CertifiedEnvelope { envelope: Some(self.envelope.to_wire()), votes: self.votes.clone() }
+        self.clone().into_wire()
+    }
+
+    /// Encodes the message without copying its votes.
+    pub fn into_wire(self) -> wire::CertifiedEnvelope {
+        wire::CertifiedEnvelope { envelope: Some(self.envelope.to_wire()), votes: self.votes }
     }
 
     /// The message.

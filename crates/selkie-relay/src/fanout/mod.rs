@@ -144,7 +144,7 @@ impl Fanout {
         {
             let roster = chain.get_roster(envelope.epoch())?;
             let message = CertifiedMessage::new(envelope, votes, roster, &context.checker)?;
-            subscriptions.deliver_message(context, &message);
+            subscriptions.deliver_message(context, message);
         }
         Ok(())
     }

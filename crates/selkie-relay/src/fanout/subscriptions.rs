@@ -162,13 +162,13 @@ impl Subscriptions {
     }
 
     /// Sends `message` to each subscriber of its tag that lacks it.
-    pub fn deliver_message(&mut self, context: &mut Context, message: &CertifiedMessage) {
+    pub fn deliver_message(&mut self, context: &mut Context, message: CertifiedMessage) {
         let (tag, id) = (message.envelope().tag(), message.envelope().id());
         let Some(channel) = self.by_prefix.get_mut(&tag.prefix()) else { return };
         if channel.subscribers.len() > MAX_SCANNED_SUBSCRIBERS {
             channel.common_ids.insert(id);
         }
-        let delivery = reply::Body::Delivery(message.to_wire()).into();
+        let delivery = reply::Body::Delivery(message.into_wire()).into();
         for key in &channel.subscribers {
             let Some(subscription) = self.by_stream.get_mut(key) else { continue };
             // A message for another tag with the same prefix is recorded too, so that it is not fetched again.

@@ -138,7 +138,7 @@ impl SealedEpoch {
             let envelope = message.envelope();
             let is_match =
                 (envelope.epoch(), envelope.tag().prefix(), envelope.id()) == (self.epoch, entry.prefix, entry.id);
-            is_match.then(|| Record::new(&message))
+            is_match.then(|| Record::new(message))
         };
         let records: Vec<Record> = entries.iter().zip(messages).map_while(verify_message).collect();
         if !records.is_empty() {

@@ -28,12 +28,13 @@ pub(super) fn limit_to_message_budget(storage: &Storage) -> Storage {
 pub(super) struct Record(Bytes);
 
 impl Record {
-    pub fn new(message: &CertifiedMessage) -> Self {
-        let (envelope, message) = (message.envelope(), message.to_wire());
+    pub fn new(message: CertifiedMessage) -> Self {
+        let (prefix, id) = (message.envelope().tag().prefix(), message.envelope().id());
+        let message = message.into_wire();
         let mut record = Vec::with_capacity(RECORD_HEADER_BYTES + message.encoded_len());
         record.push(RECORD_VERSION);
-        record.extend_from_slice(envelope.tag().prefix().as_bytes());
-        record.extend_from_slice(envelope.id().as_bytes());
+        record.extend_from_slice(prefix.as_bytes());
+        record.extend_from_slice(id.as_bytes());
         message.encode(&mut record).expect("a Vec grows as needed");
         Self(record.into())
     }

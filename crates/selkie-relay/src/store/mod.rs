@@ -106,9 +106,10 @@ impl Store {
         message: CertifiedMessage,
         stores: &[RelayId],
     ) {
-        if let Err(rejection) = self.queue_write(context, chain, coordinator, &message, stores) {
+        let id = message.envelope().id();
+        if let Err(rejection) = self.queue_write(context, chain, coordinator, message, stores) {
             let refusal = write_result::Body::Refusal(rejection.into());
-            writer::send_result(context, coordinator, message.envelope().id(), refusal);
+            writer::send_result(context, coordinator, id, refusal);
         }
     }
 
@@ -117,7 +118,7 @@ impl Store {
         context: &mut Context,
         chain: &Chain,
         coordinator: RelayId,
-        message: &CertifiedMessage,
+        message: CertifiedMessage,
         stores: &[RelayId],
     ) -> Result<(), Rejection> {
         let envelope = message.envelope();
@@ -125,7 +126,7 @@ impl Store {
         self.sealing.check_open(context, epoch)?;
         let roster = chain.get_roster(epoch)?;
         let statement = ReceiptStatement::new(roster, envelope, context.id)
-            .ok_or(Rejection::new(RejectionCode::WrongRelay, "the relay is not one of the tag's stores"))?;
+            .ok_or_else(|| Rejection::new(RejectionCode::WrongRelay, "the relay is not one of the tag's stores"))?;
         // The push does not depend on the disk: the other stores count on it even if this one refuses.
         let first_copy = (!self.writer.contains(epoch, id)).then(|| {
             let record = Record::new(message);
