@@ -1,6 +1,6 @@
 //! One epoch's subscriptions, and what each of them has received.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
@@ -17,23 +17,27 @@ const MAX_EPOCH_TAGS: usize = 1 << 18;
 const MAX_EPOCH_DELIVERED_IDS: usize = 1 << 21;
 /// A subscription counts as at least this many tags, which bounds the number of subscriptions.
 const MIN_COUNTED_TAGS: usize = 8;
-/// A channel with more subscribers remembers what all of them have, since six stores announce each message again.
-const MAX_SCANNED_SUBSCRIBERS: usize = 4;
+
+/// Counts the epoch's subscriptions in order of arrival.
+type SequenceNumber = u64;
 
 struct Subscription {
     responder: Responder,
     /// Sorted and distinct.
     tags: Vec<Tag>,
-    /// What the phone had, and what it has been sent since.
-    delivered_ids: HashSet<MessageId>,
+    /// What the phone had when it subscribed.
+    known_ids: HashSet<MessageId>,
+    /// The known ids and the deliveries since.
+    id_count: usize,
     incomplete_count: usize,
 }
 
 /// The subscriptions to one prefix.
 pub(super) struct Channel {
-    subscribers: Vec<StreamKey>,
-    /// A subset of every subscriber's `delivered_ids`.
-    common_ids: HashSet<MessageId>,
+    /// In ascending order.
+    subscribers: Vec<SequenceNumber>,
+    /// For each delivered message, the newest subscription at its last delivery. No subscriber up to that one lacks it.
+    deliveries: HashMap<MessageId, SequenceNumber>,
     pub ranking: Ranking,
     /// The complete stores whose every message has been delivered.
     pub confirming_stores: Vec<RelayId>,
@@ -41,8 +45,10 @@ pub(super) struct Channel {
 
 #[derive(Default)]
 pub(super) struct Subscriptions {
-    by_stream: BTreeMap<StreamKey, Subscription>,
-    by_prefix: BTreeMap<TagPrefix, Channel>,
+    by_number: HashMap<SequenceNumber, Subscription>,
+    by_stream: BTreeMap<StreamKey, SequenceNumber>,
+    by_prefix: HashMap<TagPrefix, Channel>,
+    last_number: SequenceNumber,
     proxy_tag_counts: BTreeMap<RelayId, usize>,
     tag_count: usize,
     delivered_id_count: usize,
@@ -61,6 +67,12 @@ impl Channel {
     pub fn is_complete(&self) -> bool {
         self.confirming_stores.len() >= COMPLETE_STORE_QUORUM
     }
+
+    /// The subscribers that have come since the last delivery of the message.
+    fn list_unserved(&self, id: MessageId) -> &[SequenceNumber] {
+        let last_served = self.deliveries.get(&id).copied();
+        &self.subscribers[self.subscribers.partition_point(|&number| Some(number) <= last_served)..]
+    }
 }
 
 impl Subscriptions {
@@ -68,8 +80,9 @@ impl Subscriptions {
         self.by_stream.is_empty()
     }
 
+    /// Sorted by prefix.
     pub fn list_channels(&self) -> impl Iterator<Item = (TagPrefix, &Channel)> {
-        self.by_prefix.iter().map(|(&prefix, channel)| (prefix, channel))
+        BTreeMap::from_iter(self.by_prefix.iter().map(|(&prefix, channel)| (prefix, channel))).into_iter()
     }
 
     /// Refuses `tags` if they would exceed the share of `proxy`.
@@ -95,37 +108,40 @@ impl Subscriptions {
         self.remove(key);
         tags.sort_unstable();
         tags.dedup();
-        let delivered_ids: HashSet<_> = known_ids.into_iter().collect();
+        self.last_number += 1;
         for prefix in list_prefixes(&tags) {
             let channel = self.by_prefix.entry(prefix).or_insert_with(|| Channel {
                 subscribers: Vec::new(),
-                common_ids: HashSet::new(),
+                deliveries: HashMap::new(),
                 ranking: rank_stores(prefix),
                 confirming_stores: Vec::new(),
             });
             register(prefix, channel.ranking, channel.subscribers.is_empty());
-            channel.subscribers.push(key);
-            channel.common_ids.retain(|id| delivered_ids.contains(id));
+            channel.subscribers.push(self.last_number);
         }
         *self.proxy_tag_counts.entry(key.proxy).or_default() += count_tags(&tags);
         self.tag_count += count_tags(&tags);
-        self.delivered_id_count += delivered_ids.len();
-        let incomplete_count = list_prefixes(&tags).count();
-        self.by_stream.insert(key, Subscription { responder, tags, delivered_ids, incomplete_count });
+        let known_ids = HashSet::from_iter(known_ids);
+        let (id_count, incomplete_count) = (known_ids.len(), list_prefixes(&tags).count());
+        self.delivered_id_count += id_count;
+        self.by_stream.insert(key, self.last_number);
+        self.by_number
+            .insert(self.last_number, Subscription { responder, tags, known_ids, id_count, incomplete_count });
     }
 
     pub fn remove(&mut self, key: StreamKey) -> Option<Responder> {
-        let Subscription { responder, tags, delivered_ids, .. } = self.by_stream.remove(&key)?;
+        let number = self.by_stream.remove(&key)?;
+        let Subscription { responder, tags, id_count, .. } = self.by_number.remove(&number)?;
         for prefix in list_prefixes(&tags) {
             let Some(channel) = self.by_prefix.get_mut(&prefix) else { continue };
-            channel.subscribers.retain(|&subscriber| subscriber != key);
+            channel.subscribers.retain(|&subscriber| subscriber != number);
             if channel.subscribers.is_empty() {
                 self.by_prefix.remove(&prefix);
             }
         }
         *self.proxy_tag_counts.entry(key.proxy).or_default() -= count_tags(&tags);
         self.tag_count -= count_tags(&tags);
-        self.delivered_id_count -= delivered_ids.len();
+        self.delivered_id_count -= id_count;
         Some(responder)
     }
 
@@ -136,8 +152,8 @@ impl Subscriptions {
         }
     }
 
-    pub fn refuse_all(self, context: &mut Context, rejection: &Rejection) {
-        for subscription in self.by_stream.into_values() {
+    pub fn refuse_all(mut self, context: &mut Context, rejection: &Rejection) {
+        for subscription in self.by_stream.values().filter_map(|number| self.by_number.remove(number)) {
             subscription.responder.refuse(context, rejection.clone());
         }
     }
@@ -145,7 +161,7 @@ impl Subscriptions {
     /// Ends the largest subscriptions until the delivered ids are within their limit. Their phones read the rest.
     pub fn shed_largest(&mut self, context: &mut Context) {
         while self.delivered_id_count > MAX_EPOCH_DELIVERED_IDS
-            && let Some((&key, _)) = self.by_stream.iter().max_by_key(|(_, entry)| entry.delivered_ids.len())
+            && let Some((&key, _)) = self.by_stream.iter().max_by_key(|(_, number)| self.by_number[number].id_count)
             && let Some(responder) = self.remove(key)
         {
             let detail = format!("the epoch has more than {MAX_EPOCH_DELIVERED_IDS} deliveries");
@@ -155,29 +171,26 @@ impl Subscriptions {
 
     /// Whether some subscriber of `prefix` lacks the message.
     pub fn is_needed(&self, prefix: TagPrefix, id: MessageId) -> bool {
-        let channel = self.by_prefix.get(&prefix).filter(|channel| !channel.common_ids.contains(&id));
-        // The newest subscriber is the likeliest to lack it.
-        let mut subscribers = channel.into_iter().flat_map(|channel| channel.subscribers.iter().rev());
-        subscribers.any(|key| self.by_stream.get(key).is_some_and(|entry| !entry.delivered_ids.contains(&id)))
+        let unserved = self.by_prefix.get(&prefix).map(|channel| channel.list_unserved(id)).unwrap_or_default();
+        unserved.iter().any(|number| !self.by_number[number].known_ids.contains(&id))
     }
 
     /// Sends `message` to each subscriber of its tag that lacks it.
     pub fn deliver_message(&mut self, context: &mut Context, message: CertifiedMessage) {
         let (tag, id) = (message.envelope().tag(), message.envelope().id());
         let Some(channel) = self.by_prefix.get_mut(&tag.prefix()) else { return };
-        if channel.subscribers.len() > MAX_SCANNED_SUBSCRIBERS {
-            channel.common_ids.insert(id);
-        }
         let delivery = reply::Body::Delivery(message.into_wire()).into();
-        for key in &channel.subscribers {
-            let Some(subscription) = self.by_stream.get_mut(key) else { continue };
-            // A message for another tag with the same prefix is recorded too, so that it is not fetched again.
-            let is_new = subscription.delivered_ids.insert(id);
-            self.delivered_id_count += usize::from(is_new);
-            if is_new && subscription.tags.binary_search(&tag).is_ok() {
+        for number in channel.list_unserved(id) {
+            let subscription = self.by_number.get_mut(number).filter(|entry| !entry.known_ids.contains(&id));
+            let Some(subscription) = subscription else { continue };
+            subscription.id_count += 1;
+            self.delivered_id_count += 1;
+            if subscription.tags.binary_search(&tag).is_ok() {
                 subscription.responder.send_delivery(context, &delivery);
             }
         }
+        // A message for another tag with the same prefix is recorded too, so that it is not fetched again.
+        channel.deliveries.insert(id, self.last_number);
     }
 
     /// Notes that `store` is complete for `prefix` and that all it lists is delivered. Ends the subscriptions whose
@@ -191,8 +204,9 @@ impl Subscriptions {
         if !channel.is_complete() {
             return;
         }
-        for key in channel.subscribers.clone() {
-            let Some(subscription) = self.by_stream.get_mut(&key) else { continue };
+        for number in channel.subscribers.clone() {
+            let Some(subscription) = self.by_number.get_mut(&number) else { continue };
+            let key = subscription.responder.key;
             subscription.incomplete_count -= 1;
             if subscription.incomplete_count == 0
                 && let Some(responder) = self.remove(key)
