@@ -1,14 +1,15 @@
 //! Tells registered fanouts about messages. For each fanout the nearest store pushes the body, before its fsync; the
 //! others announce the message after theirs, so that the fanout can fetch it if the push fails.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, fanout_message};
-use selkie_protocol::{Epoch, Group, Rejection, RelayId, TagPrefix};
+use selkie_protocol::{Epoch, Group, Rejection, RelayId, STORE_GROUP_SIZE, TagPrefix};
 use selkie_storage::Location;
+use smallvec::SmallVec;
 
 use super::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, check_count};
 use super::log::Record;
@@ -28,14 +29,15 @@ const REPLAY_ENTRIES_PER_TICK: usize = 1024;
 /// What the store remembers about a message between its push and its announcement.
 pub(super) struct Notice {
     /// The group index and id of the stores that could push it.
-    stores: Vec<(usize, RelayId)>,
+    stores: SmallVec<[(usize, RelayId); STORE_GROUP_SIZE]>,
     /// Sorted.
-    pushed_fanouts: Vec<RelayId>,
+    pushed_fanouts: SmallVec<[RelayId; 4]>,
 }
 
 #[derive(Default)]
 struct EpochRegistrations {
-    rankings: BTreeMap<(TagPrefix, RelayId), Ranking>,
+    /// Each prefix's fanouts, sorted by id. Most prefixes are padding or have two subscribers.
+    fanouts: HashMap<TagPrefix, SmallVec<[(RelayId, Ranking); 2]>>,
     counts: BTreeMap<RelayId, usize>,
 }
 
@@ -116,8 +118,19 @@ impl Notifier {
         let max_count = MAX_EPOCH_REGISTRATIONS / relay_count;
         let mut replay = BTreeMap::new();
         for (prefix, ranking) in prefixes.into_iter().zip(request.rankings) {
-            if *count < max_count || registrations.rankings.contains_key(&(prefix, fanout)) {
-                *count += usize::from(registrations.rankings.insert((prefix, fanout), Ranking(ranking)).is_none());
+            if *count >= max_count && !registrations.fanouts.contains_key(&prefix) {
+                continue;
+            }
+            let fanouts = registrations.fanouts.entry(prefix).or_default();
+            match fanouts.binary_search_by_key(&fanout, |&(id, _)| id) {
+                Ok(index) => fanouts[index].1 = Ranking(ranking),
+                Err(_) if *count >= max_count => continue,
+                Err(index) => {
+                    fanouts.insert(index, (fanout, Ranking(ranking)));
+                    *count += 1;
+                }
+            }
+            if indexes.get(&epoch).is_some_and(|index| index.contains_prefix(prefix)) {
                 replay.insert(prefix, Location::FIRST);
             }
         }
@@ -138,9 +151,9 @@ impl Notifier {
         named_stores: &[RelayId],
     ) -> Notice {
         let can_push = |id: RelayId| id == context.id || (named_stores.contains(&id) && context.peers.is_reachable(id));
-        let stores: Vec<_> = group.ids().enumerate().filter(|&(_, id)| can_push(id)).collect();
+        let stores: SmallVec<_> = group.ids().enumerate().filter(|&(_, id)| can_push(id)).collect();
         let is_pusher = |&(_, ranking): &(RelayId, Ranking)| ranking.select_nearest(&stores)[0] == Some(context.id);
-        let pushed_fanouts: Vec<_> =
+        let pushed_fanouts: SmallVec<_> =
             list_fanouts(&self.registrations, epoch, prefix).filter(is_pusher).map(|(fanout, _)| fanout).collect();
         for &fanout in &pushed_fanouts {
             let batch = self.pushes.entry(fanout).or_default();
@@ -207,7 +220,5 @@ fn list_fanouts(
     epoch: Epoch,
     prefix: TagPrefix,
 ) -> impl Iterator<Item = (RelayId, Ranking)> {
-    let keys = (prefix, RelayId(u32::MIN))..=(prefix, RelayId(u32::MAX));
-    let rankings = registrations.get(&epoch).into_iter().flat_map(move |epoch| epoch.rankings.range(keys.clone()));
-    rankings.map(|(&(_, fanout), &ranking)| (fanout, ranking))
+    registrations.get(&epoch).and_then(|epoch| epoch.fanouts.get(&prefix)).into_iter().flatten().copied()
 }

@@ -14,9 +14,10 @@ pub(crate) struct Ranking(pub u32);
 impl Ranking {
     /// Ranks the reachable members of `group` by round-trip time, ahead of the others.
     pub fn new(group: Group, peers: &Peers) -> Self {
-        let mut members: Vec<_> = group.ids().enumerate().collect();
-        members.sort_by_cached_key(|&(_, id)| (!peers.is_reachable(id), peers.get_round_trip(id)));
-        Self((0..).zip(members).map(|(rank, (index, _))| rank << (RANK_BITS * index)).sum())
+        let get_sort_key = |(index, id)| (!peers.is_reachable(id), peers.get_round_trip(id), index);
+        let mut members: Vec<_> = group.ids().enumerate().map(get_sort_key).collect();
+        members.sort_unstable();
+        Self((0..).zip(members).map(|(rank, (.., index))| rank << (RANK_BITS * index)).sum())
     }
 
     /// Returns the nearest and the second nearest of `stores`, which are pairs of group index and id.
