@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use prost::Message;
 use selkie_protocol::wire::{self, peer_frame, validation_message};
-use selkie_protocol::{Ballot, Epoch, RelayKeys, RequestKind, open_request};
+use selkie_protocol::{Ballot, Epoch, RelayId, RelayKeys, RequestKind, open_request};
 
 use super::capture::{Content, Entry, get_nullifier};
 use super::fields::list_fields;
@@ -87,7 +87,7 @@ impl Inspection<'_> {
                 self.logged_mentions.extend(list_mentions(&hits).map(|mention| (time_ms, mention)));
             }
             Content::SentFrame(bytes) => self.inspect_frame(bytes, time_ms),
-            Content::Request(bytes) => _ = self.inspect_request(bytes, keys),
+            Content::Request { proxy_id, request } => _ = self.inspect_request(RelayId(*proxy_id), request, keys),
             Content::Registration(prefix) => {
                 let is_complete =
                     |(_, epoch): &&(_, Epoch)| epoch.start_time() >= subjects.start_time + REGISTRATION_LEAD;
@@ -172,7 +172,7 @@ impl Inspection<'_> {
     }
 
     /// Opens a sealed request with the relay's key. Returns `None` if a hostile client made it undecryptable.
-    fn inspect_request(&mut self, bytes: &[u8], keys: &RelayKeys) -> Option<()> {
+    fn inspect_request(&mut self, proxy_id: RelayId, bytes: &[u8], keys: &RelayKeys) -> Option<()> {
         let (request, subjects) = (wire::StreamOpen::decode(bytes).ok()?, self.inspector.subjects);
         let plaintext = match request.kind() {
             RequestKind::Publish => {
@@ -180,6 +180,8 @@ impl Inspection<'_> {
                 let plaintext = publish.encode_to_vec();
                 if let Some(slot) = subjects.find_slot(&publish.envelope?.nullifier) {
                     self.record_fields(slot, "Publish", &plaintext);
+                    let proxy = subjects.relays.iter().position(|(relay_id, _)| *relay_id == proxy_id)?;
+                    self.get_trace(slot).mentions.insert(Mention::Proxy(proxy as RelayIndex));
                 }
                 plaintext
             }

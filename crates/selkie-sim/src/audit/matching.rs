@@ -48,25 +48,27 @@ struct Feature {
     name: &'static str,
     unit: Unit,
     extract: fn(&Observation) -> Vec<u64>,
+    /// What the matcher remembers of a message in the previous epoch.
+    extract_known: fn(&Observation) -> Vec<u64>,
     get_epoch: fn(&Observation) -> u64,
 }
 
 impl Feature {
     const fn new(name: &'static str, unit: Unit, extract: fn(&Observation) -> Vec<u64>) -> Self {
-        Self { name, unit, extract, get_epoch: |message| message.slot.epoch }
+        Self { name, unit, extract, extract_known: extract, get_epoch: |message| message.slot.epoch }
     }
 }
 
-const FEATURES: [Feature; 9] =
+const FEATURES: [Feature; 10] =
     [
         Feature::new("root", Unit::Member, |message| {
             if message.is_returning { Vec::new() } else { message.list_values(ROOT_FIELD) }
         }),
         Feature::new("tag", Unit::Message, |message| message.list_values(TAG_FIELD)),
         Feature::new("stores", Unit::Tag, |message| message.trace.stores.iter().map(|id| u64::from(*id)).collect()),
-        Feature::new("signers", Unit::Message, |message| {
-            message.trace.signers.iter().map(|relay| u64::from(*relay)).collect()
-        }),
+        Feature::new("signers", Unit::Message, list_signers),
+        // This matcher is told the member's proxies, which is more than it could infer from any number of nullifiers.
+        Feature { extract_known: list_proxies, ..Feature::new("proxy_avoidance", Unit::Message, list_signers) },
         Feature::new("coordinator", Unit::Message, |message| vec![message.arrival.coordinator.into()]),
         Feature::new("slot", Unit::Message, |message| vec![message.slot.message_id.into()]),
         Feature::new("first_slot", Unit::Member, |message| vec![message.slot.message_id.into()]),
@@ -83,6 +85,16 @@ const FEATURES: [Feature; 9] =
             })
         },
     ];
+
+fn list_signers(message: &Observation) -> Vec<u64> {
+    message.trace.signers.iter().map(|relay| u64::from(*relay)).collect()
+}
+
+fn list_proxies(message: &Observation) -> Vec<u64> {
+    let get_proxy =
+        |mention: &Mention| if let Mention::Proxy(relay) = mention { Some(u64::from(*relay)) } else { None };
+    message.trace.mentions.iter().filter_map(get_proxy).collect()
+}
 
 fn list_named_relays(message: &Observation) -> Vec<u64> {
     let get_relay =
@@ -139,7 +151,9 @@ fn match_by_feature(feature: &Feature, messages: &[Observation]) -> MatchingResu
         if is_first {
             let (values, profile) = ((feature.extract)(message), profiles.entry((member, epoch)).or_default());
             profile.message_count += 1;
-            values.iter().for_each(|value| *profile.value_counts.entry(*value).or_default() += 1);
+            for value in (feature.extract_known)(message) {
+                *profile.value_counts.entry(value).or_default() += 1;
+            }
             strata.entry((epoch, message.trace.payload_bytes)).or_default().push((member, values));
         }
     }

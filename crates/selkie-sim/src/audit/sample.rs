@@ -24,6 +24,8 @@ pub enum Mention {
     Address(MemberIndex),
     LeafIndex(MemberIndex),
     Relay(RelayIndex),
+    /// The link on which the coordinator got the message. No relay keeps it, so it is never a finding itself.
+    Proxy(RelayIndex),
 }
 
 /// When and where a message first reached a coordinator.

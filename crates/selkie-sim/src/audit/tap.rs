@@ -13,7 +13,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use prost::Message;
 use selkie_protocol::wire::{self, peer_frame, store_message};
-use selkie_protocol::{RequestKind, Timestamp};
+use selkie_protocol::{RelayId, RequestKind, Timestamp};
 use tracing::callsite::Identifier;
 use tracing::{Metadata, Subscriber};
 use tracing_subscriber::Layer;
@@ -56,7 +56,7 @@ impl Source {
     fn get_density(&self) -> u64 {
         match self {
             Self::OwnStatement(_) => 4096,
-            Self::Request(RequestKind::Read) => 256,
+            Self::Request(RequestKind::Read | RequestKind::Publish) => 256,
             Self::SentFrame(_) | Self::Request(_) => 16,
             Self::DependencyStatement(_) => 4,
         }
@@ -143,11 +143,12 @@ impl Tap {
     }
 
     /// Sees a frame that the relay receives. Its sender captures it too, but cannot read a sealed request.
-    pub fn observe_received_frame(&self, frame: &wire::PeerFrame) {
+    pub fn observe_received_frame(&self, sender: RelayId, frame: &wire::PeerFrame) {
         let Some(peer_frame::Body::StreamOpen(request)) = &frame.body else { return };
         let mut state = self.lock_state();
         if state.draw_sample(Source::Request(request.kind())) {
-            state.append_content(Category::Sampled, Content::Request(request.encode_to_vec()));
+            let content = Content::Request { proxy_id: sender.0, request: request.encode_to_vec() };
+            state.append_content(Category::Sampled, content);
         }
     }
 

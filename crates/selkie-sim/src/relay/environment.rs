@@ -60,8 +60,8 @@ impl Environment for FaultEnvironment {
     }
 
     fn intercept_event(&self, event: Event, extra_actions: &mut Vec<Action>) -> Option<Event> {
-        if let Event::Frame(_, frame) = &event {
-            self.tap.observe_received_frame(frame);
+        if let Event::Frame(sender, frame) = &event {
+            self.tap.observe_received_frame(*sender, frame);
         }
         let Some(liar) = &self.liar else { return Some(event) };
         let is_lying = self.conditions.read(|conditions| conditions.is_lying);

@@ -125,6 +125,25 @@ fn biased_coordinator_signers_slots_and_clock_are_found() {
 }
 
 #[test]
+fn nullifiers_that_avoid_the_senders_proxies_are_found() {
+    let list_proxies = |send: &PlannedSend| [send.member % 20, (send.member + 10) % 20];
+    let find_outside_proxy = |send: &PlannedSend| list_proxies(send).into_iter().find(|id| !send.is_in_groups(*id));
+    let model = plant_leak(|send| {
+        while find_outside_proxy(send).is_none() {
+            send.first_validator += 7;
+        }
+        send.proxy = find_outside_proxy(send);
+    });
+    assert_violations(&model, &["unmatchable: proxy_avoidance"]);
+
+    // A phone that fits the proxy to the nullifier shows nothing.
+    let model = plant_leak(|send| {
+        send.proxy = find_outside_proxy(send).or_else(|| (0..20).find(|relay| !send.is_in_groups(*relay)));
+    });
+    assert_eq!(list_violations(model.build_history()), [""; 0]);
+}
+
+#[test]
 fn reused_proof_point_is_found() {
     let model = plant_leak(|send| send.proof[96..288].fill(send.member as u8));
     assert_violations(&model, &["no_shared_value: member 0 has the same MembershipProof.proof"]);

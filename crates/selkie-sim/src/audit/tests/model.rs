@@ -63,6 +63,8 @@ pub struct PlannedSend {
     pub proof: [u8; 384],
     pub first_validator: u32,
     pub first_store: u32,
+    /// The relay that carries it. Without one, the coordinator's capture has not sampled the request.
+    pub proxy: Option<u32>,
     /// What the coordinator logs.
     pub log_line: Option<String>,
     /// What a store writes after the message.
@@ -70,6 +72,12 @@ pub struct PlannedSend {
 }
 
 impl PlannedSend {
+    /// Returns whether `relay` is one of the message's validators or stores.
+    pub fn is_in_groups(&self, relay: u32) -> bool {
+        let measure_offset = |first: u32| (relay + RELAY_COUNT - first % RELAY_COUNT) % RELAY_COUNT;
+        measure_offset(self.first_validator) < 8 || measure_offset(self.first_store) < 7
+    }
+
     pub fn get_nullifier(&self) -> Bytes {
         let scope = NetworkId([7; 32]).derive_external_nullifier(self.epoch);
         let nullifier = SUBJECTS.members[self.member as usize].secret.compute_nullifier(&scope, self.message_id);
@@ -109,6 +117,7 @@ impl Model {
                         proof: rng.random(),
                         first_validator: rng.random_range(0..RELAY_COUNT),
                         first_store: rng.random_range(0..RELAY_COUNT),
+                        proxy: None,
                         log_line: None,
                         stored_suffix: Vec::new(),
                     };
@@ -138,6 +147,10 @@ impl Model {
         let stored_record = [envelope.encode_to_vec(), send.stored_suffix].concat();
         self.relays[(send.first_store % RELAY_COUNT) as usize].files[0].1.extend(stored_record);
 
+        if let Some(proxy) = send.proxy {
+            let publish = wire::Publish { envelope: Some(envelope.clone()), proof: Some(proof.clone()) };
+            self.record_request(proxy as usize, coordinator, RequestKind::Publish, &publish);
+        }
         let request = wire::VoteRequest {
             ballot: ballot.clone(),
             proof: Some(proof),
@@ -168,11 +181,14 @@ impl Model {
     pub fn record_read(&mut self, tags: impl Iterator<Item = (Epoch, Tag)>) {
         let queries = tags
             .map(|(epoch, tag)| wire::EpochQuery { epoch: epoch.0, prefixes: TagPrefix::encode_list([tag.prefix()]) });
-        let (read, kind) = (wire::Read { queries: queries.collect(), ..Default::default() }, RequestKind::Read);
+        self.record_request(1, 0, RequestKind::Read, &wire::Read { queries: queries.collect(), ..Default::default() });
+    }
+
+    fn record_request(&mut self, proxy: usize, target: usize, kind: RequestKind, plaintext: &impl Message) {
         let (sealed, _) =
-            seal_request(&RELAY_KEYS[0].sealing_key(), kind, &read, &mut derive_rng(0, "seal", 0)).unwrap();
-        let request = wire::StreamOpen { kind: kind.into(), sealed, ..Default::default() };
-        self.record_content(0, 0, Content::Request(request.encode_to_vec()));
+            seal_request(&RELAY_KEYS[target].sealing_key(), kind, plaintext, &mut derive_rng(0, "seal", 0)).unwrap();
+        let request = wire::StreamOpen { kind: kind.into(), sealed, ..Default::default() }.encode_to_vec();
+        self.record_content(target, 0, Content::Request { proxy_id: SUBJECTS.relays[proxy].0.0, request });
     }
 
     /// Inspects each relay by itself, as the machines of a split run do.
