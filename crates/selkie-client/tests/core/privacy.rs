@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use data_encoding::HEXLOWER;
 use prost::Message;
-use selkie_protocol::{EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, RejectionCode, Tag, wire};
+use selkie_protocol::{EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Group, RejectionCode, Tag, wire};
 
 use crate::relays::{Seen, Verdict};
 use crate::world::World;
@@ -19,6 +19,42 @@ fn proxy_is_in_neither_group_of_any_message() {
         let envelope = &seen.content.0;
         let groups = [roster.get_validators(&envelope.ballot().nullifier), roster.get_stores(envelope.tag().prefix())];
         assert!(groups.iter().all(|group| !group.contains(seen.proxy)));
+    }
+}
+
+#[test]
+fn validators_of_a_message_do_not_depend_on_the_proxies() {
+    let (mut blocked_count, mut expected_count) = (0, 0);
+    for seed in 0..8 {
+        let mut world = World::connect(20, seed);
+        let first_proxies: Vec<_> = world.relays.proxies.values().take(2).copied().collect();
+        for _ in 0..40 {
+            world.send("hello");
+            world.run_for(EPOCH_DURATION / 4);
+        }
+        let roster = world.relays.test.roster();
+        for (envelope, _) in world.relays.publishes.iter().map(|seen| &seen.content) {
+            let stores = roster.get_stores(envelope.tag().prefix());
+            let is_blocked = |validators: Group| {
+                first_proxies.iter().all(|&proxy| validators.contains(proxy) || stores.contains(proxy))
+            };
+            blocked_count += 20 * usize::from(is_blocked(roster.get_validators(&envelope.ballot().nullifier)));
+            expected_count += (0..20).filter(|&position| is_blocked(roster.get_group(position, 8))).count();
+        }
+    }
+    assert!(blocked_count.abs_diff(expected_count) < expected_count / 4, "{blocked_count}, expected {expected_count}");
+}
+
+#[test]
+fn active_phone_holds_the_proxies_that_its_messages_need() {
+    for (relay_count, max_proxy_count) in [(9, 2), (20, 7), (60, 4), (400, 3)] {
+        let mut world = World::connect(relay_count, 6);
+        let proxies = world.relays.proxies.clone();
+        assert!(proxies.len() <= max_proxy_count, "{} proxies among {relay_count} relays", proxies.len());
+        let ids = world.send_many(60);
+        world.run_for(3 * EPOCH_DURATION);
+        assert_eq!(world.list_accepted(&ids).len(), 60);
+        assert!(world.relays.proxies == proxies, "a message needed a new proxy among {relay_count} relays");
     }
 }
 

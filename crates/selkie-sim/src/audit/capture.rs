@@ -39,7 +39,10 @@ pub enum Content {
     /// An encoded `PeerFrame` that the relay sent.
     SentFrame(Vec<u8>),
     /// An encoded `StreamOpen` that the relay received from the proxy with this id, and so can decrypt.
-    Request { proxy_id: u32, request: Vec<u8> },
+    Request {
+        proxy_id: u32,
+        request: Vec<u8>,
+    },
     /// The relay, as a fanout, registered a followed tag with a store.
     Registration(Prefix),
 }

@@ -14,8 +14,8 @@ use crate::view::draw_relay;
 
 /// One proxy in use and one on standby.
 const TARGET_PROXY_COUNT: usize = 2;
-/// Further ones are opened for messages whose groups contain all the others.
-const MAX_PROXIES: usize = 4;
+/// Further ones serve messages whose groups contain all the others.
+pub(super) const MAX_PROXIES: usize = 7;
 /// The most regions that race to be the nearest.
 const MAX_RACING_DIALS: usize = 8;
 /// A phone counts as arriving for this long after it has gone online or changed its network.
@@ -96,7 +96,7 @@ impl Proxies {
             .try_for_each(|(region, _)| self.dial_relay(context, |relay| relay.region == *region))
     }
 
-    fn dial_relay(&mut self, context: &mut Context, is_allowed: impl Fn(&RelayInfo) -> bool) -> Result<()> {
+    pub(super) fn dial_relay(&mut self, context: &mut Context, is_allowed: impl Fn(&RelayInfo) -> bool) -> Result<()> {
         let (now, network_time) = (context.now, context.get_network_time());
         let admitting_ids = context.store.list_admitting_relays(network_time.hour())?;
         let roster = self.directory.get_roster(network_time.epoch());

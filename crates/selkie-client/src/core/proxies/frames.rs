@@ -48,6 +48,7 @@ impl Proxies {
         match body {
             proxy_frame::Body::Admitted(_) if proxy.admission.is_awaiting(request_id) => {
                 proxy.handle_admitted();
+                self.is_spread_stale = true;
                 (self.failed_dial_count, self.redial_time) = (0, context.now);
             }
             proxy_frame::Body::Refusal(refusal) if proxy.admission.is_awaiting(request_id) => {

@@ -4,6 +4,7 @@ mod admission;
 mod dialing;
 mod frames;
 mod proxy;
+mod spread;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use selkie_protocol::{
 use selkie_rln::IdentitySecret;
 
 pub use self::proxy::Proxy;
+pub use self::spread::MIN_SEPARATING_ROSTER;
 use super::context::{Context, ProofJob};
 use super::roots::Roots;
 use super::{Action, ConnectionId, RequestId};
@@ -45,6 +47,8 @@ pub struct Proxies {
     replies: VecDeque<Reply>,
     avoided_until: BTreeMap<RelayId, Timestamp>,
     is_view_stale: bool,
+    /// Whether the admitted proxies have changed since their spread on the ring was last checked.
+    is_spread_stale: bool,
     failed_dial_count: u32,
     redial_time: Timestamp,
     /// When the phone went online, or last changed its network.
@@ -97,6 +101,7 @@ impl Proxies {
             replies: VecDeque::new(),
             avoided_until: BTreeMap::new(),
             is_view_stale: false,
+            is_spread_stale: false,
             failed_dial_count: 0,
             redial_time: Timestamp(0),
             arrival_time: now,
@@ -311,6 +316,7 @@ impl Proxies {
         }
         let proxy_count = self.proxies.len();
         self.advance_dialing(context)?;
+        self.advance_spread(context)?;
         // A new dial has deadlines of its own.
         if self.proxies.len() > proxy_count { self.advance_connections(context) } else { Ok(()) }
     }
@@ -355,6 +361,7 @@ impl Proxies {
     }
 
     fn close_proxy(&mut self, context: &mut Context, connection_id: ConnectionId) {
+        self.is_spread_stale |= self.find_proxy(connection_id).is_some_and(Proxy::is_admitted);
         self.proxies.retain(|proxy| proxy.connection_id != connection_id);
         context.actions.push_back(Action::Close(connection_id));
         for (request_id, request) in self.requests.extract_if(.., |_, request| request.connection_id == connection_id) {

@@ -10,12 +10,10 @@ use selkie_protocol::{Envelope, Group, Rejection, RejectionCode, RelayId, Reques
 use super::backlog::Backlog;
 use crate::core::RequestId;
 use crate::core::context::Context;
-use crate::core::proxies::{Proxies, Proxy, Reply, Route, Schedule};
+use crate::core::proxies::{MIN_SEPARATING_ROSTER, Proxies, Proxy, Reply, Route, Schedule};
 use crate::error::{make_retryable, reject_unexpected_reply};
 use crate::{NetworkView, Result};
 
-/// From this size on, a roster always has relays outside both groups of a message, and only those may carry it.
-const MIN_SEPARATING_ROSTER: usize = 20;
 /// Added to the round trips for verification and two fsyncs, before the message also goes to the next coordinator.
 const HEDGE_MARGIN: Duration = Duration::from_millis(150);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
@@ -155,15 +153,20 @@ impl Attempt {
         let max_overlaps = if needs_outside_proxy { 0 } else { usize::MAX };
         let late_proxy =
             late_id.and_then(|request_id| proxies.find_request_proxy(request_id)).map(|proxy| proxy.relay.id);
+        let group_size = groups.validators.size();
+        let order: Vec<_> = self.roster.list_coordinators(&self.envelope.ballot().nullifier).collect();
         let Some(proxy) = proxies.choose_proxy(context.now, |proxy| {
             let overlap_count = groups.count_overlaps(proxy);
-            (proxy.is_admitted() && !proxy.is_overdue(context.now) && overlap_count <= max_overlaps)
-                .then_some(([late_proxy, withholder].contains(&Some(proxy.relay.id)), overlap_count))
+            // The proxy yields to the coordinator, because skipped coordinators would hint at the phone's proxy.
+            let is_coordinator = proxy.relay.id == order[self.coordinator_index % group_size].id;
+            (proxy.is_admitted() && !proxy.is_overdue(context.now) && overlap_count <= max_overlaps).then_some((
+                [late_proxy, withholder].contains(&Some(proxy.relay.id)),
+                is_coordinator,
+                overlap_count,
+            ))
         }) else {
             return Ok(());
         };
-        let group_size = groups.validators.size();
-        let order: Vec<_> = self.roster.list_coordinators(&self.envelope.ballot().nullifier).collect();
         let index = (self.coordinator_index..self.coordinator_index + group_size)
             .min_by_key(|index| {
                 let relay_id = order[index % group_size].id;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use selkie_protocol::{Envelope, Epoch, MESSAGE_LIMIT, Roster, Tag, Timestamp};
 use selkie_rln::{IdentitySecret, Signal};
 
-use super::attempt::{Attempt, Groups};
+use super::attempt::Attempt;
 use super::backlog::Backlog;
 use super::slots::{Slot, SlotTable};
 use crate::core::context::{Context, ProofJob};
@@ -169,6 +169,8 @@ impl Pass<'_> {
     }
 
     /// Orders the ids that `draft` can use, or returns `None` if the id's validators have no quorum.
+    ///
+    /// The order must not depend on the proxies: nullifiers are stored, and a bias would outlast the epoch.
     fn rank_slot(
         &self,
         roster: &Roster,
@@ -176,15 +178,9 @@ impl Pass<'_> {
         slot: &Slot,
         abandoned: Option<(Epoch, u16)>,
     ) -> Option<impl Ord + use<>> {
-        let groups = Groups::new(roster, roster.get_validators(&slot.nullifier), roster.get_stores(draft.tag.prefix()));
-        let responsive = self.proxies.iter().filter(|proxy| !proxy.is_overdue(self.context.now));
-        let proxy_ranks = responsive.map(|proxy| (groups.count_overlaps(proxy), !proxy.is_admitted()));
-        let best_proxy_rank = proxy_ranks.min().unwrap_or((usize::MAX, true));
-        self.view.has_vote_quorum(groups.validators).then(|| {
-            let needs_new_proxy = groups.is_strict && best_proxy_rank.0 > 0;
-            let is_abandoned = abandoned == Some((draft.epoch, slot.message_id));
-            (is_abandoned, slot.binding.is_none(), needs_new_proxy, slot.rank_proof(), best_proxy_rank)
-        })
+        let is_abandoned = abandoned == Some((draft.epoch, slot.message_id));
+        let has_quorum = self.view.has_vote_quorum(roster.get_validators(&slot.nullifier));
+        has_quorum.then_some((is_abandoned, slot.binding.is_none(), slot.rank_proof()))
     }
 
     /// Finishes the slot's proof if it is prepared. The binding is on disk before the share exists.
