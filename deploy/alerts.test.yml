@@ -1,7 +1,17 @@
-# One relay that is healthy for ten minutes, and then has every fault at once.
 rule_files: [alerts.yml]
 tests:
-  - interval: 1m
+  - name: a relay that waits half an hour for its roster, and is not ready then
+    interval: 1m
+    input_series:
+      - { series: 'selkie_ready', values: 0x40 }
+      - { series: 'selkie_joining', values: 1x29 0x10 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 29m, exp_samples: [] }
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 40m
+        exp_samples: [{ labels: '{alertname="SelkieRelayNotReady"}', value: 1 }]
+  - name: a relay that is healthy for ten minutes, and then has every fault at once
+    interval: 1m
     input_series:
       - { series: 'up{job="selkie"}', values: 1x9 0x30 }
       - { series: 'selkie_ready', values: 1x9 0x30 }

@@ -220,6 +220,8 @@ impl Driver {
         metrics.member_connections.set(member_count as u64);
         metrics.unauthenticated_connections.set(unauthenticated_count as u64);
         metrics.roster_relays.set(roster.count() as u64);
+        let own_entry = self.relay.get_directory().get_relay(self.shared.relay_id);
+        metrics.joining.set(own_entry.is_some_and(|relay| now.epoch() < relay.first_epoch).into());
         metrics.disk_used_bytes.set(self.storage.get_used_bytes());
         metrics.disk_budget_bytes.set(self.storage.get_budget_bytes());
         metrics.clock_offset_seconds.set(clock_offset_ms / 1000.0);

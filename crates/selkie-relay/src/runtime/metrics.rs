@@ -45,6 +45,7 @@ macro_rules! define_metrics {
 
 define_metrics! {
     ready: Gauge = "1 if the relay has a checkpoint, votes and stores",
+    joining: Gauge = "1 if the relay is admitted, and waits for the first epoch of its roster",
     registry_leader: Gauge = "1 if the relay is the registry's leader",
     chain_height: Gauge = "Height of the newest checkpoint",
     roster_relays: Gauge = "Relays in the current epoch's roster",
