@@ -93,7 +93,7 @@ impl CaptureWriter {
 
     /// A failed write only lowers the number of cases that the report shows as judged.
     pub fn append_entry(&mut self, category: Category, entry: &Entry) {
-        let bytes = postcard::to_vec(entry).expect("an entry is serializable");
+        let bytes = postcard::to_stdvec(entry).expect("an entry is serializable");
         self.written_bytes[category as usize] += bytes.len();
         let _ = self.file.write_all(&bytes);
     }

@@ -151,7 +151,7 @@ impl Inspection<'_> {
         self.record_fields(slot, "PeerFrame", bytes);
         let epoch_start_ms =
             Epoch(slot.epoch).start_time().0 as TimeMs - self.inspector.subjects.start_time.0 as TimeMs;
-        let relay = self.relay;
+        let (relay, subjects) = (self.relay, self.inspector.subjects);
         let trace = self.get_trace(slot);
         match frame.body {
             Some(peer_frame::Body::Validation(message)) => match message.body {
@@ -165,7 +165,7 @@ impl Inspection<'_> {
             Some(peer_frame::Body::Write(write)) => {
                 let envelope = write.message.and_then(|message| message.envelope);
                 trace.payload_bytes = envelope.map_or(0, |envelope| envelope.payload.len());
-                trace.stores.extend(write.stores);
+                trace.stores.extend(write.stores.into_iter().filter_map(|id| subjects.find_relay(RelayId(id))));
             }
             _ => {}
         }
@@ -180,8 +180,7 @@ impl Inspection<'_> {
                 let plaintext = publish.encode_to_vec();
                 if let Some(slot) = subjects.find_slot(&publish.envelope?.nullifier) {
                     self.record_fields(slot, "Publish", &plaintext);
-                    let proxy = subjects.relays.iter().position(|(relay_id, _)| *relay_id == proxy_id)?;
-                    self.get_trace(slot).mentions.insert(Mention::Proxy(proxy as RelayIndex));
+                    self.get_trace(slot).mentions.extend(subjects.find_relay(proxy_id).map(Mention::Proxy));
                 }
                 plaintext
             }

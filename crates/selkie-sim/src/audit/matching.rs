@@ -50,12 +50,21 @@ struct Feature {
     extract: fn(&Observation) -> Vec<u64>,
     /// What the matcher remembers of a message in the previous epoch.
     extract_known: fn(&Observation) -> Vec<u64>,
+    /// Values of the member's previous epoch that cannot bear on this message.
+    extract_ignored: fn(&Observation) -> Vec<u64>,
     get_epoch: fn(&Observation) -> u64,
 }
 
 impl Feature {
     const fn new(name: &'static str, unit: Unit, extract: fn(&Observation) -> Vec<u64>) -> Self {
-        Self { name, unit, extract, extract_known: extract, get_epoch: |message| message.slot.epoch }
+        Self {
+            name,
+            unit,
+            extract,
+            extract_known: extract,
+            extract_ignored: |_| Vec::new(),
+            get_epoch: |message| message.slot.epoch,
+        }
     }
 }
 
@@ -65,10 +74,15 @@ const FEATURES: [Feature; 10] =
             if message.is_returning { Vec::new() } else { message.list_values(ROOT_FIELD) }
         }),
         Feature::new("tag", Unit::Message, |message| message.list_values(TAG_FIELD)),
-        Feature::new("stores", Unit::Tag, |message| message.trace.stores.iter().map(|id| u64::from(*id)).collect()),
+        Feature::new("stores", Unit::Tag, list_stores),
         Feature::new("signers", Unit::Message, list_signers),
         // This matcher is told the member's proxies, which is more than it could infer from any number of nullifiers.
-        Feature { extract_known: list_proxies, ..Feature::new("proxy_avoidance", Unit::Message, list_signers) },
+        // One that is a store could not carry the message under any nullifier.
+        Feature {
+            extract_known: list_proxies,
+            extract_ignored: list_stores,
+            ..Feature::new("proxy_avoidance", Unit::Message, list_signers)
+        },
         Feature::new("coordinator", Unit::Message, |message| vec![message.arrival.coordinator.into()]),
         Feature::new("slot", Unit::Message, |message| vec![message.slot.message_id.into()]),
         Feature::new("first_slot", Unit::Member, |message| vec![message.slot.message_id.into()]),
@@ -85,6 +99,10 @@ const FEATURES: [Feature; 10] =
             })
         },
     ];
+
+fn list_stores(message: &Observation) -> Vec<u64> {
+    message.trace.stores.iter().map(|relay| u64::from(*relay)).collect()
+}
 
 fn list_signers(message: &Observation) -> Vec<u64> {
     message.trace.signers.iter().map(|relay| u64::from(*relay)).collect()
@@ -124,6 +142,13 @@ pub fn match_messages(messages: &[Observation]) -> Vec<MatchingResult> {
     FEATURES.iter().map(|feature| match_by_feature(feature, messages)).collect()
 }
 
+/// A message that a trial assigns.
+struct Candidate {
+    member: MemberIndex,
+    values: Vec<u64>,
+    ignored_values: Vec<u64>,
+}
+
 /// How often each value occurs in one member's messages of one epoch.
 #[derive(Default)]
 struct Profile {
@@ -132,8 +157,13 @@ struct Profile {
 }
 
 impl Profile {
-    fn count_matches(&self, values: &[u64]) -> i64 {
-        values.iter().filter_map(|value| self.value_counts.get(value)).sum()
+    /// Returns how many more matches `own` has than `other`.
+    fn compare_matches(&self, own: &Candidate, other: &Candidate) -> i64 {
+        let count_matches = |values: &[u64]| -> i64 {
+            let relevant = values.iter().filter(|value| !own.ignored_values.contains(value));
+            relevant.filter_map(|value| self.value_counts.get(value)).sum()
+        };
+        count_matches(&own.values) - count_matches(&other.values)
     }
 }
 
@@ -149,25 +179,23 @@ fn match_by_feature(feature: &Feature, messages: &[Observation]) -> MatchingResu
             Unit::Tag => used_units.insert((epoch, message.list_values(TAG_FIELD))),
         };
         if is_first {
-            let (values, profile) = ((feature.extract)(message), profiles.entry((member, epoch)).or_default());
+            let profile = profiles.entry((member, epoch)).or_default();
             profile.message_count += 1;
             for value in (feature.extract_known)(message) {
                 *profile.value_counts.entry(value).or_default() += 1;
             }
-            strata.entry((epoch, message.trace.payload_bytes)).or_default().push((member, values));
+            let (values, ignored_values) = ((feature.extract)(message), (feature.extract_ignored)(message));
+            let candidate = Candidate { member, values, ignored_values };
+            strata.entry((epoch, message.trace.payload_bytes)).or_default().push(candidate);
         }
     }
     let mut result = MatchingResult { feature: feature.name.into(), ..MatchingResult::default() };
     for ((epoch, _), stratum) in &strata {
-        let known =
-            stratum.iter().filter_map(|(member, values)| Some((member, profiles.get(&(*member, epoch - 1))?, values)));
-        for [(left_member, left, left_values), (right_member, right, right_values)] in
-            known.collect::<Vec<_>>().as_chunks().0
-        {
-            if left_member != right_member {
-                let preference = (left.count_matches(left_values) - left.count_matches(right_values))
-                    * right.message_count
-                    + (right.count_matches(right_values) - right.count_matches(left_values)) * left.message_count;
+        let known = stratum.iter().filter_map(|message| Some((message, profiles.get(&(message.member, epoch - 1))?)));
+        for [(left, left_profile), (right, right_profile)] in known.collect::<Vec<_>>().as_chunks().0 {
+            if left.member != right.member {
+                let preference = left_profile.compare_matches(left, right) * right_profile.message_count
+                    + right_profile.compare_matches(right, left) * left_profile.message_count;
                 result.trials += 1;
                 result.right += u64::from(preference > 0);
                 result.wrong += u64::from(preference < 0);

@@ -44,8 +44,7 @@ pub struct Trace {
     /// Zero if no store was written to.
     pub payload_bytes: usize,
     pub signers: BTreeSet<RelayIndex>,
-    /// Relay ids.
-    pub stores: BTreeSet<u32>,
+    pub stores: BTreeSet<RelayIndex>,
     /// Eight-byte pieces of each field of its frames, by the field's name in the schema.
     pub values: BTreeMap<String, BTreeSet<u64>>,
     /// What appears in its frames, near it on disk, or in its coordinator's log at its arrival.

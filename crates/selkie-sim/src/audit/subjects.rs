@@ -13,7 +13,7 @@ use selkie_rln::{IdentitySecret, Nullifier};
 use serde::{Deserialize, Serialize};
 
 use super::sample::MessageSlot;
-use crate::history::{ChannelIndex, MemberIndex};
+use crate::history::{ChannelIndex, MemberIndex, RelayIndex};
 use crate::testbed::{PhoneDialer, Testbed};
 use crate::world::RegionIndex;
 
@@ -97,6 +97,10 @@ impl Subjects {
         self.nullifiers.get(&get_prefix(nullifier)?).map(|(_, slot)| *slot)
     }
 
+    pub fn find_relay(&self, relay_id: RelayId) -> Option<RelayIndex> {
+        (0..).zip(&self.relays).find_map(|(index, (id, _))| (*id == relay_id).then_some(index))
+    }
+
     pub fn build_watchlist(&self) -> Watchlist {
         Watchlist(self.nullifiers.keys().chain(self.tags.keys()).copied().collect())
     }
@@ -114,7 +118,7 @@ impl Watchlist {
     /// Writes the list atomically into the network's `directory`.
     pub fn save(&self, directory: &Path) -> Result<()> {
         let file = tempfile::NamedTempFile::new_in(directory)?;
-        fs_err::write(file.path(), postcard::to_vec(self)?)?;
+        fs_err::write(file.path(), postcard::to_stdvec(self)?)?;
         file.persist(directory.join(WATCHLIST_FILE))?;
         Ok(())
     }
