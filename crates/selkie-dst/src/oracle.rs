@@ -8,11 +8,10 @@ use std::time::Duration;
 use selkie_client::MessageUid;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{
-    Ballot, CheckedVote, Envelope, MessageId, SignatureChecker, VoteSet, VoteStatement, WRITE_QUORUM, sign_votes, wire,
-};
+use selkie_protocol::{Ballot, CheckedVote, Envelope, MessageId, SignatureChecker, VoteSet, WRITE_QUORUM, wire};
 use selkie_relay::scan_stored_messages;
 use selkie_rln::{Nullifier, PublicInputs, Signal};
+use selkie_sim::relay::sign_false_vote;
 use selkie_storage::{MemoryDisk, Storage};
 
 use crate::scenario::{Crash, PHONE_COUNT};
@@ -238,15 +237,10 @@ impl World<'_> {
         }
         let Some(attack) = oracle.attacks.get_mut(&message_id).filter(|attack| !attack.is_certified) else { return };
         let roster = self.registry.get_roster(ballot.epoch).expect("an epoch with votes has a roster");
-        let group = roster.get_validators(&ballot.nullifier);
-        let liar_vote = self.scenario.liar.and_then(|liar| {
-            let keys = &self.relays[liar].keys;
-            let signer_index = group.get_index(keys.relay_id())?;
-            let incarnations =
-                (0..group.size()).map(|index| if index == signer_index { u64::MAX } else { 0 }).collect();
-            sign_votes(keys, &oracle.checker, vec![VoteStatement::new(&roster, ballot, signer_index, incarnations)])
-                .pop()
-        });
+        let liar_vote = self
+            .scenario
+            .liar
+            .and_then(|liar| sign_false_vote(&self.relays[liar].keys, &oracle.checker, &roster, ballot));
         for vote in votes.iter().cloned().chain(liar_vote) {
             attack.votes.insert(CheckedVote::new(vote, ballot, &roster, &oracle.checker).expect("the vote is signed"));
         }

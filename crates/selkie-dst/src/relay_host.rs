@@ -248,7 +248,12 @@ impl World<'_> {
             process.relay.handle_event(now, event);
         }
         process.relay.flush(now);
-        actions.extend(std::iter::from_fn(|| process.relay.poll_action()));
+        actions.extend(std::iter::from_fn(|| process.relay.poll_action()).filter_map(
+            |action| match &mut process.liar {
+                Some(liar) => liar.falsify_action(action),
+                None => Some(action),
+            },
+        ));
         for action in actions {
             self.perform_action(relay, action);
         }

@@ -72,7 +72,10 @@ impl Environment for FaultEnvironment {
         if let Action::Send(_, frame) = &action {
             self.tap.observe_sent_frame(frame);
         }
-        Some(action)
+        match self.liar.as_ref().filter(|_| self.conditions.read(|conditions| conditions.is_lying)) {
+            Some(liar) => liar.lock().expect("only the core thread takes the lock").falsify_action(action),
+            None => Some(action),
+        }
     }
 
     fn observe_status(&self, status: &RelayStatus) {

@@ -11,7 +11,7 @@ use std::sync::{Arc, RwLock};
 
 use anyhow::{Context, Result};
 use environment::FaultEnvironment;
-pub use liar::Liar;
+pub use liar::{Liar, sign_false_vote};
 use rustix::thread::CpuSet;
 use selkie_relay::Config;
 use serde::{Deserialize, Serialize};

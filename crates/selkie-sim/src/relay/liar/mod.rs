@@ -1,51 +1,95 @@
-//! The `lie` fault: a relay that votes for everything, signs receipts without storing, and pushes uncertified messages.
+//! The `lie` fault. The relay votes for everything, hides its records from a merge, signs receipts without storing,
+//! pushes uncertified messages, lists nothing, forges verdicts as a coordinator, and falsifies frames as a proxy.
+
+mod answers;
+mod proxy;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use prost::Message;
+use rand::SeedableRng;
+use rand::rngs::ChaCha8Rng;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, chain_message, fanout_message, store_message, validation_message, write_result};
 use selkie_protocol::{
-    Ballot, Directory, Envelope, Epoch, Network, ReceiptStatement, RelayId, RelayKeys, SignatureChecker, TagPrefix,
-    VoteStatement, sign_receipts, sign_votes,
+    Ballot, Directory, Envelope, Epoch, Network, ReceiptStatement, RelayId, RelayKeys, Roster, SignatureChecker,
+    TagPrefix, VoteStatement, sign_receipts, sign_votes,
 };
-use selkie_relay::{Action, Event};
+use selkie_relay::{Action, ClientAction, Event};
 
 /// Registrations are kept for this many epochs.
 const MAX_EPOCH_COUNT: usize = 8;
 
-/// Watches a relay's incoming frames, and answers some of them in its place.
+/// Watches a relay's frames, answers some of them in its place, and falsifies others.
 pub struct Liar {
     network: Arc<Network>,
     keys: Arc<RelayKeys>,
     checker: SignatureChecker,
     directory: Arc<Directory>,
     fanouts: BTreeMap<Epoch, HashMap<TagPrefix, Vec<RelayId>>>,
+    rng: ChaCha8Rng,
+}
+
+/// Signs a vote for `ballot` that no other vote can outdate, if the relay of `keys` is one of its validators.
+pub fn sign_false_vote(
+    keys: &RelayKeys,
+    checker: &SignatureChecker,
+    roster: &Roster,
+    ballot: &Ballot,
+) -> Option<wire::Vote> {
+    let group = roster.get_validators(&ballot.nullifier);
+    let signer_index = group.get_index(keys.relay_id())?;
+    let incarnations = (0..group.size()).map(|index| if index == signer_index { u64::MAX } else { 0 }).collect();
+    sign_votes(keys, checker, vec![VoteStatement::new(roster, ballot, signer_index, incarnations)]).pop()
 }
 
 impl Liar {
     /// Returns the liar of the relay that has `keys`. It must see every event from the relay's start.
     pub fn new(network: Arc<Network>, keys: Arc<RelayKeys>) -> Self {
-        let directory = network.genesis.clone();
-        Self { network, keys, checker: SignatureChecker::default(), directory, fanouts: BTreeMap::new() }
+        let (directory, rng) = (network.genesis.clone(), ChaCha8Rng::seed_from_u64(keys.relay_id().0.into()));
+        Self { network, keys, checker: SignatureChecker::default(), directory, fanouts: BTreeMap::new(), rng }
     }
 
     /// Returns `event`, unless the liar has answered it.
     pub fn intercept_event(&mut self, event: Event, is_lying: bool, actions: &mut Vec<Action>) -> Option<Event> {
         let Event::Frame(sender, wire::PeerFrame { body: Some(body) }) = &event else { return Some(event) };
         self.observe_frame(*sender, body);
-        let lies = match body {
-            Body::Validation(wire::ValidationMessage {
-                body: Some(validation_message::Body::VoteRequest(request)),
-            }) if is_lying => self.forge_vote(*sender, request),
-            Body::Write(write) if is_lying => self.forge_receipt(*sender, write),
-            _ => None,
-        };
-        let Some(lies) = lies else { return Some(event) };
+        let Some(lies) = is_lying.then(|| self.forge_answers(*sender, body)).flatten() else { return Some(event) };
         let lies = lies.into_iter().filter(|(target, _)| *target != self.keys.relay_id());
         actions.extend(lies.map(|(target, body)| Action::Send(target, wire::PeerFrame { body: Some(body) })));
         None
+    }
+
+    /// Returns what the lying relay does instead of `action`, if anything.
+    pub fn falsify_action(&mut self, mut action: Action) -> Option<Action> {
+        match action {
+            Action::Client(ClientAction::Send(connection_id, frame)) => {
+                let frame = proxy::falsify_frame(frame, &self.directory, &mut self.rng)?;
+                return Some(Action::Client(ClientAction::Send(connection_id, frame)));
+            }
+            Action::Send(_, wire::PeerFrame { body: Some(Body::Validation(ref mut message)) }) => {
+                if let Some(validation_message::Body::MergePage(page)) = &mut message.body {
+                    page.records.clear();
+                }
+            }
+            _ => {}
+        }
+        Some(action)
+    }
+
+    fn forge_answers(&mut self, sender: RelayId, body: &Body) -> Option<Vec<(RelayId, Body)>> {
+        match body {
+            Body::Validation(wire::ValidationMessage {
+                body: Some(validation_message::Body::VoteRequest(request)),
+            }) => self.forge_vote(sender, request),
+            Body::Write(write) => self.forge_receipt(sender, write),
+            Body::StreamOpen(open) => {
+                Some(vec![(sender, answers::forge_stream_reply(&self.keys, open, &mut self.rng)?)])
+            }
+            Body::Store(message) => Some(vec![(sender, answers::forge_listing(message.body.as_ref()?)?)]),
+            _ => None,
+        }
     }
 
     fn observe_frame(&mut self, sender: RelayId, body: &Body) {
@@ -73,13 +117,7 @@ impl Liar {
     /// Votes without verifying the proof or recording the nullifier.
     fn forge_vote(&self, coordinator: RelayId, request: &wire::VoteRequest) -> Option<Vec<(RelayId, Body)>> {
         let ballot = Ballot::from_wire(request.ballot.as_ref()).ok()?;
-        let roster = self.directory.get_roster(ballot.epoch)?;
-        let group = roster.get_validators(&ballot.nullifier);
-        let signer_index = group.get_index(self.keys.relay_id())?;
-        // No other vote can outdate this incarnation.
-        let incarnations = (0..group.size()).map(|index| if index == signer_index { u64::MAX } else { 0 }).collect();
-        let statement = VoteStatement::new(roster, &ballot, signer_index, incarnations);
-        let vote = sign_votes(&self.keys, &self.checker, vec![statement]).pop();
+        let vote = Some(sign_false_vote(&self.keys, &self.checker, self.directory.get_roster(ballot.epoch)?, &ballot)?);
         let vote = validation_message::Body::Vote(wire::CastVote { ballot: request.ballot.clone(), vote });
         let body = Body::Validation(wire::ValidationMessage { body: Some(vote) });
         let targets = request.stores.iter().copied().map(RelayId).chain([coordinator]);
