@@ -100,7 +100,7 @@ fn no_attack_kind_breaks_a_promise() {
         assert!(html.contains(&format!(">{kind}</td>")), "{kind}");
     }
     // Both sources of double_signal and of removed_member, and the one of over_limit that gets a turn.
-    assert_eq!((report.offenders, report.offenders_removed), (5, 5));
+    assert_eq!((report.counts.offenders, report.counts.offenders_removed), (5, 5));
     for name in ["rate_cap", "offender_slashed", "honest_not_slashed", "invalid_not_stored", "delivered_once"] {
         assert_eq!(get_status(&report, name), CheckStatus::Kept, "{name}");
     }

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rand::RngExt;
-use selkie_protocol::Timestamp;
+use selkie_protocol::{Epoch, Timestamp};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
@@ -188,6 +188,14 @@ impl Client {
     /// Returns the last `limit` sent and received messages of `channel`, oldest first.
     pub fn list_history(&self, channel: &str, limit: usize) -> Result<Vec<HistoryEntry>> {
         self.read_store(|store| store.list_history(channel, limit))
+    }
+
+    /// Returns the oldest epoch that is not yet read completely in some channel, or `None` without a channel. Every
+    /// accepted message of the epochs before it has reached the inbox.
+    pub fn find_first_incomplete_epoch(&self) -> Result<Option<Epoch>> {
+        let channels = self.read_store(Store::load_channels)?;
+        let gaps = channels.iter().flat_map(|channel| channel.list_gaps(Epoch(0)..Epoch(u64::MAX)));
+        Ok(gaps.map(|gap| Epoch(gap.start)).min())
     }
 
     /// Returns what is left of the current epoch's quota.

@@ -1,8 +1,10 @@
 //! P4: an accepted message is on three disks and reaches each subscriber exactly once. A rejected one reaches nobody.
 
+use std::collections::HashMap;
+
 use super::outages::Node;
 use super::{Check, Context, Verdict};
-use crate::history::{MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs};
+use crate::history::{Event, MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs};
 
 const MIN_REPLICA_COUNT: u32 = 3;
 /// A retry may have to wait for the next epoch's quota, but no longer.
@@ -40,16 +42,28 @@ fn check_replicas(accepted: &[(&SentMessage, u32)], verdict: &mut Verdict) {
 
 fn check_completeness(context: &Context, accepted: &[(&SentMessage, u32)], verdict: &mut Verdict) {
     let mut check = Check::new("P4", "delivered_to_all");
-    for &(&SentMessage { key, channel, origin, scheduled_ms, .. }, replica_count) in accepted {
+    let cursors = context.history.events.iter().filter_map(|event| match *event {
+        Event::CursorRead { member, until_ms } => Some((member, until_ms)),
+        _ => None,
+    });
+    let cursors: HashMap<_, _> = cursors.collect();
+    for &(&SentMessage { key, channel, origin, scheduled_ms, ref outcome, .. }, replica_count) in accepted {
+        let is_accepted_before =
+            |until_ms: &TimeMs| matches!(outcome, Outcome::Accepted { time_ms } if time_ms < until_ms);
         let deliveries = context.history.get_deliveries(key);
         for &member in &context.topology.subscribers[channel as usize] {
             let is_delivered = deliveries.binary_search_by_key(&member, |delivery| delivery.member).is_ok();
             if !is_delivered && replica_count > 0 && !reaches_copy(context, member, key) {
-                verdict.unreachable_deliveries += 1;
+                verdict.counts.unreachable_deliveries += 1;
                 continue;
             }
-            verdict.missing_deliveries += u64::from(!is_delivered && origin == Origin::Honest);
-            check.judge_case(is_delivered, || format!("member {member} never got {key}, sent at {scheduled_ms} ms"));
+            verdict.counts.missing_deliveries += u64::from(!is_delivered && origin == Origin::Honest);
+            let is_lost = !is_delivered && (replica_count == 0 || cursors.get(&member).is_some_and(is_accepted_before));
+            verdict.counts.lost_deliveries += u64::from(is_lost && origin == Origin::Honest);
+            check.judge_case(is_delivered, || {
+                let state = if is_lost { "has lost" } else { "is still waiting for" };
+                format!("member {member} {state} {key}, sent at {scheduled_ms} ms")
+            });
         }
     }
     verdict.undelivered = check.violated;
@@ -72,7 +86,7 @@ fn check_duplicates(context: &Context, verdict: &mut Verdict) {
     for copies in history.deliveries.chunk_by(|left, right| (left.key, left.member) == (right.key, right.member)) {
         let (key, member, count) = (copies[0].key, copies[0].member, copies.len());
         if count > 1 && history.find_send(key).is_some_and(|index| history.sends[index].origin == Origin::Honest) {
-            verdict.duplicate_deliveries += count as u64 - 1;
+            verdict.counts.duplicate_deliveries += count as u64 - 1;
         }
         check.judge_case(count == 1, || format!("member {member} got {key} {count} times"));
     }

@@ -89,14 +89,15 @@ impl Check {
     }
 }
 
-/// All checks of a history, and the figures that they computed.
-#[derive(Clone, Debug, Default)]
-pub struct Verdict {
-    pub checks: Vec<Check>,
-    /// The missing deliveries of all accepted messages.
-    pub undelivered: u64,
+/// What the checks count, beside their cases.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct CheckCounts {
     /// Of honest messages.
     pub missing_deliveries: u64,
+    /// Those of the missing deliveries that a longer drain would not bring: no disk has the message, or the phone
+    /// counts its epoch as read.
+    #[serde(default)]
+    pub lost_deliveries: u64,
     /// Of honest messages.
     pub duplicate_deliveries: u64,
     /// Deliveries that are not due, because a fault that was never undone separates the subscriber from every copy.
@@ -106,14 +107,23 @@ pub struct Verdict {
     pub offenders: u64,
     pub offenders_removed: u64,
     pub honest_slashed: u64,
+    /// Obligations that were unmet at the end of the history although their deadlines had not passed.
+    pub open_obligations: u64,
+}
+
+/// All checks of a history, and the figures that they computed.
+#[derive(Clone, Debug, Default)]
+pub struct Verdict {
+    pub checks: Vec<Check>,
+    /// The missing deliveries of all accepted messages.
+    pub undelivered: u64,
+    pub counts: CheckCounts,
     /// `None` if no message was accepted.
     pub min_replicas: Option<u32>,
     /// For each registration, the time until the last reachable relay accepted its root.
     pub registration_visible_ms: Vec<TimeMs>,
     /// For each offender, the time until the last reachable relay blocked it.
     pub removal_ms: Vec<TimeMs>,
-    /// Obligations that were unmet at the end of the history although their deadlines had not passed.
-    pub open_obligations: u64,
     pub privacy: PrivacyFigures,
 }
 

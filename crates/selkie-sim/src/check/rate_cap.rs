@@ -24,7 +24,7 @@ pub(super) fn check_rate_cap(context: &Context, verdict: &mut Verdict) {
         let reuse_count =
             messages.windows(2).filter(|pair| pair[0].2 != Origin::Honest && pair[0].2 == pair[1].2).count();
         let excess_count = reuse_count.max(messages.len().saturating_sub(MESSAGES_PER_EPOCH));
-        verdict.excess_delivered += excess_count as u64;
+        verdict.counts.excess_delivered += excess_count as u64;
         check.judge_case(excess_count == 0, || {
             let count = messages.len();
             format!("member {member} got {count} messages of epoch {epoch} delivered, {reuse_count} in a used slot")

@@ -42,7 +42,7 @@ fn check_visibility(context: &Context, verdict: &mut Verdict) {
             let done_ms = heights.get(&member).and_then(|height| context.find_height_time(*relay, *height));
             (*relay, deadline.measure_progress(&both_outages, done_ms, history.end_ms))
         }));
-        verdict.open_obligations += u64::from(progress.is_open);
+        verdict.counts.open_obligations += u64::from(progress.is_open);
         verdict.registration_visible_ms.extend(progress.get_elapsed_ms());
         if let Some(miss) = progress.describe_miss(VISIBILITY_LIMIT_MS) {
             let state = if heights.contains_key(&member) { "answered" } else { "unanswered" };

@@ -19,7 +19,7 @@ pub(super) fn check_removals(context: &Context, verdict: &mut Verdict) {
     for (member, time_ms) in reuses.iter().filter(|(member, _)| slashings.members.contains(member)) {
         offences.entry(*member).or_insert(*time_ms);
     }
-    verdict.offenders = offences.len() as u64;
+    verdict.counts.offenders = offences.len() as u64;
     check_blocking(&slashings, &offences, verdict);
     check_commits(&slashings, &offences, verdict);
     check_honest_members(&slashings, &reuses, verdict);
@@ -104,7 +104,7 @@ fn check_blocking(slashings: &Slashings, offences: &BTreeMap<MemberIndex, TimeMs
                 deadline.measure_progress(relay_outages, slashings.find_block_time(member, *relay), history.end_ms),
             )
         }));
-        verdict.open_obligations += u64::from(progress.is_open);
+        verdict.counts.open_obligations += u64::from(progress.is_open);
         verdict.removal_ms.extend(progress.get_elapsed_ms());
         if let Some(miss) = progress.describe_miss(REMOVAL_LIMIT_MS) {
             check.judge_case(false, || format!("blocking member {member}, who offended at {start_ms} ms, {miss}"));
@@ -112,7 +112,7 @@ fn check_blocking(slashings: &Slashings, offences: &BTreeMap<MemberIndex, TimeMs
             check.add_cases(progress.get_elapsed_ms().is_some().into());
         }
     }
-    verdict.offenders_removed = verdict.removal_ms.len() as u64;
+    verdict.counts.offenders_removed = verdict.removal_ms.len() as u64;
     verdict.checks.push(check);
 }
 
@@ -128,7 +128,7 @@ fn check_commits(slashings: &Slashings, offences: &BTreeMap<MemberIndex, TimeMs>
             Progress::Done(elapsed_ms) => elapsed_ms <= REMOVAL_LIMIT_MS,
             Progress::Overdue => false,
             progress => {
-                verdict.open_obligations += u64::from(progress == Progress::Open);
+                verdict.counts.open_obligations += u64::from(progress == Progress::Open);
                 continue;
             }
         };
@@ -148,7 +148,7 @@ fn check_honest_members(slashings: &Slashings, reuses: &BTreeMap<MemberIndex, Ti
     for member in members.iter().filter(|member| !reuses.contains_key(member)) {
         check.judge_case(!slashings.members.contains(member), || format!("member {member} reused no slot"));
     }
-    verdict.honest_slashed = check.violated;
+    verdict.counts.honest_slashed = check.violated;
     verdict.checks.push(check);
 }
 

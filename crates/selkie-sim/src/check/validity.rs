@@ -19,7 +19,7 @@ pub(super) fn check_validity(context: &Context, verdict: &mut Verdict) {
             delivered.add_violation(|| format!("member {} got {}, which {cause}", delivery.member, delivery.key));
         }
     }
-    verdict.invalid_delivered = delivered.violated;
+    verdict.counts.invalid_delivered = delivered.violated;
 
     let mut stored = Check::new(PROMISE, "invalid_not_stored");
     stored.add_cases(attempt_count);

@@ -55,6 +55,8 @@ pub enum Event {
     AuditSample(Box<Sample>),
     /// The leaves of all members that had registered by now are being read.
     LeafChecksStarted { time_ms: TimeMs },
+    /// At the end of the run, a subscriber counts every message that was accepted before `until_ms` as read.
+    CursorRead { member: MemberIndex, until_ms: TimeMs },
 }
 
 /// What an attack did. Floods count here instead of recording each message.

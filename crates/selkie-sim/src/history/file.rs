@@ -207,7 +207,7 @@ impl HistoryFile {
         let mut file = fs_err::File::create(path)?;
         file.write_all(&[MAGIC, &[VERSION]].concat())?;
         let mut encoder = liblzma::write::XzEncoder::new(file, COMPRESSION_LEVEL);
-        encoder.write_all(&postcard::to_vec(self)?)?;
+        encoder.write_all(&postcard::to_stdvec(self)?)?;
         Ok(encoder.finish()?.sync_all()?)
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::Result;
 pub use raw::{RawMember, RawMessage, describe_error};
 use selkie_client::{Client, Error, SendState};
-pub use subscribers::Subscribers;
+pub use subscribers::{Subscribers, record_cursors};
 
 use crate::history::{ChannelIndex, MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs};
 use crate::payload::encode_payload;

@@ -9,7 +9,7 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use selkie_client::Client;
 
-use crate::history::{ChannelIndex, Delivery, Event, MemberIndex, RelayIndex};
+use crate::history::{ChannelIndex, Delivery, Event, MemberIndex, RelayIndex, TimeMs};
 use crate::payload::decode_payload;
 use crate::plan::Absence;
 use crate::run::Run;
@@ -85,6 +85,17 @@ pub(super) fn start_subscribers(run: &Arc<Run>) {
             run.spawn_task(follow_absences(run.clone(), member, absences));
         }
     }
+}
+
+/// Records how far each subscriber has read, which tells a lost delivery from a late one.
+pub fn record_cursors(run: &Run) -> Result<()> {
+    for (&member, phone) in &run.subscribers.phones {
+        if let Some(epoch) = phone.client.find_first_incomplete_epoch()? {
+            let until_ms = epoch.open_time().0 as TimeMs - run.clock.start_time.0 as TimeMs;
+            run.recorder.record_event(Event::CursorRead { member, until_ms });
+        }
+    }
+    Ok(())
 }
 
 async fn receive_messages(run: Arc<Run>, member: MemberIndex) -> Result<()> {

@@ -7,13 +7,15 @@ use std::time::Duration;
 use selkie_client::{MemberPath, Result, Session};
 use selkie_protocol::Checkpoint;
 use selkie_rln::IdentitySecret;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use crate::history::{Event, MemberIndex, RelayIndex};
 use crate::phones::retry_until_success;
 use crate::run::Run;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// More than P1's deadline has checkpoints, so that no root's time includes the wait for an earlier root's verdict.
+const MAX_OPEN_ADMISSIONS: usize = 12;
 
 /// One connection polls the relay's newest checkpoint. For each, another is admitted with a proof against its root.
 pub(super) async fn follow_roots(run: Arc<Run>, relay: RelayIndex) -> anyhow::Result<()> {
@@ -22,8 +24,15 @@ pub(super) async fn follow_roots(run: Arc<Run>, relay: RelayIndex) -> anyhow::Re
     // The relay may be down, and its return is measured like everything else.
     let polling = retry_until_success(|| poll_checkpoints(&run, relay, &sender));
     let proving = async {
+        let permits = Arc::new(Semaphore::new(MAX_OPEN_ADMISSIONS));
         while receiver.changed().await.is_ok() {
-            retry_until_success(|| prove_root(&run, relay, receiver.borrow_and_update().clone())).await;
+            let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+            let (prover, checkpoint) = (run.clone(), receiver.borrow_and_update().clone());
+            run.spawn_task(async move {
+                retry_until_success(|| prove_root(&prover, relay, checkpoint.clone())).await;
+                drop(permit);
+                Ok(())
+            });
         }
     };
     tokio::join!(polling, proving);
@@ -48,13 +57,18 @@ pub(super) async fn record_chain(run: Arc<Run>) -> anyhow::Result<()> {
     match retry_until_success(|| poll_checkpoints(&run, rand::random_range(0..relay_count), &sender)).await {}
 }
 
+/// Records the time of the relay's verdict, unless it has accepted a later root already.
 async fn prove_root(run: &Run, relay: RelayIndex, checkpoint: Arc<Checkpoint>) -> Result<()> {
+    let height = checkpoint.height;
+    if run.observations.lock_state().relay_heights.get(&relay) > Some(&height) {
+        return Ok(());
+    }
     let session = Session::connect(&run.testbed.observer, run.testbed.get_relay_info(relay)).await?;
-    // A relay refuses an unknown root when the proof arrives. The wait behind other admissions comes after that.
-    let (height, time_ms) = (checkpoint.height, run.clock.get_time_ms());
     admit_probe(run, &session, checkpoint).await?;
-    run.recorder.record_event(Event::RootAccepted { relay, height, time_ms });
-    run.observations.lock_state().relay_heights.insert(relay, height);
+    run.record_now(|time_ms| Event::RootAccepted { relay, height, time_ms });
+    let mut state = run.observations.lock_state();
+    let newest_height = state.relay_heights.entry(relay).or_default();
+    *newest_height = height.max(*newest_height);
     Ok(())
 }
 

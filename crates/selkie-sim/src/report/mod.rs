@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use traffic::{TimelineEntry, TrafficFigures};
 
 use crate::audit::PrivacyFigures;
-use crate::check::{self, Check, Violation};
+use crate::check::{self, Check, CheckCounts, Violation};
 use crate::history::{AttackTotals, Event, History, KeySpace, MessageKey, Outcome, RelayIndex, TimeMs, Topology};
 use crate::workload::{FaultAction, Workload};
 
@@ -34,18 +34,10 @@ pub struct Report {
     pub workload: Workload,
     pub violations: Vec<Violation>,
     pub checks: Vec<Check>,
-    pub missing_deliveries: u64,
-    pub duplicate_deliveries: u64,
-    pub unreachable_deliveries: u64,
-    pub excess_delivered: u64,
-    pub invalid_delivered: u64,
-    pub offenders: u64,
-    pub offenders_removed: u64,
-    pub honest_slashed: u64,
+    #[serde(flatten)]
+    pub counts: CheckCounts,
     /// Zero if no message was accepted.
     pub min_replicas: u32,
-    /// Registrations and removals that were incomplete, but not yet late, when the run ended.
-    pub open_obligations: u64,
     pub registration_visible_ms: Percentiles,
     pub removal_ms: Percentiles,
     /// From a new member's request to register until its first message is accepted.
@@ -107,16 +99,8 @@ impl Report {
             workload: workload.clone(),
             violations: verdict.list_violations(),
             checks: verdict.checks,
-            missing_deliveries: verdict.missing_deliveries,
-            duplicate_deliveries: verdict.duplicate_deliveries,
-            unreachable_deliveries: verdict.unreachable_deliveries,
-            excess_delivered: verdict.excess_delivered,
-            invalid_delivered: verdict.invalid_delivered,
-            offenders: verdict.offenders,
-            offenders_removed: verdict.offenders_removed,
-            honest_slashed: verdict.honest_slashed,
+            counts: verdict.counts,
             min_replicas: verdict.min_replicas.unwrap_or(0),
-            open_obligations: verdict.open_obligations,
             registration_visible_ms: verdict.registration_visible_ms.into_iter().collect(),
             removal_ms: verdict.removal_ms.into_iter().collect(),
             join_to_accept_ms: measure_joins(history),

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use super::{Percentiles, Report};
-use crate::check::CheckStatus;
+use crate::check::{CheckCounts, CheckStatus};
 
 impl fmt::Display for Percentiles {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -43,11 +43,16 @@ impl fmt::Display for Report {
             "{:<24}{} real, {} simulated",
             "proofs", resources.real_proofs, resources.simulated_proofs
         )?;
-        if self.open_obligations > 0 {
+        let CheckCounts { missing_deliveries, lost_deliveries, .. } = self.counts;
+        if missing_deliveries > 0 {
+            let late_count = missing_deliveries - lost_deliveries;
+            writeln!(formatter, "{:<24}{lost_deliveries} lost, {late_count} still awaited", "missing deliveries")?;
+        }
+        if self.counts.open_obligations > 0 {
             writeln!(
                 formatter,
                 "{:<24}{} deadlines lie after the end of the run",
-                "not judged", self.open_obligations
+                "not judged", self.counts.open_obligations
             )?;
         }
         for check in &self.checks {

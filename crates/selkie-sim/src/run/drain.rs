@@ -9,7 +9,7 @@ use anyhow::Result;
 use super::{Run, RunOptions};
 use crate::history::{TimeMs, convert_seconds};
 use crate::plan::Plan;
-use crate::{check, probes};
+use crate::{check, phones, probes};
 
 /// The history is first examined this long after the last planned event, so that late duplicates are in it.
 const MIN_DRAIN_MS: TimeMs = 3_000;
@@ -30,6 +30,7 @@ pub(super) async fn wait_until_drained(run: &Arc<Run>, options: &RunOptions) -> 
     if options.split.is_some() {
         // No machine can tell alone that nothing is due, and all must stop together.
         run.clock.sleep_until(end_ms - LEAF_CHECK_MS).await;
+        phones::record_cursors(run)?;
         run.spawn_task(probes::check_leaves(run.clone()));
         run.clock.sleep_until(end_ms).await;
         return Ok(());
@@ -41,6 +42,7 @@ pub(super) async fn wait_until_drained(run: &Arc<Run>, options: &RunOptions) -> 
     {
         tokio::time::sleep(CHECK_INTERVAL).await;
     }
+    phones::record_cursors(run)?;
     let timeout = Duration::from_millis(LEAF_CHECK_MS as u64);
     tokio::time::timeout(timeout, probes::check_leaves(run.clone())).await.unwrap_or(Ok(()))
 }
@@ -54,7 +56,7 @@ async fn is_drained(run: &Arc<Run>) -> Result<bool> {
     let examine_history = move || {
         let mut history = run.recorder.take_snapshot(run.clock.get_time_ms());
         let verdict = check::check_history(&run.get_plan().topology, &mut history);
-        verdict.open_obligations == 0 && verdict.undelivered == 0
+        verdict.counts.open_obligations == 0 && verdict.undelivered == 0
     };
     Ok(tokio::task::spawn_blocking(examine_history).await?)
 }

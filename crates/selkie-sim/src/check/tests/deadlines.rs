@@ -33,7 +33,7 @@ fn registration_clock_starts_when_the_relay_or_the_registry_returns() {
 fn unanswered_registration_violates_p1_once_overdue() {
     let mut scenario = Scenario::new();
     scenario.history.events.push(Event::RegistrationStarted { member: 9, time_ms: 195_000 });
-    assert_eq!(scenario.expect_failures(&[]).open_obligations, 1);
+    assert_eq!(scenario.expect_failures(&[]).counts.open_obligations, 1);
     scenario.history.end_ms = 205_001;
     scenario.expect_failures(&["registration_visible"]);
 }
@@ -50,9 +50,9 @@ fn lost_leaf_and_forked_chain_violate_p1() {
 fn relay_that_never_blocks_violates_p3_unless_it_is_down() {
     let mut scenario = Scenario::new();
     scenario.delay_roots(6, 3, None);
-    assert_eq!(scenario.expect_failures(&["offender_blocked"]).offenders_removed, 0);
+    assert_eq!(scenario.expect_failures(&["offender_blocked"]).counts.offenders_removed, 0);
     scenario.add_fault(FaultAction::Kill, &[6], 10_000, None);
-    assert_eq!(scenario.expect_failures(&[]).offenders_removed, 1);
+    assert_eq!(scenario.expect_failures(&[]).counts.offenders_removed, 1);
 }
 
 #[test]
@@ -78,9 +78,9 @@ fn shares_examined_without_a_quorum_make_an_offender() {
     let mut scenario = Scenario::new();
     scenario.add_rejected(9, SLOT, 40_000, "no_quorum");
     scenario.add_rejected(9, SLOT, 40_000, "unreachable");
-    assert_eq!(scenario.expect_failures(&[]).offenders, 1);
+    assert_eq!(scenario.expect_failures(&[]).counts.offenders, 1);
     scenario.add_rejected(9, SLOT, 41_000, "no_quorum");
-    assert_eq!(scenario.expect_failures(&["offender_blocked", "offender_slashed"]).offenders, 2);
+    assert_eq!(scenario.expect_failures(&["offender_blocked", "offender_slashed"]).counts.offenders, 2);
 }
 
 #[test]
@@ -91,7 +91,7 @@ fn slashing_an_honest_member_is_a_violation() {
     ] {
         let mut scenario = Scenario::new();
         scenario.history.events.push(event);
-        assert_eq!(scenario.expect_failures(&["honest_not_slashed"]).honest_slashed, 1);
+        assert_eq!(scenario.expect_failures(&["honest_not_slashed"]).counts.honest_slashed, 1);
     }
 }
 

@@ -8,7 +8,7 @@ fn twenty_first_message_violates_p2_even_if_no_subscriber_saw_all() {
     let key = scenario.add_send(SENDER, Origin::Honest, 190_000, Outcome::Unresolved);
     scenario.expect_failures(&[]);
     scenario.add_delivery(key, SUBSCRIBERS[1]);
-    assert_eq!(scenario.expect_failures(&["rate_cap"]).excess_delivered, 1);
+    assert_eq!(scenario.expect_failures(&["rate_cap"]).counts.excess_delivered, 1);
     scenario.history.deliveries.last_mut().unwrap().epoch += 1;
     scenario.expect_failures(&[]);
 }
@@ -18,7 +18,7 @@ fn second_message_in_one_slot_violates_p2_during_a_partition_too() {
     let mut scenario = Scenario::new();
     scenario.add_fault(FaultAction::Partition, &[5, 6], 15_000, Some(21_000));
     scenario.add_accepted(OFFENDER, SLOT, OFFENCE_MS);
-    assert_eq!(scenario.expect_failures(&["rate_cap"]).excess_delivered, 1);
+    assert_eq!(scenario.expect_failures(&["rate_cap"]).counts.excess_delivered, 1);
 }
 
 #[test]
@@ -34,23 +34,32 @@ fn missing_delivery_violates_p4_while_a_copy_is_reachable() {
     let mut scenario = Scenario::new();
     scenario.history.deliveries.remove(0);
     scenario.add_fault(FaultAction::Kill, &[0, 1], 100_000, None);
-    assert_eq!(scenario.expect_failures(&["delivered_to_all"]).missing_deliveries, 1);
+    assert_eq!(scenario.expect_failures(&["delivered_to_all"]).counts.missing_deliveries, 1);
     scenario.add_fault(FaultAction::Partition, &[2], 100_000, None);
-    assert_eq!(scenario.expect_failures(&[]).unreachable_deliveries, 1);
+    assert_eq!(scenario.expect_failures(&[]).counts.unreachable_deliveries, 1);
+}
+
+#[test]
+fn missing_delivery_is_lost_only_once_the_cursor_has_passed_it() {
+    let mut scenario = Scenario::new();
+    scenario.history.deliveries.retain(|delivery| delivery.member != SUBSCRIBERS[0] || delivery.key.0 >= 10);
+    scenario.history.events.push(Event::CursorRead { member: SUBSCRIBERS[0], until_ms: 4 });
+    let counts = scenario.expect_failures(&["delivered_to_all"]).counts;
+    assert_eq!((counts.missing_deliveries, counts.lost_deliveries), (10, 4));
 }
 
 #[test]
 fn lost_message_violates_p4_twice() {
     let mut scenario = Scenario::new();
     scenario.add_send(9, Origin::Honest, 70, Outcome::Accepted { time_ms: 80 });
-    assert_eq!(scenario.expect_failures(&["stored_on_three", "delivered_to_all"]).missing_deliveries, 2);
+    assert_eq!(scenario.expect_failures(&["stored_on_three", "delivered_to_all"]).counts.missing_deliveries, 2);
 }
 
 #[test]
 fn duplicate_delivery_violates_p4() {
     let mut scenario = Scenario::new();
     scenario.add_delivery(MessageKey(3), SUBSCRIBERS[0]);
-    assert_eq!(scenario.expect_failures(&["delivered_once"]).duplicate_deliveries, 1);
+    assert_eq!(scenario.expect_failures(&["delivered_once"]).counts.duplicate_deliveries, 1);
 }
 
 #[test]
@@ -68,7 +77,7 @@ fn invalid_unknown_or_misrouted_delivery_is_a_violation() {
     scenario.add_delivery(key, SUBSCRIBERS[0]);
     scenario.add_delivery(MessageKey::UNKNOWN, SUBSCRIBERS[0]);
     scenario.add_delivery(MessageKey(0), JOINER);
-    assert_eq!(scenario.expect_failures(&["invalid_not_delivered"]).invalid_delivered, 3);
+    assert_eq!(scenario.expect_failures(&["invalid_not_delivered"]).counts.invalid_delivered, 3);
 }
 
 #[test]

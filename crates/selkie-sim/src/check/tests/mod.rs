@@ -101,7 +101,7 @@ impl Scenario {
 fn correct_history_keeps_every_promise() {
     let verdict = Scenario::new().expect_failures(&[]);
     assert!(verdict.checks.iter().all(|check| check.status == CheckStatus::Kept), "{:#?}", verdict.checks);
-    assert_eq!((verdict.offenders, verdict.offenders_removed, verdict.min_replicas), (1, 1, Some(3)));
+    assert_eq!((verdict.counts.offenders, verdict.counts.offenders_removed, verdict.min_replicas), (1, 1, Some(3)));
     assert_eq!((verdict.registration_visible_ms, verdict.removal_ms), (vec![2_000], vec![2_500]));
 }
 
