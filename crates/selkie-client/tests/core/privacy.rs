@@ -46,15 +46,19 @@ fn validators_of_a_message_do_not_depend_on_the_proxies() {
 }
 
 #[test]
-fn active_phone_holds_the_proxies_that_its_messages_need() {
-    for (relay_count, max_proxy_count) in [(9, 2), (20, 7), (60, 4), (400, 3)] {
+fn phone_holds_the_proxies_that_its_messages_need_until_it_is_idle() {
+    for (relay_count, max_proxy_count) in [(9, 2), (20, 6), (60, 4), (400, 3)] {
         let mut world = World::connect(relay_count, 6);
         let proxies = world.relays.proxies.clone();
         assert!(proxies.len() <= max_proxy_count, "{} proxies among {relay_count} relays", proxies.len());
         let ids = world.send_many(60);
         world.run_for(3 * EPOCH_DURATION);
         assert_eq!(world.list_accepted(&ids).len(), 60);
-        assert!(world.relays.proxies == proxies, "a message needed a new proxy among {relay_count} relays");
+        let held_ids: BTreeSet<_> = proxies.values().collect();
+        let new_count = world.relays.publishes.iter().filter(|seen| !held_ids.contains(&seen.proxy)).count();
+        assert!(new_count <= 3, "{new_count} messages went through a new proxy among {relay_count} relays");
+        world.run_for(10 * EPOCH_DURATION);
+        assert_eq!(world.relays.proxies.len(), 2);
     }
 }
 

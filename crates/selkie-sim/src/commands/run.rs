@@ -20,8 +20,10 @@ use super::{ReportArguments, local_split, merge};
 
 /// The open files that a run needs for each phone: its proxy, its standby, and a margin for reconnections.
 const FILES_PER_PHONE: f64 = 2.2;
+/// The further proxies that a subscriber holds, by the roster sizes up to which they apply.
+const EXTRA_PROXY_COUNTS: [(u32, f64); 4] = [(19, 0.0), (29, 3.8), (59, 2.5), (240, 1.2)];
 /// The open files that a run needs for each relay: pipes, a port reservation and probes.
-const FILES_PER_RELAY: f64 = 8.0;
+const FILES_PER_RELAY: f64 = 12.0;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -103,7 +105,10 @@ fn count_processes(plan: &Plan, shard: &Shard) -> Result<u32> {
     rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let phone_count = plan.members.list_all().filter(|member| shard.has_phone(*member)).count();
     let relay_count = (0..plan.relay_regions.len() as u32).filter(|relay| shard.has_relay(*relay)).count();
-    let file_count = FILES_PER_PHONE * phone_count as f64 + FILES_PER_RELAY * relay_count as f64;
+    let subscriber_count = plan.members.online.clone().filter(|member| shard.has_phone(*member)).count();
+    let extra_count = EXTRA_PROXY_COUNTS.iter().find(|(max_size, _)| plan.topology.relay_count <= *max_size);
+    let extra_files = extra_count.map_or(0.0, |(_, count)| count * subscriber_count as f64);
+    let file_count = FILES_PER_PHONE * phone_count as f64 + extra_files + FILES_PER_RELAY * relay_count as f64;
     Ok((file_count / maximum.unwrap_or(u64::MAX) as f64).ceil().max(1.0) as u32)
 }
 

@@ -13,9 +13,9 @@ use crate::core::context::Context;
 use crate::view::draw_relay;
 
 /// One proxy in use and one on standby.
-const TARGET_PROXY_COUNT: usize = 2;
+pub(super) const TARGET_PROXY_COUNT: usize = 2;
 /// Further ones serve messages whose groups contain all the others.
-pub(super) const MAX_PROXIES: usize = 7;
+pub(super) const MAX_PROXIES: usize = 6;
 /// The most regions that race to be the nearest.
 const MAX_RACING_DIALS: usize = 8;
 /// A phone counts as arriving for this long after it has gone online or changed its network.
@@ -61,13 +61,7 @@ impl Proxies {
         if !self.directory.relays().any(is_candidate) {
             return Ok(false);
         }
-        let is_unused = |proxy: &&Proxy| {
-            proxy.is_admitted() && self.requests.values().all(|request| request.connection_id != proxy.connection_id)
-        };
-        if let Some(unused) = self.proxies.iter().skip(1).rfind(is_unused).filter(|_| self.proxies.len() >= MAX_PROXIES)
-        {
-            self.close_proxy(context, unused.connection_id);
-        }
+        self.close_unused_proxies(context, MAX_PROXIES - 1);
         if self.proxies.len() < MAX_PROXIES && context.is_due(self.redial_time) {
             self.dial_relay(context, |relay| is_outside(relay.id))?;
         }

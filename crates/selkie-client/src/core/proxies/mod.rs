@@ -125,10 +125,6 @@ impl Proxies {
         self.proxies.iter().any(|proxy| proxy.relay.id == relay_id)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Proxy> {
-        self.proxies.iter()
-    }
-
     pub fn find_proxy(&self, connection_id: ConnectionId) -> Option<&Proxy> {
         self.proxies.iter().find(|proxy| proxy.connection_id == connection_id)
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use selkie_protocol::{RelayId, Roster, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE};
 
-use super::dialing::MAX_PROXIES;
+use super::dialing::{MAX_PROXIES, TARGET_PROXY_COUNT};
 use super::{Proxies, Proxy};
 use crate::Result;
 use crate::core::context::Context;
@@ -19,11 +19,16 @@ const MAX_BLOCKED_SHARE: f64 = 0.002;
 
 impl Proxies {
     /// Dials one more proxy if the phone is active and too many messages would find none. The new one is the nearest
-    /// relay that halves their share, or else the relay that lowers it most.
+    /// relay that halves their share, or else the relay that lowers it most. An idle phone keeps only its standby.
     pub(super) fn advance_spread(&mut self, context: &mut Context) -> Result<()> {
+        if context.is_idle() {
+            self.close_unused_proxies(context, TARGET_PROXY_COUNT);
+            return Ok(());
+        }
         // One admission proof at a time, so that a message's proof does not wait for several.
-        let is_settled = (2..MAX_PROXIES).contains(&self.proxies.len()) && self.proxies.iter().all(Proxy::is_admitted);
-        if !is_settled || context.is_idle() || !std::mem::take(&mut self.is_spread_stale) {
+        let is_settled = (TARGET_PROXY_COUNT..MAX_PROXIES).contains(&self.proxies.len())
+            && self.proxies.iter().all(Proxy::is_admitted);
+        if !is_settled || !std::mem::take(&mut self.is_spread_stale) {
             return Ok(());
         }
         let roster = self.directory.get_roster(context.get_network_time().epoch());
@@ -43,6 +48,19 @@ impl Proxies {
         let useful_ids: BTreeSet<_> =
             shares.into_iter().filter(|&(_, share)| is_useful(share)).map(|(id, _)| id).collect();
         self.dial_relay(context, |relay| useful_ids.contains(&relay.id))
+    }
+
+    /// Closes the newest proxies that carry no request, until `kept_count` are left. The oldest always stays.
+    pub(super) fn close_unused_proxies(&mut self, context: &mut Context, kept_count: usize) {
+        while self.proxies.len() > kept_count
+            && let Some(unused) = self.proxies.iter().skip(1).rfind(|proxy| self.is_unused(proxy))
+        {
+            self.close_proxy(context, unused.connection_id);
+        }
+    }
+
+    fn is_unused(&self, proxy: &Proxy) -> bool {
+        proxy.is_admitted() && self.requests.values().all(|request| request.connection_id != proxy.connection_id)
     }
 }
 

@@ -26,6 +26,7 @@ pub(super) fn forge_stream_reply(keys: &RelayKeys, open: &wire::StreamOpen, rng:
     Some(Body::StreamReply(wire::StreamReply {
         stream_id: open.stream_id,
         body: Some(stream_reply::Body::Reply(reply)),
+        ..Default::default()
     }))
 }
 
