@@ -106,7 +106,7 @@ fn start_logging(default_filter: &str) {
 }
 
 fn run_to_completion(cli: Cli) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = selkie_relay::build_runtime()?;
     let result = runtime.block_on(run_command(cli));
     // A proof that is being prepared in the background is of no use any more.
     runtime.shutdown_background();

@@ -9,7 +9,7 @@ use rand::rngs::ChaCha12Rng;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::{Network, RejectionCode, RelayId, RelayKeys, SignatureChecker, Timestamp, wire};
 
-use crate::pacer::Pacer;
+use crate::pacer::{BatchKind, Pacer};
 use crate::peers::Peers;
 use crate::task::RoleCompletion;
 use crate::{Action, ClientAction, Completion, Lane, Now, Services};
@@ -84,9 +84,9 @@ impl Context {
         }
     }
 
-    /// Whether a batch may start, if the previous one of its kind did at `previous_start_time`.
-    pub fn is_batch_due(&self, previous_start_time: Duration) -> bool {
-        self.uptime >= previous_start_time + self.pacer.get_batch_interval()
+    /// Whether a batch of `kind` may start, if the previous one did at `previous_start_time`.
+    pub fn is_batch_due(&self, kind: BatchKind, previous_start_time: Duration) -> bool {
+        self.uptime >= previous_start_time + self.pacer.get_batch_interval(kind)
     }
 
     /// Acts on a phone's connection.

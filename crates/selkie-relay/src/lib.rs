@@ -30,6 +30,6 @@ pub use event::{Action, Event, Now, TICK_INTERVAL};
 pub use key_file::{KeyFileError, create_secret_file, read_key_file, write_key_file};
 pub use proxy::{ClientAction, ClientEvent, ConnectionId};
 pub use relay::{Relay, RelaySetup};
-pub use runtime::{Environment, RelayStatus, RunError, SystemEnvironment, run};
+pub use runtime::{Environment, RelayStatus, RunError, SystemEnvironment, build_runtime, run};
 pub use store::scan_stored_messages;
 pub use task::{Completion, Lane, ProofVerifier, Services, Task};

@@ -1,22 +1,45 @@
-//! Trades a busy relay's latency for CPU time.
+//! Trades a loaded relay's latency for CPU time.
 //!
 //! Whatever its size, a batch of proofs or writes costs an fsync, a signature that other relays verify and a system call
 //! on each link, and proofs a final exponentiation too. A relay that starts batches as soon as it can spends all its
 //! spare time on these, so under load it keeps an interval between them. The load is the rate of certified writes, which
-//! only members' quotas can raise. `journal/cost.md` has the measurements.
+//! only members' quotas can raise. `journal/runtime.md` has the measurements.
 
 use std::time::Duration;
 
 use crate::TICK_INTERVAL;
 
 /// Up to this many writes per second nothing waits. A relay at the network's peak has 350.
-const MAX_UNPACED_RATE: f64 = 700.0;
-/// The interval grows by a millisecond for this many more writes per second.
-const RATE_PER_MILLISECOND: f64 = 100.0;
-/// A message waits for three batches, half an interval each on average.
-const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_UNPACED_RATE: f64 = 100.0;
+/// Above this many writes per second, CPU time matters more than latency.
+const BUSY_RATE: f64 = 700.0;
 /// The weight of one tick in the average rate.
 const SMOOTHING_FACTOR: f64 = 0.05;
+
+/// Work that is done in batches.
+#[derive(Clone, Copy)]
+pub(crate) enum BatchKind {
+    /// Reading the sockets and handling what has arrived. A delivery waits for about ten of these.
+    Events,
+    /// A delivery waits for two or three.
+    Proofs,
+    /// The validator's commits. A delivery waits for one.
+    Records,
+    /// The store's commits. Only the sender's receipts wait for them.
+    Messages,
+}
+
+impl BatchKind {
+    /// The write rate at which the interval starts to grow, the rate at which it stops, and its maximum.
+    fn get_ramp(self) -> (f64, f64, Duration) {
+        match self {
+            Self::Events => (MAX_UNPACED_RATE, 1_100.0, Duration::from_millis(6)),
+            Self::Proofs => (MAX_UNPACED_RATE, 1_100.0, Duration::from_millis(25)),
+            Self::Records => (BUSY_RATE, 3_200.0, Duration::from_millis(25)),
+            Self::Messages => (MAX_UNPACED_RATE, 350.0, Duration::from_millis(25)),
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Pacer {
@@ -31,10 +54,15 @@ impl Pacer {
         self.write_rate += (new_count as f64 / TICK_INTERVAL.as_secs_f64() - self.write_rate) * SMOOTHING_FACTOR;
     }
 
-    /// The least time between the starts of two batches of one kind.
-    pub fn get_batch_interval(&self) -> Duration {
-        let interval_ms = (self.write_rate - MAX_UNPACED_RATE) / RATE_PER_MILLISECOND;
-        Duration::from_millis(interval_ms as u64).min(MAX_BATCH_INTERVAL)
+    /// Whether the relay prefers the routes that cost less CPU time to the faster ones.
+    pub fn is_busy(&self) -> bool {
+        self.write_rate > BUSY_RATE
+    }
+
+    /// The least time between the starts of two batches of `kind`.
+    pub fn get_batch_interval(&self, kind: BatchKind) -> Duration {
+        let (start_rate, end_rate, max_interval) = kind.get_ramp();
+        max_interval.mul_f64(((self.write_rate - start_rate) / (end_rate - start_rate)).clamp(0.0, 1.0))
     }
 }
 
@@ -43,14 +71,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn interval_follows_the_write_rate() {
+    fn intervals_follow_the_write_rate() {
         let (mut pacer, mut write_count) = (Pacer::default(), 0);
-        for (rate, expected_ms) in [(360, 0), (1_760, 10), (20_000, 25), (360, 0)] {
-            for _ in 0..200 {
+        let kinds = [BatchKind::Events, BatchKind::Proofs, BatchKind::Records, BatchKind::Messages];
+        for (rate, expected_ms, is_busy) in
+            [(360, [1, 6, 0, 25], false), (20_000, [6, 25, 25, 25], true), (80, [0, 0, 0, 0], false)]
+        {
+            for _ in 0..400 {
                 write_count += rate * TICK_INTERVAL.as_millis() as u64 / 1_000;
                 pacer.handle_tick(write_count);
             }
-            assert_eq!(pacer.get_batch_interval().as_millis(), expected_ms, "{rate} writes per second");
+            assert_eq!(kinds.map(|kind| pacer.get_batch_interval(kind).as_millis()), expected_ms, "{rate} writes/s");
+            assert_eq!(pacer.is_busy(), is_busy, "{rate} writes/s");
         }
     }
 }

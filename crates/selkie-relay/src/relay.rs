@@ -1,6 +1,7 @@
 //! Routes events to the roles.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
@@ -15,6 +16,7 @@ use crate::clock::NetworkClock;
 use crate::context::Context;
 use crate::coordinator::Coordinator;
 use crate::fanout::Fanout;
+use crate::pacer::BatchKind;
 use crate::proxy::Proxy;
 use crate::role::Role;
 use crate::store::Store;
@@ -97,6 +99,11 @@ impl Relay {
         &self.context.counters
     }
 
+    /// How long the driver should let events accumulate between two batches of them. Zero unless the relay is loaded.
+    pub fn get_event_interval(&self) -> Duration {
+        self.context.pacer.get_batch_interval(BatchKind::Events)
+    }
+
     /// Takes the next action.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.context.actions.pop_front()
@@ -131,7 +138,7 @@ impl Relay {
     }
 
     /// Starts the work that the events since the last call have queued. Batches grow because events accumulate while
-    /// the relay is busy. Only under heavy load do they wait for a later call.
+    /// the relay is busy. Only under load do they wait for a later call.
     pub fn flush(&mut self, now: Now) {
         self.set_time(now);
         loop {

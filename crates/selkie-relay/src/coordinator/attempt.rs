@@ -95,7 +95,7 @@ impl Attempt {
         let get_initial_state =
             |id| if id == own_id { VoterState::Asked { time: context.uptime } } else { VoterState::Unasked };
         Self {
-            is_direct: context.pacer.get_batch_interval().is_zero()
+            is_direct: !context.pacer.is_busy()
                 && last_voter.is_some_and(|&voter| context.peers.get_round_trip(voter) >= DIRECT_ROUTE_ROUND_TRIP),
             voters: voters.into_iter().map(|id| (id, get_initial_state(id))).collect(),
             stores,
@@ -245,8 +245,7 @@ impl Attempt {
     fn send_vote_requests(&self, context: &mut Context, voters: &[RelayId], allows_attester: bool) {
         let Some((&nearest, others)) = voters.split_first() else { return };
         let has_attester = allows_attester
-            && (!context.pacer.get_batch_interval().is_zero()
-                || context.peers.get_round_trip(nearest) <= MAX_ATTESTER_ROUND_TRIP);
+            && (context.pacer.is_busy() || context.peers.get_round_trip(nearest) <= MAX_ATTESTER_ROUND_TRIP);
         let request = wire::VoteRequest {
             ballot: Some(self.envelope.ballot().to_wire()),
             proof: Some(self.proof.to_wire()),

@@ -8,6 +8,7 @@ use selkie_protocol::{RelayId, RequestKind};
 use selkie_storage::Storage;
 use tokio::time::{MissedTickBehavior, interval};
 
+use super::event_loop::set_wake_interval;
 use super::inbox::{Input, Receivers};
 use super::lanes::Lanes;
 use super::mesh::{MAINTENANCE_INTERVAL, Mesh};
@@ -169,6 +170,7 @@ impl Driver {
 
     fn handle_tick(&mut self) {
         self.handle_event(Event::Tick);
+        set_wake_interval(self.relay.get_event_interval());
         let uptime = self.shared.get_uptime();
         self.registry.set_network_time(self.relay.get_time(), uptime);
         if self.is_due(MAINTENANCE_INTERVAL) {

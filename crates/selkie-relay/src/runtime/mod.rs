@@ -7,6 +7,7 @@ mod cpu_meter;
 mod driver;
 mod environment;
 mod error;
+mod event_loop;
 mod frame_class;
 mod gate;
 mod inbox;
@@ -27,6 +28,7 @@ mod usage;
 use std::num::NonZeroUsize;
 use std::panic::resume_unwind;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use selkie_protocol::Network;
@@ -35,6 +37,7 @@ use tokio::net::TcpListener;
 use tracing::{info, warn};
 
 use self::driver::Driver;
+use self::event_loop::set_wake_interval;
 use self::inbox::{Input, create_inboxes};
 use self::lanes::Lanes;
 use self::listener::MAX_UNAUTHENTICATED_SOCKETS;
@@ -46,6 +49,7 @@ use crate::{Config, Relay, RelaySetup, Services, read_key_file};
 
 pub use self::environment::{Environment, RelayStatus, SystemEnvironment};
 pub use self::error::RunError;
+pub use self::event_loop::build_runtime;
 
 const MAX_DEFAULT_VERIFIER_THREADS: usize = 4;
 /// The relay may exceed its bandwidth budget by this many seconds' worth.
@@ -53,9 +57,9 @@ const BANDWIDTH_BURST_SECONDS: f64 = 10.0;
 /// File descriptors for links and segments.
 const RESERVED_FILE_DESCRIPTORS: usize = 2048;
 
-/// Runs a relay until `shutdown` resolves. Await it on a current-thread Tokio runtime, on which it costs the least.
+/// Runs a relay until `shutdown` resolves. Any Tokio runtime will do, but that of [`build_runtime`] costs the least.
 ///
-/// It blocks that thread while it loads the data directory, and raises the process's soft limit on open files.
+/// It blocks its thread while it loads the data directory, and raises the process's soft limit on open files.
 pub async fn run(
     config: Config,
     environment: Arc<dyn Environment>,
@@ -93,6 +97,7 @@ pub async fn run(
             driver.await
         }
     };
+    set_wake_interval(Duration::ZERO);
     shared.stop_tasks().await;
     _ = tokio::task::spawn_blocking(|| {
         registry.stop_replica();

@@ -18,6 +18,7 @@ use super::notifier::Notice;
 use super::open_index::OpenIndexes;
 use crate::Lane;
 use crate::context::Context;
+use crate::pacer::BatchKind;
 
 /// Writes that wait for the next batch. Beyond either limit the store refuses.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
@@ -126,7 +127,10 @@ impl Writer {
 
     /// Starts the next batch if it is due and none is running.
     pub fn start_batch(&mut self, context: &mut Context) {
-        if self.queued.is_empty() || !self.syncing.is_empty() || !context.is_batch_due(self.batch_start_time) {
+        if self.queued.is_empty()
+            || !self.syncing.is_empty()
+            || !context.is_batch_due(BatchKind::Messages, self.batch_start_time)
+        {
             return;
         }
         self.batch_start_time = context.uptime;

@@ -14,6 +14,7 @@ use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::fair_queue::FairQueue;
+use crate::pacer::BatchKind;
 
 const MAX_QUEUED_REQUESTS: usize = 2048;
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
@@ -177,7 +178,7 @@ impl Intake {
         }
         while self.running_batches < self.verifier_threads
             && self.queue.len() >= if self.running_batches == 0 { 1 } else { MIN_PARALLEL_BATCH_PROOFS }
-            && (context.is_batch_due(self.batch_start_time) || self.queue.len() >= MAX_BATCH_PROOFS)
+            && (context.is_batch_due(BatchKind::Proofs, self.batch_start_time) || self.queue.len() >= MAX_BATCH_PROOFS)
         {
             let requests: Vec<_> = std::iter::from_fn(|| self.queue.pop()).take(MAX_BATCH_PROOFS).collect();
             let network_id = context.network.id;

@@ -12,6 +12,7 @@ use super::records::{EpochRecords, Record, RecordLog};
 use super::{Completion, Waiter};
 use crate::Lane;
 use crate::context::Context;
+use crate::pacer::BatchKind;
 
 /// Records stay in memory this long after their epoch closes, for requests that were queued at the last instant.
 const CLOSED_EPOCH_GRACE: Duration = Duration::from_secs(5);
@@ -125,7 +126,7 @@ impl Ledger {
             Some(retry_time) => context.uptime >= retry_time,
             None => !self.waiters.is_empty() || incarnations.is_dirty || self.epochs.values().any(has_unwritten),
         };
-        if self.is_writing || !is_due || !context.is_batch_due(self.commit_start_time) {
+        if self.is_writing || !is_due || !context.is_batch_due(BatchKind::Records, self.commit_start_time) {
             return;
         }
         (self.is_writing, self.commit_start_time) = (true, context.uptime);

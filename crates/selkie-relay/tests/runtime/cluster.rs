@@ -44,7 +44,7 @@ impl RunningRelay {
         let (config, (observer, status)) = (config.clone(), watch::channel(RelayStatus::default()));
         let (shutdown, shutdown_signal) = oneshot::channel();
         let thread = thread::spawn(move || {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            let runtime = selkie_relay::build_runtime().unwrap();
             runtime.block_on(run(config, Arc::new(StatusObserver(observer)), async { _ = shutdown_signal.await }))
         });
         Self { status, shutdown, thread }

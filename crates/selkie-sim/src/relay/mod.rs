@@ -90,7 +90,7 @@ pub fn run_relay(config_file: &Path, conditions: &str, tap: Tap) -> Result<()> {
 
     let config = Config::load(config_file)?;
     let environment = Arc::new(FaultEnvironment::new(&config, settings, conditions, tap)?);
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+    selkie_relay::build_runtime()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         Ok(selkie_relay::run(config, environment, async move { _ = terminate.recv().await }).await?)
     })
