@@ -10,7 +10,7 @@ const NEIGHBOR_PING_INTERVAL: Duration = Duration::from_millis(500);
 /// A ping travels with the next frame to a peer once the last one is this old.
 const ACTIVE_PING_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_PING_INTERVAL: Duration = Duration::from_secs(5);
-/// A peer is unreachable after a ping has waited for twice its round trip plus this.
+/// A peer is unreachable after a ping has waited for twice its round trip and recent queue delay, plus this.
 const PONG_SLACK: Duration = Duration::from_millis(300);
 /// A peer whose other frames still arrive is busy, or cannot hear this relay. Its pong gets this long.
 const BUSY_PONG_TIMEOUT: Duration = Duration::from_secs(2);
@@ -32,6 +32,9 @@ struct Ping {
 struct Peer {
     is_reachable: bool,
     round_trip: Option<Duration>,
+    /// The recent peak of a pong's delay beyond `round_trip`. Declaring a congested peer unreachable ends its streams,
+    /// and their retries add to the congestion.
+    queue_delay: Duration,
     /// The peer's network time minus this relay's uptime, in milliseconds.
     clock_offset_ms: Option<i64>,
     heartbeat: wire::Heartbeat,
@@ -138,6 +141,8 @@ impl Peers {
         let Some(peer) = self.linked.get_mut(&relay_id) else { return };
         let Some(ping) = peer.ping.take_if(|ping| ping.sequence == heartbeat.sequence) else { return };
         let sample = uptime - ping.send_time;
+        let delay = sample.saturating_sub(peer.round_trip.unwrap_or(sample));
+        peer.queue_delay = delay.min(MAX_SAMPLE_ROUND_TRIP).max(peer.queue_delay / 2);
         if sample <= MAX_SAMPLE_ROUND_TRIP {
             // Queueing only ever adds to a sample, so the estimate falls at once and rises slowly.
             peer.round_trip = Some(peer.round_trip.map_or(sample, |estimate| sample.min((estimate * 7 + sample) / 8)));
@@ -156,8 +161,8 @@ impl Peers {
             if let Some(ping) = &mut peer.ping {
                 ping.waited += tick_gap;
                 ping.silence += tick_gap;
-                let timeout = peer.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) * 2 + PONG_SLACK;
-                if peer.is_reachable && (ping.silence > timeout || ping.waited > BUSY_PONG_TIMEOUT) {
+                let timeout = (peer.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + peer.queue_delay) * 2 + PONG_SLACK;
+                if peer.is_reachable && (ping.silence > timeout || ping.waited > BUSY_PONG_TIMEOUT + 2 * peer.queue_delay) {
                     peer.is_reachable = false;
                     unreachable.push(relay_id);
                 }

@@ -28,6 +28,9 @@ use crate::{NetworkView, Result};
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
 /// The shortest time between two requests for a view.
 const VIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// Failures make every phone ask for views, so after a burst a phone asks only this often.
+const SUSTAINED_VIEW_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_VIEW_BURST: u32 = 6;
 /// An active phone probes a silent proxy that carries its subscriptions after this long.
 const ACTIVE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// Proxies close a connection after 15 minutes of silence.
@@ -49,6 +52,8 @@ pub struct Proxies {
     is_view_stale: bool,
     /// Whether the admitted proxies have changed since their spread on the ring was last checked.
     is_spread_stale: bool,
+    /// When the requests for views so far would have ended at the sustained interval.
+    view_quota_time: Timestamp,
     failed_dial_count: u32,
     redial_time: Timestamp,
     /// When the phone went online, or last changed its network.
@@ -102,6 +107,7 @@ impl Proxies {
             avoided_until: BTreeMap::new(),
             is_view_stale: false,
             is_spread_stale: false,
+            view_quota_time: Timestamp(0),
             failed_dial_count: 0,
             redial_time: Timestamp(0),
             arrival_time: now,
@@ -224,10 +230,15 @@ impl Proxies {
         self.find_proxy(self.requests.get(&request_id)?.connection_id)
     }
 
-    /// Whether the proxy of an open request has stopped answering, while another could take the request.
+    /// Whether the proxy of an open request has stopped answering, while another could take the request. A congested
+    /// path delays all proxies alike, so the other must have answered a later probe, in half of the time or less.
     pub fn is_stalled(&self, now: Timestamp, request_id: RequestId) -> bool {
-        self.find_request_proxy(request_id).is_some_and(|proxy| proxy.is_overdue(now))
-            && self.proxies.iter().any(|proxy| proxy.is_admitted() && !proxy.is_overdue(now))
+        let overdue = self.find_request_proxy(request_id).filter(|proxy| proxy.is_overdue(now));
+        overdue.and_then(Proxy::get_silence_start).is_some_and(|silence_start| {
+            self.proxies.iter().any(|other| {
+                other.is_admitted() && other.flush_time >= silence_start && now >= silence_start + 2 * other.round_trip
+            })
+        })
     }
 
     /// Checks that the proxy of a late request still answers, which also makes it send the replies that it holds back.
@@ -291,12 +302,15 @@ impl Proxies {
     /// Probes, gives up on and replaces connections. It runs last in a pass, after the requests that it watches.
     pub fn advance_connections(&mut self, context: &mut Context) -> Result<()> {
         self.request_view(context);
+        let overdue = self.proxies.iter().filter(|proxy| proxy.is_overdue(context.now));
+        let silence_start = overdue.filter_map(Proxy::get_silence_start).max().unwrap_or_default();
         for proxy in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some() && proxy.probe.is_none()) {
             let is_subscription = |request: &OpenRequest| {
                 request.kind == RequestKind::Subscribe && request.connection_id == proxy.connection_id
             };
             let is_watched = !context.is_idle() && self.requests.values().any(is_subscription);
-            if context.is_due(proxy.flush_time + KEEPALIVE_INTERVAL)
+            if proxy.flush_time < silence_start
+                || context.is_due(proxy.flush_time + KEEPALIVE_INTERVAL)
                 || (is_watched && context.is_due(proxy.last_frame_time + ACTIVE_PROBE_INTERVAL))
             {
                 proxy.send_probe(context, None);
@@ -319,7 +333,7 @@ impl Proxies {
 
     /// Asks every proxy, so that a standby takes over when the first has lost its links.
     fn request_view(&mut self, context: &mut Context) {
-        if !self.is_view_stale {
+        if !self.is_view_stale || !context.is_due(self.view_quota_time - SUSTAINED_VIEW_INTERVAL * MAX_VIEW_BURST) {
             return;
         }
         for proxy in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some() && proxy.probe.is_none()) {
@@ -327,6 +341,9 @@ impl Proxies {
                 proxy.send_probe(context, Some(self.directory.clone()));
                 self.is_view_stale = false;
             }
+        }
+        if !self.is_view_stale {
+            self.view_quota_time = self.view_quota_time.max(context.now) + SUSTAINED_VIEW_INTERVAL;
         }
     }
 

@@ -147,7 +147,8 @@ impl Proxy {
         self.request_failure_time.filter(|&time| now < time + REQUEST_FAILURE_PERIOD)
     }
 
-    fn get_silence_start(&self) -> Option<Timestamp> {
+    /// Returns since when the proxy has owed an answer.
+    pub fn get_silence_start(&self) -> Option<Timestamp> {
         self.probe.as_ref().map(|probe| probe.sent_time.max(self.last_frame_time))
     }
 }

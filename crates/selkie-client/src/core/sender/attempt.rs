@@ -18,6 +18,8 @@ use crate::{NetworkView, Result};
 const HEDGE_MARGIN: Duration = Duration::from_millis(150);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
 const MAX_HEDGED_REQUESTS: usize = 3;
+/// Later requests wait for the [`Backlog`].
+const MAX_UNPACED_REQUESTS: u32 = 4;
 /// After this many requests in a row through one proxy without a sealed answer, the next takes another, even a new one.
 const MAX_UNANSWERED_REQUESTS: u32 = 4;
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(60)..Duration::from_secs(2);
@@ -75,8 +77,9 @@ pub struct Attempt {
     publish: wire::Publish,
     /// Oldest first.
     requests: Vec<Request>,
-    /// Whether the next request waits for the [`Backlog`]: the message is delayed, or was last refused as overload.
-    is_paced: bool,
+    request_count: u32,
+    /// Whether the message is delayed, or has been refused as overload.
+    is_backlog: bool,
     /// How many coordinators of the nullifier's order were tried or skipped.
     coordinator_index: usize,
     pub next_send_time: Timestamp,
@@ -103,7 +106,8 @@ impl Attempt {
             message_id,
             roster,
             requests: Vec::new(),
-            is_paced: is_delayed,
+            request_count: 0,
+            is_backlog: is_delayed,
             coordinator_index: 0,
             next_send_time: Timestamp(0),
             failure_count: 0,
@@ -127,7 +131,12 @@ impl Attempt {
     /// Whether the next request should leave: its time has come, or the last one's proxy has stopped answering.
     pub fn is_send_due(&self, context: &mut Context, proxies: &Proxies, backlog: &Backlog) -> bool {
         let is_stalled = self.requests.last().is_some_and(|request| proxies.is_stalled(context.now, request.id));
-        (is_stalled || context.is_due(self.next_send_time)) && (!self.is_paced || backlog.is_send_due(context))
+        (is_stalled || context.is_due(self.next_send_time)) && (!self.is_paced(backlog) || backlog.is_send_due(context))
+    }
+
+    /// Whether the next request waits for `backlog`.
+    fn is_paced(&self, backlog: &Backlog) -> bool {
+        self.is_backlog || self.request_count >= if backlog.is_failing { 1 } else { MAX_UNPACED_REQUESTS }
     }
 
     pub fn cancel_requests(&mut self, context: &mut Context, proxies: &mut Proxies) {
@@ -186,14 +195,15 @@ impl Attempt {
         if self.requests.len() >= MAX_HEDGED_REQUESTS {
             proxies.cancel_request(context, self.requests.remove(0).id);
         }
-        let is_paced = std::mem::take(&mut self.is_paced);
+        let is_paced = self.is_paced(backlog);
         if is_paced {
-            backlog.record_request(context.now);
+            backlog.record_request(context);
         }
-        let schedule = if is_paced || self.coordinator_index > 0 { Schedule::LowPriority } else { Schedule::Immediate };
+        let schedule = if is_paced || self.request_count > 0 { Schedule::LowPriority } else { Schedule::Immediate };
         let id = proxies.send_request(context, &route, RequestKind::Publish, &self.publish, schedule);
         self.requests.push(Request { id, sent_time: context.now, is_paced });
         self.coordinator_index = index + 1;
+        self.request_count += 1;
         self.unresolved_count += 1;
         let hedge_delay = (path_time + HEDGE_MARGIN).max(usual_latency) * self.requests.len() as u32;
         self.next_send_time = context.now + hedge_delay.min(MAX_HEDGE_DELAY);
@@ -214,9 +224,7 @@ impl Attempt {
         let rejection = match reply.body {
             Ok(body) => match self.verify_acceptance(context, body) {
                 Ok(()) => {
-                    if was_paced {
-                        backlog.record_acceptance();
-                    }
+                    backlog.record_acceptance(was_paced);
                     return Outcome::Accepted;
                 }
                 Err(rejection) => {
@@ -229,7 +237,11 @@ impl Attempt {
         };
         tracing::debug!(%rejection, "publish request failed");
         if matches!(rejection.code, RejectionCode::Overloaded | RejectionCode::QuotaExceeded) {
-            self.handle_overload(context, backlog, was_paced);
+            backlog.record_overload(context);
+            self.is_backlog = true;
+            if self.requests.is_empty() {
+                self.next_send_time = Timestamp(0);
+            }
             return Outcome::Undecided;
         }
         self.failure_count += 1;
@@ -252,18 +264,6 @@ impl Attempt {
             _ => {}
         }
         Outcome::Undecided
-    }
-
-    fn handle_overload(&mut self, context: &mut Context, backlog: &mut Backlog, was_paced: bool) {
-        if was_paced {
-            backlog.record_refusal(context)
-        } else {
-            backlog.record_first_refusal(context)
-        }
-        self.is_paced = true;
-        if self.requests.is_empty() {
-            self.next_send_time = context.now;
-        }
     }
 
     /// Records a final refusal that one of `author_ids` has written, and returns whether it confirms an earlier one.

@@ -97,7 +97,13 @@ impl Sender {
             let (backlog, secret) = (&mut self.backlog, &self.secret);
             let pass = &mut Pass { context, proxies, roots, backlog, view: &view, secret, spare_id_count };
             for sending in &mut self.queue {
-                sending.advance(pass, current, self.previous.as_mut(), 2 * self.average_latency)?;
+                sending.renew_attempt(pass, current, self.previous.as_mut())?;
+            }
+            // In this order, a message that keeps failing does not take every turn of the backlog.
+            let mut attempts: Vec<_> = self.queue.iter_mut().filter_map(|sending| sending.attempt.as_mut()).collect();
+            attempts.sort_by_key(|attempt| attempt.next_send_time);
+            for attempt in attempts {
+                pass.advance_attempt(attempt, 2 * self.average_latency)?;
             }
             (0..self.prepare_expiry_times.len()).try_for_each(|_| pass.prepare_spare_proof(current))?;
             current.release_slots();

@@ -63,12 +63,12 @@ impl Sending {
         Self { outgoing, queue_time, draft: None, attempt: None, abandoned: None, first_epoch: Epoch(0) }
     }
 
-    pub fn advance(
+    /// Gives the message an attempt that can succeed.
+    pub fn renew_attempt(
         &mut self,
         pass: &mut Pass,
         current: &mut SlotTable,
         previous: Option<&mut SlotTable>,
-        usual_latency: Duration,
     ) -> Result<()> {
         if self.attempt.as_ref().is_some_and(|attempt| pass.should_abandon(attempt)) {
             self.end_attempt(pass.context, pass.proxies);
@@ -80,15 +80,6 @@ impl Sending {
         if self.attempt.is_none() && self.first_epoch <= current.epoch {
             self.start_attempt(pass, current, false)?;
         }
-        let Some(attempt) =
-            self.attempt.as_mut().filter(|attempt| attempt.is_send_due(pass.context, pass.proxies, pass.backlog))
-        else {
-            return Ok(());
-        };
-        if pass.view.has_write_quorum(attempt.get_groups().stores) {
-            return attempt.send_next(pass.context, pass.proxies, pass.backlog, pass.view, usual_latency);
-        }
-        pass.wait_for_view();
         Ok(())
     }
 
@@ -153,6 +144,18 @@ impl Sending {
 }
 
 impl Pass<'_> {
+    /// Sends the next request of `attempt` if it is due.
+    pub fn advance_attempt(&mut self, attempt: &mut Attempt, usual_latency: Duration) -> Result<()> {
+        if !attempt.is_send_due(self.context, self.proxies, self.backlog) {
+            return Ok(());
+        }
+        if self.view.has_write_quorum(attempt.get_groups().stores) {
+            return attempt.send_next(self.context, self.proxies, self.backlog, self.view, usual_latency);
+        }
+        self.wait_for_view();
+        Ok(())
+    }
+
     fn wait_for_view(&mut self) {
         self.proxies.poll_view(self.context, BLOCKED_VIEW_INTERVAL);
     }
