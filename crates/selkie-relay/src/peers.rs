@@ -162,7 +162,9 @@ impl Peers {
                 ping.waited += tick_gap;
                 ping.silence += tick_gap;
                 let timeout = (peer.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + peer.queue_delay) * 2 + PONG_SLACK;
-                if peer.is_reachable && (ping.silence > timeout || ping.waited > BUSY_PONG_TIMEOUT + 2 * peer.queue_delay) {
+                if peer.is_reachable
+                    && (ping.silence > timeout || ping.waited > BUSY_PONG_TIMEOUT + 2 * peer.queue_delay)
+                {
                     peer.is_reachable = false;
                     unreachable.push(relay_id);
                 }

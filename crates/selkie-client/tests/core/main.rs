@@ -4,6 +4,7 @@ mod chain;
 mod delivery;
 mod failover;
 mod lying_proxy;
+mod overload;
 mod privacy;
 mod quota;
 mod relays;

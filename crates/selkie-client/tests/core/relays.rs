@@ -70,6 +70,7 @@ pub struct Relays {
     pub subscribes: Vec<Seen<wire::Subscribe>>,
     pub reads: Vec<Seen<wire::Read>>,
     pub tree_request_count: usize,
+    pub low_priority_count: usize,
     pub proxies: BTreeMap<ConnectionId, RelayId>,
     pub output: Vec<(ConnectionId, wire::ProxyFrame)>,
     stored: BTreeMap<(Epoch, TagPrefix), Vec<(MessageId, wire::CertifiedEnvelope)>>,
@@ -98,6 +99,7 @@ impl Relays {
             subscribes,
             reads,
             tree_request_count: 0,
+            low_priority_count: 0,
             proxies,
             output,
             stored,
@@ -206,6 +208,7 @@ impl Relays {
         }
         match forward.kind() {
             RequestKind::Publish => {
+                self.low_priority_count += usize::from(forward.is_low_priority);
                 let seen = self.open_stream(now, id, forward);
                 self.handle_publish(id, seen);
             }

@@ -69,6 +69,8 @@ pub struct World {
     pub invite: Invite,
     pub rng: StdRng,
     pub costs: Costs,
+    /// Added to each frame that the phone receives.
+    pub queue_delay: Duration,
     clock_skew_ms: i64,
     environment: Environment,
     home: TempDir,
@@ -102,6 +104,7 @@ impl World {
             invite,
             rng,
             costs,
+            queue_delay: Duration::ZERO,
             clock_skew_ms,
             environment,
             home,
@@ -248,7 +251,7 @@ impl World {
         }
         for (connection_id, frame) in std::mem::take(&mut self.relays.output) {
             self.costs.frame_bytes += frame.encoded_len();
-            self.schedule(ONE_WAY_DELAY, Task::Phone(Event::Frame(connection_id, frame)));
+            self.schedule(ONE_WAY_DELAY + self.queue_delay, Task::Phone(Event::Frame(connection_id, frame)));
         }
     }
 

@@ -224,7 +224,7 @@ impl Attempt {
         let rejection = match reply.body {
             Ok(body) => match self.verify_acceptance(context, body) {
                 Ok(()) => {
-                    backlog.record_acceptance(was_paced);
+                    backlog.record_progress(was_paced);
                     return Outcome::Accepted;
                 }
                 Err(rejection) => {
@@ -237,7 +237,7 @@ impl Attempt {
         };
         tracing::debug!(%rejection, "publish request failed");
         if matches!(rejection.code, RejectionCode::Overloaded | RejectionCode::QuotaExceeded) {
-            backlog.record_overload(context);
+            backlog.record_overload(context, was_paced);
             self.is_backlog = true;
             if self.requests.is_empty() {
                 self.next_send_time = Timestamp(0);
@@ -247,8 +247,11 @@ impl Attempt {
         self.failure_count += 1;
         self.next_send_time = context.get_retry_time(self.failure_count, RETRY_DELAYS);
         match rejection.code {
-            RejectionCode::StaleRoot if self.failure_count > 1 && reply.forwarder.is_none() => {
-                return Outcome::StaleRoot;
+            RejectionCode::StaleRoot if reply.forwarder.is_none() => {
+                backlog.record_progress(was_paced);
+                if self.failure_count > 1 {
+                    return Outcome::StaleRoot;
+                }
             }
             RejectionCode::NoQuorum => {
                 self.no_quorum_count += 1;

@@ -27,6 +27,7 @@ const PUBLISH_TIME: Duration = Duration::from_millis(700);
 struct Message {
     envelope: Envelope,
     proof: MembershipProof,
+    is_low_priority: bool,
 }
 
 fn make_message(cluster: &Cluster, epoch: Epoch, message_id: u16, text: &[u8]) -> Message {
@@ -35,7 +36,7 @@ fn make_message(cluster: &Cluster, epoch: Epoch, message_id: u16, text: &[u8]) -
     let scope = cluster.network.network.id.derive_external_nullifier(epoch);
     let (_, y) = secret.compute_share(&scope, message_id, envelope.ballot().x);
     let proof = Proof::from_bytes(&[1; PROOF_BYTES]).unwrap();
-    Message { envelope, proof: MembershipProof { proof, root: UpperTree::new().get_root(), y } }
+    Message { envelope, proof: MembershipProof { proof, root: UpperTree::new().get_root(), y }, is_low_priority: false }
 }
 
 fn invalidate_proof(message: Message) -> Message {
@@ -69,7 +70,8 @@ fn publish_within(
             wire::Publish { envelope: Some(message.envelope.to_wire()), proof: Some(message.proof.to_wire()) };
         let key = cluster.network.get_keys(coordinator).sealing_key();
         let (sealed, opener) = seal_request(&key, RequestKind::Publish, &publish, &mut rng).unwrap();
-        let open = wire::StreamOpen { stream_id, kind: RequestKind::Publish.into(), sealed, ..Default::default() };
+        let (kind, is_low_priority) = (RequestKind::Publish.into(), message.is_low_priority);
+        let open = wire::StreamOpen { stream_id, kind, sealed, is_low_priority, is_from_member: false };
         cluster.send_frame(TESTER, coordinator, Body::StreamOpen(open));
         openers.push(opener);
     }
@@ -347,4 +349,24 @@ fn version_1_records_stay_readable() {
         storage.append(selkie_storage::SegmentId { kind, number: EPOCH.0 }, [&page]).unwrap();
         assert!(log.read_pages(&storage, EPOCH).unwrap() == [(Timestamp(7), vec![expected])]);
     }
+}
+
+#[test]
+fn overload_refuses_retries_before_any_vote_and_leaves_room_for_new_messages() {
+    let mut cluster = Cluster::start();
+    let coordinator = cluster.list_relays()[0];
+    let make_retry = |id| Message { is_low_priority: true, ..make_message(&cluster, EPOCH, id, b"hello") };
+    let find_coordinator = |message: Message| {
+        Some((list_validators(&cluster, &message).iter().position(|&id| id == coordinator)?, message))
+    };
+    let mut messages: Vec<_> = (0..).map(make_retry).filter_map(find_coordinator).take(1020).collect();
+    messages[1000..].iter_mut().for_each(|(_, message)| message.is_low_priority = false);
+
+    let requests: Vec<_> = messages.iter().map(|(index, message)| (message, *index)).collect();
+    let outcomes = publish_all(&mut cluster, &requests);
+    let count_outcomes = |expected| outcomes.iter().filter(|&&outcome| outcome == expected).count();
+    let (accepted_count, refused_count) = (count_outcomes(Ok(())), count_outcomes(Err(RejectionCode::Overloaded)));
+    assert_eq!(outcomes[1000..], [Ok(()); 20]);
+    assert!(refused_count >= 500 && accepted_count + refused_count == 1020, "{accepted_count}, {refused_count}");
+    assert_eq!(count_records(&cluster), 5 * accepted_count);
 }

@@ -1,0 +1,58 @@
+//! What a phone adds to a network that is overloaded or congested.
+
+use std::time::Duration;
+
+use selkie_client::MessageUid;
+use selkie_protocol::RejectionCode;
+
+use crate::relays::Verdict;
+use crate::world::World;
+
+const MESSAGE_COUNT: usize = 15;
+
+/// A phone whose messages have all got `verdict` for 30 s.
+fn build_backlog(verdict: Verdict) -> (World, Vec<MessageUid>) {
+    let mut world = World::connect(9, 1);
+    world.relays.default_verdict = verdict;
+    let ids = world.send_many(MESSAGE_COUNT);
+    world.run_for(Duration::from_secs(30));
+    (world, ids)
+}
+
+#[test]
+fn failing_messages_share_one_backoff_and_leave_soon_after_the_overload() {
+    for (verdict, max_request_count) in [
+        (Verdict::Refuse(RejectionCode::Overloaded), MESSAGE_COUNT + 10),
+        (Verdict::Refuse(RejectionCode::Timeout), 4 * MESSAGE_COUNT + 20),
+        (Verdict::StoreWithoutAnswer, 4 * MESSAGE_COUNT + 20),
+    ] {
+        let (mut world, ids) = build_backlog(verdict);
+        let request_count = world.relays.publishes.len();
+        assert!(request_count <= max_request_count, "{request_count} requests");
+        world.relays.default_verdict = Verdict::Accept;
+        world.run_for(Duration::from_secs(9));
+        assert_eq!((world.list_accepted(&ids).len(), world.get_remaining_quota()), (MESSAGE_COUNT, 5));
+    }
+}
+
+#[test]
+fn only_first_requests_have_priority_and_they_do_not_wait_for_the_backlog() {
+    let (mut world, _) = build_backlog(Verdict::Refuse(RejectionCode::Overloaded));
+    assert_eq!(world.relays.low_priority_count, world.relays.publishes.len() - MESSAGE_COUNT);
+    world.relays.default_verdict = Verdict::Accept;
+    let id = world.send("new");
+    world.run_for(Duration::from_millis(500));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+    assert_eq!(world.relays.low_priority_count, world.relays.publishes.len() - MESSAGE_COUNT - 1);
+}
+
+#[test]
+fn subscriptions_stay_while_all_proxies_are_equally_slow() {
+    let mut world = World::connect(9, 2);
+    world.queue_delay = Duration::from_millis(800);
+    let ids = world.send_many(3);
+    world.run_for(Duration::from_secs(15));
+    assert_eq!((world.list_accepted(&ids).len(), world.take_texts().len()), (3, 3));
+    let epochs: Vec<_> = world.relays.subscribes.iter().map(|seen| seen.content.epoch).collect();
+    assert!(epochs.is_sorted_by(|left, right| left < right), "{epochs:?}");
+}
