@@ -12,13 +12,12 @@ use selkie_protocol::wire::{self, fanout_message};
 struct Row {
     duration: Duration,
     count: usize,
-    byte_count: usize,
+    sent_bytes: BTreeMap<RelayId, usize>,
 }
 
 #[derive(Default)]
 pub struct Costs {
     rows: BTreeMap<&'static str, Row>,
-    sent_bytes: BTreeMap<RelayId, usize>,
     pub proof_count: u64,
 }
 
@@ -54,29 +53,35 @@ impl Costs {
     pub fn count_item(&mut self, name: &'static str, relay_id: RelayId, byte_count: usize) {
         let row = self.rows.entry(name).or_default();
         row.count += 1;
-        row.byte_count += byte_count;
-        *self.sent_bytes.entry(relay_id).or_default() += byte_count;
+        *row.sent_bytes.entry(relay_id).or_default() += byte_count;
     }
 
-    pub fn print_table(&self, message_count: usize, duration_s: u64) {
-        let (mut total, message_count) = (Row::default(), message_count as f64);
-        let print_row = |name: &str, row: &Row| {
-            let values = [row.duration.as_secs_f64() * 1e6, row.count as f64, row.byte_count as f64];
-            let [duration_us, count, byte_count] = values.map(|value| value / message_count);
-            println!("{name:<20}{duration_us:>8.1}{count:>8.2}{byte_count:>8.0}");
-        };
-        println!("{:<20}{:>8}{:>8}{:>8}", "per message", "µs", "count", "bytes");
-        for (name, row) in &self.rows {
-            print_row(name, row);
+    fn sum_rows(&self) -> Row {
+        let mut total = Row::default();
+        for row in self.rows.values() {
             total.duration += row.duration;
             total.count += row.count;
-            total.byte_count += row.byte_count;
+            for (&relay_id, byte_count) in &row.sent_bytes {
+                *total.sent_bytes.entry(relay_id).or_default() += byte_count;
+            }
         }
-        print_row("total", &total);
-        let mut rates: Vec<_> =
-            self.sent_bytes.values().map(|&bytes| bytes as f64 * 8e-6 / duration_s as f64).collect();
-        rates.sort_by(f64::total_cmp);
+        total
+    }
+
+    /// Prints each row's costs per message, and what the median and the busiest relay sent.
+    pub fn print_table(&self, message_count: usize, duration_s: u64) {
+        let (total, message_count) = (self.sum_rows(), message_count as f64);
+        let mut relay_ids = Vec::from_iter(total.sent_bytes.keys());
+        relay_ids.sort_by_key(|relay_id| total.sent_bytes[relay_id]);
+        println!("per message               µs   count   bytes   median, busiest Mbit/s");
+        for (name, row) in self.rows.iter().chain([(&"total", &total)]) {
+            let byte_count: usize = row.sent_bytes.values().sum();
+            let sums = [row.duration.as_secs_f64() * 1e6, row.count as f64, byte_count as f64];
+            let [duration_us, count, byte_count] = sums.map(|sum| sum / message_count);
+            let [median, busiest] = [relay_ids.len() / 2, relay_ids.len() - 1]
+                .map(|index| *row.sent_bytes.get(relay_ids[index]).unwrap_or(&0) as f64 * 8e-6 / duration_s as f64);
+            println!("{name:<20}{duration_us:>8.1}{count:>8.2}{byte_count:>8.0}{median:>9.1}{busiest:>9.1}");
+        }
         println!("{:.2} proofs verified per message", self.proof_count as f64 / message_count);
-        println!("Mbit/s: median relay {:.1}, busiest {:.1}", rates[rates.len() / 2], rates[rates.len() - 1]);
     }
 }
