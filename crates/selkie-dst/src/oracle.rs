@@ -208,12 +208,13 @@ impl World<'_> {
                 }
             }
             Body::Validation(wire::ValidationMessage { body: Some(Validation::Vote(cast)) }) => {
-                let ballot = Ballot::from_wire(cast.ballot.as_ref()).expect("an honest vote has a ballot");
-                self.observe_votes(&ballot, cast.vote.as_slice());
+                let message_id = Ballot::from_wire(cast.ballot.as_ref()).map(|ballot| ballot.compute_message_id());
+                let message_id = message_id.or_else(|_| MessageId::from_bytes(&cast.message_id));
+                self.observe_votes(message_id.expect("an honest vote names its message"), cast.vote.as_slice());
             }
             Body::Write(wire::Write { message: Some(message), .. }) => {
                 let envelope = Envelope::from_wire(message.envelope.clone()).expect("a write has an envelope");
-                self.observe_votes(envelope.ballot(), &message.votes);
+                self.observe_votes(envelope.id(), &message.votes);
                 self.oracle.envelopes.insert(envelope.id(), envelope);
             }
             Body::WriteResult(wire::WriteResult { message_id, body: Some(wire::write_result::Body::Receipt(_)) }) => {
@@ -230,12 +231,13 @@ impl World<'_> {
     }
 
     /// Looks for any certificate that a lying coordinator could assemble from the votes sent so far.
-    fn observe_votes(&mut self, ballot: &Ballot, votes: &[wire::Vote]) {
-        let (oracle, message_id) = (&mut self.oracle, ballot.compute_message_id());
+    fn observe_votes(&mut self, message_id: MessageId, votes: &[wire::Vote]) {
+        let oracle = &mut self.oracle;
         if oracle.invalid_ids.contains(&message_id) {
             return oracle.report("an invalid proof got a vote".into());
         }
         let Some(attack) = oracle.attacks.get_mut(&message_id).filter(|attack| !attack.is_certified) else { return };
+        let ballot = &attack.envelope.ballot().clone();
         let roster = self.registry.get_roster(ballot.epoch).expect("an epoch with votes has a roster");
         let liar_vote = self
             .scenario

@@ -2,15 +2,21 @@
 //! coordinator, which saves a round trip to the coordinator before delivery.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{Ballot, CertifiedMessage, CheckedVote, Envelope, Rejection, RelayId, Roster, VoteSet, wire};
+use prost::Message;
+use selkie_protocol::{
+    CertifiedMessage, CheckedVote, Envelope, MessageId, Rejection, RelayId, Roster, VALIDATOR_GROUP_SIZE, VoteSet, wire,
+};
 
 use crate::chain::Chain;
 use crate::context::Context;
 
 /// What exceeds these limits is dropped: the coordinator then sends the whole certificate.
-const MAX_PENDING_BALLOTS: usize = 16_384;
+const MAX_PENDING_MESSAGES: usize = 16_384;
+/// Above the encoding of any valid vote.
+const MAX_VOTE_BYTES: usize = 512;
 const MAX_PENDING_PAYLOAD_BYTES: usize = 32 << 20;
 const PENDING_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -24,21 +30,32 @@ pub(crate) struct CertifiedWrite {
 struct UncertifiedWrite {
     coordinator: RelayId,
     envelope: Envelope,
+    roster: Arc<Roster>,
     stores: Vec<RelayId>,
+    votes: VoteSet,
 }
 
 #[derive(Default)]
 struct Pending {
-    votes: VoteSet,
     write: Option<UncertifiedWrite>,
+    /// The votes that came before the write, one for each sender. They cannot be checked yet, and are kept encoded so
+    /// that they hold on to no frame.
+    early_votes: Vec<(RelayId, Vec<u8>)>,
 }
 
 #[derive(Default)]
 pub(crate) struct Assembly {
-    pending: HashMap<Ballot, Pending>,
-    /// When each ballot expires, in order.
-    expiries: VecDeque<(Duration, Ballot)>,
+    pending: HashMap<MessageId, Pending>,
+    /// When each message expires, in order.
+    expiries: VecDeque<(Duration, MessageId)>,
     payload_bytes: usize,
+}
+
+impl UncertifiedWrite {
+    fn add_vote(&mut self, context: &Context, vote: wire::Vote) -> Result<(), Rejection> {
+        self.votes.insert(CheckedVote::new(vote, self.envelope.ballot(), &self.roster, &context.checker)?);
+        Ok(())
+    }
 }
 
 impl Assembly {
@@ -52,59 +69,75 @@ impl Assembly {
         let wire::CertifiedEnvelope { envelope, votes } = write.message.unwrap_or_default();
         let envelope = Envelope::from_wire(envelope)?;
         let stores = write.stores.into_iter().map(RelayId).collect();
-        let (ballot, roster) = (*envelope.ballot(), chain.get_roster(envelope.epoch())?);
+        let (id, roster) = (envelope.id(), chain.get_roster(envelope.epoch())?);
         if !votes.is_empty() {
             let message = CertifiedMessage::new(envelope, votes, roster, &context.checker)?;
             return Ok(Some(CertifiedWrite { coordinator, message, stores }));
         }
         let payload_bytes = envelope.payload().len();
-        if self.payload_bytes + payload_bytes <= MAX_PENDING_PAYLOAD_BYTES
-            && let Some(pending) = self.get_pending(context, ballot)
-            && pending.write.replace(UncertifiedWrite { coordinator, envelope, stores }).is_none()
-        {
-            self.payload_bytes += payload_bytes;
+        let has_room = self.payload_bytes + payload_bytes <= MAX_PENDING_PAYLOAD_BYTES;
+        let Some(pending) = self.get_pending(context, id).filter(|_| has_room) else { return Ok(None) };
+        if let Some(write) = &mut pending.write {
+            (write.coordinator, write.stores) = (coordinator, stores);
+            return Ok(None);
         }
-        Ok(self.try_certify(&ballot, roster))
+        let (roster, votes) = (roster.clone(), VoteSet::default());
+        let write = pending.write.insert(UncertifiedWrite { coordinator, envelope, roster, stores, votes });
+        for vote in pending.early_votes.drain(..).filter_map(|(_, vote)| wire::Vote::decode(&*vote).ok()) {
+            // An invalid vote is no fault of the coordinator.
+            _ = write.add_vote(context, vote);
+        }
+        self.payload_bytes += payload_bytes;
+        Ok(self.try_certify(id))
     }
 
     pub fn handle_vote(
         &mut self,
         context: &Context,
-        roster: &Roster,
-        ballot: Ballot,
-        vote: CheckedVote,
-    ) -> Option<CertifiedWrite> {
-        self.get_pending(context, ballot)?.votes.insert(vote);
-        self.try_certify(&ballot, roster)
+        voter: RelayId,
+        id: MessageId,
+        vote: wire::Vote,
+    ) -> Result<Option<CertifiedWrite>, Rejection> {
+        match self.get_pending(context, id) {
+            Some(Pending { write: Some(write), .. }) => write.add_vote(context, vote)?,
+            Some(Pending { early_votes, .. }) => {
+                early_votes.retain(|&(sender, _)| sender != voter);
+                if early_votes.len() < VALIDATOR_GROUP_SIZE && vote.encoded_len() <= MAX_VOTE_BYTES {
+                    early_votes.push((voter, vote.encode_to_vec()));
+                }
+            }
+            None => {}
+        }
+        Ok(self.try_certify(id))
     }
 
-    pub fn is_waiting_for(&self, ballot: &Ballot) -> bool {
-        self.pending.contains_key(ballot)
+    pub fn is_waiting_for(&self, id: MessageId) -> bool {
+        self.pending.contains_key(&id)
     }
 
     pub fn handle_tick(&mut self, context: &Context) {
-        while let Some((_, ballot)) = self.expiries.pop_front_if(|(expiry_time, _)| *expiry_time <= context.uptime) {
-            self.remove(&ballot);
+        while let Some((_, id)) = self.expiries.pop_front_if(|(expiry_time, _)| *expiry_time <= context.uptime) {
+            self.remove(id);
         }
     }
 
-    fn get_pending(&mut self, context: &Context, ballot: Ballot) -> Option<&mut Pending> {
-        if self.pending.len() < MAX_PENDING_BALLOTS && !self.is_waiting_for(&ballot) {
-            self.pending.insert(ballot, Pending::default());
-            self.expiries.push_back((context.uptime + PENDING_LIFETIME, ballot));
+    fn get_pending(&mut self, context: &Context, id: MessageId) -> Option<&mut Pending> {
+        if self.pending.len() < MAX_PENDING_MESSAGES && !self.is_waiting_for(id) {
+            self.pending.insert(id, Pending::default());
+            self.expiries.push_back((context.uptime + PENDING_LIFETIME, id));
         }
-        self.pending.get_mut(&ballot)
+        self.pending.get_mut(&id)
     }
 
-    fn try_certify(&mut self, ballot: &Ballot, roster: &Roster) -> Option<CertifiedWrite> {
-        let pending = self.pending.get(ballot)?;
-        let message = pending.votes.certify(&pending.write.as_ref()?.envelope, roster)?;
-        let UncertifiedWrite { coordinator, stores, .. } = self.remove(ballot)?;
+    fn try_certify(&mut self, id: MessageId) -> Option<CertifiedWrite> {
+        let write = self.pending.get(&id)?.write.as_ref()?;
+        let message = write.votes.certify(&write.envelope, &write.roster)?;
+        let UncertifiedWrite { coordinator, stores, .. } = self.remove(id)?;
         Some(CertifiedWrite { coordinator, message, stores })
     }
 
-    fn remove(&mut self, ballot: &Ballot) -> Option<UncertifiedWrite> {
-        let write = self.pending.remove(ballot)?.write?;
+    fn remove(&mut self, id: MessageId) -> Option<UncertifiedWrite> {
+        let write = self.pending.remove(&id)?.write?;
         self.payload_bytes -= write.envelope.payload().len();
         Some(write)
     }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{
-    Ballot, CheckedVote, Directory, Network, Rejection, RelayId, RelayKeys, RequestKind, Timestamp, require_field, wire,
+    Ballot, CheckedVote, Directory, MessageId, Network, Rejection, RelayId, RelayKeys, RequestKind, Timestamp,
+    require_field, wire,
 };
 use selkie_storage::{Storage, StorageError};
 
@@ -236,17 +237,21 @@ impl Relay {
 
     /// A vote is for this relay as the coordinator, as a store, or as both.
     fn handle_vote(&mut self, voter: RelayId, cast: wire::CastVote) -> Result<(), Rejection> {
-        let ballot = Ballot::from_wire(cast.ballot.as_ref())?;
-        let roster = self.chain.get_roster(ballot.epoch)?;
-        let vote = CheckedVote::new(require_field("vote", cast.vote)?, &ballot, roster, &self.context.checker)?;
-        let message_id = ballot.compute_message_id();
-        let is_coordinator = self.coordinator.is_coordinating(message_id);
-        if is_coordinator {
-            self.coordinator.handle_vote(&mut self.context, voter, message_id, vote.clone());
+        let vote = require_field("vote", cast.vote)?;
+        let ballot = cast.ballot.map(|ballot| Ballot::from_wire(Some(&ballot))).transpose()?;
+        let message_id = match ballot {
+            Some(ballot) => ballot.compute_message_id(),
+            None => MessageId::from_bytes(&cast.message_id)?,
+        };
+        if let Some(ballot) = ballot.filter(|_| self.coordinator.is_coordinating(message_id)) {
+            let roster = self.chain.get_roster(ballot.epoch)?;
+            let vote = CheckedVote::new(vote.clone(), &ballot, roster, &self.context.checker)?;
+            self.coordinator.handle_vote(&mut self.context, voter, message_id, vote);
+            if !self.assembly.is_waiting_for(message_id) {
+                return Ok(());
+            }
         }
-        if (!is_coordinator || self.assembly.is_waiting_for(&ballot))
-            && let Some(write) = self.assembly.handle_vote(&self.context, roster, ballot, vote)
-        {
+        if let Some(write) = self.assembly.handle_vote(&self.context, voter, message_id, vote)? {
             self.store_write(write);
         }
         Ok(())

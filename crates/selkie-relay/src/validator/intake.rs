@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{
@@ -57,6 +58,19 @@ impl VoteRequest {
             attestation_recipients: list_relays(request.attestation_recipients, VALIDATOR_GROUP_SIZE),
             arrival_time: context.uptime,
         })
+    }
+
+    pub fn send_vote(self, context: &mut Context, vote: wire::Vote) {
+        let mut cast = wire::CastVote { vote: Some(vote), ..Default::default() };
+        if let Some(stores) = self.stores.filter(|stores| !stores.is_empty()) {
+            let message_id = Bytes::copy_from_slice(self.ballot.compute_message_id().as_bytes());
+            for store in stores.into_iter().filter(|&store| store != self.coordinator) {
+                let cast = wire::CastVote { message_id: message_id.clone(), ..cast.clone() };
+                send_validation(context, store, Validation::Vote(cast));
+            }
+        }
+        cast.ballot = Some(self.ballot.to_wire());
+        send_validation(context, self.coordinator, Validation::Vote(cast));
     }
 
     pub fn refuse(self, context: &mut Context, rejection: Rejection) {

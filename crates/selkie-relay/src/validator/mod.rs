@@ -13,7 +13,6 @@ mod tests;
 
 use std::collections::BTreeSet;
 
-use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{
     Ballot, Epoch, Evidence, MembershipProof, Rejection, RejectionCode, RelayId, Timestamp, VALIDATOR_GROUP_SIZE,
     VoteStatement, sign_votes, wire,
@@ -271,11 +270,7 @@ impl Validator {
             }
         }
         for (request, vote) in granted.into_iter().zip(sign_votes(&context.keys, &context.checker, statements)) {
-            let cast = wire::CastVote { ballot: Some(request.ballot.to_wire()), vote: Some(vote) };
-            let stores = request.stores.into_iter().flatten().filter(|&store| store != request.coordinator);
-            for relay_id in stores.chain([request.coordinator]) {
-                send_validation(context, relay_id, Validation::Vote(cast.clone()));
-            }
+            request.send_vote(context, vote);
         }
     }
 

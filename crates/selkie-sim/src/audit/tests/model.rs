@@ -161,7 +161,7 @@ impl Model {
         let message = Some(wire::CertifiedEnvelope { envelope: Some(envelope), votes: Vec::new() });
         self.record_frame(coordinator, time_ms, peer_frame::Body::Write(wire::Write { message, stores }));
         for signer in list_group(send.first_validator, 5) {
-            let vote = wire::CastVote { ballot: ballot.clone(), vote: None };
+            let vote = wire::CastVote { ballot: ballot.clone(), ..Default::default() };
             self.record_frame(signer, time_ms + 50, wrap_validation(validation_message::Body::Vote(vote)));
         }
         if let Some(line) = send.log_line {

@@ -33,7 +33,10 @@ fn each_watched_frame_is_captured_once_and_others_are_sampled() {
     let build_vote = |nullifier: &[u8]| {
         let ballot = Some(wire::Ballot { nullifier: nullifier.to_vec().into(), ..Default::default() });
         wire::PeerFrame {
-            body: Some(wrap_validation(validation_message::Body::Vote(wire::CastVote { ballot, vote: None }))),
+            body: Some(wrap_validation(validation_message::Body::Vote(wire::CastVote {
+                ballot,
+                ..Default::default()
+            }))),
         }
     };
     let watched = capture_contents(|tap| {

@@ -118,7 +118,11 @@ impl Liar {
     fn forge_vote(&self, coordinator: RelayId, request: &wire::VoteRequest) -> Option<Vec<(RelayId, Body)>> {
         let ballot = Ballot::from_wire(request.ballot.as_ref()).ok()?;
         let vote = Some(sign_false_vote(&self.keys, &self.checker, self.directory.get_roster(ballot.epoch)?, &ballot)?);
-        let vote = validation_message::Body::Vote(wire::CastVote { ballot: request.ballot.clone(), vote });
+        let vote = validation_message::Body::Vote(wire::CastVote {
+            ballot: request.ballot.clone(),
+            vote,
+            ..Default::default()
+        });
         let body = Body::Validation(wire::ValidationMessage { body: Some(vote) });
         let targets = request.stores.iter().copied().map(RelayId).chain([coordinator]);
         Some(targets.map(|target| (target, body.clone())).collect())
