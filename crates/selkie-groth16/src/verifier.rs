@@ -10,7 +10,7 @@ use crate::{Proof, PublicInput, Statement, VerifyError, VerifyingKey};
 /// Batches are split at multiples of the vector width, so that no lane is idle.
 const SPLIT_ALIGNMENT: usize = 8;
 /// During a flood, the failure rate is consulted again after this many proofs.
-const SEPARATE_CHUNK_PROOFS: usize = 64;
+const SEPARATE_CHUNK_PROOFS: usize = 512;
 
 /// The subgroup checks and pairing equations of one instruction set.
 pub(crate) trait Backend: Send + Sync {

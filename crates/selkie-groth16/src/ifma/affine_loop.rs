@@ -10,14 +10,14 @@ use blst::blst_p2_affine;
 use super::constants::{Step, list_steps};
 use super::fp::Fp;
 use super::fp2::Fp2;
-use super::fp12::Fp12;
+use super::fp12::{Fp12, MonicLine};
 use super::g1::ProjectiveG1;
 use super::g2::AffineG2;
-use super::inversion::invert_nonzero;
-use super::lanes::{ALL_LANES, LANE_COUNT, build_mask, fill_lanes};
+use super::inversion::invert_all;
+use super::lanes::{ALL_LANES, LANE_COUNT, LaneMask, build_mask, fill_lanes};
 
 /// Each line adds one to the bound of the product, so the bound is restored after this many.
-const SHRINK_INTERVAL: usize = 32;
+const SHRINK_INTERVAL: usize = 16;
 
 /// Up to eight pairs (P, Q), one in each lane. Both factors are zero in an unused lane, whose lines are then one.
 struct AffineGroup {
@@ -27,6 +27,8 @@ struct AffineGroup {
     intercept_factor: Fp,
     /// `-x_P / (2 y_P)`.
     slope_factor: Fp,
+    /// The lanes that had a zero denominator, which only a Q outside G2 can cause.
+    exceptional_lanes: LaneMask,
 }
 
 impl AffineGroup {
@@ -39,63 +41,90 @@ impl AffineGroup {
         }
     }
 
-    /// Performs `step`, given the inverse of its denominator, and multiplies `products` by its line.
+    /// Performs `step`, given the inverse of the norm of its denominator, and passes its line to `multiply`.
+    #[inline]
     #[target_feature(enable = "avx512ifma")]
-    fn advance(&mut self, step: Step, inverse: &Fp2, products: &mut Fp12) {
+    fn advance(&mut self, step: Step, norm_inverse: &Fp, multiply: impl FnOnce(MonicLine)) {
+        let inverse = isolate!(self.get_denominator(step).conjugate()).scale(norm_inverse);
         let AffineG2 { x, y } = &mut self.multiple;
-        let (slope, doubled_intercept, other_x) = match step {
-            // By the curve equation, `2 (λ x - y) = y - 3 b / y`, where `b = 4ξ`.
-            Step::Double => ((x.square() * 3).mul(inverse), *y - inverse.mul_by_xi() * 24, &*x),
-            Step::Add => {
-                let slope = (*y - self.base.y).mul(inverse);
-                (slope, (slope.mul(x) - *y) * 2, &self.base.x)
+        let slope = match step {
+            Step::Double => {
+                let xx = x.square();
+                isolate!(xx * 3)
             }
+            Step::Add => isolate!(*y - self.base.y),
+        }
+        .mul(&inverse);
+        let intercept = match step {
+            // By the curve equation, `2 (λ x - y) = y - 3 b / y`, where `b = 4ξ`, and `(1 - u) ξ = 2`.
+            Step::Double => isolate!(y.mul_by_conjugate_xi() - inverse * 48),
+            Step::Add => (slope.mul(x) - *y).mul_by_conjugate_xi() * 2,
         };
-        let next_x = (slope.square() - *x - *other_x).shrink();
-        *y = slope.mul(&(*x - next_x)) - *y;
-        *x = next_x;
-        products.mul_by_monic_line([
-            (3, &doubled_intercept.mul_by_conjugate_xi().scale(&self.intercept_factor)),
-            (5, &slope.mul_by_conjugate_xi().scale(&self.slope_factor)),
-        ]);
+        let slope_squared = slope.square();
+        let difference = isolate!({
+            let next_x = (slope_squared - *x - if step == Step::Double { *x } else { self.base.x }).shrink();
+            std::mem::replace(x, next_x) - next_x
+        });
+        let product = slope.mul(&difference);
+        isolate!(*y = product - *y);
+        let c5 = isolate!(slope.mul_by_conjugate_xi()).scale(&self.slope_factor);
+        multiply([(3, &intercept.scale(&self.intercept_factor)), (5, &c5)]);
     }
 }
 
-/// For each lane, the product of the Miller loops of `(-A, B)` over that lane's pairs. `a` holds points of G1 other
-/// than the identity. Returns `None` if a B is outside G2; only then can a denominator be zero.
-#[target_feature(enable = "avx512ifma")]
-pub fn run_affine_loop(a: &[ProjectiveG1], b: &[&blst_p2_affine]) -> Option<Fp12> {
-    let mut groups = build_groups(a, b)?;
-    let mut products = Fp12::one();
-    let mut norm_inverses = Vec::with_capacity(groups.len());
-    for step in list_steps() {
-        if step == Step::Double {
-            products.square_in_place();
+/// The G2 side of the Miller loops of `(-A, B)`, for groups of eight pairs.
+pub struct AffineLoop(Vec<AffineGroup>);
+
+impl AffineLoop {
+    /// `a` holds finite points. None has `y = 0`, because the curve has odd order.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn new(a: &[ProjectiveG1], b: &[&blst_p2_affine]) -> Self {
+        let mut inverses: Vec<_> = a.iter().map(|a| a.y * 4).collect();
+        invert_all(&mut inverses);
+        let build_group = |((a, inverse), b): ((&ProjectiveG1, &Fp), &[&blst_p2_affine])| {
+            let inverse = Fp::zero().blend(build_mask(|lane| lane < b.len()), inverse);
+            let base = AffineG2::from_blst(fill_lanes(b, |point| *point));
+            let (intercept_factor, slope_factor) = (-a.z.mul(&inverse), a.x.mul(&inverse) * 2);
+            AffineGroup { base, multiple: base, intercept_factor, slope_factor, exceptional_lanes: 0 }
+        };
+        Self(a.iter().zip(&inverses).zip(b.chunks(LANE_COUNT)).map(build_group).collect())
+    }
+
+    /// Performs `step`, and passes the index and the lines of each group to `multiply`.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn advance(&mut self, step: Step, mut multiply: impl FnMut(usize, MonicLine)) {
+        let mut norm_inverses: Vec<_> = self.0.iter().map(|group| group.get_denominator(step).compute_norm()).collect();
+        let zero_lanes = invert_all(&mut norm_inverses);
+        for (index, group) in self.0.iter_mut().enumerate() {
+            group.exceptional_lanes |= zero_lanes[index];
+            group.advance(step, &norm_inverses[index], |line| multiply(index, line));
         }
-        norm_inverses.clear();
-        norm_inverses.extend(groups.iter().map(|group| group.get_denominator(step).compute_norm()));
-        invert_nonzero(&mut norm_inverses)?;
-        for (count, (group, norm_inverse)) in (1usize..).zip(groups.iter_mut().zip(&norm_inverses)) {
-            group.advance(step, &group.get_denominator(step).conjugate().scale(norm_inverse), &mut products);
-            if count.is_multiple_of(SHRINK_INTERVAL) {
-                products.0.iter_mut().for_each(|coefficient| *coefficient = coefficient.shrink());
+    }
+
+    /// After the last step, the lanes of each group whose B is in G2.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn find_subgroup_lanes(&self) -> Vec<LaneMask> {
+        let find_lanes = |AffineGroup { base, multiple, exceptional_lanes, .. }: &AffineGroup| {
+            base.find_subgroup_lanes(&multiple.to_projective()) & !exceptional_lanes
+        };
+        self.0.iter().map(find_lanes).collect()
+    }
+
+    /// For each lane, the product of the Miller loops of its pairs, or `None` if a B is outside G2.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn multiply_lanes(mut self) -> Option<Fp12> {
+        let mut products = Fp12::one();
+        for step in list_steps() {
+            if step == Step::Double {
+                products.square_in_place();
             }
+            self.advance(step, |index, line| {
+                products.mul_by_monic_line(line);
+                if (index + 1).is_multiple_of(SHRINK_INTERVAL) {
+                    products.0.iter_mut().for_each(|coefficient| *coefficient = coefficient.shrink());
+                }
+            });
         }
+        self.find_subgroup_lanes().iter().all(|&lanes| lanes == ALL_LANES).then_some(products)
     }
-    let is_in_subgroup = |AffineGroup { base, multiple, .. }: &AffineGroup| {
-        base.find_subgroup_lanes(&multiple.x, &multiple.y, &Fp2::one()) == ALL_LANES
-    };
-    groups.iter().all(is_in_subgroup).then_some(products)
-}
-
-#[target_feature(enable = "avx512ifma")]
-fn build_groups(a: &[ProjectiveG1], b: &[&blst_p2_affine]) -> Option<Vec<AffineGroup>> {
-    let mut inverses: Vec<_> = a.iter().map(|a| a.y * 4).collect();
-    invert_nonzero(&mut inverses)?;
-    let build_group = |((a, inverse), b): ((&ProjectiveG1, &Fp), &[&blst_p2_affine])| {
-        let inverse = Fp::zero().blend(build_mask(|lane| lane < b.len()), inverse);
-        let base = AffineG2::from_blst(fill_lanes(b, |point| *point));
-        AffineGroup { base, multiple: base, intercept_factor: -a.z.mul(&inverse), slope_factor: a.x.mul(&inverse) * 2 }
-    };
-    Some(a.iter().zip(&inverses).zip(b.chunks(LANE_COUNT)).map(build_group).collect())
 }

@@ -4,17 +4,10 @@
 //!
 //! Limbs are signed and have weight 2^52. Addition and subtraction neither carry nor reduce; instead every value has a
 //! *bound*, and the bound of a sum or difference is the sum of the operands' bounds. Unit tests track the bounds and
-//! assert the two limits below on every formula (see [`Bound`]).
+//! assert their limits on every formula (see [`Bound`]).
 //!
-//! - An [`Fp`] of bound `b` has `|limb| <= b 2^53` and `|value| <= 2 b p`. The limit is `b <= 512`.
-//! - An [`Operand`] is made by adding `1024 p` and propagating carries. No limb exceeds `2^62 + 2^53` on the
-//!   way. The operand is then in `[0, 2^11 p]`, below 2^392, so the low 52 bits of its limbs represent it exactly,
-//!   and those are the bits that the IFMA instructions read.
-//! - A [`WideFp`] of bound `b` has `|column| <= b 2^56` and `|value| <= b 2^22 p^2`. A product has bound 1, because a
-//!   column sums at most 15 terms below 2^52. The limit is `b <= 126`.
-//! - Reduction adds at most 15 more terms and a carry to a column, which stays below `127 * 2^56 < 2^63`. The result
-//!   is `(value + m p) / R` with `0 <= m < R`. As `p / R < 2^-35`, it lies in `(-p / 64, p + p / 64)`. One carry step
-//!   leaves `|limb| <= 2^52 + 2^11`, so the result has bound 1.
+//! An [`Fp`] of bound `b` has `|limb| <= 3 b 2^51` and `|value| <= 2 b p`. The limit is `b <= 512`.
+//! [`product`](super::product) continues the argument.
 
 use std::ops::Neg;
 
@@ -22,13 +15,13 @@ use blst::blst_fp;
 
 use super::bound::Bound;
 use super::constants::{
-    BLST_ONE, FROM_BLST_RADIX, LIMB_BITS, LIMB_COUNT, LIMB_MASK, Limbs, MODULUS, NEGATED_INVERSE, ONE, multiply_add,
+    BLST_ONE, FROM_BLST_RADIX, LIMB_BITS, LIMB_COUNT, LIMB_MASK, Limbs, MODULUS, ONE, multiply_add,
 };
 use super::lanes::{LANE_COUNT, LaneMask, Lanes};
+use super::product::WideFp;
 use super::vector::Vector;
 
 const MAX_BOUND: u64 = 512;
-const MAX_WIDE_BOUND: u64 = 126;
 /// A multiple of p that makes every value within `MAX_BOUND` non-negative.
 const OFFSET: Limbs = multiply_add(MODULUS, 2 * MAX_BOUND, 0);
 const TOP: usize = LIMB_COUNT - 1;
@@ -40,34 +33,7 @@ pub struct Fp {
     bound: Bound,
 }
 
-/// Eight non-negative factors of a product. Bits 52 to 63 of a limb are arbitrary, because IFMA ignores them.
-#[derive(Clone, Copy)]
-pub struct Operand([Vector; LIMB_COUNT]);
-
-/// Eight sums of products, before Montgomery reduction.
-#[derive(Clone, Copy)]
-pub struct WideFp {
-    limbs: [Vector; 2 * LIMB_COUNT],
-    bound: Bound,
-}
-
-/// Implements `+`, `-` and `*` by a small constant, limb by limb.
-macro_rules! impl_limb_arithmetic {
-    ($type:ident, $build:ident) => {
-        impl_operator!(Add::add(self: $type, other: $type) => {
-            Self { limbs: $build!(index => self.limbs[index] + other.limbs[index]), bound: self.bound.plus(other.bound) }
-        });
-        impl_operator!(Sub::sub(self: $type, other: $type) => {
-            Self { limbs: $build!(index => self.limbs[index] - other.limbs[index]), bound: self.bound.plus(other.bound) }
-        });
-        impl_operator!(Mul::mul(self: $type, factor: u64) => {
-            Self { limbs: $build!(index => multiply_small(self.limbs[index], factor)), bound: self.bound.times(factor) }
-        });
-    };
-}
-
 impl_limb_arithmetic!(Fp, build_limbs);
-impl_limb_arithmetic!(WideFp, build_columns);
 
 impl Neg for Fp {
     type Output = Self;
@@ -111,27 +77,36 @@ impl Fp {
         Self { limbs: build_limbs!(index => self.limbs[index].permute(sources)), bound: self.bound }
     }
 
+    /// The limbs of a congruent value in `[0, 2048 p]`, without carries.
     #[inline(always)]
-    pub fn to_operand(self) -> Operand {
+    pub fn to_non_negative_limbs(self) -> [Vector; LIMB_COUNT] {
         self.bound.assert_at_most(MAX_BOUND);
-        Operand(propagate_carries(build_limbs!(index => self.limbs[index] + OFFSET[index])))
+        build_limbs!(index => self.limbs[index] + OFFSET[index])
+    }
+
+    /// Takes a value within `2 p` of zero. Moving each limb's carry to the next, all at once, restores bound 1.
+    #[inline(always)]
+    pub fn from_reduced_limbs(mut limbs: [Vector; LIMB_COUNT]) -> Self {
+        unroll!(index in 6 5 4 3 2 1 0 => {
+            (limbs[index + 1], limbs[index]) = (limbs[index + 1] + limbs[index].get_carry(), limbs[index] & LIMB_MASK);
+        });
+        Self { limbs, bound: Bound::UNIT }
+    }
+
+    /// Limbs whose low 52 bits represent a congruent value.
+    #[inline(always)]
+    pub fn to_factor(self) -> [Vector; LIMB_COUNT] {
+        propagate_carries(self.to_non_negative_limbs())
     }
 
     #[inline(always)]
     pub fn mul_wide(&self, other: &Self) -> WideFp {
-        self.to_operand().mul_wide(&other.to_operand())
+        WideFp::from_product(self, other)
     }
 
     #[inline(always)]
     pub fn square_wide(&self) -> WideFp {
-        let Operand(limbs) = self.to_operand();
-        let mut square = WideFp::zero_like(limbs[0]);
-        unroll!(row => unroll!(index => if row < index {
-            square.add_limb_product(row + index, limbs[row], limbs[index]);
-        }));
-        square = square * 2;
-        unroll!(index => square.add_limb_product(2 * index, limbs[index], limbs[index]));
-        WideFp { bound: Bound::UNIT, ..square }
+        WideFp::from_square(self)
     }
 
     #[inline(never)]
@@ -150,7 +125,7 @@ impl Fp {
         let zero = self.limbs[0].splat(0);
         let reciprocal = zero + (1 << LIMB_BITS) / (MODULUS[TOP] + 1);
         let quotient = zero.add_high_product(zero + OFFSET[TOP] - self.limbs[TOP], reciprocal);
-        carry_once(build_limbs!(index => {
+        Self::from_reduced_limbs(build_limbs!(index => {
             let limb = (self.limbs[index] - OFFSET[index]).add_low_product(quotient, zero + MODULUS[index]);
             match index.checked_sub(1) {
                 Some(lower) => limb.add_high_product(quotient, zero + MODULUS[lower]),
@@ -205,91 +180,13 @@ impl Fp {
     }
 }
 
-impl Operand {
-    #[inline(always)]
-    pub fn permute(&self, sources: Lanes) -> Self {
-        Self(build_limbs!(index => self.0[index].permute(sources)))
-    }
-
-    /// Like [`permute`](Self::permute), where sources 8 to 15 are the lanes of `other`.
-    #[inline(always)]
-    pub fn shuffle(&self, sources: Lanes, other: &Self) -> Self {
-        Self(build_limbs!(index => self.0[index].shuffle(sources, other.0[index])))
-    }
-
-    #[inline(always)]
-    pub fn mul_wide(&self, other: &Self) -> WideFp {
-        WideFp::zero_like(self.0[0]).add_product(self, other)
-    }
-}
-
-impl WideFp {
-    #[inline(always)]
-    fn zero_like(vector: Vector) -> Self {
-        Self { limbs: [vector.splat(0); 2 * LIMB_COUNT], bound: Bound::UNIT.times(0) }
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn zero() -> Self {
-        Self::zero_like(Vector::zero())
-    }
-
-    /// Adds the 104-bit product of `left` and `right` to two adjacent columns.
-    #[inline(always)]
-    fn add_limb_product(&mut self, column: usize, left: Vector, right: Vector) {
-        self.limbs[column] = self.limbs[column].add_low_product(left, right);
-        self.limbs[column + 1] = self.limbs[column + 1].add_high_product(left, right);
-    }
-
-    #[inline(always)]
-    pub fn add_product(mut self, left: &Operand, right: &Operand) -> Self {
-        unroll!(row => unroll!(index => self.add_limb_product(row + index, left.0[row], right.0[index])));
-        Self { bound: self.bound.plus(Bound::UNIT), ..self }
-    }
-
-    /// Montgomery reduction: divides by R modulo p.
-    #[inline(always)]
-    pub fn reduce(mut self) -> Fp {
-        self.bound.assert_at_most(MAX_WIDE_BOUND);
-        let zero = self.limbs[0].splat(0);
-        unroll!(row => {
-            let multiplier = zero.add_low_product(self.limbs[row], zero + NEGATED_INVERSE);
-            // The low half of `multiplier * MODULUS[0]` would round the column up to a multiple of 2^52.
-            self.limbs[row + 1] = self.limbs[row + 1] + (self.limbs[row] + LIMB_MASK).get_carry();
-            unroll!(index => self.add_limb_product(row + index, multiplier, zero + MODULUS[index]));
-        });
-        carry_once(build_limbs!(index => self.limbs[LIMB_COUNT + index]))
-    }
-}
-
-/// Multiplies by a constant below 256, with shifts and additions.
-#[inline(always)]
-fn multiply_small(vector: Vector, factor: u64) -> Vector {
-    let mut product = vector.splat(0);
-    unroll!(bit => if factor >> bit & 1 == 1 {
-        product = product + (vector << bit as u64);
-    });
-    product
-}
-
 /// Adds each limb's carry to the next, in sequence, and leaves the carried bits set.
 #[inline(always)]
-fn propagate_carries(limbs: [Vector; LIMB_COUNT]) -> [Vector; LIMB_COUNT] {
-    let mut limb = limbs[0].splat(0);
-    build_limbs!(index => {
-        limb = limbs[index] + limb.get_carry();
-        limb
-    })
-}
-
-/// Moves each limb's carry to the next, all at once, which restores the limb size of bound 1.
-#[inline(always)]
-fn carry_once(mut limbs: [Vector; LIMB_COUNT]) -> Fp {
-    unroll!(index in 6 5 4 3 2 1 0 => {
-        (limbs[index + 1], limbs[index]) = (limbs[index + 1] + limbs[index].get_carry(), limbs[index] & LIMB_MASK);
+pub fn propagate_carries<const COUNT: usize>(mut limbs: [Vector; COUNT]) -> [Vector; COUNT] {
+    unroll!(index in 1 2 3 4 5 6 7 => if index < COUNT {
+        limbs[index] = limbs[index] + limbs[index - 1].get_carry();
     });
-    Fp { limbs, bound: Bound::UNIT }
+    limbs
 }
 
 /// The 64-bit word in which a limb starts, and the bit offset there.

@@ -3,10 +3,12 @@
 //! Multiplication is by the schoolbook method. A Karatsuba tower has fewer products, but passes its unreduced sums
 //! through memory, which costs as much as they save.
 
-use super::constants::FROBENIUS_FACTORS;
-use super::fp2::{Fp2, Multiplier, Operand2};
+use super::constants::{BETA_POWERS, FROBENIUS_FACTORS};
+use super::fp::Fp;
+use super::fp2::Fp2;
 use super::g2::Line;
-use super::lanes::LaneMask;
+use super::karatsuba::{Multiplier, Operand2};
+use super::lanes::{ALL_LANES, LaneMask};
 
 /// The degree of Fp12 over Fp2.
 pub const DEGREE: usize = 6;
@@ -15,7 +17,8 @@ pub const DEGREE: usize = 6;
 #[derive(Clone, Copy)]
 pub struct Fp12(pub [Fp2; DEGREE]);
 
-impl_final_exponentiation!(Fp12);
+/// One plus two terms `coefficient w^power`.
+pub type MonicLine<'a> = [(usize, &'a Fp2); 2];
 
 impl Fp12 {
     #[target_feature(enable = "avx512ifma")]
@@ -24,12 +27,11 @@ impl Fp12 {
     }
 
     #[target_feature(enable = "avx512ifma")]
-    pub fn find_one_lanes(&self) -> LaneMask {
-        let one_lanes = (self.0[0] - Fp2::one()).find_zero_lanes();
-        self.0[1..].iter().fold(one_lanes, |mask, coefficient| mask & coefficient.find_zero_lanes())
+    pub fn find_zero_lanes(&self) -> LaneMask {
+        self.0.iter().fold(ALL_LANES, |mask, coefficient| mask & coefficient.find_zero_lanes())
     }
 
-    fn get_constant_term(&self) -> &Fp2 {
+    pub fn get_constant_term(&self) -> &Fp2 {
         &self.0[0]
     }
 
@@ -39,65 +41,104 @@ impl Fp12 {
     }
 
     #[target_feature(enable = "avx512ifma")]
-    fn apply_frobenius(&self) -> Self {
+    pub fn apply_frobenius(&self) -> Self {
         Self(build_coefficients!(power => self.0[power].conjugate().mul(&Fp2::splat(&FROBENIUS_FACTORS[power]))))
     }
 
+    /// Raises to the power `p^2`, which multiplies `w` by a sixth root of unity.
     #[target_feature(enable = "avx512ifma")]
-    fn scale(&self, factor: &Fp2) -> Self {
+    pub fn apply_frobenius_twice(&self) -> Self {
+        Self(build_coefficients!(power => match power {
+            0 => self.0[0],
+            3 => -self.0[3],
+            _ => self.0[power].scale(&get_root_of_unity(power)),
+        }))
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub fn scale(&self, factor: &Fp2) -> Self {
         Self(build_coefficients!(power => self.0[power].mul(factor)))
     }
 
-    /// Multiplies by the sum of `multiplier w^power` over `terms`, plus one if `IS_MONIC`.
+    /// Multiplies by the sum of `coefficient w^power` over `terms`, plus one if `IS_MONIC`.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    fn mul_by_terms<const IS_MONIC: bool, const COUNT: usize>(&mut self, terms: [(usize, &Multiplier); COUNT]) {
-        // An array of references to temporaries, because an array of values would be built by copying.
-        let operands = build_coefficients!(power => &Operand2::new(&self.0[power]));
+    fn mul_by_terms<const IS_MONIC: bool, const COUNT: usize>(&mut self, terms: [(usize, &Fp2); COUNT]) {
+        let arena = create_arena!(8 * DEGREE);
+        let left = build_coefficients!(power => arena.prepare_left(&self.0[power]));
+        let right = terms.map(|(power, coefficient)| (power, arena.prepare_right(coefficient)));
         for (output, coefficient) in self.0.iter_mut().enumerate() {
-            let pairs = terms.map(|(power, multiplier)| {
-                (operands[(output + DEGREE - power) % DEGREE], multiplier.select(output < power))
-            });
-            coefficient.store_products::<IS_MONIC>(&pairs);
+            coefficient.store_products::<IS_MONIC>(&list_pairs(output, &left, &right));
         }
     }
 
     #[target_feature(enable = "avx512ifma")]
-    pub fn mul(&self, other: &Self) -> Self {
-        let multipliers = build_coefficients!(power => &Multiplier::new(&other.0[power]));
-        let mut product = *self;
-        product.mul_by_terms::<false, DEGREE>(build_coefficients!(power => (power, multipliers[power])));
-        product
+    pub fn mul_in_place(&mut self, other: &Self) {
+        self.mul_by_terms::<false, DEGREE>(build_coefficients!(power => (power, &other.0[power])));
     }
 
-    /// Twenty-one Fp2 products, because a product of distinct coefficients occurs twice.
+    /// Multiplies by an element whose odd coefficients are zero.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn mul_by_fp6(&mut self, other: &Self) {
+        self.mul_by_terms::<false, 3>([0, 2, 4].map(|power| (power, &other.0[power])));
+    }
+
+    /// With `a` and `b` in `Fp6 = Fp2[v]` and `v = w^2`, `(a + b w)^2` is `(a + b) (a + v b) - (1 + v) a b + 2 a b w`.
     #[target_feature(enable = "avx512ifma")]
     pub fn square_in_place(&mut self) {
-        let [g0, g1, g2, g3, g4, g5] = build_coefficients!(power => &Operand2::new(&self.0[power]));
-        // `d` is doubled, and `x` is multiplied by ξ.
-        let [d0, d1, d2] = build_array!(power in 0 1 2 => &Operand2::new(&(self.0[power] * 2)));
-        let [x3, x4, x5] = build_array!(power in 3 4 5 => &Operand2::new(&self.0[power].mul_by_xi()));
-        let [dx4, dx5] = build_array!(power in 4 5 => &Operand2::new(&(self.0[power].mul_by_xi() * 2)));
-        let terms: [&[_]; DEGREE] = [
-            &[(g0, g0), (g1, dx5), (g2, dx4), (g3, x3)],
-            &[(d0, g1), (g2, dx5), (g3, dx4)],
-            &[(d0, g2), (g1, g1), (g3, dx5), (g4, x4)],
-            &[(d0, g3), (d1, g2), (g4, dx5)],
-            &[(d0, g4), (d1, g3), (g2, g2), (g5, x5)],
-            &[(d0, g5), (d1, g4), (d2, g3)],
+        let arena = create_arena!(8 * DEGREE);
+        let [a0, b0, a1, b1, a2, b2] = &mut self.0;
+        let a = [arena.prepare_left(a0), arena.prepare_left(a1), arena.prepare_left(a2)];
+        let b = [(0, arena.prepare_right(b0)), (1, arena.prepare_right(b1)), (2, arena.prepare_right(b2))];
+        let sum = [
+            arena.prepare_left(&isolate!(*a0 + *b0)),
+            arena.prepare_left(&isolate!(*a1 + *b1)),
+            arena.prepare_left(&isolate!(*a2 + *b2)),
         ];
-        self.0.iter_mut().zip(terms).for_each(|(coefficient, pairs)| coefficient.store_products::<false>(pairs));
+        let twisted_sum = [
+            (0, arena.prepare_right(&isolate!(*a0 + b2.mul_by_xi()))),
+            (1, arena.prepare_right(&isolate!(*a1 + *b0))),
+            (2, arena.prepare_right(&isolate!(*a2 + *b1))),
+        ];
+        for (output, [even, odd]) in [[&mut *a0, &mut *b0], [a1, b1], [a2, b2]].into_iter().enumerate() {
+            even.store_products::<false>(&list_pairs(output, &sum, &twisted_sum));
+            odd.store_products::<false>(&list_pairs(output, &a, &b));
+        }
+        isolate!(*a0 = *a0 - *b0 - b2.mul_by_xi());
+        isolate!(*a1 = *a1 - *b1 - *b0);
+        isolate!(*a2 = *a2 - *b2 - *b1);
+        for odd in [b0, b1, b2] {
+            isolate!(*odd = *odd * 2);
+        }
     }
 
     #[target_feature(enable = "avx512ifma")]
     pub fn mul_by_line(&mut self, line: &Line) {
-        let (c0, c2, c3) = (Multiplier::new(&line.c0), Multiplier::new(&line.c2), Multiplier::new(&line.c3));
-        self.mul_by_terms::<false, 3>([(0, &c0), (2, &c2), (3, &c3)]);
+        self.mul_by_terms::<false, 3>([(0, &line.c0), (2, &line.c2), (3, &line.c3)]);
     }
 
-    /// Multiplies by one plus two terms `coefficient w^power`.
     #[target_feature(enable = "avx512ifma")]
-    pub fn mul_by_monic_line(&mut self, [first, second]: [(usize, &Fp2); 2]) {
-        self.mul_by_terms::<true, 2>([(first.0, &Multiplier::new(first.1)), (second.0, &Multiplier::new(second.1))]);
+    pub fn mul_by_monic_line(&mut self, terms: MonicLine) {
+        self.mul_by_terms::<true, 2>(terms);
     }
+}
+
+/// `w^(power (p^2 - 1))`, which is `(-β^2)^power`.
+#[target_feature(enable = "avx512ifma")]
+pub fn get_root_of_unity(power: usize) -> Fp {
+    let root = Fp::splat(&BETA_POWERS[2 * power % 3]);
+    if power.is_multiple_of(2) { root } else { -root }
+}
+
+/// The factors of coefficient `output` of a product of polynomials in `t`, where `t^SIZE = ξ`. `right` has powers of `t`
+/// with their coefficients.
+#[inline(always)]
+fn list_pairs<'a, const SIZE: usize, const COUNT: usize>(
+    output: usize,
+    left: &'a [Operand2<'a>; SIZE],
+    right: &'a [(usize, Multiplier<'a>); COUNT],
+) -> [(&'a Operand2<'a>, &'a Operand2<'a>); COUNT] {
+    right
+        .each_ref()
+        .map(|(power, multiplier)| (&left[(output + SIZE - power) % SIZE], multiplier.select(output < *power)))
 }

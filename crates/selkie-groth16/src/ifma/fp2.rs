@@ -3,28 +3,20 @@
 //! The multiplications here are the units of inlining: each keeps its limbs in registers, and is not inlined itself,
 //! so that a Miller step fits in the instruction cache.
 
-use std::ops::Neg;
+use std::ops::{Index, IndexMut, Neg};
 
 use blst::blst_fp2;
 
 use super::constants::Limbs;
-use super::fp::{Fp, Operand, WideFp};
+use super::fp::Fp;
 use super::inversion::invert_all;
+use super::karatsuba::multiply_expressions;
 use super::lanes::{LANE_COUNT, LaneMask, Lanes};
 
 #[derive(Clone, Copy)]
 pub struct Fp2 {
     pub c0: Fp,
     pub c1: Fp,
-}
-
-/// `c0`, `c1` and `c0 + c1`: the operands of Karatsuba multiplication, for an element that is multiplied repeatedly.
-pub struct Operand2(pub [Operand; 3]);
-
-/// An operand and ξ times it: the latter serves the terms of an Fp12 product that wrap around `w^6 = ξ`.
-pub struct Multiplier {
-    pub plain: Operand2,
-    pub wrapped: Operand2,
 }
 
 impl_linear_operators!(Fp2 { c0, c1 });
@@ -36,6 +28,22 @@ impl Neg for Fp2 {
     #[inline(always)]
     fn neg(self) -> Self {
         Self { c0: -self.c0, c1: -self.c1 }
+    }
+}
+
+impl Index<usize> for Fp2 {
+    type Output = Fp;
+
+    #[inline(always)]
+    fn index(&self, index: usize) -> &Fp {
+        [&self.c0, &self.c1][index]
+    }
+}
+
+impl IndexMut<usize> for Fp2 {
+    #[inline(always)]
+    fn index_mut(&mut self, index: usize) -> &mut Fp {
+        if index == 0 { &mut self.c0 } else { &mut self.c1 }
     }
 }
 
@@ -91,17 +99,17 @@ impl Fp2 {
         Self { c0: self.c0.shrink(), c1: self.c1.shrink() }
     }
 
-    /// Combines and reduces the products of the three parts of two [`Operand2`] values.
-    #[inline(always)]
-    pub fn from_karatsuba([low, high, sum]: [WideFp; 3]) -> Self {
-        Self { c0: (low - high).reduce(), c1: (sum - low - high).reduce() }
-    }
-
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
     pub fn mul(&self, other: &Self) -> Self {
-        let (low, high) = (self.c0.mul_wide(&other.c0), self.c1.mul_wide(&other.c1));
-        Self::from_karatsuba([low, high, (self.c0 + self.c1).mul_wide(&(other.c0 + other.c1))])
+        let mut product = Self::zero();
+        multiply_expressions(
+            #[inline(always)]
+            || (*self, *other),
+            #[inline(always)]
+            |index, value| product[index] = value,
+        );
+        product
     }
 
     #[inline(never)]
@@ -123,20 +131,6 @@ impl Fp2 {
         (self.c0.square_wide() + self.c1.square_wide()).reduce()
     }
 
-    /// Stores the sum of the products of `pairs`, or adds it if `IS_ADDED`. The sum stays in registers.
-    #[inline(never)]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn store_products<const IS_ADDED: bool>(&mut self, pairs: &[(&Operand2, &Operand2)]) {
-        let sum = Self::from_karatsuba(build_array!(part in 0 1 2 => {
-            let mut sum = WideFp::zero();
-            for (left, right) in pairs {
-                sum = sum.add_product(&left.0[part], &right.0[part]);
-            }
-            sum
-        }));
-        *self = if IS_ADDED { *self + sum } else { sum };
-    }
-
     /// A zero lane stays zero.
     #[target_feature(enable = "avx512ifma")]
     pub fn invert(&self) -> Self {
@@ -148,28 +142,5 @@ impl Fp2 {
     #[target_feature(enable = "avx512ifma")]
     pub fn find_zero_lanes(&self) -> LaneMask {
         self.c0.find_zero_lanes() & self.c1.find_zero_lanes()
-    }
-}
-
-impl Operand2 {
-    #[inline(never)]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn new(value: &Fp2) -> Self {
-        Self([value.c0.to_operand(), value.c1.to_operand(), (value.c0 + value.c1).to_operand()])
-    }
-}
-
-impl Multiplier {
-    #[inline(never)]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn new(&Fp2 { c0, c1 }: &Fp2) -> Self {
-        Self {
-            plain: Operand2([c0.to_operand(), c1.to_operand(), (c0 + c1).to_operand()]),
-            wrapped: Operand2([(c0 - c1).to_operand(), (c0 + c1).to_operand(), (c0 * 2).to_operand()]),
-        }
-    }
-
-    pub fn select(&self, is_wrapped: bool) -> &Operand2 {
-        if is_wrapped { &self.wrapped } else { &self.plain }
     }
 }

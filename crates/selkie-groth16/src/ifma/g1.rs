@@ -2,12 +2,12 @@
 //!
 //! The curve has odd order, so neither the doubling nor the addition has an exceptional case, even outside G1.
 
-use blst::{blst_fp, blst_p1_affine};
+use blst::blst_p1_affine;
 
-use super::constants::BLST_ONE;
 use super::fp::Fp;
 use super::inversion::invert_all;
 use super::lanes::{BUTTERFLY, LANE_COUNT, Lanes, build_mask};
+use super::product::{Operand, WideFp};
 use crate::bases::Term;
 
 /// The identity is `(0, 0)`.
@@ -43,9 +43,12 @@ impl AffineG1 {
         Self { x: Fp::from_blst(points.map(|point| &point.x)), y: Fp::from_blst(points.map(|point| &point.y)) }
     }
 
-    #[inline(always)]
-    pub fn negate(&self) -> Self {
-        Self { x: self.x, y: -self.y }
+    /// Loads entries of tables that are in this module's Montgomery radix.
+    #[target_feature(enable = "avx512ifma")]
+    fn from_terms(terms: [&Term; LANE_COUNT]) -> Self {
+        let y = Fp::from_blst_scaled(terms.map(|term| &term.point.y));
+        let y = y.blend(build_mask(|lane| terms[lane].is_negated), &-y);
+        Self { x: Fp::from_blst_scaled(terms.map(|term| &term.point.x)), y }
     }
 
     #[inline(always)]
@@ -58,6 +61,12 @@ impl AffineG1 {
     pub fn to_jacobian(self) -> JacobianG1 {
         JacobianG1 { x: self.x, y: self.y, z: Fp::one() }
     }
+
+    /// Valid for finite points.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn to_projective(self) -> ProjectiveG1 {
+        ProjectiveG1 { x: self.x, y: self.y, z: Fp::one() }
+    }
 }
 
 impl JacobianG1 {
@@ -69,7 +78,7 @@ impl JacobianG1 {
         self.z = self.y.mul_wide(&self.z).reduce() * 2;
         let xyy = self.x.mul_wide(&yy).reduce() * 2;
         self.x = slope.square_wide().reduce() - xyy * 2;
-        self.y = -(yy.square_wide() * 2).add_product(&slope.to_operand(), &(self.x - xyy).to_operand()).reduce();
+        self.y = (slope.mul_wide(&(xyy - self.x)) - yy.square_wide() * 2).reduce();
     }
 
     /// Calls `visit` with each `bit` below 64 and `2^bit` times the points.
@@ -95,32 +104,31 @@ impl ProjectiveG1 {
         Self { x: Fp::zero(), y: Fp::one(), z: Fp::zero() }
     }
 
-    /// Loads table entries; `None` is the identity. Scaling all three coordinates alike avoids a change of radix.
-    #[target_feature(enable = "avx512ifma")]
-    fn from_terms(terms: [Option<Term>; LANE_COUNT]) -> Self {
-        const ZERO: blst_fp = blst_fp { l: [0; 6] };
-        let x = Fp::from_blst_scaled(terms.map(|term| term.map_or(&ZERO, |term| &term.point.x)));
-        let y = Fp::from_blst_scaled(terms.map(|term| term.map_or(&ZERO, |term| &term.point.y)));
-        let y = y.blend(build_mask(|lane| terms[lane].is_some_and(|term| term.is_negated)), &-y);
-        Self { x, y, z: Fp::splat(&BLST_ONE) }.blend(build_mask(|lane| terms[lane].is_none()), &Self::identity())
-    }
-
     /// Sums each lane's own terms.
     #[target_feature(enable = "avx512ifma")]
-    pub fn sum_lane_terms(terms: &[Vec<Term>; LANE_COUNT]) -> Self {
-        let mut sum = None;
-        for row in 0..terms.iter().map(Vec::len).fold(0, usize::max) {
-            accumulate(&mut sum, &Self::from_terms(terms.each_ref().map(|terms| terms.get(row).copied())));
+    pub fn sum_lane_terms(terms: [&[Term]; LANE_COUNT]) -> Self {
+        let (mut sum, filler) = (Self::identity(), Term::default());
+        for row in 0..terms.iter().map(|terms| terms.len()).fold(0, usize::max) {
+            let points = AffineG1::from_terms(terms.map(|terms| terms.get(row).unwrap_or(&filler)));
+            match build_mask(|lane| row >= terms[lane].len()) {
+                empty_lanes if row == 0 => sum = points.to_projective().blend(empty_lanes, &sum),
+                0 => sum.add_affine(&points),
+                empty_lanes => {
+                    let previous = sum;
+                    sum.add_affine(&points);
+                    sum = sum.blend(empty_lanes, &previous);
+                }
+            }
         }
-        sum.unwrap_or(Self::identity())
+        sum
     }
 
     /// Spreads one sum over the lanes, and returns it in every lane.
     #[target_feature(enable = "avx512ifma")]
-    pub fn sum_terms<'a>(terms: impl Iterator<Item = Term<'a>>) -> Self {
-        let mut lane_terms: [Vec<Term>; LANE_COUNT] = Default::default();
-        terms.enumerate().for_each(|(index, term)| lane_terms[index % LANE_COUNT].push(term));
-        Self::sum_lane_terms(&lane_terms).sum_lanes()
+    pub fn sum_terms(terms: impl Iterator<Item = Term>) -> Self {
+        let terms: Vec<_> = terms.collect();
+        let mut chunks = terms.chunks(terms.len().div_ceil(LANE_COUNT).max(1));
+        Self::sum_lane_terms(std::array::from_fn(|_| chunks.next().unwrap_or_default())).sum_lanes()
     }
 
     /// The sum of all lanes, in every lane.
@@ -131,37 +139,43 @@ impl ProjectiveG1 {
         })
     }
 
-    /// The complete addition of Renes, Costello and Batina.
     #[target_feature(enable = "avx512ifma")]
     pub fn add(&self, other: &Self) -> Self {
-        let (xx, yy, zz) = (self.x.mul(&other.x), self.y.mul(&other.y), self.z.mul(&other.z));
-        let xy = (self.x + self.y).mul(&(other.x + other.y)) - xx - yy;
-        let yz = (self.y + self.z).mul(&(other.y + other.z)) - yy - zz;
-        let xz = (self.x + self.z).mul(&(other.x + other.z)) - xx - zz;
-        Self::complete_addition([&xx, &yy, &zz], [&xy, &yz, &xz])
+        let mut sum = *self;
+        sum.add_in_place(other);
+        sum
     }
 
-    /// Like [`add`](Self::add), for finite points.
+    /// The complete addition of Renes, Costello and Batina.
     #[target_feature(enable = "avx512ifma")]
-    pub fn add_affine(&self, other: &AffineG1) -> Self {
-        let (xx, yy) = (self.x.mul(&other.x), self.y.mul(&other.y));
-        let xy = (self.x + self.y).mul(&(other.x + other.y)) - xx - yy;
-        let (yz, xz) = (self.z.mul(&other.y) + self.y, self.z.mul(&other.x) + self.x);
-        Self::complete_addition([&xx, &yy, &self.z], [&xy, &yz, &xz])
+    pub fn add_in_place(&mut self, other: &Self) {
+        let (xx, yy, zz) = (&self.x.mul(&other.x), &self.y.mul(&other.y), &self.z.mul(&other.z));
+        let xy = &compute_cross_terms([&self.x, &self.y], [&other.x, &other.y], [xx, yy]);
+        let yz = &compute_cross_terms([&self.y, &self.z], [&other.y, &other.z], [yy, zz]);
+        let xz = &compute_cross_terms([&self.x, &self.z], [&other.x, &other.z], [xx, zz]);
+        self.complete_addition([xx, yy, zz], [xy, yz, xz]);
+    }
+
+    /// Like [`add_in_place`](Self::add_in_place), for finite points.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn add_affine(&mut self, other: &AffineG1) {
+        let (xx, yy, zz) = (&self.x.mul(&other.x), &self.y.mul(&other.y), &{ self.z });
+        let xy = &compute_cross_terms([&self.x, &self.y], [&other.x, &other.y], [xx, yy]);
+        let (yz, xz) = (&multiply_add(zz, &other.y, &self.y), &multiply_add(zz, &other.x, &self.x));
+        self.complete_addition([xx, yy, zz], [xy, yz, xz]);
     }
 
     /// `xx` is `x1 x2`, `xy` is `x1 y2 + x2 y1`, and so on. The factor 12 is `3 b`.
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
-    fn complete_addition([&xx, &yy, &zz]: [&Fp; 3], [&xy, &yz, &xz]: [&Fp; 3]) -> Self {
-        let (sum, difference) = ((yy + zz * 12).to_operand(), (yy - zz * 12).to_operand());
-        let (xx, xz) = ((xx * 3).to_operand(), (xz * 12).to_operand());
-        let (xy, negated_yz, yz) = (xy.to_operand(), (-yz).to_operand(), yz.to_operand());
-        Self {
-            x: xy.mul_wide(&difference).add_product(&negated_yz, &xz).reduce(),
-            y: sum.mul_wide(&difference).add_product(&xx, &xz).reduce(),
-            z: yz.mul_wide(&sum).add_product(&xx, &xy).reduce(),
-        }
+    fn complete_addition(&mut self, [xx, yy, zz]: [&Fp; 3], [xy, yz, xz]: [&Fp; 3]) {
+        let arena = create_arena!(7);
+        let (sum, difference) = (arena.prepare(&(*yy + *zz * 12)), arena.prepare(&(*yy - *zz * 12)));
+        let (xx, xz) = (arena.prepare(&(*xx * 3)), arena.prepare(&(*xz * 12)));
+        let (xy, negated_yz, yz) = (arena.prepare(xy), arena.prepare(&-*yz), arena.prepare(yz));
+        store_two_products(&mut self.x, &[(xy, difference), (negated_yz, xz)]);
+        store_two_products(&mut self.y, &[(sum, difference), (xx, xz)]);
+        store_two_products(&mut self.z, &[(yz, sum), (xx, xy)]);
     }
 
     /// Valid for finite points.
@@ -179,11 +193,36 @@ impl ProjectiveG1 {
     }
 }
 
+#[inline(never)]
+#[target_feature(enable = "avx512ifma")]
+fn store_two_products(sum: &mut Fp, pairs: &[(&Operand, &Operand); 2]) {
+    *sum = WideFp::from_products(
+        2,
+        #[inline(always)]
+        |term, half| (pairs[term].0.0[half], pairs[term].1.0[half]),
+    )
+    .reduce();
+}
+
+/// `(a + b) (c + d) - products[0] - products[1]`, which is `a d + b c` if the products are `a c` and `b d`.
+#[inline(never)]
+#[target_feature(enable = "avx512ifma")]
+fn compute_cross_terms([a, b]: [&Fp; 2], [c, d]: [&Fp; 2], products: [&Fp; 2]) -> Fp {
+    (*a + *b).mul_wide(&(*c + *d)).reduce() - *products[0] - *products[1]
+}
+
+/// `a b + c`.
+#[inline(never)]
+#[target_feature(enable = "avx512ifma")]
+fn multiply_add(a: &Fp, b: &Fp, c: &Fp) -> Fp {
+    a.mul_wide(b).reduce() + *c
+}
+
 /// Adds `term` to `sum`, which starts as `None` to save an addition.
 #[target_feature(enable = "avx512ifma")]
 pub fn accumulate(sum: &mut Option<ProjectiveG1>, term: &ProjectiveG1) {
     match sum {
-        Some(sum) => *sum = sum.add(term),
+        Some(sum) => sum.add_in_place(term),
         None => *sum = Some(*term),
     }
 }

@@ -4,15 +4,19 @@ use blst::blst_fp;
 
 use super::fp::Fp;
 use super::invert_with_blst;
-use super::lanes::{BUTTERFLY, LANE_COUNT};
+use super::lanes::{BUTTERFLY, LANE_COUNT, LaneMask};
 
-/// Inverts every lane of every vector. A zero lane stays zero and does not affect the others.
+/// Inverts every lane of every vector, and returns each vector's zero lanes. They stay zero and do not affect the others.
 #[target_feature(enable = "avx512ifma")]
-pub fn invert_all(values: &mut [Fp]) {
+pub fn invert_all(values: &mut [Fp]) -> Vec<LaneMask> {
+    if invert_nonzero(values).is_some() {
+        return vec![0; values.len()];
+    }
     let zero_lanes: Vec<_> = values.iter().map(|value| value.find_zero_lanes()).collect();
     values.iter_mut().zip(&zero_lanes).for_each(|(value, &mask)| *value = value.blend(mask, &Fp::one()));
     invert_nonzero(values).expect("zero lanes were replaced");
     values.iter_mut().zip(&zero_lanes).for_each(|(value, &mask)| *value = value.blend(mask, &Fp::zero()));
+    zero_lanes
 }
 
 /// Inverts every lane of every vector, or returns `None` and changes nothing if a lane is zero.

@@ -14,6 +14,10 @@ macro_rules! build_limbs {
     ($index:ident => $body:expr) => { build_array!($index in 0 1 2 3 4 5 6 7 => $body) };
 }
 
+macro_rules! build_half {
+    ($index:ident => $body:expr) => { build_array!($index in 0 1 2 3 => $body) };
+}
+
 macro_rules! build_coefficients {
     ($power:ident => $body:expr) => { build_array!($power in 0 1 2 3 4 5 => $body) };
 }
@@ -28,6 +32,24 @@ macro_rules! unroll {
     ($index:ident in $($value:literal)+ => $body:expr) => { _ = build_array!($index in $($value)+ => $body) };
 }
 
+/// Evaluates a linear formula in a function of its own. Inline, the compiler would share its loads with other formulas,
+/// and spill them around every call in between.
+macro_rules! isolate {
+    ($formula:expr) => {
+        $crate::ifma::vector::call_out_of_line(
+            #[inline(always)]
+            || $formula,
+        )
+    };
+}
+
+/// Creates an arena for `count` operands that lives as long as the variable that it is assigned to.
+macro_rules! create_arena {
+    ($count:expr) => {
+        &mut $crate::ifma::karatsuba::OperandArena { slots: &mut [const { std::mem::MaybeUninit::uninit() }; $count] }
+    };
+}
+
 macro_rules! impl_operator {
     ($operator:ident::$method:ident($this:ident: $type:ty, $other:ident: $other_type:ty) => $body:block) => {
         impl std::ops::$operator<$other_type> for $type {
@@ -36,6 +58,21 @@ macro_rules! impl_operator {
             #[inline(always)]
             fn $method($this, $other: $other_type) -> Self $body
         }
+    };
+}
+
+/// Implements `+`, `-` and `*` by a small constant, limb by limb.
+macro_rules! impl_limb_arithmetic {
+    ($type:ident, $build:ident) => {
+        impl_operator!(Add::add(self: $type, other: $type) => {
+            Self { limbs: $build!(index => self.limbs[index] + other.limbs[index]), bound: self.bound.plus(other.bound) }
+        });
+        impl_operator!(Sub::sub(self: $type, other: $type) => {
+            Self { limbs: $build!(index => self.limbs[index] - other.limbs[index]), bound: self.bound.plus(other.bound) }
+        });
+        impl_operator!(Mul::mul(self: $type, factor: u64) => {
+            Self { limbs: $build!(index => self.limbs[index].mul_small(factor)), bound: self.bound.times(factor) }
+        });
     };
 }
 
@@ -55,50 +92,6 @@ macro_rules! impl_blend {
             #[inline(always)]
             pub fn blend(&self, mask: $crate::ifma::lanes::LaneMask, other: &Self) -> Self {
                 Self { $($field: self.$field.blend(mask, &other.$field)),+ }
-            }
-        }
-    };
-}
-
-/// Implements the final exponentiation for a representation of Fp12.
-macro_rules! impl_final_exponentiation {
-    ($type:ident) => {
-        impl $type {
-            /// Raises to the power `3 (p^12 - 1) / r`. The factor 3 is coprime to r, and gives the hard part the
-            /// short form `(z - 1)^2 (z + p) (z^2 + p^2 - 1) + 3` (Hayashida, Hayasaka and Teruya). Zero maps to zero.
-            #[target_feature(enable = "avx512ifma")]
-            pub fn apply_final_exponentiation(&self) -> Self {
-                let base = self.map_to_cyclotomic_subgroup();
-                let power = base.raise_to_z().mul(&base.conjugate());
-                let power = power.raise_to_z().mul(&power.conjugate());
-                let power = power.raise_to_z().mul(&power.apply_frobenius());
-                let cofactor = power.apply_frobenius().apply_frobenius().mul(&power.conjugate());
-                power.raise_to_z().raise_to_z().mul(&cofactor).mul(&base.raise_uncompressed(3))
-            }
-
-            /// Raises to the power `(p^6 - 1) (p^2 + 1)`. The division goes through the norms to Fp6 and Fp2.
-            #[target_feature(enable = "avx512ifma")]
-            fn map_to_cyclotomic_subgroup(&self) -> Self {
-                let conjugate = self.conjugate();
-                let norm = self.mul(&conjugate);
-                let norm_image = norm.apply_frobenius().apply_frobenius();
-                let adjugate = norm_image.mul(&norm_image.apply_frobenius().apply_frobenius());
-                let norm_inverse = adjugate.scale(&norm.mul(&adjugate).get_constant_term().invert());
-                let unitary = conjugate.mul(&conjugate).mul(&norm_inverse);
-                unitary.apply_frobenius().apply_frobenius().mul(&unitary)
-            }
-
-            /// Raises an element of the cyclotomic subgroup to a positive `exponent`.
-            #[target_feature(enable = "avx512ifma")]
-            pub fn raise_uncompressed(&self, exponent: u64) -> Self {
-                let mut power = *self;
-                for bit in (0..exponent.ilog2()).rev() {
-                    power.square_cyclotomic();
-                    if exponent >> bit & 1 == 1 {
-                        power = power.mul(self);
-                    }
-                }
-                power
             }
         }
     };

@@ -11,18 +11,25 @@ mod macros;
 
 mod affine_loop;
 mod bound;
+mod combined;
 mod constants;
 mod cyclotomic;
-mod equation;
+mod final_exponentiation;
 mod fp;
 mod fp12;
 mod fp2;
 mod g1;
 mod g2;
 mod inversion;
+mod karatsuba;
+mod key_functions;
 mod lanes;
 mod miller;
 mod packed;
+mod prepared_key;
+mod product;
+mod separate;
+mod spread;
 mod subgroup;
 #[cfg(test)]
 mod tests;
@@ -31,7 +38,7 @@ mod weight;
 mod weighting;
 
 use blst::blst_fp;
-use equation::PreparedKey;
+use prepared_key::PreparedKey;
 
 use crate::VerifyingKey;
 use crate::bases::KeyTables;
@@ -69,6 +76,13 @@ impl Backend for IfmaBackend {
         // SAFETY: `new` detected the target feature.
         unsafe { self.0.check_separately(candidates) }
     }
+}
+
+/// Multiplies by 2^32, the ratio of this backend's Montgomery radix to blst's.
+#[expect(unsafe_code)]
+fn convert_radix(value: &mut blst_fp) {
+    // SAFETY: both pointers come from references to initialized values.
+    unsafe { blst::blst_fp_lshift(value, &{ *value }, 32) };
 }
 
 /// Inverts one field element with blst's binary GCD, which has no safe wrapper.

@@ -2,24 +2,23 @@
 //!
 //! Lane `k` holds the coefficient of `w^k`. Lanes 6 and 7 hold values within the bounds that are never read.
 
-use super::constants::{FROBENIUS_FACTORS, Z_MAGNITUDE};
-use super::fp::WideFp;
-use super::fp2::{Fp2, Multiplier, Operand2};
+use super::constants::FROBENIUS_FACTORS;
+use super::fp2::Fp2;
 use super::fp12::{DEGREE, Fp12};
 use super::g2::Line;
+use super::karatsuba::{Multiplier, Operand2, combine_parts};
 use super::lanes::{LANE_COUNT, LaneMask, Lanes, broadcast};
+use super::product::WideFp;
 
 const COEFFICIENT_LANES: LaneMask = 0b11_1111;
 const ODD_LANES: LaneMask = 0b10_1010;
 
 #[derive(Clone, Copy)]
-pub struct PackedFp12(Fp2);
-
-impl_final_exponentiation!(PackedFp12);
+pub struct PackedFp12(pub Fp2);
 
 impl PackedFp12 {
     #[target_feature(enable = "avx512ifma")]
-    fn gather(get_coefficient: impl Fn(usize) -> Fp2) -> Self {
+    pub fn gather(get_coefficient: impl Fn(usize) -> Fp2) -> Self {
         Self((1..DEGREE).fold(get_coefficient(0), |packed, power| packed.blend(1 << power, &get_coefficient(power))))
     }
 
@@ -41,7 +40,7 @@ impl PackedFp12 {
     }
 
     #[target_feature(enable = "avx512ifma")]
-    fn get_constant_term(&self) -> Fp2 {
+    pub fn get_constant_term(&self) -> Fp2 {
         self.0.permute(broadcast(0))
     }
 
@@ -51,100 +50,152 @@ impl PackedFp12 {
     }
 
     #[target_feature(enable = "avx512ifma")]
-    fn conjugate(&self) -> Self {
+    pub fn conjugate(&self) -> Self {
         Self(self.0.blend(ODD_LANES, &-self.0))
     }
 
     #[target_feature(enable = "avx512ifma")]
-    fn apply_frobenius(&self) -> Self {
+    pub fn apply_frobenius(&self) -> Self {
         let factors = Self::gather(|power| Fp2::splat(&FROBENIUS_FACTORS[power]));
         Self(self.0.conjugate().mul(&factors.0))
     }
 
     #[target_feature(enable = "avx512ifma")]
-    fn scale(&self, factor: &Fp2) -> Self {
+    pub fn apply_frobenius_twice(&self) -> Self {
+        self.apply_frobenius().apply_frobenius()
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub fn scale(&self, factor: &Fp2) -> Self {
         Self(self.0.mul(factor))
     }
 
-    /// Lane by lane, the sum over `terms` of a permutation of `self` times a shuffle of a multiplier.
+    /// Stores the sum over `terms` of a permutation of `left` times a shuffle of a multiplier.
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
-    fn sum_products(&self, terms: &[(Lanes, &Multiplier, Lanes)]) -> Fp2 {
-        let operand = Operand2::new(&self.0);
-        let sums = build_array!(part in 0 1 2 => {
-            let mut sum = WideFp::zero();
-            for &(left_sources, multiplier, right_sources) in terms {
-                let right = multiplier.plain.0[part].shuffle(right_sources, &multiplier.wrapped.0[part]);
-                sum = sum.add_product(&operand.0[part].permute(left_sources), &right);
-            }
-            sum
-        });
-        Fp2::from_karatsuba(sums)
+    fn store_products(&mut self, left: Operand2, terms: &[Term]) {
+        combine_parts(
+            #[inline(always)]
+            |part| {
+                WideFp::from_products(
+                    terms.len(),
+                    #[inline(always)]
+                    |term, half| {
+                        let Term { sources, multiplier } = terms[term];
+                        let [left, plain, wrapped] =
+                            [left, multiplier.plain, multiplier.wrapped].map(|operand| &operand[part].0[half]);
+                        (
+                            build_half!(index => left[index].permute(sources.0)),
+                            build_half!(index => plain[index].shuffle(sources.1, wrapped[index])),
+                        )
+                    },
+                )
+            },
+            #[inline(always)]
+            |index, sum| self.0[index] = sum,
+        );
     }
 
     /// Schoolbook multiplication: six vector products.
     #[target_feature(enable = "avx512ifma")]
-    pub fn mul(&self, other: &Self) -> Self {
-        let multiplier = Multiplier::new(&other.0);
-        Self(self.sum_products(&build_coefficients!(power => select_term(power, &multiplier, power))))
+    pub fn mul_in_place(&mut self, other: &Self) {
+        let arena = create_arena!(8);
+        let (left, right) = (arena.prepare_left(&self.0), arena.prepare_right(&other.0));
+        self.store_products(left, &build_coefficients!(power => Term::new(power, &right, power)));
     }
 
-    /// Four vector products, because each coefficient of the square has at least two terms that occur twice.
+    /// Multiplies by an element whose odd coefficients are zero, which is too rare to deserve its own formula.
     #[target_feature(enable = "avx512ifma")]
-    pub fn square(&self) -> Self {
-        let (once, twice) = (Multiplier::new(&self.0), Multiplier::new(&(self.0 * 2)));
-        Self(self.sum_products(&[
-            ([0, 0, 1, 0, 2, 0, 0, 0], &once, [0, 1, 1, 3, 2, 5, 0, 0]),
-            ([3, 1, 4, 3, 5, 5, 0, 0], &once, [11, 0, 12, 0, 13, 0, 0, 0]),
-            ([1, 2, 0, 1, 0, 1, 0, 0], &twice, [13, 13, 2, 2, 4, 4, 0, 0]),
-            ([2, 3, 3, 4, 1, 2, 0, 0], &twice, [12, 12, 13, 13, 3, 3, 0, 0]),
-        ]))
+    pub fn mul_by_fp6(&mut self, other: &Self) {
+        self.mul_in_place(other);
     }
 
-    /// Multiplies by the lines in the first `count` lanes of `lines`.
+    /// The formula of [`Fp12::square_in_place`] in three vector products, with `a b` in the odd lanes.
     #[target_feature(enable = "avx512ifma")]
-    pub fn mul_by_lines(&mut self, lines: &Line, count: usize) {
-        let (c0, c2, c3) = (Multiplier::new(&lines.c0), Multiplier::new(&lines.c2), Multiplier::new(&lines.c3));
-        for lane in 0..count {
-            self.0 =
-                self.sum_products(&[select_term(0, &c0, lane), select_term(2, &c2, lane), select_term(3, &c3, lane)]);
-        }
+    pub fn square_in_place(&mut self) {
+        const SOURCES: [(Lanes, Lanes); 3] = [
+            ([0, 1, 2, 3, 4, 5, 0, 0], [0, 1, 0, 1, 0, 1, 0, 0]),
+            ([4, 5, 0, 1, 2, 3, 0, 0], [10, 11, 2, 3, 2, 3, 0, 0]),
+            ([2, 3, 4, 5, 0, 1, 0, 0], [12, 13, 12, 13, 4, 5, 0, 0]),
+        ];
+        let arena = create_arena!(8);
+        let left = arena.prepare_left(&isolate!({
+            let swapped = self.0.permute([1, 0, 3, 2, 5, 4, 0, 0]);
+            (self.0 + swapped).blend(ODD_LANES, &swapped)
+        }));
+        let right = arena.prepare_right(&isolate!((self.0 + self.mul_by_w()).blend(ODD_LANES, &self.0)));
+        self.store_products(left, &build_array!(row in 0 1 2 => Term { sources: &SOURCES[row], multiplier: &right }));
+        let cross = self.0.permute([1, 1, 3, 3, 5, 5, 0, 0]);
+        self.0 = (self.0 - cross - self.mul_by_w()).blend(ODD_LANES, &(cross * 2));
     }
 
-    /// Multiplies by `1 + c2 w^2 + c3 w^3`, where `c2` and `c3` are in `lane` and `lane + 1` of `coefficients`.
-    #[target_feature(enable = "avx512ifma")]
-    pub fn mul_by_monic_line(&mut self, coefficients: &Multiplier, lane: usize) {
-        self.0 =
-            self.sum_products(&[select_term(2, coefficients, lane), select_term(3, coefficients, lane + 1)]) + self.0;
+    #[inline(always)]
+    fn mul_by_w(&self) -> Fp2 {
+        let shifted = self.0.permute([5, 0, 1, 2, 3, 4, 0, 0]);
+        shifted.blend(1, &shifted.mul_by_xi())
     }
 
-    /// Raises an element of the cyclotomic subgroup to z, which is negative.
+    /// Multiplies by the line in each of `lanes`.
     #[target_feature(enable = "avx512ifma")]
-    fn raise_to_z(&self) -> Self {
-        self.raise_uncompressed(Z_MAGNITUDE).conjugate()
+    pub fn mul_by_lines(&mut self, lines: &Line, lanes: impl Iterator<Item = usize>) {
+        let arena = create_arena!(15);
+        let [c0, c2, c3] = [&lines.c0, &lines.c2, &lines.c3].map(|coefficient| arena.prepare_right(coefficient));
+        lanes.for_each(|lane| self.mul_by_line([(&c0, lane), (&c2, lane), (&c3, lane)]));
+    }
+
+    /// Multiplies by the lines whose coefficients are in three adjacent lanes, from each of `first_lanes`.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn mul_by_spread_lines(&mut self, lines: &Fp2, first_lanes: impl Iterator<Item = usize>) {
+        let arena = create_arena!(5);
+        let lines = &arena.prepare_right(lines);
+        first_lanes.for_each(|lane| self.mul_by_line([(lines, lane), (lines, lane + 1), (lines, lane + 2)]));
+    }
+
+    /// Each coefficient of the line is a lane of a multiplier.
+    #[target_feature(enable = "avx512ifma")]
+    fn mul_by_line(&mut self, [c0, c2, c3]: [(&Multiplier, usize); 3]) {
+        let terms = [Term::new(0, c0.0, c0.1), Term::new(2, c2.0, c2.1), Term::new(3, c3.0, c3.1)];
+        self.store_products(create_arena!(3).prepare_left(&self.0), &terms);
     }
 
     /// Granger and Scott's squaring in one vector product. For the pair `(x, y)` in lanes `k` and `k + 3`, lane `k`
     /// computes `(x + y) (x + ξ y)` and lane `k + 3` computes `x y`.
     #[target_feature(enable = "avx512ifma")]
-    fn square_cyclotomic(&mut self) {
+    pub fn square_cyclotomic(&mut self) {
         const LOW_LANES: LaneMask = 0b111;
-        let partner = self.0.permute([3, 4, 5, 0, 1, 2, 0, 0]);
-        let left = self.0.blend(LOW_LANES, &(self.0 + partner));
-        let products = left.mul(&partner.blend(LOW_LANES, &(self.0 + partner.mul_by_xi())));
+        const PARTNERS: Lanes = [3, 4, 5, 0, 1, 2, 0, 0];
+        let left = isolate!(self.0.blend(LOW_LANES, &(self.0 + self.0.permute(PARTNERS))));
+        let right = isolate!({
+            let partner = self.0.permute(PARTNERS);
+            partner.blend(LOW_LANES, &(self.0 + partner.mul_by_xi()))
+        });
+        let products = &left.mul(&right);
         // `x^2 + ξ y^2` goes to an even lane and `2 x y` to an odd one; the one in lane 1 wraps around `w^6`.
-        let cross = products.permute([3, 5, 4, 3, 5, 4, 0, 0]);
-        let wrapped_cross = cross.mul_by_xi();
-        let even = products.permute([0, 0, 1, 0, 2, 0, 0, 0]) - cross - wrapped_cross;
-        let squares = even.blend(ODD_LANES, &(cross.blend(0b10, &wrapped_cross) * 2));
-        self.0 = (squares * 3 - self.conjugate().0 * 2).shrink();
+        isolate!(unroll!(index in 0 1 => {
+        let products = std::hint::black_box(products);
+                    let cross = products.permute([3, 5, 4, 3, 5, 4, 0, 0]);
+                    let (cross, wrapped_cross, old) = (cross[index], cross.mul_by_xi()[index], self.0[index]);
+                    let even = products[index].permute([0, 0, 1, 0, 2, 0, 0, 0]) - cross - wrapped_cross;
+                    let squares = even.blend(ODD_LANES, &(cross.blend(0b10, &wrapped_cross) * 2));
+                    self.0[index] = (squares * 3 + (-old).blend(ODD_LANES, &old) * 2).shrink();
+                }));
     }
 }
 
-/// The argument of [`PackedFp12::sum_products`] that multiplies by `c w^power`, for the `c` in `lane` of `multiplier`.
-#[inline(always)]
-fn select_term(power: usize, multiplier: &Multiplier, lane: usize) -> (Lanes, &Multiplier, Lanes) {
-    let left_sources = build_limbs!(output => ((output + DEGREE - power) % DEGREE) as u64);
-    let right_sources = build_limbs!(output => (if output < power { LANE_COUNT + lane } else { lane }) as u64);
-    (left_sources, multiplier, right_sources)
+/// One vector product in [`PackedFp12::store_products`].
+struct Term<'a> {
+    /// The lanes of the left operand, and those of the multiplier, where 8 to 15 are its wrapped lanes.
+    sources: &'a (Lanes, Lanes),
+    multiplier: &'a Multiplier<'a>,
+}
+
+impl<'a> Term<'a> {
+    /// Multiplies by `c w^power`, for the `c` in `lane` of `multiplier`.
+    fn new(power: usize, multiplier: &'a Multiplier, lane: usize) -> Self {
+        static SOURCES: [[(Lanes, Lanes); LANE_COUNT]; DEGREE] = build_coefficients!(power => build_limbs!(lane => (
+            build_limbs!(output => ((output + DEGREE - power) % DEGREE) as u64),
+            build_limbs!(output => (if output < power { LANE_COUNT + lane } else { lane }) as u64),
+        )));
+        Self { sources: &SOURCES[power][lane], multiplier }
+    }
 }

@@ -2,10 +2,13 @@
 
 use rand::{Rng, RngExt};
 
-use super::constants::{BETA_POWERS, Z_MAGNITUDE};
+use super::constants::{BETA_POWERS, Step, Z_MAGNITUDE, list_steps};
 use super::fp::Fp;
 use super::g1::{AffineG1, JacobianG1, ProjectiveG1, accumulate};
 use super::lanes::{ALL_LANES, LANE_COUNT, LaneMask, broadcast};
+
+/// From this size, checking the sums of random subsets is cheaper than checking each point.
+pub const MIN_SUBSET_PROOFS: usize = 96;
 
 /// One bucket for each value of a byte.
 const BUCKET_COUNT: usize = 256;
@@ -16,7 +19,26 @@ const BUCKET_COUNT: usize = 256;
 pub fn find_subgroup_lanes(points: &AffineG1, visit: impl FnMut(usize, &JacobianG1)) -> LaneMask {
     // The first product is finite, because z is coprime to the order of the curve.
     let product = multiply_by_z(points.to_jacobian(), visit);
-    let ProjectiveG1 { x, y, z } = multiply_by_z(product.to_jacobian(), |_, _| {});
+    compare_with_image(points, &multiply_by_z(product.to_jacobian(), |_, _| {}))
+}
+
+/// [`find_subgroup_lanes`] for two points in the layout of [`spread`](super::spread).
+#[target_feature(enable = "avx512ifma")]
+pub fn find_spread_subgroup_lanes(points: &AffineG1) -> LaneMask {
+    let mut product = points.to_projective();
+    for _ in 0..2 {
+        let base = product;
+        list_steps().for_each(|step| match step {
+            Step::Double => product.double_spread(),
+            Step::Add => product.add_in_place(&base),
+        });
+    }
+    compare_with_image(points, &product)
+}
+
+/// The lanes in which the second argument is `(βx, -y)`.
+#[target_feature(enable = "avx512ifma")]
+fn compare_with_image(points: &AffineG1, &ProjectiveG1 { x, y, z }: &ProjectiveG1) -> LaneMask {
     let x_difference = points.x.mul(&Fp::splat(&BETA_POWERS[1])).mul(&z) - x;
     x_difference.find_zero_lanes() & (points.y.mul(&z) + y).find_zero_lanes() & !z.find_zero_lanes()
 }
@@ -62,9 +84,9 @@ pub fn check_random_subsets<'a>(vectors: impl Iterator<Item = &'a AffineG1>, rng
 fn add_to_buckets(buckets: &mut [ProjectiveG1], indices: [u8; LANE_COUNT], points: &AffineG1) {
     let mut selected = buckets[usize::from(indices[0])];
     unroll!(lane in 1 2 3 4 5 6 7 => selected = selected.blend(1 << lane, &buckets[usize::from(indices[lane])]));
-    let sums = selected.add_affine(points);
+    selected.add_affine(points);
     for (lane, index) in indices.into_iter().enumerate() {
         let bucket = &mut buckets[usize::from(index)];
-        *bucket = bucket.blend(1 << lane, &sums);
+        *bucket = bucket.blend(1 << lane, &selected);
     }
 }

@@ -1,17 +1,18 @@
 //! The field arithmetic against big integers and blst. Without AVX-512 IFMA these tests have nothing to run.
 
 use blst::{blst_fp, blst_fp12};
-use num_bigint::BigUint;
+use num_bigint::{BigInt, BigUint};
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 
-use super::constants::{LIMB_BITS, MODULUS};
-use super::fp::{Fp, WideFp};
+use super::constants::{LIMB_BITS, LIMB_COUNT, LIMB_MASK, MODULUS, Z_MAGNITUDE, multiply_add};
+use super::fp::Fp;
 use super::fp2::Fp2;
 use super::fp12::Fp12;
 use super::inversion::{invert_all, invert_nonzero};
 use super::lanes::{ALL_LANES, LANE_COUNT, broadcast, build_mask};
 use super::packed::PackedFp12;
+use super::product::{Operand, WideFp};
 
 type Integers = [BigUint; LANE_COUNT];
 
@@ -33,6 +34,10 @@ macro_rules! define_tests {
 
 fn get_modulus() -> BigUint {
     MODULUS.iter().rfold(BigUint::ZERO, |sum, &limb| (sum << LIMB_BITS) + limb)
+}
+
+fn get_group_order() -> BigUint {
+    BigUint::from(Z_MAGNITUDE).pow(4) - BigUint::from(Z_MAGNITUDE).pow(2) + 1u8
 }
 
 fn to_blst(integer: &BigUint) -> blst_fp {
@@ -108,7 +113,30 @@ define_tests! {
             assert_lanes(&(-large).shrink(), |lane| (&modulus - &a[lane]) * 256u32);
             let product = (large * 2).mul_wide(&-(large * 2)) * 126;
             assert_lanes(&product.reduce(), |lane| &a[lane] * (&modulus - &a[lane]) * (512u32 * 512 * 126));
-            assert_lanes(&(WideFp::zero() - product).reduce(), |lane| &a[lane] * &a[lane] * (512u32 * 512 * 126));
+            let negated = Fp::zero().square_wide() - (large * 2).mul_wide(&-(large * 2)) * 125;
+            assert_lanes(&negated.reduce(), |lane| &a[lane] * &a[lane] * (512u32 * 512 * 125));
+        }
+    }
+
+    fn sums_of_products_match_big_integers() {
+        let (integers, modulus) = (generate_integers(), get_modulus());
+        for (a, b) in integers.iter().flat_map(|a| integers.iter().map(move |b| (a, b))) {
+            let operands = [load_integers(a), -(load_integers(b) * 128 * 4)].map(|value| Operand::new(&value));
+            let sum = WideFp::from_products(126, |term, half| (operands[0].0[half], operands[term % 2].0[half]));
+            assert_lanes(&sum.reduce(), |lane| &a[lane] * (&a[lane] + (&modulus - &b[lane]) * 512u32) * 63u32);
+        }
+    }
+
+    fn operands_whose_halves_would_overflow_stay_correct() {
+        let offset = multiply_add(MODULUS, 1024, 0);
+        for distance in [1, 2, 1 << 27, (1 << 30) - 1, 1 << 30, (1 << 30) + 1, 1 << 31, LIMB_MASK, LIMB_MASK + 1] {
+            // With the offset, limb 3 is `distance` below 2^52, and the lower limbs carry into it.
+            let mut limbs = [LIMB_MASK; LIMB_COUNT];
+            (limbs[3], limbs[7]) = ((offset[3] + distance).wrapping_neg() & LIMB_MASK, MODULUS[7]);
+            let value = Fp::one().blend(0b0110_1001, &Fp::splat(&limbs));
+            let operand = Operand::new(&value);
+            let square = WideFp::from_products(1, |_, half| (operand.0[half], operand.0[half])).reduce();
+            assert_eq!((square - value.mul(&value)).find_zero_lanes(), ALL_LANES, "distance {distance}");
         }
     }
 
@@ -130,7 +158,8 @@ define_tests! {
             let mut squares = load_fp12(elements);
             squares.square_in_place();
             assert_fp12_equal(&squares, &elements.map(|element| element * element));
-            let powers = load_fp12(elements).apply_final_exponentiation();
+            let (base, factor) = load_fp12(elements).start_final_exponentiation();
+            let powers = base.raise_to_z_magnitude(0).raise_to_z_magnitude(0).mul(&factor);
             assert_fp12_equal(&powers, &elements.map(|element| element.final_exp()));
         }
     }
@@ -139,10 +168,38 @@ define_tests! {
         let elements = generate_fp12_elements();
         let lanes = load_fp12(elements.first_chunk().unwrap());
         for (lane, element) in (0..LANE_COUNT).zip(elements) {
-            let packed = PackedFp12::from_lane(&lanes, lane);
-            assert_fp12_equal(&packed.square().broadcast(), &[element * element; LANE_COUNT]);
-            assert_fp12_equal(&packed.apply_final_exponentiation().broadcast(), &[element.final_exp(); LANE_COUNT]);
-            assert_eq!(packed.is_one(), lane == 0);
+            let mut packed = PackedFp12::from_lane(&lanes, lane);
+            let (base, factor) = packed.start_final_exponentiation();
+            let power = base.raise_uncompressed(0).raise_uncompressed(0).mul(&factor);
+            assert_fp12_equal(&power.broadcast(), &[element.final_exp(); LANE_COUNT]);
+            packed.square_in_place();
+            assert_fp12_equal(&packed.broadcast(), &[element * element; LANE_COUNT]);
         }
+    }
+
+    fn only_powers_by_the_group_order_are_trivial() {
+        let [one, random, ..] = generate_fp12_elements();
+        let order = get_group_order();
+        let apply_bit = |power, bit| if order.bit(bit) { power * power * random } else { power * power };
+        let residue = (0..order.bits()).rev().fold(one, apply_bit);
+        let zero = blst_fp12 { fp6: Default::default() };
+        // One and zero cannot be decompressed, which selects another formula for all lanes.
+        for (last, is_trivial) in [(one, true), (zero, false), (random, false)] {
+            let elements = load_fp12(&[residue, random, residue * random, residue * residue, random, residue, random, last]);
+            let expected_lanes = 0b10_1001 | u8::from(is_trivial) << 7;
+            assert_eq!(elements.find_trivial_lanes(), expected_lanes);
+            assert_eq!(build_mask(|lane| PackedFp12::from_lane(&elements, lane).is_trivial()), expected_lanes);
+        }
+    }
+}
+
+/// If `base^(z^2) factor^(p^k) = 1`, the order of the start value divides the exponent of that product.
+#[test]
+fn equal_traces_imply_a_trivial_value() {
+    let (p, z) = (BigInt::from(get_modulus()), -BigInt::from(Z_MAGNITUDE));
+    let base = (&z - 1u8).pow(2) * (&z + &p);
+    let factor = &base * (p.pow(2) - 1u8) + 3u8;
+    for conjugation in [p.pow(4), p.pow(8)] {
+        assert_ne!((&base * z.pow(2) + &factor * conjugation) % BigInt::from(get_group_order()), BigInt::ZERO);
     }
 }

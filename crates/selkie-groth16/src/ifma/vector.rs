@@ -5,6 +5,7 @@
 //! No instruction here accesses memory, so a violated limb bound would give a wrong value, not undefined behaviour.
 #![expect(unsafe_code)]
 
+use std::arch::asm;
 use std::arch::x86_64::*;
 use std::ops::{Add, BitAnd, BitOr, Shl, Shr, Sub};
 
@@ -70,6 +71,19 @@ impl Vector {
 
         pub fn find_zero_lanes(self) -> LaneMask { _mm512_testn_epi64_mask(self.0, self.0) }
     }
+
+    /// Multiplies by a constant below 256, with shifts and additions.
+    #[inline(always)]
+    pub fn mul_small(self, factor: u64) -> Self {
+        if factor.is_power_of_two() {
+            return self << u64::from(factor.ilog2());
+        }
+        let mut product = if factor & 1 == 1 { self } else { self.splat(0) };
+        unroll!(bit in 1 2 3 4 5 6 7 => if factor >> bit & 1 == 1 {
+            product = product + (self << hide_constant(bit as u64));
+        });
+        product
+    }
 }
 
 /// Implements wrapping lane-wise operators, for a vector or a constant on the right.
@@ -99,3 +113,18 @@ impl_operators!(
     Shl::shl => _mm512_sllv_epi64,
     Shr::shr => _mm512_srlv_epi64
 );
+
+/// Returns `value`. Given constant shifts, the compiler would rebuild a multiplication from three 32-bit ones.
+#[inline(always)]
+fn hide_constant(mut value: u64) -> u64 {
+    // SAFETY: the assembly is empty.
+    unsafe { asm!("/* {0} */", inout(reg) value, options(pure, nomem, nostack, preserves_flags)) };
+    value
+}
+
+/// The function behind `isolate!`.
+#[inline(never)]
+#[target_feature(enable = "avx512ifma")]
+pub fn call_out_of_line<T>(formula: impl FnOnce() -> T) -> T {
+    formula()
+}

@@ -6,12 +6,9 @@ use super::constants::BETA_POWERS;
 use super::fp::Fp;
 use super::g1::{AffineG1, JacobianG1, ProjectiveG1, accumulate};
 use super::lanes::{ALL_LANES, LANE_COUNT, LaneMask, build_mask, fill_lanes};
-use super::subgroup::{check_random_subsets, find_subgroup_lanes};
+use super::subgroup::{MIN_SUBSET_PROOFS, check_random_subsets, find_subgroup_lanes};
 use super::weight::{OFFSET_COUNT, ROTATION_COUNT, WINDOW_BITS, WINDOW_COUNT, Weight};
 use crate::statement::Candidate;
-
-/// From this size, checking the sums of random subsets is cheaper than checking each point.
-const MIN_SUBSET_PROOFS: usize = 96;
 
 pub struct WeightedPoints {
     /// Each A times its weight, in vectors of eight. Unused lanes hold finite points of G1.
@@ -70,7 +67,7 @@ fn check_and_multiply(groups: &[WeightedGroup], proof_count: usize) -> Option<We
 fn sum_products(groups: &[WeightedGroup]) -> ProjectiveG1 {
     let mut window_sums = vec![ProjectiveG1::identity(); WINDOW_COUNT];
     for group in groups {
-        let points = ProjectiveG1::identity().blend(group.used_lanes, &group.points.to_jacobian().to_projective());
+        let points = ProjectiveG1::identity().blend(group.used_lanes, &group.points.to_projective());
         let doubled = points.add(&points);
         let multiples: [_; OFFSET_COUNT] = [points, doubled, doubled.add(&doubled)];
         for (window, sum) in window_sums.iter_mut().enumerate() {

@@ -14,7 +14,7 @@ use crate::verifier::Backend;
 use crate::{Proof, Statement, Verifier, VerifyingKey};
 
 /// One size for each strategy of a combined equation, none a multiple of the lane count.
-const STRATEGY_SIZES: [usize; 4] = [3, 9, 35, 131];
+const STRATEGY_SIZES: [usize; 5] = [3, 4, 9, 35, 131];
 
 fn build_backends(key: &VerifyingKey) -> Vec<Box<dyn Backend>> {
     let portable: Box<dyn Backend> = Box::new(PortableBackend::new(key));
@@ -97,6 +97,30 @@ fn separate_equations_name_each_fault_in_each_lane() {
         for backend in &backends[usize::from(index > 0)..] {
             assert_eq!(backend.check_separately(&candidates), expected, "{}: {fault:?}", backend.get_name());
         }
+    }
+}
+
+#[test]
+fn separate_equations_name_each_fault_in_large_batches() {
+    let mut fixture = Fixture::new(2);
+    let backend = build_backends(&fixture.key).pop().unwrap();
+    let valid = fixture.prove_many(157);
+    // One fault at a time, because a point outside G1 changes how the whole batch is checked.
+    for (fault, index) in FAULTS.into_iter().zip((0..valid.len()).rev().step_by(17)) {
+        let (mut candidates, mut expected) = (valid.clone(), vec![Ok(()); valid.len()]);
+        expected[index] = fixture.apply_fault(&mut candidates[index], fault);
+        assert_eq!(backend.check_separately(&candidates), expected, "{fault:?}");
+    }
+}
+
+#[test]
+fn each_fault_is_named_in_a_single_proof() {
+    let mut fixture = Fixture::new(2);
+    let backends = build_backends(&fixture.key);
+    for fault in FAULTS {
+        let mut candidates = fixture.prove_many(1);
+        let expected = fixture.apply_fault(&mut candidates[0], fault);
+        backends.iter().for_each(|backend| assert_eq!(backend.check_separately(&candidates), [expected], "{fault:?}"));
     }
 }
 

@@ -1,0 +1,146 @@
+//! Products of field elements and their Montgomery reduction. [`fp`](super::fp) defines the bound of an [`Fp`].
+//!
+//! A factor is split into halves, `low + high 2^208`, and a product takes three products of halves (Karatsuba).
+//!
+//! # Limb bounds
+//!
+//! - An [`Operand`] is an [`Fp`] plus `1024 p` or `1025 p`, with its carries propagated. No limb, nor sum of two limbs,
+//!   exceeds `2^63` on the way. The operand is in `[0, 2049 p]`, below 2^392, so the low 52 bits of its limbs represent
+//!   it exactly, and those are the bits that the IFMA instructions read.
+//! - `high` is below 2^184, so `low + high` fits in four limbs unless limb 3 is within 2^28 of 2^52. The offset is
+//!   `1025 p` in the lanes where limb 3 would be within 2^30 of a multiple of 2^52, before its carry of at most 2^10.
+//! - A [`WideFp`] of bound `b` has `|column| <= b 2^56` and `|value| <= b 2^23 p^2`. A product has bound 1, because a
+//!   column adds at most 15 terms below 2^52 and subtracts at most 14. The limit is `b <= 126`.
+//! - Reduction adds at most 15 more terms and a carry to a column, which stays below `127 * 2^56 < 2^63`. The result
+//!   is `(value + m p) / R` with `0 <= m < R`. As `p / R < 2^-35`, it lies in `(-p / 32, p + p / 32)`. One carry step
+//!   leaves `|limb| <= 2^52 + 2^11`, so the result has bound 1.
+
+use super::bound::Bound;
+use super::constants::{LIMB_COUNT, LIMB_MASK, MODULUS, NEGATED_INVERSE};
+use super::fp::{Fp, propagate_carries};
+use super::vector::Vector;
+
+const MAX_WIDE_BOUND: u64 = 126;
+const HALF: usize = LIMB_COUNT / 2;
+/// The distance that limb 3 of an operand keeps from a multiple of 2^52.
+const MARGIN: u64 = 1 << 30;
+const _: () = assert!(2 * MARGIN < MODULUS[HALF - 1] && MODULUS[HALF - 1] < LIMB_MASK - 2 * MARGIN);
+
+/// Four limbs of an [`Operand`]. IFMA ignores bits 52 to 63, so they are arbitrary.
+pub type Half = [Vector; HALF];
+
+/// Eight non-negative factors that are prepared for sums of products, as `low`, `high` and `low + high`.
+pub struct Operand(pub [Half; 3]);
+
+/// Eight sums of products, before Montgomery reduction.
+#[derive(Clone, Copy)]
+pub struct WideFp {
+    limbs: [Vector; 2 * LIMB_COUNT],
+    bound: Bound,
+}
+
+impl_limb_arithmetic!(WideFp, build_columns);
+
+impl Operand {
+    #[inline(always)]
+    pub fn new(value: &Fp) -> Self {
+        let limbs = value.to_non_negative_limbs();
+        let near_lanes = ((limbs[HALF - 1] + MARGIN) & (LIMB_MASK & !(2 * MARGIN - 1))).find_zero_lanes();
+        let limbs = build_limbs!(index => limbs[index].blend(near_lanes, limbs[index] + MODULUS[index]));
+        let low = build_half!(index => limbs[index]);
+        let mut high = build_half!(index => limbs[HALF + index]);
+        let carried_low = propagate_carries(low);
+        high[0] = high[0] + carried_low[HALF - 1].get_carry();
+        // The carry out of `low` leaves the sum again through bit 52 of its last limb.
+        Self([carried_low, propagate_carries(high), propagate_carries(build_half!(index => low[index] + high[index]))])
+    }
+}
+
+impl WideFp {
+    #[inline(always)]
+    pub fn from_product(left: &Fp, right: &Fp) -> Self {
+        let left = left.to_factor();
+        let zero = Self { limbs: [left[0].splat(0); 2 * LIMB_COUNT], bound: Bound::UNIT.times(0) };
+        zero.add_product(&left, &right.to_factor())
+    }
+
+    /// Adds the product of two results of [`Fp::to_factor`].
+    #[inline(always)]
+    pub fn add_product(mut self, left: &[Vector; LIMB_COUNT], right: &[Vector; LIMB_COUNT]) -> Self {
+        unroll!(row => unroll!(index => add_limb_product(&mut self.limbs, row + index, left[row], right[index])));
+        Self { bound: self.bound.plus(Bound::UNIT), ..self }
+    }
+
+    /// The sum of `count` products, at least one. `get_halves(term, part)` returns that part of both operands of a term.
+    #[inline(always)]
+    pub fn from_products(count: usize, get_halves: impl Fn(usize, usize) -> (Half, Half)) -> Self {
+        assert!(count > 0);
+        let zero = [get_halves(0, 0).0[0].splat(0); 2 * HALF];
+        let low = add_half_products(zero, count, 0, &get_halves);
+        let high = add_half_products(zero, count, 1, &get_halves);
+        // The sum is `low + (middle - low - high) 2^208 + high 2^416`, in which one difference occurs twice.
+        let shared = build_half!(index => low[HALF + index] - high[index]);
+        let middle = build_limbs!(index => match index.checked_sub(HALF) {
+            None => shared[index] - low[index],
+            Some(lower) => zero[0] - shared[lower] - high[index],
+        });
+        let middle = add_half_products(middle, count, 2, &get_halves);
+        let limbs = build_columns!(column => match column / HALF {
+            0 => low[column],
+            1 | 2 => middle[column - HALF],
+            _ => high[column - 2 * HALF],
+        });
+        Self { limbs, bound: Bound::UNIT.times(count as u64) }
+    }
+
+    /// Each product of distinct limbs is computed once.
+    #[inline(always)]
+    pub fn from_square(value: &Fp) -> Self {
+        let limbs = value.to_factor();
+        let mut columns = [limbs[0].splat(0); 2 * LIMB_COUNT];
+        unroll!(row => unroll!(index => if row < index {
+            add_limb_product(&mut columns, row + index, limbs[row], limbs[index]);
+        }));
+        columns = build_columns!(index => columns[index] + columns[index]);
+        unroll!(index => add_limb_product(&mut columns, 2 * index, limbs[index], limbs[index]));
+        Self { limbs: columns, bound: Bound::UNIT }
+    }
+
+    /// Montgomery reduction: divides by R modulo p.
+    #[inline(always)]
+    pub fn reduce(self) -> Fp {
+        self.bound.assert_at_most(MAX_WIDE_BOUND);
+        let mut columns = self.limbs;
+        let zero = columns[0].splat(0);
+        unroll!(row => {
+            let multiplier = zero.add_low_product(columns[row], zero + NEGATED_INVERSE);
+            // The low half of `multiplier * MODULUS[0]` would round the column up to a multiple of 2^52.
+            columns[row + 1] = columns[row + 1] + (columns[row] + LIMB_MASK).get_carry();
+            unroll!(index => add_limb_product(&mut columns, row + index, multiplier, zero + MODULUS[index]));
+        });
+        Fp::from_reduced_limbs(build_limbs!(index => columns[LIMB_COUNT + index]))
+    }
+}
+
+#[inline(always)]
+fn add_half_products(
+    mut columns: [Vector; 2 * HALF],
+    count: usize,
+    part: usize,
+    get_halves: &impl Fn(usize, usize) -> (Half, Half),
+) -> [Vector; 2 * HALF] {
+    for term in 0..count {
+        let (left, right) = get_halves(term, part);
+        unroll!(row in 0 1 2 3 => unroll!(index in 0 1 2 3 => {
+            add_limb_product(&mut columns, row + index, left[row], right[index]);
+        }));
+    }
+    columns
+}
+
+/// Adds the 104-bit product of `left` and `right` to `columns[index]` and the next column.
+#[inline(always)]
+fn add_limb_product(columns: &mut [Vector], index: usize, left: Vector, right: Vector) {
+    columns[index] = columns[index].add_low_product(left, right);
+    columns[index + 1] = columns[index + 1].add_high_product(left, right);
+}
