@@ -27,6 +27,8 @@ use crate::{Request, run_blocking, verify_request};
 const CALL_TIMEOUT: Duration = Duration::from_secs(6);
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A replica that is further behind the others takes no requests from phones. Slashings make five checkpoints a second.
+const MAX_LAG_HEIGHT: u64 = 5;
 
 impl Node {
     /// Answers `call` in a task, or refuses it at once.
@@ -67,6 +69,9 @@ impl Node {
 
     async fn answer_call(&self, encoded: Option<wire::RegistryRequest>) -> Result<Body, Rejection> {
         let encoded = require_field("request", encoded)?;
+        if matches!(encoded.body, Some(registry_request::Body::Register(_) | registry_request::Body::Withdraw(_))) {
+            self.check_serving_phones()?;
+        }
         let request = self.verify_request(&encoded).await?;
         let outcome = match &request {
             Request::GetStatus => Outcome::Done,
@@ -98,6 +103,23 @@ impl Node {
         Ok(Body::MemberStatus(wire::MemberStatus { state: state.into(), refund_time_ms, certificate }))
     }
 
+    fn check_quorum(&self) -> Result<(), Rejection> {
+        let detail = "a majority of the registry's replicas is unreachable";
+        self.get_median_time().map(drop).ok_or_else(|| Rejection::new(RejectionCode::NoQuorum, detail))
+    }
+
+    /// Refuses before any signature is checked. All phones that a partition has held up come to the replicas on their
+    /// side, which need their CPU to catch up and could not answer before that; the relay asks another at once.
+    fn check_serving_phones(&self) -> Result<(), Rejection> {
+        self.check_quorum()?;
+        let (heartbeats, height) = (self.peers.list_reachable(), self.get_signed_height());
+        // One replica's claim may be a lie.
+        if heartbeats.values().filter(|heartbeat| heartbeat.signed_height > height + MAX_LAG_HEIGHT).count() >= 2 {
+            return Err(Rejection::new(RejectionCode::NotReady, format!("the replica is behind, at height {height}")));
+        }
+        Ok(())
+    }
+
     async fn verify_request(&self, encoded: &wire::RegistryRequest) -> Result<Request, Rejection> {
         let _permit = self.verification_permits.acquire().await;
         let (network, issuer_key, encoded) =
@@ -110,12 +132,7 @@ impl Node {
         loop {
             let raft =
                 self.get_raft().ok_or_else(|| Rejection::new(RejectionCode::NotReady, "the replica is recovering"))?;
-            if self.get_median_time().is_none() {
-                return Err(Rejection::new(
-                    RejectionCode::NoQuorum,
-                    "a majority of the registry's replicas is unreachable",
-                ));
-            }
+            self.check_quorum()?;
             if let Preview::Settled(result) = self.read_registry(|registry| registry.preview_request(request)) {
                 return result;
             }

@@ -264,3 +264,27 @@ async fn random_faults_lose_no_registration_and_fork_no_checkpoint() {
         run_random_faults(seed).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn replica_sends_phones_elsewhere_until_it_has_caught_up() {
+    let cluster = Cluster::start().await;
+    let (_, followers) = cluster.find_leader().await;
+    cluster.isolate_relays([followers[0]]);
+    for index in 0..10 {
+        cluster.register_member(&TestMember::new(index)).await;
+    }
+    let request = TestMember::new(10).make_registration(&cluster.network);
+    let call_lagging_replica =
+        async || cluster.call_replica(followers[0], &request).await.err().map(|error| error.code);
+    assert_eq!(call_lagging_replica().await, Some(RejectionCode::NoQuorum));
+
+    cluster.get_disk(followers[0]).set_fault(Some(DiskFault::Full));
+    cluster.isolate_relays([]);
+    sleep(Duration::from_secs(1)).await;
+    let rejection = cluster.call_replica(followers[0], &request).await.err().unwrap();
+    assert!(rejection.code == RejectionCode::NotReady && rejection.detail.contains("behind"), "{rejection}");
+
+    cluster.get_disk(followers[0]).set_fault(None);
+    sleep(SETTLE_TIME).await;
+    assert_eq!(call_lagging_replica().await, None);
+}
