@@ -2,7 +2,8 @@
 //!
 //! A thread that waits on its sockets is woken for nearly every frame. That costs it a context switch, preempts the
 //! verifier with its warm caches, and costs the sender an interrupt. Under load the loop therefore sleeps, without
-//! watching the sockets, for the rest of a short interval whenever it runs out of work.
+//! watching the sockets, for the rest of a short interval whenever it runs out of work. A worker whose result a
+//! delivery waits for ends that sleep, by unparking the thread.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -20,7 +21,7 @@ thread_local! {
 pub fn build_runtime() -> io::Result<Runtime> {
     Builder::new_current_thread()
         .enable_all()
-        .on_thread_park(|| thread::sleep(WAKE_INTERVAL.get().saturating_sub(LAST_WAKE_TIME.get().elapsed())))
+        .on_thread_park(|| thread::park_timeout(WAKE_INTERVAL.get().saturating_sub(LAST_WAKE_TIME.get().elapsed())))
         .on_thread_unpark(|| LAST_WAKE_TIME.set(Instant::now()))
         .build()
 }

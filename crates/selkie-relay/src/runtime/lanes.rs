@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::thread::{self, JoinHandle, Thread};
 
 use super::cpu_meter::meter_work;
 use super::{Input, Shared};
@@ -27,7 +27,8 @@ impl Lanes {
             for _ in 0..if lane == Lane::MessageProofs { verifier_threads } else { 1 } {
                 let (shared, services, tasks) = (shared.clone(), services.clone(), tasks.clone());
                 let builder = thread::Builder::new().name(format!("{lane:?}"));
-                threads.push(builder.spawn(move || run_tasks(lane, &tasks, &shared, &services))?);
+                let event_loop = thread::current();
+                threads.push(builder.spawn(move || run_tasks(lane, &tasks, &shared, &services, &event_loop))?);
             }
         }
         Ok((Self(queues), threads))
@@ -39,7 +40,7 @@ impl Lanes {
     }
 }
 
-fn run_tasks(lane: Lane, tasks: &flume::Receiver<Task>, shared: &Shared, services: &Services) {
+fn run_tasks(lane: Lane, tasks: &flume::Receiver<Task>, shared: &Shared, services: &Services, event_loop: &Thread) {
     for task in tasks {
         let run_task = || catch_unwind(AssertUnwindSafe(|| task(services)));
         let result = match lane {
@@ -47,5 +48,8 @@ fn run_tasks(lane: Lane, tasks: &flume::Receiver<Task>, shared: &Shared, service
             _ => run_task(),
         };
         _ = shared.inboxes.local.send(result.map_or(Input::TaskPanicked(lane), Input::Completed));
+        if matches!(lane, Lane::MessageProofs | Lane::Records) {
+            event_loop.unpark();
+        }
     }
 }
