@@ -69,7 +69,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         .await
     }
 
-    /// Waits until the stream has accepted every queued frame.
+    /// Waits until the stream has accepted every queued frame that is not deferred.
     pub async fn flush(&mut self) -> Result<(), TransportError> {
         poll_fn(|context| self.poll_flush(context)).await
     }
@@ -81,7 +81,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     fn poll_closed(&mut self, context: &mut Context<'_>) -> Poll<Result<(), TransportError>> {
         let mut queue = self.sender.lock_queue();
-        let (status, is_idle) = (queue.status, queue.is_empty() && !self.needs_flush);
+        let (status, is_idle) = (queue.status, !queue.has_due_frames() && !self.needs_flush);
         match status {
             QueueStatus::Aborted => return Poll::Ready(Ok(())),
             QueueStatus::Overflowed => {

@@ -19,6 +19,8 @@ const FULL_BATCH_BYTES: usize = 32 * 1024;
 pub enum FrameClass {
     Control,
     Data,
+    /// A data frame that waits for a frame of another class, or for [`FrameSender::send_deferred`], to share its packet.
+    Deferred,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,18 +38,21 @@ struct Backlog {
     control: Vec<u8>,
     data_batches: VecDeque<Vec<u8>>,
     byte_count: usize,
+    /// False while there are only deferred frames.
+    is_due: bool,
 }
 
 impl Backlog {
     fn push_frame(&mut self, class: FrameClass, message: &impl Message, frame_bytes: usize) {
         let buffer = match (class, self.data_batches.back_mut()) {
             (FrameClass::Control, _) => &mut self.control,
-            (FrameClass::Data, Some(batch)) if batch.len() < FULL_BATCH_BYTES => batch,
-            (FrameClass::Data, _) => self.data_batches.push_back_mut(Vec::new()),
+            (_, Some(batch)) if batch.len() < FULL_BATCH_BYTES => batch,
+            _ => self.data_batches.push_back_mut(Vec::new()),
         };
         buffer.reserve(frame_bytes);
         encode_frame(message, buffer);
         self.byte_count += frame_bytes;
+        self.is_due |= class != FrameClass::Deferred || self.byte_count >= FULL_BATCH_BYTES;
     }
 
     /// Returns the control frames followed by the oldest data batch.
@@ -58,6 +63,7 @@ impl Backlog {
             batch = mem::take(&mut self.control);
         }
         self.byte_count -= batch.len();
+        self.is_due &= self.byte_count > 0;
         batch
     }
 }
@@ -74,13 +80,13 @@ pub(crate) struct SendQueue {
 }
 
 impl SendQueue {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.backlog.byte_count == 0
+    pub(crate) fn has_due_frames(&self) -> bool {
+        self.backlog.is_due
     }
 
-    /// Takes the bytes to write next, which are empty if nothing is queued. The previous batch counts as written.
+    /// Takes the bytes to write next, which are empty if nothing is due. The previous batch counts as written.
     pub(crate) fn take_batch(&mut self) -> Vec<u8> {
-        let batch = self.backlog.pop_batch();
+        let batch = if self.has_due_frames() { self.backlog.pop_batch() } else { Vec::new() };
         self.batch_bytes = batch.len();
         batch
     }
@@ -147,8 +153,19 @@ impl FrameSender {
             return Err(TransportError::SendQueueFull { maximum: limits.max_queued_bytes });
         }
         queue.backlog.push_frame(class, message, frame_bytes);
-        queue.wake_connection();
+        if queue.has_due_frames() {
+            queue.wake_connection();
+        }
         Ok(frame_bytes)
+    }
+
+    /// Sends the deferred frames that are still queued.
+    pub fn send_deferred(&self) {
+        let mut queue = self.lock_queue();
+        if queue.backlog.byte_count > 0 {
+            queue.backlog.is_due = true;
+            queue.wake_connection();
+        }
     }
 
     /// Bytes that the remote makes this end hold: frames that it has not read, and one that it has not finished.
@@ -164,6 +181,7 @@ impl FrameSender {
 
     /// Ends the connection once the queued frames are written.
     pub fn close(&self) {
+        self.send_deferred();
         let mut queue = self.lock_queue();
         if queue.status == QueueStatus::Open {
             queue.status = QueueStatus::Closing;

@@ -173,6 +173,7 @@ impl Driver {
         set_wake_interval(self.relay.get_event_interval());
         let uptime = self.shared.get_uptime();
         self.registry.set_network_time(self.relay.get_time(), uptime);
+        self.mesh.send_overdue_frames(uptime);
         if self.is_due(MAINTENANCE_INTERVAL) {
             let events = self.mesh.maintain_links(self.relay.get_directory(), uptime);
             self.handle_events(events);

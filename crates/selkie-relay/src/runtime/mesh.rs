@@ -10,7 +10,7 @@ use selkie_transport::{FrameClass, FrameSender, PublicKey, abort_slowest_connect
 use tracing::{debug, warn};
 
 use super::Shared;
-use super::frame_class::classify_frame;
+use super::frame_class::{classify_frame, get_max_deferral};
 use super::link::{HELLO, dial_link};
 use crate::Event;
 
@@ -64,6 +64,8 @@ struct Link {
     sender: FrameSender,
     /// Counted in maintenance intervals, so that a stall of this relay closes no link.
     silence: Duration,
+    /// The uptime by which the deferred frames must leave, if any are queued.
+    deferral_deadline: Option<Duration>,
 }
 
 impl Drop for Link {
@@ -96,15 +98,27 @@ impl Mesh {
     }
 
     /// Returns the frame's size, or 0 if it was dropped. A full send queue closes the link.
-    pub(super) fn send_frame(&self, relay_id: RelayId, frame: &wire::PeerFrame) -> usize {
-        let Some(link) = self.peers.get(&relay_id).and_then(|peer| peer.link.as_ref()) else { return 0 };
-        link.sender.send_frame_as(classify_frame(frame), frame).unwrap_or_else(|error| {
+    pub(super) fn send_frame(&mut self, relay_id: RelayId, frame: &wire::PeerFrame) -> usize {
+        let Some(link) = self.peers.get_mut(&relay_id).and_then(|peer| peer.link.as_mut()) else { return 0 };
+        let deadline = get_max_deferral(frame, self.shared.relay_id).map(|delay| self.shared.get_uptime() + delay);
+        link.deferral_deadline = deadline.map(|deadline| deadline.min(link.deferral_deadline.unwrap_or(deadline)));
+        let class = if deadline.is_some() { FrameClass::Deferred } else { classify_frame(frame) };
+        link.sender.send_frame_as(class, frame).unwrap_or_else(|error| {
             if !matches!(error, selkie_transport::TransportError::Closed) {
                 warn!(relay = %relay_id, %error, "closing the link, because a frame cannot be queued");
             }
             link.sender.abort();
             0
         })
+    }
+
+    /// Sends the deferred frames that no other frame has taken along in time.
+    pub(super) fn send_overdue_frames(&mut self, uptime: Duration) {
+        for link in self.peers.values_mut().filter_map(|peer| peer.link.as_mut()) {
+            if link.deferral_deadline.take_if(|deadline| *deadline <= uptime).is_some() {
+                link.sender.send_deferred();
+            }
+        }
     }
 
     /// Notes a frame on `link_id`, and returns whether that is the relay's current link.
@@ -115,7 +129,7 @@ impl Mesh {
 
     /// Takes or refuses a new link, and returns the events for the core.
     pub(super) fn handle_link_opened(&mut self, relay_id: RelayId, link_id: u64, sender: FrameSender) -> Vec<Event> {
-        let link = Link { id: link_id, sender, silence: Duration::ZERO };
+        let link = Link { id: link_id, sender, silence: Duration::ZERO, deferral_deadline: None };
         let Some(peer) = self.peers.get_mut(&relay_id) else { return Vec::new() };
         if self.shared.relay_id < relay_id {
             let is_duplicate = peer.link.as_ref().is_some_and(|link| link.silence < DUPLICATE_WINDOW);
