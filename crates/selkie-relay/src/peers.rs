@@ -9,6 +9,9 @@ use selkie_protocol::{RelayId, wire};
 const NEIGHBOR_PING_INTERVAL: Duration = Duration::from_millis(500);
 /// A ping travels with the next frame to a peer once the last one is this old.
 const ACTIVE_PING_INTERVAL: Duration = Duration::from_secs(1);
+/// The same for a peer that has sent a frame within [`RECENT_FRAME_AGE`], which shows that it runs.
+const HEARD_PING_INTERVAL: Duration = Duration::from_secs(3);
+const RECENT_FRAME_AGE: Duration = Duration::from_millis(500);
 const IDLE_PING_INTERVAL: Duration = Duration::from_secs(5);
 /// A peer is unreachable after a ping has waited for twice its round trip and recent queue delay, plus this.
 const PONG_SLACK: Duration = Duration::from_millis(300);
@@ -40,6 +43,7 @@ struct Peer {
     heartbeat: wire::Heartbeat,
     ping: Option<Ping>,
     last_ping_time: Option<Duration>,
+    last_frame_time: Duration,
 }
 
 impl Peer {
@@ -119,14 +123,17 @@ impl Peers {
     /// Notes a frame for `relay_id`, and returns whether there is a link to carry it.
     pub fn record_send(&mut self, relay_id: RelayId, uptime: Duration) -> bool {
         let Some(peer) = self.linked.get(&relay_id) else { return false };
-        if peer.is_ping_due(uptime, ACTIVE_PING_INTERVAL) {
+        let is_heard = uptime < peer.last_frame_time + RECENT_FRAME_AGE;
+        if peer.is_ping_due(uptime, if is_heard { HEARD_PING_INTERVAL } else { ACTIVE_PING_INTERVAL }) {
             self.start_ping(relay_id, uptime);
         }
         true
     }
 
     pub fn record_frame(&mut self, relay_id: RelayId) {
-        if let Some(Peer { ping: Some(ping), .. }) = self.linked.get_mut(&relay_id) {
+        let Some(peer) = self.linked.get_mut(&relay_id) else { return };
+        peer.last_frame_time = self.last_tick_time;
+        if let Some(ping) = &mut peer.ping {
             ping.silence = Duration::ZERO;
         }
     }
