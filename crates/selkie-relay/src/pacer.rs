@@ -34,7 +34,7 @@ impl BatchKind {
     fn get_ramp(self) -> (f64, f64, Duration) {
         match self {
             Self::Events => (MAX_UNPACED_RATE, 1_100.0, Duration::from_millis(6)),
-            Self::Proofs => (MAX_UNPACED_RATE, 1_100.0, Duration::from_millis(25)),
+            Self::Proofs => (300.0, 1_100.0, Duration::from_millis(25)),
             Self::Records => (BUSY_RATE, 3_200.0, Duration::from_millis(25)),
             Self::Messages => (MAX_UNPACED_RATE, 350.0, Duration::from_millis(25)),
         }
@@ -75,7 +75,7 @@ mod tests {
         let (mut pacer, mut write_count) = (Pacer::default(), 0);
         let kinds = [BatchKind::Events, BatchKind::Proofs, BatchKind::Records, BatchKind::Messages];
         for (rate, expected_ms, is_busy) in
-            [(360, [1, 6, 0, 25], false), (20_000, [6, 25, 25, 25], true), (80, [0, 0, 0, 0], false)]
+            [(360, [1, 1, 0, 25], false), (20_000, [6, 25, 25, 25], true), (80, [0, 0, 0, 0], false)]
         {
             for _ in 0..400 {
                 write_count += rate * TICK_INTERVAL.as_millis() as u64 / 1_000;
