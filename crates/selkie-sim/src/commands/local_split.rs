@@ -12,7 +12,11 @@ use selkie_sim::plan::Plan;
 use selkie_sim::testbed::MAX_SETUP_DURATION;
 use tokio::process::Command;
 
-/// Runs the relays in one child process and the phones in `phone_process_count` others. Returns their history files.
+/// The connections per second that one process of bots makes without running out of file descriptors.
+const FLOOD_RATE_PER_PROCESS: f64 = 15_000.0;
+
+/// Runs the relays in one child process, the phones in `phone_process_count` others, and any bots in further ones.
+/// Returns their history files.
 pub async fn run_processes(
     plan: &Plan,
     phone_process_count: u32,
@@ -21,7 +25,8 @@ pub async fn run_processes(
     drain_s: u64,
 ) -> Result<Vec<PathBuf>> {
     let (workload_file, hosts_file) = (directory.join("workload.toml"), directory.join("hosts"));
-    let machines = 0..=phone_process_count;
+    let bot_process_count = (plan.workload.get_flood_rate() / FLOOD_RATE_PER_PROCESS).ceil() as u32;
+    let machines = 0..=phone_process_count + bot_process_count;
     fs_err::write(&workload_file, toml::to_string(&plan.workload)?)?;
     fs_err::write(&hosts_file, "127.0.0.1\n".repeat(machines.clone().count()))?;
     let (base_port, _ports) = PortReservations::reserve_range(plan.relay_regions.len() as u16)?;
@@ -44,6 +49,7 @@ pub async fn run_processes(
             format!("--start-time={start_s}"),
             format!("--base-port={base_port}"),
             format!("--drain-s={drain_s}"),
+            format!("--bot-machines={bot_process_count}"),
             "--relay-machines=1".into(),
         ]);
         let mut child = selkie_devnet::supervise(&mut command).stdout(Stdio::null()).spawn()?;

@@ -109,7 +109,10 @@ fn count_processes(plan: &Plan, shard: &Shard) -> Result<u32> {
     let extra_count = EXTRA_PROXY_COUNTS.iter().find(|(max_size, _)| plan.topology.relay_count <= *max_size);
     let extra_files = extra_count.map_or(0.0, |(_, count)| count * subscriber_count as f64);
     let file_count = FILES_PER_PHONE * phone_count as f64 + extra_files + FILES_PER_RELAY * relay_count as f64;
-    Ok((file_count / maximum.unwrap_or(u64::MAX) as f64).ceil().max(1.0) as u32)
+    let max_file_count = maximum.unwrap_or(u64::MAX) as f64;
+    // Bots hold a socket for less than a second on average, and never more than half of the limit.
+    let flood_rate = if shard.bot_machines.contains(&shard.machine) { plan.workload.get_flood_rate() } else { 0.0 };
+    Ok(((file_count + flood_rate.min(max_file_count / 2.0)) / max_file_count).ceil().max(1.0) as u32)
 }
 
 fn save_history(testbed: &Testbed, history: History, start_time: Timestamp, directory: &Path) -> Result<()> {

@@ -228,6 +228,11 @@ impl Workload {
         Self::parse(&text).with_context(|| format!("{} is not a valid workload", path.display()))
     }
 
+    /// Returns the connections per second of all attacks without stake together.
+    pub fn get_flood_rate(&self) -> f64 {
+        self.attacks.iter().filter(|attack| !attack.kind.needs_members()).map(|attack| attack.rate_per_s).sum()
+    }
+
     /// Returns whether any fault has one of `actions`.
     pub fn has_fault(&self, actions: &[FaultAction]) -> bool {
         self.faults.iter().any(|fault| actions.contains(&fault.action))
