@@ -34,12 +34,12 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const MAX_ACCEPT_BATCH: usize = 64;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(5);
 /// CPU seconds that one tier's connections may use before they are authenticated.
-const CPU_BUDGET: Rate = Rate { per_second: 0.3, burst: 0.03 };
+const CPU_BUDGET: Rate = Rate { per_second: 0.2, burst: 0.03 };
 /// CPU seconds charged at a handshake's turn, for what no meter covers: the core's part, and closing the socket.
 const UNMETERED_COST: f64 = 100e-6;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Accepted sockets of one tier that wait for their handshake.
-const MAX_WAITING_SOCKETS: usize = 256;
+/// Accepted sockets of one tier that wait for their handshake. A phone redials only once it has left this queue.
+const MAX_WAITING_SOCKETS: usize = 128;
 /// Connections of one tier that have had their turn and are not authenticated yet.
 const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 1024;
 /// File descriptors that both tiers can hold together.
