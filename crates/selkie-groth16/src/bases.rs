@@ -13,10 +13,10 @@ const WINDOW_COUNT: usize = 32;
 /// Digits are signed, in `-127..=128`.
 const MULTIPLES_PER_WINDOW: usize = 128;
 
-/// A finite point to add or subtract. It is a copy, so that listing the terms loads them all with overlapping cache misses.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Term {
-    pub point: blst_p1_affine,
+/// A finite point to add or subtract.
+#[derive(Clone, Copy)]
+pub(crate) struct Term<'a> {
+    pub point: &'a blst_p1_affine,
     pub is_negated: bool,
 }
 
@@ -43,13 +43,13 @@ impl BaseTable {
     }
 
     /// The terms whose sum is `scalar * base`. A scalar is below 2^255, so the last window never carries.
-    pub fn list_terms<'a>(&'a self, scalar: &Scalar) -> impl Iterator<Item = Term> + use<'a> {
+    pub fn list_terms<'a>(&'a self, scalar: &Scalar) -> impl Iterator<Item = Term<'a>> + use<'a> {
         let mut is_negated = false;
         self.0.chunks(MULTIPLES_PER_WINDOW).zip(scalar.to_bytes_le()).filter_map(move |(multiples, byte)| {
             let digit = usize::from(byte) + usize::from(is_negated);
             is_negated = digit > MULTIPLES_PER_WINDOW;
             let magnitude = if is_negated { 2 * MULTIPLES_PER_WINDOW - digit } else { digit };
-            Some(Term { point: multiples[magnitude.checked_sub(1)?], is_negated })
+            Some(Term { point: &multiples[magnitude.checked_sub(1)?], is_negated })
         })
     }
 }
@@ -76,7 +76,7 @@ impl KeyTables {
     }
 
     /// The terms whose sum is the linear combination of the input bases with `coefficients`.
-    pub fn list_input_terms(&self, coefficients: &[Scalar]) -> impl Iterator<Item = Term> {
+    pub fn list_input_terms<'a>(&'a self, coefficients: &[Scalar]) -> impl Iterator<Item = Term<'a>> {
         self.inputs.iter().zip(coefficients).flat_map(|(table, coefficient)| table.list_terms(coefficient))
     }
 }

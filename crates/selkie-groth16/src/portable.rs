@@ -117,10 +117,10 @@ fn to_affine(raw: blst_p1) -> G1Affine {
     point.into()
 }
 
-fn sum_terms(terms: impl Iterator<Item = Term>) -> G1Affine {
+fn sum_terms<'a>(terms: impl Iterator<Item = Term<'a>>) -> G1Affine {
     let apply_sign = |term: Term| {
         let mut point = G1Affine::default();
-        *point.as_mut() = term.point;
+        *point.as_mut() = *term.point;
         *(if term.is_negated { -point } else { point }).as_ref()
     };
     let points: Vec<_> = terms.map(apply_sign).collect();

@@ -15,6 +15,13 @@ pub const MODULUS: Limbs =
 pub const NEGATED_INVERSE: u64 = 0x3_fffc_fffc_fffd;
 const _: () = assert!(NEGATED_INVERSE.wrapping_mul(MODULUS[0]) & LIMB_MASK == LIMB_MASK);
 
+/// A reduction removes this many low columns with [`FOLDING_FACTORS`].
+pub const FOLDED_COLUMNS: usize = 6;
+/// `2^(52 (column - FOLDED_COLUMNS))` modulo p, for each folded column.
+pub const FOLDING_FACTORS: [Limbs; FOLDED_COLUMNS] = build_array!(column in 0 1 2 3 4 5 => {
+    halve_modulo(parse_hex("1"), LIMB_BITS * (FOLDED_COLUMNS - column) as u32)
+});
+
 /// The exponent of this module's Montgomery radix R.
 const RADIX_BITS: u32 = LIMB_BITS * LIMB_COUNT as u32;
 /// The exponent of blst's Montgomery radix.
@@ -100,6 +107,23 @@ const fn parse_element(text: &str) -> Limbs {
 const fn shift_modulo(mut value: Limbs, mut bit_count: u32) -> Limbs {
     while bit_count > 0 {
         value = subtract_modulus_once(multiply_add(value, 2, 0));
+        bit_count -= 1;
+    }
+    value
+}
+
+/// `value / 2^bit_count` modulo p, for a value below p.
+const fn halve_modulo(mut value: Limbs, mut bit_count: u32) -> Limbs {
+    while bit_count > 0 {
+        let (mut index, mut carry, is_odd) = (0, 0, value[0] & 1);
+        while index < LIMB_COUNT {
+            let sum = value[index] + MODULUS[index] * is_odd + carry;
+            (value[index], carry) = ((sum & LIMB_MASK) >> 1, sum >> LIMB_BITS);
+            if index > 0 {
+                value[index - 1] |= (sum & 1) << (LIMB_BITS - 1);
+            }
+            index += 1;
+        }
         bit_count -= 1;
     }
     value

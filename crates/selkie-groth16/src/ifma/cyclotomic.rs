@@ -3,27 +3,24 @@
 //! Granger and Scott's squaring treats the coefficients of `w^k` and `w^(k + 3)` as one element of `Fp4 = Fp2[w^3]`.
 //! The pairs for `k = 1, 2` do not depend on the pair for `k = 0`, which can be recovered from them (Karabina).
 
-use std::hint::black_box;
-
 use super::final_exponentiation::Z_SHIFTS;
 use super::fp2::Fp2;
 use super::fp12::Fp12;
 use super::inversion::invert_nonzero;
-use super::karatsuba::multiply_expressions;
 
 impl Fp12 {
-    /// Raises an element of the cyclotomic subgroup to `|z| >> shift`, for a `shift` of at most 16. The highest set bits
-    /// of |z| are too dense to repay a decompression each.
+    /// Raises an element of the cyclotomic subgroup to |z|, whose highest set bits are too dense to repay a decompression
+    /// each.
     #[target_feature(enable = "avx512ifma")]
-    pub fn raise_to_z_magnitude(&self, shift: u32) -> Self {
-        let (mut power, mut bit) = (*self, shift);
+    pub fn raise_to_z_magnitude(&self) -> Self {
+        let (mut power, mut bit) = (*self, 0);
         let mut powers = Z_SHIFTS.map(|target_bit| {
             (bit..target_bit).for_each(|_| power.square_compressed());
             bit = target_bit;
             power
         });
-        if decompress_all(&mut powers[usize::from(shift == Z_SHIFTS[0])..]).is_none() {
-            return self.raise_uncompressed(shift);
+        if decompress_all(&mut powers).is_none() {
+            return self.raise_uncompressed();
         }
         let mut product = powers[2].raise_to_105();
         powers[..2].iter().for_each(|power| product.mul_in_place(power));
@@ -32,17 +29,11 @@ impl Fp12 {
 
     #[target_feature(enable = "avx512ifma")]
     pub fn square_cyclotomic(&mut self) {
-        self.square_trace();
-        self.square_compressed();
-    }
-
-    /// Updates the coefficients of `w^0` and `w^3`, which are a third of the trace to Fp4.
-    #[target_feature(enable = "avx512ifma")]
-    pub fn square_trace(&mut self) {
         let [g0, _, _, g3, ..] = &mut self.0;
         let (cross, old_g0) = (g0.mul(g3), *g0);
         update_even(g0, &old_g0, g3, &cross);
         update_odd::<false>(g3, &cross);
+        self.square_compressed();
     }
 
     /// Updates all coefficients but those of `w^0` and `w^3`.
@@ -61,16 +52,8 @@ impl Fp12 {
 #[inline(never)]
 #[target_feature(enable = "avx512ifma")]
 fn update_even(coefficient: &mut Fp2, x: &Fp2, y: &Fp2, cross: &Fp2) {
-    multiply_expressions(
-        #[inline(always)]
-        || (*x + *y, *x + y.mul_by_xi()),
-        #[inline(always)]
-        |index, product| {
-            let cross = black_box(cross);
-            coefficient[index] =
-                ((product - (*cross + cross.mul_by_xi())[index]) * 3 - coefficient[index] * 2).shrink();
-        },
-    );
+    let product = (*x + *y).mul_inline(&(*x + y.mul_by_xi()));
+    *coefficient = ((product - *cross - cross.mul_by_xi()) * 3 - *coefficient * 2).shrink();
 }
 
 /// Sets `coefficient` to `6 x y + 2 coefficient`, where `cross` is `x y`, times ξ if `IS_WRAPPED`.

@@ -1,12 +1,22 @@
-//! The test whether a Miller loop's value is *trivial*: whether its power `3 (p^12 - 1) / r` is one.
+//! The test whether a Miller loop's value is *trivial*: whether the final exponentiation would map it to one.
 //!
-//! The factor 3 is coprime to r, and gives the hard part of the exponent the short form
-//! `(z - 1)^2 (z + p) (z^2 + p^2 - 1) + 3` (Hayashida, Hayasaka and Teruya). Zero is not trivial.
+//! The easy part of the exponent maps the value to an element `m` of the cyclotomic subgroup, whose order is `h r` for
+//! `h = (z - 1)^2 / 3 (z + p) (z^2 + p^2 - 1) + 1` (Hayashida, Hayasaka and Teruya). There `p^2 - 1` acts as `p^4`, so the
+//! value is trivial if `m y^(z^2) y^(p^4) = 1`, where `y = m^((z + p) (z - 1)^2 / 3)`.
+//!
+//! Only `m^(z + p)` is computed in Fp12. The other powers are by integers, so their [traces](super::trace) suffice, and
+//! the test becomes whether any conjugates of `y^(z^2)` and `y` multiply with `m` to one. That is no weaker: each of the
+//! nine products is `m` to a power that is not a multiple of r, as a unit test shows, so it is one only if the order of
+//! `m` is coprime to r.
+
+use std::iter::repeat_n;
 
 use super::constants::Z_MAGNITUDE;
+use super::fp4::{Fp4, PackedFp4};
 use super::fp12::Fp12;
 use super::lanes::LaneMask;
 use super::packed::PackedFp12;
+use super::trace::{COFACTOR_CHAINS, CUBING, SQUARING, Z_CHAINS};
 
 /// |z| is `105 2^57 + 2^48 + 2^16`.
 pub const Z_SHIFTS: [u32; 3] = [16, 48, 57];
@@ -14,7 +24,7 @@ const _: () = assert!(Z_MAGNITUDE == (1 << Z_SHIFTS[0]) + (1 << Z_SHIFTS[1]) + (
 
 /// Implements the steps that both layouts of Fp12 share.
 macro_rules! impl_exponentiation {
-    ($type:ident) => {
+    ($type:ident, $trace:ident) => {
         impl $type {
             #[target_feature(enable = "avx512ifma")]
             pub fn mul(&self, other: &Self) -> Self {
@@ -23,23 +33,19 @@ macro_rules! impl_exponentiation {
                 product
             }
 
-            /// Returns `(base, factor)`, for which the final exponentiation is `base^(z^2) factor`.
+            /// Zero is not trivial.
             #[target_feature(enable = "avx512ifma")]
-            pub fn start_final_exponentiation(&self) -> (Self, Self) {
+            pub fn find_trivial_lanes(&self) -> LaneMask {
                 let start = self.map_to_cyclotomic_subgroup();
-                let power = start.raise_to_z_magnitude(0).mul(&start);
-                let power = power.raise_to_z_magnitude(0).mul(&power);
-                let base = power.raise_to_z_magnitude(0).conjugate().mul(&power.apply_frobenius());
-                let mut factor = start.square_repeatedly(1);
-                for term in [&start, &base.apply_frobenius_twice(), &base.conjugate()] {
-                    factor.mul_in_place(term);
-                }
-                (base, factor)
+                let power = $trace::from_trace(&start.raise_to_z_magnitude().conjugate().mul(&start.apply_frobenius()));
+                let y = power.raise(COFACTOR_CHAINS).raise(COFACTOR_CHAINS).raise([CUBING]);
+                let x = y.raise(Z_CHAINS).raise(Z_CHAINS).raise(repeat_n(SQUARING, 2 * Z_SHIFTS[0] as usize));
+                $trace::from_trace(&start).find_unit_product_lanes(&x, &y) & !self.find_zero_lanes()
             }
 
             /// Raises to the power `(p^6 - 1) (p^2 + 1)`. The division goes through the norms to Fp6 and Fp2.
             #[target_feature(enable = "avx512ifma")]
-            fn map_to_cyclotomic_subgroup(&self) -> Self {
+            pub fn map_to_cyclotomic_subgroup(&self) -> Self {
                 let mut unitary = self.conjugate();
                 let mut norm = self.mul(&unitary);
                 let mut adjugate = norm.apply_frobenius_twice();
@@ -65,46 +71,29 @@ macro_rules! impl_exponentiation {
                 seventh.square_repeatedly(4).mul(&seventh.conjugate())
             }
 
-            /// Raises an element of the cyclotomic subgroup to `|z| >> shift`, for a `shift` of at most 16.
+            /// Raises an element of the cyclotomic subgroup to |z|.
             #[target_feature(enable = "avx512ifma")]
-            pub fn raise_uncompressed(&self, shift: u32) -> Self {
+            pub fn raise_uncompressed(&self) -> Self {
                 let [low, middle, high] = Z_SHIFTS;
                 let power = self.raise_to_105().square_repeatedly(high - middle).mul(self);
-                power.square_repeatedly(middle - low).mul(self).square_repeatedly(low - shift)
+                power.square_repeatedly(middle - low).mul(self).square_repeatedly(low)
             }
         }
     };
 }
 
-impl_exponentiation!(Fp12);
-impl_exponentiation!(PackedFp12);
-
-impl Fp12 {
-    /// Compares `base^(z^2)` with `1 / factor` by their traces to Fp4, so that the last 32 squarings need only the trace.
-    ///
-    /// Elements of the cyclotomic subgroup with equal traces have the same minimal polynomial, so one is the other raised
-    /// to 1, `p^4` or `p^8`. In the last two cases the value's order divides an integer that is not a multiple of r, as
-    /// a unit test shows, so the value is trivial then too.
-    #[target_feature(enable = "avx512ifma")]
-    pub fn find_trivial_lanes(&self) -> LaneMask {
-        let (base, factor) = self.start_final_exponentiation();
-        let mut power = base.raise_to_z_magnitude(Z_SHIFTS[0]).raise_to_z_magnitude(Z_SHIFTS[0]);
-        (0..2 * Z_SHIFTS[0]).for_each(|_| power.square_trace());
-        let (Self([g0, _, _, g3, ..]), Self([h0, _, _, h3, ..])) = (power, factor);
-        (g0 - h0).find_zero_lanes() & (g3 + h3).find_zero_lanes() & !self.find_zero_lanes()
-    }
-}
+impl_exponentiation!(Fp12, Fp4);
+impl_exponentiation!(PackedFp12, PackedFp4);
 
 impl PackedFp12 {
     #[target_feature(enable = "avx512ifma")]
     pub fn is_trivial(&self) -> bool {
-        let (base, factor) = self.start_final_exponentiation();
-        base.raise_to_z_magnitude(0).raise_to_z_magnitude(0).mul(&factor).is_one()
+        self.find_trivial_lanes() != 0
     }
 
     /// A compressed squaring would only leave lanes idle.
     #[target_feature(enable = "avx512ifma")]
-    fn raise_to_z_magnitude(&self, shift: u32) -> Self {
-        self.raise_uncompressed(shift)
+    pub fn raise_to_z_magnitude(&self) -> Self {
+        self.raise_uncompressed()
     }
 }

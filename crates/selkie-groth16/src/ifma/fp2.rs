@@ -10,7 +10,6 @@ use blst::blst_fp2;
 use super::constants::Limbs;
 use super::fp::Fp;
 use super::inversion::invert_all;
-use super::karatsuba::multiply_expressions;
 use super::lanes::{LANE_COUNT, LaneMask, Lanes};
 
 #[derive(Clone, Copy)]
@@ -99,17 +98,18 @@ impl Fp2 {
         Self { c0: self.c0.shrink(), c1: self.c1.shrink() }
     }
 
+    /// Karatsuba's method, for a caller that continues in registers.
+    #[inline(always)]
+    pub fn mul_inline(&self, other: &Self) -> Self {
+        let (low, high) = (self.c0.mul_wide(&other.c0), self.c1.mul_wide(&other.c1));
+        let sum = (self.c0 + self.c1).mul_wide(&(other.c0 + other.c1));
+        Self { c0: (low - high).reduce(), c1: (sum - low - high).reduce() }
+    }
+
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
     pub fn mul(&self, other: &Self) -> Self {
-        let mut product = Self::zero();
-        multiply_expressions(
-            #[inline(always)]
-            || (*self, *other),
-            #[inline(always)]
-            |index, value| product[index] = value,
-        );
-        product
+        self.mul_inline(other)
     }
 
     #[inline(never)]

@@ -7,7 +7,7 @@ use blst::blst_p1_affine;
 use super::fp::Fp;
 use super::inversion::invert_all;
 use super::lanes::{BUTTERFLY, LANE_COUNT, Lanes, build_mask};
-use super::product::{Operand, WideFp};
+use super::vector::prefetch;
 use crate::bases::Term;
 
 /// The identity is `(0, 0)`.
@@ -78,7 +78,7 @@ impl JacobianG1 {
         self.z = self.y.mul_wide(&self.z).reduce() * 2;
         let xyy = self.x.mul_wide(&yy).reduce() * 2;
         self.x = slope.square_wide().reduce() - xyy * 2;
-        self.y = (slope.mul_wide(&(xyy - self.x)) - yy.square_wide() * 2).reduce();
+        self.y = -(yy.square_wide() * 2).add_product(&slope, &(self.x - xyy)).reduce();
     }
 
     /// Calls `visit` with each `bit` below 64 and `2^bit` times the points.
@@ -107,8 +107,10 @@ impl ProjectiveG1 {
     /// Sums each lane's own terms.
     #[target_feature(enable = "avx512ifma")]
     pub fn sum_lane_terms(terms: [&[Term]; LANE_COUNT]) -> Self {
-        let (mut sum, filler) = (Self::identity(), Term::default());
+        let mut sum = Self::identity();
+        let filler = Term { point: &blst_p1_affine::default(), is_negated: false };
         for row in 0..terms.iter().map(|terms| terms.len()).fold(0, usize::max) {
+            terms.iter().filter_map(|terms| terms.get(row + 1)).for_each(|term| prefetch(term.point));
             let points = AffineG1::from_terms(terms.map(|terms| terms.get(row).unwrap_or(&filler)));
             match build_mask(|lane| row >= terms[lane].len()) {
                 empty_lanes if row == 0 => sum = points.to_projective().blend(empty_lanes, &sum),
@@ -125,7 +127,7 @@ impl ProjectiveG1 {
 
     /// Spreads one sum over the lanes, and returns it in every lane.
     #[target_feature(enable = "avx512ifma")]
-    pub fn sum_terms(terms: impl Iterator<Item = Term>) -> Self {
+    pub fn sum_terms<'a>(terms: impl Iterator<Item = Term<'a>>) -> Self {
         let terms: Vec<_> = terms.collect();
         let mut chunks = terms.chunks(terms.len().div_ceil(LANE_COUNT).max(1));
         Self::sum_lane_terms(std::array::from_fn(|_| chunks.next().unwrap_or_default())).sum_lanes()
@@ -169,13 +171,10 @@ impl ProjectiveG1 {
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
     fn complete_addition(&mut self, [xx, yy, zz]: [&Fp; 3], [xy, yz, xz]: [&Fp; 3]) {
-        let arena = create_arena!(7);
-        let (sum, difference) = (arena.prepare(&(*yy + *zz * 12)), arena.prepare(&(*yy - *zz * 12)));
-        let (xx, xz) = (arena.prepare(&(*xx * 3)), arena.prepare(&(*xz * 12)));
-        let (xy, negated_yz, yz) = (arena.prepare(xy), arena.prepare(&-*yz), arena.prepare(yz));
-        store_two_products(&mut self.x, &[(xy, difference), (negated_yz, xz)]);
-        store_two_products(&mut self.y, &[(sum, difference), (xx, xz)]);
-        store_two_products(&mut self.z, &[(yz, sum), (xx, xy)]);
+        let (sum, difference, xx, xz) = &(*yy + *zz * 12, *yy - *zz * 12, *xx * 3, *xz * 12);
+        store_two_products(&mut self.x, [xy, difference], [&-*yz, xz]);
+        store_two_products(&mut self.y, [sum, difference], [xx, xz]);
+        store_two_products(&mut self.z, [yz, sum], [xx, xy]);
     }
 
     /// Valid for finite points.
@@ -193,15 +192,11 @@ impl ProjectiveG1 {
     }
 }
 
+/// Stores `a b + c d`.
 #[inline(never)]
 #[target_feature(enable = "avx512ifma")]
-fn store_two_products(sum: &mut Fp, pairs: &[(&Operand, &Operand); 2]) {
-    *sum = WideFp::from_products(
-        2,
-        #[inline(always)]
-        |term, half| (pairs[term].0.0[half], pairs[term].1.0[half]),
-    )
-    .reduce();
+fn store_two_products(sum: &mut Fp, [a, b]: [&Fp; 2], [c, d]: [&Fp; 2]) {
+    *sum = a.mul_wide(b).add_product(c, d).reduce();
 }
 
 /// `(a + b) (c + d) - products[0] - products[1]`, which is `a d + b c` if the products are `a c` and `b d`.

@@ -78,19 +78,26 @@ pub fn combine_parts(sum_part: impl Fn(usize) -> WideFp, mut store: impl FnMut(u
     unroll!(index in 0 1 => store(index, (sum_part(1 + index) + *black_box(&shared)).reduce()));
 }
 
-/// Multiplies the two values of `get_factors`. It is called three times, so that a linear expression is never stored.
-#[inline(always)]
-pub fn multiply_expressions(get_factors: impl Fn() -> (Fp2, Fp2), mut store: impl FnMut(usize, Fp)) {
-    let (left, right) = get_factors();
-    let shared = get_left_factor(&left, 0).mul_wide(&get_right_factor(&right, 0));
-    unroll!(index in 0 1 => {
-        let (shared, (left, right)) = (black_box(&shared), black_box(&get_factors)());
-        let (left, right) = (get_left_factor(&left, 1 + index).to_factor(), get_right_factor(&right, 1 + index).to_factor());
-        store(index, shared.add_product(&left, &right).reduce());
-    });
-}
-
 impl Fp2 {
+    /// Adds the products of `get_factors(0)` and `get_factors(1)`. For factors that are used once, recomputing them for
+    /// each part is cheaper than preparing them.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn add_two_products(&mut self, get_factors: impl Fn(usize) -> (Self, Self)) {
+        combine_parts(
+            #[inline(always)]
+            |part| {
+                let get_factors = black_box(&get_factors);
+                let (left, right) = get_factors(0);
+                let first = get_left_factor(&left, part).mul_wide(&get_right_factor(&right, part));
+                let (left, right) = get_factors(1);
+                first.add_product(&get_left_factor(&left, part), &get_right_factor(&right, part))
+            },
+            #[inline(always)]
+            |index, sum| self[index] = self[index] + sum,
+        );
+    }
+
     /// Stores the sum of the products of `pairs`, or adds it if `IS_ADDED`.
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]

@@ -18,6 +18,7 @@ mod final_exponentiation;
 mod fp;
 mod fp12;
 mod fp2;
+mod fp4;
 mod g1;
 mod g2;
 mod inversion;
@@ -33,6 +34,7 @@ mod spread;
 mod subgroup;
 #[cfg(test)]
 mod tests;
+mod trace;
 mod vector;
 mod weight;
 mod weighting;

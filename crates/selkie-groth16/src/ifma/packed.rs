@@ -7,7 +7,7 @@ use super::fp2::Fp2;
 use super::fp12::{DEGREE, Fp12};
 use super::g2::Line;
 use super::karatsuba::{Multiplier, Operand2, combine_parts};
-use super::lanes::{LANE_COUNT, LaneMask, Lanes, broadcast};
+use super::lanes::{ALL_LANES, LANE_COUNT, LaneMask, Lanes, broadcast};
 use super::product::WideFp;
 
 const COEFFICIENT_LANES: LaneMask = 0b11_1111;
@@ -44,9 +44,10 @@ impl PackedFp12 {
         self.0.permute(broadcast(0))
     }
 
+    /// All lanes if the element is zero, or else none.
     #[target_feature(enable = "avx512ifma")]
-    pub fn is_one(&self) -> bool {
-        (self.0 - Self::one().0).find_zero_lanes() & COEFFICIENT_LANES == COEFFICIENT_LANES
+    pub fn find_zero_lanes(&self) -> LaneMask {
+        if self.0.find_zero_lanes() & COEFFICIENT_LANES == COEFFICIENT_LANES { ALL_LANES } else { 0 }
     }
 
     #[target_feature(enable = "avx512ifma")]

@@ -16,7 +16,7 @@
 //!   leaves `|limb| <= 2^52 + 2^11`, so the result has bound 1.
 
 use super::bound::Bound;
-use super::constants::{LIMB_COUNT, LIMB_MASK, MODULUS, NEGATED_INVERSE};
+use super::constants::{FOLDED_COLUMNS, FOLDING_FACTORS, LIMB_COUNT, LIMB_MASK, MODULUS, NEGATED_INVERSE};
 use super::fp::{Fp, propagate_carries};
 use super::vector::Vector;
 
@@ -59,14 +59,13 @@ impl Operand {
 impl WideFp {
     #[inline(always)]
     pub fn from_product(left: &Fp, right: &Fp) -> Self {
-        let left = left.to_factor();
-        let zero = Self { limbs: [left[0].splat(0); 2 * LIMB_COUNT], bound: Bound::UNIT.times(0) };
-        zero.add_product(&left, &right.to_factor())
+        let zero = left.to_factor()[0].splat(0);
+        Self { limbs: [zero; 2 * LIMB_COUNT], bound: Bound::UNIT.times(0) }.add_product(left, right)
     }
 
-    /// Adds the product of two results of [`Fp::to_factor`].
     #[inline(always)]
-    pub fn add_product(mut self, left: &[Vector; LIMB_COUNT], right: &[Vector; LIMB_COUNT]) -> Self {
+    pub fn add_product(mut self, left: &Fp, right: &Fp) -> Self {
+        let (left, right) = (left.to_factor(), right.to_factor());
         unroll!(row => unroll!(index => add_limb_product(&mut self.limbs, row + index, left[row], right[index])));
         Self { bound: self.bound.plus(Bound::UNIT), ..self }
     }
@@ -112,10 +111,21 @@ impl WideFp {
         self.bound.assert_at_most(MAX_WIDE_BOUND);
         let mut columns = self.limbs;
         let zero = columns[0].splat(0);
-        unroll!(row => {
+        unroll!(row in 0 1 2 3 4 5 => {
+            columns[row + 1] = columns[row + 1] + columns[row].get_carry();
+        });
+        let low = columns;
+        unroll!(index in 0 1 2 => unroll!(row in 0 1 2 3 4 5 => {
+            add_limb_product(&mut columns, FOLDED_COLUMNS + index, low[row], zero + FOLDING_FACTORS[row][index]);
+        }));
+        unroll!(row in 6 7 => {
             let multiplier = zero.add_low_product(columns[row], zero + NEGATED_INVERSE);
             // The low half of `multiplier * MODULUS[0]` would round the column up to a multiple of 2^52.
             columns[row + 1] = columns[row + 1] + (columns[row] + LIMB_MASK).get_carry();
+            unroll!(fold in 0 1 2 => unroll!(index in 3 4 5 6 7 => {
+                let fold = fold + 3 * (row - 6);
+                add_limb_product(&mut columns, FOLDED_COLUMNS + index, low[fold], zero + FOLDING_FACTORS[fold][index]);
+            }));
             unroll!(index => add_limb_product(&mut columns, row + index, multiplier, zero + MODULUS[index]));
         });
         Fp::from_reduced_limbs(build_limbs!(index => columns[LIMB_COUNT + index]))

@@ -1,5 +1,7 @@
 //! A verdict for each proof from its own equation: one proof across the lanes, or one proof in each lane.
 
+use blstrs::Scalar;
+
 use super::affine_loop::AffineLoop;
 use super::constants::Step;
 use super::fp12::Fp12;
@@ -17,7 +19,7 @@ use crate::statement::{Candidate, Verdict, require_equation, require_subgroup};
 /// Up to this many proofs are faster one after another than in one lane each.
 const MAX_SEQUENTIAL_PROOFS: usize = 4;
 /// From this many groups, affine lines repay their inversions.
-const MIN_AFFINE_GROUPS: usize = 3;
+const MIN_AFFINE_GROUPS: usize = 4;
 /// More groups would share each inversion better, but their monomials would not fit in the L2 cache.
 const MAX_LOOP_GROUPS: usize = 16;
 
@@ -84,8 +86,7 @@ impl PreparedKey {
         let a: Vec<_> = groups.iter().map(|group| group.a.to_projective()).collect();
         let b: Vec<_> =
             groups.iter().flat_map(|group| group.candidates).map(|candidate| candidate.b.as_ref()).collect();
-        let input_sums: Vec<_> = groups.iter().map(|group| self.sum_lane_inputs(group.candidates)).collect();
-        let (factors, input_sums) = LineFactors::normalize(&a, &input_sums);
+        let (factors, input_sums) = LineFactors::normalize(&a, &self.sum_inputs(groups));
         let partners: Vec<_> = input_sums.iter().zip(groups).map(|(input_sum, group)| [input_sum, &group.c]).collect();
         if groups.len() >= MIN_AFFINE_GROUPS {
             let mut pairs = AffineLoop::new(&a, &b);
@@ -104,21 +105,23 @@ impl PreparedKey {
 
     /// Each candidate's combination of the input bases. An input that all candidates share is multiplied once.
     #[target_feature(enable = "avx512ifma")]
-    fn sum_lane_inputs(&self, candidates: &[Candidate]) -> ProjectiveG1 {
-        let mut shared_terms = Vec::new();
-        let mut lane_terms: [Vec<Term>; LANE_COUNT] = Default::default();
-        for (index, table) in self.tables.inputs.iter().enumerate() {
-            let coefficients = fill_lanes(candidates, |candidate| &candidate.coefficients[index]);
-            if coefficients.iter().all(|&coefficient| coefficient == coefficients[0]) {
-                shared_terms.extend(table.list_terms(coefficients[0]));
-            } else {
-                lane_terms
-                    .iter_mut()
-                    .zip(coefficients)
-                    .for_each(|(terms, scalar)| terms.extend(table.list_terms(scalar)));
-            }
-        }
-        ProjectiveG1::sum_lane_terms(lane_terms.each_ref().map(Vec::as_slice))
-            .add(&ProjectiveG1::sum_terms(shared_terms.into_iter()))
+    fn sum_inputs(&self, groups: &[ProofGroup]) -> Vec<ProjectiveG1> {
+        let first = &groups[0].candidates[0].coefficients;
+        let is_shared = |&index: &usize| {
+            groups
+                .iter()
+                .flat_map(|group| group.candidates)
+                .all(|candidate| candidate.coefficients[index] == first[index])
+        };
+        let (shared, distinct): (Vec<_>, Vec<_>) = (0..first.len()).partition(is_shared);
+        let list_terms = |indices: &[usize], coefficients: &[Scalar]| -> Vec<Term> {
+            indices.iter().flat_map(|&index| self.tables.inputs[index].list_terms(&coefficients[index])).collect()
+        };
+        let shared_sum = ProjectiveG1::sum_terms(list_terms(&shared, first).into_iter());
+        let sum_group = |group: &ProofGroup| {
+            let terms = fill_lanes(group.candidates, |candidate| list_terms(&distinct, &candidate.coefficients));
+            ProjectiveG1::sum_lane_terms(terms.each_ref().map(Vec::as_slice)).add(&shared_sum)
+        };
+        groups.iter().map(sum_group).collect()
     }
 }

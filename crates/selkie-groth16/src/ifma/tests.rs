@@ -8,11 +8,13 @@ use rand::{RngExt, SeedableRng};
 use super::constants::{LIMB_BITS, LIMB_COUNT, LIMB_MASK, MODULUS, Z_MAGNITUDE, multiply_add};
 use super::fp::Fp;
 use super::fp2::Fp2;
+use super::fp4::{Fp4, PackedFp4};
 use super::fp12::Fp12;
 use super::inversion::{invert_all, invert_nonzero};
 use super::lanes::{ALL_LANES, LANE_COUNT, broadcast, build_mask};
 use super::packed::PackedFp12;
 use super::product::{Operand, WideFp};
+use super::trace::{COFACTOR_CHAINS, CUBING, SQUARING, Z_CHAINS};
 
 type Integers = [BigUint; LANE_COUNT];
 
@@ -38,6 +40,16 @@ fn get_modulus() -> BigUint {
 
 fn get_group_order() -> BigUint {
     BigUint::from(Z_MAGNITUDE).pow(4) - BigUint::from(Z_MAGNITUDE).pow(2) + 1u8
+}
+
+fn get_easy_exponent() -> BigUint {
+    (get_modulus().pow(6) - 1u8) * (get_modulus().pow(2) + 1u8)
+}
+
+/// Square-and-multiply on blst.
+fn raise(base: blst_fp12, exponent: &BigUint) -> blst_fp12 {
+    let apply_bit = |power, bit| if exponent.bit(bit) { power * power * base } else { power * power };
+    (0..exponent.bits()).rev().fold(blst_fp12::default(), apply_bit)
 }
 
 fn to_blst(integer: &BigUint) -> blst_fp {
@@ -158,9 +170,10 @@ define_tests! {
             let mut squares = load_fp12(elements);
             squares.square_in_place();
             assert_fp12_equal(&squares, &elements.map(|element| element * element));
-            let (base, factor) = load_fp12(elements).start_final_exponentiation();
-            let powers = base.raise_to_z_magnitude(0).raise_to_z_magnitude(0).mul(&factor);
-            assert_fp12_equal(&powers, &elements.map(|element| element.final_exp()));
+            let cyclotomic = load_fp12(elements).map_to_cyclotomic_subgroup();
+            assert_fp12_equal(&cyclotomic, &elements.map(|element| raise(element, &get_easy_exponent())));
+            let exponent = get_easy_exponent() * Z_MAGNITUDE;
+            assert_fp12_equal(&cyclotomic.raise_to_z_magnitude(), &elements.map(|element| raise(element, &exponent)));
         }
     }
 
@@ -169,19 +182,37 @@ define_tests! {
         let lanes = load_fp12(elements.first_chunk().unwrap());
         for (lane, element) in (0..LANE_COUNT).zip(elements) {
             let mut packed = PackedFp12::from_lane(&lanes, lane);
-            let (base, factor) = packed.start_final_exponentiation();
-            let power = base.raise_uncompressed(0).raise_uncompressed(0).mul(&factor);
-            assert_fp12_equal(&power.broadcast(), &[element.final_exp(); LANE_COUNT]);
+            let power = packed.map_to_cyclotomic_subgroup().raise_to_z_magnitude();
+            assert_fp12_equal(&power.broadcast(), &[raise(element, &(get_easy_exponent() * Z_MAGNITUDE)); LANE_COUNT]);
             packed.square_in_place();
             assert_fp12_equal(&packed.broadcast(), &[element * element; LANE_COUNT]);
         }
     }
 
+    fn traces_of_powers_match_blst() {
+        let elements = generate_fp12_elements().map(|element| raise(element, &get_easy_exponent()));
+        let elements: &[_; LANE_COUNT] = elements.first_chunk().unwrap();
+        for chain in [SQUARING, CUBING].into_iter().chain(COFACTOR_CHAINS).chain(Z_CHAINS) {
+            let (bases, powers) = (load_fp12(elements), load_fp12(&elements.map(|element| raise(element, &chain.0.into()))));
+            assert_eq!((Fp4::from_trace(&bases).raise([chain]) - Fp4::from_trace(&powers)).find_zero_lanes(), ALL_LANES);
+            let [base, power] = [bases, powers].map(|lanes| PackedFp4::from_trace(&PackedFp12::from_lane(&lanes, 1)));
+            assert_eq!((base.raise([chain]) - power).find_zero_lanes(), ALL_LANES, "{chain:?}");
+        }
+    }
+
+    fn unit_products_are_found_among_all_conjugates() {
+        let [_, x, y, other, ..] = generate_fp12_elements().map(|element| raise(element, &get_easy_exponent()));
+        let conjugate = |element, power| raise(element, &get_modulus().pow(power));
+        let (x4, y8, inverse_y) = (conjugate(x, 4), conjugate(y, 8), conjugate(y, 6));
+        let products = [x * y, x4 * y, x * y8, x4 * y8, x * inverse_y, x, x * y * other, blst_fp12::default()];
+        let [x, y] = [x, y].map(|element| Fp4::from_trace(&load_fp12(&[element; LANE_COUNT])));
+        assert_eq!(Fp4::from_trace(&load_fp12(&products).conjugate()).find_unit_product_lanes(&x, &y), 0b1111);
+    }
+
     fn only_powers_by_the_group_order_are_trivial() {
         let [one, random, ..] = generate_fp12_elements();
-        let order = get_group_order();
-        let apply_bit = |power, bit| if order.bit(bit) { power * power * random } else { power * power };
-        let residue = (0..order.bits()).rev().fold(one, apply_bit);
+        let residue = raise(random, &get_group_order());
+        assert!(residue.final_exp() == one && random.final_exp() != one);
         let zero = blst_fp12 { fp6: Default::default() };
         // One and zero cannot be decompressed, which selects another formula for all lanes.
         for (last, is_trivial) in [(one, true), (zero, false), (random, false)] {
@@ -193,13 +224,14 @@ define_tests! {
     }
 }
 
-/// If `base^(z^2) factor^(p^k) = 1`, the order of the start value divides the exponent of that product.
+/// The exponent of `m` in each product that the final exponentiation accepts as one.
 #[test]
-fn equal_traces_imply_a_trivial_value() {
-    let (p, z) = (BigInt::from(get_modulus()), -BigInt::from(Z_MAGNITUDE));
-    let base = (&z - 1u8).pow(2) * (&z + &p);
-    let factor = &base * (p.pow(2) - 1u8) + 3u8;
-    for conjugation in [p.pow(4), p.pow(8)] {
-        assert_ne!((&base * z.pow(2) + &factor * conjugation) % BigInt::from(get_group_order()), BigInt::ZERO);
+fn products_of_conjugates_imply_a_trivial_value() {
+    let (p, z, order) = (BigInt::from(get_modulus()), -BigInt::from(Z_MAGNITUDE), BigInt::from(get_group_order()));
+    let y = (&z - 1u8).pow(2) / 3u8 * (&z + &p);
+    let compute_exponent = |left: u32, right: u32| &y * (z.pow(2) * p.pow(left) + p.pow(right)) + 1u8;
+    assert_eq!(compute_exponent(0, 4) * &order % (p.pow(4) - p.pow(2) + 1u8), BigInt::ZERO);
+    for (left, right) in [0, 4, 8].into_iter().flat_map(|left| [0, 4, 8].map(|right| (left, right))) {
+        assert_ne!(compute_exponent(left, right) % &order, BigInt::ZERO, "p^{left} and p^{right}");
     }
 }

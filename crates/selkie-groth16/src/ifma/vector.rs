@@ -122,6 +122,15 @@ fn hide_constant(mut value: u64) -> u64 {
     value
 }
 
+/// Starts loading the cache lines of `value`.
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+pub fn prefetch<T>(value: &T) {
+    for offset in (0..size_of::<T>()).step_by(size_of::<Vector>()).chain([size_of::<T>() - 1]) {
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast::<i8>().wrapping_add(offset));
+    }
+}
+
 /// The function behind `isolate!`.
 #[inline(never)]
 #[target_feature(enable = "avx512ifma")]
