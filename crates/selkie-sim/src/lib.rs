@@ -5,6 +5,7 @@
 
 pub mod attacks;
 pub mod audit;
+pub mod catch_up;
 pub mod check;
 pub mod faults;
 pub mod fleet;

@@ -24,6 +24,8 @@ enum Command {
     Run(commands::run::Arguments),
     /// Merge and check the histories of a run that was split over machines
     Merge(commands::merge::Arguments),
+    /// Measure how long phones that have missed a whole workload take to read it
+    CatchUp(commands::catch_up::Arguments),
     /// Print the summary of a JSON report, and write it as an HTML page or an SVG plot
     Render(commands::render::Arguments),
     /// Plot latency and acceptance against load, with one point for each JSON report
@@ -54,6 +56,7 @@ fn execute_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Run(arguments) => commands::run::run_workload(arguments),
         Command::Merge(arguments) => commands::merge::merge_histories(arguments),
+        Command::CatchUp(arguments) => commands::catch_up::run_catch_up(arguments).map(|()| ExitCode::SUCCESS),
         Command::Render(arguments) => commands::render::render_report(arguments).map(|()| ExitCode::SUCCESS),
         Command::PlotLoad(arguments) => commands::render::write_load_plot(arguments).map(|()| ExitCode::SUCCESS),
         Command::Relay { config, conditions } => {

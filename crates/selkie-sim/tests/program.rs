@@ -167,6 +167,18 @@ fn split_run_is_merged_only_when_complete() {
 }
 
 #[test]
+fn phones_catch_up_on_a_past_that_was_written_to_the_disks() {
+    let directory = create_directory("");
+    let workload =
+        WORKLOAD.replace("duration_s = 6", "duration_s = 600").replace("messages_per_s = 5", "messages_per_s = 0.2");
+    std::fs::write(directory.path().join("workload.toml"), workload).unwrap();
+    let output = expect_status(build_command(directory.path(), "catch-up workload.toml").output().unwrap(), 0);
+    let phones: Vec<serde_json::Value> = output.lines().filter_map(|line| serde_json::from_str(line).ok()).collect();
+    assert_eq!(phones.len(), 12);
+    assert!(phones.iter().map(|phone| phone["message_count"].as_u64().unwrap()).sum::<u64>() > 400, "{output}");
+}
+
+#[test]
 fn unknown_key_is_refused_by_name() {
     let directory = create_directory("colour = 'red'");
     let output = build_command(directory.path(), "run workload.toml").output().unwrap();

@@ -24,10 +24,11 @@ fn proxy_is_in_neither_group_of_any_message() {
 
 #[test]
 fn validators_of_a_message_do_not_depend_on_the_proxies() {
+    // In a roster of this size a phone has two proxies and opens no more, so a bias would be at its strongest.
     let (mut blocked_count, mut expected_count) = (0, 0);
     for seed in 0..8 {
-        let mut world = World::connect(20, seed);
-        let first_proxies: Vec<_> = world.relays.proxies.values().take(2).copied().collect();
+        let mut world = World::connect(19, seed);
+        let proxies: Vec<_> = world.relays.proxies.values().copied().collect();
         for _ in 0..40 {
             world.send("hello");
             world.run_for(EPOCH_DURATION / 4);
@@ -35,11 +36,10 @@ fn validators_of_a_message_do_not_depend_on_the_proxies() {
         let roster = world.relays.test.roster();
         for (envelope, _) in world.relays.publishes.iter().map(|seen| &seen.content) {
             let stores = roster.get_stores(envelope.tag().prefix());
-            let is_blocked = |validators: Group| {
-                first_proxies.iter().all(|&proxy| validators.contains(proxy) || stores.contains(proxy))
-            };
-            blocked_count += 20 * usize::from(is_blocked(roster.get_validators(&envelope.ballot().nullifier)));
-            expected_count += (0..20).filter(|&position| is_blocked(roster.get_group(position, 8))).count();
+            let is_blocked =
+                |validators: Group| proxies.iter().all(|&proxy| validators.contains(proxy) || stores.contains(proxy));
+            blocked_count += 19 * usize::from(is_blocked(roster.get_validators(&envelope.ballot().nullifier)));
+            expected_count += (0..19).filter(|&position| is_blocked(roster.get_group(position, 8))).count();
         }
     }
     assert!(blocked_count.abs_diff(expected_count) < expected_count / 4, "{blocked_count}, expected {expected_count}");

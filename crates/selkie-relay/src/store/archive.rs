@@ -101,22 +101,14 @@ impl SealedEpoch {
         self.update_index(storage, &coverages, |_| {}).map(drop)
     }
 
-    /// Indexes the whole log for the groups in `coverages`, and calls `visit` with each entry.
+    /// Writes the result of [`build_index`], unless the disk has it already.
     fn update_index(
         &self,
         storage: &Storage,
         coverages: &BTreeMap<u32, Coverage>,
-        mut visit: impl FnMut(&Entry),
+        visit: impl FnMut(&Entry),
     ) -> Result<IndexHeader, StorageError> {
-        let mut entries = BTreeMap::<u32, Vec<Entry>>::new();
-        log::scan_log(storage, self.epoch, |entry, _| {
-            visit(&entry);
-            entries.entry(self.roster.get_stores(entry.prefix).position() as u32).or_default().push(entry);
-        })?;
-        let mut builder = IndexBuilder::new(storage.get_length(log::get_log_segment(self.epoch)));
-        for (&position, &coverage) in coverages {
-            builder.add_group(position, coverage, entries.remove(&position).unwrap_or_default());
-        }
+        let builder = build_index(storage, &self.roster, self.epoch, coverages, visit)?;
         // This read also fails if the scan has ended the log at a damaged record that the old index covers.
         if read_index(storage, self.epoch, |index| Ok(index.header == builder.header))? != Some(true) {
             builder.write(storage, self.epoch)?;
@@ -146,6 +138,26 @@ impl SealedEpoch {
         }
         Ok(records.len())
     }
+}
+
+/// Indexes the whole log for the groups in `coverages`, and calls `visit` with each entry.
+pub(super) fn build_index(
+    storage: &Storage,
+    roster: &Roster,
+    epoch: Epoch,
+    coverages: &BTreeMap<u32, Coverage>,
+    mut visit: impl FnMut(&Entry),
+) -> Result<IndexBuilder, StorageError> {
+    let mut entries = BTreeMap::<u32, Vec<Entry>>::new();
+    log::scan_log(storage, epoch, |entry, _| {
+        visit(&entry);
+        entries.entry(roster.get_stores(entry.prefix).position() as u32).or_default().push(entry);
+    })?;
+    let mut builder = IndexBuilder::new(storage.get_length(log::get_log_segment(epoch)));
+    for (&position, &coverage) in coverages {
+        builder.add_group(position, coverage, entries.remove(&position).unwrap_or_default());
+    }
+    Ok(builder)
 }
 
 fn list_coverages(header: &IndexHeader) -> BTreeMap<u32, Coverage> {

@@ -5,6 +5,7 @@
 mod archive;
 mod completeness;
 mod entry;
+mod import;
 mod index;
 mod log;
 mod lookup;
@@ -29,6 +30,7 @@ use selkie_storage::{Storage, StorageError};
 
 use self::archive::Backlog;
 pub(crate) use self::entry::{Entry, MAX_PAGE_ENTRIES, check_count};
+pub use self::import::import_complete_epoch;
 use self::log::Record;
 pub use self::log::scan_stored_messages;
 pub(crate) use self::lookup::MAX_LIST_PREFIXES;

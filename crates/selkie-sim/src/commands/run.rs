@@ -88,7 +88,7 @@ fn run_in_process(arguments: &Arguments, plan: Plan, split: Option<Split>, direc
 }
 
 /// Runs `task`, unless SIGINT or SIGTERM comes first. Either way its child processes are killed.
-fn run_until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+pub(super) fn run_until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         tokio::select! {
@@ -99,17 +99,22 @@ fn run_until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
     })
 }
 
-/// Raises the soft limit on open files to the hard limit, and returns how many processes the shard needs under it.
-fn count_processes(plan: &Plan, shard: &Shard) -> Result<u32> {
+/// Raises the soft limit on open files to the hard limit, and returns it.
+pub(super) fn raise_file_limit() -> Result<u64> {
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    Ok(maximum.unwrap_or(u64::MAX))
+}
+
+/// Returns how many processes the shard needs under the limit on open files.
+fn count_processes(plan: &Plan, shard: &Shard) -> Result<u32> {
     let phone_count = plan.members.list_all().filter(|member| shard.has_phone(*member)).count();
     let relay_count = (0..plan.relay_regions.len() as u32).filter(|relay| shard.has_relay(*relay)).count();
     let subscriber_count = plan.members.online.clone().filter(|member| shard.has_phone(*member)).count();
     let extra_count = EXTRA_PROXY_COUNTS.iter().find(|(max_size, _)| plan.topology.relay_count <= *max_size);
     let extra_files = extra_count.map_or(0.0, |(_, count)| count * subscriber_count as f64);
     let file_count = FILES_PER_PHONE * phone_count as f64 + extra_files + FILES_PER_RELAY * relay_count as f64;
-    let max_file_count = maximum.unwrap_or(u64::MAX) as f64;
+    let max_file_count = raise_file_limit()? as f64;
     // Bots hold a socket for less than a second on average, and never more than half of the limit.
     let flood_rate = if shard.bot_machines.contains(&shard.machine) { plan.workload.get_flood_rate() } else { 0.0 };
     Ok(((file_count + flood_rate.min(max_file_count / 2.0)) / max_file_count).ceil().max(1.0) as u32)

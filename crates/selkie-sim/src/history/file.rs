@@ -3,7 +3,7 @@
 //! It is a magic number and a version, then an XZ stream of Postcard values. Sends and deliveries that the plan
 //! predicts are stored as columns of delays in the plan's order, at about 10 bits each. All others are stored in full.
 
-use std::io::{Read, Write};
+use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -213,15 +213,15 @@ impl HistoryFile {
 
     /// Reads a file that [`Self::save`] wrote.
     pub fn load(path: &Path) -> Result<Self> {
-        let decode = |bytes: &[u8]| {
-            let (version, compressed) =
-                bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first).context("it is not a history file")?;
-            ensure!(*version == VERSION, "version {version} is not supported, expected {VERSION}");
-            let mut encoded = Vec::new();
-            liblzma::read::XzDecoder::new(compressed).read_to_end(&mut encoded)?;
-            Ok(postcard::from_bytes(&encoded)?)
-        };
-        decode(&fs_err::read(path)?).with_context(|| format!("cannot decode {}", path.display()))
+        Self::from_bytes(&fs_err::read(path)?).with_context(|| format!("cannot decode {}", path.display()))
+    }
+
+    /// Decodes the content of such a file.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let (version, compressed) =
+            bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first).context("it is not a history file")?;
+        ensure!(*version == VERSION, "version {version} is not supported, expected {VERSION}");
+        Ok(postcard::from_bytes(&liblzma::decode_all(compressed)?)?)
     }
 }
 

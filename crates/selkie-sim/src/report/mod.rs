@@ -44,6 +44,8 @@ pub struct Report {
     pub join_to_accept_ms: Percentiles,
     pub connect_ms: Percentiles,
     pub catch_up_ms: Percentiles,
+    #[serde(default)]
+    pub tree_bytes_per_epoch: Percentiles,
     pub faults: Vec<FaultRecord>,
     pub attacks: Vec<AttackTotals>,
     #[serde(default)]
@@ -112,6 +114,7 @@ impl Report {
                 Event::CaughtUp { returned_ms, time_ms, .. } => Some(time_ms - returned_ms),
                 _ => None,
             }),
+            tree_bytes_per_epoch: measure_tree_data(history),
             faults: collect_faults(history),
             privacy: verdict.privacy,
             attacks: collect_attacks(history),
@@ -130,6 +133,14 @@ fn measure_joins(history: &History) -> Percentiles {
         }
     };
     history.events.iter().filter_map(measure_join).collect()
+}
+
+fn measure_tree_data(history: &History) -> Percentiles {
+    let sizes = history.events.iter().flat_map(|event| match event {
+        Event::TreeDataFetched { sizes } => &sizes[..],
+        _ => &[],
+    });
+    sizes.map(|size| i64::from(*size)).collect()
 }
 
 fn collect_faults(history: &History) -> Vec<FaultRecord> {

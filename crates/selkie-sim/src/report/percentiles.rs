@@ -1,4 +1,4 @@
-//! Exact percentiles of millisecond samples.
+//! Exact percentiles of integer samples, such as milliseconds.
 
 use std::collections::BTreeMap;
 

@@ -56,6 +56,12 @@ pub struct Testbed {
 impl Testbed {
     /// Derives the network and writes this machine's files into `directory`.
     pub fn create(plan: Plan, split: Option<&Split>, directory: &Path) -> Result<Self> {
+        let creation_time = split.map_or(SystemTime::now().into(), |split| split.start_time - MAX_SETUP_DURATION);
+        Self::create_at(plan, split, directory, creation_time)
+    }
+
+    /// The same for a network that has existed since `creation_time`.
+    pub fn create_at(plan: Plan, split: Option<&Split>, directory: &Path, creation_time: Timestamp) -> Result<Self> {
         let (keys, layout, mut ports) = (Keys::new(&plan), Layout::new(directory), PortReservations::default());
         if split.is_some_and(|split| split.is_resuming) {
             remove_key_files(&layout, keys.relays.len())?;
@@ -74,10 +80,9 @@ impl Testbed {
         if plan.workload.has_fault(&[FaultAction::Join, FaultAction::Leave]) {
             parameters.lease_s = SHORT_LEASE_S;
         }
-        let creation_time = split.map_or(SystemTime::now().into(), |split| split.start_time - MAX_SETUP_DURATION);
         let blueprint = Blueprint {
             name: &plan.workload.name,
-            first_epoch: Timestamp::epoch(creation_time).previous(),
+            first_epoch: creation_time.epoch().previous(),
             parameters,
             proving_key: keys.trapdoor.get_proving_key(),
             verifying_key: keys.trapdoor.get_verifying_key(),

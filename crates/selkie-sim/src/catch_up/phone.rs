@@ -1,0 +1,131 @@
+//! One phone's return.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use futures_util::TryFutureExt;
+use selkie_client::{Client, Clock, DialFuture, Dialer, SystemClock};
+use selkie_protocol::{Epoch, RelayId, Timestamp};
+use selkie_transport::BoxedStream;
+use serde::Serialize;
+use tokio_util::io::{InspectReader, InspectWriter};
+
+use crate::history::{KeySpace, MemberIndex, MessageKey, TimeMs};
+use crate::payload::decode_payload;
+use crate::plan::PlannedMessage;
+use crate::testbed::Testbed;
+use crate::world;
+
+/// What one phone's return took. The times run from `resume`.
+#[derive(Clone, Debug, Serialize)]
+pub struct PhoneReturn {
+    pub region: &'static str,
+    pub channel_count: usize,
+    pub message_count: usize,
+    /// Until a proxy has admitted it.
+    pub connect_ms: TimeMs,
+    /// Until the app has every message.
+    pub receive_ms: TimeMs,
+    /// Until two complete stores have also shown that there are no others.
+    pub complete_ms: TimeMs,
+    /// With TLS, until then.
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+/// The system's clock, minus a number of milliseconds.
+struct LaggingClock(AtomicU64);
+
+impl Clock for LaggingClock {
+    fn get_time(&self) -> Timestamp {
+        SystemClock.get_time() - Duration::from_millis(self.0.load(Ordering::Relaxed))
+    }
+}
+
+struct CountingDialer {
+    dialer: Arc<dyn Dialer>,
+    sent_bytes: Arc<AtomicU64>,
+    received_bytes: Arc<AtomicU64>,
+}
+
+impl Dialer for CountingDialer {
+    fn dial(&self, relay_id: RelayId, address: &str) -> DialFuture {
+        let count_into =
+            |total: Arc<AtomicU64>| move |bytes: &[u8]| _ = total.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        let (count_sent, count_received) =
+            (count_into(self.sent_bytes.clone()), count_into(self.received_bytes.clone()));
+        let dial = self.dialer.dial(relay_id, address);
+        Box::pin(async move {
+            Ok(Box::new(InspectReader::new(InspectWriter::new(dial.await?, count_sent), count_received)) as BoxedStream)
+        })
+    }
+}
+
+/// Has `member` join its channels at `start_time`, stay offline until now, and read the epochs before `end_epoch`.
+/// Fails unless it gets exactly its messages of `schedule`.
+pub(super) async fn measure_return(
+    testbed: &Arc<Testbed>,
+    member: MemberIndex,
+    schedule: &[PlannedMessage],
+    start_time: Timestamp,
+    end_epoch: Epoch,
+) -> Result<PhoneReturn> {
+    let (mut environment, dialer) = testbed.build_environment(member);
+    let dialer = Arc::new(CountingDialer { dialer, sent_bytes: Arc::default(), received_bytes: Arc::default() });
+    let clock = Arc::new(LaggingClock(AtomicU64::new(SystemClock.get_time().0 - start_time.0)));
+    // A phone of its own verifies every signature itself, and keeps its database on a disk.
+    (environment.dialer, environment.clock, environment.cache) = (dialer.clone(), clock.clone(), Arc::default());
+    let home = tempfile::tempdir_in(testbed.layout.get_directory())?;
+    let client = Client::open_with(Some(home.path()), environment)?;
+    client.suspend();
+    let plan = &testbed.plan;
+    client.adopt_identity(testbed.keys.derive_identity(member), plan.members.get_leaf_index(member))?;
+    let channels = (0..).zip(&plan.topology.subscribers).filter(|(_, subscribers)| subscribers.contains(&member));
+    let channels: BTreeSet<_> = channels.map(|(channel, _)| channel).collect();
+    for channel in &channels {
+        client.join_channel(&channel.to_string(), &testbed.keys.derive_invite(*channel))?;
+    }
+    let messages = (0..).zip(schedule).filter(|(_, message)| channels.contains(&message.channel));
+    let expected: BTreeSet<_> = messages.map(|(index, _)| MessageKey::new(KeySpace::Schedule, index)).collect();
+    let message_count = expected.len();
+
+    clock.0.store(0, Ordering::Relaxed);
+    let resume_time = Instant::now();
+    client.resume();
+    let get_elapsed_ms = |()| resume_time.elapsed().as_millis() as TimeMs;
+    let (connect_ms, receive_ms, complete_ms) = tokio::try_join!(
+        client.wait_until_connected().err_into().map_ok(get_elapsed_ms),
+        receive_messages(&client, expected).map_ok(get_elapsed_ms),
+        wait_until_complete(&client, end_epoch).map_ok(get_elapsed_ms),
+    )?;
+    Ok(PhoneReturn {
+        region: world::get_regions()[plan.members.get_region(member)].name,
+        channel_count: channels.len(),
+        message_count,
+        connect_ms,
+        receive_ms,
+        complete_ms,
+        sent_bytes: dialer.sent_bytes.load(Ordering::Relaxed),
+        received_bytes: dialer.received_bytes.load(Ordering::Relaxed),
+    })
+}
+
+async fn receive_messages(client: &Client, mut expected: BTreeSet<MessageKey>) -> Result<()> {
+    while !expected.is_empty() {
+        let key = decode_payload(&client.receive(None).await?.payload);
+        ensure!(expected.remove(&key), "a phone got {key}, which is not one of its messages or came twice");
+    }
+    Ok(())
+}
+
+async fn wait_until_complete(client: &Client, end_epoch: Epoch) -> Result<()> {
+    let mut changes = client.watch_changes();
+    client.wait_until_caught_up().await?;
+    while client.find_first_incomplete_epoch()?.is_some_and(|epoch| epoch < end_epoch) {
+        changes.changed().await?;
+    }
+    Ok(())
+}
