@@ -7,7 +7,7 @@ use std::time::Duration;
 use selkie_dst::Registry;
 use selkie_protocol::wire::{self, chain_message, peer_frame::Body};
 use selkie_protocol::{RelayId, Timestamp};
-use selkie_relay::{Action, Event, Now, ProofVerifier, Relay, RelaySetup, Services};
+use selkie_relay::{Action, ClientAction, Event, Now, ProofVerifier, Relay, RelaySetup, Services};
 use selkie_rln::{Proof, PublicInputs};
 use selkie_storage::{MemoryDisk, Storage};
 
@@ -34,6 +34,8 @@ pub struct Host {
 pub struct Cluster {
     pub hosts: Vec<Host>,
     pub registry: Registry,
+    /// What the relays have done on phones' connections.
+    pub client_actions: Vec<ClientAction>,
     uptime: Duration,
     events: VecDeque<(usize, Event)>,
 }
@@ -42,17 +44,32 @@ pub fn get_relay_id(index: usize) -> RelayId {
     TEST.relay_keys[index].relay_id()
 }
 
+pub fn find_relay(relay_id: RelayId) -> Option<usize> {
+    TEST.relay_keys.iter().position(|keys| keys.relay_id() == relay_id)
+}
+
 impl Cluster {
     pub fn start() -> Self {
         let hosts = TEST.relay_keys.iter().map(|_| Host { disk: Arc::default(), process: None }).collect();
-        let mut cluster =
-            Self { hosts, registry: Registry::new(&TEST, &*MEMBERS), uptime: Duration::ZERO, events: VecDeque::new() };
+        let mut cluster = Self {
+            hosts,
+            registry: Registry::new(&TEST, &*MEMBERS),
+            client_actions: Vec::new(),
+            uptime: Duration::ZERO,
+            events: VecDeque::new(),
+        };
         (0..cluster.hosts.len()).for_each(|index| cluster.restart_relay(index));
         cluster
     }
 
     pub fn get_time(&self) -> Timestamp {
         FIRST_EPOCH.start_time() + Duration::from_secs(40) + self.uptime
+    }
+
+    /// Returns the numbers that mean something now.
+    pub fn list_numbers(&self) -> Vec<u64> {
+        let (now, relay_ids) = (self.get_time(), (0..self.hosts.len()).map(|index| get_relay_id(index).0.into()));
+        relay_ids.chain([now.0, now.hour(), now.epoch().0, FIRST_EPOCH.0]).collect()
     }
 
     fn read_clocks(&self) -> Now {
@@ -121,7 +138,7 @@ impl Cluster {
     fn perform_action(&mut self, index: usize, action: Action) {
         match action {
             Action::Send(relay_id, frame) => {
-                let Some(receiver) = (0..self.hosts.len()).find(|other| get_relay_id(*other) == relay_id) else {
+                let Some(receiver) = find_relay(relay_id) else {
                     return;
                 };
                 match frame.body {
@@ -136,7 +153,7 @@ impl Cluster {
                 let (_, services) = self.hosts[index].process.as_ref().unwrap();
                 self.push_event(index, Event::Completed(task(services)));
             }
-            Action::Client(_) => {}
+            Action::Client(action) => self.client_actions.push(action),
         }
     }
 }

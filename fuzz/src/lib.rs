@@ -3,6 +3,10 @@
 mod cluster;
 pub mod decoders;
 mod fixture;
+pub mod keys;
 mod mutator;
+pub mod phone;
 pub mod relay;
 pub mod replica;
+#[cfg(test)]
+mod tests;

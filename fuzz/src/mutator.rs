@@ -1,11 +1,12 @@
 //! Edits wire messages field by field. Edits of the raw bytes would rarely get past the first hash or signature.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use prost::Message;
 use prost_reflect::{DescriptorPool, DynamicMessage, Kind, ReflectMessage, Value};
+use selkie_storage::{Disk, MemoryDisk, SegmentId, Storage};
 
 const MAX_EDITS: u32 = 6;
 const MAX_DEPTH: u32 = 8;
@@ -63,7 +64,10 @@ impl Mutator<'_> {
                 match (items.get(index).cloned(), self.input.int_in_range(0..=3)?) {
                     (None, _) => items.push(Value::default_value(kind)),
                     (Some(item), 0) => items.extend(vec![item; self.input.int_in_range(1..=9)?]),
-                    (Some(_), 1) => return Ok(items.truncate(index)),
+                    (Some(_), 1) => {
+                        items.truncate(index);
+                        return Ok(());
+                    }
                     _ => {}
                 }
                 self.edit_value(&mut items[index], kind, depth)?;
@@ -104,4 +108,22 @@ impl Mutator<'_> {
         }
         Ok(bytes.into())
     }
+
+    /// Edits one record of one segment on `disk`, and gives it a valid checksum.
+    pub fn damage_record(&mut self, disk: &Arc<MemoryDisk>) -> Result<()> {
+        let mut files = disk.list_files().unwrap();
+        files.sort();
+        let Some(segment) = parse_segment_name(&self.input.choose(&files)?.0) else { return Ok(()) };
+        let storage = Storage::new(disk.clone()).unwrap();
+        let mut records: Vec<_> = storage.scan(segment).unwrap().into_iter().map(|(_, record)| record).collect();
+        let index = self.input.choose_index(records.len())?;
+        records[index] = self.edit_bytes(&records[index])?;
+        storage.replace(segment, records).unwrap();
+        Ok(())
+    }
+}
+
+fn parse_segment_name(name: &str) -> Option<SegmentId> {
+    let (kind, number) = name.strip_suffix(".seg")?.rsplit_once('-')?;
+    Some(SegmentId { kind: kind.to_owned().leak(), number: number.parse().ok()? })
 }

@@ -9,7 +9,6 @@ use selkie_protocol::wire::{self, client_frame, peer_frame::Body};
 use selkie_protocol::{Envelope, Epoch, RequestKind, Tag, TagPrefix, seal_request};
 use selkie_relay::{ClientEvent, ConnectionId, Event};
 use selkie_rln::PROOF_BYTES;
-use selkie_storage::{Disk, SegmentId, Storage};
 
 use crate::cluster::{Cluster, get_relay_id};
 use crate::fixture::{FIRST_EPOCH, MEMBERS, TEST, create_rng};
@@ -65,8 +64,7 @@ impl Script<'_> {
 
     fn take_step(&mut self) -> Result<()> {
         let now = self.cluster.get_time();
-        let relay_ids = (0..self.cluster.hosts.len()).map(|index| get_relay_id(index).0.into());
-        self.mutator.numbers = relay_ids.chain([now.0, now.hour(), now.epoch().0, FIRST_EPOCH.0]).collect();
+        self.mutator.numbers = self.cluster.list_numbers();
         let target = self.mutator.input.choose_index(self.cluster.hosts.len())?;
         let (epoch, is_lying) =
             (Epoch(now.epoch().0 - self.mutator.input.int_in_range(0..=2)? / 2), self.mutator.input.arbitrary()?);
@@ -102,7 +100,10 @@ impl Script<'_> {
                 let frame = self.mutator.mutate_message(original)?;
                 self.cluster.push_event(target.max(LIAR + 1), Event::Frame(get_relay_id(LIAR), frame));
             }
-            9 => self.damage_and_restart(target)?,
+            9 => {
+                self.mutator.damage_record(&self.cluster.hosts[target].disk)?;
+                self.cluster.restart_relay(target);
+            }
             _ => {
                 for _ in 0..self.mutator.input.int_in_range(1..=40)? {
                     if self.cluster.get_time() < FIRST_EPOCH.start_time() + MAX_UPTIME {
@@ -160,7 +161,8 @@ impl Script<'_> {
         let request = if variant == 2 { self.mutator.mutate_message(request)? } else { request.clone() };
         let (sealed, _) =
             seal_request(&TEST.relay_keys[target].sealing_key(), kind, &request, &mut create_rng()).unwrap();
-        let forward = wire::Forward { relay_id: get_relay_id(target).0, kind: kind.into(), sealed, ..Default::default() };
+        let forward =
+            wire::Forward { relay_id: get_relay_id(target).0, kind: kind.into(), sealed, ..Default::default() };
         self.request_count += 1;
         let frame =
             wire::ClientFrame { request_id: self.request_count, body: Some(client_frame::Body::Forward(forward)) };
@@ -168,26 +170,4 @@ impl Script<'_> {
         self.cluster.push_event(PROXY, Event::Client(ClientEvent::Frame(ConnectionId(0), frame)));
         Ok(())
     }
-
-    fn damage_and_restart(&mut self, target: usize) -> Result<()> {
-        let disk = self.cluster.hosts[target].disk.clone();
-        let mut files = disk.list_files().unwrap();
-        files.sort();
-        let (name, _) = self.mutator.input.choose(&files)?;
-        let storage = Storage::new(disk).unwrap();
-        if let Some(segment) = parse_segment_name(name) {
-            let mut records: Vec<_> = storage.scan(segment).unwrap().into_iter().map(|(_, record)| record).collect();
-            if let Some(record) = records.get_mut(self.mutator.input.int_in_range(0..=3)?) {
-                *record = self.mutator.edit_bytes(record)?;
-                storage.replace(segment, records).unwrap();
-            }
-        }
-        self.cluster.restart_relay(target);
-        Ok(())
-    }
-}
-
-fn parse_segment_name(name: &str) -> Option<SegmentId> {
-    let (kind, number) = name.strip_suffix(".seg")?.rsplit_once('-')?;
-    Some(SegmentId { kind: kind.to_owned().leak(), number: number.parse().ok()? })
 }

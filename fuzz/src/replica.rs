@@ -1,75 +1,164 @@
-//! Five running registry replicas, fed edited requests and messages.
+//! Five running registry replicas, with edited requests, replication messages, snapshots, logs and member files.
 
-use std::sync::Arc;
+use std::cell::{Cell, RefCell};
+use std::path::Path;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use arbitrary::{Result, Unstructured};
-use selkie_protocol::wire;
+use selkie_protocol::testing::TestNetwork;
+use selkie_protocol::wire::{self, peer_frame, registry_message};
+use selkie_protocol::{MIN_RELAY_COUNT, RelayId};
 use selkie_registry::{Replica, ReplicaConfig};
-use selkie_storage::{MemoryDisk, Storage};
+use selkie_storage::{Disk, MemoryDisk, Storage};
+use selkie_voucher::OwnerKey;
+use tokio::sync::mpsc;
 
-use crate::cluster::get_relay_id;
-use crate::fixture::{FIRST_EPOCH, TEST};
+use crate::cluster::{find_relay, get_relay_id};
+use crate::decoders::build_registry_requests;
+use crate::fixture::{FIRST_EPOCH, ISSUER, MEMBERS};
 use crate::mutator::Mutator;
 
-const MAX_STEPS: usize = 32;
+const MAX_STEPS: usize = 24;
+/// Replicas whose files are damaged may never elect a leader.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(8);
+/// A snapshot and a log, which the other replicas download from the first.
+const STORED_FILES: [(&str, &[u8]); 2] = [
+    ("registry-log-0.seg", include_bytes!("../../crates/selkie-registry/fixtures/replica-v1/registry-log-0.seg")),
+    (
+        "registry-snapshot-13.seg",
+        include_bytes!("../../crates/selkie-registry/fixtures/replica-v1/registry-snapshot-13.seg"),
+    ),
+];
+
+/// The network of the stored files.
+static TEST: LazyLock<TestNetwork> = LazyLock::new(|| {
+    TestNetwork::with_edit(MIN_RELAY_COUNT, |file| file.issuer.public_key = ISSUER.get_public_key().to_string())
+});
+static REQUESTS: LazyLock<Vec<wire::RegistryRequest>> = LazyLock::new(|| build_registry_requests(&TEST));
+
+type Frame = (usize, RelayId, wire::PeerFrame);
+
+struct Script<'a> {
+    replicas: Vec<Replica>,
+    mutator: RefCell<Mutator<'a>>,
+    /// How many replication messages pass before one is edited.
+    intact_count: Cell<u8>,
+}
+
+/// Keeps openraft's assertions from counting as findings. It trusts the other replicas, so an edited message can fail
+/// one; that stops Raft, which the replica then restarts.
+pub fn ignore_raft_panics() {
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |info| {
+        if !info.location().is_some_and(|location| location.file().contains("/openraft-")) {
+            report_panic(info);
+        }
+    }));
+}
 
 /// Takes the steps that `input` describes.
 pub fn run_script(input: &[u8]) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-    let mut mutator =
-        Mutator { input: Unstructured::new(input), numbers: vec![FIRST_EPOCH.0, get_relay_id(1).0.into()] };
+    let numbers = vec![FIRST_EPOCH.0, get_relay_id(1).0.into()];
+    let mut mutator = Mutator { input: Unstructured::new(input), numbers };
+    let member_file = tempfile::NamedTempFile::new().unwrap();
+    let Ok(first_disk) = prepare_files(&mut mutator, member_file.path()) else { return };
     runtime.block_on(async {
-        let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+        let (sender, receiver) = mpsc::unbounded_channel();
         let start = tokio::time::Instant::now();
         let start_replica = |index: usize| {
             let config = ReplicaConfig {
                 network: TEST.network.clone(),
                 keys: Arc::new(TEST.relay_keys[index].clone()),
-                storage: Storage::new(Arc::new(MemoryDisk::new())).unwrap(),
-                clock: Arc::new(move || FIRST_EPOCH.start_time() + start.elapsed()),
-                bulk_load_file: None,
+                storage: Storage::new(first_disk.clone().filter(|_| index == 0).unwrap_or_default()).unwrap(),
+                clock: Arc::new(move || FIRST_EPOCH.end_time() + start.elapsed()),
+                bulk_load_file: first_disk.is_none().then(|| member_file.path().into()),
             };
             let sender = sender.clone();
             Replica::start(config, Arc::new(move |receiver, frame| _ = sender.send((index, receiver, frame))))
         };
-        let replicas: Vec<_> = (0..TEST.relay_keys.len()).map(start_replica).collect();
-        let deliver_frames = async {
-            while let Some((sender, relay_id, frame)) = receiver.recv().await {
-                let target = (0..replicas.len()).find(|index| get_relay_id(*index) == relay_id);
-                if let (Some(target), Some(wire::peer_frame::Body::Registry(message))) = (target, frame.body) {
-                    replicas[target].handle_message(get_relay_id(sender), message);
-                }
-            }
-        };
+        let replicas = (0..TEST.relay_keys.len()).map(start_replica).collect();
+        let intact_count = Cell::new(mutator.input.arbitrary().unwrap_or_default());
+        let script = Script { replicas, mutator: RefCell::new(mutator), intact_count };
         tokio::select! {
-            () = deliver_frames => {}
-            _ = send_messages(&replicas, &mut mutator) => {}
+            () = script.deliver_frames(receiver) => {}
+            () = script.take_steps(input.is_empty()) => {}
         }
-        for replica in replicas {
+        for replica in script.replicas {
             replica.shutdown().await;
         }
     });
 }
 
-async fn send_messages(replicas: &[Replica], mutator: &mut Mutator<'_>) -> Result<()> {
-    while !replicas.iter().any(Replica::is_leader) {
-        tokio::time::sleep(Duration::from_millis(100)).await;
+/// Returns the first replica's disk, or writes the `member_file` that all start from. Either may be damaged.
+fn prepare_files(mutator: &mut Mutator, member_file: &Path) -> Result<Option<Arc<MemoryDisk>>> {
+    let variant = mutator.input.int_in_range(0..=7)?;
+    if variant == 7 {
+        let owner_key = OwnerKey::from_seed(&[1; 32]).get_public_key();
+        let members = MEMBERS.iter().map(|secret| (secret.compute_commitment(), owner_key));
+        selkie_registry::write_bulk_load_file(member_file, members).unwrap();
+        std::fs::write(member_file, mutator.edit_bytes(&std::fs::read(member_file).unwrap())?).unwrap();
+        return Ok(None);
     }
-    for _ in 0..MAX_STEPS {
-        if mutator.input.is_empty() {
-            break;
+    let disk = Arc::new(MemoryDisk::new());
+    STORED_FILES.iter().for_each(|(name, content)| disk.write_at(name, 0, content).unwrap());
+    if variant >= 4 {
+        mutator.damage_record(&disk)?;
+    }
+    Ok(Some(disk))
+}
+
+impl Script<'_> {
+    async fn deliver_frames(&self, mut receiver: mpsc::UnboundedReceiver<Frame>) {
+        while let Some((sender, relay_id, frame)) = receiver.recv().await {
+            if let (Some(target), Some(peer_frame::Body::Registry(mut message))) = (find_relay(relay_id), frame.body) {
+                if let Some(registry_message::Body::Replication(encoded)) = &mut message.body {
+                    _ = self.edit_replication(encoded);
+                }
+                self.replicas[target].handle_message(get_relay_id(sender), message);
+            }
         }
-        let requests = &*crate::decoders::REGISTRY_REQUESTS;
-        let request = mutator.input.choose(requests)?;
-        let request = mutator.mutate_message(request)?;
-        let call = wire::registry_message::Body::Call(wire::RegistryCall { call_id: 1, request: Some(request) });
-        let mut message = wire::RegistryMessage { body: Some(call) };
+    }
+
+    fn edit_replication(&self, encoded: &mut bytes::Bytes) -> Result<()> {
+        let mutator = &mut *self.mutator.borrow_mut();
+        if !mutator.input.is_empty() && self.intact_count.replace(self.intact_count.get().saturating_sub(1)) == 0 {
+            *encoded = mutator.edit_bytes(encoded)?;
+            self.intact_count.set(mutator.input.arbitrary()?);
+        }
+        Ok(())
+    }
+
+    async fn take_steps(&self, is_intact: bool) {
+        let wait_for_leader = async {
+            while !self.replicas.iter().any(Replica::is_leader) {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let has_leader = tokio::time::timeout(ELECTION_TIMEOUT, wait_for_leader).await.is_ok();
+        assert!(!is_intact || (has_leader && self.replicas[1].get_member_count() > Some(0)));
+        for _ in 0..MAX_STEPS {
+            let Ok(delay) = self.send_request() else { return };
+            tokio::time::sleep(delay).await;
+        }
+    }
+
+    /// Returns the time until the next request.
+    fn send_request(&self) -> Result<Duration> {
+        let mutator = &mut *self.mutator.borrow_mut();
+        if mutator.input.is_empty() {
+            return Err(arbitrary::Error::NotEnoughData);
+        }
+        let request = mutator.input.choose(&REQUESTS)?;
+        let request = Some(mutator.mutate_message(request)?);
+        let mut message = wire::RegistryMessage {
+            body: Some(registry_message::Body::Call(wire::RegistryCall { call_id: 1, request })),
+        };
         if mutator.input.arbitrary()? {
             message = mutator.mutate_message(&message)?;
         }
-        mutator.input.choose(replicas)?.handle_message(get_relay_id(0), message);
-        tokio::time::sleep(Duration::from_millis(mutator.input.int_in_range(1..=200)?)).await;
+        mutator.input.choose(&self.replicas)?.handle_message(get_relay_id(0), message);
+        Ok(Duration::from_millis(mutator.input.int_in_range(1..=200)?))
     }
-    Ok(())
 }

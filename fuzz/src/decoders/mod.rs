@@ -1,5 +1,8 @@
 //! Every decoder that takes a whole input. The input's first byte selects one.
 
+mod issuer;
+mod simulator;
+
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
@@ -8,14 +11,17 @@ use data_encoding::BASE32_NOPAD;
 use prost::Message;
 use selkie_client::{Client, Environment, Invite, MessageUid};
 use selkie_groth16::{Proof, Statement, Verifier, VerifyingKey, snarkjs};
+use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, operator_command, registry_request};
 use selkie_protocol::{
-    CertifiedMessage, Checkpoint, Directory, Network, ReplyOpener, RequestKind, SignatureChecker, seal_request,
+    CertifiedMessage, Checkpoint, Directory, Network, ReplyOpener, ReplySealer, RequestKind, SignatureChecker,
+    StatusStatement, open_request, seal_request,
 };
-use selkie_rln::{Bucket, MerklePath, MerkleTree, ProvingKey, UpperPath, UpperTree};
+use selkie_rln::{Bucket, MerklePath, MerkleTree, UpperPath, UpperTree};
 use selkie_sim::workload::Workload;
 use selkie_storage::{Disk, MemoryDisk, SegmentId, Storage};
 use selkie_transport::{FrameDecoder, encode_frame};
+use selkie_voucher::api::{REFUNDS_PATH, VOUCHERS_PATH};
 use selkie_voucher::{IssuerPublicKey, IssuerSecretKey, OwnerKey};
 
 use crate::fixture::{FIRST_EPOCH, ISSUER, ISSUER_PEM, MEMBERS, TEST, create_rng};
@@ -23,13 +29,13 @@ use crate::fixture::{FIRST_EPOCH, ISSUER, ISSUER_PEM, MEMBERS, TEST, create_rng}
 const SEGMENT: SegmentId = SegmentId { kind: "test", number: 0 };
 const RELAY_CONFIG: &str = "network_file = 'n'\nkey_file = 'k'\ndata_directory = 'd'\nlisten_address = '[::]:1'";
 const IDENTITY_LABEL: &str = "selkie-identity1-";
-const IDENTITY_CODE: &str = include_str!("../../crates/selkie-client/tests/fixtures/identity-v1.txt");
+const IDENTITY_CODE: &str = include_str!("../../../crates/selkie-client/tests/fixtures/identity-v1.txt");
 
 struct Decoder {
     name: &'static str,
     /// Returns whether the input is valid.
     decode: fn(&[u8]) -> bool,
-    /// Returns a valid input, or the start of one where a whole one is too large.
+    /// Returns a valid input.
     build_seed: fn() -> Vec<u8>,
 }
 
@@ -44,14 +50,12 @@ define_decoders! {
     "certificate": decode_certificate, build_certificate().encode_to_vec();
     "checkpoint": |input| Checkpoint::decode(input).is_ok(), build_checkpoint();
     "directory": decode_directory, TEST.network.genesis.encoded().to_vec();
-    "registry-request": decode_registry_request, REGISTRY_REQUESTS[0].encode_to_vec();
-    "sealed-reply": |input| open_reply_stream().open_reply(input).is_ok(), [0; 40];
+    "registry-request": decode_registry_request, build_registry_requests(&TEST)[0].encode_to_vec();
+    "sealed-reply": |input| open_reply_stream().0.open_reply(input).is_ok(), open_reply_stream().1.seal_reply(wire::reply::Body::Subscribed(Default::default()));
     "network-file": decode_network_file, TEST.network.to_toml();
     "relay-config": |input| toml::from_slice::<selkie_relay::Config>(input).is_ok(), RELAY_CONFIG;
     "proof": verify_proof, snarkjs::read_proof(&read_vector("/valid/0/proof")).unwrap().as_bytes();
     "verifying-key": decode_verifying_key, VECTOR_KEY.to_bytes();
-    "proving-key": |input| ProvingKey::from_bytes(input).is_ok(), &selkie_rln::generate_keys(&mut create_rng()).0.to_bytes()[..64];
-    "zkey": |input| selkie_rln::ceremony::import_zkey(input, &mut create_rng()).is_ok(), build_zkey_start();
     "snarkjs-key": |input| snarkjs::read_key(input).is_ok(), read_vector("/verifying_key");
     "snarkjs-proof": |input| snarkjs::read_proof(input).is_ok(), read_vector("/valid/0/proof");
     "snarkjs-inputs": |input| snarkjs::read_public_inputs(input).is_ok(), read_vector("/valid/0/public_inputs");
@@ -66,8 +70,16 @@ define_decoders! {
     "invite-code": decode_invite, Invite::from_bytes([2; 32]).to_code();
     "identity-code": import_identity, read_identity_content();
     "ciphertext": |input| Invite::from_bytes([2; 32]).decrypt(FIRST_EPOCH, input).is_some(), Invite::from_bytes([2; 32]).encrypt(FIRST_EPOCH, MessageUid([3; 16]), b"text").unwrap();
-    "workload": decode_workload, include_str!("../../workloads/crashes.toml");
-    "attack-workload": decode_workload, include_str!("../../workloads/botnet.toml");
+    "workload": decode_workload, include_str!("../../../workloads/crashes.toml");
+    "attack-workload": decode_workload, include_str!("../../../workloads/botnet.toml");
+    "key-file": decode_key_file, format!("selkie-key-v1:{}", "ab".repeat(32));
+    "voucher-request": |input| issuer::post_body(VOUCHERS_PATH, input), issuer::build_voucher_request();
+    "refund-request": |input| issuer::post_body(REFUNDS_PATH, input), issuer::build_refund_request();
+    "issuer-response": issuer::decode_response, issuer::build_response();
+    "issuer-ledger": |input| issuer::open_issuer(&[input]).is_ok(), [1; 33];
+    "member-certificate": |input| StatusStatement::REFUNDED.verify_certificate(&TEST.network, input).is_ok(), TEST.certify_status(StatusStatement::REFUNDED, &[1; 32], 3);
+    "history": simulator::decode_history, simulator::read_history_content();
+    "report": |input| decode_text(input, simulator::render_report), simulator::build_report();
 }
 
 /// Decodes `input` with the decoder that its first byte selects.
@@ -83,11 +95,15 @@ pub fn decode_input(input: &[u8]) {
 pub fn write_seeds() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus/decoders");
     std::fs::create_dir_all(&directory).unwrap();
-    for (index, Decoder { name, decode, build_seed }) in (0..).zip(DECODERS) {
-        let seed = build_seed();
-        eprintln!("the seed of {name} is {}", if decode(&seed) { "valid" } else { "not valid" });
-        std::fs::write(directory.join(name), [&[index], &seed[..]].concat()).unwrap();
+    for (index, Decoder { name, build_seed, .. }) in (0..).zip(DECODERS) {
+        std::fs::write(directory.join(name), [vec![index], build_seed()].concat()).unwrap();
     }
+}
+
+/// Returns the decoders that refuse their own seed, from which the fuzzer would reach little.
+pub fn list_invalid_seeds() -> Vec<&'static str> {
+    let invalid = DECODERS.iter().filter(|decoder| !(decoder.decode)(&(decoder.build_seed)()));
+    invalid.map(|decoder| decoder.name).collect()
 }
 
 fn decode_text(input: &[u8], decode: impl FnOnce(&str) -> bool) -> bool {
@@ -146,8 +162,8 @@ fn decode_directory(input: &[u8]) -> bool {
 }
 
 /// A valid request of each kind.
-pub(crate) static REGISTRY_REQUESTS: LazyLock<Vec<wire::RegistryRequest>> = LazyLock::new(|| {
-    let (network_id, owner) = (&TEST.network.id.0, OwnerKey::from_seed(&[1; 32]));
+pub(crate) fn build_registry_requests(test: &TestNetwork) -> Vec<wire::RegistryRequest> {
+    let (network_id, owner) = (&test.network.id.0, OwnerKey::from_seed(&[1; 32]));
     let (commitment, owner_key) =
         (*MEMBERS[0].compute_commitment().as_bytes(), Bytes::copy_from_slice(owner.get_public_key().as_bytes()));
     let sign = |statement| Bytes::copy_from_slice(&owner.sign_statement(network_id, statement));
@@ -168,10 +184,10 @@ pub(crate) static REGISTRY_REQUESTS: LazyLock<Vec<wire::RegistryRequest>> = Lazy
         }),
         registry_request::Body::GetBucket(wire::GetBucket::default()),
     ];
-    let removal = operator_command::Action::RemoveRelay(TEST.relay_keys[4].public_key().as_bytes().to_vec().into());
-    let command = selkie_registry::sign_command(&TEST.network, &TEST.operator_keys, 0, removal);
+    let removal = operator_command::Action::RemoveRelay(test.relay_keys[4].public_key().as_bytes().to_vec().into());
+    let command = selkie_registry::sign_command(&test.network, &test.operator_keys, 0, removal);
     bodies.into_iter().map(|body| wire::RegistryRequest { body: Some(body) }).chain([command]).collect()
-});
+}
 
 fn decode_registry_request(input: &[u8]) -> bool {
     static ISSUER_KEY: LazyLock<IssuerPublicKey> = LazyLock::new(|| ISSUER.get_public_key());
@@ -179,10 +195,16 @@ fn decode_registry_request(input: &[u8]) -> bool {
         .is_ok_and(|request| selkie_registry::verify_request(&TEST.network, &ISSUER_KEY, &request).is_ok())
 }
 
-fn open_reply_stream() -> ReplyOpener {
-    seal_request(&TEST.relay_keys[0].sealing_key(), RequestKind::Tree, &wire::GetTree::default(), &mut create_rng())
-        .unwrap()
-        .1
+fn open_reply_stream() -> (ReplyOpener, ReplySealer) {
+    let (keys, kind, rng) = (&TEST.relay_keys[0], RequestKind::Tree, &mut create_rng());
+    let (sealed, opener) = seal_request(&keys.sealing_key(), kind, &wire::GetTree::default(), rng).unwrap();
+    (opener, open_request::<wire::GetTree>(keys, kind, &sealed, rng).unwrap().1)
+}
+
+fn decode_key_file(input: &[u8]) -> bool {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(file.path(), input).unwrap();
+    selkie_relay::read_key_file(file.path()).is_ok()
 }
 
 fn decode_network_file(input: &[u8]) -> bool {
@@ -192,7 +214,8 @@ fn decode_network_file(input: &[u8]) -> bool {
 
 fn read_vector(pointer: &str) -> Vec<u8> {
     static VECTORS: LazyLock<serde_json::Value> = LazyLock::new(|| {
-        serde_json::from_str(include_str!("../../crates/selkie-groth16/tests/vectors/groth16-bls12-381.json")).unwrap()
+        serde_json::from_str(include_str!("../../../crates/selkie-groth16/tests/vectors/groth16-bls12-381.json"))
+            .unwrap()
     });
     serde_json::to_vec(VECTORS.pointer(pointer).unwrap()).unwrap()
 }
@@ -215,12 +238,6 @@ fn verify_proof(input: &[u8]) -> bool {
 
 fn decode_verifying_key(input: &[u8]) -> bool {
     VerifyingKey::from_bytes(input).map(|key| assert_eq!(key.to_bytes(), input)).is_ok()
-}
-
-/// The container's header, the protocol section and the start of the header section.
-fn build_zkey_start() -> Vec<u8> {
-    let words: [u32; 10] = [1, 2, 1, 4, 0, 1, 2, 100, 0, 48];
-    [b"zkey", words.map(u32::to_le_bytes).as_flattened(), &[0; 96]].concat()
 }
 
 fn build_tree() -> MerkleTree {
