@@ -46,10 +46,12 @@ Two leaks were then planted in the real code, for a 40 s run with 9 relays and 1
 epoch's fanout, the same fanout means another channel. The rule stays, because a repeated fanout would hold both epochs' tags
 together with the proxy.
 
-**Nullifiers hint at proxies.** This came from reading the sender, not from the test, whose `signers` result above is within
-chance. A phone picks a `message_id` whose validators exclude a proxy that is not one of the tag's stores. A model (two
-proxies placed at random, one channel with one writer, a Bayesian matcher on the stored tag and nullifiers, 4,000 two-way
-choices for each cell, so ±1.6 points) gave:
+## Nullifiers that hinted at proxies
+
+This came from reading the sender, not from the test, whose `signers` result above is within chance. A phone picked a
+`message_id` whose validators excluded a proxy that was not one of the tag's stores. A model (two proxies placed at random,
+one channel with one writer, a Bayesian matcher on the stored tag and nullifiers, 4,000 two-way choices for each cell, so
+±1.6 points) gave:
 
 | Relays | 1 message an epoch | 10 messages an epoch |
 |---|---|---|
@@ -57,7 +59,28 @@ choices for each cell, so ±1.6 points) gave:
 | 50 | 51% | 55% |
 | 100 | 51% | 50% |
 
-Drawing the id without regard to the proxies removes the leak. The message then needs a new connection and an admission
-proof whenever every proxy is in one of its groups: by calculation about a third of first messages with 20 relays, and 2%
-with 100. The fix is expensive exactly where the leak exists, so it was not made, and the threat model names the limit.
-Holding proxies at fixed distances on the ring would avoid both, at the price of distant proxies; that was not tried.
+The leak was first only documented, because a uniform id needs a new connection and an admission proof whenever every proxy
+is in one of the message's groups. The id is now uniform, and the phone opens those connections beforehand.
+
+A second model compared the ways to do so: propagation on the world's round trips, 600 phones with 18 messages in each of
+three epochs, and four round trips for a new proxy. It gives the share of messages that wait for one, and delivery p99.
+
+| Id, and proxies | 20 relays | 40 relays | 80 relays |
+|---|---|---|---|
+| Biased id; two, and up to four on demand | 1.3%, 547 ms | 0.05%, 517 ms | 0%, 522 ms |
+| Uniform; the same | 10.4%, 905 ms | 2.2%, 535 ms | 1.2%, 522 ms |
+| Uniform; five or three at equal distances on the ring | 0%, 570 ms | 0%, 552 ms | 0%, 540 ms |
+| Uniform; add the nearest relay that halves the waiting share, up to five | 2.6%, 750 ms | 0.01%, 520 ms | 0.02%, 522 ms |
+| The same, up to six (chosen) | 0.9%, 552 ms | 0.01%, 517 ms | 0.01%, 522 ms |
+| The same, up to seven | 0.2%, 535 ms | 0.01%, 517 ms | 0.01%, 522 ms |
+
+Equal distances never wait, but put the standby on another continent. The chosen rule holds 6 proxies among 20 relays, 3.5
+among 40, 3.2 among 80 and 2 among 400; that is its price, in connections and in hourly admission proofs. Preferring ids
+whose validators overlap the stores would also need few proxies, and was dropped on paper: the overlap would show how
+many ids the member has left, and a busy tag would load the same validators.
+
+**Making the test see it.** The `proxy_avoidance` matcher is told a member's proxies of the previous epoch, and counts them
+among a message's signers. The first version missed the leak in the real client, with 408 right and 450 wrong on
+`workloads/privacy.toml`. When one proxy is a store, the validators avoid the other, and so contain the first *more* often;
+the two effects cancel. The matcher now ignores a proxy that is one of the message's stores. PLANTRESULT With the uniform id
+it gave 406 and 429.
