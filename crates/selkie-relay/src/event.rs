@@ -23,7 +23,8 @@ pub struct Now {
 pub enum Event {
     /// [`TICK_INTERVAL`] has passed.
     Tick,
-    /// A link to the relay is up. Frames arrive on it in order and without loss until [`Event::LinkDown`].
+    /// A link to the relay is up. Frames arrive on it without loss until [`Event::LinkDown`], and in order, except
+    /// that those of failure detection, the chain and the registry overtake the others.
     LinkUp(RelayId),
     /// The link is gone, with any frames in transit.
     LinkDown(RelayId),

@@ -201,3 +201,45 @@ impl Peers {
         self.due_pings.push((relay_id, sequence));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::TICK_INTERVAL;
+
+    const PEER_ID: RelayId = RelayId(2);
+
+    /// Sends a frame to the peer at every tick for 10 s. It answers everything until `stop_time`. Returns the number of
+    /// pings, and when the peer became unreachable.
+    fn exchange_frames(stop_time: Duration) -> (usize, Option<Duration>) {
+        let (mut peers, mut ping_count) = (Peers::new(RelayId(1)), 0);
+        peers.handle_link_up(PEER_ID, Duration::ZERO);
+        for uptime in (0..400).map(|tick| TICK_INTERVAL * tick) {
+            if !peers.handle_tick(uptime, &[]).is_empty() {
+                return (ping_count, Some(uptime));
+            }
+            peers.record_send(PEER_ID, uptime);
+            if uptime < stop_time {
+                peers.record_frame(PEER_ID);
+                for (_, sequence) in peers.take_due_pings() {
+                    ping_count += 1;
+                    peers.handle_pong(PEER_ID, wire::Heartbeat { sequence, ..Default::default() }, uptime);
+                }
+            }
+        }
+        (ping_count, None)
+    }
+
+    #[test]
+    fn peer_whose_frames_arrive_is_pinged_rarely() {
+        assert_eq!(exchange_frames(Duration::MAX), (4, None));
+    }
+
+    #[test]
+    fn peer_that_stops_is_detected_as_fast_as_with_regular_pings() {
+        for stop_time in (1..160).map(|tick| TICK_INTERVAL * tick) {
+            let detection_time = exchange_frames(stop_time).1.unwrap();
+            assert!(detection_time <= stop_time + ACTIVE_PING_INTERVAL + PONG_SLACK, "{stop_time:?}");
+        }
+    }
+}

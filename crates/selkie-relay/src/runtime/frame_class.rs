@@ -49,3 +49,40 @@ fn is_bucket_transfer(body: &chain_message::Body) -> bool {
         _ => false,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::wire;
+
+    use super::*;
+
+    fn create_registry_reply(body: registry_response::Body) -> Body {
+        let reply = wire::RegistryReply { call_id: 1, response: Some(wire::RegistryResponse { body: Some(body) }) };
+        Body::Chain(wire::ChainMessage { body: Some(chain_message::Body::Reply(reply)) })
+    }
+
+    fn create_stream_open(kind: RequestKind) -> Body {
+        Body::StreamOpen(wire::StreamOpen { kind: kind.into(), ..Default::default() })
+    }
+
+    #[test]
+    fn registrations_overtake_messages_and_tree_data() {
+        for (body, expected) in [
+            (create_stream_open(RequestKind::Registry), FrameClass::Control),
+            (create_registry_reply(registry_response::Body::Registered(Default::default())), FrameClass::Control),
+            (create_stream_open(RequestKind::Publish), FrameClass::Data),
+            (create_registry_reply(registry_response::Body::Bucket(Default::default())), FrameClass::Data),
+        ] {
+            assert_eq!(classify_frame(&PeerFrame { body: Some(body) }), expected);
+        }
+    }
+
+    #[test]
+    fn announcement_waits_only_if_other_stores_push_all_its_messages() {
+        for (pushers, expected) in [(vec![2, 3], Some(ANNOUNCE_DEFERRAL)), (vec![2, 1], None)] {
+            let announce = fanout_message::Body::Announce(wire::Announce { pushers, ..Default::default() });
+            let frame = PeerFrame { body: Some(Body::Fanout(wire::FanoutMessage { body: Some(announce) })) };
+            assert_eq!(get_max_deferral(&frame, RelayId(1)), expected);
+        }
+    }
+}
