@@ -41,10 +41,10 @@ impl AffineGroup {
         }
     }
 
-    /// Performs `step`, given the inverse of the norm of its denominator, and passes its line to `multiply`.
+    /// Performs `step`, given the inverse of the norm of its denominator, and returns its line.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    fn advance(&mut self, step: Step, norm_inverse: &Fp, multiply: impl FnOnce(MonicLine)) {
+    fn advance(&mut self, step: Step, norm_inverse: &Fp) -> MonicLine {
         let inverse = isolate!(self.get_denominator(step).conjugate()).scale(norm_inverse);
         let AffineG2 { x, y } = &mut self.multiple;
         let slope = match step {
@@ -67,8 +67,8 @@ impl AffineGroup {
         });
         let product = slope.mul(&difference);
         isolate!(*y = product - *y);
-        let c5 = isolate!(slope.mul_by_conjugate_xi()).scale(&self.slope_factor);
-        multiply([(3, &intercept.scale(&self.intercept_factor)), (5, &c5)]);
+        let slope = isolate!(slope.mul_by_conjugate_xi());
+        MonicLine { c3: intercept.scale(&self.intercept_factor), c5: slope.scale(&self.slope_factor) }
     }
 }
 
@@ -92,13 +92,21 @@ impl AffineLoop {
 
     /// Performs `step`, and passes the index and the lines of each group to `multiply`.
     #[target_feature(enable = "avx512ifma")]
-    pub fn advance(&mut self, step: Step, mut multiply: impl FnMut(usize, MonicLine)) {
+    fn advance(&mut self, step: Step, mut multiply: impl FnMut(usize, MonicLine)) {
         let mut norm_inverses: Vec<_> = self.0.iter().map(|group| group.get_denominator(step).compute_norm()).collect();
         let zero_lanes = invert_all(&mut norm_inverses);
         for (index, group) in self.0.iter_mut().enumerate() {
             group.exceptional_lanes |= zero_lanes[index];
-            group.advance(step, &norm_inverses[index], |line| multiply(index, line));
+            multiply(index, group.advance(step, &norm_inverses[index]));
         }
+    }
+
+    /// Performs all steps, and returns the line of each group for one step after another.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn compute_lines(&mut self) -> Vec<MonicLine> {
+        let mut lines = Vec::with_capacity(list_steps().count() * self.0.len());
+        list_steps().for_each(|step| self.advance(step, |_, line| lines.push(line)));
+        lines
     }
 
     /// After the last step, the lanes of each group whose B is in G2.
@@ -119,7 +127,7 @@ impl AffineLoop {
                 products.square_in_place();
             }
             self.advance(step, |index, line| {
-                products.mul_by_monic_line(line);
+                products.mul_by_monic_line(&line);
                 if (index + 1).is_multiple_of(SHRINK_INTERVAL) {
                     products.0.iter_mut().for_each(|coefficient| *coefficient = coefficient.shrink());
                 }

@@ -14,7 +14,7 @@ use super::weighting::{WeightedPoints, apply_weights};
 use crate::statement::{Candidate, combine_coefficients};
 
 /// From this size, affine lines and an accumulator in each lane repay their inversions and squarings.
-const MIN_AFFINE_PROOFS: usize = 29;
+const MIN_AFFINE_PROOFS: usize = 33;
 
 impl PreparedKey {
     #[target_feature(enable = "avx512ifma")]
@@ -46,7 +46,7 @@ impl PreparedKey {
     ) -> Option<PackedFp12> {
         let (factors, partners) = LineFactors::normalize(a, &[*partners]);
         let mut groups = PairGroup::split(&factors, b);
-        let product = self.key_loop.run_shared(&mut groups, &ALL_KEY_POINTS, &partners[0]);
+        let product = self.key_loop.run_shared(&PackedFp12::one(), &mut groups, &ALL_KEY_POINTS, &partners[0]);
         groups.iter().all(|group| group.find_subgroup_lanes() == ALL_LANES).then_some(product)
     }
 

@@ -30,9 +30,7 @@ impl Fp12 {
     #[target_feature(enable = "avx512ifma")]
     pub fn square_cyclotomic(&mut self) {
         let [g0, _, _, g3, ..] = &mut self.0;
-        let (cross, old_g0) = (g0.mul(g3), *g0);
-        update_even(g0, &old_g0, g3, &cross);
-        update_odd::<false>(g3, &cross);
+        square_pair::<3>(g0, g3);
         self.square_compressed();
     }
 
@@ -41,27 +39,35 @@ impl Fp12 {
     fn square_compressed(&mut self) {
         let [_, g1, g2, _, g4, g5] = &mut self.0;
         let (first_cross, second_cross, old_g2) = (g1.mul(g4), g2.mul(g5), *g2);
-        update_even(g2, g1, g4, &first_cross);
-        update_even(g4, &old_g2, g5, &second_cross);
-        update_odd::<true>(g1, &second_cross);
-        update_odd::<false>(g5, &first_cross);
+        update_even::<3>(g2, g1, g4, &first_cross);
+        update_even::<3>(g4, &old_g2, g5, &second_cross);
+        update_odd::<3, true>(g1, &second_cross);
+        update_odd::<3, false>(g5, &first_cross);
     }
 }
 
-/// Sets `coefficient` to `3 (x^2 + ξ y^2) - 2 coefficient`, where `cross` is `x y`.
-#[inline(never)]
+/// Sets `t = x + y w^3` to `FACTOR t^2 - 2 conj(t)`.
 #[target_feature(enable = "avx512ifma")]
-fn update_even(coefficient: &mut Fp2, x: &Fp2, y: &Fp2, cross: &Fp2) {
-    let product = (*x + *y).mul_inline(&(*x + y.mul_by_xi()));
-    *coefficient = ((product - *cross - cross.mul_by_xi()) * 3 - *coefficient * 2).shrink();
+pub fn square_pair<const FACTOR: u64>(x: &mut Fp2, y: &mut Fp2) {
+    let (cross, old_x) = (x.mul(y), *x);
+    update_even::<FACTOR>(x, &old_x, y, &cross);
+    update_odd::<FACTOR, false>(y, &cross);
 }
 
-/// Sets `coefficient` to `6 x y + 2 coefficient`, where `cross` is `x y`, times ξ if `IS_WRAPPED`.
+/// Sets `coefficient` to `FACTOR (x^2 + ξ y^2) - 2 coefficient`, where `cross` is `x y`.
 #[inline(never)]
 #[target_feature(enable = "avx512ifma")]
-fn update_odd<const IS_WRAPPED: bool>(coefficient: &mut Fp2, cross: &Fp2) {
+fn update_even<const FACTOR: u64>(coefficient: &mut Fp2, x: &Fp2, y: &Fp2, cross: &Fp2) {
+    let product = (*x + *y).mul_inline(&(*x + y.mul_by_xi()));
+    *coefficient = ((product - *cross - cross.mul_by_xi()) * FACTOR - *coefficient * 2).shrink();
+}
+
+/// Sets `coefficient` to `2 (FACTOR x y + coefficient)`, where `cross` is `x y`, times ξ if `IS_WRAPPED`.
+#[inline(never)]
+#[target_feature(enable = "avx512ifma")]
+fn update_odd<const FACTOR: u64, const IS_WRAPPED: bool>(coefficient: &mut Fp2, cross: &Fp2) {
     let cross = if IS_WRAPPED { cross.mul_by_xi() } else { *cross };
-    unroll!(index in 0 1 => coefficient[index] = ((cross[index] * 3 + coefficient[index]) * 2).shrink());
+    unroll!(index in 0 1 => coefficient[index] = ((cross[index] * FACTOR + coefficient[index]) * 2).shrink());
 }
 
 /// Recovers the coefficients of `w^0` and `w^3`. Returns `None` if a coefficient of `w` is zero, as it is for one.

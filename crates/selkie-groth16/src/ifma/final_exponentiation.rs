@@ -9,14 +9,12 @@
 //! nine products is `m` to a power that is not a multiple of r, as a unit test shows, so it is one only if the order of
 //! `m` is coprime to r.
 
-use std::iter::repeat_n;
-
 use super::constants::Z_MAGNITUDE;
 use super::fp4::{Fp4, PackedFp4};
 use super::fp12::Fp12;
 use super::lanes::LaneMask;
 use super::packed::PackedFp12;
-use super::trace::{COFACTOR_CHAINS, CUBING, SQUARING, Z_CHAINS};
+use super::trace::{COFACTOR_CHAINS, CUBING, Z_CHAINS};
 
 /// |z| is `105 2^57 + 2^48 + 2^16`.
 pub const Z_SHIFTS: [u32; 3] = [16, 48, 57];
@@ -39,7 +37,8 @@ macro_rules! impl_exponentiation {
                 let start = self.map_to_cyclotomic_subgroup();
                 let power = $trace::from_trace(&start.raise_to_z_magnitude().conjugate().mul(&start.apply_frobenius()));
                 let y = power.raise(COFACTOR_CHAINS).raise(COFACTOR_CHAINS).raise([CUBING]);
-                let x = y.raise(Z_CHAINS).raise(Z_CHAINS).raise(repeat_n(SQUARING, 2 * Z_SHIFTS[0] as usize));
+                let mut x = y.raise(Z_CHAINS).raise(Z_CHAINS);
+                (0..2 * Z_SHIFTS[0]).for_each(|_| x.square_trace());
                 $trace::from_trace(&start).find_unit_product_lanes(&x, &y) & !self.find_zero_lanes()
             }
 

@@ -17,7 +17,7 @@ use super::bound::Bound;
 use super::constants::{
     BLST_ONE, FROM_BLST_RADIX, LIMB_BITS, LIMB_COUNT, LIMB_MASK, Limbs, MODULUS, ONE, multiply_add,
 };
-use super::lanes::{LANE_COUNT, LaneMask, Lanes};
+use super::lanes::{LANE_COUNT, LaneMask, Lanes, broadcast};
 use super::product::WideFp;
 use super::vector::Vector;
 
@@ -31,6 +31,17 @@ const TOP: usize = LIMB_COUNT - 1;
 pub struct Fp {
     limbs: [Vector; LIMB_COUNT],
     bound: Bound,
+}
+
+/// One element of bound 1, with a limb in each lane: the layout of tables.
+#[derive(Clone, Copy)]
+pub struct CompactFp(Vector);
+
+impl CompactFp {
+    #[target_feature(enable = "avx512ifma")]
+    pub fn zero() -> Self {
+        Self(Vector::zero())
+    }
 }
 
 impl_limb_arithmetic!(Fp, build_limbs);
@@ -75,6 +86,16 @@ impl Fp {
     #[inline(always)]
     pub fn permute(&self, sources: Lanes) -> Self {
         Self { limbs: build_limbs!(index => self.limbs[index].permute(sources)), bound: self.bound }
+    }
+
+    /// Lane `i` of the result is `lane` of `values[i]`, or of the first value if there are no more.
+    #[inline(always)]
+    pub fn gather_lane<const COUNT: usize>(values: [&Self; COUNT], lane: usize) -> Self {
+        let mut gathered = values[0].permute(broadcast(lane));
+        unroll!(index in 1 2 3 4 5 6 7 => if let Some(value) = values.get(index) {
+            gathered = gathered.blend(1 << index, &value.permute(broadcast(lane)));
+        });
+        gathered
     }
 
     /// The limbs of a congruent value in `[0, 2048 p]`, without carries.
@@ -148,6 +169,17 @@ impl Fp {
         self.to_canonical(&ONE).into_iter().fold(Vector::zero(), |bits, limb| bits | limb).find_zero_lanes()
     }
 
+    #[inline(always)]
+    pub fn from_compact(elements: [&CompactFp; LANE_COUNT]) -> Self {
+        Self { limbs: transpose(build_limbs!(lane => elements[lane].0)), bound: Bound::UNIT }
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub fn to_compact(self) -> [CompactFp; LANE_COUNT] {
+        self.bound.assert_at_most(1);
+        transpose(self.limbs).map(CompactFp)
+    }
+
     /// Loads blst's limbs without changing the radix, which scales every element by 2^-32.
     #[target_feature(enable = "avx512ifma")]
     pub fn from_blst_scaled(elements: [&blst_fp; LANE_COUNT]) -> Self {
@@ -187,6 +219,16 @@ pub fn propagate_carries<const COUNT: usize>(mut limbs: [Vector; COUNT]) -> [Vec
         limbs[index] = limbs[index] + limbs[index - 1].get_carry();
     });
     limbs
+}
+
+/// Exchanges each bit of the index of a vector with that bit of the index of a lane.
+#[inline(always)]
+fn transpose(mut vectors: [Vector; LANE_COUNT]) -> [Vector; LANE_COUNT] {
+    unroll!(bit in 1 2 4 => vectors = build_limbs!(index => {
+        let sources = build_limbs!(lane => (lane & !bit | index & bit | if lane & bit == 0 { 0 } else { LANE_COUNT }) as u64);
+        vectors[index & !bit].shuffle(sources, vectors[index | bit])
+    }));
+    vectors
 }
 
 /// The 64-bit word in which a limb starts, and the bit offset there.

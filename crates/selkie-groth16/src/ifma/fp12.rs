@@ -17,13 +17,21 @@ pub const DEGREE: usize = 6;
 #[derive(Clone, Copy)]
 pub struct Fp12(pub [Fp2; DEGREE]);
 
-/// One plus two terms `coefficient w^power`.
-pub type MonicLine<'a> = [(usize, &'a Fp2); 2];
+/// `1 + c3 w^3 + c5 w^5`.
+pub struct MonicLine {
+    pub c3: Fp2,
+    pub c5: Fp2,
+}
 
 impl Fp12 {
     #[target_feature(enable = "avx512ifma")]
     pub fn one() -> Self {
         Self(build_coefficients!(power => if power == 0 { Fp2::one() } else { Fp2::zero() }))
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub fn from_line(&Line { c0, c2, c3 }: &Line) -> Self {
+        Self([c0, Fp2::zero(), c2, c3, Fp2::zero(), Fp2::zero()])
     }
 
     #[target_feature(enable = "avx512ifma")]
@@ -118,8 +126,8 @@ impl Fp12 {
     }
 
     #[target_feature(enable = "avx512ifma")]
-    pub fn mul_by_monic_line(&mut self, terms: MonicLine) {
-        self.mul_by_terms::<true, 2>(terms);
+    pub fn mul_by_monic_line(&mut self, line: &MonicLine) {
+        self.mul_by_terms::<true, 2>([(3, &line.c3), (5, &line.c5)]);
     }
 }
 

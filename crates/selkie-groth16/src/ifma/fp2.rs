@@ -77,6 +77,14 @@ impl Fp2 {
         Self { c0: self.c0.permute(sources), c1: self.c1.permute(sources) }
     }
 
+    /// See [`Fp::gather_lane`].
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn gather_lane<const COUNT: usize>(values: [&Self; COUNT], lane: usize) -> Self {
+        let [c0, c1] = build_array!(index in 0 1 => Fp::gather_lane(values.map(|value| &value[index]), lane));
+        Self { c0, c1 }
+    }
+
     #[inline(always)]
     pub fn mul_by_xi(&self) -> Self {
         Self { c0: self.c0 - self.c1, c1: self.c0 + self.c1 }

@@ -2,11 +2,13 @@
 //!
 //! The only product is `x z - y conj(z)`, which is `z0 (x - y) + z1 s (x + y)`.
 
+use super::cyclotomic::square_pair;
 use super::fp::Fp;
 use super::fp2::Fp2;
 use super::fp12::Fp12;
 use super::lanes::{ALL_LANES, LaneMask};
 use super::packed::PackedFp12;
+use super::trace::SQUARING;
 
 /// One element in each lane.
 #[derive(Clone, Copy)]
@@ -48,6 +50,12 @@ impl Fp4 {
     #[target_feature(enable = "avx512ifma")]
     pub fn find_zero_lanes(&self) -> LaneMask {
         self.c0.find_zero_lanes() & self.c1.find_zero_lanes()
+    }
+
+    /// Turns the trace `t` of an element into `t^2 - 2 conj(t)`, the trace of its square.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn square_trace(&mut self) {
+        square_pair::<1>(&mut self.c0, &mut self.c1);
     }
 
     /// Adds `x z - y conj(z)`.
@@ -92,6 +100,11 @@ impl PackedFp4 {
     #[target_feature(enable = "avx512ifma")]
     pub fn find_zero_lanes(&self) -> LaneMask {
         if self.coefficients.find_zero_lanes() == ALL_LANES { ALL_LANES } else { 0 }
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub fn square_trace(&mut self) {
+        *self = self.raise([SQUARING]);
     }
 
     /// Adds `x z - y conj(z)`. Lanes 0 to 3 compute the term of `z0`, and the others that of `z1`.

@@ -72,9 +72,9 @@ impl LineFactors {
 
 /// Up to eight pairs (P, Q). Multiplies Q by |z|, and yields the line of each step at P.
 pub struct PairGroup {
-    pair_count: usize,
+    pub pair_count: usize,
     /// Whether the layout is that of [`spread`](super::spread), instead of one pair in each lane.
-    is_spread: bool,
+    pub is_spread: bool,
     p: LineFactors,
     q: AffineG2,
     multiple: ProjectiveG2,

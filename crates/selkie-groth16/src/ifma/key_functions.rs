@@ -122,7 +122,7 @@ impl KeyFunction {
         PackedFp12(self.sum_rows([0, 1, 2, 3, 4, 5, 0, 0], monomials))
     }
 
-    /// Stores the values at eight points, given by [`Monomials::new_lanes`].
+    /// The values at eight points, given by [`Monomials::new_lanes`].
     #[target_feature(enable = "avx512ifma")]
     pub fn evaluate_lanes(&self, monomials: &[Monomials; DEGREE]) -> Fp12 {
         Fp12(build_coefficients!(power => self.sum_rows(broadcast(power), &monomials[power])))

@@ -2,13 +2,19 @@
 //!
 //! The loops run over |z| and omit the conjugation for its sign, which inverts every pairing alike.
 
-use super::constants::{Step, list_steps};
+use super::constants::{Step, Z_MAGNITUDE, list_steps};
+use super::fp2::Fp2;
 use super::fp12::Fp12;
-use super::g1::AffineG1;
-use super::g2::PairGroup;
+use super::g1::{AffineG1, ProjectiveG1};
+use super::g2::{Line, PairGroup};
 use super::key_functions::{KeyPoint, Monomials, Segment, build_segments};
+use super::lanes::LANE_COUNT;
 use super::packed::PackedFp12;
 use crate::VerifyingKey;
+use crate::bases::Term;
+
+/// A loop squares its start value this many times: before each doubling but the first.
+pub const SQUARING_COUNT: u32 = Z_MAGNITUDE.ilog2() - 1;
 
 /// For each step, the segment of the key's Miller functions that ends with it.
 pub struct KeyLoop(Vec<Option<Segment>>);
@@ -19,17 +25,34 @@ impl KeyLoop {
         Self(build_segments(key))
     }
 
-    /// One product over all pairs of `groups` and over `key_points`, each of which is paired with the point in its lane
+    /// One product, from `start`, over all pairs of `groups` and over `key_points`, each of which is paired with the point in its lane
     /// of `partners`.
     #[target_feature(enable = "avx512ifma")]
-    pub fn run_shared(&self, groups: &mut [PairGroup], key_points: &[KeyPoint], partners: &AffineG1) -> PackedFp12 {
+    pub fn run_shared(
+        &self,
+        start: &PackedFp12,
+        groups: &mut [PairGroup],
+        key_points: &[KeyPoint],
+        partners: &AffineG1,
+    ) -> PackedFp12 {
         let monomials: Vec<_> = key_points.iter().map(|&point| Monomials::new_packed(partners, point)).collect();
-        let mut product = PackedFp12::one();
-        for (step, segment) in list_steps().zip(&self.0) {
-            if step == Step::Double {
+        let has_full_group = groups.first().is_some_and(|group| group.pair_count == LANE_COUNT);
+        let transposed_count = groups.iter().take_while(|group| has_full_group && !group.is_spread).count();
+        let (transposed_groups, other_groups) = groups.split_at_mut(transposed_count);
+        let steps: Vec<_> = list_steps().collect();
+        let (mut product, mut step_products) = (*start, None);
+        for (index, (&step, segment)) in steps.iter().zip(&self.0).enumerate() {
+            if step == Step::Double && index > 0 {
                 product.square_in_place();
             }
-            groups.iter_mut().for_each(|group| group.multiply_by_step(step, &mut product));
+            if index.is_multiple_of(LANE_COUNT) {
+                step_products = steps[index..].first_chunk().and_then(|steps| multiply_steps(transposed_groups, steps));
+            }
+            match &step_products {
+                Some(step_products) => product.mul_in_place(&PackedFp12::from_lane(step_products, index % LANE_COUNT)),
+                None => transposed_groups.iter_mut().for_each(|group| group.multiply_by_step(step, &mut product)),
+            }
+            other_groups.iter_mut().for_each(|group| group.multiply_by_step(step, &mut product));
             let Some(segment) = segment else { continue };
             for (&point, monomials) in key_points.iter().zip(&monomials) {
                 product.mul_in_place(&segment[point as usize].evaluate_packed(monomials));
@@ -38,28 +61,56 @@ impl KeyLoop {
         product
     }
 
-    /// One product for each lane of each element of `partners`, which holds the partners of gamma and delta.
-    /// `multiply_by_step` multiplies the products by the lines of the proofs' own pairs.
+    /// The Miller loop of `key_point` and the sum of `terms`.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn run_terms<'a>(&self, key_point: KeyPoint, terms: impl Iterator<Item = Term<'a>>) -> PackedFp12 {
+        let sum = ProjectiveG1::to_affine(&[ProjectiveG1::sum_terms(terms)]);
+        self.run_shared(&PackedFp12::one(), &mut [], &[key_point], &sum[0])
+    }
+
+    /// One product for each lane, from `start`, over the pair of `c` and delta and the lines by which `multiply_by_step`
+    /// multiplies.
     #[target_feature(enable = "avx512ifma")]
     pub fn run_separate(
         &self,
-        partners: &[[&AffineG1; 2]],
-        mut multiply_by_step: impl FnMut(Step, &mut [Fp12]),
-    ) -> Vec<Fp12> {
-        let monomials: Vec<_> = partners.iter().map(|points| points.map(|point| Monomials::new_lanes(point))).collect();
-        let mut products = vec![Fp12::one(); partners.len()];
+        start: &PackedFp12,
+        c: &AffineG1,
+        mut multiply_by_step: impl FnMut(Step, &mut Fp12),
+    ) -> Fp12 {
+        let monomials = Monomials::new_lanes(c);
+        let mut products = start.broadcast();
         for (index, (step, segment)) in list_steps().zip(&self.0).enumerate() {
             if step == Step::Double && index > 0 {
-                products.iter_mut().for_each(|product| product.square_in_place());
+                products.square_in_place();
             }
             multiply_by_step(step, &mut products);
-            let Some(segment) = segment else { continue };
-            for (product, monomials) in products.iter_mut().zip(&monomials) {
-                for (point, monomials) in [KeyPoint::Gamma, KeyPoint::Delta].into_iter().zip(monomials) {
-                    product.mul_in_place(&segment[point as usize].evaluate_lanes(monomials));
-                }
+            if let Some(segment) = segment {
+                products.mul_in_place(&segment[KeyPoint::Delta as usize].evaluate_lanes(&monomials));
             }
         }
         products
     }
+}
+
+/// Performs eight `steps`. Lane `i` of the result is the product of the lines of step `i`, or `None` without `groups`.
+///
+/// That uses all eight lanes instead of six, which from about eight pairs repays a dense multiplication for each step.
+#[target_feature(enable = "avx512ifma")]
+fn multiply_steps(groups: &mut [PairGroup], steps: &[Step; LANE_COUNT]) -> Option<Fp12> {
+    let mut products: Option<Fp12> = None;
+    for group in groups {
+        let lines = build_limbs!(index => &group.advance(steps[index]));
+        for lane in 0..group.pair_count {
+            let line = Line {
+                c0: Fp2::gather_lane(lines.map(|line| &line.c0), lane),
+                c2: Fp2::gather_lane(lines.map(|line| &line.c2), lane),
+                c3: Fp2::gather_lane(lines.map(|line| &line.c3), lane),
+            };
+            match &mut products {
+                Some(products) => products.mul_by_line(&line),
+                None => products = Some(Fp12::from_line(&line)),
+            }
+        }
+    }
+    products
 }

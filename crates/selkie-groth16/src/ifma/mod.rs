@@ -21,6 +21,7 @@ mod fp2;
 mod fp4;
 mod g1;
 mod g2;
+mod input_lines;
 mod inversion;
 mod karatsuba;
 mod key_functions;

@@ -30,7 +30,7 @@ impl PackedFp12 {
     /// Extracts one lane of `elements`.
     #[target_feature(enable = "avx512ifma")]
     pub fn from_lane(elements: &Fp12, lane: usize) -> Self {
-        Self::gather(|power| elements.0[power].permute(broadcast(lane)))
+        Self(Fp2::gather_lane(elements.0.each_ref(), lane))
     }
 
     /// Copies this element to every lane.

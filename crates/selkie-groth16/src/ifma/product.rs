@@ -15,6 +15,8 @@
 //!   is `(value + m p) / R` with `0 <= m < R`. As `p / R < 2^-35`, it lies in `(-p / 32, p + p / 32)`. One carry step
 //!   leaves `|limb| <= 2^52 + 2^11`, so the result has bound 1.
 
+use std::hint::cold_path;
+
 use super::bound::Bound;
 use super::constants::{FOLDED_COLUMNS, FOLDING_FACTORS, LIMB_COUNT, LIMB_MASK, MODULUS, NEGATED_INVERSE};
 use super::fp::{Fp, propagate_carries};
@@ -44,9 +46,12 @@ impl_limb_arithmetic!(WideFp, build_columns);
 impl Operand {
     #[inline(always)]
     pub fn new(value: &Fp) -> Self {
-        let limbs = value.to_non_negative_limbs();
+        let mut limbs = value.to_non_negative_limbs();
         let near_lanes = ((limbs[HALF - 1] + MARGIN) & (LIMB_MASK & !(2 * MARGIN - 1))).find_zero_lanes();
-        let limbs = build_limbs!(index => limbs[index].blend(near_lanes, limbs[index] + MODULUS[index]));
+        if near_lanes != 0 {
+            cold_path();
+            limbs = build_limbs!(index => limbs[index].blend(near_lanes, limbs[index] + MODULUS[index]));
+        }
         let low = build_half!(index => limbs[index]);
         let mut high = build_half!(index => limbs[HALF + index]);
         let carried_low = propagate_carries(low);

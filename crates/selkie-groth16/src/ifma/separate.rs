@@ -1,33 +1,42 @@
 //! A verdict for each proof from its own equation: one proof across the lanes, or one proof in each lane.
 
-use blstrs::Scalar;
-
 use super::affine_loop::AffineLoop;
 use super::constants::Step;
 use super::fp12::Fp12;
 use super::g1::{AffineG1, ProjectiveG1};
 use super::g2::{LineFactors, PairGroup};
+use super::input_lines::{COLUMN_COUNT, Columns, InputLines, compute_offset, split_columns};
 use super::key_functions::KeyPoint;
 use super::lanes::{ALL_LANES, LANE_COUNT, LaneMask, contains_lane, fill_lanes};
+use super::miller::SQUARING_COUNT;
+use super::packed::PackedFp12;
 use super::prepared_key::PreparedKey;
 use super::spread::{LANES_PER_POINT, SECOND_POINT_LANES};
 use super::subgroup::{MIN_SUBSET_PROOFS, check_random_subsets, find_spread_subgroup_lanes, find_subgroup_lanes};
+use super::vector::prefetch;
 use crate::ProofPoint;
-use crate::bases::Term;
 use crate::statement::{Candidate, Verdict, require_equation, require_subgroup};
 
 /// Up to this many proofs are faster one after another than in one lane each.
 const MAX_SEQUENTIAL_PROOFS: usize = 4;
 /// From this many groups, affine lines repay their inversions.
 const MIN_AFFINE_GROUPS: usize = 4;
-/// More groups would share each inversion better, but their monomials would not fit in the L2 cache.
-const MAX_LOOP_GROUPS: usize = 16;
+/// More groups would share each inversion better, but each stores 136 KiB of lines.
+const MAX_LOOP_GROUPS: usize = 32;
 
 /// Up to eight candidates, one in each lane. Lanes never mix, except in inversions, which tolerate any value.
 struct ProofGroup<'a> {
     candidates: &'a [Candidate],
     a: AffineG1,
     c: AffineG1,
+}
+
+/// The public inputs of some groups, divided by whether all their candidates share them.
+struct Inputs<'a> {
+    /// Includes the shared inputs, and the offsets of the others.
+    start_value: PackedFp12,
+    /// The index and the table of each other input.
+    distinct: Vec<(usize, &'a InputLines)>,
 }
 
 impl PreparedKey {
@@ -45,13 +54,10 @@ impl PreparedKey {
             && check_random_subsets(groups.iter().flat_map(|group| [&group.a, &group.c]), &mut rand::rng());
         let mut verdicts = Vec::with_capacity(candidates.len());
         for groups in groups.chunks(MAX_LOOP_GROUPS) {
-            let (mut products, b_lanes) = self.run_loops(groups);
-            for ((group, product), b_lanes) in groups.iter().zip(&mut products).zip(b_lanes) {
-                product.mul_in_place(&self.alpha_beta.broadcast());
+            for (group, (satisfied_lanes, b_lanes)) in groups.iter().zip(self.check_equations(groups)) {
                 let find_g1_lanes =
                     |points| if is_g1_checked { ALL_LANES } else { find_subgroup_lanes(points, |_, _| {}) };
                 let (a_lanes, c_lanes) = (find_g1_lanes(&group.a), find_g1_lanes(&group.c));
-                let satisfied_lanes = product.find_trivial_lanes();
                 verdicts.extend((0..group.candidates.len()).map(|lane| {
                     require_subgroup(ProofPoint::A, contains_lane(a_lanes, lane))?;
                     require_subgroup(ProofPoint::C, contains_lane(c_lanes, lane))?;
@@ -74,54 +80,83 @@ impl PreparedKey {
         let (factors, partners) = LineFactors::normalize(&[a.to_projective()], &[input_sum]);
         let partners = partners[0].blend(1 << KeyPoint::Delta as usize, &c);
         let mut groups = PairGroup::split(&factors, &[candidate.b.as_ref()]);
-        let mut product = self.key_loop.run_shared(&mut groups, &[KeyPoint::Gamma, KeyPoint::Delta], &partners);
+        let product = self.key_loop.run_shared(
+            &self.alpha_beta_root,
+            &mut groups,
+            &[KeyPoint::Gamma, KeyPoint::Delta],
+            &partners,
+        );
         require_subgroup(ProofPoint::B, groups[0].find_subgroup_lanes() == ALL_LANES)?;
-        product.mul_in_place(&self.alpha_beta);
         require_equation(product.is_trivial())
     }
 
-    /// For each group, its Miller loops without alpha and beta, and the lanes whose B is in G2.
+    /// For each group, the lanes whose equation holds and those whose B is in G2.
     #[target_feature(enable = "avx512ifma")]
-    fn run_loops(&self, groups: &[ProofGroup]) -> (Vec<Fp12>, Vec<LaneMask>) {
+    fn check_equations(&self, groups: &[ProofGroup]) -> Vec<(LaneMask, LaneMask)> {
         let a: Vec<_> = groups.iter().map(|group| group.a.to_projective()).collect();
         let b: Vec<_> =
             groups.iter().flat_map(|group| group.candidates).map(|candidate| candidate.b.as_ref()).collect();
-        let (factors, input_sums) = LineFactors::normalize(&a, &self.sum_inputs(groups));
-        let partners: Vec<_> = input_sums.iter().zip(groups).map(|(input_sum, group)| [input_sum, &group.c]).collect();
-        if groups.len() >= MIN_AFFINE_GROUPS {
-            let mut pairs = AffineLoop::new(&a, &b);
-            let multiply_by_step = |step, products: &mut [Fp12]| {
-                pairs.advance(step, |index, line| products[index].mul_by_monic_line(line))
+        let inputs = self.prepare_inputs(groups);
+        if groups.len() < MIN_AFFINE_GROUPS {
+            let (factors, _) = LineFactors::normalize(&a, &[]);
+            let check_projective = |(index, b): (usize, _)| {
+                let mut pairs = PairGroup::new(&factors[index], b);
+                let lanes = self
+                    .check_group(&groups[index], &inputs, |step, products| products.mul_by_line(&pairs.advance(step)));
+                (lanes, pairs.find_subgroup_lanes())
             };
-            return (self.key_loop.run_separate(&partners, multiply_by_step), pairs.find_subgroup_lanes());
+            return b.chunks(LANE_COUNT).enumerate().map(check_projective).collect();
         }
-        let mut pairs: Vec<_> = factors.iter().zip(b.chunks(LANE_COUNT)).map(|(a, b)| PairGroup::new(a, b)).collect();
-        let multiply_by_step = |step: Step, products: &mut [Fp12]| {
-            products.iter_mut().zip(&mut pairs).for_each(|(product, pairs)| product.mul_by_line(&pairs.advance(step)));
-        };
-        let products = self.key_loop.run_separate(&partners, multiply_by_step);
-        (products, pairs.iter().map(|pairs| pairs.find_subgroup_lanes()).collect())
+        let mut pairs = AffineLoop::new(&a, &b);
+        let all_lines = pairs.compute_lines();
+        let satisfied_lanes = (0..groups.len()).map(|index| {
+            let mut lines = all_lines[index..].iter().step_by(groups.len()).peekable();
+            self.check_group(&groups[index], &inputs, |_, products| {
+                let line = lines.next().expect("a step has a line");
+                if let Some(&next) = lines.peek() {
+                    prefetch(next);
+                }
+                products.mul_by_monic_line(line)
+            })
+        });
+        satisfied_lanes.zip(pairs.find_subgroup_lanes()).collect()
     }
 
-    /// Each candidate's combination of the input bases. An input that all candidates share is multiplied once.
     #[target_feature(enable = "avx512ifma")]
-    fn sum_inputs(&self, groups: &[ProofGroup]) -> Vec<ProjectiveG1> {
-        let first = &groups[0].candidates[0].coefficients;
-        let is_shared = |&index: &usize| {
-            groups
-                .iter()
-                .flat_map(|group| group.candidates)
-                .all(|candidate| candidate.coefficients[index] == first[index])
+    fn prepare_inputs(&self, groups: &[ProofGroup]) -> Inputs<'_> {
+        let mut coefficients = groups[0].candidates[0].coefficients.clone();
+        let mut distinct = Vec::new();
+        for (index, first) in coefficients.iter_mut().enumerate() {
+            if groups.iter().flat_map(|group| group.candidates).any(|candidate| candidate.coefficients[index] != *first)
+            {
+                *first = compute_offset();
+                distinct.push((index, self.get_input_lines(index)));
+            }
+        }
+        Inputs { start_value: self.compute_start_value(coefficients.into_iter()), distinct }
+    }
+
+    /// The lanes whose equation holds, where `multiply_by_step` supplies the lines of `(-A, B)`.
+    #[target_feature(enable = "avx512ifma")]
+    fn check_group(
+        &self,
+        group: &ProofGroup,
+        inputs: &Inputs,
+        mut multiply_by_step: impl FnMut(Step, &mut Fp12),
+    ) -> LaneMask {
+        let split_input = |&(index, table): &(usize, _)| {
+            (table, fill_lanes(group.candidates, |candidate| split_columns(&candidate.coefficients[index])))
         };
-        let (shared, distinct): (Vec<_>, Vec<_>) = (0..first.len()).partition(is_shared);
-        let list_terms = |indices: &[usize], coefficients: &[Scalar]| -> Vec<Term> {
-            indices.iter().flat_map(|&index| self.tables.inputs[index].list_terms(&coefficients[index])).collect()
-        };
-        let shared_sum = ProjectiveG1::sum_terms(list_terms(&shared, first).into_iter());
-        let sum_group = |group: &ProofGroup| {
-            let terms = fill_lanes(group.candidates, |candidate| list_terms(&distinct, &candidate.coefficients));
-            ProjectiveG1::sum_lane_terms(terms.each_ref().map(Vec::as_slice)).add(&shared_sum)
-        };
-        groups.iter().map(sum_group).collect()
+        let columns: Vec<(&InputLines, _)> = inputs.distinct.iter().map(split_input).collect();
+        let mut squarings_left = SQUARING_COUNT as usize + 1;
+        let products = self.key_loop.run_separate(&inputs.start_value, &group.c, |step, products| {
+            squarings_left -= usize::from(step == Step::Double);
+            let columns = if step == Step::Double && squarings_left < COLUMN_COUNT { &columns[..] } else { &[] };
+            let select = |lanes: &[Columns; LANE_COUNT]| lanes.each_ref().map(|columns| columns[squarings_left]);
+            columns.iter().for_each(|(table, lanes)| table.prefetch_lines(select(lanes)));
+            multiply_by_step(step, products);
+            columns.iter().for_each(|(table, lanes)| products.mul_by_monic_line(&table.load_lines(select(lanes))));
+        });
+        products.find_trivial_lanes()
     }
 }

@@ -40,7 +40,7 @@ fn combined_equation_accepts_valid_batches_of_every_strategy() {
     let mut fixture = Fixture::new(6);
     let candidates = fixture.prove_many(512);
     for backend in build_backends(&fixture.key) {
-        for size in (2..=17).chain([28, 29, 32, 63, 64, 95, 96, 97, 127, 128, 512]) {
+        for size in (2..=17).chain([20, 32, 33, 63, 64, 95, 96, 97, 127, 128, 512]) {
             assert!(backend.check_combined(&candidates[..size]), "{} rejects {size} proofs", backend.get_name());
         }
     }
@@ -135,9 +135,20 @@ fn inputs_at_the_edges_of_the_signed_digits_are_accepted() {
 }
 
 #[test]
+fn the_most_inputs_that_have_tables_may_all_differ() {
+    let mut fixture = Fixture::new(16);
+    let prove_one = |_| {
+        let inputs = [(); 16].map(|()| Scalar::random(&mut fixture.rng));
+        fixture.prove(&inputs)
+    };
+    let candidates: Vec<_> = (0..33).map(prove_one).collect();
+    assert_accepted(&fixture.key, &candidates);
+}
+
+#[test]
 fn degenerate_input_bases_are_handled() {
     // Equal, opposite and zero bases make the additions exceptional, and the sum the identity.
-    for padding in [0, 20] {
+    for padding in [0, 1, 20] {
         let bases = [Scalar::ZERO, Scalar::ONE, Scalar::ONE, -Scalar::from(2)];
         let mut fixture = Fixture::with_bases([&bases[..], &vec![Scalar::ZERO; padding]].concat());
         let candidates: Vec<_> = (0..5).map(|input| fixture.prove(&vec![Scalar::from(input); 3 + padding])).collect();
