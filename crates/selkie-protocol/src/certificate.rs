@@ -3,6 +3,10 @@
 use crate::batch_signature::sign_batch;
 use crate::{Ballot, Envelope, Hash, Rejection, RejectionCode, RelayKeys, Roster, SignatureChecker, hash_parts, wire};
 
+/// Up to this many votes are signed one by one. In a large network they go to different relays, so a shared signature
+/// would save no verification, and its path would lengthen about twenty copies of each certificate.
+const MAX_UNBATCHED_VOTES: usize = 4;
+
 fn reject_certificate(detail: String) -> Rejection {
     Rejection::new(RejectionCode::BadCertificate, detail)
 }
@@ -30,10 +34,12 @@ fn hash_vote(roster: &Roster, ballot: &Ballot, incarnations: &[u64]) -> Hash {
     )
 }
 
-/// Signs `statements` as one batch, and returns the votes in the same order.
+/// Signs `statements`, as one batch unless they are few, and returns the votes in the same order.
 pub fn sign_votes(keys: &RelayKeys, checker: &SignatureChecker, statements: Vec<VoteStatement>) -> Vec<wire::Vote> {
     let digests: Vec<Hash> = statements.iter().map(|statement| statement.digest).collect();
-    (statements.into_iter().zip(sign_batch(keys, checker, &digests)))
+    let batch_size = if digests.len() <= MAX_UNBATCHED_VOTES { 1 } else { digests.len() };
+    let signatures = digests.chunks(batch_size).flat_map(|batch| sign_batch(keys, checker, batch));
+    (statements.into_iter().zip(signatures))
         .map(|(VoteStatement { signer_index, incarnations, .. }, signature)| wire::Vote {
             signer_index,
             incarnations,
