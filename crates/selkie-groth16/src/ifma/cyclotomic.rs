@@ -9,8 +9,8 @@ use super::fp12::Fp12;
 use super::inversion::invert_nonzero;
 
 impl Fp12 {
-    /// Raises an element of the cyclotomic subgroup to |z|, whose highest set bits are too dense to repay a decompression
-    /// each.
+    /// Raises an element of the cyclotomic subgroup to |z|, whose highest set bits are too dense to repay a
+    /// decompression each.
     #[target_feature(enable = "avx512ifma")]
     pub fn raise_to_z_magnitude(&self) -> Self {
         let (mut power, mut bit) = (*self, 0);

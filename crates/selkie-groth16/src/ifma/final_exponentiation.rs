@@ -1,13 +1,13 @@
 //! The test whether a Miller loop's value is *trivial*: whether the final exponentiation would map it to one.
 //!
 //! The easy part of the exponent maps the value to an element `m` of the cyclotomic subgroup, whose order is `h r` for
-//! `h = (z - 1)^2 / 3 (z + p) (z^2 + p^2 - 1) + 1` (Hayashida, Hayasaka and Teruya). There `p^2 - 1` acts as `p^4`, so the
-//! value is trivial if `m y^(z^2) y^(p^4) = 1`, where `y = m^((z + p) (z - 1)^2 / 3)`.
+//! `h = (z - 1)^2 / 3 (z + p) (z^2 + p^2 - 1) + 1` (Hayashida, Hayasaka and Teruya). There `p^2 - 1` acts as `p^4`, so
+//! the value is trivial if `m y^(z^2) y^(p^4) = 1`, where `y = m^((z + p) (z - 1)^2 / 3)`.
 //!
 //! Only `m^(z + p)` is computed in Fp12. The other powers are by integers, so their [traces](super::trace) suffice, and
-//! the test becomes whether any conjugates of `y^(z^2)` and `y` multiply with `m` to one. That is no weaker: each of the
-//! nine products is `m` to a power that is not a multiple of r, as a unit test shows, so it is one only if the order of
-//! `m` is coprime to r.
+//! the test becomes whether any conjugates of `y^(z^2)` and `y` multiply with `m` to one. That is no weaker: each of
+//! the nine products is `m` to a power that is not a multiple of r, as a unit test shows, so it is one only if the
+//! order of `m` is coprime to r.
 
 use super::constants::Z_MAGNITUDE;
 use super::fp4::{Fp4, PackedFp4};

@@ -225,7 +225,7 @@ pub fn propagate_carries<const COUNT: usize>(mut limbs: [Vector; COUNT]) -> [Vec
 #[inline(always)]
 fn transpose(mut vectors: [Vector; LANE_COUNT]) -> [Vector; LANE_COUNT] {
     unroll!(bit in 1 2 4 => vectors = build_limbs!(index => {
-        let sources = build_limbs!(lane => (lane & !bit | index & bit | if lane & bit == 0 { 0 } else { LANE_COUNT }) as u64);
+        let sources = build_limbs!(lane => (lane & !bit | index & bit | ((lane & bit) / bit * LANE_COUNT)) as u64);
         vectors[index & !bit].shuffle(sources, vectors[index | bit])
     }));
     vectors

@@ -75,9 +75,7 @@ impl Fp12 {
         let arena = create_arena!(8 * DEGREE);
         let left = build_coefficients!(power => arena.prepare_left(&self.0[power]));
         let right = terms.map(|(power, coefficient)| (power, arena.prepare_right(coefficient)));
-        for (output, coefficient) in self.0.iter_mut().enumerate() {
-            coefficient.store_products::<IS_MONIC>(&list_pairs(output, &left, &right));
-        }
+        unroll!(output in 0 1 2 3 4 5 => self.0[output].store_products::<IS_MONIC>(&list_pairs(output, &left, &right)));
     }
 
     #[target_feature(enable = "avx512ifma")]
@@ -138,15 +136,17 @@ pub fn get_root_of_unity(power: usize) -> Fp {
     if power.is_multiple_of(2) { root } else { -root }
 }
 
-/// The factors of coefficient `output` of a product of polynomials in `t`, where `t^SIZE = ξ`. `right` has powers of `t`
-/// with their coefficients.
+/// The factors of coefficient `output` of a product of polynomials in `t`, where `t^SIZE = ξ`. `right` has powers of
+/// `t` with their coefficients.
 #[inline(always)]
 fn list_pairs<'a, const SIZE: usize, const COUNT: usize>(
     output: usize,
     left: &'a [Operand2<'a>; SIZE],
     right: &'a [(usize, Multiplier<'a>); COUNT],
 ) -> [(&'a Operand2<'a>, &'a Operand2<'a>); COUNT] {
-    right
-        .each_ref()
-        .map(|(power, multiplier)| (&left[(output + SIZE - power) % SIZE], multiplier.select(output < *power)))
+    let mut pairs = [(&left[0], &left[0]); COUNT];
+    for (pair, (power, multiplier)) in pairs.iter_mut().zip(right) {
+        *pair = (&left[(output + SIZE - power) % SIZE], multiplier.select(output < *power));
+    }
+    pairs
 }

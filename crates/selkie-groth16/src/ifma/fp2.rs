@@ -11,11 +11,20 @@ use super::constants::Limbs;
 use super::fp::Fp;
 use super::inversion::invert_all;
 use super::lanes::{LANE_COUNT, LaneMask, Lanes};
+use super::product::WideFp;
 
 #[derive(Clone, Copy)]
 pub struct Fp2 {
     pub c0: Fp,
     pub c1: Fp,
+}
+
+/// The factors of Karatsuba's three products: `c0`, `c1` and `c0 + c1`.
+#[derive(Clone, Copy)]
+enum Part {
+    Low,
+    High,
+    Sum,
 }
 
 impl_linear_operators!(Fp2 { c0, c1 });
@@ -106,12 +115,41 @@ impl Fp2 {
         Self { c0: self.c0.shrink(), c1: self.c1.shrink() }
     }
 
-    /// Karatsuba's method, for a caller that continues in registers.
+    /// Karatsuba's method, where `multiply` returns the product of one part of each factor.
+    #[inline(always)]
+    fn from_karatsuba(multiply: impl Fn(Part) -> WideFp) -> Self {
+        let (low, high, sum) = (multiply(Part::Low), multiply(Part::High), multiply(Part::Sum));
+        Self { c0: (low - high).reduce(), c1: (sum - low - high).reduce() }
+    }
+
+    #[inline(always)]
+    fn get_part(&self, part: Part) -> Fp {
+        match part {
+            Part::Low => self.c0,
+            Part::High => self.c1,
+            Part::Sum => self.c0 + self.c1,
+        }
+    }
+
+    /// The product, for a caller that continues in registers.
     #[inline(always)]
     pub fn mul_inline(&self, other: &Self) -> Self {
-        let (low, high) = (self.c0.mul_wide(&other.c0), self.c1.mul_wide(&other.c1));
-        let sum = (self.c0 + self.c1).mul_wide(&(other.c0 + other.c1));
-        Self { c0: (low - high).reduce(), c1: (sum - low - high).reduce() }
+        Self::from_karatsuba(
+            #[inline(always)]
+            |part| self.get_part(part).mul_wide(&other.get_part(part)),
+        )
+    }
+
+    /// Adds `a b + c d`, for the `[a, b, c, d]` that `get_factors` returns. Those never pass through memory.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn add_two_products(&mut self, get_factors: impl FnOnce() -> [Self; 4]) {
+        let [a, b, c, d] = get_factors();
+        let sum = Self::from_karatsuba(
+            #[inline(always)]
+            |part| a.get_part(part).mul_wide(&b.get_part(part)).add_product(&c.get_part(part), &d.get_part(part)),
+        );
+        *self = *self + sum;
     }
 
     #[inline(never)]

@@ -63,11 +63,11 @@ impl Fp4 {
     pub fn add_products(&mut self, x: &Self, y: &Self, z: &Self) {
         self.c0.add_two_products(
             #[inline(always)]
-            |term| if term == 0 { (x.c0 - y.c0, z.c0) } else { ((x.c1 + y.c1).mul_by_xi(), z.c1) },
+            || [x.c0 - y.c0, z.c0, (x.c1 + y.c1).mul_by_xi(), z.c1],
         );
         self.c1.add_two_products(
             #[inline(always)]
-            |term| if term == 0 { (x.c1 - y.c1, z.c0) } else { (x.c0 + y.c0, z.c1) },
+            || [x.c1 - y.c1, z.c0, x.c0 + y.c0, z.c1],
         );
     }
 }

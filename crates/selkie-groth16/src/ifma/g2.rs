@@ -61,7 +61,8 @@ pub struct LineFactors {
 }
 
 impl LineFactors {
-    /// The factors of the negatives of `a`, and the affine form of `others`, from one inversion. No point of G1 has `x = 0`.
+    /// The factors of the negatives of `a`, and the affine form of `others`, from one inversion. No point of G1 has
+    /// `x = 0`.
     #[target_feature(enable = "avx512ifma")]
     pub fn normalize(a: &[ProjectiveG1], others: &[ProjectiveG1]) -> (Vec<Self>, Vec<AffineG1>) {
         let swapped = a.iter().map(|a| ProjectiveG1 { x: a.z, y: -a.y, z: a.x });
@@ -88,7 +89,8 @@ impl PairGroup {
         Self { pair_count, is_spread: false, p: *p, q, multiple: q.to_projective() }
     }
 
-    /// Pairs the lanes of `p` with `q`, in the groups that are fastest for [`multiply_by_step`](Self::multiply_by_step).
+    /// Pairs the lanes of `p` with `q`, in the groups that are fastest for
+    /// [`multiply_by_step`](Self::multiply_by_step).
     #[target_feature(enable = "avx512ifma")]
     pub fn split(p: &[LineFactors], q: &[&blst_p2_affine]) -> Vec<Self> {
         let mut groups = Vec::new();

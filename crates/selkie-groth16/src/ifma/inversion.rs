@@ -6,7 +6,8 @@ use super::fp::Fp;
 use super::invert_with_blst;
 use super::lanes::{BUTTERFLY, LANE_COUNT, LaneMask};
 
-/// Inverts every lane of every vector, and returns each vector's zero lanes. They stay zero and do not affect the others.
+/// Inverts every lane of every vector, and returns each vector's zero lanes. They stay zero and do not affect the
+/// others.
 #[target_feature(enable = "avx512ifma")]
 pub fn invert_all(values: &mut [Fp]) -> Vec<LaneMask> {
     if invert_nonzero(values).is_some() {

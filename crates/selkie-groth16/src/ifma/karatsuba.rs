@@ -1,10 +1,10 @@
-//! Products and sums of products in Fp2, by Karatsuba's method in the form that stores only one unreduced value.
+//! Sums of products in Fp2 whose operands are prepared once and used several times.
 //!
-//! With `k = a0 (b0 + b1)`, the product `a b` is `k - (a0 + a1) b1` plus `u` times `k + (a1 - a0) b0`.
+//! Karatsuba's method has a form that keeps only one unreduced value in memory: with `k = a0 (b0 + b1)`, the product
+//! `a b` is `k - (a0 + a1) b1` plus `u` times `k + (a1 - a0) b0`.
 //!
-//! A 512-bit store delays the multiplier by about two cycles on Zen 4, whereas an addition is almost free. The code
-//! here therefore writes each result once, in place, and uses `black_box` to make the compiler reload a value from
-//! where it is instead of spilling a copy.
+//! A 512-bit store delays the multiplier by about two cycles on Zen 4. The code here therefore writes each result once,
+//! in place, and uses `black_box` to make the compiler reload a value instead of spilling a copy of it.
 
 use std::hint::black_box;
 use std::mem::MaybeUninit;
@@ -70,7 +70,8 @@ fn get_right_factor(value: &Fp2, part: usize) -> Fp {
     [value.c0 + value.c1, value.c1, value.c0][part]
 }
 
-/// Combines the three sums of products that `sum_part` returns. `store` receives `c0` and then `c1`, with their indices.
+/// Combines the three sums of products that `sum_part` returns. `store` receives `c0` and then `c1`, with their
+/// indices.
 #[inline(always)]
 pub fn combine_parts(sum_part: impl Fn(usize) -> WideFp, mut store: impl FnMut(usize, Fp)) {
     let shared = sum_part(0);
@@ -79,25 +80,6 @@ pub fn combine_parts(sum_part: impl Fn(usize) -> WideFp, mut store: impl FnMut(u
 }
 
 impl Fp2 {
-    /// Adds the products of `get_factors(0)` and `get_factors(1)`. For factors that are used once, recomputing them for
-    /// each part is cheaper than preparing them.
-    #[inline(never)]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn add_two_products(&mut self, get_factors: impl Fn(usize) -> (Self, Self)) {
-        combine_parts(
-            #[inline(always)]
-            |part| {
-                let get_factors = black_box(&get_factors);
-                let (left, right) = get_factors(0);
-                let first = get_left_factor(&left, part).mul_wide(&get_right_factor(&right, part));
-                let (left, right) = get_factors(1);
-                first.add_product(&get_left_factor(&left, part), &get_right_factor(&right, part))
-            },
-            #[inline(always)]
-            |index, sum| self[index] = self[index] + sum,
-        );
-    }
-
     /// Stores the sum of the products of `pairs`, or adds it if `IS_ADDED`.
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]

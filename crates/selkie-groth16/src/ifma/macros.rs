@@ -65,10 +65,12 @@ macro_rules! impl_operator {
 macro_rules! impl_limb_arithmetic {
     ($type:ident, $build:ident) => {
         impl_operator!(Add::add(self: $type, other: $type) => {
-            Self { limbs: $build!(index => self.limbs[index] + other.limbs[index]), bound: self.bound.plus(other.bound) }
+            let limbs = $build!(index => self.limbs[index] + other.limbs[index]);
+            Self { limbs, bound: self.bound.plus(other.bound) }
         });
         impl_operator!(Sub::sub(self: $type, other: $type) => {
-            Self { limbs: $build!(index => self.limbs[index] - other.limbs[index]), bound: self.bound.plus(other.bound) }
+            let limbs = $build!(index => self.limbs[index] - other.limbs[index]);
+            Self { limbs, bound: self.bound.plus(other.bound) }
         });
         impl_operator!(Mul::mul(self: $type, factor: u64) => {
             Self { limbs: $build!(index => self.limbs[index].mul_small(factor)), bound: self.bound.times(factor) }

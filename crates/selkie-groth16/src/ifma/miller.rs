@@ -25,8 +25,8 @@ impl KeyLoop {
         Self(build_segments(key))
     }
 
-    /// One product, from `start`, over all pairs of `groups` and over `key_points`, each of which is paired with the point in its lane
-    /// of `partners`.
+    /// One product, from `start`, over all pairs of `groups` and over `key_points`, each of which is paired with the
+    /// point in its lane of `partners`.
     #[target_feature(enable = "avx512ifma")]
     pub fn run_shared(
         &self,
@@ -68,8 +68,8 @@ impl KeyLoop {
         self.run_shared(&PackedFp12::one(), &mut [], &[key_point], &sum[0])
     }
 
-    /// One product for each lane, from `start`, over the pair of `c` and delta and the lines by which `multiply_by_step`
-    /// multiplies.
+    /// One product for each lane, from `start`, over the pair of `c` and delta and the lines by which
+    /// `multiply_by_step` multiplies.
     #[target_feature(enable = "avx512ifma")]
     pub fn run_separate(
         &self,

@@ -1,8 +1,8 @@
 //! The backend for x86-64 CPUs with AVX-512 IFMA, whose multiply-add instructions work on eight 52-bit lanes.
 //!
-//! The arithmetic is safe Rust over [`vector`], which wraps the intrinsics. [`fp`] states and proves the limb bounds.
-//! The only other `unsafe` code is in this file: the calls that follow the detection of the CPU feature, and one
-//! call into blst.
+//! The arithmetic is safe Rust over [`vector`], which wraps the intrinsics. [`fp`] and [`product`] state and prove the
+//! limb bounds. The only other `unsafe` code is in this file: the calls that follow the detection of the CPU feature,
+//! and two calls into blst.
 //!
 //! Nothing here runs in constant time. Proofs are public, and a batch's weights are drawn after its proofs are fixed.
 

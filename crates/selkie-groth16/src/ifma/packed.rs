@@ -2,6 +2,8 @@
 //!
 //! Lane `k` holds the coefficient of `w^k`. Lanes 6 and 7 hold values within the bounds that are never read.
 
+use std::hint::black_box;
+
 use super::constants::FROBENIUS_FACTORS;
 use super::fp2::Fp2;
 use super::fp12::{DEGREE, Fp12};
@@ -173,13 +175,12 @@ impl PackedFp12 {
         let products = &left.mul(&right);
         // `x^2 + ξ y^2` goes to an even lane and `2 x y` to an odd one; the one in lane 1 wraps around `w^6`.
         isolate!(unroll!(index in 0 1 => {
-        let products = std::hint::black_box(products);
-                    let cross = products.permute([3, 5, 4, 3, 5, 4, 0, 0]);
-                    let (cross, wrapped_cross, old) = (cross[index], cross.mul_by_xi()[index], self.0[index]);
-                    let even = products[index].permute([0, 0, 1, 0, 2, 0, 0, 0]) - cross - wrapped_cross;
-                    let squares = even.blend(ODD_LANES, &(cross.blend(0b10, &wrapped_cross) * 2));
-                    self.0[index] = (squares * 3 + (-old).blend(ODD_LANES, &old) * 2).shrink();
-                }));
+            let cross = black_box(products).permute([3, 5, 4, 3, 5, 4, 0, 0]);
+            let (cross, wrapped_cross, old) = (cross[index], cross.mul_by_xi()[index], self.0[index]);
+            let even = products[index].permute([0, 0, 1, 0, 2, 0, 0, 0]) - cross - wrapped_cross;
+            let squares = even.blend(ODD_LANES, &(cross.blend(0b10, &wrapped_cross) * 2));
+            self.0[index] = (squares * 3 + (-old).blend(ODD_LANES, &old) * 2).shrink();
+        }));
     }
 }
 

@@ -20,7 +20,7 @@ pub struct PreparedKey {
     pub key_loop: KeyLoop,
     /// The start value that a Miller loop squares into the factor of alpha and beta.
     pub alpha_beta_root: Box<PackedFp12>,
-    /// For each input base. Only a batch with an invalid proof needs them, and only for inputs that differ within it.
+    /// For each input base. Only separate equations in lanes need them, and only for inputs that differ within it.
     input_lines: Vec<OnceLock<InputLines>>,
 }
 

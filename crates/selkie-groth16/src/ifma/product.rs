@@ -1,19 +1,21 @@
 //! Products of field elements and their Montgomery reduction. [`fp`](super::fp) defines the bound of an [`Fp`].
 //!
-//! A factor is split into halves, `low + high 2^208`, and a product takes three products of halves (Karatsuba).
+//! A single product is by the schoolbook method. A factor that is used repeatedly becomes an [`Operand`]: it is split
+//! into `low + high 2^208`, so that a sum of products takes three products of halves for each term (Karatsuba).
 //!
 //! # Limb bounds
 //!
-//! - An [`Operand`] is an [`Fp`] plus `1024 p` or `1025 p`, with its carries propagated. No limb, nor sum of two limbs,
-//!   exceeds `2^63` on the way. The operand is in `[0, 2049 p]`, below 2^392, so the low 52 bits of its limbs represent
-//!   it exactly, and those are the bits that the IFMA instructions read.
-//! - `high` is below 2^184, so `low + high` fits in four limbs unless limb 3 is within 2^28 of 2^52. The offset is
-//!   `1025 p` in the lanes where limb 3 would be within 2^30 of a multiple of 2^52, before its carry of at most 2^10.
+//! - A factor is an [`Fp`] plus `1024 p`, with its carries propagated. No limb, nor sum of two limbs, reaches 2^63 on
+//!   the way. The factor is in `[0, 2048 p]`, below 2^392, so the low 52 bits of its limbs represent it exactly, and
+//!   those are the bits that the IFMA instructions read.
+//! - `high` is below 2^184, so `low + high` fits in four limbs unless limb 3 is within 2^28 of 2^52. An operand
+//!   therefore adds one more p in the lanes where limb 3 is within 2^30 of a multiple of 2^52 before its carry, which
+//!   is at most 2^10.
 //! - A [`WideFp`] of bound `b` has `|column| <= b 2^56` and `|value| <= b 2^23 p^2`. A product has bound 1, because a
 //!   column adds at most 15 terms below 2^52 and subtracts at most 14. The limit is `b <= 126`.
-//! - Reduction adds at most 15 more terms and a carry to a column, which stays below `127 * 2^56 < 2^63`. The result
-//!   is `(value + m p) / R` with `0 <= m < R`. As `p / R < 2^-35`, it lies in `(-p / 32, p + p / 32)`. One carry step
-//!   leaves `|limb| <= 2^52 + 2^11`, so the result has bound 1.
+//! - Reduction adds at most 16 more terms and a carry to a column, which stays below 2^63. Folding adds less than
+//!   `2^367 p` to the value, and the result is `(value + m p) / R` with `0 <= m < R`. As `p / R < 2^-35`, it lies in
+//!   `(-p / 32, p + p / 32)`. One carry step leaves `|limb| <= 2^52 + 2^11`, so the result has bound 1.
 
 use std::hint::cold_path;
 
@@ -75,7 +77,8 @@ impl WideFp {
         Self { bound: self.bound.plus(Bound::UNIT), ..self }
     }
 
-    /// The sum of `count` products, at least one. `get_halves(term, part)` returns that part of both operands of a term.
+    /// The sum of `count` products, at least one. `get_halves(term, part)` returns that part of both operands of a
+    /// term.
     #[inline(always)]
     pub fn from_products(count: usize, get_halves: impl Fn(usize, usize) -> (Half, Half)) -> Self {
         assert!(count > 0);
@@ -111,26 +114,24 @@ impl WideFp {
     }
 
     /// Montgomery reduction: divides by R modulo p.
+    ///
+    /// Each of Montgomery's steps waits for the one before, so the low columns are instead folded into the others with
+    /// constants, which takes as many products and no waiting.
     #[inline(always)]
     pub fn reduce(self) -> Fp {
         self.bound.assert_at_most(MAX_WIDE_BOUND);
         let mut columns = self.limbs;
         let zero = columns[0].splat(0);
-        unroll!(row in 0 1 2 3 4 5 => {
-            columns[row + 1] = columns[row + 1] + columns[row].get_carry();
-        });
-        let low = columns;
-        unroll!(index in 0 1 2 => unroll!(row in 0 1 2 3 4 5 => {
-            add_limb_product(&mut columns, FOLDED_COLUMNS + index, low[row], zero + FOLDING_FACTORS[row][index]);
-        }));
-        unroll!(row in 6 7 => {
+        unroll!(row => if row < FOLDED_COLUMNS {
+            let folded = columns[row];
+            columns[row + 1] = columns[row + 1] + folded.get_carry();
+            unroll!(index => {
+                add_limb_product(&mut columns, FOLDED_COLUMNS + index, folded, zero + FOLDING_FACTORS[row][index]);
+            });
+        } else {
             let multiplier = zero.add_low_product(columns[row], zero + NEGATED_INVERSE);
             // The low half of `multiplier * MODULUS[0]` would round the column up to a multiple of 2^52.
             columns[row + 1] = columns[row + 1] + (columns[row] + LIMB_MASK).get_carry();
-            unroll!(fold in 0 1 2 => unroll!(index in 3 4 5 6 7 => {
-                let fold = fold + 3 * (row - 6);
-                add_limb_product(&mut columns, FOLDED_COLUMNS + index, low[fold], zero + FOLDING_FACTORS[fold][index]);
-            }));
             unroll!(index => add_limb_product(&mut columns, row + index, multiplier, zero + MODULUS[index]));
         });
         Fp::from_reduced_limbs(build_limbs!(index => columns[LIMB_COUNT + index]))

@@ -53,18 +53,16 @@ impl PreparedKey {
         let is_g1_checked = grouped.len() >= MIN_SUBSET_PROOFS
             && check_random_subsets(groups.iter().flat_map(|group| [&group.a, &group.c]), &mut rand::rng());
         let mut verdicts = Vec::with_capacity(candidates.len());
-        for groups in groups.chunks(MAX_LOOP_GROUPS) {
-            for (group, (satisfied_lanes, b_lanes)) in groups.iter().zip(self.check_equations(groups)) {
-                let find_g1_lanes =
-                    |points| if is_g1_checked { ALL_LANES } else { find_subgroup_lanes(points, |_, _| {}) };
-                let (a_lanes, c_lanes) = (find_g1_lanes(&group.a), find_g1_lanes(&group.c));
-                verdicts.extend((0..group.candidates.len()).map(|lane| {
-                    require_subgroup(ProofPoint::A, contains_lane(a_lanes, lane))?;
-                    require_subgroup(ProofPoint::C, contains_lane(c_lanes, lane))?;
-                    require_subgroup(ProofPoint::B, contains_lane(b_lanes, lane))?;
-                    require_equation(contains_lane(satisfied_lanes, lane))
-                }));
-            }
+        let results = groups.chunks(MAX_LOOP_GROUPS).flat_map(|groups| self.check_equations(groups));
+        for (group, (satisfied_lanes, b_lanes)) in groups.iter().zip(results) {
+            let find_g1_lanes = |points| if is_g1_checked { ALL_LANES } else { find_subgroup_lanes(points, |_, _| {}) };
+            let (a_lanes, c_lanes) = (find_g1_lanes(&group.a), find_g1_lanes(&group.c));
+            verdicts.extend((0..group.candidates.len()).map(|lane| {
+                require_subgroup(ProofPoint::A, contains_lane(a_lanes, lane))?;
+                require_subgroup(ProofPoint::C, contains_lane(c_lanes, lane))?;
+                require_subgroup(ProofPoint::B, contains_lane(b_lanes, lane))?;
+                require_equation(contains_lane(satisfied_lanes, lane))
+            }));
         }
         verdicts.extend(sequential.iter().map(|candidate| self.check_one(candidate)));
         verdicts

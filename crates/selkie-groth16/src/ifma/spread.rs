@@ -81,8 +81,8 @@ impl ProjectiveG1 {
 }
 
 impl ProjectiveG2 {
-    /// Returns `c0`, `c2` and `c3` of each tangent in the first three lanes of its point. If `is_single`, both points are
-    /// the same, and the second one's lanes compute the tangent during the second round.
+    /// Returns `c0`, `c2` and `c3` of each tangent in the first three lanes of its point. If `is_single`, both points
+    /// are the same, and the second one's lanes compute the tangent during the second round.
     #[target_feature(enable = "avx512ifma")]
     pub fn double_spread(&mut self, factors: &LineFactors, is_single: bool) -> Fp2 {
         let (first, bzz) = &self.start_doubling();

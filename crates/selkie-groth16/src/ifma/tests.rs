@@ -165,7 +165,8 @@ define_tests! {
     fn fp12_arithmetic_matches_blst() {
         let elements = generate_fp12_elements();
         let (first, last) = (elements.first_chunk().unwrap(), elements.last_chunk().unwrap());
-        assert_fp12_equal(&load_fp12(first).mul(&load_fp12(last)), &std::array::from_fn(|lane| first[lane] * last[lane]));
+        let products = std::array::from_fn(|lane| first[lane] * last[lane]);
+        assert_fp12_equal(&load_fp12(first).mul(&load_fp12(last)), &products);
         for elements in [first, last] {
             let mut squares = load_fp12(elements);
             squares.square_in_place();
@@ -193,8 +194,10 @@ define_tests! {
         let elements = generate_fp12_elements().map(|element| raise(element, &get_easy_exponent()));
         let elements: &[_; LANE_COUNT] = elements.first_chunk().unwrap();
         for chain in [SQUARING, CUBING].into_iter().chain(COFACTOR_CHAINS).chain(Z_CHAINS) {
-            let (bases, powers) = (load_fp12(elements), load_fp12(&elements.map(|element| raise(element, &chain.0.into()))));
-            assert_eq!((Fp4::from_trace(&bases).raise([chain]) - Fp4::from_trace(&powers)).find_zero_lanes(), ALL_LANES);
+            let bases = load_fp12(elements);
+            let powers = load_fp12(&elements.map(|element| raise(element, &chain.0.into())));
+            let difference = Fp4::from_trace(&bases).raise([chain]) - Fp4::from_trace(&powers);
+            assert_eq!(difference.find_zero_lanes(), ALL_LANES, "{chain:?}");
             let [base, power] = [bases, powers].map(|lanes| PackedFp4::from_trace(&PackedFp12::from_lane(&lanes, 1)));
             assert_eq!((base.raise([chain]) - power).find_zero_lanes(), ALL_LANES, "{chain:?}");
         }
@@ -216,7 +219,8 @@ define_tests! {
         let zero = blst_fp12 { fp6: Default::default() };
         // One and zero cannot be decompressed, which selects another formula for all lanes.
         for (last, is_trivial) in [(one, true), (zero, false), (random, false)] {
-            let elements = load_fp12(&[residue, random, residue * random, residue * residue, random, residue, random, last]);
+            let (product, square) = (residue * random, residue * residue);
+            let elements = load_fp12(&[residue, random, product, square, random, residue, random, last]);
             let expected_lanes = 0b10_1001 | u8::from(is_trivial) << 7;
             assert_eq!(elements.find_trivial_lanes(), expected_lanes);
             assert_eq!(build_mask(|lane| PackedFp12::from_lane(&elements, lane).is_trivial()), expected_lanes);

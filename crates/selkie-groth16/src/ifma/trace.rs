@@ -2,8 +2,8 @@
 //!
 //! An element `g` with trace `t` is a root of `X^3 - t X^2 + conj(t) X - 1`, and so are its conjugates `g^(p^4)` and
 //! `g^(p^8)`. Traces cannot be multiplied freely, but `t(a + b) = t(a) t(b) - t(a - b) conj(t(b)) + t(a - 2b)` for the
-//! traces `t(n)` of the powers `g^n`. That costs less than one squaring of `g`, and raises to a power in about 1.5 steps
-//! for each bit.
+//! traces `t(n)` of the powers `g^n`. That costs less than one squaring of `g`, and raises to a power in about 1.5
+//! steps for each bit.
 
 use std::cmp::Ordering;
 
@@ -12,8 +12,8 @@ use super::fp::Fp;
 use super::fp4::{Fp4, PackedFp4};
 use super::lanes::LaneMask;
 
-/// An exponent, and a part of it from which Euclid's algorithm by subtraction reaches one in the fewest steps. The parts
-/// come from an exhaustive search.
+/// An exponent, and a part of it from which Euclid's algorithm by subtraction reaches one in few steps: the best of
+/// all parts between a quarter and a half of the exponent.
 pub type Chain = (u32, u32);
 
 pub const SQUARING: Chain = (2, 1);
@@ -42,7 +42,8 @@ macro_rules! impl_trace_arithmetic {
                 chains.into_iter().fold(*self, |trace, chain| trace.raise_once(chain))
             }
 
-            /// The exponent is always `a_count a + b_count b`, given the traces of the powers `a`, `b`, `a - b` and `a - 2b`.
+            /// The exponent is always `a_count a + b_count b`, given the traces of the powers `a`, `b`, `a - b` and
+            /// `a - 2b`.
             #[target_feature(enable = "avx512ifma")]
             fn raise_once(&self, (exponent, part): Chain) -> Self {
                 let (mut a_count, mut b_count) = (exponent - part, part);
@@ -62,8 +63,8 @@ macro_rules! impl_trace_arithmetic {
                 }
             }
 
-            /// The lanes in which the elements with traces `self`, `x` and `y` have conjugates whose product is one: those
-            /// in which the polynomial of the first one's inverse divides that of all products of the other two.
+            /// The lanes in which the elements with traces `self`, `x` and `y` have conjugates whose product is one:
+            /// those in which the polynomial of the first one's inverse divides that of all products of the other two.
             #[target_feature(enable = "avx512ifma")]
             pub fn find_unit_product_lanes(&self, x: &Self, y: &Self) -> LaneMask {
                 let (zero, one) = (Self::from_fp(Fp::zero()), Self::from_fp(Fp::one()));
