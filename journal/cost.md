@@ -1,7 +1,9 @@
 # CPU cost per message
 
 The goals were 1,200 accepted messages/s per relay core at saturation, and half a core for the busiest relay at peak.
-Both are missed: a relay core carries about 240 messages/s, and the busiest relay at peak uses 69% of a core.
+The first is missed: a relay core carries about 550 messages/s with AVX-512 IFMA and 420 without. [The last
+section](#what-remains) has the profile. The sections before [the roles' work](#the-roles-work) describe release 0.1.0,
+whose relay core carried about 240.
 
 Unless stated otherwise, runs used 16 vCPUs of a shared AMD EPYC (Zen 4, AVX-512 IFMA) whose other 16 were fully loaded:
 8 relays on one core each, the generator on the other 8, simulated proofs and no latency. Each ran once, for under
@@ -62,7 +64,7 @@ are microbenchmarks, or shares of profiles that were taken at different loads.
   goes to another coordinator and repeats all the work: the run had 6.4 verifications a message instead of 5. Every
   message was accepted in the end, but registrations missed their 10 s. At 5,000/s, half were still pending at the end.
 
-## What remains
+## The profile of 0.1.0
 
 | Profile of the relays | Overload, 3,000/s offered | Peak's rate on 9 relays, world latency |
 |---|---|---|
@@ -90,3 +92,95 @@ message was accepted and no promise violated.
 |---|---|---|
 | 0668986 | 128.6, 129.0, 130.0 | 0.8, 15.0, 0.8 |
 | 6ff03e0 | 176.5, 176.8, 177.5 | 17.6, 1.6, 3.8 |
+
+## The roles' work
+
+A flat profile of whole relays showed no hot spot, so `message_cost` was written: the state machines on one thread,
+without sockets, files or pairings, with time, frames and bytes by kind of frame.
+
+```sh
+cargo bench -p selkie-relay --bench message_cost -- --duration-s 1      # 8 relays at 1,200 messages/s each
+cargo bench -p selkie-relay --bench message_cost -- --relay-count 40 --relay-rate 50 --max-latency-ms 120 --duration-s 1
+```
+
+| Per message, 0.1.0 | Saturation, 8 relays | The peak's rate, 40 relays |
+|---|---|---|
+| Time in the roles | 750 µs | 3,250 µs, of which votes 1,520 and pushes 600 |
+| Frames and tasks | 34 | 92, of which 37 are votes |
+| Bytes | 51,800 | 33,600 |
+| Bytes of a frame to a phone | 2,200, over half of them Merkle paths | 980 |
+
+The roles alone took nearly the whole budget. The two columns differ in kind. At the peak the time is Ed25519: each
+store and fanout checks five signatures that it has never seen. Among 8 saturated relays the signatures are shared, and
+the time went to hashing paths and to cache misses in ordered maps.
+
+Other work on the host made one binary vary by up to a factor of 2.4. The table therefore gives the raw range, and
+medians of three or four alternating runs after scaling each run by five rows that no change touched. All are µs per
+message at saturation, and each row includes those above it.
+
+| Change | Raw total | Scaled total | Where it shows |
+|---|---|---|---|
+| 0.1.0 | 750 to 873 | 689 | |
+| [Two verifications instead of five](attestation.md) | 699 to 1,046 | 717 | 2.9 fewer proofs, which this benchmark does not time: about 550 µs at the 190 µs a proof of the profile below |
+| Opening key loaded once; replies encoded once and sealed by AWS-LC | 535 to 911 | 706 | Flushes 220 to 200; the total is within the noise |
+| One digest for a certificate's votes, cached Merkle nodes, no copies | 556 to 1,336 | 655 | Writes 176 to 143, flushes 200 to 176 |
+| A fanout's deliveries recorded per channel | 582 to 772 | 605 | Announcements 64 to 24 |
+| Hash maps for registrations and the open index | 564 to 826 | 585 | Writes 141 to 130 |
+
+Whole runs of `workloads/saturation.toml` on an idle 32-vCPU AMD EPYC without IFMA, alternately, three each. They
+include the changes to congestion control and pacing of the same period. Every message was accepted in the end.
+
+| Commit | Offered per second | Accepted in the 25 s, per relay CPU second | Accepted per second, last 20 s |
+|---|---|---|---|
+| df28c22 (0.1.0) | 1,900 | 219, 208, 201 | 1,800, 1,750, 1,670 |
+| f19210c | 5,000 | 421, 414, 422 | 3,370, 3,290, 3,380 |
+
+A first reading of these runs gave 607 instead of 421. The report's `accepted` includes the backlog that drains after
+the measured time, and `relay_cpu_s` does not.
+
+## Bytes
+
+The goal is 20 Mbit/s at the busiest relay, and the peak on separate machines had 31.5, with a median of 17.1. The
+guess that 16 KB bodies to seven stores matter was wrong: they are 1,150 of 33,600 bytes. A message's 5.4 deliveries
+cross three links each, and are half of all bytes; about half of a delivery is its certificate. Votes were a fifth.
+
+| Change | Its own effect at the peak's rate, 40 relays |
+|---|---|
+| Votes for stores name the message by its id, not its ballot | A vote frame has 114 bytes instead of 179, or 2,400 fewer a message |
+| Up to four votes of a commit are signed one by one | 33,566 to 32,172 bytes a message, for about one more signature |
+| Paced writes, which lengthen the receipts' paths | Receipts 770 to 1,470 bytes; kept, since it saves 4.5 fsyncs a message |
+
+With `--relay-count 400 --duration-s 2`, the median relay then sends 13.5 Mbit/s and the busiest 23.5. That leaves out
+tree data, checkpoints and subscriptions, and covers one epoch's placement; the peak was not run again for it. The busiest
+relay is a store of a hot channel: it pushes 11.2 Mbit/s, and the median relay 1.2.
+Spreading a hot channel's pushes over farther stores would cost it the 50 to 150 ms that the nearest pusher saves, and
+the hottest channel alone has 1.7% of the messages, so it would move the p99. It was not built. Neither was a smaller
+certificate, which every phone would have to understand.
+
+## What remains
+
+One run with IFMA on a host whose other cores were fully loaded: 8 relays on 4 cores, 3,000 phones, 2,400 messages/s
+offered and 2,210 accepted, or 1,810 µs a message. The generator needs 1.5 ms a message, so 8 whole cores could not be
+saturated there. Two relays on a core have half the batches of one, which understates a core. The bounds are estimates.
+
+| Work for one message | Share | µs | Bound, µs |
+|---|---|---|---|
+| 2.2 proofs | 23% | 420 | 210, in batches of 64 on a quiet core |
+| The roles' maps, queues and allocations | 15% | 270 | 60 |
+| TLS, framing and the event loop | 14% | 250 | 60 |
+| Socket calls, among them 6.4 writes to phones | 13% | 230 | 100 |
+| Signatures and Merkle paths | 10% | 170 | 60 |
+| Appends and fsyncs | 8% | 150 | 40 |
+| Protocol Buffers | 7% | 130 | 30 |
+| X25519, sealing and payload hashes | 6% | 115 | 80 |
+| Registry, admissions and the simulator's audit | 4% | 70 | 20 |
+| Total | | 1,810 | 660, or 1,500 messages/s |
+
+The distance is a factor of 2.7, and 2.2 to the goal. No row is more than a quarter.
+Much of it grows with the 45 KB that a message moves, of which the five Merkle paths in each copy
+of the certificate are the largest part. One aggregate signature would remove them, but BLS costs a pairing at each of
+a dozen checkers. Batches of at most 32 votes were estimated to save 22 µs in bytes and cost 28 µs in signatures, and
+were not built.
+
+These figures hold for a small network. Among 400 relays a batch's votes go to different stores, so the 60 or so signature
+checks of a message, about 30 µs each, are hardly shared even at saturation.

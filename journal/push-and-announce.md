@@ -30,6 +30,11 @@ Each subscription keeps the ids that it has been sent. One set per tag would be 
 need a cache of bodies or a second kind of fetch. With a set per subscription, replay, fetch and completion all ask one
 question: does any subscriber lack this id? At peak that is about 27,000 ids per fanout (calculated).
 
+Those sets were later replaced, because six announcements of each message searched every one of them. A channel now
+notes, for each message, which subscription was the newest at its last delivery. Only later subscribers can lack it, so
+the question stays the same, and a subscription keeps only the ids that its phone brought. [The cost](cost.md#the-roles-work)
+has the gain.
+
 Each store has its own queue of offers. A liar can fill only its own, and can delay a real message by 500 ms at most.
 
 For completion the fanout asks the stores, instead of the stores telling it. They then keep no registration past the

@@ -1,7 +1,7 @@
 //! What one message costs the relays' roles, in CPU time, frames and bytes, on the peak's traffic mix.
 //!
 //! Whole relays run on one thread under a simulated clock, with frames encoded and decoded as on a link. There are no
-//! sockets, TLS or files, and proofs are counted instead of verified. `docs/performance.md` has the figures.
+//! sockets, TLS or files, and proofs are counted instead of verified. `journal/cost.md` has the figures.
 
 mod cluster;
 mod costs;
