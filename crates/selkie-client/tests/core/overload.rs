@@ -6,7 +6,7 @@ use selkie_client::MessageUid;
 use selkie_protocol::RejectionCode;
 
 use crate::relays::Verdict;
-use crate::world::World;
+use crate::world::{Costs, World};
 
 const MESSAGE_COUNT: usize = 15;
 
@@ -55,4 +55,19 @@ fn subscriptions_stay_while_all_proxies_are_equally_slow() {
     assert_eq!((world.list_accepted(&ids).len(), world.take_texts().len()), (3, 3));
     let epochs: Vec<_> = world.relays.subscribes.iter().map(|seen| seen.content.epoch).collect();
     assert!(epochs.is_sorted_by(|left, right| left < right), "{epochs:?}");
+}
+
+#[test]
+fn messages_that_follow_a_refusal_wait_without_a_request_or_a_proof() {
+    let mut world = World::connect(9, 3);
+    world.relays.default_verdict = Verdict::Refuse(RejectionCode::Overloaded);
+    let mut ids = world.send_many(1);
+    world.run_for(Duration::from_secs(1));
+    world.costs = Costs::default();
+    ids.extend(world.send_many(MESSAGE_COUNT - 1));
+    world.run_for(Duration::from_secs(20));
+    assert_eq!((world.costs.proof_count, world.relays.low_priority_count), (0, world.relays.publishes.len() - 1));
+    world.relays.default_verdict = Verdict::Accept;
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(world.list_accepted(&ids).len(), MESSAGE_COUNT);
 }

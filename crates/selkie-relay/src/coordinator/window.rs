@@ -37,7 +37,7 @@ impl Priority {
     fn get_target_delay(self) -> Duration {
         match self {
             Self::Normal => Duration::from_millis(120),
-            Self::Low => Duration::from_millis(50),
+            Self::Low => Duration::from_millis(70),
         }
     }
 }
@@ -130,7 +130,7 @@ mod tests {
 
     #[test]
     fn low_priority_takes_only_the_spare_capacity() {
-        for (demand, expected_counts) in [(0, [0, 250]), (100, [100, 150]), (u32::MAX, [592, MIN_SIZE])] {
+        for (demand, expected_counts) in [(0, [0, 350]), (100, [100, 250]), (u32::MAX, [592, MIN_SIZE])] {
             let counts = offer_attempts(BASELINE_PERIOD, [demand, u32::MAX], |_, count| ROUND_TRIP * count / 1000);
             assert!(
                 counts.iter().zip(expected_counts).all(|(count, expected)| count.abs_diff(expected) <= 3),

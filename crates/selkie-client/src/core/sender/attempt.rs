@@ -7,7 +7,7 @@ use std::time::Duration;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{Envelope, Group, Rejection, RejectionCode, RelayId, RequestKind, RetryClass, Roster, Timestamp};
 
-use super::backlog::Backlog;
+use super::backlog::{Backlog, Turn};
 use crate::core::RequestId;
 use crate::core::context::Context;
 use crate::core::proxies::{MIN_SEPARATING_ROSTER, Proxies, Proxy, Reply, Route, Schedule};
@@ -66,8 +66,7 @@ struct SuspectRefusal {
 struct Request {
     id: RequestId,
     sent_time: Timestamp,
-    /// Whether it has waited for the [`Backlog`].
-    is_paced: bool,
+    turn: Turn,
 }
 
 pub struct Attempt {
@@ -131,12 +130,17 @@ impl Attempt {
     /// Whether the next request should leave: its time has come, or the last one's proxy has stopped answering.
     pub fn is_send_due(&self, context: &mut Context, proxies: &Proxies, backlog: &Backlog) -> bool {
         let is_stalled = self.requests.last().is_some_and(|request| proxies.is_stalled(context.now, request.id));
-        (is_stalled || context.is_due(self.next_send_time)) && (!self.is_paced(backlog) || backlog.is_send_due(context))
+        (is_stalled || context.is_due(self.next_send_time))
+            && (self.get_turn(backlog) != Turn::Paced || backlog.is_send_due(context))
     }
 
-    /// Whether the next request waits for `backlog`.
-    fn is_paced(&self, backlog: &Backlog) -> bool {
-        self.is_backlog || self.request_count >= if backlog.is_failing { 1 } else { MAX_UNPACED_REQUESTS }
+    /// Classifies the next request.
+    fn get_turn(&self, backlog: &Backlog) -> Turn {
+        match self.request_count {
+            0 if !self.is_backlog => Turn::First,
+            ..MAX_UNPACED_REQUESTS if !self.is_backlog && !backlog.is_failing => Turn::Retry,
+            _ => Turn::Paced,
+        }
     }
 
     pub fn cancel_requests(&mut self, context: &mut Context, proxies: &mut Proxies) {
@@ -195,13 +199,13 @@ impl Attempt {
         if self.requests.len() >= MAX_HEDGED_REQUESTS {
             proxies.cancel_request(context, self.requests.remove(0).id);
         }
-        let is_paced = self.is_paced(backlog);
-        if is_paced {
-            backlog.record_request(context);
+        let turn = self.get_turn(backlog);
+        if turn == Turn::Paced {
+            backlog.record_paced_request(context);
         }
-        let schedule = if is_paced || self.request_count > 0 { Schedule::LowPriority } else { Schedule::Immediate };
+        let schedule = if turn == Turn::First { Schedule::Immediate } else { Schedule::LowPriority };
         let id = proxies.send_request(context, &route, RequestKind::Publish, &self.publish, schedule);
-        self.requests.push(Request { id, sent_time: context.now, is_paced });
+        self.requests.push(Request { id, sent_time: context.now, turn });
         self.coordinator_index = index + 1;
         self.request_count += 1;
         self.unresolved_count += 1;
@@ -218,13 +222,15 @@ impl Attempt {
         backlog: &mut Backlog,
         reply: Reply,
     ) -> Outcome {
-        let was_paced =
-            self.requests.extract_if(.., |request| request.id == reply.request_id).any(|request| request.is_paced);
+        let Some(Request { turn, .. }) = self.requests.extract_if(.., |request| request.id == reply.request_id).next()
+        else {
+            return Outcome::Undecided;
+        };
         self.unanswered.take_if(|_| reply.forwarder.is_none());
         let rejection = match reply.body {
             Ok(body) => match self.verify_acceptance(context, body) {
                 Ok(()) => {
-                    backlog.record_progress(was_paced);
+                    backlog.record_progress(turn);
                     return Outcome::Accepted;
                 }
                 Err(rejection) => {
@@ -237,7 +243,7 @@ impl Attempt {
         };
         tracing::debug!(%rejection, "publish request failed");
         if matches!(rejection.code, RejectionCode::Overloaded | RejectionCode::QuotaExceeded) {
-            backlog.record_overload(context, was_paced);
+            backlog.record_overload(context, turn);
             self.is_backlog = true;
             if self.requests.is_empty() {
                 self.next_send_time = Timestamp(0);
@@ -248,7 +254,7 @@ impl Attempt {
         self.next_send_time = context.get_retry_time(self.failure_count, RETRY_DELAYS);
         match rejection.code {
             RejectionCode::StaleRoot if reply.forwarder.is_none() => {
-                backlog.record_progress(was_paced);
+                backlog.record_progress(turn);
                 if self.failure_count > 1 {
                     return Outcome::StaleRoot;
                 }

@@ -2,7 +2,7 @@
 //!
 //! All phones have such messages at the same time. If each retried on its own timer, the retries would use up the
 //! relays and their links. A phone therefore offers one at a time, ever more rarely while none is accepted, and two
-//! more for each that is. A new message's first request does not wait here.
+//! more for each that is.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -11,30 +11,49 @@ use selkie_protocol::Timestamp;
 
 use crate::core::context::Context;
 
-/// The delay after a request, which doubles until one is accepted.
+/// The delay after a paced request, which doubles until one makes progress.
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(400)..Duration::from_secs(4);
 /// Its replacement if the request is refused as overload.
 const OVERLOAD_DELAYS: Range<Duration> = RETRY_DELAYS.start..Duration::from_secs(8);
+/// After a new message is refused as overload, those of this period join the backlog without a request of their own.
+const SHED_PERIOD: Duration = Duration::from_secs(3);
+/// How long after the end of a delay its request's answer is awaited before other messages get their proofs.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PERMITS: u32 = 8;
+
+/// Why a publish request leaves.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Turn {
+    /// A new message's first request.
+    First,
+    /// One of its first retries and hedges.
+    Retry,
+    /// It has waited for the [`Backlog`].
+    Paced,
+}
 
 #[derive(Default)]
 pub struct Backlog {
-    /// Requests that may leave before `resume_time`.
+    /// Paced requests that may leave before `resume_time`.
     permit_count: u32,
     /// Delays since a paced request last made progress.
     delay_count: u32,
     resume_time: Timestamp,
     /// Whether a paced request has left since any request last made progress.
     pub is_failing: bool,
+    /// Until then new messages join the backlog.
+    pub shed_end_time: Timestamp,
+    /// Until then the backlog's messages get no id and no proof, which would expire before their turn.
+    pub hold_end_time: Timestamp,
 }
 
 impl Backlog {
-    /// Whether the next request may leave.
+    /// Whether the next paced request may leave.
     pub fn is_send_due(&self, context: &mut Context) -> bool {
         self.permit_count > 0 || context.is_due(self.resume_time)
     }
 
-    pub fn record_request(&mut self, context: &mut Context) {
+    pub fn record_paced_request(&mut self, context: &mut Context) {
         self.is_failing = true;
         self.permit_count = self.permit_count.saturating_sub(1);
         if self.permit_count == 0 {
@@ -44,18 +63,22 @@ impl Backlog {
     }
 
     /// Notes an acceptance, or an answer that leads to a better request.
-    pub fn record_progress(&mut self, was_paced: bool) {
+    pub fn record_progress(&mut self, turn: Turn) {
         self.is_failing = false;
-        if was_paced {
-            (self.permit_count, self.delay_count) = ((self.permit_count + 2).min(MAX_PERMITS), 0);
+        if turn == Turn::Paced {
+            *self = Self { permit_count: (self.permit_count + 2).min(MAX_PERMITS), ..Self::default() };
         }
     }
 
-    /// A new message's refusal prolongs no delay: a user who keeps sending must not starve the older messages.
-    pub fn record_overload(&mut self, context: &mut Context, was_paced: bool) {
-        if was_paced || self.delay_count == 0 {
+    pub fn record_overload(&mut self, context: &mut Context, turn: Turn) {
+        if turn == Turn::First {
+            self.shed_end_time = context.now + SHED_PERIOD;
+        }
+        // A new message's refusal prolongs no delay: a user who keeps sending must not starve the older messages.
+        if turn == Turn::Paced || self.delay_count == 0 {
             (self.permit_count, self.delay_count) = (0, self.delay_count.max(1));
             self.resume_time = context.get_retry_time(self.delay_count + 1, OVERLOAD_DELAYS);
+            self.hold_end_time = self.resume_time + ANSWER_TIMEOUT;
         }
     }
 }

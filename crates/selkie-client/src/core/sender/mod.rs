@@ -173,7 +173,7 @@ impl Sender {
         }
         for outgoing in context.store.load_pending(self.last_sequence, MAX_QUEUED_MESSAGES - self.queue.len())? {
             self.last_sequence = outgoing.sequence;
-            self.queue.push(Sending::new(outgoing, context.now));
+            self.queue.push(Sending::new(outgoing, context.now, &self.backlog));
             self.prepare_expiry_times.pop_front();
             (self.last_use_time, context.last_activity_time) = (Some(context.now), context.now);
         }

@@ -28,7 +28,8 @@ const MAX_PROMPT_DELAY: Duration = Duration::from_secs(3);
 /// A pending message.
 pub struct Sending {
     pub outgoing: Outgoing,
-    queue_time: Timestamp,
+    /// From then on a new attempt belongs to the [`Backlog`].
+    backlog_time: Timestamp,
     draft: Option<Draft>,
     pub attempt: Option<Attempt>,
     /// An id that this message has given up.
@@ -59,8 +60,9 @@ pub struct Pass<'a> {
 }
 
 impl Sending {
-    pub fn new(outgoing: Outgoing, queue_time: Timestamp) -> Self {
-        Self { outgoing, queue_time, draft: None, attempt: None, abandoned: None, first_epoch: Epoch(0) }
+    pub fn new(outgoing: Outgoing, now: Timestamp, backlog: &Backlog) -> Self {
+        let backlog_time = if now < backlog.shed_end_time { now } else { now + MAX_PROMPT_DELAY };
+        Self { outgoing, backlog_time, draft: None, attempt: None, abandoned: None, first_epoch: Epoch(0) }
     }
 
     /// Gives the message an attempt that can succeed.
@@ -74,6 +76,9 @@ impl Sending {
             self.end_attempt(pass.context, pass.proxies);
         }
         self.try_spare_id(pass, current);
+        if pass.context.now >= self.backlog_time && !pass.context.is_due(pass.backlog.hold_end_time) {
+            return Ok(());
+        }
         if let Some(previous) = previous.filter(|_| self.attempt.is_none() && !self.outgoing.was_attempted) {
             self.start_attempt(pass, previous, true)?;
         }
@@ -204,7 +209,7 @@ impl Pass<'_> {
         slot.binding = Some(*draft.x.as_bytes());
         let (nullifier, proof) = claim.finish_proof(self.secret, prepared, draft.x);
         let envelope = Envelope::new(draft.epoch, draft.tag, draft.ciphertext, nullifier)?;
-        let is_delayed = self.context.now >= sending.queue_time + MAX_PROMPT_DELAY;
+        let is_delayed = self.context.now >= sending.backlog_time;
         Ok(Some(Attempt::new(envelope, slot.message_id, proof, roster.clone(), is_delayed)))
     }
 
