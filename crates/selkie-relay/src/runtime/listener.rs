@@ -21,7 +21,7 @@ use super::{
     cpu_meter::{meter_future, meter_work},
     gate::Gate,
     link, phone,
-    score_queue::ScoreQueue,
+    score_queue::{ScoreQueue, count_protected_entries},
     usage::Source,
 };
 use crate::token_bucket::{Rate, TokenBucket};
@@ -41,7 +41,15 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Accepted sockets of one tier that wait for their handshake. A phone redials only once it has left this queue.
 const MAX_WAITING_SOCKETS: usize = 128;
 /// Connections of one tier that have had their turn and are not authenticated yet.
-const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 1024;
+const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 2048;
+/// Turns of one tier, however cheap they are. Each can evict a connection, so this sets how long one is safe.
+const TURN_RATE: Rate = Rate { per_second: 500.0, burst: 32.0 };
+/// A phone behind a bot's address needs about this long for a registration or an admission proof.
+const MIN_CONNECTION_SECONDS: f64 = 3.0;
+const _: () = assert!(
+    TURN_RATE.burst + TURN_RATE.per_second * MIN_CONNECTION_SECONDS
+        <= count_protected_entries(MAX_UNAUTHENTICATED_CONNECTIONS) as f64
+);
 /// File descriptors that both tiers can hold together.
 pub(super) const MAX_UNAUTHENTICATED_SOCKETS: usize = 2 * (MAX_WAITING_SOCKETS + MAX_UNAUTHENTICATED_CONNECTIONS);
 
@@ -151,10 +159,15 @@ fn enqueue_socket(shared: &Shared, stream: std::net::TcpStream, address: IpAddr)
     }
 }
 
-/// Starts the handshakes of `tier` as fast as its CPU budget allows.
+/// Starts the handshakes of `tier` as fast as its CPU budget and `TURN_RATE` allow.
 pub(super) async fn start_handshakes(shared: Arc<Shared>, tier: Arc<Tier>) {
+    let mut turns = TokenBucket::new(TURN_RATE);
     loop {
+        if let Some(debt_duration) = turns.get_debt_duration(shared.get_uptime()) {
+            sleep(debt_duration).await;
+        }
         let Arrival { stream, source, score } = tier.cpu_gate.wait_for_turn(UNMETERED_COST).await;
+        turns.charge(shared.get_uptime(), 1.0);
         let Ok(stream) = register_socket(stream) else { continue };
         let slot = Slot { id: shared.allocate_id(), tier: tier.clone(), source };
         let (eviction_sender, eviction) = oneshot::channel();

@@ -7,6 +7,11 @@ use rand::{Rng, RngExt};
 /// One turn in this many goes to a random entry. That is how a phone that shares its address with a bot gets in.
 const LOTTERY_PERIOD: u32 = 2;
 
+/// Returns how many of its newest entries a full queue of `capacity` never evicts.
+pub(super) const fn count_protected_entries(capacity: usize) -> usize {
+    capacity * 3 / 4
+}
+
 pub(super) struct ScoreQueue<T> {
     /// Scores and items, oldest first.
     entries: VecDeque<(u32, T)>,
@@ -19,14 +24,16 @@ impl<T> ScoreQueue<T> {
         Self { entries: VecDeque::new(), capacity, turn_count: 0 }
     }
 
-    /// Adds `item`. A full queue evicts and returns the highest score of its older half, so that every entry stays
-    /// for `capacity / 2` arrivals at least, whatever its score.
+    /// Adds `item`. A full queue evicts and returns the highest score of its oldest entries, so that every entry
+    /// stays for [`count_protected_entries`] arrivals at least, whatever its score.
     pub(super) fn push(&mut self, score: u32, item: T) -> Option<T> {
         self.entries.push_back((score, item));
         if self.entries.len() <= self.capacity {
             return None;
         }
-        let index = (0..self.entries.len() / 2).rev().max_by_key(|&index| self.entries[index].0)?;
+        let index = (0..self.entries.len() - count_protected_entries(self.capacity))
+            .rev()
+            .max_by_key(|&index| self.entries[index].0)?;
         self.remove_at(index)
     }
 
@@ -74,6 +81,13 @@ mod tests {
             }
         }
         f64::from(served_count) / f64::from(offered_count)
+    }
+
+    #[test]
+    fn highest_score_is_evicted_first_but_only_after_its_protected_arrivals() {
+        let mut queue = ScoreQueue::new(64);
+        let mut push = |index| queue.push(if index == 100 { u32::MAX } else { BOT_SCORE }, index);
+        assert_eq!((0..1000).find(|&index| push(index) == Some(100)), Some(100 + count_protected_entries(64)));
     }
 
     #[test]
