@@ -31,12 +31,18 @@ type Entry = [CompactFp; 4];
 pub struct InputLines(Vec<Entry>);
 
 /// For each column, a bit for each tooth of an input.
-pub type Columns = [u16; COLUMN_COUNT];
+pub type Columns = [u32; COLUMN_COUNT];
 
+#[target_feature(enable = "avx512ifma")]
 pub fn split_columns(input: &Scalar) -> Columns {
-    let bytes = input.to_bytes_le();
-    let get_bit = |index: usize| bytes.get(index / 8).map_or(0, |byte| u16::from(byte >> (index % 8) & 1));
-    std::array::from_fn(|column| (0..TOOTH_COUNT).map(|tooth| get_bit(COLUMN_COUNT * tooth + column) << tooth).sum())
+    let mut bytes = [0; 40];
+    bytes[..32].copy_from_slice(&input.to_bytes_le());
+    let mut columns = [0; COLUMN_COUNT];
+    for (tooth, start) in (0..TOOTH_COUNT).map(|tooth| (tooth, COLUMN_COUNT * tooth)) {
+        let bits = u32::from_le_bytes(std::array::from_fn(|index| bytes[start / 8 + index])) >> (start % 8);
+        columns.iter_mut().enumerate().for_each(|(index, column)| *column |= (bits >> index & 1) << tooth);
+    }
+    columns
 }
 
 /// Half of the integer whose bits in all columns are set.
@@ -76,21 +82,21 @@ impl InputLines {
         Self(entries)
     }
 
-    fn get_entry(&self, column: u16) -> &Entry {
-        let index = usize::from(column);
+    fn get_entry(&self, column: u32) -> &Entry {
+        let index = column as usize;
         &self.0[if index < ENTRY_COUNT { !index } else { index } % ENTRY_COUNT]
     }
 
     #[target_feature(enable = "avx512ifma")]
-    pub fn prefetch_lines(&self, columns: [u16; LANE_COUNT]) {
+    pub fn prefetch_lines(&self, columns: [u32; LANE_COUNT]) {
         columns.into_iter().for_each(|column| prefetch(self.get_entry(column)));
     }
 
     /// The line for each lane's column.
     #[target_feature(enable = "avx512ifma")]
-    pub fn load_lines(&self, columns: [u16; LANE_COUNT]) -> MonicLine {
+    pub fn load_lines(&self, columns: [u32; LANE_COUNT]) -> MonicLine {
         let entries = columns.map(|column| self.get_entry(column));
-        let inverted_lanes = build_mask(|lane| usize::from(columns[lane]) < ENTRY_COUNT);
+        let inverted_lanes = build_mask(|lane| (columns[lane] as usize) < ENTRY_COUNT);
         let [c30, c31, c50, c51] = build_half!(index => {
             let coordinate = Fp::from_compact(build_limbs!(lane => &entries[lane][index]));
             coordinate.blend(inverted_lanes, &-coordinate)
