@@ -31,12 +31,17 @@ request, and the attester by the statement's 32-byte hash.
 - The hash covers `y`, so the recorded share is the proven one, as P3 and the safety of honest members need.
 - Stores, and so P4, are not involved. The hash goes only to validators that get its preimage, so P5 gains no new value.
 - Every request still carries the proof. A voter verifies it when the attester is unreachable, or has sent nothing for a
-  round trip plus 200 ms. It then stops waiting for that attester until it hears from it, so a relay of the previous
-  release costs each neighbor one timeout.
+  round trip plus 200 ms, 400 ms at most. It then stops waiting for that attester until an attestation comes in time,
+  so a relay of the previous release costs each neighbor one timeout.
 
 Writing this down showed a flaw in the coordinator. It matched its own verdict to an attempt by message id, so the
 verdict of an attempt that had timed out could start a later one with another, unverified proof. That was harmless
 while everyone verified. The attempt now takes the verified proof with the verdict.
+
+A review found a second flaw in the first version. The wait had no maximum, and any attestation frame, even an empty
+one, restored the attester. A liar that answered its coordinator's pings at once and the others' after 850 ms made the
+requests outlast the verifier's 1 s queue limit, so they were refused unverified and 9 of 10 attempts failed. The wait
+is now capped and does not count against that limit.
 
 ## What it costs
 

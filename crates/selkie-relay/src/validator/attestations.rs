@@ -16,8 +16,10 @@ use crate::context::Context;
 
 /// A request waits for its attestation, or an attestation for its request, for a round trip to the attester plus this.
 const MATCH_TIMEOUT: Duration = Duration::from_millis(200);
+/// The attester controls its round trip, so a longer one counts as this.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(200);
 /// The requests and attestations of one attester that can start to wait within that time.
-const MAX_UNMATCHED: usize = 1024;
+const MAX_STATEMENTS: usize = 1024;
 /// One request in this many is verified regardless, which stops a coordinator and an attester that collude.
 const SPOT_CHECK_INTERVAL: u32 = 32;
 
@@ -28,13 +30,21 @@ pub enum Decision {
     Wait,
 }
 
+/// What a validator knows about one statement of an attester.
+enum Statement {
+    Attested,
+    Waiting(Box<VoteRequest>),
+    /// Its request is being verified, because the attester is silent.
+    Expected,
+}
+
 #[derive(Default)]
 struct Attester {
-    /// By statement digest: a request without its attestation, or `None` for an attestation without its request.
-    unmatched: HashMap<Hash, Option<Box<VoteRequest>>>,
+    /// By digest.
+    statements: HashMap<Hash, Statement>,
     /// When each digest expires, in order of arrival.
     expiries: VecDeque<(Duration, Hash)>,
-    /// Set from a request's timeout until the next attestation. Meanwhile no request waits.
+    /// Set from a request's timeout until an attestation comes in time. Meanwhile no request waits.
     is_silent: bool,
 }
 
@@ -47,17 +57,17 @@ pub struct Attestations {
 
 impl Attester {
     fn has_room(&self) -> bool {
-        self.expiries.len() < MAX_UNMATCHED
+        self.expiries.len() < MAX_STATEMENTS
     }
 
-    fn insert_unmatched(&mut self, deadline: Duration, digest: Hash, request: Option<Box<VoteRequest>>) {
-        self.unmatched.insert(digest, request);
+    fn insert_statement(&mut self, deadline: Duration, digest: Hash, statement: Statement) {
+        self.statements.insert(digest, statement);
         self.expiries.push_back((deadline, digest));
     }
 }
 
 fn compute_deadline(context: &Context, attester: RelayId) -> Duration {
-    context.uptime + context.peers.get_round_trip(attester) + MATCH_TIMEOUT
+    context.uptime + context.peers.get_round_trip(attester).min(MAX_ROUND_TRIP) + MATCH_TIMEOUT
 }
 
 /// Tells the recipients that `requests` name that their proofs are valid.
@@ -83,25 +93,33 @@ impl Attestations {
         }
         let attester = self.attesters.entry(attester_id).or_default();
         let digest = request.proof.hash_statement(&request.ballot);
-        match attester.unmatched.get(&digest) {
-            Some(None) => Decision::Accept(request),
-            None if attester.has_room() && !attester.is_silent && context.peers.is_reachable(attester_id) => {
-                attester.insert_unmatched(compute_deadline(context, attester_id), digest, Some(request.into()));
+        let deadline = compute_deadline(context, attester_id);
+        match attester.statements.get(&digest) {
+            Some(Statement::Attested) => Decision::Accept(request),
+            Some(_) => Decision::Verify(request),
+            None if !attester.has_room() || !context.peers.is_reachable(attester_id) => Decision::Verify(request),
+            None if attester.is_silent => {
+                attester.insert_statement(deadline, digest, Statement::Expected);
+                Decision::Verify(request)
+            }
+            None => {
+                attester.insert_statement(deadline, digest, Statement::Waiting(request.into()));
                 Decision::Wait
             }
-            _ => Decision::Verify(request),
         }
     }
 
     /// Returns the waiting requests that `attester_id` has attested with `digests`.
     pub fn match_digests(&mut self, context: &Context, attester_id: RelayId, digests: &[Hash]) -> Vec<VoteRequest> {
         let (attester, mut attested) = (self.attesters.entry(attester_id).or_default(), Vec::new());
-        attester.is_silent = false;
         for &digest in digests {
-            if let Some(request) = attester.unmatched.get_mut(&digest) {
-                attested.extend(request.take().map(|request| *request));
-            } else if attester.has_room() {
-                attester.insert_unmatched(compute_deadline(context, attester_id), digest, None);
+            match attester.statements.get_mut(&digest).map(|known| std::mem::replace(known, Statement::Attested)) {
+                Some(Statement::Waiting(request)) => attested.push(*request),
+                Some(Statement::Expected) => attester.is_silent = false,
+                None if attester.has_room() => {
+                    attester.insert_statement(compute_deadline(context, attester_id), digest, Statement::Attested)
+                }
+                Some(Statement::Attested) | None => {}
             }
         }
         attested
@@ -118,9 +136,10 @@ impl Attestations {
             let is_reachable = context.peers.is_reachable(attester_id);
             let is_expired = |(deadline, _): &mut (Duration, Hash)| *deadline <= context.uptime || !is_reachable;
             while let Some((_, digest)) = attester.expiries.pop_front_if(is_expired) {
-                if let Some(Some(request)) = attester.unmatched.remove(&digest) {
+                if let Some(Statement::Waiting(request)) = attester.statements.remove(&digest) {
                     attester.is_silent = true;
-                    expired.push(*request);
+                    // The wait must not use up the request's time in the verifier's queue.
+                    expired.push(VoteRequest { arrival_time: context.uptime, ..*request });
                 }
             }
         }

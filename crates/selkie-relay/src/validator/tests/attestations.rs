@@ -20,7 +20,11 @@ fn make_attestation(message: &Message) -> Validation {
     Validation::Attestation(wire::Attestation { digests: digest.to_vec().into() })
 }
 
-/// Publishes 40 messages, and returns how many proofs the relays have verified.
+fn is_attestation(body: &Body) -> bool {
+    matches!(body, Body::Validation(wire::ValidationMessage { body: Some(Validation::Attestation(_)) }))
+}
+
+/// Publishes 40 messages, and returns how many proofs the relays have verified since their start.
 fn count_verifications(cluster: &mut Cluster) -> u64 {
     let messages: Vec<_> = (0..40).map(|message_id| make_message(cluster, EPOCH, message_id, b"text")).collect();
     assert_eq!(publish_all(cluster, &messages.iter().zip((0..8).cycle()).collect::<Vec<_>>()), [Ok(()); 40]);
@@ -38,10 +42,21 @@ fn two_validators_verify_a_proof_and_five_record_it() {
 #[test]
 fn validators_verify_the_proof_when_the_attester_is_silent() {
     let mut cluster = Cluster::start();
-    cluster.filter = Box::new(|_, _, body| {
-        !matches!(body, Body::Validation(wire::ValidationMessage { body: Some(Validation::Attestation(_)) }))
-    });
+    cluster.filter = Box::new(|_, _, body| !is_attestation(body));
     assert!(count_verifications(&mut cluster) >= 200);
+}
+
+#[test]
+fn validators_rely_on_an_attester_again_once_it_attests_in_time() {
+    let mut cluster = Cluster::start();
+    cluster.filter = Box::new(|_, _, body| !is_attestation(body));
+    count_verifications(&mut cluster);
+    cluster.filter = Box::new(|_, _, _| true);
+    cluster.run_for(Duration::from_secs(1));
+    let recovery_count = count_verifications(&mut cluster);
+    cluster.run_for(Duration::from_secs(1));
+    let verified_count = count_verifications(&mut cluster) - recovery_count;
+    assert!(verified_count < 140, "{verified_count} verifications");
 }
 
 #[test]
@@ -95,4 +110,63 @@ fn a_spot_check_ends_the_trust_in_two_colluding_validators() {
         record_counts.push(count_records(&cluster));
     }
     assert!(record_counts[0] > 0 && record_counts[1] == record_counts[0], "{record_counts:?} records");
+}
+
+#[test]
+fn one_lying_attester_with_slow_pongs_fails_no_attempt() {
+    let mut cluster = Cluster::start();
+    let messages = (0..).map(|message_id| make_message(&cluster, EPOCH, message_id, b"text"));
+    let validators = list_validators(&cluster, &make_message(&cluster, EPOCH, 0, b"text"));
+    let messages: Vec<_> =
+        messages.filter(|message| list_validators(&cluster, message) == validators).take(10).collect();
+    let get_nearest = |id| {
+        *validators.iter().filter(|&&other| other != id).min_by_key(|&&other| cluster.get_latency(id, other)).unwrap()
+    };
+    let index =
+        (0..8).min_by_key(|&index| cluster.get_latency(validators[index], get_nearest(validators[index]))).unwrap();
+    let (coordinator, liar) = (validators[index], get_nearest(validators[index]));
+    // The liar answers the coordinator's pings at once and all others after 850 ms. It sends empty attestations and no votes.
+    let held = Rc::new(std::cell::RefCell::new(Vec::new()));
+    let sink = held.clone();
+    cluster.filter = Box::new(move |from, to, body| match body {
+        Body::Pong(_) if from == liar && to != coordinator => {
+            sink.borrow_mut().push((to, body.clone(), 34));
+            false
+        }
+        Body::Validation(wire::ValidationMessage { body: Some(Validation::Attestation(attestation)) })
+            if from == liar =>
+        {
+            attestation.digests.clear();
+            true
+        }
+        _ => from != liar || !is_vote(body),
+    });
+    for &other in validators.iter().filter(|&&id| id != liar && id != coordinator) {
+        cluster.disconnect_link(liar, other);
+        cluster.connect_link(liar, other);
+    }
+    let run_ticks = |cluster: &mut Cluster, tick_count| {
+        for _ in 0..tick_count {
+            cluster.run_for(crate::TICK_INTERVAL);
+            for &other in validators.iter().filter(|&&id| id != liar) {
+                send_validation(cluster, liar, other, Validation::Attestation(Default::default()));
+            }
+            let due: Vec<_> = held
+                .borrow_mut()
+                .extract_if(.., |(_, _, ticks)| {
+                    *ticks -= 1;
+                    *ticks == 0
+                })
+                .collect();
+            due.into_iter().for_each(|(to, body, _)| cluster.send_frame(liar, to, body));
+        }
+    };
+    run_ticks(&mut cluster, 200);
+    let mut stored_count = 0;
+    for message in &messages {
+        publish_within(&mut cluster, &[(message, index)], Duration::ZERO);
+        run_ticks(&mut cluster, 140);
+        stored_count += usize::from(cluster.count_copies(message.envelope.id()) >= 4);
+    }
+    assert_eq!(stored_count, messages.len());
 }
