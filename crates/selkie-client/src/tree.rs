@@ -27,7 +27,7 @@ pub struct MemberPath {
 #[derive(Clone)]
 pub(crate) struct BucketVersion {
     pub path: Arc<MemberPath>,
-    bucket: Bucket,
+    pub bucket: Bucket,
 }
 
 impl BucketVersion {

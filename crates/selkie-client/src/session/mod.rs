@@ -11,7 +11,7 @@ use selkie_protocol::{
     Directory, Envelope, Epoch, MESSAGE_LIMIT, Rejection, RelayId, RelayInfo, RequestKind, Tag, Timestamp,
     require_field, seal_request, wire,
 };
-use selkie_rln::{IdentitySecret, Nullifier, Signal};
+use selkie_rln::{Bucket, IdentitySecret, Nullifier, Signal};
 use tokio::task::JoinSet;
 
 pub use self::link::Replies;
@@ -122,12 +122,21 @@ impl Session {
 
     /// Fetches the path of `leaf_index` to the root of `epoch`, or to the newest root.
     pub async fn fetch_path(&self, leaf_index: u32, epoch: Option<Epoch>) -> Result<MemberPath> {
+        Ok(Arc::unwrap_or_clone(self.fetch_version(leaf_index, epoch).await?.path))
+    }
+
+    /// Fetches the bucket that holds `leaf_index` under the newest root, and returns it with that root's height.
+    pub async fn fetch_bucket(&self, leaf_index: u32) -> Result<(Bucket, u64)> {
+        let version = self.fetch_version(leaf_index, None).await?;
+        Ok((version.bucket, version.path.checkpoint.height))
+    }
+
+    async fn fetch_version(&self, leaf_index: u32, epoch: Option<Epoch>) -> Result<BucketVersion> {
         let request = BucketVersion::build_request(leaf_index, None, epoch);
         let reply::Body::Tree(tree) = self.call(self.draw_gateway(), RequestKind::Tree, &request).await? else {
             return Err(reject_unexpected_reply().into());
         };
-        let version = BucketVersion::verify(&self.environment, &self.get_view().directory, leaf_index, None, &tree)?;
-        Ok(Arc::unwrap_or_clone(version.path))
+        Ok(BucketVersion::verify(&self.environment, &self.get_view().directory, leaf_index, None, &tree)?)
     }
 
     /// Makes this a member connection. `slot` is 0 or 1, and each holds one connection; a `Client` takes slot 0.

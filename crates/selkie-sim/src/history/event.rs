@@ -57,7 +57,7 @@ pub enum Event {
     LeafChecksStarted { time_ms: TimeMs },
     /// At the end of the run, a subscriber counts every message that was accepted before `until_ms` as read.
     CursorRead { member: MemberIndex, until_ms: TimeMs },
-    /// The sizes of the replies that brought some subscribers' buckets from one epoch root to the next.
+    /// The sizes of the replies that brought some buckets from one epoch root to the next.
     TreeDataFetched { sizes: Vec<u32> },
 }
 

@@ -14,18 +14,18 @@ use crate::history::{Event, TimeMs};
 use crate::phones::retry_until_success;
 use crate::run::Run;
 
-/// The probe follows the buckets of this many subscribers.
-const MAX_BUCKET_COUNT: usize = 32;
+/// The probe follows this many buckets, at equal distances among those of the bulk load.
+const MAX_BUCKET_COUNT: u32 = 32;
 
 /// Fetches each bucket at the start of each epoch of the measured time, as a change to the previous epoch's.
 pub(super) async fn follow_buckets(run: Arc<Run>) -> anyhow::Result<()> {
-    let (members, start_time) = (&run.get_plan().members, run.clock.start_time);
-    let followed = members.online.clone().step_by(members.online.len().div_ceil(MAX_BUCKET_COUNT).max(1));
-    let bucket_indices: Vec<_> = followed.map(|member| members.get_leaf_index(member) / BUCKET_LEAF_COUNT).collect();
+    let (bucket_count, start_time) =
+        (run.get_plan().members.loaded_count.div_ceil(BUCKET_LEAF_COUNT), run.clock.start_time);
+    let bucket_indices: Vec<_> = (0..bucket_count).step_by(bucket_count.div_ceil(MAX_BUCKET_COUNT) as usize).collect();
     let (mut epoch, mut known_height) = (start_time.epoch().next(), 0);
     loop {
         let time_ms = epoch.start_time().duration_since(start_time).as_millis() as TimeMs;
-        if time_ms > run.get_plan().get_duration_ms() || bucket_indices.is_empty() {
+        if time_ms > run.get_plan().get_duration_ms() {
             return Ok(());
         }
         run.clock.sleep_until(time_ms).await;
