@@ -30,7 +30,13 @@ A day of 50 channels is 72,000 prefixes, each to be read from two complete store
 All holes of a wave rank the stores in one order, nearest first, so they gather at the stores that rank first in some
 group. That gave 202 requests for two waves on 400 relays, 2.7 MB in all, and 0.65 s from `resume` with 50 ms to the
 proxy and no further delay. Against nine real relays on loopback, a release build read an empty day in 0.36 to 0.41 s
-and used about as much CPU time. A day across world latencies was not measured.
+and used about as much CPU time.
+
+Across world latencies it needs relays that hold a day. Letting them reconcile 1,440 empty epochs would take about half an
+hour by calculation, since each costs several round trips, so `selkie-sim catch-up` writes complete epochs to their disks.
+The expectation was a miss in large networks, where the reads outnumber a connection's 64 open requests. There was none:
+1.9 s at worst with 40 relays and 2.0 s with 200, of which 0.6 to 1.1 s pass before the phone is admitted. The client was
+not changed. 400 relays were not tried.
 
 The phone does not compare a store's listed ids with what it delivered. A store that lies can as well list nothing, so
 the check would catch nothing that the second store does not.

@@ -82,5 +82,8 @@ many ids the member has left, and a busy tag would load the same validators.
 **Making the test see it.** The `proxy_avoidance` matcher is told a member's proxies of the previous epoch, and counts them
 among a message's signers. The first version missed the leak in the real client, with 408 right and 450 wrong on
 `workloads/privacy.toml`. When one proxy is a store, the validators avoid the other, and so contain the first *more* often;
-the two effects cancel. The matcher now ignores a proxy that is one of the message's stores. PLANTRESULT With the uniform id
-it gave 406 and 429.
+the two effects cancel. The matcher now ignores a proxy that is one of the message's stores. It catches the leak in the
+tests' model, where a phone keeps to two proxies. With the bias planted in the real client it gave 343 and 426, three
+standard deviations and far from the threshold, against 406 and 429 with the uniform id. A likely reason is that a real phone
+soon opens a third proxy, which weakens the bias; that was not checked. So the real client has a direct test as well,
+`validators_of_a_message_do_not_depend_on_the_proxies`.

@@ -53,3 +53,14 @@ under 200 messages/s. Raising the priority changed nothing, because the kernel s
 in the generator was a wrong guess: its threads had waited ten times longer in the run queue than they had run. On 16
 reserved cores the same build accepted about 600/s, and on four machines with 8 cores each all 1,000/s. The report
 therefore states the generator's lag and CPU time.
+
+## Tightening the checker
+
+| Where it was softer than the promise | Change | Outcome |
+|---|---|---|
+| P1's time ended when the probe started its admission | It ends at the verdict. Up to 12 roots are probed at once, so that one root's wait is not added to the next. | `registration_visible_ms` now includes the relay's admission queue. |
+| A delivery missing after the drain could be late or lost | Each subscriber's cursor is recorded at the end. A message before it is lost. | Both remain violations. A deadline for deliveries was not added, because P4 has none. |
+| The liar forged only votes and receipts | It also lies as a proxy, as a coordinator, in listings and in merges. | 1,500 seeds of the deterministic simulation, which shares the liar, passed unchanged. |
+
+`registration_kept` once failed wrongly, for 1,090 of 3,354 members on a busy machine: it downloaded a bucket for each
+member, and ran out of its 10 s. It now downloads each bucket once, and judges the same leaves.
