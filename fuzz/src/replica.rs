@@ -131,13 +131,14 @@ impl Script<'_> {
     }
 
     async fn take_steps(&self, is_intact: bool) {
+        let has_members = |replica: &Replica| replica.get_member_count() > Some(0);
         let wait_for_leader = async {
-            while !self.replicas.iter().any(Replica::is_leader) {
+            while !(self.replicas.iter().any(Replica::is_leader) && self.replicas.iter().all(has_members)) {
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
         };
         let has_leader = tokio::time::timeout(ELECTION_TIMEOUT, wait_for_leader).await.is_ok();
-        assert!(!is_intact || (has_leader && self.replicas[1].get_member_count() > Some(0)));
+        assert!(has_leader || !is_intact, "the replicas do not resume from intact files");
         for _ in 0..MAX_STEPS {
             let Ok(delay) = self.send_request() else { return };
             tokio::time::sleep(delay).await;

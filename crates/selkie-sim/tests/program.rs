@@ -179,6 +179,14 @@ fn phones_catch_up_on_a_past_that_was_written_to_the_disks() {
 }
 
 #[test]
+fn history_of_version_1_is_merged() {
+    let directory = create_directory("");
+    std::fs::write(directory.path().join("run.history"), include_bytes!("fixtures/run-v1.history")).unwrap();
+    let report = run_to_report(directory.path(), "merge run.history", 0);
+    assert_eq!((report.traffic.accepted, report.traffic.deliveries, report.faults.len()), (8, 16, 1));
+}
+
+#[test]
 fn unknown_key_is_refused_by_name() {
     let directory = create_directory("colour = 'red'");
     let output = build_command(directory.path(), "run workload.toml").output().unwrap();

@@ -4,6 +4,7 @@
 //! predicts are stored as columns of delays in the plan's order, at about 10 bits each. All others are stored in full.
 
 use std::io::Write;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -162,9 +163,9 @@ fn restore_entries<T: Delayed>(
     let predictions: Vec<_> = predictions.collect();
     ensure!(predictions.len() == column.low_bits.len(), "the history was recorded with another plan");
     let pairs = predictions.iter().zip(column.list_delays());
-    entries.extend(
-        pairs.filter_map(|(predicted, delay_ms)| Some(predicted.with_time(predicted.get_time_ms()? + delay_ms?))),
-    );
+    entries.extend(pairs.filter_map(|(predicted, delay_ms)| {
+        Some(predicted.with_time(predicted.get_time_ms()?.saturating_add(delay_ms?)))
+    }));
     Ok(())
 }
 
@@ -188,6 +189,9 @@ impl HistoryFile {
     /// Decodes the history, with the `prediction` that it was packed against.
     pub fn unpack(self, prediction: &Prediction) -> Result<History> {
         let mut history = self.rest;
+        let channel_count = prediction.subscribers.len();
+        let unknown = history.sends.iter().find(|send| send.channel as usize >= channel_count);
+        ensure!(unknown.is_none(), "a message names a channel outside the plan's 0..{channel_count}");
         if self.header.shard.phone_machines.contains(&self.header.shard.machine) {
             restore_entries(&mut history.sends, &self.accept_delays, prediction.list_sends(&self.header))?;
             restore_entries(&mut history.deliveries, &self.delivery_delays, prediction.list_deliveries(&self.header))?;
@@ -220,9 +224,25 @@ impl HistoryFile {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         let (version, compressed) =
             bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first).context("it is not a history file")?;
-        ensure!(*version == VERSION, "version {version} is not supported, expected {VERSION}");
-        Ok(postcard::from_bytes(&liblzma::decode_all(compressed)?)?)
+        ensure!((1..=VERSION).contains(version), "version {version} is outside the supported 1..={VERSION}");
+        let content = liblzma::decode_all(compressed)?;
+        let file: Self = postcard::from_bytes(&if *version == 1 { upgrade_header(&content)? } else { content })?;
+        let shard = &file.header.shard;
+        let is_valid = shard.machine < shard.get_machine_count()
+            && [&shard.relay_machines, &shard.phone_machines, &shard.bot_machines]
+                .iter()
+                .all(|range| !range.is_empty());
+        ensure!(is_valid, "{shard:?} is not a machine of a run");
+        Ok(file)
     }
+}
+
+/// Converts the content of a version 1 file, whose bots ran on the phones' machines.
+fn upgrade_header(content: &[u8]) -> Result<Vec<u8>> {
+    let ((workload, start_unix_ms, machine, relay_machines, phone_machines), rest) =
+        postcard::take_from_bytes(content)?;
+    let shard = Shard { machine, relay_machines, bot_machines: Range::clone(&phone_machines), phone_machines };
+    Ok([&postcard::to_stdvec(&HistoryHeader { workload, start_unix_ms, shard })?, rest].concat())
 }
 
 #[cfg(test)]
@@ -262,5 +282,19 @@ mod tests {
         let bytes = std::fs::read(file.path()).unwrap();
         std::fs::write(file.path(), &bytes[..bytes.len() - 1]).unwrap();
         assert!(HistoryFile::load(file.path()).is_err());
+    }
+
+    #[test]
+    fn machine_or_channel_outside_the_run_is_refused() {
+        let (prediction, file) =
+            (Prediction { schedule: &[], subscribers: &[] }, tempfile::NamedTempFile::new().unwrap());
+        let (key, origin, outcome) = (MessageKey(0), Origin::Honest, Outcome::Unresolved);
+        let sends = vec![SentMessage { key, member: 0, channel: 0, origin, scheduled_ms: 0, outcome }];
+        let header =
+            HistoryHeader { workload: String::new(), start_unix_ms: 0, shard: Shard { machine: 1, ..Shard::WHOLE } };
+        let packed = HistoryFile::pack(header, History { sends, ..History::default() }, &prediction);
+        packed.save(file.path()).unwrap();
+        assert!(format!("{:#}", HistoryFile::load(file.path()).unwrap_err()).contains("machine: 1"));
+        assert!(packed.unpack(&prediction).unwrap_err().to_string().contains("channel"));
     }
 }
