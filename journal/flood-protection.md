@@ -46,3 +46,94 @@ On 32 cores (`c980b38`), `botnet.toml` raised delivery p99 from 597 to 720 ms, 1
 violation. A newcomer took 9.9 s at p99 against a goal of 5 s, while the median did not move. We take the tail to be the
 newcomers who share a bot's address and so compete by lot: relays closed 70% of the bots' attempts unanswered. That was not
 confirmed or profiled. The whole flood at one relay was not run at this scale.
+
+## Where a newcomer's time went
+
+A temporary patch logged each newcomer's stages and dials. The workload was `botnet.toml` at `--scale 0.0225`, cut to 55 s
+with the attacks in the last 50, with 35% of the messages, no real prover and 8 times the joins. Relays and generator
+shared 10 virtual cores and kept about 9 busy. Each row of this and the following tables is one run. Times are median /
+maximum in ms, on `2bded76`.
+
+| Newcomers | Register | Connect and be admitted | First message | Total | Dials |
+|---|---|---|---|---|---|
+| Before the flood (19) | 1,435 / 1,768 | 92 / 453 | 391 / 704 | 1,878 / 2,752 | 3 / 3 |
+| Own address (165) | 1,403 / 9,938 | 626 / 19,390 | 471 / 852 | 2,449 / 23,146 | 4 / 90 |
+| A bot's address (55) | 1,936 / 5,130 | 1,351 / 7,032 | 571 / 927 | 3,845 / 8,659 | 16 / 53 |
+
+The quiet path is mostly the registration's wait for a checkpoint, and leaves 2 s for the flood. We left it alone. The guess
+that the tail is the shared addresses was half right. The three slowest newcomers had their own address and came in the
+flood's first second, when no bot had a score yet. They lost a few dials, their retries ranked them behind the bots, and
+the queue evicted high scores before the lottery could draw them. Each failure also sent the phone to a more distant relay,
+where a draw takes longer.
+
+## Changes, one at a time
+
+The same workload, on about `d7fa7e2` with temporary switches that each turn one change off. "Served" counts the 450,000
+`invalid_proof` attempts that got an answer, at the same CPU budget of 20%.
+
+| Version | Newcomer p99 / maximum | Median dials behind a bot's address | Served |
+|---|---|---|---|
+| Before (`2bded76`, 30% of a core; the generator skipped 18%) | 10.1 / 23.1 s | 16 | 102,499 |
+| All changes | 3.4 / 3.9 s | 24 | 121,097 |
+| No redials at the same relay (and no racing of four relays either) | 15.7 / 33.6 s | 10 | 120,845 |
+| Lottery over the whole queue, not its newer half | 3.9 / 4.3 s | 41 | 111,586 |
+| Admission batches do not wait for eight proofs | 3.7 / 4.4 s | 38 | 73,521 |
+| 256 waiting sockets, not 128 | 3.6 / 4.7 s | 31 | 108,784 |
+
+Redials are the cure. The other three make them cheaper; their effect on p99 is about the noise of one run. Full batches
+let the budget fall from 30% to 20% of a core, which members get.
+
+Fast redials are only for a phone that has just arrived. In an overload, 6,000 phones that had lost their proxies were seen
+to dial 8,000 times a second under the old rule, and among honest phones more dials only move the wait to someone else.
+
+Not built: opening the proxies while the registration is pending. It would hide one or two draws, but two more relays would
+learn that an address has just registered, and the goal is met without it.
+
+## The whole flood at one relay
+
+| `botnet-one-relay.toml`, cut as above (9,900 connections/s) | Busiest relay | Delivery p99 | Newcomer p99 |
+|---|---|---|---|
+| Accept and shed everything, within 45% of a core | 77% | 498 ms | 2.8 s |
+| 15% of a core, then a socket filter drops SYNs other than those of relays | 63% | 504 ms | 4.2 s |
+
+At this rate the filter is a trade: the flooded relay's own newcomers lose half a second twice. We chose it because its cost
+does not grow with the flood. At scale 0.05, twice the rate, accepting everything would take most of the 45% or overflow the
+backlog for relays too; that variant was not run. On loopback the sender pays for a dropped SYN, which flatters the filter.
+Two listeners with `SO_REUSEPORT` were rejected on paper: a second relay could then bind the same port without an error.
+
+## Held connections broke P1
+
+`botnet.toml` never fills the connection slots, so we tried `connection_flood` alone: 5 relays, 1,125 connections/s each, from
+2,250 addresses. A socket that sends nothing costs almost no CPU, so the gate let about three quarters through, and each evicted a
+connection. A newcomer behind a bot's address was safe for 512 arrivals, less than its registration takes.
+
+| Version | Newcomer p99 | Late registrations |
+|---|---|---|
+| 1,024 slots, the newer half protected, turns limited by CPU only | 14.3 s | 9 |
+| 2,048 slots, three quarters protected, at most 500 turns/s | 3.4 s | 0 |
+
+That flood no longer fills the slots. The 3 s that hold against one that does follow from the constants, and a compile-time
+assertion keeps them.
+
+## The generator
+
+The floods divided 10,000 file descriptors by their rates. The connection flood got 909, held each for up to 5 s, and skipped
+half of its turns. They now share one pool. Between machines each attempt also called the resolver. An attempt costs the
+generator about 300 µs, half of it in the kernel, with no function above 6%.
+
+## On separate machines
+
+Scale 0.05, cut to 55 s as above but with all messages: four machines of 8 virtual cores for the relays and three for the
+load, linked by user-space tunnels. Bots have only their machine's address there, so the two placements bracket the loopback
+case. Delivery p99 in such short runs varies by hundreds of milliseconds between seconds.
+
+| Version | Bots run on | Newcomer p99 | Delivery p99, and without attacks |
+|---|---|---|---|
+| `efca93f`, 30% of a core | Two machines of their own | 2.7 s | 716 ms, 732 ms |
+| The same, all at one relay | Two machines of their own | 2.7 s | 803 ms, 732 ms |
+| The same | The phones' machines: every phone shares a bot's address | 3.6 s | 1,504 ms, not run |
+| `ad49159` with 20% of a core | The phones' machines | 4.1 s | 1,053 ms, 620 ms |
+
+If every member shares a bot's address, each message that needs a new proxy waits for a draw, and delivery p99 misses 1.25
+times. At full length on about `d7fa7e2`, with two machines each for phones and bots, `botnet.toml` raised delivery p99 from 604 to
+693 ms and the newcomers' from 2.8 to 3.0 s.
