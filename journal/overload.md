@@ -1,4 +1,4 @@
-# Congestion control at the coordinator
+# Congestion control
 
 ## Problem
 
@@ -27,14 +27,14 @@ of work.
 A window driven by each attempt's latency was considered and not built. Slow disks or one slow neighbour would shrink it
 without any congestion, and the round-trip estimates that it must subtract rise with the load.
 
-## Result
+## Result of the local signal
 
 With the IFMA verifier, `overload.toml` on three cores accepts 925 messages/s of 3,000 offered, which is 86% of the best
 10 s of the same run; the goal was 90%. The rest probably goes to forwarding and refusing retries, which was not profiled.
 Recovery took 24 s against a goal of 10 s: phones never give up a message, so the network must first carry the 20,000
 that it had refused.
 
-## Limit
+## Limit of the local signal
 
 The signal is local. It stands for the network because groups spread load evenly. A relay that is much slower than its
 neighbours stops coordinating, but they still ask it for votes and hedge around it.
@@ -55,3 +55,50 @@ nothing, so it was dropped. At 5,400 all 73,794 messages were accepted and deliv
 What the relays spend the missing 39% on is not profiled. Refusing a message costs a proxy and a coordinator four frames,
 and a phone retries each queued message on its own timer; a back-off for the whole phone, or a refusal at the proxy, is
 the next thing to try.
+
+## Finding the collapse
+
+Per-second counters of all relays during `overload.toml` (nine relays on three cores) showed three things that the report
+does not:
+
+- Refusals rose to 13,000 a second and stayed there, because every queued message had its own timer.
+- Phones then gave up their proxies and redialed at 8,000 connections a second for 40 s. The gate shed 97% of them.
+- The relays' main threads took 195% of the three cores and the verifiers 75%, against 150% and 130% before.
+
+That explained a loss of 40%, but not the collapse to 2 acceptances a second that 80 relays on separate machines had shown.
+It appeared on one machine once all traffic passed one token bucket of 150 Mbit/s with a 2 s buffer, in a network
+namespace: 3,000 phones offered 1,500 messages/s, three times what the link carries, and acceptance was zero from the
+eighth second of the load until the run ended, 20 s after it. No relay's CPU was busy, so the local signal never fired.
+Counting the phones' frames showed what filled the link:
+
+| Frames from phones, per second | Before the load | Collapsed |
+|---|---|---|
+| Publish retries and hedges | 0 | 1,200 to 4,900 |
+| Subscriptions | 100 | 3,600 at the onset, then 700 to 2,900 |
+| Requests for a view | 3 | 3,500 to 6,100 |
+
+Each was a reasonable answer to one failed relay. When every path is slow they are the load. A late probe moved
+subscriptions to a proxy that was just as late, and a late pong ended all streams to a peer, whose phones asked for views.
+
+## Changes
+
+One run each. The small runs used nine relays on two or three cores of a busy 32-vCPU machine, so they differ by more
+than 10% from minute to minute, and other work on the cost per message landed between them.
+
+| Change | Its own effect |
+|---|---|
+| Vote latency as the signal; one backlog delay for the whole phone; retries after new messages | No reconnections, and 1,000 refusals a second after the load. With a 60 ms target, two cores carried only about 330 messages/s: sharing a core among four relays uses up that delay, and small batches are expensive |
+| A target of 120 ms, and a reserve of 25% for new messages | Three cores: 1,100/s at three times the capacity, 1,250/s while draining. New messages were accepted at once after the load, but at a p99 of 1.25 s against 0.64 s |
+| A second window for retries, with a 50 ms target, instead of the reserve | New messages' p99 0.85 s while draining. The backlog drains half as fast |
+| All failing retries share the backlog's delay; a proxy is stalled only beside a faster one; views have a sustained rate | Behind the token bucket: acceptance dips to 11/s at the onset, then reaches 440/s under load and 520/s after it, instead of zero. These three were not measured apart |
+| A peer's timeout grows with its recent queue delay | Not measured alone |
+| After a refusal, the next 3 s of messages join the backlog unsent and without a proof; the retry target is 70 ms | Nine relays on separate machines, best rate 3,900/s: 2,900/s at 13,500 offered before, 3,850/s at 12,000 after. The price: at 3,500 offered, about a tenth of the messages wait for the end of the load |
+
+- **Not built: a window at the proxy.** With the phones' backlog paced, a relay at the peak refuses at most 150 retries a
+  second, at two frames between relays each. A second controller would have let one member's stuck requests delay others.
+- **Wrong guess: that a longer hedge delay was the cure** (above). Hedges now have low priority, so overload refuses them first.
+- **Wrong guess: that "normal after 10 s" needs the backlog gone.** Ten seconds at three times the capacity leave twenty
+  seconds of work, and phones never drop a message. What can be normal is new messages. The order of service is therefore
+  newest first across classes, and a refused message may wait until the overload is over.
+- The registry had its own version of this. After a partition, every phone that had waited to register came to the
+  replicas on its side, which were behind and could not answer, but verified each voucher first. They now refuse at once.
