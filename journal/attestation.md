@@ -72,4 +72,4 @@ a whole run.
 
 In the deterministic simulation the liar asks every validator to vote on an invalid proof, names each relay in turn as
 the attester, and attests the proof itself. With the check removed that the attester differs from the coordinator, 14
-of 100 seeds report a vote for an invalid proof.
+of 100 seeds report a vote for an invalid proof. With it, 2,000 of 2,000 seeds pass.
