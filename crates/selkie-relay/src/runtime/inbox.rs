@@ -1,8 +1,9 @@
 //! The queues from connections and workers to the driver.
 
 use std::future::poll_fn;
+use std::iter;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Poll};
 
 use selkie_protocol::RelayId;
 use selkie_protocol::wire::{ClientFrame, PeerFrame};
@@ -11,6 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::frame_class::classify_frame;
 use super::phone::Answer;
+use crate::fair_queue::FairQueue;
 use crate::{Completion, ConnectionId, Lane};
 
 // What one burst takes from each queue, which is also each class's share of a saturated relay. Connections stop
@@ -65,7 +67,7 @@ pub(super) struct Inboxes {
     pub(super) local: mpsc::UnboundedSender<Input>,
     /// Links' control frames and changes of state.
     pub(super) control: mpsc::Sender<Input>,
-    data: mpsc::UnboundedSender<QueuedFrame>,
+    data: mpsc::UnboundedSender<(RelayId, QueuedFrame)>,
     data_memory: Arc<Semaphore>,
     pub(super) members: mpsc::Sender<Input>,
     pub(super) unauthenticated: mpsc::Sender<Input>,
@@ -79,7 +81,7 @@ impl Inboxes {
         if class == FrameClass::Control {
             _ = self.control.send(input).await;
         } else if let Ok(permit) = self.data_memory.clone().acquire_many_owned(charged_bytes as u32).await {
-            _ = self.data.send((input, permit));
+            _ = self.data.send((relay_id, (input, permit)));
         }
     }
 }
@@ -87,10 +89,11 @@ impl Inboxes {
 pub(super) struct Receivers {
     local: mpsc::UnboundedReceiver<Input>,
     control: mpsc::Receiver<Input>,
-    data: mpsc::UnboundedReceiver<QueuedFrame>,
+    data: mpsc::UnboundedReceiver<(RelayId, QueuedFrame)>,
+    /// What has left `data`. Relays take turns, so that one's backlog delays no other. The frames' permits bound it.
+    data_backlog: FairQueue<RelayId, QueuedFrame>,
     /// Members first.
     phones: [mpsc::Receiver<Input>; 2],
-    data_burst: Vec<QueuedFrame>,
 }
 
 pub(super) fn create_inboxes() -> (Inboxes, Receivers) {
@@ -102,8 +105,8 @@ pub(super) fn create_inboxes() -> (Inboxes, Receivers) {
         local: local_receiver,
         control: control_receiver,
         data: data_receiver,
+        data_backlog: FairQueue::new(usize::MAX),
         phones: [member_receiver, unauthenticated_receiver],
-        data_burst: Vec::new(),
     };
     let data_memory = Arc::new(Semaphore::new(MAX_QUEUED_DATA_BYTES));
     (Inboxes { local, control, data, data_memory, members, unauthenticated }, receivers)
@@ -115,8 +118,8 @@ impl Receivers {
         poll_fn(|context| {
             _ = self.local.poll_recv_many(context, burst, MAX_LOCAL_BURST);
             _ = self.control.poll_recv_many(context, burst, MAX_CONTROL_INPUTS);
-            _ = self.data.poll_recv_many(context, &mut self.data_burst, MAX_DATA_BURST);
-            burst.extend(self.data_burst.drain(..).map(|(input, _permit)| input));
+            self.collect_data_frames(context);
+            burst.extend(iter::from_fn(|| self.data_backlog.pop()).take(MAX_DATA_BURST).map(|(input, _permit)| input));
             for receiver in &mut self.phones {
                 _ = receiver.poll_recv_many(context, burst, receiver.max_capacity());
             }
@@ -127,7 +130,14 @@ impl Receivers {
 
     /// Whether data frames are left over from the last burst.
     pub(super) fn has_backlog(&self) -> bool {
-        !self.data.is_empty()
+        self.data_backlog.len() > 0
+    }
+
+    fn collect_data_frames(&mut self, context: &mut Context) {
+        let Poll::Ready(first) = self.data.poll_recv(context) else { return };
+        for (relay_id, frame) in first.into_iter().chain(iter::from_fn(|| self.data.try_recv().ok())) {
+            _ = self.data_backlog.push(relay_id, frame);
+        }
     }
 }
 
@@ -158,5 +168,24 @@ mod tests {
         assert!(matches!(burst[0], Input::PeerFrame { frame: PeerFrame { body: Some(Body::Ping(_)) }, .. }));
         assert_eq!(burst.len(), 1 + MAX_DATA_BURST);
         assert!(receivers.has_backlog() && send_write());
+    }
+
+    #[tokio::test]
+    async fn one_link_cannot_delay_the_data_frames_of_another() {
+        let (inboxes, mut receivers) = create_inboxes();
+        let frame = || PeerFrame { body: Some(Body::Write(Write::default())) };
+        while try_send_frame(&inboxes, Body::Write(Write::default()), 500) {}
+        let mut send = Box::pin(unconstrained(inboxes.send_peer_frame(RelayId(2), 2, frame(), 500)).fuse());
+        let mut preceding_count = 0;
+        loop {
+            _ = (&mut send).now_or_never();
+            let mut burst = Vec::new();
+            receivers.receive_burst(&mut burst).await;
+            if burst.iter().any(|input| matches!(input, Input::PeerFrame { link_id: 2, .. })) {
+                break;
+            }
+            preceding_count += burst.len();
+        }
+        assert!(preceding_count <= 2 * MAX_DATA_BURST, "{preceding_count} frames of one link came first");
     }
 }
