@@ -16,23 +16,40 @@ on five cores, mostly within ±2%. They used simulated proofs with six inputs, t
 
 ## Roofline
 
-Zen 4 issues one 512-bit IFMA per cycle. With eight 52-bit limbs, a product and a Montgomery reduction are 128 each, so
-a field multiplication costs at least 32 cycles per lane. The roofline is the number of IFMA instructions, counted with
-temporary counters in the kernels, times 0.39 ns. "Best" is the fastest call observed.
+Zen 4 issues one 512-bit IFMA per cycle. With eight 52-bit limbs, a product and a Montgomery reduction are 128 each. The
+roofline is the number of IFMA instructions, counted with temporary counters in the kernels, times 0.39 ns. "Best" is the
+fastest call in one alternating run. The last column is the first release, in the same run.
 
-| Batch | IFMA per proof | Roofline, µs | Best, µs | Share |
-|---|---|---|---|---|
-| 1 | 1,118,000 | 438 | 574 | 76% |
-| 4 | 469,000 | 184 | 274 | 67% |
-| 16 | 269,000 | 105 | 137 | 77% |
-| 64 | 188,000 | 74 | 100 | 74% |
-| 512 | 134,000 | 53 | 71 | 74% |
-| half invalid | 617,000 | 242 | 326 | 74% |
+| Batch | IFMA per proof | Roofline, µs | Best, µs | Share | First release, µs |
+|---|---|---|---|---|---|
+| 1 | 729,000 | 284 | 388 | 73% | 562 |
+| 2 | 559,000 | 218 | 300 | 73% | 426 |
+| 4 | 353,000 | 138 | 189 | 73% | 234 |
+| 8 | 260,000 | 102 | 135 | 75% | 160 |
+| 16 | 222,000 | 87 | 117 | 74% | 140 |
+| 32 | 203,000 | 79 | 96 | 83% | 113 |
+| 64 | 172,000 | 67 | 86 | 78% | 99 |
+| 512 | 125,000 | 49 | 66 | 74% | 77 |
+| 8, half invalid | 458,000 | 179 | 222 | 80% | 319 |
+| 512, half invalid | 363,000 | 142 | 190 | 75% | 334 |
 
-The rest is carries, additions and stores. They are not free: pairing each IFMA with one vector addition raised its time
-from 0.40 to 0.53 ns.
+The rest is not free. In loops of independent IFMA instructions, with one other instruction mixed in:
 
-## What was tried
+| Other instruction | ns per IFMA |
+|---|---|
+| None, or a broadcast, a zeroing or a register move for each | 0.41 |
+| An addition for each | 0.47 |
+| A 512-bit load for each | 0.48 |
+| A 512-bit store for every eighth | 0.43 |
+| A 512-bit store for every fourth | 0.54 to 0.59 |
+| 16 stores in a row for every 120 | 0.47 to 0.51 |
+
+A store in a burst costs about two cycles of the multiplier, so an algorithm that trades products for values in memory
+gains much less than its operation count says. The profile of a flood is 34% sums of products in Fp12, 22% trace chains,
+7% preparing operands, 15% other products in Fp2, 3% delta's functions, and the rest G1, inversions, tables and copies.
+For one proof it is 21% products in Fp12, 16% trace chains, 14% products in Fp2 and 18% G1.
+
+## The first release
 
 The first vector version had a Karatsuba tower with lazy reduction, projective lines, one proof per lane for separate
 verdicts, and one Fp12 element across six lanes for whatever a batch does only once. At best it took about 900 µs for
@@ -57,6 +74,50 @@ Three ideas were in the first version and were not measured alone: the check of 
 computes `[z]B` anyway; the weights are sparse in `Z[λ]`, so they reuse the doublings of the G1 check; and the public
 inputs use fixed-base tables.
 
+## The second round
+
+The first release verified a flood 7.8 times as fast as zerokit, against a target of 14. Its journal argued that no
+tuning could reach that, which was true, and that other algorithms would give about 10 times, which was wrong.
+
+For these rows the old and the new binary ran on one core and alternated after every batch. The figure is the median ratio
+of their times. Two processes of one binary differ by up to 2%, and the machine's other cores were overloaded. The
+flood column is for batches of 8 or of 128 to 512, whichever the change affects.
+
+| Change | 1 | 2 | 8 | 64 | Flood | Kept |
+|---|---|---|---|---|---|---|
+| Karatsuba on the limbs of every product | 1.12 | 1.09 | 1.05 | 1.07 | 1.04 | no |
+| The same only for reused operands, written in place; Fp12 squarings with 18 products | 0.95 | | 0.95 | 0.95 | 0.90 | yes |
+| Together: the key's functions in segments, four lanes per point, and in a flood affine lines, subset checks and 32 squarings on traces | 0.89 | 0.82* | 1.03 | 1.01 | 0.85 | yes |
+| Mixed additions of table entries, and shifts in place of small multiplications | 0.99 | 0.98 | 0.99 | | 1.00 | yes |
+| Folding six columns of a reduction | 1.00 | | 0.99 | | 0.99 | yes |
+| The final exponentiation on traces, with prepared operands | 0.91 | 0.93 | 0.96 | | 0.99 | for one element |
+| Its chains in lanes without prepared operands | | | | | 0.95 | yes |
+| Prefetching table entries, and summing shared inputs once | 0.98 | | 0.99 | | 0.97 | yes |
+| A branch instead of a blend for the rare overflow of an operand's halves | 0.99 | | 0.99 | | 0.99 | yes |
+| Storing a flood's lines, then running one loop after another; alpha and beta as the start value | 1.00 | | | | 0.98 to 1.00 | yes |
+| Multiplying the lines of eight steps at once (0.96 for 16, 0.94 for 24) | | | 0.98 | | | from 8 |
+| Tables of lines for the inputs, with 13 teeth and 1 MiB each | | | | | 0.96 | yes |
+| The same with 15 teeth and 4 MiB, against 13 | | | | | 0.99 | no |
+| Scaling both curves so that a line needs one product less | | | | | 0.99 | no |
+| Unrolling the sums of products | | | | | 1.01 | no |
+| Rolling the two halves of an Fp2 sum into a loop | 1.02 | | 1.01 | | 0.99 | no |
+| All that was kept, against the first release | 0.71 | 0.73 | 0.86 | 0.88 | 0.59 | |
+
+The third row is the quotient of two runs against the first release, and its parts were not measured alone; the starred
+figure includes the row above. Switched off later, four lanes per point were worth 0.95 for 3 or 10 proofs and 0.99 for 4,
+and a flood's affine lines 0.99 for 48 proofs.
+
+Three ideas gave most of the gain.
+
+- **Segments.** The lines of five steps for a fixed G2 point multiply to a function with about 32 terms. Evaluating it and
+  multiplying once replaces five sparse products.
+- **Traces.** Only a yes or a no is needed of the final exponentiation, and four of its five exponentiations are by
+  integers. XTR chains do those on traces, at 1.5 small steps for each bit. Traces cannot be multiplied, but whether
+  conjugates of three elements multiply to one is a polynomial division in Fp4, of 29 such steps.
+- **Lines as table entries.** Up to factors that the final exponentiation removes, an element of Fp12 has four
+  coordinates, and so has a line with a leading one. A precomputed pairing can therefore be stored as a line. Sixty sparse
+  products replace 96 additions in G1 and gamma's whole loop.
+
 ## Wrong guesses
 
 - **Fewest multiplications wins.** An unreduced Fp2 product is 2 KiB, and Karatsuba adds and subtracts such values in
@@ -65,7 +126,14 @@ inputs use fixed-base tables.
   the in-place methods and the arrays of references.
 - **The limb bounds were checked on paper.** The affine loop adds one to the bound for each line, and a step can have
   two lines for each of 64 groups. It reached 516 against a limit of 512. Random proofs never showed it; the bound
-  tracking in the unit tests did, on its first run. The loop now shrinks its product every 32 lines.
+  tracking in the unit tests did, on its first run. The loop now shrinks its product every 16 lines.
+- **Additions are the overhead.** On that model, Karatsuba on limbs should have gained 11%, and it lost 4 to 12%. It doubled
+  the stores of most kernels, and stores are what costs.
+- **Then stores are the overhead.** An Fp2 product with 32 stores instead of 69 was no faster. Probably a short kernel
+  waits for its carry chains at both ends; without hardware counters that could not be confirmed.
+- **Copying table entries first overlaps their cache misses.** The copy took 3.6% of a flood; a prefetch hides it.
+- **Memory is free.** Storing a flood's lines in 16 vectors made it 6% slower, because glibc returned them to the kernel
+  after every batch. They are now one allocation.
 
 ## Invalid proofs in a batch
 
@@ -74,18 +142,20 @@ Instead the verifier keeps a moving average `p` of the invalid fraction and comb
 above `p = 1/16`. A failed combination is verified proof by proof, so the worst case is one combined and one separate
 verification for each proof. Because an attacker controls `p`, traffic classes should not share it: see `Verifier::fork`.
 
-## The flood target is missed
+## The flood target is still missed
 
-The target was 14 times zerokit, which takes 2.6 ms on an undisturbed core: 186 µs. That is below the 242 µs roofline of
-this algorithm on Zen 4, so no tuning reaches it. When half the proofs are invalid, testing them in pairs or triples saves only an eighth
-of the equations, and each proof needs its own three Miller loops and final exponentiation. The profile is 39% sums of
-Fp12 products, 23% other Fp2 products (mostly cyclotomic squarings) and 12% G1 work.
+It is 14 times zerokit, and three runs gave 12.3, 13.2 and 13.4. The roofline of 142 µs would now be 17 to 18
+times, so tuning could close it, but the changes that were measured and left out give about 1% each. These were only
+estimated, from operation counts:
 
-These remain, with estimates from operation counts only. Together they would give about 10 times, so they were not built.
+| Option | Estimated gain | Why not |
+|---|---|---|
+| Fewer equations than proofs, by syndromes over groups of six | 7% of a flood | Needs the values in Fp12 that the traces no longer give, and an attacker defeats it with related errors |
+| One Karatsuba level over the dense products | Under 1% of a flood | Its extra operands cost most of what it saves |
+| Checking G1 only for accepted proofs | 1% of a flood of 512, 5% of a small one | Changes which error a proof gets |
+| Caching the sum of the root and the external nullifier | 2% of one proof, nothing in a combined equation | Needs a lock and an eviction policy |
+| Weights that sum to one, which makes alpha and beta a constant | 7% for 2 or 3 proofs only | A special case where CPU is not scarce |
+| Compressed squarings for one element | Under 1% of one proof | The inversion costs what they save |
 
-| Option | Estimated gain in a flood |
-|---|---|
-| Merging four steps of the gamma and delta loops into one precomputed function | 5% |
-| Affine lines across many groups of eight | 4% |
-| One Karatsuba level over the schoolbook sums for dense products | 4% |
-| Subset sums for the G1 checks | 7%, which an attacker removes with one point outside G1 |
+The benchmark's flood is not the most expensive one. One point outside G1 in each batch makes the subset check fail, and
+every point is then checked, which by the operation counts adds about 15%.
