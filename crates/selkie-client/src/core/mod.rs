@@ -160,6 +160,7 @@ impl ClientCore {
         // A corrected clock moves the epochs to subscribe to, and can move the channels' first epochs.
         if self.context.clock_offset.get_distance(clock_offset) > MAX_UNNOTICED_CORRECTION {
             online.subscriber.reset(&mut self.context, &mut online.proxies, &mut self.mailbox);
+            roots.handle_clock_correction(self.context.get_network_time());
         }
         self.needs_reload |= self.context.clock_offset != clock_offset;
         if let Err(error) = result {

@@ -97,6 +97,14 @@ impl Roots {
         self.epoch_paths.clear();
     }
 
+    /// Forgets what depends on a network time that was wrong. Asked too early for an epoch's root, a relay gives its
+    /// newest, which no other phone will use in that epoch.
+    pub fn handle_clock_correction(&mut self, network_time: Timestamp) {
+        self.epoch_paths.clear();
+        self.fetch.take_if(|fetch| fetch.target.is_some());
+        self.first_settled_epoch = self.first_settled_epoch.min(Some(get_first_settled_epoch(network_time)));
+    }
+
     /// Whether the proofs of `epoch` use that epoch's root.
     pub fn is_settled(&self, epoch: Epoch) -> bool {
         self.first_settled_epoch.is_some_and(|first_epoch| first_epoch <= epoch)
@@ -130,7 +138,7 @@ impl Roots {
         let missing = self.missing.take().filter(|_| !self.is_removed);
         let Some(view) = proxies.get_view() else { return };
         let network_time = context.get_network_time();
-        self.first_settled_epoch.get_or_insert((network_time + EPOCH_ROOT_AGE).epoch().next());
+        self.first_settled_epoch.get_or_insert(get_first_settled_epoch(network_time));
         self.epoch_paths.retain(|epoch, _| network_time < epoch.close_time());
         if let (None, Some(target)) = (&self.fetch, missing) {
             self.fetch = Some(Fetch { target, request_ids: Vec::new(), hedge_time: self.retry_time });
@@ -261,4 +269,9 @@ impl Roots {
             self.first_settled_epoch = Some(epoch.next());
         }
     }
+}
+
+/// Returns the first epoch whose root postdates `arrival_time`.
+fn get_first_settled_epoch(arrival_time: Timestamp) -> Epoch {
+    (arrival_time + EPOCH_ROOT_AGE).epoch().next()
 }

@@ -79,6 +79,26 @@ fn false_time_after_a_restore_reuses_no_id() {
 }
 
 #[test]
+fn false_time_leaves_no_root_of_its_own_for_a_later_epoch() {
+    let mut world = World::connect(9, 1);
+    world.run_for(EPOCH_DURATION);
+    let (liar, false_time) = (world.get_first_proxy(), world.time + 2 * EPOCH_DURATION);
+    world.relays.false_view = Some((liar, world.relays.build_view(false_time, liar)));
+    // The refusals make the phone ask for a view while its message is pending.
+    world.relays.default_verdict = Verdict::Refuse(RejectionCode::NoQuorum);
+    world.send("at the false time");
+    world.run_for(Duration::from_secs(2));
+    (world.relays.false_view, world.relays.default_verdict) = (None, Verdict::Accept);
+
+    world.run_until(false_time);
+    world.send("at the true time");
+    world.run_for(Duration::from_secs(2));
+    let (envelope, root) = &world.relays.publishes.last().unwrap().content;
+    assert_eq!(envelope.epoch(), false_time.epoch());
+    assert!(*root == world.relays.chain.get_epoch_root(false_time.epoch()));
+}
+
+#[test]
 fn withheld_or_forged_answers_only_delay_an_acceptance() {
     let codes = [RejectionCode::BadProof, RejectionCode::StaleRoot, RejectionCode::Unreachable];
     for code in codes.map(Some).into_iter().chain([None]) {
