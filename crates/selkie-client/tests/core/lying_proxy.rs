@@ -99,6 +99,22 @@ fn false_time_leaves_no_root_of_its_own_for_a_later_epoch() {
 }
 
 #[test]
+fn time_from_before_the_checkpoint_delays_no_message() {
+    let mut world = World::connect(9, 1);
+    world.run_for(10 * EPOCH_DURATION);
+    let liar = world.get_first_proxy();
+    world.relays.false_view = Some((liar, world.relays.build_view(world.time - 4 * EPOCH_DURATION, liar)));
+    // As after a pruning, the epochs of the false time have no usable id.
+    world.execute_sql(&format!("UPDATE device SET first_usable_epoch = {}", world.time.epoch().0));
+    world.relays.default_verdict = Verdict::Refuse(RejectionCode::NoQuorum);
+    let id = world.send("hello");
+    world.run_for(Duration::from_secs(2));
+    (world.relays.false_view, world.relays.default_verdict) = (None, Verdict::Accept);
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+}
+
+#[test]
 fn withheld_or_forged_answers_only_delay_an_acceptance() {
     let codes = [RejectionCode::BadProof, RejectionCode::StaleRoot, RejectionCode::Unreachable];
     for code in codes.map(Some).into_iter().chain([None]) {

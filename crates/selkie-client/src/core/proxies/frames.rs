@@ -19,6 +19,8 @@ use crate::{NetworkView, Result};
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(250);
 /// Views that arrive this close together describe the same moment.
 const VIEW_MERGE_WINDOW: Duration = Duration::from_secs(1);
+/// A checkpoint's time is near its signers' clocks, so a network time that is further behind it is false.
+const MAX_CHECKPOINT_LEAD: Duration = Duration::from_secs(15);
 const TIME_DISTRUST_PERIOD: Duration = Duration::from_secs(3600);
 
 impl Proxies {
@@ -71,6 +73,7 @@ impl Proxies {
     ) -> Result<()> {
         let Some(held_directory) = probe.held_directory else { return Ok(()) };
         let is_first_view = self.get_view().is_none();
+        let known_time = self.view.as_ref().map_or(Timestamp(0), |view| view.checkpoint.time);
         let Some(proxy) = self.find_proxy_mut(connection_id) else { return Ok(()) };
         let answer = match body {
             proxy_frame::Body::View(answer) => answer,
@@ -84,7 +87,8 @@ impl Proxies {
         };
         let offset = ClockOffset::measure(&answer, probe.sent_time, context.now);
         (proxy.view_time, proxy.clock_offset) = (context.now, Some(offset));
-        if Timestamp(answer.time_ms).epoch() >= view.checkpoint.lease_end_epoch {
+        let (time, signed_time) = (Timestamp(answer.time_ms), known_time.max(view.checkpoint.time));
+        if time.epoch() >= view.checkpoint.lease_end_epoch || time < signed_time - MAX_CHECKPOINT_LEAD {
             proxy.distrust_end_time = context.now + TIME_DISTRUST_PERIOD;
         }
         if proxy.view.replace(view.clone()).is_none() {

@@ -42,7 +42,7 @@ pub struct Proxy {
     pub view_request_time: Timestamp,
     /// When `view` arrived.
     pub view_time: Timestamp,
-    /// Until then its network time is distrusted, because it was past the lease or led to a refused epoch.
+    /// Until then its network time is distrusted, because it contradicted a checkpoint or led to a refused epoch.
     pub distrust_end_time: Timestamp,
     /// What its last view says about the network time.
     pub clock_offset: Option<ClockOffset>,
