@@ -61,3 +61,11 @@ The slow deliveries all fell into the first seconds of the pause. A subscriber p
 then waited 3 s more to close it. Subscriptions now move to the standby as soon as the probe is overdue, which takes
 under 4.5 s in the scripted network. A registration now asks another relay after 2.5 s instead of 10 s. The run was not
 repeated after these two changes.
+
+## A proxy's time that is too early
+
+With the simulator's lying proxy, `workloads/liar.toml` at scale 0.005 kept every promise, but 20 messages stayed pending for
+up to 221 s. The inferred cause, which a scripted test reproduces: a time several epochs back lies in epochs that the phone
+has pruned, so it has no usable id, sends nothing, and gets no refusal that would correct it. The phone now distrusts a time
+that is over 15 s behind a signed checkpoint. That helps less in a network whose checkpoints are minutes apart. The workload
+was not run again.

@@ -32,3 +32,35 @@ a higher optimization level before the third run did not raise the rate.
 
 Coverage was still growing in every run, and the two stateful targets saw only thousands of scripts. These runs show that
 the shallow paths hold, and no more.
+
+## The remaining decoders
+
+A list of every function that decodes showed five groups without a target. Each needed its own way in.
+
+| Decoders | Obstacle | Way in |
+|---|---|---|
+| Key points | The files have megabytes. | An input is a list of patches. The `.zkey`'s bases are the identity, which skips the subgroup checks. |
+| A phone's replies | They are sealed. | The target holds the relays' keys, and seals each request and reply again. |
+| Replication and snapshots | The types are private, and a fresh registry has no snapshot. | Frames are edited in transit, and one replica starts from the stored fixture, which the others download. |
+| The issuer's bodies | axum parses them. | A real server on loopback. |
+| Histories | XZ has a checksum. | The input is the content, which the target compresses. |
+
+The runs had one core each, at a low priority on a machine with a load average of 25 to 100, so the times overstate the
+work. The input counts include each run's replay of its corpus.
+
+| Target | Wall time | Inputs | Edges | Findings |
+|---|---|---|---|---|
+| `decoders` | 424 s, 226 s | 115,264; 1,119,370 | 30,770 | None |
+| `keys` | 21 s, 216 s, 423 s | 282; 152; 1,602 | 1,028 | None |
+| `phone` | 31 s, 205 s, 901 s | 132; 760; 2,830 | 26,777 | None |
+| `relay` | 209 s, 601 s, 331 s | 1,546; 6,088; 7,935 | 27,781 | None |
+| `replica` | 30 s, 605 s, 481 s | 181; 881; 4,087 | 27,946 | The two below |
+
+- An edited acknowledgement failed a `debug_assert!` in openraft, which trusts its peers. Release builds lack the assertion,
+  and a replica restarts a Raft that has stopped, so the target now ignores panics inside openraft.
+- One job aborted with an empty input, and libFuzzer's fork mode did not keep the message. Forty replays passed. The
+  suspect is the target's own start-up assertion, which raced with a follower's download and now waits for it. The last run
+  had no abort.
+
+Writing the history target showed, by reading, that `merge` panicked on a file that named a machine or channel outside its
+run. That is now an error, with a test. Coverage was still growing in every run.

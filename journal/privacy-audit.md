@@ -79,6 +79,16 @@ among 40, 3.2 among 80 and 2 among 400; that is its price, in connections and in
 whose validators overlap the stores would also need few proxies, and was dropped on paper: the overlap would show how
 many ids the member has left, and a busy tag would load the same validators.
 
+On real processes (`workloads/latency.toml` with 20 relays, 30 s and no reconnections; 10 virtual AMD EPYC cores; one binary
+with a temporary switch, three alternating runs):
+
+| Id, and proxies | Delivery p50 | p99 | p99.9 | Relay CPU seconds | Largest relay |
+|---|---|---|---|---|---|
+| Biased; two, and more on demand | 270, 275, 272 ms | 678, 793, 740 ms | 918, 1,037, 1,041 ms | 120, 140, 126 | 46 MB |
+| Uniform; six | 277, 273, 273 ms | 560, 552, 457 ms | 1,066, 1,361, 1,076 ms | 138, 133, 135 | 54 MB |
+
+The biased phones were slower at p99, probably because a short run includes their first connections on demand.
+
 **Making the test see it.** The `proxy_avoidance` matcher is told a member's proxies of the previous epoch, and counts them
 among a message's signers. The first version missed the leak in the real client, with 408 right and 450 wrong on
 `workloads/privacy.toml`. When one proxy is a store, the validators avoid the other, and so contain the first *more* often;
@@ -87,3 +97,12 @@ tests' model, where a phone keeps to two proxies. With the bias planted in the r
 standard deviations and far from the threshold, against 406 and 429 with the uniform id. A likely reason is that a real phone
 soon opens a third proxy, which weakens the bias; that was not checked. So the real client has a direct test as well,
 `validators_of_a_message_do_not_depend_on_the_proxies`.
+
+## A root from a false time
+
+Once the simulator's liar also lied as a proxy, `workloads/liar.toml` at scale 0.005 failed `no_personal_root` for one member.
+Reading the client gave a cause, which a scripted test then reproduced. A view with a later time makes a phone with a pending
+message ask for the root of a future epoch. A relay answers with its newest checkpoint, and the phone kept that after its
+clock was corrected. Minutes later it proved against a root that no other phone used in that epoch, and that it had used
+before. The phone now drops its epoch roots at each correction. Having relays refuse the early request would not help
+against one that lies. One more run of the workload had no violation.
