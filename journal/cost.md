@@ -58,7 +58,7 @@ are microbenchmarks, or shares of profiles that were taken at different loads.
   committed. The kept version delays only the start of batches, and frames flow as before.
 - **Precomputed tables for each signer** were to replace Ed25519 batch verification, which needs a cofactored rule
   everywhere. A point addition through dalek's public API takes 0.4 µs, so about a hundred of them lose to its AVX-512
-  backend. Neither was built, nor was link-time optimization measured.
+  backend. Neither was built.
 - **The guess that batches would grow until the roofline is near.** At 3,000/s offered, acceptance reached 2,400/s, took
   longer than a phone's hedge delay (the path plus 150 ms), and fell to about 1,900/s with a median of 5 s. Each hedge
   goes to another coordinator and repeats all the work: the run had 6.4 verifications a message instead of 5. Every
