@@ -137,3 +137,24 @@ case. Delivery p99 in such short runs varies by hundreds of milliseconds between
 If every member shares a bot's address, each message that needs a new proxy waits for a draw, and delivery p99 misses 1.25
 times. At full length on about `d7fa7e2`, with two machines each for phones and bots, `botnet.toml` raised delivery p99 from 604 to
 693 ms and the newcomers' from 2.8 to 3.0 s.
+
+## The final runs at scale 0.05
+
+On one machine of 32 cores (`736dc97`), newcomers met their goal at 3.5 s, and delivery p99 missed its own: 802 ms against 539,
+or 1.49 times. It had been 720 against 597 with half of the held connections and two proxies for each phone. We did not
+repeat the run, and the cause is not isolated. What is known:
+
+- The median rose by 17 ms, and the median of the flood's per-second p99 from 554 to 655 ms. Seconds with a p99 above 800 ms
+  went from 10 to 24 of 120.
+- In a sample during the flood the machine was 10% idle with 8% of its time stolen, and the bots used 6.4 cores.
+- One late message to a broadcast channel is a quarter of a percent of all deliveries, so four of them can set the p99.
+  `peak.toml` itself gave 539, 604 and 680 ms in three runs on different machines and commits.
+- Among 20 relays a message sometimes needs a new proxy. Under the flood that dial can be shed, and its admission waits for a
+  batch. Giving addresses with a recent admission the first turn is the next thing to try.
+
+The whole flood at one relay gave 1.16 times. The kernel dropped 76% of the attempts. The bots give up on a SYN after 200 ms
+and do not retransmit it, which real ones would.
+
+`heavy-users.toml` (`3e0a98f`, separate machines) changed delivery p99 from 680 to 651 ms, which is noise, and the median from 309
+to 319 ms. The byte quota ended 1,174 of the readers' 1,199 turns. One honest catch-up took 10 s, and we did not find out why. A
+channel faster than 200 messages per second was not run.
