@@ -123,3 +123,92 @@ Each change was read afresh for whether the test stayed as strict. Three did not
 | `9e9c376` | Machines without relays record checkpoints too | As strict: it adds observations, and three stricter checks. One unit test now kills six relays instead of three, and a new test covers three. |
 | `c875605` | `MemoryDisk` keeps bytes durable that are overwritten with themselves | As strict. With the storage fix removed, the new storage test and the test of seeds 8125 and 9653 fail on the new disk. |
 | `f2e599f` | The simulated operator waits up to 30 s for a replica handover | As strict. No assertion changed, the handover must now be seen in the directory, and the real command waits too. That the missing wait caused the one failure is inferred, not reproduced. |
+
+## Under overload, and through an upgrade
+
+The runs above never made a relay busy, so they say nothing about attestation, pacing or congestion control. Two scenarios
+were added, each with the same fault schedule and rows:
+
+- **Overload.** The 12 relays share 3 vCPUs. 480 further connections offer 3,000 messages/s for 170 s, each once, to
+  channels that 32 further clients read. Each connection ends with an invalid proof. All proofs are simulated.
+- **Upgrade.** `df28c22` creates the network and every phone's home. From second 63 each restart of a relay or phone
+  starts the new build, so the network is mixed until second 113. Eleven phones stay old, and eleven are new throughout.
+
+Each scenario ran once at `e7f02e0`, in the release profile, on ten vCPUs of a shared AMD EPYC machine. **Two of the 114
+rows failed, for one cause.** The checker found each of nine faults planted in an earlier overload record.
+
+| Row: cases, and the worst | Light load | Overload | Upgrade |
+|---|---|---|---|
+| Rows passed | 30 of 31 | 46 of 47 | 36 of 36 |
+| Messages accepted | 1,945 | 209,199 | 1,943 |
+| P1: every relay has the checkpoint within 10 s of the answer | 1,236; 1.2 s | 1,236; 2.8 s | 1,236; 0.7 s |
+| P1: a relay admits the new member's proof within 10 s | 129; 6.2 s | 129; 2.8 s | 129; 4.7 s |
+| P1: no registration is lost, no honest member slashed | 91 | 91 | 91 |
+| One checkpoint per height | 133 | 112 | 131 |
+| P2: at most 20 per member and epoch; one message per id | 218; 44 | 218; 44 | 224; 44 |
+| P3: every relay blocks an offender within 30 s | 492; 2.4 s | 444; 9.3 s | 516; 2.3 s |
+| P3: the registry removes the offender | 41 | 37 | 43 |
+| A slashed member sends nothing; nor does a withdrawn one | 86; 4 | 86; 4 | 86; 4 |
+| An invalid proof is neither stored nor delivered | 10 | 2,367 | 10 |
+| P4: three copies at second 103 | 1,147; 3 | 155,407; 4 | 1,126; 4 |
+| P4: three copies at second 160 | **36 of 1,820 had 2** | **118 of 208,962 had 2** | 1,821; 3 |
+| P4: copies at the end | all 7 | all 7 | all 7 |
+| P4: four copies, less the disks lost since acceptance, at all three stops | all | all | all |
+| P4: exactly one delivery to each subscriber | 31,412 | 238,750 | 31,470 |
+| P4: a request to running relays is answered within 10 s | | 263,775 | |
+| P4: a message refused as overload is neither stored nor delivered | | 159,287 | |
+| Every queued message of an honest phone ends accepted | 1,869 | 1,874 | 1,862 |
+| P5: no tag, nullifier or nonce in two epochs | 3,915 | 3,925 | 3,912 |
+| P5: no secret, address or plaintext in a relay's files | 257 files | logs and metrics only | 280 files |
+| Each relay keeps what `df28c22` stored | | | 4,292 |
+| Old phones, and new ones, send through old, mixed and new relays | | | 603; 602 |
+| Old homes that the new build opened | | | 25 |
+
+The overload was real: 22,848 of its refusals came while a relay was down, relays were above the 700 writes/s that make
+them busy in 809 of 1,715 sampled seconds, and an accepted message cost 2.7 verifications instead of five.
+
+Not covered: everything under "Not covered" above except overload, and votes that go straight to the stores, which need
+longer round trips than loopback has. P1's clock starts at the answer. The longest registration took 14.4 s from its
+request, in a schedule that leaves the registry without a majority for 10 s.
+
+### The failure: two copies
+
+All 154 messages were accepted between seconds 95 and 103, when only four of their stores ran. The other three were back
+by second 113, but a store repairs an epoch only from its seal, here second 170 or 176. At second 148 two of the four
+holders were rolled back, which left two copies. Every message was delivered, and ended on seven disks.
+
+The repair is that of `df28c22`. Whether a run meets the case depends on which replica leads at second 148 and on when the
+seal falls; the upgrade scenario passed here and failed in its trial. The guarantees promised three copies through two
+lost disks, which was false, and `254b96e` corrects them. The row for four copies less the lost disks was added to judge
+the corrected statement. It is weaker, so the first row stays, and fails. Repairing open epochs when a store returns
+would close this case, and is not built.
+
+### Trial runs
+
+| Scenario | Commit | Result |
+|---|---|---|
+| Overload | `b00ba40` | Four rows failed through the harness. A disk copy held up the schedule for 21 s, and five relays were then restarted before their killed processes had released the data directory. Counted as down, they leave no violation. The copy now runs in the background, and a restart waits for the exit. |
+| Upgrade | `b00ba40` | 9 messages had two copies at second 160. The other rows passed. |
+| Overload | `fc36b63` | 1,097 messages had two copies at second 160. The other rows passed. |
+
+## What reading the changes since `df28c22` found
+
+No way was found for one lying relay to get a vote on an invalid proof, or for the reordering of control frames to break
+a promise. The arithmetic of the IFMA verifier was not reviewed, only its tests.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| One relay could fill another's inbox, and every other link's votes and writes then waited behind 32,768 of its frames, against 512 before | `one_link_cannot_delay_the_data_frames_of_another` failed | `5bed0ef` serves the links in turn |
+| An attester with slow pongs and empty attestations made three validators wait past their queue limit, so 9 of 10 attempts failed | `one_lying_attester_with_slow_pongs_fails_no_attempt` failed | `fc36b63` caps the wait |
+| `selkie-sim merge` refused the histories of `df28c22` | It refused a version 1 header | `c5e09cc` reads them |
+| A `df28c22` store drops a vote that names its message by id, so in a mixed network it waits for the coordinator's certificate | Read, not run | Left: it costs only latency |
+
+| Commit | Change to a test, workload or checker | Verdict |
+|---|---|---|
+| `2bded76` | A bot abandons an unanswered SYN after 200 ms, instead of retransmitting for up to 10 s | **A lighter flood** once relays drop SYNs, and kept |
+| `948f814` | `saturation.toml` offers 5,000 messages/s instead of 1,500, from 6,000 phones instead of 8,400, for 25 s instead of 30 | Harsher, but its figures do not compare with earlier ones |
+| `70f46b6` | P1's time ends at the relay's verdict; missing deliveries are split into lost and late | Stricter, which undoes `4f35b5a`. A late delivery is still a violation. |
+| `7382d1b` | `registration_kept` fetches each bucket once, after it timed out with one fetch for each member | As strict: every leaf is still compared, under a signed root no older than any of the bucket's registrations |
+| `90071e2`, `46ec8c0` | The audit gains `proxy_avoidance`, which ignores a proxy that is one of the message's stores | Stricter than `df28c22`, and a planted leak is still found |
+| Several | The audit's comparison of fields skips `attester` and `attestation_recipients` | As strict for the old fields. The new ones are judged only through the set of signers. |
+| Several | Unit tests of the window, the pacer, the gate's lottery and the final exponentiation follow their new designs; the simulators' liar lies in more roles | As strict, or stricter |
