@@ -16,8 +16,9 @@ pub(super) fn check_removals(context: &Context, verdict: &mut Verdict) {
     let reuses = find_slot_reuses(context.history, |_| true);
     // A slashing shows that both shares were examined, even if the offender saw no answer.
     let mut offences = find_slot_reuses(context.history, was_examined);
+    let opened_reuses = find_slot_reuses(context.history, may_have_been_examined);
     for (member, time_ms) in reuses.iter().filter(|(member, _)| slashings.members.contains(member)) {
-        offences.entry(*member).or_insert(*time_ms);
+        offences.entry(*member).or_insert(*opened_reuses.get(member).unwrap_or(time_ms));
     }
     verdict.counts.offenders = offences.len() as u64;
     check_blocking(&slashings, &offences, verdict);
@@ -32,6 +33,11 @@ fn was_examined(send: &SentMessage) -> bool {
         Outcome::Rejected { reason, .. } => EXAMINED_REASONS.contains(&&**reason),
         Outcome::Unresolved => false,
     }
+}
+
+/// Overload is refused before the proof is verified, so no relay has the share.
+fn may_have_been_examined(send: &SentMessage) -> bool {
+    !matches!(&send.outcome, Outcome::Rejected { reason, .. } if &**reason == "overloaded")
 }
 
 /// Returns when each member first sent a second message in one slot, among the sends that pass `filter`.

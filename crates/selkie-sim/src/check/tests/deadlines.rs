@@ -123,3 +123,16 @@ fn unreadable_leaf_violates_p1_unless_a_fault_is_in_force() {
     scenario.add_fault(FaultAction::Pause, &[6], 100_000, None);
     scenario.expect_failures(&[]);
 }
+
+#[test]
+fn offence_starts_with_the_first_shares_that_overload_did_not_refuse() {
+    for (reason, expected_ms) in [("overloaded", 2_500), ("unreachable", 12_500)] {
+        let mut scenario = Scenario::new();
+        scenario.history.sends.retain(|send| send.member != OFFENDER || send.is_accepted());
+        scenario.add_rejected(OFFENDER, SLOT, OFFENCE_MS, "timeout");
+        for _ in 0..2 {
+            scenario.add_rejected(OFFENDER, Origin::Raw { epoch: EPOCH, message_id: 7 }, OFFENCE_MS - 10_000, reason);
+        }
+        assert_eq!(scenario.expect_failures(&[]).removal_ms, [expected_ms], "{reason}");
+    }
+}
