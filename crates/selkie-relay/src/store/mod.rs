@@ -3,6 +3,7 @@
 //! `docs/storage.md` describes the life of an epoch.
 
 mod archive;
+mod backfill;
 mod completeness;
 mod entry;
 mod import;
@@ -22,6 +23,7 @@ mod sealing;
 mod tests;
 mod writer;
 
+use bytes::Bytes;
 use rand::RngExt;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, store_message, write_result};
@@ -29,6 +31,7 @@ use selkie_protocol::{CertifiedMessage, Epoch, MIN_RELAY_COUNT, ReceiptStatement
 use selkie_storage::{Storage, StorageError};
 
 use self::archive::Backlog;
+use self::backfill::Backfill;
 pub(crate) use self::entry::{Entry, MAX_PAGE_ENTRIES, check_count};
 pub use self::import::import_complete_epoch;
 use self::log::Record;
@@ -61,6 +64,7 @@ pub(crate) enum Completion {
     MessagesCopied { epoch: Epoch, position: u32, result: Result<usize, StorageError> },
     ProgressRecorded { epoch: Epoch, result: Result<(), StorageError> },
     EpochsExpired(Result<(), StorageError>),
+    BackfillRead { store: RelayId, messages: Vec<(Epoch, Entry, Bytes)> },
 }
 
 pub(crate) struct Store {
@@ -70,6 +74,7 @@ pub(crate) struct Store {
     phone_reads: PhoneReads,
     peer_reads: PeerReads,
     reconciler: Reconciler,
+    backfill: Backfill,
     generation: LogGeneration,
 }
 
@@ -90,6 +95,7 @@ impl Store {
             phone_reads: PhoneReads::new(),
             peer_reads: PeerReads::new(),
             reconciler: Reconciler::default(),
+            backfill: Backfill::default(),
             generation: LogGeneration(context.rng.random()),
         })
     }
@@ -182,7 +188,19 @@ impl Store {
             Completion::BatchWritten(result) => {
                 for (epoch, entry, notice) in self.writer.finish_batch(context, result) {
                     self.notifier.announce_message(context, epoch, entry, &notice);
+                    if let Ok(roster) = chain.get_roster(epoch) {
+                        self.backfill.add_message(
+                            context,
+                            epoch,
+                            entry,
+                            roster.get_stores(entry.prefix),
+                            notice.list_holders(),
+                        );
+                    }
                 }
+            }
+            Completion::BackfillRead { store, messages } => {
+                self.backfill.send_messages(context, chain, store, messages)
             }
             Completion::DiskProbed(result) => self.writer.finish_probe(context, result),
             Completion::PhoneSliceRead(lookup, failure) => {
@@ -262,6 +280,7 @@ impl Role for Store {
         self.writer.start_probe(context);
         self.notifier.retain_epochs(|epoch| can_register(context, epoch));
         self.notifier.handle_tick(context, &self.writer.indexes);
+        self.backfill.handle_tick(context);
         self.reconciler.schedule.handle_tick(context);
         self.reconciler.expire_requests(context.uptime, None);
         self.reconcile_epochs(context, chain);

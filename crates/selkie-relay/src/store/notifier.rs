@@ -34,6 +34,13 @@ pub(super) struct Notice {
     pushed_fanouts: SmallVec<[RelayId; 4]>,
 }
 
+impl Notice {
+    /// This store and the reachable ones that the write named, in the group's order.
+    pub fn list_holders(&self) -> impl ExactSizeIterator<Item = RelayId> + Clone {
+        self.stores.iter().map(|&(_, id)| id)
+    }
+}
+
 #[derive(Default)]
 struct EpochRegistrations {
     /// Each prefix's fanouts, sorted by id. Most prefixes are padding or have two subscribers.

@@ -209,6 +209,11 @@ fn repair_takes_no_message_without_a_valid_certificate() {
     cluster.store_message(&[liar]);
     let id = cluster.store_message(&stores[..4]);
     cluster.filter = Box::new(move |from, _, body| {
+        if let Body::Write(wire::Write { message: Some(message), .. }) = body
+            && from == liar
+        {
+            message.votes = other_votes.clone();
+        }
         if let Some(store_response::Body::Messages(push)) = get_store_response(body).filter(|_| from == liar) {
             for message in &mut push.messages {
                 let envelope = wire::CertifiedEnvelope::decode(message.clone()).unwrap().envelope;
@@ -297,4 +302,20 @@ fn only_a_custodian_can_list_a_group() {
     cluster.run_for(SECOND);
     let response = cluster.received.iter_mut().find_map(|(_, _, body)| get_store_response(body)).unwrap();
     assert!(matches!(response, store_response::Body::Refusal(refusal) if refusal.code() == RejectionCode::WrongRelay));
+}
+
+#[test]
+fn returning_stores_get_the_open_epoch_before_its_seal() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    stores[4..].iter().for_each(|&store| cluster.kill_relay(store));
+    cluster.run_for(SECOND);
+    let ids = cluster.store_messages(40, &stores[..4]);
+    // The second sender covers for the first.
+    cluster.kill_relay(stores[0]);
+    cluster.run_for(10 * SECOND);
+    stores[4..].iter().for_each(|&store| cluster.start_relay(store));
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.get_time() < EPOCH.seal_time());
+    assert!(ids.iter().all(|&id| cluster.count_copies(id) == stores.len() - 1));
 }

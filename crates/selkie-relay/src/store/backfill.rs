@@ -1,0 +1,104 @@
+//! Copies an open epoch's messages to the stores that were away when they were written.
+//!
+//! Reconciliation starts only at the seal. Until then a message that few stores took would stay one lost disk away from
+//! having too few copies, although the others have returned. This only shortens that time: what it drops, or forgets in
+//! a restart, reconciliation still copies.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message;
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::{Epoch, Group, RelayId, wire};
+
+use super::entry::Entry;
+use super::{Completion, log};
+use crate::Lane;
+use crate::chain::Chain;
+use crate::context::Context;
+
+/// Three copies remain of this many after one liar and two lost disks.
+const SAFE_COPY_COUNT: usize = 6;
+/// The first holders in the group's order copy a message. One of them may lie or restart.
+const SENDER_COUNT: usize = 2;
+/// A store that has returned first catches up with the chain and its groups.
+const RETURN_DELAY: Duration = Duration::from_secs(5);
+const MAX_MESSAGES_PER_TICK: usize = 16;
+/// For each store: 2.5 MiB.
+const MAX_OWED_MESSAGES: usize = 1 << 16;
+
+/// What one store lacks.
+struct Debt {
+    /// Oldest first.
+    entries: VecDeque<(Epoch, Entry)>,
+    /// The uptime from which the store gets them.
+    send_time: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Backfill {
+    debts: BTreeMap<RelayId, Debt>,
+    is_reading: bool,
+}
+
+impl Backfill {
+    /// Notes a message that is on this store's disk, and that `holders` were asked to write.
+    pub fn add_message(
+        &mut self,
+        context: &Context,
+        epoch: Epoch,
+        entry: Entry,
+        group: Group,
+        holders: impl ExactSizeIterator<Item = RelayId> + Clone,
+    ) {
+        if holders.len() >= SAFE_COPY_COUNT || !holders.clone().take(SENDER_COUNT).any(|id| id == context.id) {
+            return;
+        }
+        for store in group.ids().filter(|&id| holders.clone().all(|holder| holder != id)) {
+            let create_debt = || Debt { entries: VecDeque::new(), send_time: context.uptime + RETURN_DELAY };
+            let entries = &mut self.debts.entry(store).or_insert_with(create_debt).entries;
+            if entries.len() < MAX_OWED_MESSAGES {
+                entries.push_back((epoch, entry));
+            }
+        }
+    }
+
+    /// Reads the next messages for the store that has waited longest.
+    pub fn handle_tick(&mut self, context: &mut Context) {
+        self.debts.retain(|&store, debt| {
+            while debt.entries.pop_front_if(|(epoch, _)| context.now >= epoch.seal_time()).is_some() {}
+            if !context.peers.get_heartbeat(store).is_some_and(|heartbeat| heartbeat.is_storing) {
+                debt.send_time = context.uptime + RETURN_DELAY;
+            }
+            !debt.entries.is_empty()
+        });
+        let next = self.debts.iter_mut().min_by_key(|(_, debt)| debt.send_time);
+        let Some((&store, debt)) = next.filter(|(_, debt)| !self.is_reading && debt.send_time <= context.uptime) else {
+            return;
+        };
+        (debt.send_time, self.is_reading) = (context.uptime, true);
+        let entries: Vec<_> = debt.entries.drain(..debt.entries.len().min(MAX_MESSAGES_PER_TICK)).collect();
+        context.spawn(Lane::Reads, move |services| {
+            let read = |(epoch, entry)| Some((epoch, entry, log::read_message(&services.storage, epoch, &entry).ok()?));
+            Completion::BackfillRead { store, messages: entries.into_iter().filter_map(read).collect() }
+        });
+    }
+
+    /// Sends ordinary writes. They name the whole group, so that `store` pushes no more than its usual share.
+    pub fn send_messages(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        store: RelayId,
+        messages: Vec<(Epoch, Entry, Bytes)>,
+    ) {
+        self.is_reading = false;
+        for (epoch, entry, encoded) in messages {
+            let Ok(roster) = chain.get_roster(epoch) else { continue };
+            let stores = roster.get_stores(entry.prefix).ids().map(|id| id.0).collect();
+            let message = wire::CertifiedEnvelope::decode(encoded).ok();
+            context.send(store, Body::Write(wire::Write { message, stores }));
+        }
+    }
+}
