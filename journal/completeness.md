@@ -68,3 +68,18 @@ A departed store counts as a lost disk. If it still answers, it is merged first.
   attempt from 1 s.
 - The time limit for a slow store was first per group. With one request in flight per peer, a silent liar was waited for
   once for every group that it shares. The limit is now per job, and later jobs try that store last.
+
+## Backfill before the seal
+
+The independent fault check found messages on two disks: four stores had taken them while the others were down, the others
+returned, and two of the four were rolled back 35 s later, before the seal. Nothing was lost, but the copies could have been
+there. We first only corrected the guarantee, which had claimed three copies through two lost disks.
+
+| Option | Why not, or why |
+|---|---|
+| The coordinator keeps the message for the absent stores | It must hold the bodies in memory, and is a single relay |
+| A returning store lists and fetches the open epochs | It needs listings of an index that is still growing, and a second merge |
+| The first two holders remember the entry and send an ordinary write | Chosen: no new message, and the receiver checks the certificate as always |
+
+It is paced and starts 5 s after a return, because the seconds after a heal are the busiest. Its cost in a large network is
+not measured. No repair helps if the two disks are lost before any other store is back.

@@ -112,3 +112,45 @@ One run each, on three relay machines and two phone machines. All offered messag
 | `liar` | 178,870 | 324 / 11,547 | 2.0 s | 0.9 s |
 | `clock-skew` | 178,870 | 292 / 730 | 3.2 s | 0.8 s |
 | `roster-churn` | 238,086 | 306 / 773 | 2.4 s | 1.2 s |
+
+## 400 machines, with congestion control
+
+`736dc97`: a machine of 2 vCPUs for each relay, 48 of 4 for the phones, 28 of 8 for the bots. The figures are in
+[the documentation](../docs/performance.md#the-peak). No history is missing this time.
+
+| Workload | Delivery p99, before and now | Late registrations | Slowest | Largest replica |
+|---|---|---|---|---|
+| `peak` | 613, 781 ms | 0, 0 | 3.3, 3.7 s | 257, 265 MB |
+| `crashes` | 653, 1,245 ms | 0, 0 | 6.5, 6.5 s | 287, 295 MB |
+| `partition` | 101, 116 s | 2,085, 658 | 106, 16.5 s | 1,154, 331 MB |
+| `botnet` | 125, 68 s | 1,118, 145 | 40, 14.4 s | 319 MB now |
+
+**The choice of machines was a mistake.** We expected that one relay on 2 vCPUs would do at least as well as two on 4. In
+samples during `peak` the tunnel's two processes took 62 to 70% of a vCPU and its kernel workers more, 9 to 13% of the time
+was stolen, and 16 to 23% was idle. No relay got over 51% of a core in any run, however far behind it was. Before, the
+busiest got 69%. So the 48% at the peak is a ceiling, not a cost that meets the goal.
+
+To separate the code from the machines, six networks of 64 relays ran `peak` for 60 s at the same time on them, where the tunnel
+has fewer peers:
+
+| Commit | Delivery p50 (ms) | Delivery p99 (ms) | Relay CPU (s) | Busiest relay (Mbit/s) |
+|---|---|---|---|---|
+| `df28c22` | 317, 318, 313 | 477, 473, 468 | 1,852, 1,850, 1,836 | 21.0, 20.1, 21.8 |
+| `736dc97` | 302, 299, 303 | 455, 458, 463 | 1,714, 1,713, 1,716 | 18.5, 17.8, 18.0 |
+
+The new code is faster there. That does not rule out that congestion control costs latency on starved relays: in `peak`, 0.12%
+of the messages took over 2 s and one 34 s, where the slowest had taken 2.2 s. A message that one coordinator refuses has low
+priority from then on.
+
+- **After the heal**, acceptance fell from 16,000 to about 9,500 a second for 10 s, where it had fallen to 157. The phones that
+  had waited to register were answered 7.1 s after the heal at the median and 15.6 s at worst; new registrations took 6.0 s
+  instead of about 1.5. Two gaps of 2 s between checkpoints followed the heal, and the first checkpoint after it took 7.8 s to
+  the slowest relay. The registry's thread used under 4% of a core in the one sample that shows it, so the wait seems to be in
+  the relays' event loops, which also rebuild 36,400 links and replay subscriptions. No window limits that work. It is the
+  next thing to pace.
+- **The checker first reported 51 offenders of `botnet` as removed 100 s late.** It had timed them from a first turn whose
+  shares were refused as overload, unopened; their second turn came 100 s later. With that corrected, the same history gives
+  13.8 s at worst.
+- Five times the peak was run only on nine relays (`five-times-peak.toml`): all accepted within 3.4 s. The run of 80 relays that
+  had collapsed was not repeated.
+- Open-epoch backfill and link-time optimization came after these runs.
