@@ -81,5 +81,9 @@ there. We first only corrected the guarantee, which had claimed three copies thr
 | A returning store lists and fetches the open epochs | It needs listings of an index that is still growing, and a second merge |
 | The first two holders remember the entry and send an ordinary write | Chosen: no new message, and the receiver checks the certificate as always |
 
+The first version kept its list in memory. The review showed that this missed the very case that had failed, where all four
+holders restart before the others return, so the list has a segment of its own. The review also showed that backfill hid the
+reconciler from five tests, whose writes now name the whole group.
+
 It is paced and starts 5 s after a return, because the seconds after a heal are the busiest. Its cost in a large network is
 not measured. No repair helps if the two disks are lost before any other store is back.

@@ -265,10 +265,16 @@ impl Cluster {
         }
     }
 
+    /// Names the whole group but reaches only `stores`, so that nothing is backfilled and the seal has to copy the rest.
+    fn send_unfinished_write(&mut self, message: &CertifiedMessage, stores: &[RelayId]) {
+        let group: Vec<_> = self.network.roster().get_stores(message.envelope().tag().prefix()).ids().collect();
+        self.send_write(message.to_wire(), stores, &group);
+    }
+
     /// Writes `message` to `stores`, and returns the result of each that answers: a valid receipt, or a refusal.
     pub fn write_message(&mut self, message: &CertifiedMessage, stores: &[RelayId]) -> Vec<Result<(), RejectionCode>> {
         let first_index = self.received.len();
-        self.send_write(message.to_wire(), stores, stores);
+        self.send_unfinished_write(message, stores);
         self.run_for(3 * TASK_TIME);
         let check_result = |(store, _, body): &(RelayId, Timestamp, Body)| match body {
             Body::WriteResult(wire::WriteResult { body: Some(write_result::Body::Receipt(receipt)), .. }) => {
@@ -296,7 +302,7 @@ impl Cluster {
     pub fn store_messages(&mut self, count: usize, stores: &[RelayId]) -> Vec<MessageId> {
         let messages: Vec<_> = (0..count).map(|_| self.make_message()).collect();
         for message in &messages {
-            self.send_write(message.to_wire(), stores, stores);
+            self.send_unfinished_write(message, stores);
         }
         self.run_for(3 * TASK_TIME);
         messages.iter().map(|message| message.envelope().id()).collect()

@@ -1,16 +1,17 @@
 //! Copies an open epoch's messages to the stores that were away when they were written.
 //!
 //! Reconciliation starts only at the seal. Until then a message that few stores took would stay one lost disk away from
-//! having too few copies, although the others have returned. This only shortens that time: what it drops, or forgets in
-//! a restart, reconciliation still copies.
+//! having too few copies, although the others have returned. This only shortens that time: what it drops,
+//! reconciliation still copies.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::{Epoch, Group, RelayId, wire};
+use selkie_storage::{SegmentId, Storage, StorageError};
 
 use super::entry::Entry;
 use super::{Completion, log};
@@ -20,13 +21,28 @@ use crate::context::Context;
 
 /// Three copies remain of this many after one liar and two lost disks.
 const SAFE_COPY_COUNT: usize = 6;
-/// The first holders in the group's order copy a message. One of them may lie or restart.
+/// The first holders in the group's order copy a message. One of them may lie or be down.
 const SENDER_COUNT: usize = 2;
 /// A store that has returned first catches up with the chain and its groups.
 const RETURN_DELAY: Duration = Duration::from_secs(5);
 const MAX_MESSAGES_PER_TICK: usize = 16;
 /// For each store: 2.5 MiB.
 const MAX_OWED_MESSAGES: usize = 1 << 16;
+const DEBT_KIND: &str = "backfill";
+const DEBT_VERSION: u8 = 1;
+
+fn get_debt_segment(epoch: Epoch) -> SegmentId {
+    SegmentId { kind: DEBT_KIND, number: epoch.0 }
+}
+
+fn encode_debt(store: RelayId, entry: &Entry) -> Vec<u8> {
+    [&[DEBT_VERSION][..], &store.0.to_be_bytes(), &entry.encode()].concat()
+}
+
+fn decode_debt(record: &[u8]) -> Option<(RelayId, Entry)> {
+    let (store, entry) = record.strip_prefix(&[DEBT_VERSION])?.split_first_chunk()?;
+    Some((RelayId(u32::from_be_bytes(*store)), Entry::decode(entry.try_into().ok()?)))
+}
 
 /// What one store lacks.
 struct Debt {
@@ -39,10 +55,26 @@ struct Debt {
 #[derive(Default)]
 pub(super) struct Backfill {
     debts: BTreeMap<RelayId, Debt>,
+    unlogged_records: BTreeMap<Epoch, Vec<Vec<u8>>>,
+    logged_epochs: BTreeSet<Epoch>,
     is_reading: bool,
 }
 
 impl Backfill {
+    /// Restores the debts of an earlier process, including those that it had paid.
+    pub fn load(context: &Context, storage: &Storage) -> Result<Self, StorageError> {
+        let mut backfill = Self::default();
+        for epoch in storage.list(DEBT_KIND)?.into_iter().map(Epoch) {
+            backfill.logged_epochs.insert(epoch);
+            storage.scan_with(get_debt_segment(epoch), |_, record| {
+                if let Some((store, entry)) = decode_debt(&record) {
+                    backfill.add_debt(context, store, epoch, entry);
+                }
+            })?;
+        }
+        Ok(backfill)
+    }
+
     /// Notes a message that is on this store's disk, and that `holders` were asked to write.
     pub fn add_message(
         &mut self,
@@ -56,11 +88,33 @@ impl Backfill {
             return;
         }
         for store in group.ids().filter(|&id| holders.clone().all(|holder| holder != id)) {
-            let create_debt = || Debt { entries: VecDeque::new(), send_time: context.uptime + RETURN_DELAY };
-            let entries = &mut self.debts.entry(store).or_insert_with(create_debt).entries;
-            if entries.len() < MAX_OWED_MESSAGES {
-                entries.push_back((epoch, entry));
-            }
+            self.add_debt(context, store, epoch, entry);
+            self.unlogged_records.entry(epoch).or_default().push(encode_debt(store, &entry));
+        }
+    }
+
+    fn add_debt(&mut self, context: &Context, store: RelayId, epoch: Epoch, entry: Entry) {
+        let create_debt = || Debt { entries: VecDeque::new(), send_time: context.uptime + RETURN_DELAY };
+        let entries = &mut self.debts.entry(store).or_insert_with(create_debt).entries;
+        if entries.len() < MAX_OWED_MESSAGES {
+            entries.push_back((epoch, entry));
+        }
+    }
+
+    /// Writes the new debts and deletes those of sealed epochs, on the lane of the messages, which bounds the tasks.
+    pub fn update_log(&mut self, context: &mut Context) {
+        for (epoch, records) in std::mem::take(&mut self.unlogged_records) {
+            self.logged_epochs.insert(epoch);
+            context.spawn(Lane::Messages, move |services| {
+                let storage = log::limit_to_message_budget(&services.storage);
+                Completion::DebtsLogged(storage.append(get_debt_segment(epoch), &records).map(drop))
+            });
+        }
+        let (now, is_clock_checked) = (context.now, context.is_clock_checked);
+        for epoch in self.logged_epochs.extract_if(.., |epoch| is_clock_checked && now >= epoch.seal_time()) {
+            context.spawn(Lane::Messages, move |services| {
+                Completion::DebtsLogged(services.storage.remove(get_debt_segment(epoch)))
+            });
         }
     }
 

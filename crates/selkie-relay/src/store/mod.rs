@@ -64,6 +64,7 @@ pub(crate) enum Completion {
     MessagesCopied { epoch: Epoch, position: u32, result: Result<usize, StorageError> },
     ProgressRecorded { epoch: Epoch, result: Result<(), StorageError> },
     EpochsExpired(Result<(), StorageError>),
+    DebtsLogged(Result<(), StorageError>),
     BackfillRead { store: RelayId, messages: Vec<(Epoch, Entry, Bytes)> },
 }
 
@@ -95,7 +96,7 @@ impl Store {
             phone_reads: PhoneReads::new(),
             peer_reads: PeerReads::new(),
             reconciler: Reconciler::default(),
-            backfill: Backfill::default(),
+            backfill: Backfill::load(context, storage)?,
             generation: LogGeneration(context.rng.random()),
         })
     }
@@ -234,7 +235,8 @@ impl Store {
                 self.handle_disk_error(context, epoch, &error);
                 self.reconciler.finish_job(context, epoch, false);
             }
-            Completion::EpochsExpired(Ok(())) => {}
+            Completion::DebtsLogged(Ok(())) | Completion::EpochsExpired(Ok(())) => {}
+            Completion::DebtsLogged(Err(error)) => tracing::debug!(%error, "cannot update the backfill log"),
             Completion::EpochsExpired(Err(error)) => tracing::warn!(%error, "cannot remove expired epochs"),
         }
     }
@@ -288,6 +290,7 @@ impl Role for Store {
 
     fn flush(&mut self, context: &mut Context, chain: &Chain) {
         self.notifier.send_pushes(context);
+        self.backfill.update_log(context);
         self.writer.start_batch(context);
         let get_view =
             || StoreView { directory: chain.get_directory().clone(), open_indexes: self.writer.indexes.clone() };

@@ -209,11 +209,6 @@ fn repair_takes_no_message_without_a_valid_certificate() {
     cluster.store_message(&[liar]);
     let id = cluster.store_message(&stores[..4]);
     cluster.filter = Box::new(move |from, _, body| {
-        if let Body::Write(wire::Write { message: Some(message), .. }) = body
-            && from == liar
-        {
-            message.votes = other_votes.clone();
-        }
         if let Some(store_response::Body::Messages(push)) = get_store_response(body).filter(|_| from == liar) {
             for message in &mut push.messages {
                 let envelope = wire::CertifiedEnvelope::decode(message.clone()).unwrap().envelope;
@@ -311,11 +306,15 @@ fn returning_stores_get_the_open_epoch_before_its_seal() {
     stores[4..].iter().for_each(|&store| cluster.kill_relay(store));
     cluster.run_for(SECOND);
     let ids = cluster.store_messages(40, &stores[..4]);
-    // The second sender covers for the first.
-    cluster.kill_relay(stores[0]);
+    // The second sender covers for the first, although it restarts.
+    stores[..4].iter().for_each(|&store| cluster.kill_relay(store));
     cluster.run_for(10 * SECOND);
-    stores[4..].iter().for_each(|&store| cluster.start_relay(store));
+    stores[1..].iter().for_each(|&store| cluster.start_relay(store));
     cluster.run_for(10 * SECOND);
     assert!(cluster.get_time() < EPOCH.seal_time());
     assert!(ids.iter().all(|&id| cluster.count_copies(id) == stores.len() - 1));
+    let count_debt_logs = |cluster: &Cluster| cluster.open_storage(stores[1]).list("backfill").unwrap().len();
+    assert_eq!(count_debt_logs(&cluster), 1);
+    cluster.run_past_seal(EPOCH);
+    assert_eq!(count_debt_logs(&cluster), 0);
 }
