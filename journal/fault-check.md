@@ -180,8 +180,8 @@ holders were rolled back, which left two copies. Every message was delivered, an
 The repair is that of `df28c22`. Whether a run meets the case depends on which replica leads at second 148 and on when the
 seal falls; the upgrade scenario passed here and failed in its trial. The guarantees promised three copies through two
 lost disks, which was false, and `254b96e` corrects them. The row for four copies less the lost disks was added to judge
-the corrected statement. It is weaker, so the first row stays, and fails. Repairing open epochs when a store returns
-would close this case, and is not built.
+the corrected statement. It is weaker, so the first row stays, and fails. Open epochs have been backfilled since;
+see [the repeat with backfill](#the-repeat-with-backfill).
 
 ### Trial runs
 
@@ -212,3 +212,71 @@ a promise. The arithmetic of the IFMA verifier was not reviewed, only its tests.
 | `90071e2`, `46ec8c0` | The audit gains `proxy_avoidance`, which ignores a proxy that is one of the message's stores | Stricter than `df28c22`, and a planted leak is still found |
 | Several | The audit's comparison of fields skips `attester` and `attestation_recipients` | As strict for the old fields. The new ones are judged only through the set of signers. |
 | Several | Unit tests of the window, the pacer, the gate's lottery and the final exponentiation follow their new designs; the simulators' liar lies in more roles | As strict, or stricter |
+
+## The repeat with backfill
+
+The three scenarios ran once at `257c1bd`, with the same recorder, schedule, limits and checker, in the release profile.
+**113 of the 114 rows passed. The three-copies row still fails under overload, for 4 of 216,053 messages.** The start was
+timed so that the messages of seconds 95 to 103 were still unsealed at second 160, and in each scenario the rollback hit
+two relays of the half that held them. So all three met the case that failed before.
+
+| Row: cases, and the worst | Light load | Overload | Upgrade |
+|---|---|---|---|
+| Rows passed | 31 of 31 | 46 of 47 | 36 of 36 |
+| Messages accepted | 1,996 | 218,046 | 1,953 |
+| P1: every relay has the checkpoint within 10 s of the answer | 1,236; 0.8 s | 1,236; 7.7 s | 1,236; 0.7 s |
+| P1: a relay admits the new member's proof within 10 s | 129; 5.1 s | 129; 4.0 s | 129; 8.3 s |
+| P1: no registration is lost, no honest member slashed | 91 | 91 | 91 |
+| One checkpoint per height | 127 | 119 | 130 |
+| P2: at most 20 per member and epoch; one message per id | 220; 44 | 228; 44 | 218; 44 |
+| P3: every relay blocks an offender within 30 s | 504; 2.6 s | 480; 8.5 s | 504; 10.3 s |
+| P3: the registry removes the offender | 42 | 40 | 42 |
+| A slashed member sends nothing; nor does a withdrawn one | 86; 4 | 86; 4 | 86; 4 |
+| An invalid proof is neither stored nor delivered | 10 | 2,380 | 10 |
+| P4: three copies at second 103 | 1,148; 4 | 171,561; 3 | 1,141; 4 |
+| P4: three copies at second 160 | 1,877; 5 | **4 of 217,914 had 2** | 1,848; 4 |
+| P4: copies at the end | all 7 | all 7 or more | all 7 |
+| P4: four copies, less the disks lost since acceptance, at all three stops | all | all | all |
+| P4: exactly one delivery to each subscriber | 32,219 | 251,063 | 31,509 |
+| P4: a request to running relays is answered within 10 s | | 264,455 | |
+| P4: a message refused as overload is neither stored nor delivered | | 153,249 | |
+| Every queued message of an honest phone ends accepted | 1,919 | 1,912 | 1,876 |
+| P5: no tag, nullifier or nonce in two epochs | 4,018 | 4,022 | 3,930 |
+| P5: no secret, address or plaintext in a relay's files | 266 files | logs and metrics only | 258 files |
+| Each relay keeps what `df28c22` stored | | | 4,419 |
+| Old phones, and new ones, send through old, mixed and new relays | | | 576; 611 |
+
+### The remaining failure: writes in flight at a crash
+
+Of the background load, 572 messages were on four disks at second 103, two of which were later rolled back. 568 of them had
+three or more copies at second 160. The other four were sent at second 94.6 or 94.7 and accepted by 95.2, just after half
+the relays were killed. Each was delivered, and ended on seven disks.
+
+Backfill counts the stores that a write names and that seem reachable, not those that sign a receipt. A store that dies
+with the write in flight therefore counts as a holder, and gets the message only at the seal. That cause is inferred from
+the times and the code; the frames were not recorded. A lying coordinator can suppress backfill in the same way. Closing
+the gap needs the holders to learn who signed, which is not built.
+
+### The run before it
+
+One run at `535e3bd`, where the backfill list was in memory only, passed 110 of the 114 rows. The upgrade passed whole.
+
+| Row | Scenario | Cause |
+|---|---|---|
+| Three copies at second 160: 275 of 196,362 had 2 | Overload | The holders are killed at second 103, and forgot the list. `257c1bd` fixes it. |
+| Every sealed epoch becomes complete: 6 and 9 of 36 phones | Light load, overload | The harness stopped the relays 1 s and 9.5 s after a seal, and judged statuses from after the stop. The phones' databases lack only that epoch. Why half the channels needed more than 9.5 s was not established; the row has no deadline. |
+| Offenders with one share on each side: no cases | Light load | The probe proved 9 s before its epoch opened, so relays refused the root as stale. |
+
+The last two depend on where in an epoch a run starts. The harness is unchanged and still has both defects.
+
+### Review of the changes made after a failure
+
+| Change | Verdict |
+|---|---|
+| `1cfa5df`: the simulator does not time an offence from shares that overload refused | Right, and as strict. An offender is a member whose two shares relays examined, and `overloaded` precedes verification, except for a repeat of a message that is under way. An unanswered share still starts the clock, and the set of offenders is the same. |
+| `a9898da`: backfill | Safe: the receiver checks the certificate, the group and the seal, as for any write. Lists, reads and the rate are bounded. It missed the failed case: in a unit test, holders that restarted left four copies. |
+| `a9898da`: `repair_takes_no_message_without_a_valid_certificate` also forges the liar's writes | **Weaker,** as were four unchanged tests. Backfill left the reconciler nothing to copy, so all five passed with its copying disabled. |
+| `257c1bd`: the list is on disk, test writes name the whole group, and that test is restored | Right, and as strict as before backfill: the same 18 tests fail with the reconciler's copying disabled. The list costs its two senders one more append for each batch while a group has fewer than six stores. |
+| Harness: a restart waits for the killed process to exit | As strict. No limit changed. |
+| Harness: under overload the disk copy runs in the background | The schedule now holds. The copy can be later than second 62, so a rollback may lose somewhat less. The other scenarios are unchanged. |
+| Checker: the row for four copies less the lost disks | It matches the corrected guarantee. It excuses any lost store of the group that lacks the message, even one that never had it, so it cannot replace the three-copies row, which stays. |
