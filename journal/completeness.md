@@ -87,3 +87,7 @@ reconciler from five tests, whose writes now name the whole group.
 
 It is paced and starts 5 s after a return, because the seconds after a heal are the busiest. Its cost in a large network is
 not measured. No repair helps if the two disks are lost before any other store is back.
+
+Under overload the check's messages with two copies fell from 275 to 4 of 216,053. Those four were in flight when half of the
+relays were killed, so their writes presumably named stores that never wrote. Revisiting the last seconds' writes when a store
+becomes unreachable would cover them; that is not built.

@@ -102,3 +102,19 @@ than 10% from minute to minute, and other work on the cost per message landed be
   newest first across classes, and a refused message may wait until the overload is over.
 - The registry had its own version of this. After a partition, every phone that had waited to register came to the
   replicas on its side, which were behind and could not answer, but verified each voucher first. They now refuse at once.
+
+## Result
+
+`overload.toml` with its rates unchanged, the nine relays on three cores:
+
+| Commit | The rest of the machine | Accepted at 5,400 offered | Best 10 s | Share |
+|---|---|---|---|---|
+| `736dc97` | A build | 1,269/s | 1,519/s | 84% |
+| `257c1bd` | The fault check, on the same cores | 1,021/s | 1,148/s | 89% |
+| `257c1bd` | Idle | 1,592/s | 1,632/s | 98% |
+
+In the last run refusals stay at 2,500 to 4,700 a second, and no phone reconnects. The main threads take two thirds of the relays' CPU time
+and the verifiers a quarter, at the capacity and at three times it alike.
+
+What it costs: the first step, from 300 to 1,500 offered, already refuses messages while the windows grow, and those wait up to
+61 s, because the load after it leaves the backlog nothing.

@@ -159,3 +159,6 @@ estimated, from operation counts:
 
 The benchmark's flood is not the most expensive one. One point outside G1 in each batch makes the subset check fail, and
 every point is then checked, which by the operation counts adds about 15%.
+
+With thin link-time optimization (`257c1bd`), three simultaneous runs on a busy machine gave 12.6, 13.2 and 13.1 for the flood,
+37.6, 38.7 and 41.9 for batches, 5.8 to 6.2 for one proof and 6.0 to 6.7 for the portable batch.
