@@ -23,6 +23,7 @@ mod rejection;
 mod sealing;
 pub mod testing;
 mod time;
+mod token_bucket;
 mod toml_file;
 
 /// The types generated from `proto/`. They are unvalidated, and those that can hold a private value have no `Debug`.
@@ -61,5 +62,6 @@ pub use receipt::{ReceiptStatement, sign_receipts};
 pub use rejection::{Rejection, RetryClass, require_field};
 pub use sealing::{EncodedReply, ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
 pub use time::{EPOCH_DURATION, Epoch, Timestamp};
+pub use token_bucket::{Rate, TokenBucket};
 pub use toml_file::parse_toml;
 pub use wire::{RejectionCode, RequestKind};

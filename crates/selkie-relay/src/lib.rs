@@ -21,7 +21,6 @@ mod stream;
 mod task;
 #[cfg(test)]
 mod test_cluster;
-mod token_bucket;
 mod validator;
 
 pub use config::{Config, ConfigError};

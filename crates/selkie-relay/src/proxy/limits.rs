@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use selkie_protocol::{MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rejection, RejectionCode, RequestKind, TagPrefix};
+use selkie_protocol::{
+    MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rate, Rejection, RejectionCode, RequestKind, TagPrefix, TokenBucket,
+};
 use selkie_transport::FrameLimits;
-
-use crate::token_bucket::{Rate, TokenBucket};
 
 const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;

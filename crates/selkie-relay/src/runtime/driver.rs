@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::{ClientFrame, PeerFrame, client_frame, peer_frame};
-use selkie_protocol::{RelayId, RequestKind};
+use selkie_protocol::{Rate, RelayId, RequestKind, TokenBucket};
 use selkie_storage::Storage;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -17,7 +17,6 @@ use super::phone_table::PhoneTable;
 use super::registry::RegistryHandle;
 use super::usage::USAGE_HALF_LIFE;
 use super::{RelayStatus, RunError, Shared};
-use crate::token_bucket::{Rate, TokenBucket};
 use crate::{Action, ClientAction, ClientEvent, ConnectionId, Event, Relay, TICK_INTERVAL};
 
 /// How often the metrics are refreshed and closed connections are swept.

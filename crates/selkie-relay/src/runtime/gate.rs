@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use selkie_protocol::{Rate, TokenBucket};
 use tokio::{sync::Notify, time::Instant};
 
 use super::score_queue::ScoreQueue;
-use crate::token_bucket::{Rate, TokenBucket};
 
 /// Hands out turns while its budget has no debt. Waiting items are served, and evicted, by their source's score.
 pub(super) struct Gate<T> {

@@ -8,6 +8,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use selkie_protocol::{Rate, TokenBucket};
 use selkie_transport::Remote;
 use socket2::SockRef;
 use tokio::{
@@ -24,7 +25,6 @@ use super::{
     score_queue::{ScoreQueue, count_protected_entries},
     usage::Source,
 };
-use crate::token_bucket::{Rate, TokenBucket};
 
 const LISTEN_BACKLOG: u32 = 4096;
 /// CPU seconds for accepting and shedding sockets. Beyond it the relay pauses accepting.

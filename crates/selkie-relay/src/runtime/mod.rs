@@ -31,7 +31,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use selkie_protocol::Network;
+use selkie_protocol::{Network, Rate};
 use selkie_storage::{FileDisk, Storage, StorageError};
 use tokio::net::TcpListener;
 use tracing::{info, warn};
@@ -44,7 +44,6 @@ use self::listener::MAX_UNAUTHENTICATED_SOCKETS;
 use self::registry::RegistryHost;
 use self::shared::Shared;
 use crate::task::Groth16Verifiers;
-use crate::token_bucket::Rate;
 use crate::{Config, Relay, RelaySetup, Services, read_key_file};
 
 pub use self::environment::{Environment, RelayStatus, SystemEnvironment};

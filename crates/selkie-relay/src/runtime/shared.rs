@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
-use selkie_protocol::{RelayId, RelayKeys};
+use selkie_protocol::{Rate, RelayId, RelayKeys};
 use selkie_transport::Endpoint;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -19,7 +19,6 @@ use super::metrics::Metrics;
 use super::phone::MAX_WAITING_DOWNLOADS;
 use super::usage::UsageTable;
 use crate::Now;
-use crate::token_bucket::Rate;
 
 /// The part of the bandwidth budget that unauthenticated connections may use.
 const UNAUTHENTICATED_BANDWIDTH_SHARE: f64 = 0.25;

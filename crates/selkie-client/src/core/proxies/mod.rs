@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use selkie_protocol::wire::{self, client_frame, reply};
 use selkie_protocol::{
-    Directory, Rejection, RejectionCode, RelayId, RelayInfo, ReplyOpener, RequestKind, Timestamp, seal_request,
+    Directory, Rate, Rejection, RejectionCode, RelayId, RelayInfo, ReplyOpener, RequestKind, Timestamp, TokenBucket,
+    seal_request,
 };
 use selkie_rln::IdentitySecret;
 
@@ -29,8 +30,7 @@ const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
 /// The shortest time between two requests for a view.
 const VIEW_INTERVAL: Duration = Duration::from_millis(250);
 /// Failures make every phone ask for views, so after a burst a phone asks only this often.
-const SUSTAINED_VIEW_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_VIEW_BURST: u32 = 6;
+const VIEW_RATE: Rate = Rate { per_second: 0.5, burst: 6.0 };
 /// An active phone probes a silent proxy that carries its subscriptions after this long.
 const ACTIVE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// Proxies close a connection after 15 minutes of silence.
@@ -52,8 +52,7 @@ pub struct Proxies {
     is_view_stale: bool,
     /// Whether the admitted proxies have changed since their spread on the ring was last checked.
     is_spread_stale: bool,
-    /// When the requests for views so far would have ended at the sustained interval.
-    view_quota_time: Timestamp,
+    view_quota: TokenBucket,
     failed_dial_count: u32,
     redial_time: Timestamp,
     /// When the phone went online, or last changed its network.
@@ -107,7 +106,7 @@ impl Proxies {
             avoided_until: BTreeMap::new(),
             is_view_stale: false,
             is_spread_stale: false,
-            view_quota_time: Timestamp(0),
+            view_quota: TokenBucket::new(VIEW_RATE),
             failed_dial_count: 0,
             redial_time: Timestamp(0),
             arrival_time: now,
@@ -333,7 +332,9 @@ impl Proxies {
 
     /// Asks every proxy, so that a standby takes over when the first has lost its links.
     fn request_view(&mut self, context: &mut Context) {
-        if !self.is_view_stale || !context.is_due(self.view_quota_time - SUSTAINED_VIEW_INTERVAL * MAX_VIEW_BURST) {
+        let now = Duration::from_millis(context.now.0);
+        let quota_time = context.now + self.view_quota.get_debt_duration(now).unwrap_or_default();
+        if !self.is_view_stale || !context.is_due(quota_time) {
             return;
         }
         for proxy in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some() && proxy.probe.is_none()) {
@@ -343,7 +344,7 @@ impl Proxies {
             }
         }
         if !self.is_view_stale {
-            self.view_quota_time = self.view_quota_time.max(context.now) + SUSTAINED_VIEW_INTERVAL;
+            self.view_quota.charge(now, 1.0);
         }
     }
 

@@ -4,21 +4,24 @@ use std::time::Duration;
 
 /// A sustained rate, and how far a consumer may run ahead of it.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Rate {
-    pub(crate) per_second: f64,
-    pub(crate) burst: f64,
+pub struct Rate {
+    /// Tokens that are added each second.
+    pub per_second: f64,
+    /// The most tokens that a bucket holds.
+    pub burst: f64,
 }
 
 /// A token bucket that starts full. Times are durations since any fixed instant.
 #[derive(Clone, Debug)]
-pub(crate) struct TokenBucket {
+pub struct TokenBucket {
     rate: Rate,
     balance: f64,
     updated_at: Duration,
 }
 
 impl TokenBucket {
-    pub(crate) fn new(rate: Rate) -> Self {
+    /// Creates a bucket that holds `rate.burst` tokens.
+    pub fn new(rate: Rate) -> Self {
         Self { rate, balance: rate.burst, updated_at: Duration::ZERO }
     }
 
@@ -28,7 +31,7 @@ impl TokenBucket {
     }
 
     /// Takes `cost` tokens if they are all there.
-    pub(crate) fn try_take(&mut self, now: Duration, cost: f64) -> bool {
+    pub fn try_take(&mut self, now: Duration, cost: f64) -> bool {
         let is_affordable = self.get_balance(now) >= cost;
         if is_affordable {
             self.charge(now, cost);
@@ -37,13 +40,13 @@ impl TokenBucket {
     }
 
     /// Takes `cost` tokens for work that is done already, even if that leaves a debt. A negative `cost` is a refund.
-    pub(crate) fn charge(&mut self, now: Duration, cost: f64) {
+    pub fn charge(&mut self, now: Duration, cost: f64) {
         self.balance = self.get_balance(now) - cost;
         self.updated_at = now;
     }
 
     /// Returns how long it takes to repay the debt, if there is one.
-    pub(crate) fn get_debt_duration(&self, now: Duration) -> Option<Duration> {
+    pub fn get_debt_duration(&self, now: Duration) -> Option<Duration> {
         let balance = self.get_balance(now);
         (balance < 0.0).then(|| Duration::from_secs_f64(-balance / self.rate.per_second))
     }
