@@ -89,5 +89,26 @@ It is paced and starts 5 s after a return, because the seconds after a heal are 
 not measured. No repair helps if the two disks are lost before any other store is back.
 
 Under overload the check's messages with two copies fell from 275 to 4 of 216,053. Those four were in flight when half of the
-relays were killed, so their writes presumably named stores that never wrote. Revisiting the last seconds' writes when a store
-becomes unreachable would cover them; that is not built.
+relays were killed, so their writes presumably named stores that never wrote. The list was replaced for that reason.
+
+## Following the neighbors' logs
+
+The list recorded what a holder believed about the others at the time of the write. Four new tests failed with it: a write in
+flight at a crash, a coordinator that names stores and skips them, a store whose disk was full, and a disk lost in an open
+epoch. Only the first had been seen in a run.
+
+| Option | Why not, or why |
+|---|---|
+| The coordinator tells the holders who signed | It can lie or die, and a receipt says nothing about a disk that is lost later |
+| Compare everything when a link comes up | Free while healthy, but a store can miss a write with all its neighbors' links up |
+| A digest of each group's ids every few seconds | At 50 messages/s in a group some write is always in flight, so the digests always differ |
+| Digests of time slots that the coordinator stamps | One retry through another coordinator spoils a slot, and stamps do not survive a restart |
+| Each store follows its neighbors' logs with a cursor | Chosen: exact, and has no state on disk |
+
+The first four were only reasoned about. The choice is not free on the healthy path. With whole entries it would send
+42 × 32 bytes a message, so a listing has 8 bytes of each id and is repeated with entries only if one is missing: 336 bytes
+and 42 hash lookups a message, 1% of its bytes. The earlier objection, a listing of a growing index, went away with listing in
+the order of the log, which only grows at its end.
+
+Six neighbors offer each message, so the first to be asked has it to itself for 2 s. The test cluster drops backfill requests
+unless a test enables them, so that the reconciler's tests still have something to copy.

@@ -254,8 +254,8 @@ the relays were killed. Each was delivered, and ended on seven disks.
 
 Backfill counts the stores that a write names and that seem reachable, not those that sign a receipt. A store that dies
 with the write in flight therefore counts as a holder, and gets the message only at the seal. That cause is inferred from
-the times and the code; the frames were not recorded. A lying coordinator can suppress backfill in the same way. Closing
-the gap needs the holders to learn who signed, which is not built.
+the times and the code; the frames were not recorded. A lying coordinator can suppress backfill in the same way. Backfill
+has since been [replaced](completeness.md#following-the-neighbors-logs).
 
 ### The run before it
 

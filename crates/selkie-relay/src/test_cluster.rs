@@ -7,7 +7,7 @@ use std::time::Duration;
 use prost::Message;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::peer_frame::Body;
-use selkie_protocol::wire::{self, write_result};
+use selkie_protocol::wire::{self, store_message, write_result};
 use selkie_protocol::{
     CertifiedMessage, Directory, Envelope, Epoch, MessageId, RejectionCode, RelayId, RelayKeys, SignatureChecker, Tag,
     Timestamp, get_size_class, hash_bytes,
@@ -39,6 +39,10 @@ impl ProofVerifier for FirstByteVerifier {
     }
 }
 
+fn is_backfill_request(body: &Body) -> bool {
+    matches!(body, Body::Store(wire::StoreMessage { body: Some(store_message::Body::BackfillRequest(_)) }))
+}
+
 enum Input {
     Frame(RelayId, Box<Body>),
     Task(Task),
@@ -50,6 +54,8 @@ pub struct Cluster {
     pub disks: BTreeMap<RelayId, Arc<MemoryDisk>>,
     pub disk_budget_bytes: u64,
     pub filter: FrameFilter,
+    /// Off by default, so that a test's partial writes stay partial and the reconciler has to copy the rest.
+    pub is_backfill_enabled: bool,
     /// What the relays have sent to the tester, with the sender and the time.
     pub received: Vec<(RelayId, Timestamp, Body)>,
     running: BTreeMap<RelayId, (Relay, Services)>,
@@ -98,6 +104,7 @@ impl Cluster {
             network,
             disk_budget_bytes: u64::MAX,
             filter: Box::new(|_, _, _| true),
+            is_backfill_enabled: false,
             received: Vec::new(),
             running: BTreeMap::new(),
             partitioned: BTreeSet::new(),
@@ -265,7 +272,7 @@ impl Cluster {
         }
     }
 
-    /// Names the whole group but reaches only `stores`, so that nothing is backfilled and the seal has to copy the rest.
+    /// Names the whole group but reaches only `stores`, as a coordinator does that fails or lies.
     fn send_unfinished_write(&mut self, message: &CertifiedMessage, stores: &[RelayId]) {
         let group: Vec<_> = self.network.roster().get_stores(message.envelope().tag().prefix()).ids().collect();
         self.send_write(message.to_wire(), stores, &group);
@@ -364,7 +371,9 @@ impl Cluster {
                 Action::Spawn(_, task) => self.queue_input(relay_id, TASK_TIME, Input::Task(task)),
                 Action::Send(peer, wire::PeerFrame { body: Some(mut body) }) if peer != relay_id => {
                     assert!(body.encoded_len() <= 1 << 20, "a frame exceeds the link's limit");
-                    if (self.filter)(relay_id, peer, &mut body) {
+                    if (self.is_backfill_enabled || !is_backfill_request(&body))
+                        && (self.filter)(relay_id, peer, &mut body)
+                    {
                         self.send_frame(relay_id, peer, body);
                     }
                 }

@@ -4,16 +4,16 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use prost::Message;
-use selkie_protocol::wire::{self, Coverage};
-use selkie_protocol::{
-    CertifiedMessage, Directory, Epoch, MessageId, RelayId, Roster, STORE_GROUP_SIZE, SignatureChecker,
-};
+use selkie_protocol::wire::Coverage;
+use selkie_protocol::{Directory, Epoch, MessageId, RelayId, Roster, STORE_GROUP_SIZE, SignatureChecker};
 use selkie_storage::{SegmentId, Storage, StorageError};
 
-use super::entry::Entry;
+use super::entry::{Entry, verify_messages};
 use super::index::{INDEX_KIND, IndexBuilder, IndexHeader, get_index_segment, read_index};
 use super::log::{self, LOG_KIND, Record};
+
+/// Earlier releases kept a list of entries for absent stores in these segments. Nothing reads them.
+const OBSOLETE_KIND: &str = "backfill";
 
 /// A sealed epoch, as one store sees it at one time.
 #[derive(Clone)]
@@ -124,15 +124,8 @@ impl SealedEpoch {
         entries: &[Entry],
         messages: Vec<Bytes>,
     ) -> Result<usize, StorageError> {
-        let verify_message = |(entry, message): (&Entry, Bytes)| {
-            let message = wire::CertifiedEnvelope::decode(message).ok()?;
-            let message = CertifiedMessage::from_wire(message, &self.roster, checker).ok()?;
-            let envelope = message.envelope();
-            let is_match =
-                (envelope.epoch(), envelope.tag().prefix(), envelope.id()) == (self.epoch, entry.prefix, entry.id);
-            is_match.then(|| Record::new(message))
-        };
-        let records: Vec<Record> = entries.iter().zip(messages).map_while(verify_message).collect();
+        let records: Vec<Record> =
+            verify_messages(self.epoch, &self.roster, checker, entries, messages).map(Record::new).collect();
         if !records.is_empty() {
             log::append_records(storage, self.epoch, &records)?;
         }
@@ -164,10 +157,12 @@ fn list_coverages(header: &IndexHeader) -> BTreeMap<u32, Coverage> {
     header.groups.iter().map(|(&position, group)| (position, group.coverage())).collect()
 }
 
-/// Removes every epoch before `first_retained_epoch`. An index goes before its log, so that it never outlives it.
+/// Removes obsolete segments, and every epoch before `first_retained_epoch`. An index goes before its log, so that it
+/// never outlives it.
 pub(super) fn remove_expired(storage: &Storage, first_retained_epoch: Epoch) -> Result<(), StorageError> {
-    for kind in [INDEX_KIND, LOG_KIND] {
-        let expired_numbers = storage.list(kind)?.into_iter().take_while(|&number| number < first_retained_epoch.0);
+    let first_number = first_retained_epoch.0;
+    for (kind, end_number) in [(INDEX_KIND, first_number), (LOG_KIND, first_number), (OBSOLETE_KIND, u64::MAX)] {
+        let expired_numbers = storage.list(kind)?.into_iter().take_while(|&number| number < end_number);
         for number in expired_numbers {
             storage.remove(SegmentId { kind, number })?;
         }

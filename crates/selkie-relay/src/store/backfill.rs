@@ -1,158 +1,187 @@
-//! Copies an open epoch's messages to the stores that were away when they were written.
+//! Fetches the open epochs' messages that other stores of a group have and this one lacks.
 //!
-//! Reconciliation starts only at the seal. Until then a message that few stores took would stay one lost disk away from
-//! having too few copies, although the others have returned. This only shortens that time: what it drops,
-//! reconciliation still copies.
+//! A store follows the log of each neighbor with a cursor. It therefore depends on what the others really stored, not
+//! on what a coordinator says or on what anyone remembers across a restart. Reconciliation takes over at the seal.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use prost::Message;
-use selkie_protocol::wire::peer_frame::Body;
-use selkie_protocol::{Epoch, Group, RelayId, wire};
-use selkie_storage::{SegmentId, Storage, StorageError};
+use selkie_protocol::wire::{self, store_message, store_request, store_response};
+use selkie_protocol::{Epoch, MessageId, RelayId, STORE_GROUP_SIZE, SignatureChecker};
 
-use super::entry::Entry;
-use super::{Completion, log};
+use super::entry::{Entry, MAX_FETCH_ENTRIES, MAX_PAGE_ENTRIES, verify_messages};
+use super::sealing::Sealing;
+use super::writer::Writer;
+use super::{Completion, send_to_store};
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
 
-/// Three copies remain of this many after one liar and two lost disks.
-const SAFE_COPY_COUNT: usize = 6;
-/// The first holders in the group's order copy a message. One of them may lie or be down.
-const SENDER_COUNT: usize = 2;
-/// A store that has returned first catches up with the chain and its groups.
-const RETURN_DELAY: Duration = Duration::from_secs(5);
-const MAX_MESSAGES_PER_TICK: usize = 16;
-/// For each store: 2.5 MiB.
-const MAX_OWED_MESSAGES: usize = 1 << 16;
-const DEBT_KIND: &str = "backfill";
-const DEBT_VERSION: u8 = 1;
+/// The interval between listings of one log that find nothing missing, or fail.
+const LIST_INTERVAL: Duration = Duration::from_secs(2);
+/// The interval between checks for messages that are on their way from other stores.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(200);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A message is requested from a second store this long after the first, so a liar delays it by no more.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
+const CLAIM_LIFETIME: Duration = Duration::from_secs(20);
 
-fn get_debt_segment(epoch: Epoch) -> SegmentId {
-    SegmentId { kind: DEBT_KIND, number: epoch.0 }
-}
+/// An epoch and the store whose log is followed.
+pub(super) type LogKey = (Epoch, RelayId);
+/// For each recently requested message, the store that was asked first and the uptime of that request.
+type Claims = HashMap<MessageId, (RelayId, Duration)>;
 
-fn encode_debt(store: RelayId, entry: &Entry) -> Vec<u8> {
-    [&[DEBT_VERSION][..], &store.0.to_be_bytes(), &entry.encode()].concat()
-}
-
-fn decode_debt(record: &[u8]) -> Option<(RelayId, Entry)> {
-    let (store, entry) = record.strip_prefix(&[DEBT_VERSION])?.split_first_chunk()?;
-    Some((RelayId(u32::from_be_bytes(*store)), Entry::decode(entry.try_into().ok()?)))
-}
-
-/// What one store lacks.
-struct Debt {
-    /// Oldest first.
-    entries: VecDeque<(Epoch, Entry)>,
-    /// The uptime from which the store gets them.
-    send_time: Duration,
+/// The progress in one log.
+#[derive(Default)]
+struct Follower {
+    cursor: Bytes,
+    /// Whether the short ids at `cursor` include one that this store lacks.
+    needs_entries: bool,
+    /// The entries before `cursor` that are not on this store's disk yet; at most [`MAX_PAGE_ENTRIES`].
+    missing: Vec<Entry>,
+    /// The id of the unanswered request, and the entries that it fetches.
+    request: Option<(u64, Vec<Entry>)>,
+    /// The uptime of the next request.
+    due_time: Duration,
 }
 
 #[derive(Default)]
 pub(super) struct Backfill {
-    debts: BTreeMap<RelayId, Debt>,
-    unlogged_records: BTreeMap<Epoch, Vec<Vec<u8>>>,
-    logged_epochs: BTreeSet<Epoch>,
-    is_reading: bool,
+    followers: BTreeMap<LogKey, Follower>,
+    claims: Claims,
+    request_count: u64,
+    /// The uptime at which `followers` is next compared with the open epochs.
+    update_time: Duration,
+    /// Separate from the relay's, whose recent signatures old messages would evict.
+    checker: Arc<SignatureChecker>,
+}
+
+impl Follower {
+    /// Starts again at the beginning of the log, after a refusal or an invalid response.
+    fn reset(&mut self, uptime: Duration) {
+        *self = Self { due_time: uptime + LIST_INTERVAL, ..Self::default() };
+    }
+
+    /// Returns the missing entries that are neither on their way to the disk nor expected from another store.
+    fn claim_entries(
+        &self,
+        (epoch, source): LogKey,
+        uptime: Duration,
+        writer: &Writer,
+        claims: &mut Claims,
+    ) -> Vec<Entry> {
+        let can_fetch = |entry: &Entry| {
+            let (owner, claim_time) = *claims.entry(entry.id).or_insert((source, uptime));
+            (owner == source || uptime >= claim_time + CLAIM_TIMEOUT) && !writer.contains(epoch, entry.id)
+        };
+        self.missing.iter().copied().filter(can_fetch).take(MAX_FETCH_ENTRIES).collect()
+    }
+
+    /// `is_stored` says whether this store's disk has a message with the short id.
+    fn handle_page(&mut self, uptime: Duration, page: wire::LogPage, is_stored: impl Fn(u64) -> bool) {
+        let Ok(entries) = Entry::decode_list(&page.entries, MAX_PAGE_ENTRIES) else { return self.reset(uptime) };
+        self.missing = entries;
+        self.needs_entries = !page.short_ids.into_iter().all(is_stored);
+        if !self.needs_entries {
+            self.cursor = Bytes::copy_from_slice(&page.cursor);
+        }
+        let has_work = self.needs_entries || page.is_truncated || !self.missing.is_empty();
+        self.due_time = if has_work { uptime } else { uptime + LIST_INTERVAL };
+    }
 }
 
 impl Backfill {
-    /// Restores the debts of an earlier process, including those that it had paid.
-    pub fn load(context: &Context, storage: &Storage) -> Result<Self, StorageError> {
-        let mut backfill = Self::default();
-        for epoch in storage.list(DEBT_KIND)?.into_iter().map(Epoch) {
-            backfill.logged_epochs.insert(epoch);
-            storage.scan_with(get_debt_segment(epoch), |_, record| {
-                if let Some((store, entry)) = decode_debt(&record) {
-                    backfill.add_debt(context, store, epoch, entry);
-                }
-            })?;
+    /// Sends the requests that are due, unless `writer` cannot take their results.
+    pub fn handle_tick(&mut self, context: &mut Context, chain: &Chain, sealing: &Sealing, writer: &Writer) {
+        let uptime = context.uptime;
+        if uptime >= self.update_time {
+            self.update_time = uptime + LIST_INTERVAL;
+            self.update_followers(context, chain, sealing);
+            self.claims.retain(|_, &mut (_, claim_time)| uptime < claim_time + CLAIM_LIFETIME);
         }
-        Ok(backfill)
-    }
-
-    /// Notes a message that is on this store's disk, and that `holders` were asked to write.
-    pub fn add_message(
-        &mut self,
-        context: &Context,
-        epoch: Epoch,
-        entry: Entry,
-        group: Group,
-        holders: impl ExactSizeIterator<Item = RelayId> + Clone,
-    ) {
-        if holders.len() >= SAFE_COPY_COUNT || !holders.clone().take(SENDER_COUNT).any(|id| id == context.id) {
+        if writer.check_capacity(true).is_err() {
             return;
         }
-        for store in group.ids().filter(|&id| holders.clone().all(|holder| holder != id)) {
-            self.add_debt(context, store, epoch, entry);
-            self.unlogged_records.entry(epoch).or_default().push(encode_debt(store, &entry));
-        }
-    }
-
-    fn add_debt(&mut self, context: &Context, store: RelayId, epoch: Epoch, entry: Entry) {
-        let create_debt = || Debt { entries: VecDeque::new(), send_time: context.uptime + RETURN_DELAY };
-        let entries = &mut self.debts.entry(store).or_insert_with(create_debt).entries;
-        if entries.len() < MAX_OWED_MESSAGES {
-            entries.push_back((epoch, entry));
-        }
-    }
-
-    /// Writes the new debts and deletes those of sealed epochs, on the lane of the messages, which bounds the tasks.
-    pub fn update_log(&mut self, context: &mut Context) {
-        for (epoch, records) in std::mem::take(&mut self.unlogged_records) {
-            self.logged_epochs.insert(epoch);
-            context.spawn(Lane::Messages, move |services| {
-                let storage = log::limit_to_message_budget(&services.storage);
-                Completion::DebtsLogged(storage.append(get_debt_segment(epoch), &records).map(drop))
-            });
-        }
-        let (now, is_clock_checked) = (context.now, context.is_clock_checked);
-        for epoch in self.logged_epochs.extract_if(.., |epoch| is_clock_checked && now >= epoch.seal_time()) {
-            context.spawn(Lane::Messages, move |services| {
-                Completion::DebtsLogged(services.storage.remove(get_debt_segment(epoch)))
-            });
-        }
-    }
-
-    /// Reads the next messages for the store that has waited longest.
-    pub fn handle_tick(&mut self, context: &mut Context) {
-        self.debts.retain(|&store, debt| {
-            while debt.entries.pop_front_if(|(epoch, _)| context.now >= epoch.seal_time()).is_some() {}
-            if !context.peers.get_heartbeat(store).is_some_and(|heartbeat| heartbeat.is_storing) {
-                debt.send_time = context.uptime + RETURN_DELAY;
+        for (&key @ (epoch, source), follower) in &mut self.followers {
+            if uptime < follower.due_time || !context.peers.is_reachable(source) {
+                continue;
             }
-            !debt.entries.is_empty()
-        });
-        let next = self.debts.iter_mut().min_by_key(|(_, debt)| debt.send_time);
-        let Some((&store, debt)) = next.filter(|(_, debt)| !self.is_reading && debt.send_time <= context.uptime) else {
-            return;
-        };
-        (debt.send_time, self.is_reading) = (context.uptime, true);
-        let entries: Vec<_> = debt.entries.drain(..debt.entries.len().min(MAX_MESSAGES_PER_TICK)).collect();
-        context.spawn(Lane::Reads, move |services| {
-            let read = |(epoch, entry)| Some((epoch, entry, log::read_message(&services.storage, epoch, &entry).ok()?));
-            Completion::BackfillRead { store, messages: entries.into_iter().filter_map(read).collect() }
-        });
+            follower.missing.retain(|entry| !writer.has_short_id(epoch, entry.get_short_id()));
+            let entries = follower.claim_entries(key, uptime, writer, &mut self.claims);
+            let body = if follower.missing.is_empty() {
+                let (cursor, needs_entries) = (follower.cursor.clone(), follower.needs_entries);
+                store_request::Body::ListLog(wire::ListLog { cursor, needs_entries })
+            } else if entries.is_empty() {
+                follower.due_time = uptime + RECHECK_INTERVAL;
+                continue;
+            } else {
+                store_request::Body::Fetch(wire::FetchMessages { entries: Entry::encode_list(&entries) })
+            };
+            self.request_count += 1;
+            (follower.request, follower.due_time) = (Some((self.request_count, entries)), uptime + REQUEST_TIMEOUT);
+            let request = wire::StoreRequest { request_id: self.request_count, epoch: epoch.0, body: Some(body) };
+            send_to_store(context, source, store_message::Body::BackfillRequest(request));
+        }
     }
 
-    /// Sends ordinary writes. They name the whole group, so that `store` pushes no more than its usual share.
-    pub fn send_messages(
+    /// Follows the log of each neighbor in each open epoch, and no other.
+    fn update_followers(&mut self, context: &Context, chain: &Chain, sealing: &Sealing) {
+        let mut old_followers = std::mem::take(&mut self.followers);
+        let epochs = context.now.first_unsealed_epoch().through(*context.now.open_epochs().end());
+        for epoch in epochs.filter(|&epoch| sealing.check_open(context, epoch).is_ok()) {
+            let Ok(roster) = chain.get_roster(epoch) else { continue };
+            for source in roster.list_neighbors(context.id, STORE_GROUP_SIZE) {
+                self.followers.insert((epoch, source), old_followers.remove(&(epoch, source)).unwrap_or_default());
+            }
+        }
+    }
+
+    pub fn handle_response(
         &mut self,
         context: &mut Context,
         chain: &Chain,
-        store: RelayId,
-        messages: Vec<(Epoch, Entry, Bytes)>,
+        writer: &Writer,
+        source: RelayId,
+        response: wire::StoreResponse,
     ) {
-        self.is_reading = false;
-        for (epoch, entry, encoded) in messages {
-            let Ok(roster) = chain.get_roster(epoch) else { continue };
-            let stores = roster.get_stores(entry.prefix).ids().map(|id| id.0).collect();
-            let message = wire::CertifiedEnvelope::decode(encoded).ok();
-            context.send(store, Body::Write(wire::Write { message, stores }));
+        let answered = self.followers.iter_mut().find_map(|(&key, follower)| {
+            let (_, entries) = follower.request.take_if(|(id, _)| key.1 == source && *id == response.request_id)?;
+            Some((key, follower, entries))
+        });
+        let Some((key @ (epoch, _), follower, entries)) = answered else { return };
+        match (response.body, chain.get_roster(epoch)) {
+            (Some(store_response::Body::LogPage(page)), _) if entries.is_empty() => {
+                follower.handle_page(context.uptime, page, |short_id| writer.has_short_id(epoch, short_id));
+            }
+            (Some(store_response::Body::Messages(wire::Push { messages })), Ok(roster)) => {
+                follower.due_time = Duration::MAX;
+                let (roster, checker) = (roster.clone(), self.checker.clone());
+                context.spawn(Lane::Archive, move |_| {
+                    let messages = verify_messages(epoch, &roster, &checker, &entries, messages).collect();
+                    Completion::BackfillVerified { key, messages }
+                });
+            }
+            _ => follower.reset(context.uptime),
+        }
+    }
+
+    /// Continues after a fetch, which `has_succeeded` if the writer has taken at least one of its messages.
+    pub fn finish_fetch(&mut self, context: &Context, key: LogKey, has_succeeded: bool) {
+        match self.followers.get_mut(&key) {
+            Some(follower) if has_succeeded => follower.due_time = context.uptime,
+            Some(follower) => follower.reset(context.uptime),
+            None => {}
+        }
+    }
+
+    /// Repeats the requests that were lost with the link to `peer`, as soon as it is back.
+    pub fn handle_link_down(&mut self, peer: RelayId) {
+        for (_, follower) in self.followers.iter_mut().filter(|(key, _)| key.1 == peer) {
+            if follower.request.take().is_some() {
+                follower.due_time = Duration::ZERO;
+            }
         }
     }
 }

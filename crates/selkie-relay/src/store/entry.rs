@@ -1,7 +1,10 @@
 //! A store's reference to one message, as it appears in indexes and on the wire.
 
 use bytes::Bytes;
-use selkie_protocol::{MessageId, Rejection, TagPrefix, split_chunks};
+use prost::Message;
+use selkie_protocol::{
+    CertifiedMessage, Epoch, MessageId, Rejection, Roster, SignatureChecker, TagPrefix, split_chunks, wire,
+};
 use selkie_storage::Location;
 
 /// The most entries in one announcement or listing: 256 KiB.
@@ -25,6 +28,11 @@ impl Entry {
     /// The smallest entry of `prefix` at or after `location`.
     pub fn make_lower_bound(prefix: TagPrefix, location: Location) -> Self {
         Self { prefix, location, id: [0; MessageId::BYTES].into() }
+    }
+
+    /// The start of the id. Matching another member's message in it would take about 2^64 hashes.
+    pub fn get_short_id(&self) -> u64 {
+        u64::from_le_bytes(std::array::from_fn(|index| self.id.as_bytes()[index]))
     }
 
     pub fn encode(&self) -> [u8; Self::BYTES] {
@@ -53,6 +61,23 @@ impl Entry {
         check_count("entries", chunks.len(), max_count)?;
         Ok(chunks.iter().map(Self::decode).collect())
     }
+}
+
+/// Decodes the leading `messages` of a fetch that have a valid certificate and match its `entries` and `epoch`.
+pub(super) fn verify_messages(
+    epoch: Epoch,
+    roster: &Roster,
+    checker: &SignatureChecker,
+    entries: &[Entry],
+    messages: Vec<Bytes>,
+) -> impl Iterator<Item = CertifiedMessage> {
+    entries.iter().zip(messages).map_while(move |(entry, message)| {
+        let message = wire::CertifiedEnvelope::decode(message).ok()?;
+        let message = CertifiedMessage::from_wire(message, roster, checker).ok()?;
+        let envelope = message.envelope();
+        let is_match = (envelope.epoch(), envelope.tag().prefix(), envelope.id()) == (epoch, entry.prefix, entry.id);
+        is_match.then_some(message)
+    })
 }
 
 /// Refuses a request whose list `name` has more than `max_count` items.

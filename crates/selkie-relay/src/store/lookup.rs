@@ -26,13 +26,13 @@ pub(crate) const MAX_LIST_PREFIXES: usize = 4096;
 pub(crate) struct LogGeneration(pub [u8; 8]);
 
 impl LogGeneration {
-    fn encode_cursor(self, location: Location) -> Bytes {
+    pub fn encode_cursor(self, location: Location) -> Bytes {
         [self.0, location.0.to_le_bytes()].concat().into()
     }
 
-    fn decode_cursor(self, cursor: &[u8]) -> Location {
-        let location = cursor.strip_prefix(&self.0).and_then(|location| location.try_into().ok());
-        location.map_or(Location::FIRST, |location| Location(u64::from_le_bytes(location)))
+    /// Returns `None` for an empty cursor, or one of another generation.
+    pub fn decode_cursor(self, cursor: &[u8]) -> Option<Location> {
+        Some(Location(u64::from_le_bytes(cursor.strip_prefix(&self.0)?.try_into().ok()?)))
     }
 }
 
@@ -74,7 +74,7 @@ impl Lookup {
             known_ids: (!read.ids_only).then(|| known_ids.into_iter().collect()),
             generation,
             next_index: 0,
-            next_location: generation.decode_cursor(&read.cursor),
+            next_location: generation.decode_cursor(&read.cursor).unwrap_or(Location::FIRST),
             is_truncated: false,
             complete: vec![0; queries.len().div_ceil(8)],
             entries: Vec::new(),

@@ -23,7 +23,6 @@ mod sealing;
 mod tests;
 mod writer;
 
-use bytes::Bytes;
 use rand::RngExt;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, store_message, write_result};
@@ -31,14 +30,14 @@ use selkie_protocol::{CertifiedMessage, Epoch, MIN_RELAY_COUNT, ReceiptStatement
 use selkie_storage::{Storage, StorageError};
 
 use self::archive::Backlog;
-use self::backfill::Backfill;
+use self::backfill::{Backfill, LogKey};
 pub(crate) use self::entry::{Entry, MAX_PAGE_ENTRIES, check_count};
 pub use self::import::import_complete_epoch;
 use self::log::Record;
 pub use self::log::scan_stored_messages;
 pub(crate) use self::lookup::MAX_LIST_PREFIXES;
 use self::lookup::{LogGeneration, Lookup, StoreView};
-use self::notifier::Notifier;
+use self::notifier::{Notice, Notifier};
 use self::peer_reads::{PeerRead, PeerReads, RequesterRole};
 use self::phone_reads::PhoneReads;
 pub(crate) use self::ranking::Ranking;
@@ -64,8 +63,7 @@ pub(crate) enum Completion {
     MessagesCopied { epoch: Epoch, position: u32, result: Result<usize, StorageError> },
     ProgressRecorded { epoch: Epoch, result: Result<(), StorageError> },
     EpochsExpired(Result<(), StorageError>),
-    DebtsLogged(Result<(), StorageError>),
-    BackfillRead { store: RelayId, messages: Vec<(Epoch, Entry, Bytes)> },
+    BackfillVerified { key: LogKey, messages: Vec<CertifiedMessage> },
 }
 
 pub(crate) struct Store {
@@ -96,7 +94,7 @@ impl Store {
             phone_reads: PhoneReads::new(),
             peer_reads: PeerReads::new(),
             reconciler: Reconciler::default(),
-            backfill: Backfill::load(context, storage)?,
+            backfill: Backfill::default(),
             generation: LogGeneration(context.rng.random()),
         })
     }
@@ -116,19 +114,19 @@ impl Store {
         stores: &[RelayId],
     ) {
         let id = message.envelope().id();
-        if let Err(rejection) = self.queue_write(context, chain, coordinator, message, stores) {
+        if let Err(rejection) = self.queue_write(context, chain, message, Some((coordinator, stores))) {
             let refusal = write_result::Body::Refusal(rejection.into());
             writer::send_result(context, coordinator, id, refusal);
         }
     }
 
+    /// `request` is the coordinator and the stores that it names, or `None` for a backfilled message.
     fn queue_write(
         &mut self,
         context: &mut Context,
         chain: &Chain,
-        coordinator: RelayId,
         message: CertifiedMessage,
-        stores: &[RelayId],
+        request: Option<(RelayId, &[RelayId])>,
     ) -> Result<(), Rejection> {
         let envelope = message.envelope();
         let (epoch, prefix, id) = (envelope.epoch(), envelope.tag().prefix(), envelope.id());
@@ -139,11 +137,13 @@ impl Store {
         // The push does not depend on the disk: the other stores count on it even if this one refuses.
         let first_copy = (!self.writer.contains(epoch, id)).then(|| {
             let record = Record::new(message);
-            let notice =
-                self.notifier.push_message(context, (epoch, prefix), &record, roster.get_stores(prefix), stores);
+            let notice = request.map_or(Notice::without_push(context.id), |(_, stores)| {
+                self.notifier.push_message(context, (epoch, prefix), &record, roster.get_stores(prefix), stores)
+            });
             (record, notice)
         });
         self.writer.check_capacity(first_copy.is_some())?;
+        let coordinator = request.map(|(coordinator, _)| coordinator);
         self.writer.queue_write(Write { coordinator, epoch, prefix, id, statement, first_copy });
         Ok(())
     }
@@ -152,6 +152,10 @@ impl Store {
         let (role, request) = match message.body {
             Some(store_message::Body::FanoutRequest(request)) => (RequesterRole::Fanout, request),
             Some(store_message::Body::StoreRequest(request)) => (RequesterRole::Store, request),
+            Some(store_message::Body::BackfillRequest(request)) => (RequesterRole::Backfill, request),
+            Some(store_message::Body::BackfillResponse(response)) => {
+                return self.backfill.handle_response(context, chain, &self.writer, peer, response);
+            }
             Some(store_message::Body::Register(request)) => return self.handle_register(context, chain, peer, request),
             Some(store_message::Body::Response(response)) => {
                 self.reconciler.handle_response(context, peer, response);
@@ -189,19 +193,13 @@ impl Store {
             Completion::BatchWritten(result) => {
                 for (epoch, entry, notice) in self.writer.finish_batch(context, result) {
                     self.notifier.announce_message(context, epoch, entry, &notice);
-                    if let Ok(roster) = chain.get_roster(epoch) {
-                        self.backfill.add_message(
-                            context,
-                            epoch,
-                            entry,
-                            roster.get_stores(entry.prefix),
-                            notice.list_holders(),
-                        );
-                    }
                 }
             }
-            Completion::BackfillRead { store, messages } => {
-                self.backfill.send_messages(context, chain, store, messages)
+            Completion::BackfillVerified { key, messages } => {
+                let queued =
+                    messages.into_iter().filter_map(|message| self.queue_write(context, chain, message, None).ok());
+                let has_succeeded = queued.count() > 0;
+                self.backfill.finish_fetch(context, key, has_succeeded);
             }
             Completion::DiskProbed(result) => self.writer.finish_probe(context, result),
             Completion::PhoneSliceRead(lookup, failure) => {
@@ -235,8 +233,7 @@ impl Store {
                 self.handle_disk_error(context, epoch, &error);
                 self.reconciler.finish_job(context, epoch, false);
             }
-            Completion::DebtsLogged(Ok(())) | Completion::EpochsExpired(Ok(())) => {}
-            Completion::DebtsLogged(Err(error)) => tracing::debug!(%error, "cannot update the backfill log"),
+            Completion::EpochsExpired(Ok(())) => {}
             Completion::EpochsExpired(Err(error)) => tracing::warn!(%error, "cannot remove expired epochs"),
         }
     }
@@ -282,7 +279,7 @@ impl Role for Store {
         self.writer.start_probe(context);
         self.notifier.retain_epochs(|epoch| can_register(context, epoch));
         self.notifier.handle_tick(context, &self.writer.indexes);
-        self.backfill.handle_tick(context);
+        self.backfill.handle_tick(context, chain, &self.sealing, &self.writer);
         self.reconciler.schedule.handle_tick(context);
         self.reconciler.expire_requests(context.uptime, None);
         self.reconcile_epochs(context, chain);
@@ -290,7 +287,6 @@ impl Role for Store {
 
     fn flush(&mut self, context: &mut Context, chain: &Chain) {
         self.notifier.send_pushes(context);
-        self.backfill.update_log(context);
         self.writer.start_batch(context);
         let get_view =
             || StoreView { directory: chain.get_directory().clone(), open_indexes: self.writer.indexes.clone() };
@@ -300,6 +296,7 @@ impl Role for Store {
 
     fn handle_link_down(&mut self, _context: &mut Context, _chain: &Chain, peer: RelayId) {
         self.peer_reads.remove_peer(peer);
+        self.backfill.handle_link_down(peer);
         self.phone_reads.cancel_reads(peer, |_| true);
     }
 

@@ -9,7 +9,7 @@ use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, fanout_message};
 use selkie_protocol::{Epoch, Group, Rejection, RelayId, STORE_GROUP_SIZE, TagPrefix};
 use selkie_storage::Location;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, check_count};
 use super::log::Record;
@@ -35,9 +35,9 @@ pub(super) struct Notice {
 }
 
 impl Notice {
-    /// This store and the reachable ones that the write named, in the group's order.
-    pub fn list_holders(&self) -> impl ExactSizeIterator<Item = RelayId> + Clone {
-        self.stores.iter().map(|&(_, id)| id)
+    /// For a message that no store pushes now, which `store_id` therefore announces to every fanout at once.
+    pub fn without_push(store_id: RelayId) -> Self {
+        Self { stores: smallvec![(0, store_id)], pushed_fanouts: SmallVec::new() }
     }
 }
 

@@ -1,10 +1,12 @@
 //! The index of an epoch that is not sealed yet.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use selkie_protocol::{Epoch, TagPrefix};
+use selkie_storage::Location;
 
 use super::entry::Entry;
 
@@ -13,23 +15,44 @@ pub(crate) type OpenIndexes = BTreeMap<Epoch, OpenIndex>;
 
 /// The durable entries of one epoch. The writer adds to it, and read tasks hold clones.
 #[derive(Clone, Default)]
-pub(crate) struct OpenIndex(Arc<RwLock<HashMap<TagPrefix, Vec<Entry>>>>);
+pub(crate) struct OpenIndex(Arc<RwLock<Entries>>);
+
+#[derive(Default)]
+struct Entries {
+    by_prefix: HashMap<TagPrefix, Vec<Entry>>,
+    /// In the order of the log, each with the uptime at which it became durable.
+    by_location: Vec<(Entry, Duration)>,
+    short_ids: HashSet<u64>,
+}
 
 impl OpenIndex {
-    pub fn insert(&self, entry: Entry) {
-        let mut by_prefix = self.0.write();
-        let entries = by_prefix.entry(entry.prefix).or_insert_with(|| Vec::with_capacity(1));
-        entries.insert(entries.partition_point(|other| *other < entry), entry);
+    /// Adds the entry of the log's next record.
+    pub fn insert(&self, entry: Entry, uptime: Duration) {
+        let mut entries = self.0.write();
+        entries.by_prefix.entry(entry.prefix).or_insert_with(|| Vec::with_capacity(1)).push(entry);
+        entries.by_location.push((entry, uptime));
+        entries.short_ids.insert(entry.get_short_id());
     }
 
     pub fn contains_prefix(&self, prefix: TagPrefix) -> bool {
-        self.0.read().contains_key(&prefix)
+        self.0.read().by_prefix.contains_key(&prefix)
+    }
+
+    pub fn contains_short_id(&self, short_id: u64) -> bool {
+        self.0.read().short_ids.contains(&short_id)
     }
 
     /// Returns at most `max_count` entries from `first` on that have its prefix.
     pub fn list_entries(&self, first: Entry, max_count: usize) -> Vec<Entry> {
-        let by_prefix = self.0.read();
-        let entries = by_prefix.get(&first.prefix).map(Vec::as_slice).unwrap_or_default();
+        let entries = self.0.read();
+        let entries = entries.by_prefix.get(&first.prefix).map(Vec::as_slice).unwrap_or_default();
         entries[entries.partition_point(|entry| *entry < first)..].iter().take(max_count).copied().collect()
+    }
+
+    /// Returns at most `max_count` entries after the record at `previous` that were durable by the uptime `end_time`.
+    pub fn list_log(&self, previous: Option<Location>, end_time: Duration, max_count: usize) -> Vec<Entry> {
+        let log = &self.0.read().by_location;
+        let rest = log[log.partition_point(|(entry, _)| Some(entry.location) <= previous)..].iter();
+        rest.take_while(|&&(_, time)| time <= end_time).take(max_count).map(|&(entry, _)| entry).collect()
     }
 }

@@ -1,9 +1,12 @@
 //! Serves the requests of fanouts and other stores, fairly among relays.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use bytes::Bytes;
 use selkie_protocol::wire::{self, fanout_message, store_message, store_request, store_response};
-use selkie_protocol::{Epoch, Rejection, RejectionCode, RelayId, STORE_GROUP_SIZE};
-use selkie_storage::{Storage, StorageError};
+use selkie_protocol::{Epoch, Rejection, RejectionCode, RelayId, Roster, STORE_GROUP_SIZE};
+use selkie_storage::{Location, Storage, StorageError};
 
 use super::entry::{Entry, MAX_FETCH_ENTRIES, MAX_PAGE_ENTRIES};
 use super::index::{IndexReader, read_index};
@@ -15,14 +18,17 @@ use crate::chain::Chain;
 use crate::context::Context;
 use crate::fair_queue::FairQueue;
 
-/// An honest relay has at most two requests outstanding: one as fanout and one as store.
+/// An honest relay has at most four requests outstanding: as fanout, as store, and to backfill two epochs.
 const MAX_QUEUED_REQUESTS: usize = 1024;
+/// A `ListLog` leaves out younger messages, whose writes may still be on the way to the requester.
+const MIN_LISTED_AGE: Duration = Duration::from_secs(2);
 
 /// The role that sent a request, and to which the response goes.
 #[derive(Clone, Copy)]
 pub(super) enum RequesterRole {
     Fanout,
     Store,
+    Backfill,
 }
 
 pub(crate) struct PeerRead {
@@ -41,8 +47,20 @@ struct Requester {
 enum Operation {
     ListGroup { position: u32, first: Entry, digest: Bytes },
     ListPrefixes(Box<Lookup>),
+    ListLog(LogListing),
     Fetch(Vec<Entry>),
     Respond(store_response::Body),
+}
+
+/// A validated `ListLog`.
+struct LogListing {
+    requester: RelayId,
+    roster: Arc<Roster>,
+    generation: LogGeneration,
+    /// The last record of the previous page.
+    previous: Option<Location>,
+    end_time: Duration,
+    needs_entries: bool,
 }
 
 pub(super) struct PeerReads {
@@ -56,6 +74,9 @@ impl Requester {
         match self.role {
             RequesterRole::Fanout => send_to_fanout(context, self.relay_id, fanout_message::Body::Response(response)),
             RequesterRole::Store => send_to_store(context, self.relay_id, store_message::Body::Response(response)),
+            RequesterRole::Backfill => {
+                send_to_store(context, self.relay_id, store_message::Body::BackfillResponse(response))
+            }
         }
     }
 }
@@ -141,6 +162,14 @@ fn validate_request(
         store_request::Body::ListPrefixes(list) => {
             Operation::ListPrefixes(Box::new(Lookup::from_list(epoch, list, generation)?))
         }
+        store_request::Body::ListLog(wire::ListLog { cursor, needs_entries }) => Operation::ListLog(LogListing {
+            requester,
+            roster: chain.get_roster(epoch)?.clone(),
+            generation,
+            previous: generation.decode_cursor(&cursor),
+            end_time: context.uptime.saturating_sub(MIN_LISTED_AGE),
+            needs_entries,
+        }),
         store_request::Body::Fetch(fetch) => Operation::Fetch(Entry::decode_list(&fetch.entries, MAX_FETCH_ENTRIES)?),
     })
 }
@@ -165,6 +194,9 @@ impl Operation {
                     (Self::ListPrefixes(lookup), error)
                 }
             }
+            Self::ListLog(listing) => {
+                (Self::Respond(store_response::Body::LogPage(listing.list_page(view, epoch))), None)
+            }
             // The locations come from the requester, so a failed read says nothing about the disk.
             Self::Fetch(entries) => match log::read_page(storage, epoch, &entries) {
                 Ok(messages) => (Self::Respond(store_response::Body::Messages(wire::Push { messages })), None),
@@ -172,6 +204,27 @@ impl Operation {
             },
             Self::Respond(_) => (self, None),
         }
+    }
+}
+
+impl LogListing {
+    fn list_page(&self, view: &StoreView, epoch: Epoch) -> wire::LogPage {
+        let index = view.open_indexes.get(&epoch);
+        let entries =
+            index.map_or_else(Vec::new, |index| index.list_log(self.previous, self.end_time, MAX_PAGE_ENTRIES));
+        let last_location = entries.last().map(|entry| entry.location).or(self.previous);
+        let mut page = wire::LogPage {
+            cursor: last_location.map(|location| self.generation.encode_cursor(location)).unwrap_or_default(),
+            is_truncated: entries.len() == MAX_PAGE_ENTRIES,
+            ..Default::default()
+        };
+        let shared = entries.iter().filter(|entry| self.roster.get_stores(entry.prefix).contains(self.requester));
+        if self.needs_entries {
+            page.entries = Entry::encode_list(shared);
+        } else {
+            page.short_ids = shared.map(Entry::get_short_id).collect();
+        }
+        page
     }
 }
 

@@ -30,9 +30,10 @@ const PROBE_SEGMENT: SegmentId = SegmentId { kind: "probe", number: 0 };
 /// The result of one batch: for each epoch, the locations of its records in order.
 pub(super) type BatchResult = BTreeMap<Epoch, Result<Vec<Location>, StorageError>>;
 
-/// A certified message whose coordinator waits for a receipt.
+/// A certified message on its way to the disk.
 pub(super) struct Write {
-    pub coordinator: RelayId,
+    /// The relay that waits for a receipt. A backfilled message has none.
+    pub coordinator: Option<RelayId>,
     pub epoch: Epoch,
     pub prefix: TagPrefix,
     pub id: MessageId,
@@ -84,7 +85,7 @@ impl Writer {
     pub fn load(storage: &Storage, epochs: impl Iterator<Item = Epoch>) -> Result<Self, StorageError> {
         let mut writer = Self::default();
         for epoch in epochs {
-            log::scan_log(storage, epoch, |entry, _| writer.record_durable(epoch, entry))?;
+            log::scan_log(storage, epoch, |entry, _| writer.record_durable(epoch, entry, Duration::ZERO))?;
         }
         Ok(writer)
     }
@@ -104,6 +105,11 @@ impl Writer {
     /// Whether the message is on disk or on its way there.
     pub fn contains(&self, epoch: Epoch, id: MessageId) -> bool {
         self.get_state(epoch, id).is_some()
+    }
+
+    /// Whether a message with [`Entry::get_short_id`] equal to `short_id` is on disk.
+    pub fn has_short_id(&self, epoch: Epoch, short_id: u64) -> bool {
+        self.indexes.get(&epoch).is_some_and(|index| index.contains_short_id(short_id))
     }
 
     /// Whether a write to the epoch's log has yet to finish.
@@ -163,12 +169,13 @@ impl Writer {
             if let Some((_, notice)) = first_copy {
                 if let Some(location) = locations.get_mut(&epoch).and_then(Iterator::next) {
                     let entry = Entry { prefix, location, id };
-                    self.record_durable(epoch, entry);
+                    self.record_durable(epoch, entry, context.uptime);
                     stored.push((epoch, entry, notice));
                 } else {
                     self.states.entry(epoch).or_default().remove(&id);
                 }
             }
+            let Some(coordinator) = coordinator else { continue };
             if self.get_state(epoch, id) == Some(WriteState::Durable) {
                 recipients.push((coordinator, id));
                 statements.push(statement);
@@ -213,9 +220,9 @@ impl Writer {
         self.disk_state = DiskState::Failed { probe_time: context.uptime + PROBE_INTERVAL };
     }
 
-    fn record_durable(&mut self, epoch: Epoch, entry: Entry) {
+    fn record_durable(&mut self, epoch: Epoch, entry: Entry, uptime: Duration) {
         self.states.entry(epoch).or_default().insert(entry.id, WriteState::Durable);
-        self.indexes.entry(epoch).or_default().insert(entry);
+        self.indexes.entry(epoch).or_default().insert(entry, uptime);
     }
 
     fn get_state(&self, epoch: Epoch, id: MessageId) -> Option<WriteState> {

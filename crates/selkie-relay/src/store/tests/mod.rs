@@ -1,5 +1,6 @@
 //! Tests of the store and fanout roles, on whole relays with in-memory disks and links.
 
+mod backfill;
 mod delivery;
 mod formats;
 mod measurements;

@@ -298,23 +298,3 @@ fn only_a_custodian_can_list_a_group() {
     let response = cluster.received.iter_mut().find_map(|(_, _, body)| get_store_response(body)).unwrap();
     assert!(matches!(response, store_response::Body::Refusal(refusal) if refusal.code() == RejectionCode::WrongRelay));
 }
-
-#[test]
-fn returning_stores_get_the_open_epoch_before_its_seal() {
-    let mut cluster = Cluster::start();
-    let stores = cluster.list_stores();
-    stores[4..].iter().for_each(|&store| cluster.kill_relay(store));
-    cluster.run_for(SECOND);
-    let ids = cluster.store_messages(40, &stores[..4]);
-    // The second sender covers for the first, although it restarts.
-    stores[..4].iter().for_each(|&store| cluster.kill_relay(store));
-    cluster.run_for(10 * SECOND);
-    stores[1..].iter().for_each(|&store| cluster.start_relay(store));
-    cluster.run_for(10 * SECOND);
-    assert!(cluster.get_time() < EPOCH.seal_time());
-    assert!(ids.iter().all(|&id| cluster.count_copies(id) == stores.len() - 1));
-    let count_debt_logs = |cluster: &Cluster| cluster.open_storage(stores[1]).list("backfill").unwrap().len();
-    assert_eq!(count_debt_logs(&cluster), 1);
-    cluster.run_past_seal(EPOCH);
-    assert_eq!(count_debt_logs(&cluster), 0);
-}
