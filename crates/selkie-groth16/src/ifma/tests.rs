@@ -226,6 +226,41 @@ define_tests! {
             assert_eq!(build_mask(|lane| PackedFp12::from_lane(&elements, lane).is_trivial()), expected_lanes);
         }
     }
+
+    fn subfield_and_small_order_factors_do_not_change_a_verdict() {
+        let [one, random, ..] = generate_fp12_elements();
+        let unit_count = get_modulus().pow(12) - 1u8;
+        let project = |order: BigUint| raise(random, &(&unit_count / order));
+        let [fp2, fp4, fp6] = [2, 4, 6].map(|degree| project(get_modulus().pow(degree) - 1u8));
+        // 4,513 is the smallest prime factor of the order of the cyclotomic subgroup.
+        let [minus_one, cube_root, small] = [2u32, 3, 4513].map(|order| project(order.into()));
+        let factors = [one, minus_one, cube_root, fp2, fp4, fp6, fp4 * fp6, small];
+        assert!(small != one && factors.iter().all(|factor| factor.final_exp() == one));
+        for (element, expected_lanes) in [(one, ALL_LANES), (project(get_group_order()), 0)] {
+            let elements = load_fp12(&factors.map(|factor| factor * element));
+            assert_eq!(elements.find_trivial_lanes(), expected_lanes);
+            assert_eq!(build_mask(|lane| PackedFp12::from_lane(&elements, lane).is_trivial()), expected_lanes);
+        }
+    }
+
+    fn unit_products_are_found_among_repeated_roots() {
+        let [one, g, ..] = generate_fp12_elements().map(|element| raise(element, &get_easy_exponent()));
+        let inverse = raise(g, &get_modulus().pow(6));
+        // `g g^(p^4)` is a conjugate of the inverse of `g`.
+        let cases = [
+            ([one, one, one], true),
+            ([inverse, g, one], true),
+            ([one, g, inverse], true),
+            ([g, g, g], true),
+            ([g, one, one], false),
+            ([g, g, one], false),
+            ([one, g, g], false),
+            ([inverse, g, g], false),
+        ];
+        let elements = [0, 1, 2].map(|index| load_fp12(&cases.map(|(triple, _)| triple[index])));
+        let [first, x, y] = elements.each_ref().map(|lanes| Fp4::from_trace(lanes));
+        assert_eq!(first.find_unit_product_lanes(&x, &y), build_mask(|lane| cases[lane].1));
+    }
 }
 
 /// The exponent of `m` in each product that the final exponentiation accepts as one.
