@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-target=${1:?expected a target: decoders, keys, phone, relay or replica}
+target=${1:?expected a target: decoders, keys, membership, phone, relay or replica}
 # Instrumented code gains little from more optimization, and takes several times as long to build.
 export CARGO_PROFILE_RELEASE_OPT_LEVEL=1 CARGO_PROFILE_RELEASE_LTO=off
 lengths=(-max_len=1024 -len_control=0)

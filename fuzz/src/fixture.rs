@@ -8,6 +8,7 @@ use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::{Epoch, MIN_RELAY_COUNT};
 use selkie_rln::IdentitySecret;
 use selkie_voucher::IssuerSecretKey;
+use tokio::runtime::Runtime;
 
 pub const FIRST_EPOCH: Epoch = Epoch(30_000_000);
 pub const ISSUER_PEM: &str = include_str!("../../crates/selkie-registry/fixtures/test-issuer.pem");
@@ -26,4 +27,9 @@ pub static MEMBERS: LazyLock<[IdentitySecret; 2]> =
 
 pub fn create_rng() -> ChaCha8Rng {
     ChaCha8Rng::seed_from_u64(0)
+}
+
+/// A runtime without sockets, whose clock jumps to the next timer whenever all tasks wait.
+pub fn create_paused_runtime() -> Runtime {
+    tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap()
 }

@@ -4,6 +4,7 @@ mod cluster;
 pub mod decoders;
 mod fixture;
 pub mod keys;
+pub mod membership;
 mod mutator;
 pub mod phone;
 pub mod relay;

@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 
 use crate::cluster::{find_relay, get_relay_id};
 use crate::decoders::build_registry_requests;
-use crate::fixture::{FIRST_EPOCH, ISSUER, MEMBERS};
+use crate::fixture::{FIRST_EPOCH, ISSUER, MEMBERS, create_paused_runtime};
 use crate::mutator::Mutator;
 
 const MAX_STEPS: usize = 24;
@@ -59,12 +59,11 @@ pub fn ignore_raft_panics() {
 
 /// Takes the steps that `input` describes.
 pub fn run_script(input: &[u8]) {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     let numbers = vec![FIRST_EPOCH.0, get_relay_id(1).0.into()];
     let mut mutator = Mutator { input: Unstructured::new(input), numbers };
     let member_file = tempfile::NamedTempFile::new().unwrap();
     let Ok(first_disk) = prepare_files(&mut mutator, member_file.path()) else { return };
-    runtime.block_on(async {
+    create_paused_runtime().block_on(async {
         let (sender, receiver) = mpsc::unbounded_channel();
         let start = tokio::time::Instant::now();
         let start_replica = |index: usize| {

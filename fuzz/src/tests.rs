@@ -1,6 +1,6 @@
 //! Shows that each target still reaches the code that it is for.
 
-use crate::{decoders, keys, phone, relay, replica};
+use crate::{decoders, keys, membership, phone, relay, replica};
 
 #[test]
 fn every_seed_is_valid() {
@@ -15,7 +15,7 @@ fn unpatched_keys_are_read_to_their_last_point() {
 /// Each target asserts that its network works before it takes the first step.
 #[test]
 fn scripts_start_on_a_working_network() {
-    for run_script in [phone::run_script, relay::run_script, replica::run_script] {
+    for run_script in [membership::run_script, phone::run_script, relay::run_script, replica::run_script] {
         run_script(&[]);
     }
 }

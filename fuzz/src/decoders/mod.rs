@@ -1,7 +1,9 @@
 //! Every decoder that takes a whole input. The input's first byte selects one.
 
+mod command_line;
 mod issuer;
 mod simulator;
+mod tls;
 
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
@@ -18,13 +20,15 @@ use selkie_protocol::{
     StatusStatement, open_request, seal_request,
 };
 use selkie_rln::{Bucket, MerklePath, MerkleTree, UpperPath, UpperTree};
+use selkie_sim::history::MessageKey;
+use selkie_sim::payload::{decode_payload, encode_payload};
 use selkie_sim::workload::Workload;
 use selkie_storage::{Disk, MemoryDisk, SegmentId, Storage};
 use selkie_transport::{FrameDecoder, encode_frame};
 use selkie_voucher::api::{REFUNDS_PATH, VOUCHERS_PATH};
 use selkie_voucher::{IssuerPublicKey, IssuerSecretKey, OwnerKey};
 
-use crate::fixture::{FIRST_EPOCH, ISSUER, ISSUER_PEM, MEMBERS, TEST, create_rng};
+use crate::fixture::{FIRST_EPOCH, ISSUER, ISSUER_PEM, MEMBERS, TEST, create_paused_runtime, create_rng};
 
 const SEGMENT: SegmentId = SegmentId { kind: "test", number: 0 };
 const RELAY_CONFIG: &str = "network_file = 'n'\nkey_file = 'k'\ndata_directory = 'd'\nlisten_address = '[::]:1'";
@@ -80,6 +84,12 @@ define_decoders! {
     "member-certificate": |input| StatusStatement::REFUNDED.verify_certificate(&TEST.network, input).is_ok(), TEST.certify_status(StatusStatement::REFUNDED, &[1; 32], 3);
     "history": simulator::decode_history, simulator::read_history_content();
     "report": |input| decode_text(input, simulator::render_report), simulator::build_report();
+    "tls-key": tls::present_key, tls::build_key_info();
+    "seconds": |input| decode_text(input, command_line::apply_seconds), "1.5";
+    "relay-entry": |input| decode_text(input, command_line::decode_relay_entry), toml::to_string(&TEST.network.file.relays[0]).unwrap();
+    "partition": |input| decode_text(input, simulator::decode_partition), "102..105:1,2";
+    "payload": |input| decode_payload(input) != MessageKey::UNKNOWN, encode_payload(MessageKey(7), 64);
+    "segment-name": |input| decode_text(input, list_segment), SEGMENT.to_string();
 }
 
 /// Decodes `input` with the decoder that its first byte selects.
@@ -223,17 +233,18 @@ fn read_vector(pointer: &str) -> Vec<u8> {
 static VECTOR_KEY: LazyLock<VerifyingKey> =
     LazyLock::new(|| snarkjs::read_key(&read_vector("/verifying_key")).unwrap());
 
-/// The vectorized and the portable verifier must agree.
+/// The vectorized and the portable verifier must agree, on the proof alone and on a batch with valid ones.
 fn verify_proof(input: &[u8]) -> bool {
     static VERIFIERS: LazyLock<[Verifier; 2]> =
         LazyLock::new(|| [Verifier::new(&VECTOR_KEY), Verifier::new_portable(&VECTOR_KEY)]);
     let Ok(proof) = Proof::from_bytes(input) else { return false };
+    let valid = snarkjs::read_proof(&read_vector("/valid/0/proof")).unwrap();
     let public_inputs = &snarkjs::read_public_inputs(&read_vector("/valid/0/public_inputs")).unwrap();
-    let [first, second] = VERIFIERS
-        .each_ref()
-        .map(|verifier| verifier.verify_batch(&[Statement { proof: &proof, public_inputs }])[0].is_ok());
-    assert_eq!(first, second);
-    first
+    let [vectorized, portable] = VERIFIERS.each_ref().map(|verifier| verifier.verify(&proof, public_inputs));
+    assert_eq!(vectorized, portable);
+    let batch = [&valid, &proof, &valid, &valid, &valid].map(|proof| Statement { proof, public_inputs });
+    assert_eq!(VERIFIERS[0].fork().verify_batch(&batch), [Ok(()), portable, Ok(()), Ok(()), Ok(())]);
+    portable.is_ok()
 }
 
 fn decode_verifying_key(input: &[u8]) -> bool {
@@ -269,6 +280,14 @@ fn decode_segment(input: &[u8]) -> bool {
     true
 }
 
+/// A listed segment must be the file that was found.
+fn list_segment(file_name: &str) -> bool {
+    let disk = Arc::new(MemoryDisk::new());
+    disk.write_at(file_name, 0, &build_segment()).unwrap();
+    let numbers = Storage::new(disk).unwrap().list(SEGMENT.kind).unwrap();
+    numbers.first().map(|&number| assert_eq!(SegmentId { number, ..SEGMENT }.to_string(), file_name)).is_some()
+}
+
 fn decode_invite(input: &[u8]) -> bool {
     decode_text(input, |text| {
         text.parse().map(|invite: Invite| assert_eq!(invite.to_code().parse(), Ok(invite))).is_ok()
@@ -287,7 +306,7 @@ fn import_identity(content: &[u8]) -> bool {
     let checksum = blake3::derive_key("selkie code checksum v1", &[IDENTITY_LABEL.as_bytes(), content].concat());
     let code = format!("{IDENTITY_LABEL}{}", BASE32_NOPAD.encode(&[content, &checksum[..5]].concat()));
     // The runtime never runs, so the client dials nothing.
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let runtime = create_paused_runtime();
     let _context = runtime.enter();
     Client::open_with(None, Environment::new(TEST.network.clone())).unwrap().import_identity(&code).is_ok()
 }

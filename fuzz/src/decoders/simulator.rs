@@ -1,10 +1,10 @@
-//! The simulator's history files and reports, which pass from machine to machine.
+//! The simulator's history files and reports, which pass from machine to machine, and the options that add to them.
 
 use std::sync::LazyLock;
 
 use selkie_sim::history::{
-    Delivery, DiskContents, Event, History, HistoryFile, HistoryHeader, KeySpace, MessageKey, Origin, Outcome,
-    Prediction, SentMessage,
+    Delivery, DiskContents, Event, ExternalPartition, History, HistoryFile, HistoryHeader, KeySpace, MessageKey,
+    Origin, Outcome, Prediction, SentMessage,
 };
 use selkie_sim::plan::{Plan, PlannedMessage};
 use selkie_sim::report::{Report, plot_timeline, render_html};
@@ -80,4 +80,9 @@ pub(super) fn build_report() -> Vec<u8> {
 
 pub(super) fn render_report(json: &str) -> bool {
     Report::parse(json).map(|report| (report.to_string(), render_html(&report), plot_timeline(&report))).is_ok()
+}
+
+pub(super) fn decode_partition(text: &str) -> bool {
+    let shard = Shard::new(0, 3, Some(1), 0).unwrap();
+    text.parse().map(|partition: ExternalPartition| partition.to_events(1, &RUN.0, &shard, 100_000)).is_ok()
 }

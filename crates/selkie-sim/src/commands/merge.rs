@@ -5,13 +5,12 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use selkie_sim::history::{Event, History, HistoryFile, HistoryHeader, Prediction};
+use selkie_sim::history::{Event, ExternalPartition, History, HistoryFile, HistoryHeader, Prediction};
 use selkie_sim::plan::Plan;
 use selkie_sim::testbed::Shard;
 use selkie_sim::workload::Workload;
 
 use super::ReportArguments;
-use super::external_partition::ExternalPartition;
 
 #[derive(clap::Args)]
 pub struct Arguments {

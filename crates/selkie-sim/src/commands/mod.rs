@@ -1,7 +1,6 @@
 //! The subcommands, and the output that they share.
 
 pub mod catch_up;
-mod external_partition;
 mod local_split;
 pub mod merge;
 pub mod render;

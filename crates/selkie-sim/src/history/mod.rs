@@ -1,10 +1,12 @@
 //! The record of a run: what clients sent and saw, which faults were injected, and what is on disk at the end.
 
 mod event;
+mod external_partition;
 mod file;
 mod recorder;
 
 pub use event::{AttackTotals, Event, GeneratorTotals, RelayUsage};
+pub use external_partition::ExternalPartition;
 pub use file::{HistoryFile, HistoryHeader, Prediction};
 pub use recorder::{Counts, Recorder, SendHandle};
 use serde::{Deserialize, Serialize};

@@ -3,10 +3,11 @@
 use std::str::FromStr;
 
 use anyhow::{Context, Error, Result};
-use selkie_sim::history::{Event, TimeMs};
-use selkie_sim::plan::Plan;
-use selkie_sim::testbed::Shard;
-use selkie_sim::workload::FaultAction;
+
+use super::{Event, TimeMs};
+use crate::plan::Plan;
+use crate::testbed::Shard;
+use crate::workload::FaultAction;
 
 /// `FROM..TO:MACHINE,MACHINE`: the machines were cut off from the others between two times, in Unix seconds.
 #[derive(Clone, Debug, PartialEq)]
@@ -53,9 +54,8 @@ impl ExternalPartition {
 
 #[cfg(test)]
 mod tests {
-    use selkie_sim::workload::Workload;
-
     use super::*;
+    use crate::workload::Workload;
 
     #[test]
     fn partition_isolates_the_relays_and_phones_of_its_machines() {
