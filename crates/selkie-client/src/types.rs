@@ -26,7 +26,8 @@ pub struct Message {
 /// How far a sent message has come.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SendState {
-    /// It is in the outbox, and the library retries it.
+    /// It is in the outbox, and the library retries it. [`Client::is_deferred`](crate::Client::is_deferred) tells
+    /// whether an overload holds it up.
     Pending,
     /// Four stores have signed that it is on their disks.
     Accepted {
@@ -56,6 +57,8 @@ pub struct HistoryEntry {
     pub time: Timestamp,
     /// `None` for another member's message.
     pub send_state: Option<SendState>,
+    /// See [`Client::is_deferred`](crate::Client::is_deferred).
+    pub is_deferred: bool,
 }
 
 /// How many more messages the member can send in the current epoch.

@@ -91,6 +91,11 @@ impl Client {
         Ok(self.0.try_send(&channel, &payload)?.0.into())
     }
 
+    /// Like `wait_until_settled`, but it returns `Pending` as soon as an overloaded network has deferred the message.
+    pub async fn wait_until_answered(&self, id: Vec<u8>) -> Result<SendState> {
+        Ok(self.0.wait_until_answered(types::parse_id(&id)?).await?.into())
+    }
+
     /// Waits until the sent message `id` is accepted or rejected.
     pub async fn wait_until_settled(&self, id: Vec<u8>) -> Result<SendState> {
         Ok(self.0.wait_until_settled(types::parse_id(&id)?).await?.into())

@@ -71,11 +71,20 @@ pub struct HistoryEntry {
     pub time: SystemTime,
     /// Absent for another member's message.
     pub send_state: Option<SendState>,
+    /// Whether the message is pending because the network is overloaded.
+    #[uniffi(default = false)]
+    pub is_deferred: bool,
 }
 
 impl From<client::HistoryEntry> for HistoryEntry {
-    fn from(client::HistoryEntry { id, payload, time, send_state }: client::HistoryEntry) -> Self {
-        Self { id: id.0.into(), payload, time: convert_time(time.0), send_state: send_state.map(Into::into) }
+    fn from(client::HistoryEntry { id, payload, time, send_state, is_deferred }: client::HistoryEntry) -> Self {
+        Self {
+            id: id.0.into(),
+            payload,
+            time: convert_time(time.0),
+            send_state: send_state.map(Into::into),
+            is_deferred,
+        }
     }
 }
 

@@ -39,14 +39,14 @@ impl TokenBucket {
         is_affordable
     }
 
-    /// Takes `cost` tokens for work that is done already, even if that leaves a debt. A negative `cost` is a refund.
+    /// Takes `cost` tokens for work that is done already, even if the balance turns negative. A negative `cost` adds.
     pub fn charge(&mut self, now: Duration, cost: f64) {
         self.balance = self.get_balance(now) - cost;
         self.updated_at = now;
     }
 
-    /// Returns how long it takes to repay the debt, if there is one.
-    pub fn get_debt_duration(&self, now: Duration) -> Option<Duration> {
+    /// Returns how long a negative balance takes to reach zero.
+    pub fn get_refill_delay(&self, now: Duration) -> Option<Duration> {
         let balance = self.get_balance(now);
         (balance < 0.0).then(|| Duration::from_secs_f64(-balance / self.rate.per_second))
     }
@@ -57,13 +57,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn refills_at_its_rate_up_to_its_burst_and_repays_debt() {
+    fn refills_at_its_rate_up_to_its_burst_and_from_a_negative_balance() {
         let mut bucket = TokenBucket::new(Rate { per_second: 2.0, burst: 4.0 });
         let mut count_grants = |now| (0..10).filter(|_| bucket.try_take(Duration::from_secs(now), 1.0)).count();
         assert_eq!([0, 1, 100].map(&mut count_grants), [4, 2, 4]);
 
         bucket.charge(Duration::from_secs(100), 6.0);
-        assert_eq!(bucket.get_debt_duration(Duration::from_secs(101)), Some(Duration::from_secs(2)));
-        assert_eq!(bucket.get_debt_duration(Duration::from_secs(103)), None);
+        assert_eq!(bucket.get_refill_delay(Duration::from_secs(101)), Some(Duration::from_secs(2)));
+        assert_eq!(bucket.get_refill_delay(Duration::from_secs(103)), None);
     }
 }

@@ -15,7 +15,7 @@ use crate::assembly::{Assembly, CertifiedWrite};
 use crate::chain::Chain;
 use crate::clock::NetworkClock;
 use crate::context::Context;
-use crate::coordinator::Coordinator;
+use crate::coordinator::{Coordinator, Priority};
 use crate::fanout::Fanout;
 use crate::pacer::BatchKind;
 use crate::proxy::Proxy;
@@ -282,10 +282,10 @@ impl Relay {
     fn handle_request(&mut self, proxy: RelayId, open: wire::StreamOpen) {
         let (context, chain) = (&mut self.context, &mut self.chain);
         let key = StreamKey { proxy, stream_id: open.stream_id };
-        let (kind, is_from_member) = (open.kind(), open.is_from_member);
+        let (kind, is_from_member, priority) = (open.kind(), open.is_from_member, Priority::from(&open));
         let request = SealedRequest { key, kind, arrival_time: context.uptime, sealed: open.sealed, is_from_member };
         match request.kind {
-            RequestKind::Publish => self.coordinator.handle_request(context, request, open.is_low_priority),
+            RequestKind::Publish => self.coordinator.handle_request(context, request, priority),
             RequestKind::Subscribe => self.fanout.handle_request(context, request),
             RequestKind::Read => self.store.handle_request(context, request),
             RequestKind::Tree | RequestKind::Registry => chain.handle_request(context, request),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use data_encoding::BASE64;
-use selkie_client::{Client, Message, SendState};
+use selkie_client::{Client, Message, MessageUid, SendState};
 use selkie_protocol::MAX_PAYLOAD_BYTES;
 use serde_json::json;
 
@@ -63,7 +63,7 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
         );
     }
     let spinner = start_spinner("Sending");
-    let state = apply_timeout(arguments.timeout, report_outages(&client, client.wait_until_settled(id))).await;
+    let state = apply_timeout(arguments.timeout, report_outages(&client, wait_for_outcome(&client, id))).await;
     drop(spinner);
     match state.with_context(|| format!("message {id} is still queued"))?? {
         SendState::Accepted { epoch } => {
@@ -74,6 +74,14 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
         SendState::Unconfirmed => bail!("message {id} may have been delivered, but the member is removed"),
         SendState::Pending => bail!("message {id} is still queued"),
     }
+}
+
+/// Waits until the message `id` is settled, and says on standard error when an overload has deferred it.
+async fn wait_for_outcome(client: &Client, id: MessageUid) -> selkie_client::Result<SendState> {
+    if client.wait_until_answered(id).await? == SendState::Pending {
+        eprintln!("The network is overloaded; retrying");
+    }
+    client.wait_until_settled(id).await
 }
 
 /// Awaits `work`, and says on standard error when the client has lost the network.

@@ -163,6 +163,21 @@ impl Client {
         self.read_store(|store| store.get_send_state(id))
     }
 
+    /// Returns whether a message is pending because the network is overloaded: a relay has refused it, or it waits
+    /// behind a refused one. The library keeps offering it, and it stays deferred until it is settled.
+    pub fn is_deferred(&self, id: MessageUid) -> Result<bool> {
+        self.read_store(|store| store.is_deferred(id))
+    }
+
+    /// Waits until a message is settled or [deferred](Self::is_deferred), in which case it is [`SendState::Pending`].
+    pub async fn wait_until_answered(&self, id: MessageUid) -> Result<SendState> {
+        self.wait_for(|state| {
+            let (is_deferred, send_state) = (state.core.is_deferred(id)?, state.core.get_send_state(id)?);
+            Ok((is_deferred || send_state != SendState::Pending).then_some(send_state))
+        })
+        .await
+    }
+
     /// Waits until a message is no longer pending.
     pub async fn wait_until_settled(&self, id: MessageUid) -> Result<SendState> {
         self.wait_for(|state| Ok(Some(state.core.get_send_state(id)?).filter(|state| *state != SendState::Pending)))

@@ -60,6 +60,11 @@ impl ClientCore {
         self.store().get_send_state(id)
     }
 
+    /// Returns whether a message is pending because the network is overloaded.
+    pub fn is_deferred(&self, id: MessageUid) -> Result<bool> {
+        self.store().is_deferred(id)
+    }
+
     /// Returns the oldest unread message of `channel`, or of any channel, and leaves it unread.
     pub fn peek_message(&self, channel: Option<&str>) -> Result<Option<Message>> {
         self.store().peek_unread(channel)

@@ -68,10 +68,10 @@ impl Store {
     /// Returns the last `limit` sent and received messages of `channel`, oldest first.
     pub(crate) fn list_history(&self, channel: &str, limit: usize) -> Result<Vec<HistoryEntry>> {
         let channel = self.find_channel(channel)?;
-        let sql = "SELECT is_pending, epoch, rejection_code, rejection_detail, uid, payload, time_ms, sequence
-                   FROM outbox WHERE channel_secret = ?
+        let sql = "SELECT is_pending, epoch, rejection_code, rejection_detail, uid, payload, time_ms, sequence,
+                   is_pending AND is_deferred FROM outbox WHERE channel_secret = ?
                    UNION ALL
-                   SELECT NULL, NULL, NULL, NULL, uid, payload, time_ms, sequence
+                   SELECT NULL, NULL, NULL, NULL, uid, payload, time_ms, sequence, FALSE
                    FROM inbox WHERE channel_id = ? AND NOT is_own
                    ORDER BY time_ms DESC, sequence DESC LIMIT ?";
         let limit = i64::try_from(limit).unwrap_or(i64::MAX);
@@ -81,6 +81,7 @@ impl Store {
                 payload: row.get(5)?,
                 time: Timestamp(row.get(6)?),
                 send_state: row.get::<_, Option<bool>>(0)?.map(|_| read_send_state(row)).transpose()?,
+                is_deferred: row.get(8)?,
             })
         })?;
         entries.reverse();

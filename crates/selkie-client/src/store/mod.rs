@@ -33,7 +33,9 @@ use self::stamp::StampFile;
 use crate::view::ClockOffset;
 use crate::{Error, Result};
 
-const SCHEMA_VERSION: u32 = 1;
+/// Element `n` takes the schema from version `n + 1` to the next.
+const MIGRATIONS: [&str; 1] = [include_str!("schema-v2.sql")];
+const SCHEMA_VERSION: u32 = 1 + MIGRATIONS.len() as u32;
 /// How long a statement waits for another process's write.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 const STATEMENT_CACHE_CAPACITY: usize = 32;
@@ -83,6 +85,7 @@ impl Store {
             match self.query_value("PRAGMA user_version", [])? {
                 0 => self.create_schema(network_id, file_id)?,
                 SCHEMA_VERSION => {}
+                version @ ..SCHEMA_VERSION => self.migrate_schema(version)?,
                 version => return Err(Error::UnsupportedStoreVersion { version, supported: SCHEMA_VERSION }),
             }
             if self.query_value::<[u8; 32]>("SELECT network_id FROM device", [])? != network_id.0 {
@@ -100,9 +103,13 @@ impl Store {
 
     fn create_schema(&self, network_id: &NetworkId, file_id: &str) -> Result<()> {
         self.connection.execute_batch(include_str!("schema.sql"))?;
-        self.connection.pragma_update(None, "user_version", SCHEMA_VERSION)?;
         self.connection.execute("INSERT INTO device (network_id, file_id) VALUES (?, ?)", (network_id.0, file_id))?;
-        Ok(())
+        self.migrate_schema(1)
+    }
+
+    fn migrate_schema(&self, version: u32) -> Result<()> {
+        MIGRATIONS[version as usize - 1..].iter().try_for_each(|sql| self.connection.execute_batch(sql))?;
+        Ok(self.connection.pragma_update(None, "user_version", SCHEMA_VERSION)?)
     }
 
     /// Returns a number that changes when another connection commits.

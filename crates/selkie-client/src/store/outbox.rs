@@ -17,6 +17,8 @@ pub(crate) struct Outgoing {
     pub payload: Vec<u8>,
     /// Whether an attempt may have left the phone.
     pub was_attempted: bool,
+    /// Whether an overload has held it up.
+    pub is_deferred: bool,
 }
 
 impl Store {
@@ -39,7 +41,7 @@ impl Store {
 
     /// Returns the oldest `limit` pending messages after `sequence`.
     pub(crate) fn load_pending(&self, sequence: i64, limit: usize) -> Result<Vec<Outgoing>> {
-        let sql = "SELECT sequence, uid, channel_secret, payload, epoch IS NOT NULL FROM outbox
+        let sql = "SELECT sequence, uid, channel_secret, payload, epoch IS NOT NULL, is_deferred FROM outbox
                    WHERE is_pending AND sequence > ? ORDER BY sequence LIMIT ?";
         self.query_rows(sql, (sequence, limit), |row| {
             Ok(Outgoing {
@@ -48,12 +50,23 @@ impl Store {
                 invite: Invite::from_bytes(row.get(2)?),
                 payload: row.get(3)?,
                 was_attempted: row.get(4)?,
+                is_deferred: row.get(5)?,
             })
         })
     }
 
     pub(crate) fn count_pending(&self) -> Result<u64> {
         self.query_value("SELECT count(*) FROM outbox WHERE is_pending", [])
+    }
+
+    pub(crate) fn defer_message(&self, uid: MessageUid) -> Result<()> {
+        self.execute("UPDATE outbox SET is_deferred = TRUE WHERE uid = ?", [uid.0])?;
+        Ok(())
+    }
+
+    pub(crate) fn is_deferred(&self, uid: MessageUid) -> Result<bool> {
+        let sql = "SELECT is_pending AND is_deferred FROM outbox WHERE uid = ?";
+        self.query_optional(sql, [uid.0], |row| row.get(0))?.ok_or(Error::UnknownMessage)
     }
 
     pub(crate) fn accept_message(&self, uid: MessageUid, epoch: Epoch, keeps_payload: bool) -> Result<()> {

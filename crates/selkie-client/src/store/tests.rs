@@ -166,8 +166,8 @@ fn another_network_or_a_newer_version_is_refused() {
     let path = directory.path().join("client.sqlite");
     let store = Store::open(&path, &NETWORK_ID).unwrap();
     assert!(matches!(Store::open(&path, &NetworkId([8; 32])), Err(Error::WrongNetwork)));
-    store.connection.pragma_update(None, "user_version", 2).unwrap();
-    assert!(matches!(Store::open(&path, &NETWORK_ID), Err(Error::UnsupportedStoreVersion { version: 2, .. })));
+    store.connection.pragma_update(None, "user_version", 3).unwrap();
+    assert!(matches!(Store::open(&path, &NETWORK_ID), Err(Error::UnsupportedStoreVersion { version: 3, .. })));
 }
 
 #[test]
@@ -196,6 +196,9 @@ fn version_1_fixture_is_readable() {
         (b"received", None),
     ];
     assert_eq!(entries, expected);
+    assert!(history.iter().all(|entry| !entry.is_deferred));
+    store.defer_message(history[2].id).unwrap();
+    assert!(Store::open(&path, &NETWORK_ID).unwrap().is_deferred(history[2].id).unwrap());
 
     let redelivery = create_delivery(&store.find_channel("friends").unwrap(), EPOCH, "received");
     store.insert_delivery(&redelivery, TIME).unwrap();

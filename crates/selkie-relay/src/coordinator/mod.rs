@@ -14,7 +14,8 @@ use selkie_protocol::{
 };
 
 use self::attempt::{Attempt, Outcome};
-use self::window::{Priority, Windows};
+pub(crate) use self::window::Priority;
+use self::window::Windows;
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::fair_queue::FairQueue;
@@ -34,7 +35,7 @@ const NOTICE_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct Coordinator {
     /// One for each [`Priority`].
-    queues: [FairQueue<RelayId, SealedRequest>; 2],
+    queues: [FairQueue<RelayId, SealedRequest>; Priority::COUNT],
     attempts: BTreeMap<MessageId, Attempt>,
     attempt_payload_bytes: usize,
     windows: Windows,
@@ -63,8 +64,7 @@ impl Coordinator {
         }
     }
 
-    pub fn handle_request(&mut self, context: &mut Context, request: SealedRequest, is_low_priority: bool) {
-        let priority = if is_low_priority { Priority::Low } else { Priority::Normal };
+    pub fn handle_request(&mut self, context: &mut Context, request: SealedRequest, priority: Priority) {
         if let Some(shed) = self.queues[priority as usize].push(request.key.proxy, request) {
             shed.refuse(context, reject_overload());
         }

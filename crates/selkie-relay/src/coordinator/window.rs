@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selkie_protocol::RelayId;
+use selkie_protocol::{RelayId, wire};
 
 const MIN_ATTEMPTS: f64 = 8.0;
 const MAX_ATTEMPTS: f64 = 2048.0;
@@ -19,33 +19,50 @@ const GAIN: f64 = 0.1;
 /// A validator's fastest vote is remembered for one to two of these periods, so that a slower route stops counting as
 /// a queue.
 const BASELINE_PERIOD: Duration = Duration::from_secs(30);
+/// Retries may have this many attempts for each of a new message, whatever the delay. That is a quarter of the capacity
+/// under overload, so that no refused message has to wait for its end.
+const RETRY_SHARE: f64 = 1.0 / 3.0;
 
 /// The class of a publish request, in the order of service.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
     /// A new message's first request.
-    Normal,
-    /// A retry, a hedge or a delayed message. These use what capacity the new messages leave.
-    Low,
+    First,
+    /// A message that was refused or delayed. Beyond their share, these use only capacity that delays no new message.
+    Retry,
+    /// A second request for a message that is probably under way.
+    Hedge,
 }
 
 impl Priority {
-    pub const ALL: [Self; 2] = [Self::Normal, Self::Low];
+    pub const COUNT: usize = 3;
+    pub const ALL: [Self; Self::COUNT] = [Self::First, Self::Retry, Self::Hedge];
 
     /// The class's window settles where votes queue for this long. A longer delay gives larger batches, which cost less
     /// for each message.
     fn get_target_delay(self) -> Duration {
         match self {
-            Self::Normal => Duration::from_millis(120),
-            Self::Low => Duration::from_millis(70),
+            Self::First => Duration::from_millis(120),
+            Self::Retry => Duration::from_millis(30),
+            Self::Hedge => Duration::from_millis(70),
+        }
+    }
+}
+
+impl From<&wire::StreamOpen> for Priority {
+    fn from(open: &wire::StreamOpen) -> Self {
+        match (open.is_low_priority, open.is_retry) {
+            (false, _) => Self::First,
+            (true, true) => Self::Retry,
+            (true, false) => Self::Hedge,
         }
     }
 }
 
 /// One window for each [`Priority`].
 pub struct Windows {
-    sizes: [f64; 2],
-    attempt_counts: [u32; 2],
+    sizes: [f64; Priority::COUNT],
+    attempt_counts: [u32; Priority::COUNT],
     /// Each validator's shortest latency, in the current and the previous period.
     min_latencies: [BTreeMap<RelayId, Duration>; 2],
     period_end_time: Duration,
@@ -54,11 +71,16 @@ pub struct Windows {
 impl Windows {
     pub fn new() -> Self {
         let (attempt_counts, min_latencies, period_end_time) = Default::default();
-        Self { sizes: [IDLE_ATTEMPTS; 2], attempt_counts, min_latencies, period_end_time }
+        Self { sizes: [IDLE_ATTEMPTS; Priority::COUNT], attempt_counts, min_latencies, period_end_time }
     }
 
     pub fn has_room(&self, priority: Priority) -> bool {
-        f64::from(self.attempt_counts[priority as usize]) < self.sizes[priority as usize]
+        f64::from(self.attempt_counts[priority as usize]) < self.get_size(priority)
+    }
+
+    fn get_size(&self, priority: Priority) -> f64 {
+        let share = if priority == Priority::Retry { RETRY_SHARE } else { 0.0 };
+        self.sizes[priority as usize].max(share * f64::from(self.attempt_counts[Priority::First as usize]))
     }
 
     pub fn add_attempt(&mut self, priority: Priority) {
@@ -105,11 +127,11 @@ mod tests {
 
     /// Offers `demands` attempts of each class in every round trip of `duration`, after one attempt alone, and returns
     /// how many were last under way. `get_delay` gives a voter's delay from their total.
-    fn offer_attempts(duration: Duration, demands: [u32; 2], get_delay: impl Fn(u32, u32) -> Duration) -> [u32; 2] {
+    fn offer_attempts(duration: Duration, demands: [u32; 3], get_delay: impl Fn(u32, u32) -> Duration) -> [u32; 3] {
         let mut windows = Windows::new();
         for round in 0..duration.div_duration_f64(ROUND_TRIP) as u32 {
-            windows.attempt_counts =
-                if round == 0 { [1, 0] } else { [0, 1].map(|index| demands[index].min(windows.sizes[index] as u32)) };
+            let admit = |priority| demands[priority as usize].min(windows.get_size(priority) as u32);
+            windows.attempt_counts = if round == 0 { [1, 0, 0] } else { Priority::ALL.map(admit) };
             let attempt_count = windows.attempt_counts.iter().sum();
             for voter in (0..attempt_count).flat_map(|_| 0..5) {
                 windows.record_vote(RelayId(voter), ROUND_TRIP + get_delay(voter, attempt_count), ROUND_TRIP);
@@ -123,38 +145,50 @@ mod tests {
     fn window_settles_at_the_target_delay() {
         for (cost_us, expected_count) in [(200, 600), (2000, 60), (10_000, 12)] {
             let get_delay = |_, count| Duration::from_micros(cost_us) * count;
-            let [count, _] = offer_attempts(BASELINE_PERIOD, [u32::MAX, 0], get_delay);
+            let [count, ..] = offer_attempts(BASELINE_PERIOD, [u32::MAX, 0, 0], get_delay);
             assert!(count.abs_diff(expected_count) <= 3, "{count} attempts at {cost_us} µs each");
         }
     }
 
+    /// Checks where the windows settle when each attempt adds 0.2 ms of delay.
+    fn check_counts(demands: [u32; 3], expected_counts: [u32; 3]) {
+        let counts = offer_attempts(BASELINE_PERIOD, demands, |_, count| ROUND_TRIP * count / 1000);
+        assert!(
+            counts.iter().zip(expected_counts).all(|(count, expected)| count.abs_diff(expected) <= 3),
+            "{counts:?}"
+        );
+    }
+
     #[test]
-    fn low_priority_takes_only_the_spare_capacity() {
-        for (demand, expected_counts) in [(0, [0, 350]), (100, [100, 250]), (u32::MAX, [592, MIN_SIZE])] {
-            let counts = offer_attempts(BASELINE_PERIOD, [demand, u32::MAX], |_, count| ROUND_TRIP * count / 1000);
-            assert!(
-                counts.iter().zip(expected_counts).all(|(count, expected)| count.abs_diff(expected) <= 3),
-                "{counts:?}"
-            );
+    fn hedges_take_only_the_spare_capacity() {
+        for (demand, expected_counts) in [(0, [0, 0, 350]), (100, [100, 0, 250]), (u32::MAX, [592, 0, MIN_SIZE])] {
+            check_counts([demand, 0, u32::MAX], expected_counts);
+        }
+    }
+
+    #[test]
+    fn retries_keep_queues_short_and_get_a_quarter_under_overload() {
+        for (demand, expected_counts) in [(0, [0, 150, 0]), (50, [50, 100, 0]), (u32::MAX, [450, 150, 0])] {
+            check_counts([demand, u32::MAX, 0], expected_counts);
         }
     }
 
     #[test]
     fn two_stalling_voters_of_five_leave_the_windows_open() {
         let get_delay = |voter, count| Duration::from_secs(u64::from(voter < 2 && count > 1) * 2);
-        assert_eq!(offer_attempts(BASELINE_PERIOD, [u32::MAX; 2], get_delay), [MAX_SIZE; 2]);
+        assert_eq!(offer_attempts(BASELINE_PERIOD, [u32::MAX; 3], get_delay), [MAX_SIZE; 3]);
     }
 
     #[test]
     fn slow_disks_are_no_congestion() {
         let get_delay = |voter, count| Duration::from_millis(400 + if count > 1 { 100 * u64::from(voter) } else { 0 });
-        assert_eq!(offer_attempts(BASELINE_PERIOD, [u32::MAX; 2], get_delay), [MAX_SIZE; 2]);
+        assert_eq!(offer_attempts(BASELINE_PERIOD, [u32::MAX; 3], get_delay), [MAX_SIZE; 3]);
     }
 
     #[test]
     fn lasting_delay_that_load_does_not_cause_is_forgotten() {
         let get_delay = |_, count| Duration::from_millis(if count > 1 { 500 } else { 0 });
-        assert_eq!(offer_attempts(BASELINE_PERIOD / 2, [u32::MAX; 2], get_delay), [MIN_SIZE; 2]);
-        assert_eq!(offer_attempts(BASELINE_PERIOD * 3, [u32::MAX; 2], get_delay), [MAX_SIZE; 2]);
+        assert_eq!(offer_attempts(BASELINE_PERIOD / 2, [u32::MAX; 3], get_delay), [MIN_SIZE; 3]);
+        assert_eq!(offer_attempts(BASELINE_PERIOD * 3, [u32::MAX; 3], get_delay), [MAX_SIZE; 3]);
     }
 }

@@ -215,9 +215,16 @@ impl Proxy {
         self.set_route(id, request_id, kind, Route::Forwarded { target, stream_id });
         // No target needs to know these for any other kind.
         let is_low_priority = kind == RequestKind::Publish && forward.is_low_priority;
+        let is_retry = is_low_priority && forward.is_retry;
         let is_from_member = kind == RequestKind::Tree && stream.member.is_some();
-        let open =
-            wire::StreamOpen { stream_id, kind: forward.kind, sealed: forward.sealed, is_from_member, is_low_priority };
+        let open = wire::StreamOpen {
+            stream_id,
+            kind: forward.kind,
+            sealed: forward.sealed,
+            is_from_member,
+            is_low_priority,
+            is_retry,
+        };
         context.send(target, peer_frame::Body::StreamOpen(open));
     }
 

@@ -128,7 +128,7 @@ impl Driver {
     fn handle_phone_frame(&mut self, id: ConnectionId, frame: ClientFrame) {
         if let Some(client_frame::Body::Forward(forward)) = &frame.body
             && matches!(forward.kind(), RequestKind::Read | RequestKind::Tree)
-            && self.bandwidth_budget.get_debt_duration(self.shared.get_uptime()).is_some()
+            && self.bandwidth_budget.get_refill_delay(self.shared.get_uptime()).is_some()
         {
             self.shared.metrics.shed_requests.inc();
             let refusal = create_overload_refusal(frame.request_id, "the relay is over its bandwidth budget");

@@ -8,7 +8,7 @@ use tokio::{sync::Notify, time::Instant};
 
 use super::score_queue::ScoreQueue;
 
-/// Hands out turns while its budget has no debt. Waiting items are served, and evicted, by their source's score.
+/// Hands out turns while its budget is not exceeded. Waiting items are served, and evicted, by their source's score.
 pub(super) struct Gate<T> {
     queue: Mutex<ScoreQueue<T>>,
     budget: Mutex<TokenBucket>,
@@ -36,9 +36,9 @@ impl<T> Gate<T> {
     /// Waits for the next item whose turn it is, and charges `cost` for it. One task at a time calls this.
     pub(super) async fn wait_for_turn(&self, cost: f64) -> T {
         loop {
-            if let Some(debt_duration) = self.get_debt_duration() {
+            if let Some(refill_delay) = self.get_refill_delay() {
                 // The delay is recalculated in steps, because refunds shorten it.
-                tokio::time::sleep(debt_duration.min(Duration::from_millis(5))).await;
+                tokio::time::sleep(refill_delay.min(Duration::from_millis(5))).await;
                 continue;
             }
             let item = self.queue.lock().pop(&mut rand::rng());
@@ -57,7 +57,7 @@ impl<T> Gate<T> {
         self.budget.lock().charge(self.started_at.elapsed(), cost);
     }
 
-    pub(super) fn get_debt_duration(&self) -> Option<Duration> {
-        self.budget.lock().get_debt_duration(self.started_at.elapsed())
+    pub(super) fn get_refill_delay(&self) -> Option<Duration> {
+        self.budget.lock().get_refill_delay(self.started_at.elapsed())
     }
 }

@@ -102,7 +102,7 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 pub(super) async fn accept_sockets(shared: Arc<Shared>, listener: TcpListener) {
     let mut budget = TokenBucket::new(ACCEPT_CPU_BUDGET);
     loop {
-        let result = if budget.get_debt_duration(shared.get_uptime()).is_some() {
+        let result = if budget.get_refill_delay(shared.get_uptime()).is_some() {
             pause_accepting(&shared, &listener, &mut budget).await
         } else {
             let accept = async { enqueue_batch(&shared, &listener, listener.accept().await?) };
@@ -122,7 +122,7 @@ async fn pause_accepting(shared: &Shared, listener: &TcpListener, budget: &mut T
     #[cfg(target_os = "linux")]
     let filter = super::syn_filter::SynFilter::attach(listener, shared.known_relays.read().list_addresses());
     for _ in (0..LISTEN_BACKLOG).step_by(MAX_ACCEPT_BATCH) {
-        sleep(budget.get_debt_duration(shared.get_uptime()).unwrap_or_default()).await;
+        sleep(budget.get_refill_delay(shared.get_uptime()).unwrap_or_default()).await;
         if !meter_work(|| enqueue_backlog(shared, listener), |cost| budget.charge(shared.get_uptime(), cost)) {
             break;
         }
@@ -163,8 +163,8 @@ fn enqueue_socket(shared: &Shared, stream: std::net::TcpStream, address: IpAddr)
 pub(super) async fn start_handshakes(shared: Arc<Shared>, tier: Arc<Tier>) {
     let mut turns = TokenBucket::new(TURN_RATE);
     loop {
-        if let Some(debt_duration) = turns.get_debt_duration(shared.get_uptime()) {
-            sleep(debt_duration).await;
+        if let Some(refill_delay) = turns.get_refill_delay(shared.get_uptime()) {
+            sleep(refill_delay).await;
         }
         let Arrival { stream, source, score } = tier.cpu_gate.wait_for_turn(UNMETERED_COST).await;
         turns.charge(shared.get_uptime(), 1.0);

@@ -25,8 +25,8 @@ pub(super) const MAX_WAITING_DOWNLOADS: usize = 256;
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bytes charged for an unauthenticated request until its answer's size is known: about one bucket of the tree.
 const RESERVED_BYTES: f64 = 40_000.0;
-/// Established connections go on while their tier is in debt, but not beyond this.
-const MAX_CPU_DEBT: Duration = Duration::from_secs(2);
+/// Established connections go on while their tier is over its budget, but not beyond this.
+const MAX_CPU_REFILL_DELAY: Duration = Duration::from_secs(2);
 
 type PhoneConnection = Connection<ServerStream<TcpStream>>;
 
@@ -106,7 +106,7 @@ impl UnauthenticatedSession<'_> {
     }
 
     async fn submit_frame(&mut self, connection: &mut PhoneConnection, frame: ClientFrame) -> Option<()> {
-        if self.slot.tier.cpu_gate.get_debt_duration() > Some(MAX_CPU_DEBT) {
+        if self.slot.tier.cpu_gate.get_refill_delay() > Some(MAX_CPU_REFILL_DELAY) {
             self.shared.metrics.shed_connections.inc();
             return None;
         }

@@ -133,7 +133,7 @@ async fn unauthenticated_downloads_stay_within_their_share_of_the_bandwidth_budg
         }
         received_bytes += phone.received_bytes();
     }
-    // The burst is two seconds' worth, and the last view may leave a debt.
+    // The burst is two seconds' worth, and the last view may exceed it.
     let allowed_bytes = SHARE_BYTES_PER_SECOND * (start_time.elapsed().as_secs_f64() + 2.1);
     assert!((100_000.0..allowed_bytes).contains(&(received_bytes as f64)), "{received_bytes} of {allowed_bytes}");
     stop_relays(relays);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{MemberIndex, RelayIndex, TimeMs};
+use super::{MemberIndex, MessageKey, RelayIndex, TimeMs};
 use crate::audit::Sample;
 use crate::workload::FaultAction;
 
@@ -59,6 +59,8 @@ pub enum Event {
     CursorRead { member: MemberIndex, until_ms: TimeMs },
     /// The sizes of the replies that brought some buckets from one epoch root to the next.
     TreeDataFetched { sizes: Vec<u32> },
+    /// The client library told its application that an overload holds a message up.
+    Deferred { key: MessageKey, time_ms: TimeMs },
 }
 
 /// What an attack did. Floods count here instead of recording each message.

@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 pub use raw::{RawMember, RawMessage, describe_error};
-use selkie_client::{Client, Error, SendState};
+use selkie_client::{Client, Error, MessageUid, SendState};
 pub use subscribers::{Subscribers, record_cursors};
 
-use crate::history::{ChannelIndex, MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs};
+use crate::history::{ChannelIndex, Event, MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs};
 use crate::payload::encode_payload;
 use crate::run::Run;
 
@@ -62,7 +62,7 @@ impl HonestMessage {
         let handle = run.recorder.record_send(send);
         let reason = match client.send_to(&run.testbed.keys.derive_invite(channel), &encode_payload(key, size as usize))
         {
-            Ok(id) => match client.wait_until_settled(id).await? {
+            Ok(id) => match wait_for_outcome(run, client, key, id).await? {
                 SendState::Rejected { code, .. } => Some(code.name()),
                 SendState::Unconfirmed => anyhow::bail!("the member was removed while its message was unanswered"),
                 _ => None,
@@ -74,4 +74,13 @@ impl HonestMessage {
         run.recorder.resolve_send(handle, Outcome::new(run.clock.get_time_ms(), reason));
         Ok(())
     }
+}
+
+/// Waits until the message `id` is settled, and records when it is deferred.
+async fn wait_for_outcome(run: &Run, client: &Client, key: MessageKey, id: MessageUid) -> Result<SendState, Error> {
+    match client.wait_until_answered(id).await? {
+        SendState::Pending => run.record_now(|time_ms| Event::Deferred { key, time_ms }),
+        state => return Ok(state),
+    }
+    client.wait_until_settled(id).await
 }

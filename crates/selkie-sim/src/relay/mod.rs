@@ -9,10 +9,9 @@ mod liar;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use environment::FaultEnvironment;
 pub use liar::{Liar, sign_false_vote};
-use rustix::thread::CpuSet;
 use selkie_relay::Config;
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
@@ -78,9 +77,7 @@ impl SharedConditions {
 pub fn run_relay(config_file: &Path, conditions: &str, tap: Tap) -> Result<()> {
     let settings: RelaySettings = serde_json::from_slice(&fs_err::read(RelaySettings::get_path(config_file))?)?;
     if !settings.cores.is_empty() {
-        let mut cores = CpuSet::new();
-        settings.cores.iter().for_each(|core| cores.set(*core));
-        rustix::thread::sched_setaffinity(None, &cores).context("cannot apply relay_cores")?;
+        crate::testbed::pin_thread(&settings.cores)?;
     }
     let conditions = SharedConditions(Arc::new(RwLock::new(serde_json::from_str(conditions)?)));
     let updated = conditions.clone();

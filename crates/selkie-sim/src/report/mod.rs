@@ -17,7 +17,7 @@ pub use percentiles::Percentiles;
 pub use plot::{plot_load, plot_timeline};
 pub use resources::ResourceFigures;
 use serde::{Deserialize, Serialize};
-pub use traffic::{TimelineEntry, TrafficFigures};
+pub use traffic::{PhaseFigures, TimelineEntry, TrafficFigures};
 
 use crate::audit::PrivacyFigures;
 use crate::check::{self, Check, CheckCounts, Violation};
@@ -82,6 +82,8 @@ impl Report {
         let latencies = [
             ("delivery", traffic.delivery_ms),
             ("acceptance", traffic.accept_ms),
+            ("refusal", traffic.refusal_ms),
+            ("answer", traffic.answer_ms),
             ("connect", self.connect_ms),
             ("catch-up", self.catch_up_ms),
             ("registration", self.registration_visible_ms),
@@ -119,7 +121,7 @@ impl Report {
             privacy: verdict.privacy,
             attacks: collect_attacks(history),
             resources: ResourceFigures::new(topology, history, workload.duration_s),
-            traffic: TrafficFigures::new(history, workload.duration_s),
+            traffic: TrafficFigures::new(history, workload),
         }
     }
 }

@@ -2,13 +2,23 @@
 
 use std::fmt;
 
-use super::{Percentiles, Report};
+use super::{Percentiles, PhaseFigures, Report};
 use crate::check::{CheckCounts, CheckStatus};
 
 impl fmt::Display for Percentiles {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { p50, p99, p999, max, count } = self;
         write!(formatter, "p50 {p50}, p99 {p99}, p99.9 {p999}, max {max} ms ({count} samples)")
+    }
+}
+
+impl fmt::Display for PhaseFigures {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { offered_per_s, accepted_per_s, accept_ms, refusal_ms, answer_ms, .. } = self;
+        write!(formatter, "{offered_per_s:.0} offered/s, {accepted_per_s:.0} accepted/s, ")?;
+        write!(formatter, "p99 {} ms to acceptance", accept_ms.p99)?;
+        let Some(Percentiles { count, p99, .. }) = refusal_ms.get_measured() else { return Ok(()) };
+        write!(formatter, ", {p99} to refusal ({count} messages), {} to either", answer_ms.p99)
     }
 }
 
@@ -26,6 +36,12 @@ impl fmt::Display for Report {
             traffic.unresolved,
             traffic.accepted_per_s,
         )?;
+        if traffic.phases.len() > 1 {
+            for phase in &traffic.phases {
+                writeln!(formatter, "{:<24}{phase}", format!("  from {} s", phase.at_s))?;
+            }
+            writeln!(formatter, "{:<24}{:.0} accepted/s", "  best 10 s", traffic.best_accepted_per_s)?;
+        }
         for (name, percentiles) in self.list_latencies() {
             writeln!(formatter, "{name:<24}{percentiles}")?;
         }

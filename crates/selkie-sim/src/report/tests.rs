@@ -2,7 +2,9 @@ use super::*;
 use crate::history::{Delivery, Origin, SentMessage};
 
 fn build_report() -> Report {
-    let text = "name = 'test'\nduration_s = 2\n[network]\nrelays = 9\n[members]\nregistered = 9\nonline = 3";
+    let text = "name = 'test'\nduration_s = 2\n[network]\nrelays = 9\n[members]\nregistered = 9\nonline = 3\n\
+                [traffic]\nphases = [{ messages_per_s = 3 }, { at_s = 1, messages_per_s = 0 }]\n\
+                channel_classes = [{ name = 'all', channels = 1, subscribers = 3, share = 1 }]";
     let topology = Topology { relay_count: 9, replica_count: 5, subscribers: vec![vec![0, 1, 2]] };
     let build_send = |key, origin, outcome| SentMessage {
         key: MessageKey(key),
@@ -22,6 +24,7 @@ fn build_report() -> Report {
         ],
         deliveries: vec![build_delivery(0, 910), build_delivery(1, 1_150), build_delivery(2, 30_400)],
         events: vec![
+            Event::Deferred { key: MessageKey(0), time_ms: 1_000 },
             Event::WentOffline { member: 2, time_ms: 0 },
             Event::Reconnected { member: 2, returned_ms: 30_000, time_ms: 30_100 },
             Event::CaughtUp { member: 2, returned_ms: 30_000, time_ms: 30_500 },
@@ -45,6 +48,18 @@ fn delivery_latency_excludes_the_sender_and_offline_subscribers() {
     assert_eq!((report.connect_ms.max, report.catch_up_ms.max), (100, 500));
     let [first, second] = &report.traffic.timeline[..] else { panic!("expected one entry for each second") };
     assert_eq!((first.accept_ms.max, first.completed, second.offered, second.completed), (300, 0, 0, 1));
+}
+
+#[test]
+fn a_deferral_answers_a_message_and_phases_count_acceptances_when_they_arrive() {
+    let traffic = build_report().traffic;
+    assert_eq!(
+        (traffic.refusal_ms, traffic.answer_ms),
+        (Percentiles::from_iter([100]), Percentiles::from_iter([50, 100]))
+    );
+    let rates: Vec<_> = traffic.phases.iter().map(|phase| (phase.offered_per_s, phase.accepted_per_s)).collect();
+    assert_eq!((rates, traffic.phases[0].accept_ms.max), (vec![(3.0, 0.0), (0.0, 1.0)], 300));
+    assert_eq!(traffic.best_accepted_per_s, 0.5);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Counts and latencies of honest messages, in total and for each second.
+//! Counts and latencies of honest messages, in total, for each phase and for each second.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -6,7 +6,10 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::percentiles::{Histogram, Percentiles};
-use crate::history::{Event, History, MemberIndex, Origin, Outcome, SentMessage, TimeMs, convert_seconds};
+use crate::history::{Event, History, MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs, convert_seconds};
+use crate::workload::Workload;
+
+const BEST_PERIOD_S: usize = 10;
 
 /// What became of honest messages.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -24,7 +27,30 @@ pub struct TrafficFigures {
     /// To subscribers other than the sender that were online from the scheduled time until the delivery.
     pub delivery_ms: Percentiles,
     pub accept_ms: Percentiles,
+    /// Until the application learned that an overload had deferred the message.
+    #[serde(default)]
+    pub refusal_ms: Percentiles,
+    /// Until the message was deferred or settled, whichever came first.
+    #[serde(default)]
+    pub answer_ms: Percentiles,
+    /// The acceptances per second in the best ten seconds.
+    #[serde(default)]
+    pub best_accepted_per_s: f64,
+    #[serde(default)]
+    pub phases: Vec<PhaseFigures>,
     pub timeline: Vec<TimelineEntry>,
+}
+
+/// The messages that were scheduled in one traffic phase.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct PhaseFigures {
+    pub at_s: f64,
+    pub offered_per_s: f64,
+    /// The acceptances that arrived in this phase, whenever their messages were scheduled.
+    pub accepted_per_s: f64,
+    pub accept_ms: Percentiles,
+    pub refusal_ms: Percentiles,
+    pub answer_ms: Percentiles,
 }
 
 /// The messages that were scheduled in one second.
@@ -37,6 +63,10 @@ pub struct TimelineEntry {
     pub completed: u64,
     pub delivery_ms: Percentiles,
     pub accept_ms: Percentiles,
+    #[serde(default)]
+    pub refusal_ms: Percentiles,
+    #[serde(default)]
+    pub answer_ms: Percentiles,
 }
 
 #[derive(Clone, Default)]
@@ -45,31 +75,81 @@ struct Tally {
     completed: u64,
     delivery_ms: Histogram,
     accept_ms: Histogram,
+    refusal_ms: Histogram,
+    answer_ms: Histogram,
 }
 
 impl Tally {
-    fn add_send(&mut self, send: &SentMessage, delivery_times: &[TimeMs]) {
+    fn add_send(&mut self, send: &SentMessage, deferred_ms: Option<TimeMs>, delivery_times: &[TimeMs]) {
+        let (accepted_ms, settled_ms) = match send.outcome {
+            Outcome::Accepted { time_ms } => (Some(time_ms), Some(time_ms)),
+            Outcome::Rejected { time_ms, .. } => (None, Some(time_ms)),
+            Outcome::Unresolved => (None, None),
+        };
         self.offered += 1;
-        if let Outcome::Accepted { time_ms } = send.outcome {
-            self.accept_ms.add_samples(time_ms - send.scheduled_ms, 1);
+        for (histogram, times) in [
+            (&mut self.accept_ms, accepted_ms.as_slice()),
+            (&mut self.refusal_ms, deferred_ms.as_slice()),
+            (&mut self.answer_ms, deferred_ms.or(settled_ms).as_slice()),
+            (&mut self.delivery_ms, delivery_times),
+        ] {
+            times.iter().for_each(|time_ms| histogram.add_samples(time_ms - send.scheduled_ms, 1));
         }
-        delivery_times.iter().for_each(|time_ms| self.delivery_ms.add_samples(time_ms - send.scheduled_ms, 1));
     }
 
     fn summarize(&self, second: usize) -> TimelineEntry {
-        let (delivery_ms, accept_ms) = (self.delivery_ms.compute_percentiles(), self.accept_ms.compute_percentiles());
-        let Self { offered, completed, .. } = *self;
-        TimelineEntry { second, offered, accepted: accept_ms.count, completed, delivery_ms, accept_ms }
+        let [delivery_ms, accept_ms, refusal_ms, answer_ms] =
+            [&self.delivery_ms, &self.accept_ms, &self.refusal_ms, &self.answer_ms].map(Histogram::compute_percentiles);
+        let (offered, accepted, completed) = (self.offered, accept_ms.count, self.completed);
+        TimelineEntry { second, offered, accepted, completed, delivery_ms, accept_ms, refusal_ms, answer_ms }
+    }
+
+    fn summarize_phase(&self, Range { start, end }: Range<f64>) -> PhaseFigures {
+        let TimelineEntry { offered, completed, accept_ms, refusal_ms, answer_ms, .. } = self.summarize(0);
+        let [offered_per_s, accepted_per_s] = [offered, completed].map(|count| count as f64 / (end - start));
+        PhaseFigures { at_s: start, offered_per_s, accepted_per_s, accept_ms, refusal_ms, answer_ms }
+    }
+}
+
+/// The tallies of the whole run, of each second and of each phase.
+struct Tallies {
+    total: Tally,
+    seconds: Vec<Tally>,
+    phases: Vec<(Range<f64>, Tally)>,
+}
+
+impl Tallies {
+    fn new(workload: &Workload) -> Self {
+        let starts = workload.traffic.phases.iter().map(|phase| phase.at_s);
+        let ends = starts.clone().skip(1).chain([workload.duration_s]);
+        let periods = starts.zip(ends).map(|(start, end)| start..end).filter(|period| !period.is_empty());
+        Self {
+            total: Tally::default(),
+            seconds: vec![Tally::default(); workload.duration_s.ceil() as usize],
+            phases: periods.map(|period| (period, Tally::default())).collect(),
+        }
+    }
+
+    /// Returns the tallies that `time_ms` belongs to.
+    fn list_tallies(&mut self, time_ms: TimeMs) -> impl Iterator<Item = &mut Tally> {
+        let second = (time_ms / 1_000).clamp(0, self.seconds.len() as TimeMs - 1);
+        let phase = self.phases.iter_mut().rfind(|(period, _)| convert_seconds(period.start) <= time_ms);
+        [&mut self.total, &mut self.seconds[second as usize]].into_iter().chain(phase.map(|(_, tally)| tally))
+    }
+
+    fn compute_best_rate(&self) -> f64 {
+        let period_s = BEST_PERIOD_S.min(self.seconds.len());
+        let counts =
+            self.seconds.windows(period_s).map(|period| period.iter().map(|tally| tally.completed).sum::<u64>());
+        counts.max().unwrap_or(0) as f64 / period_s as f64
     }
 }
 
 impl TrafficFigures {
     /// Summarizes a sorted `history`.
-    pub(super) fn new(history: &History, duration_s: f64) -> Self {
-        let absences = collect_absences(history);
-        let mut figures = Self::default();
-        let mut total = Tally::default();
-        let mut seconds = vec![Tally::default(); duration_s.ceil() as usize];
+    pub(super) fn new(history: &History, workload: &Workload) -> Self {
+        let (absences, deferrals) = (collect_absences(history), collect_deferrals(history));
+        let (mut figures, mut tallies) = (Self::default(), Tallies::new(workload));
         for send in history.sends.iter().filter(|send| send.origin == Origin::Honest) {
             let deliveries = history.get_deliveries(send.key);
             figures.deliveries += deliveries.len() as u64;
@@ -79,26 +159,46 @@ impl TrafficFigures {
                     && !absences.any(|absence| absence.start <= delivery.time_ms && send.scheduled_ms < absence.end)
             });
             let delivery_times: Vec<_> = live.map(|delivery| delivery.time_ms).collect();
-            total.add_send(send, &delivery_times);
-            let second = (send.scheduled_ms / 1_000).clamp(0, seconds.len() as TimeMs - 1);
-            seconds[second as usize].add_send(send, &delivery_times);
+            let deferred_ms = deferrals.get(&send.key).copied();
+            tallies
+                .list_tallies(send.scheduled_ms)
+                .for_each(|tally| tally.add_send(send, deferred_ms, &delivery_times));
             match &send.outcome {
                 Outcome::Unresolved => figures.unresolved += 1,
                 Outcome::Rejected { reason, .. } => *figures.rejected.entry(reason.to_string()).or_default() += 1,
                 Outcome::Accepted { time_ms } => {
                     figures.accepted_within_2_s += u64::from(time_ms - send.scheduled_ms <= 2_000);
-                    if *time_ms < convert_seconds(duration_s) {
-                        total.completed += 1;
-                        seconds[(*time_ms).max(0) as usize / 1_000].completed += 1;
+                    if *time_ms < convert_seconds(workload.duration_s) {
+                        tallies.list_tallies(*time_ms).for_each(|tally| tally.completed += 1);
                     }
                 }
             }
         }
-        let TimelineEntry { offered, accepted, completed, delivery_ms, accept_ms, .. } = total.summarize(0);
-        let timeline = seconds.iter().enumerate().map(|(second, tally)| tally.summarize(second)).collect();
-        let accepted_per_s = completed as f64 / duration_s;
-        Self { offered, accepted, accepted_per_s, delivery_ms, accept_ms, timeline, ..figures }
+        let TimelineEntry { offered, accepted, completed, delivery_ms, accept_ms, refusal_ms, answer_ms, .. } =
+            tallies.total.summarize(0);
+        Self {
+            offered,
+            accepted,
+            accepted_per_s: completed as f64 / workload.duration_s,
+            delivery_ms,
+            accept_ms,
+            refusal_ms,
+            answer_ms,
+            best_accepted_per_s: tallies.compute_best_rate(),
+            phases: tallies.phases.iter().map(|(period, tally)| tally.summarize_phase(period.clone())).collect(),
+            timeline: tallies.seconds.iter().enumerate().map(|(second, tally)| tally.summarize(second)).collect(),
+            ..figures
+        }
     }
+}
+
+/// Returns when each deferred message was deferred.
+fn collect_deferrals(history: &History) -> HashMap<MessageKey, TimeMs> {
+    let deferrals = history.events.iter().filter_map(|event| match *event {
+        Event::Deferred { key, time_ms } => Some((key, time_ms)),
+        _ => None,
+    });
+    deferrals.collect()
 }
 
 /// Returns each phone's intervals from going offline until it was connected again.

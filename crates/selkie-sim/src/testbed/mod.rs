@@ -1,5 +1,6 @@
 //! A plan turned into a concrete network: keys, addresses and files, and the environments of its clients.
 
+mod cores;
 mod dialer;
 mod keys;
 mod proofs;
@@ -13,11 +14,12 @@ use std::sync::{Arc, RwLock};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
+use cores::CoreAssignment;
+pub use cores::pin_thread;
 pub use dialer::{PhoneDialer, connect_from, resolve_address};
 pub use keys::Keys;
 pub use proofs::ProofCounts;
 use proofs::{CountingProver, TrapdoorSource};
-use rustix::thread::CpuSet;
 use selkie_client::{Client, Environment};
 use selkie_devnet::{Blueprint, Layout, PortReservations, RelayBlueprint};
 use selkie_protocol::{Network, Parameters, RelayId, RelayInfo, Timestamp};
@@ -115,8 +117,7 @@ impl Testbed {
         if self.list_local_relays().any(|relay| self.relays[relay as usize].is_replica) {
             self.keys.write_members(&self.plan, &self.layout.get_directory().join(MEMBERS_FILE))?;
         }
-        let allowed_cores = rustix::thread::sched_getaffinity(None)?;
-        let allowed_cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|core| allowed_cores.is_set(*core)).collect();
+        let assignment = CoreAssignment::reserve_cores(&self.plan.workload.network)?;
         let core_count = self.plan.workload.network.relay_cores.unwrap_or(0) as usize;
         let identities = self.keys.relays.iter().map(|keys| keys.relay_id().0).zip(self.plan.relay_regions.clone());
         let identities: Vec<_> = identities.collect();
@@ -136,9 +137,7 @@ impl Testbed {
                 1 => get_listen_address(&self.relays[0].address)?.port() as usize + relay.index,
                 _ => listen_address.port().into(),
             };
-            let first_core = slot * core_count;
-            let cores =
-                (first_core..first_core + core_count).map(|core| allowed_cores[core % allowed_cores.len()]).collect();
+            let cores = assignment.list_relay_cores(slot);
             let (network, may_lie) =
                 (self.plan.workload.network.clone(), self.plan.workload.has_fault(&[FaultAction::Lie]));
             let settings = RelaySettings { index, network, relays: identities.clone(), cores, may_lie };

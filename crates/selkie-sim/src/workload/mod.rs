@@ -44,6 +44,7 @@ pub struct NetworkSpec {
     #[serde(default)]
     pub loss_percent: f64,
     pub relay_cores: Option<u32>,
+    pub shared_cores: Option<u32>,
 }
 
 /// The propagation delay of links.

@@ -42,6 +42,11 @@ impl Workload {
         check_range("network.relays", network.relays, RELAY_COUNTS)?;
         check_range("network.registry_replicas", network.registry_replicas, 1..=network.relays)?;
         check_range("network.loss_percent", network.loss_percent, 0.0..=50.0)?;
+        ensure!(
+            network.relay_cores.is_none() || network.shared_cores.is_none(),
+            "network.relay_cores and network.shared_cores exclude each other"
+        );
+        check_range("network.shared_cores", network.shared_cores.unwrap_or(1), 1..=1_024)?;
         check_range("network.relay_cores", network.relay_cores.unwrap_or(1), 1..=1_024)
     }
 

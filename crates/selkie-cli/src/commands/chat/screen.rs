@@ -79,6 +79,7 @@ impl Screen {
 fn format_entry(entry: &HistoryEntry, width: usize) -> Vec<Line<'static>> {
     let (state, reason) = match &entry.send_state {
         None => ("        ".into(), None),
+        Some(SendState::Pending) if entry.is_deferred => ("deferred".yellow(), None),
         Some(SendState::Pending) => ("pending ".yellow(), None),
         Some(SendState::Unconfirmed) => ("unknown ".yellow(), None),
         Some(SendState::Accepted { .. }) => ("accepted".green(), None),
@@ -103,8 +104,13 @@ mod tests {
     use super::*;
 
     fn format_lines(payload: &[u8], send_state: Option<SendState>) -> Vec<String> {
-        let entry =
-            HistoryEntry { id: MessageUid([0; 16]), payload: payload.into(), time: Timestamp(45_240_000), send_state };
+        let entry = HistoryEntry {
+            id: MessageUid([0; 16]),
+            payload: payload.into(),
+            time: Timestamp(45_240_000),
+            send_state,
+            is_deferred: false,
+        };
         format_entry(&entry, 40).iter().map(ToString::to_string).collect()
     }
 

@@ -76,8 +76,10 @@ pub struct Route {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Schedule {
     Immediate,
-    /// A busy target serves other requests first.
-    LowPriority,
+    /// A busy target serves new messages first, but keeps a share for these.
+    Retry,
+    /// A busy target refuses these.
+    Hedge,
     /// The proxy holds the request until this network time.
     Held(Timestamp),
 }
@@ -192,7 +194,8 @@ impl Proxies {
                     kind: kind.into(),
                     sealed,
                     release_time_ms: if let Schedule::Held(release_time) = schedule { release_time.0 } else { 0 },
-                    is_low_priority: schedule == Schedule::LowPriority,
+                    is_low_priority: matches!(schedule, Schedule::Retry | Schedule::Hedge),
+                    is_retry: schedule == Schedule::Retry,
                 };
                 proxy.send_frame(context, request_id, client_frame::Body::Forward(forward));
                 self.requests
@@ -333,7 +336,7 @@ impl Proxies {
     /// Asks every proxy, so that a standby takes over when the first has lost its links.
     fn request_view(&mut self, context: &mut Context) {
         let now = Duration::from_millis(context.now.0);
-        let quota_time = context.now + self.view_quota.get_debt_duration(now).unwrap_or_default();
+        let quota_time = context.now + self.view_quota.get_refill_delay(now).unwrap_or_default();
         if !self.is_view_stale || !context.is_due(quota_time) {
             return;
         }

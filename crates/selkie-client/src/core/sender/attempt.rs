@@ -7,7 +7,7 @@ use std::time::Duration;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{Envelope, Group, Rejection, RejectionCode, RelayId, RequestKind, RetryClass, Roster, Timestamp};
 
-use super::backlog::{Backlog, Turn};
+use super::backlog::{ANSWER_TIMEOUT, Backlog, Turn};
 use crate::core::RequestId;
 use crate::core::context::Context;
 use crate::core::proxies::{MIN_SEPARATING_ROSTER, Proxies, Proxy, Reply, Route, Schedule};
@@ -18,8 +18,6 @@ use crate::{NetworkView, Result};
 const HEDGE_MARGIN: Duration = Duration::from_millis(150);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
 const MAX_HEDGED_REQUESTS: usize = 3;
-/// Later requests wait for the [`Backlog`].
-const MAX_UNPACED_REQUESTS: u32 = 4;
 /// After this many requests in a row through one proxy without a sealed answer, the next takes another, even a new one.
 const MAX_UNANSWERED_REQUESTS: u32 = 4;
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(60)..Duration::from_secs(2);
@@ -47,7 +45,10 @@ impl<'a> Groups<'a> {
 /// What a reply means for the message.
 pub enum Outcome {
     Undecided,
-    Accepted,
+    /// With the time that the request took.
+    Accepted(Duration),
+    /// A relay has refused the message as overload.
+    Deferred,
     /// The proof's root is too old. The same id can carry a new proof.
     StaleRoot,
     /// Two coordinators agree that this envelope cannot succeed.
@@ -63,7 +64,7 @@ struct SuspectRefusal {
 }
 
 /// An open request.
-struct Request {
+pub struct Request {
     id: RequestId,
     sent_time: Timestamp,
     turn: Turn,
@@ -77,8 +78,6 @@ pub struct Attempt {
     /// Oldest first.
     requests: Vec<Request>,
     request_count: u32,
-    /// Whether the message is delayed, or has been refused as overload.
-    is_backlog: bool,
     /// How many coordinators of the nullifier's order were tried or skipped.
     coordinator_index: usize,
     pub next_send_time: Timestamp,
@@ -92,13 +91,7 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(
-        envelope: Envelope,
-        message_id: u16,
-        proof: wire::MembershipProof,
-        roster: Arc<Roster>,
-        is_delayed: bool,
-    ) -> Self {
+    pub fn new(envelope: Envelope, message_id: u16, proof: wire::MembershipProof, roster: Arc<Roster>) -> Self {
         Self {
             publish: wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(proof) },
             envelope,
@@ -106,7 +99,6 @@ impl Attempt {
             roster,
             requests: Vec::new(),
             request_count: 0,
-            is_backlog: is_delayed,
             coordinator_index: 0,
             next_send_time: Timestamp(0),
             failure_count: 0,
@@ -122,25 +114,23 @@ impl Attempt {
         Groups::new(&self.roster, validators, self.roster.get_stores(self.envelope.tag().prefix()))
     }
 
-    /// Returns when the open request `request_id` left.
-    pub fn get_sent_time(&self, request_id: RequestId) -> Option<Timestamp> {
-        self.requests.iter().find(|request| request.id == request_id).map(|request| request.sent_time)
+    /// Removes and returns the request `request_id`, if this attempt has it open.
+    pub fn take_request(&mut self, request_id: RequestId) -> Option<Request> {
+        self.requests.extract_if(.., |request| request.id == request_id).next()
     }
 
-    /// Whether the next request should leave: its time has come, or the last one's proxy has stopped answering.
-    pub fn is_send_due(&self, context: &mut Context, proxies: &Proxies, backlog: &Backlog) -> bool {
+    /// Classifies the next request if it should leave: its time has come, or the last one's proxy has stopped answering.
+    pub fn get_due_turn(
+        &self,
+        context: &mut Context,
+        proxies: &Proxies,
+        backlog: &Backlog,
+        is_in_backlog: bool,
+    ) -> Option<Turn> {
         let is_stalled = self.requests.last().is_some_and(|request| proxies.is_stalled(context.now, request.id));
-        (is_stalled || context.is_due(self.next_send_time))
-            && (self.get_turn(backlog) != Turn::Paced || backlog.is_send_due(context))
-    }
-
-    /// Classifies the next request.
-    fn get_turn(&self, backlog: &Backlog) -> Turn {
-        match self.request_count {
-            0 if !self.is_backlog => Turn::First,
-            ..MAX_UNPACED_REQUESTS if !self.is_backlog && !backlog.is_failing => Turn::Retry,
-            _ => Turn::Paced,
-        }
+        let turn = backlog.get_turn(is_in_backlog, self.request_count, self.requests.len());
+        let is_due = is_stalled || context.is_due(self.next_send_time);
+        (is_due && (turn != Turn::Paced || backlog.is_send_due(context))).then_some(turn)
     }
 
     pub fn cancel_requests(&mut self, context: &mut Context, proxies: &mut Proxies) {
@@ -149,70 +139,84 @@ impl Attempt {
         }
     }
 
-    /// Sends the message to the next coordinator. `usual_latency` is what recent messages took, with a margin.
+    /// Sends the message to the next coordinator, and returns whether a proxy could take it. `usual_latency` is what
+    /// recent messages took, with a margin.
     pub fn send_next(
         &mut self,
         context: &mut Context,
         proxies: &mut Proxies,
-        backlog: &mut Backlog,
         view: &NetworkView,
+        turn: Turn,
         usual_latency: Duration,
-    ) -> Result<()> {
-        let late_id = self.requests.last().map(|request| request.id);
+    ) -> Result<bool> {
+        let coordinators: Vec<_> = self.roster.list_coordinators(&self.envelope.ballot().nullifier).cloned().collect();
+        let get_coordinator = |index: usize| &coordinators[index % coordinators.len()];
+        let Some(proxy) = self.choose_proxy(context, proxies, get_coordinator(self.coordinator_index).id)? else {
+            return Ok(false);
+        };
+        let (proxy_id, connection_id, proxy_round_trip) = (proxy.relay.id, proxy.connection_id, proxy.round_trip);
+        let index = (self.coordinator_index..self.coordinator_index + coordinators.len())
+            .min_by_key(|&index| {
+                let relay_id = get_coordinator(index).id;
+                (relay_id == proxy_id, !view.is_reachable(relay_id), proxies.is_avoided(context.now, relay_id))
+            })
+            .expect("a group is not empty");
+        let route = Route { connection_id, target: get_coordinator(index).clone() };
+        self.coordinator_index = index + 1;
+        let previous = self.unanswered.filter(|&(relay_id, _)| relay_id == proxy_id);
+        self.unanswered = Some((proxy_id, previous.map_or(1, |(_, count)| count + 1)));
+        self.open_request(context, proxies, &route, turn);
+
+        // The votes and the write take up to three more one-way trips.
+        let path_time =
+            proxy_round_trip + view.get_round_trip(&route.target.region) + view.get_longest_round_trip() * 3 / 2;
+        // A paced request's hedge would displace another phone's retry.
+        let min_delay = if turn == Turn::Paced { ANSWER_TIMEOUT.max(usual_latency) } else { usual_latency };
+        let hedge_delay = (path_time + HEDGE_MARGIN).max(min_delay) * self.requests.len() as u32;
+        self.next_send_time = context.now + hedge_delay.min(MAX_HEDGE_DELAY);
+        context.wake_at(self.next_send_time);
+        Ok(true)
+    }
+
+    /// Returns the best proxy for a request to `coordinator_id`. In a large roster it opens one if none qualifies.
+    fn choose_proxy<'a>(
+        &self,
+        context: &mut Context,
+        proxies: &'a mut Proxies,
+        coordinator_id: RelayId,
+    ) -> Result<Option<&'a Proxy>> {
         let groups = self.get_groups();
         let withholder = self.unanswered.filter(|&(_, count)| count >= MAX_UNANSWERED_REQUESTS).map(|(id, _)| id);
         let needs_outside_proxy = groups.is_strict
             && proxies.require_proxy_outside(context, [groups.validators, groups.stores], withholder)?;
         let max_overlaps = if needs_outside_proxy { 0 } else { usize::MAX };
         let late_proxy =
-            late_id.and_then(|request_id| proxies.find_request_proxy(request_id)).map(|proxy| proxy.relay.id);
-        let group_size = groups.validators.size();
-        let order: Vec<_> = self.roster.list_coordinators(&self.envelope.ballot().nullifier).collect();
-        let Some(proxy) = proxies.choose_proxy(context.now, |proxy| {
+            self.requests.last().and_then(|request| proxies.find_request_proxy(request.id)).map(|proxy| proxy.relay.id);
+        Ok(proxies.choose_proxy(context.now, |proxy| {
             let overlap_count = groups.count_overlaps(proxy);
+            let is_suspect = [late_proxy, withholder].contains(&Some(proxy.relay.id));
             // The proxy yields to the coordinator, because skipped coordinators would hint at the phone's proxy.
-            let is_coordinator = proxy.relay.id == order[self.coordinator_index % group_size].id;
-            (proxy.is_admitted() && !proxy.is_overdue(context.now) && overlap_count <= max_overlaps).then_some((
-                [late_proxy, withholder].contains(&Some(proxy.relay.id)),
-                is_coordinator,
-                overlap_count,
-            ))
-        }) else {
-            return Ok(());
-        };
-        let index = (self.coordinator_index..self.coordinator_index + group_size)
-            .min_by_key(|index| {
-                let relay_id = order[index % group_size].id;
-                (relay_id == proxy.relay.id, !view.is_reachable(relay_id), proxies.is_avoided(context.now, relay_id))
-            })
-            .expect("a group is not empty");
-        let route = Route { connection_id: proxy.connection_id, target: order[index % group_size].clone() };
-        // The votes and the write take up to three more one-way trips.
-        let path_time =
-            proxy.round_trip + view.get_round_trip(&route.target.region) + view.get_longest_round_trip() * 3 / 2;
+            let rank = (is_suspect, proxy.relay.id == coordinator_id, overlap_count);
+            (proxy.is_admitted() && !proxy.is_overdue(context.now) && overlap_count <= max_overlaps).then_some(rank)
+        }))
+    }
 
-        let previous = self.unanswered.filter(|&(relay_id, _)| relay_id == proxy.relay.id);
-        self.unanswered = Some((proxy.relay.id, previous.map_or(1, |(_, count)| count + 1)));
-        if late_id.is_some() {
+    fn open_request(&mut self, context: &mut Context, proxies: &mut Proxies, route: &Route, turn: Turn) {
+        if !self.requests.is_empty() {
             proxies.probe_all(context);
         }
         if self.requests.len() >= MAX_HEDGED_REQUESTS {
             proxies.cancel_request(context, self.requests.remove(0).id);
         }
-        let turn = self.get_turn(backlog);
-        if turn == Turn::Paced {
-            backlog.record_paced_request(context);
-        }
-        let schedule = if turn == Turn::First { Schedule::Immediate } else { Schedule::LowPriority };
-        let id = proxies.send_request(context, &route, RequestKind::Publish, &self.publish, schedule);
+        let schedule = match turn {
+            Turn::First => Schedule::Immediate,
+            Turn::Hedge => Schedule::Hedge,
+            Turn::Retry | Turn::Paced => Schedule::Retry,
+        };
+        let id = proxies.send_request(context, route, RequestKind::Publish, &self.publish, schedule);
         self.requests.push(Request { id, sent_time: context.now, turn });
-        self.coordinator_index = index + 1;
         self.request_count += 1;
         self.unresolved_count += 1;
-        let hedge_delay = (path_time + HEDGE_MARGIN).max(usual_latency) * self.requests.len() as u32;
-        self.next_send_time = context.now + hedge_delay.min(MAX_HEDGE_DELAY);
-        context.wake_at(self.next_send_time);
-        Ok(())
     }
 
     pub fn handle_reply(
@@ -220,18 +224,15 @@ impl Attempt {
         context: &mut Context,
         proxies: &mut Proxies,
         backlog: &mut Backlog,
+        Request { sent_time, turn, .. }: Request,
         reply: Reply,
     ) -> Outcome {
-        let Some(Request { turn, .. }) = self.requests.extract_if(.., |request| request.id == reply.request_id).next()
-        else {
-            return Outcome::Undecided;
-        };
         self.unanswered.take_if(|_| reply.forwarder.is_none());
         let rejection = match reply.body {
             Ok(body) => match self.verify_acceptance(context, body) {
                 Ok(()) => {
                     backlog.record_progress(turn);
-                    return Outcome::Accepted;
+                    return Outcome::Accepted(context.now.duration_since(sent_time));
                 }
                 Err(rejection) => {
                     proxies.cancel_request(context, reply.request_id);
@@ -243,12 +244,7 @@ impl Attempt {
         };
         tracing::debug!(%rejection, "publish request failed");
         if matches!(rejection.code, RejectionCode::Overloaded | RejectionCode::QuotaExceeded) {
-            backlog.record_overload(context, turn);
-            self.is_backlog = true;
-            if self.requests.is_empty() {
-                self.next_send_time = Timestamp(0);
-            }
-            return Outcome::Undecided;
+            return self.handle_overload(context, backlog, turn);
         }
         self.failure_count += 1;
         self.next_send_time = context.get_retry_time(self.failure_count, RETRY_DELAYS);
@@ -273,6 +269,17 @@ impl Attempt {
             _ => {}
         }
         Outcome::Undecided
+    }
+
+    fn handle_overload(&mut self, context: &mut Context, backlog: &mut Backlog, turn: Turn) -> Outcome {
+        if self.requests.is_empty() {
+            self.next_send_time = Timestamp(0);
+        } else if turn == Turn::Hedge {
+            // Hedges are refused well below the capacity, and the earlier request is still under way.
+            return Outcome::Undecided;
+        }
+        backlog.record_overload(context, turn);
+        Outcome::Deferred
     }
 
     /// Records a final refusal that one of `author_ids` has written, and returns whether it confirms an earlier one.

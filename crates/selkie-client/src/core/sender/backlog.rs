@@ -17,16 +17,20 @@ const RETRY_DELAYS: Range<Duration> = Duration::from_millis(400)..Duration::from
 const OVERLOAD_DELAYS: Range<Duration> = RETRY_DELAYS.start..Duration::from_secs(8);
 /// After a new message is refused as overload, those of this period join the backlog without a request of their own.
 const SHED_PERIOD: Duration = Duration::from_secs(3);
-/// How long after the end of a delay its request's answer is awaited before other messages get their proofs.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a paced request's answer is awaited before it is hedged, and before other messages get their proofs.
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PERMITS: u32 = 8;
+/// An attempt's later requests are paced.
+const MAX_UNPACED_REQUESTS: u32 = 4;
 
 /// Why a publish request leaves.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Turn {
     /// A new message's first request.
     First,
-    /// One of its first retries and hedges.
+    /// One of its next few, while an earlier one is open.
+    Hedge,
+    /// One of its next few, after the earlier ones have failed.
     Retry,
     /// It has waited for the [`Backlog`].
     Paced,
@@ -40,11 +44,9 @@ pub struct Backlog {
     delay_count: u32,
     resume_time: Timestamp,
     /// Whether a paced request has left since any request last made progress.
-    pub is_failing: bool,
-    /// Until then new messages join the backlog.
-    pub shed_end_time: Timestamp,
-    /// Until then the backlog's messages get no id and no proof, which would expire before their turn.
-    pub hold_end_time: Timestamp,
+    is_failing: bool,
+    shed_end_time: Timestamp,
+    hold_end_time: Timestamp,
 }
 
 impl Backlog {
@@ -53,12 +55,32 @@ impl Backlog {
         self.permit_count > 0 || context.is_due(self.resume_time)
     }
 
+    /// Whether new messages join the backlog without a request.
+    pub fn is_shedding(&self, now: Timestamp) -> bool {
+        now < self.shed_end_time
+    }
+
+    /// Whether the backlog's messages get no id and no proof, which would expire before their turn.
+    pub fn is_holding(&self, context: &mut Context) -> bool {
+        !context.is_due(self.hold_end_time)
+    }
+
+    /// Classifies the next request of an attempt that has made `request_count`, of which `open_count` are open.
+    pub fn get_turn(&self, is_in_backlog: bool, request_count: u32, open_count: usize) -> Turn {
+        match (request_count, open_count) {
+            _ if is_in_backlog => Turn::Paced,
+            (0, _) => Turn::First,
+            _ if request_count >= MAX_UNPACED_REQUESTS || self.is_failing => Turn::Paced,
+            (_, 0) => Turn::Retry,
+            _ => Turn::Hedge,
+        }
+    }
+
     pub fn record_paced_request(&mut self, context: &mut Context) {
         self.is_failing = true;
         self.permit_count = self.permit_count.saturating_sub(1);
         if self.permit_count == 0 {
-            self.delay_count += 1;
-            self.resume_time = context.get_retry_time(self.delay_count + 1, RETRY_DELAYS);
+            self.start_delay(context, self.delay_count + 1, RETRY_DELAYS);
         }
     }
 
@@ -76,9 +98,14 @@ impl Backlog {
         }
         // A new message's refusal prolongs no delay: a user who keeps sending must not starve the older messages.
         if turn == Turn::Paced || self.delay_count == 0 {
-            (self.permit_count, self.delay_count) = (0, self.delay_count.max(1));
-            self.resume_time = context.get_retry_time(self.delay_count + 1, OVERLOAD_DELAYS);
+            self.start_delay(context, self.delay_count.max(1), OVERLOAD_DELAYS);
             self.hold_end_time = self.resume_time + ANSWER_TIMEOUT;
         }
+    }
+
+    /// Makes the next paced request wait for the delay number `delay_count` of `delays`.
+    fn start_delay(&mut self, context: &mut Context, delay_count: u32, delays: Range<Duration>) {
+        (self.permit_count, self.delay_count) = (0, delay_count);
+        self.resume_time = context.get_retry_time(delay_count + 1, delays);
     }
 }

@@ -100,10 +100,10 @@ impl Sender {
                 sending.renew_attempt(pass, current, self.previous.as_mut())?;
             }
             // In this order, a message that keeps failing does not take every turn of the backlog.
-            let mut attempts: Vec<_> = self.queue.iter_mut().filter_map(|sending| sending.attempt.as_mut()).collect();
-            attempts.sort_by_key(|attempt| attempt.next_send_time);
-            for attempt in attempts {
-                pass.advance_attempt(attempt, 2 * self.average_latency)?;
+            let mut queue: Vec<_> = self.queue.iter_mut().collect();
+            queue.sort_by_key(|sending| sending.attempt.as_ref().map(|attempt| attempt.next_send_time));
+            for sending in queue {
+                pass.advance_attempt(sending, 2 * self.average_latency)?;
             }
             (0..self.prepare_expiry_times.len()).try_for_each(|_| pass.prepare_spare_proof(current))?;
             current.release_slots();
@@ -119,23 +119,24 @@ impl Sender {
         roots: &mut Roots,
         reply: Reply,
     ) -> Result<()> {
-        let Some((index, attempt, sent_time)) = self.queue.iter_mut().enumerate().find_map(|(index, sending)| {
+        let Some((index, attempt, request)) = self.queue.iter_mut().enumerate().find_map(|(index, sending)| {
             let attempt = sending.attempt.as_mut()?;
-            attempt.get_sent_time(reply.request_id).map(|sent_time| (index, attempt, sent_time))
+            attempt.take_request(reply.request_id).map(|request| (index, attempt, request))
         }) else {
             return Ok(());
         };
         let (epoch, message_id) = (attempt.envelope.epoch(), attempt.message_id);
-        let outcome = attempt.handle_reply(context, proxies, &mut self.backlog, reply);
+        let outcome = attempt.handle_reply(context, proxies, &mut self.backlog, request, reply);
         let sending = &mut self.queue[index];
-        if !matches!(outcome, Outcome::Undecided) {
+        if !matches!(outcome, Outcome::Undecided | Outcome::Deferred) {
             sending.end_attempt(context, proxies);
         }
         match outcome {
             Outcome::Undecided => {}
-            Outcome::Accepted => {
+            Outcome::Deferred => sending.defer_message(context)?,
+            Outcome::Accepted(latency) => {
                 context.store.accept_message(sending.outgoing.uid, epoch, context.environment.keeps_history)?;
-                self.average_latency = (self.average_latency * 3 + context.now.duration_since(sent_time)) / 4;
+                self.average_latency = (self.average_latency * 3 + latency) / 4;
                 self.remove_message(context, index);
             }
             Outcome::StaleRoot => roots.discard_paths(),
@@ -173,7 +174,10 @@ impl Sender {
         }
         for outgoing in context.store.load_pending(self.last_sequence, MAX_QUEUED_MESSAGES - self.queue.len())? {
             self.last_sequence = outgoing.sequence;
-            self.queue.push(Sending::new(outgoing, context.now, &self.backlog));
+            let sending = self.queue.push_mut(Sending::new(outgoing, context.now));
+            if self.backlog.is_shedding(context.now) {
+                sending.defer_message(context)?;
+            }
             self.prepare_expiry_times.pop_front();
             (self.last_use_time, context.last_activity_time) = (Some(context.now), context.now);
         }

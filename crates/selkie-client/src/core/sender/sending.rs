@@ -8,7 +8,7 @@ use selkie_protocol::{Envelope, Epoch, MESSAGE_LIMIT, Roster, Tag, Timestamp};
 use selkie_rln::{IdentitySecret, Signal};
 
 use super::attempt::Attempt;
-use super::backlog::Backlog;
+use super::backlog::{Backlog, Turn};
 use super::slots::{Slot, SlotTable};
 use crate::core::context::{Context, ProofJob};
 use crate::core::proxies::Proxies;
@@ -22,14 +22,13 @@ const CLOSE_MARGIN: Duration = Duration::from_secs(3);
 pub const BLOCKED_VIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// After this many `NO_QUORUM` refusals that the view does not explain, a spare id is tried.
 const MAX_UNEXPLAINED_REFUSALS: u32 = 5;
-/// A message whose attempt starts this long after it was queued is part of the [`Backlog`].
+/// A message that has been queued for this long is part of the [`Backlog`].
 const MAX_PROMPT_DELAY: Duration = Duration::from_secs(3);
 
 /// A pending message.
 pub struct Sending {
     pub outgoing: Outgoing,
-    /// From then on a new attempt belongs to the [`Backlog`].
-    backlog_time: Timestamp,
+    queued_time: Timestamp,
     draft: Option<Draft>,
     pub attempt: Option<Attempt>,
     /// An id that this message has given up.
@@ -60,9 +59,21 @@ pub struct Pass<'a> {
 }
 
 impl Sending {
-    pub fn new(outgoing: Outgoing, now: Timestamp, backlog: &Backlog) -> Self {
-        let backlog_time = if now < backlog.shed_end_time { now } else { now + MAX_PROMPT_DELAY };
-        Self { outgoing, backlog_time, draft: None, attempt: None, abandoned: None, first_epoch: Epoch(0) }
+    pub fn new(outgoing: Outgoing, queued_time: Timestamp) -> Self {
+        Self { outgoing, queued_time, draft: None, attempt: None, abandoned: None, first_epoch: Epoch(0) }
+    }
+
+    /// Puts the message into the [`Backlog`] because of an overload, and tells the application.
+    pub fn defer_message(&mut self, context: &mut Context) -> Result<()> {
+        if !std::mem::replace(&mut self.outgoing.is_deferred, true) {
+            context.store.defer_message(self.outgoing.uid)?;
+            context.revision += 1;
+        }
+        Ok(())
+    }
+
+    fn is_in_backlog(&self, now: Timestamp) -> bool {
+        self.outgoing.is_deferred || now >= self.queued_time + MAX_PROMPT_DELAY
     }
 
     /// Gives the message an attempt that can succeed.
@@ -76,8 +87,8 @@ impl Sending {
             self.end_attempt(pass.context, pass.proxies);
         }
         self.try_spare_id(pass, current);
-        if pass.context.now >= self.backlog_time && !pass.context.is_due(pass.backlog.hold_end_time) {
-            return Ok(());
+        if self.attempt.is_none() && self.is_in_backlog(pass.context.now) && pass.backlog.is_holding(pass.context) {
+            return self.defer_message(pass.context);
         }
         if let Some(previous) = previous.filter(|_| self.attempt.is_none() && !self.outgoing.was_attempted) {
             self.start_attempt(pass, previous, true)?;
@@ -149,15 +160,19 @@ impl Sending {
 }
 
 impl Pass<'_> {
-    /// Sends the next request of `attempt` if it is due.
-    pub fn advance_attempt(&mut self, attempt: &mut Attempt, usual_latency: Duration) -> Result<()> {
-        if !attempt.is_send_due(self.context, self.proxies, self.backlog) {
+    /// Sends the next request of `sending` if it is due.
+    pub fn advance_attempt(&mut self, sending: &mut Sending, usual_latency: Duration) -> Result<()> {
+        let is_in_backlog = sending.is_in_backlog(self.context.now);
+        let Some(attempt) = &mut sending.attempt else { return Ok(()) };
+        let Some(turn) = attempt.get_due_turn(self.context, self.proxies, self.backlog, is_in_backlog) else {
             return Ok(());
+        };
+        if !self.view.has_write_quorum(attempt.get_groups().stores) {
+            self.wait_for_view();
+        } else if attempt.send_next(self.context, self.proxies, self.view, turn, usual_latency)? && turn == Turn::Paced
+        {
+            self.backlog.record_paced_request(self.context);
         }
-        if self.view.has_write_quorum(attempt.get_groups().stores) {
-            return attempt.send_next(self.context, self.proxies, self.backlog, self.view, usual_latency);
-        }
-        self.wait_for_view();
         Ok(())
     }
 
@@ -209,8 +224,7 @@ impl Pass<'_> {
         slot.binding = Some(*draft.x.as_bytes());
         let (nullifier, proof) = claim.finish_proof(self.secret, prepared, draft.x);
         let envelope = Envelope::new(draft.epoch, draft.tag, draft.ciphertext, nullifier)?;
-        let is_delayed = self.context.now >= sending.backlog_time;
-        Ok(Some(Attempt::new(envelope, slot.message_id, proof, roster.clone(), is_delayed)))
+        Ok(Some(Attempt::new(envelope, slot.message_id, proof, roster.clone())))
     }
 
     /// Keeps a proof ready for a message that does not exist yet.

@@ -189,7 +189,7 @@ impl Harness {
             kind: kind.into(),
             sealed,
             release_time_ms,
-            is_low_priority: false,
+            ..Default::default()
         })
     }
 

@@ -38,7 +38,7 @@ impl Stream {
         let key = cluster.network.get_keys(target).sealing_key();
         let (sealed, opener) = seal_request(&key, kind, request, &mut ChaCha12Rng::seed_from_u64(stream_id)).unwrap();
         let open =
-            wire::StreamOpen { stream_id, kind: kind.into(), sealed, is_from_member: true, is_low_priority: false };
+            wire::StreamOpen { stream_id, kind: kind.into(), sealed, is_from_member: true, ..Default::default() };
         cluster.send_frame(TESTER, target, Body::StreamOpen(open));
         Self {
             stream_id,

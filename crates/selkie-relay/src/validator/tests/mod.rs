@@ -71,7 +71,7 @@ fn publish_within(
         let key = cluster.network.get_keys(coordinator).sealing_key();
         let (sealed, opener) = seal_request(&key, RequestKind::Publish, &publish, &mut rng).unwrap();
         let (kind, is_low_priority) = (RequestKind::Publish.into(), message.is_low_priority);
-        let open = wire::StreamOpen { stream_id, kind, sealed, is_low_priority, is_from_member: false };
+        let open = wire::StreamOpen { stream_id, kind, sealed, is_low_priority, ..Default::default() };
         cluster.send_frame(TESTER, coordinator, Body::StreamOpen(open));
         openers.push(opener);
     }
