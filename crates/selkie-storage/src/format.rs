@@ -62,12 +62,14 @@ pub(crate) fn encode_records(
     file_bytes: u64,
     records: impl IntoIterator<Item: AsRef<[u8]>>,
 ) -> Result<(Vec<u8>, Vec<Location>), StorageError> {
-    let mut buffer = Vec::new();
+    let records = Vec::from_iter(records);
+    let end = records.iter().fold(Location::FIRST, |end, record| end.skip_record(record.as_ref().len()));
+    let mut buffer = Vec::with_capacity(end.0 as usize);
     if file_bytes == 0 {
         buffer.extend_from_slice(MAGIC);
         buffer.extend_from_slice(&FORMAT_VERSION.to_le_bytes());
     }
-    let mut locations = Vec::new();
+    let mut locations = Vec::with_capacity(records.len());
     for record in records {
         let record = record.as_ref();
         if record.len() > MAX_RECORD_BYTES {

@@ -13,6 +13,9 @@ use crate::{FrameLimits, TransportError, encode_frame, frame::HEADER_BYTES};
 
 /// A batch takes no further frame once it is this long, so that a control frame never waits for a whole backlog.
 const FULL_BATCH_BYTES: usize = 32 * 1024;
+/// Leaves room for a last frame of the usual size.
+const FULL_BATCH_CAPACITY: usize = FULL_BATCH_BYTES + MIN_BUSY_BATCH_BYTES;
+const MIN_BUSY_BATCH_BYTES: usize = 4 * 1024;
 
 /// Frames of one class keep their order. Control frames overtake the data frames that are still queued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +41,8 @@ struct Backlog {
     control: Vec<u8>,
     data_batches: VecDeque<Vec<u8>>,
     byte_count: usize,
+    /// Whether the last data batch was long. The next then starts with its full capacity, so that it never moves.
+    is_busy: bool,
     /// False while there are only deferred frames.
     is_due: bool,
 }
@@ -47,7 +52,9 @@ impl Backlog {
         let buffer = match (class, self.data_batches.back_mut()) {
             (FrameClass::Control, _) => &mut self.control,
             (_, Some(batch)) if batch.len() < FULL_BATCH_BYTES => batch,
-            _ => self.data_batches.push_back_mut(Vec::new()),
+            _ => {
+                self.data_batches.push_back_mut(Vec::with_capacity(if self.is_busy { FULL_BATCH_CAPACITY } else { 0 }))
+            }
         };
         buffer.reserve(frame_bytes);
         encode_frame(message, buffer);
@@ -58,6 +65,7 @@ impl Backlog {
     /// Returns the control frames followed by the oldest data batch.
     fn pop_batch(&mut self) -> Vec<u8> {
         let mut batch = self.data_batches.pop_front().unwrap_or_default();
+        self.is_busy = batch.len() >= MIN_BUSY_BATCH_BYTES;
         if !self.control.is_empty() {
             self.control.append(&mut batch);
             batch = mem::take(&mut self.control);
