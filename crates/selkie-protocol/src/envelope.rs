@@ -1,5 +1,6 @@
 //! Messages and their identities.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use bytes::Bytes;
@@ -25,10 +26,23 @@ pub fn get_size_class(plaintext_bytes: usize) -> Result<usize, Rejection> {
 }
 
 macro_rules! define_private_bytes {
-    ($(#[$documentation:meta])* $type:ident, $name:literal, $length:literal) => {
+    ($(#[$documentation:meta])* $type:ident, $name:literal, $length:literal, $integer:ty) => {
         $(#[$documentation])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash)]
         pub struct $type([u8; $length]);
+
+        /// The order of the bytes, without a call to `memcmp`.
+        impl Ord for $type {
+            fn cmp(&self, other: &Self) -> Ordering {
+                <$integer>::from_be_bytes(self.0).cmp(&<$integer>::from_be_bytes(other.0))
+            }
+        }
+
+        impl PartialOrd for $type {
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl $type {
             /// The encoded length.
@@ -71,15 +85,15 @@ macro_rules! define_private_bytes {
 
 define_private_bytes! {
     /// A channel's address for one epoch.
-    Tag, "tag", 16
+    Tag, "tag", 16, u128
 }
 define_private_bytes! {
     /// The start of a tag, which alone decides the tag's stores.
-    TagPrefix, "tag prefix", 8
+    TagPrefix, "tag prefix", 8, u64
 }
 define_private_bytes! {
     /// A hash of `(nullifier, x)`. It does not depend on the proof, which anyone can re-randomize.
-    MessageId, "message id", 16
+    MessageId, "message id", 16, u128
 }
 
 impl Tag {

@@ -36,7 +36,7 @@ const NOTICE_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) struct Coordinator {
     /// One for each [`Priority`].
     queues: [FairQueue<RelayId, SealedRequest>; Priority::COUNT],
-    attempts: BTreeMap<MessageId, Attempt>,
+    attempts: BTreeMap<MessageId, Box<Attempt>>,
     attempt_payload_bytes: usize,
     windows: Windows,
     /// The moving average of how much longer than the round trip a vote takes. It keeps hedges from adding to a load
@@ -117,7 +117,7 @@ impl Coordinator {
         attempt.responders.push(responder);
         self.windows.add_attempt(attempt.priority);
         self.attempt_payload_bytes += attempt.envelope.payload().len();
-        self.attempts.insert(attempt.envelope.id(), attempt);
+        self.attempts.insert(attempt.envelope.id(), Box::new(attempt));
     }
 
     pub fn is_coordinating(&self, message_id: MessageId) -> bool {
