@@ -68,7 +68,7 @@ impl Context {
             rng: ChaCha12Rng::from_seed(random_seed),
             peers: Peers::new(id),
             pacer: Pacer::default(),
-            checker: Arc::new(SignatureChecker::with_node_cache()),
+            checker: Arc::new(SignatureChecker::with_tree_cache()),
             counters: Counters::default(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),

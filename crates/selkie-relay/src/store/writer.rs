@@ -76,6 +76,17 @@ pub(super) fn send_result(context: &mut Context, coordinator: RelayId, id: Messa
     context.send(coordinator, Body::WriteResult(wire::WriteResult { message_id, body: Some(body) }));
 }
 
+/// Signs and sends a receipt for each coordinator and message.
+fn send_receipts(context: &mut Context, mut durable: Vec<((RelayId, MessageId), ReceiptStatement)>) {
+    // A coordinator verifies one signature for each batch that has a receipt for it.
+    durable.sort_by_key(|&((coordinator, _), _)| coordinator);
+    let (recipients, statements): (Vec<_>, Vec<_>) = durable.into_iter().unzip();
+    let receipts = sign_receipts(&context.keys, &context.checker, &statements);
+    for ((coordinator, id), receipt) in recipients.into_iter().zip(receipts) {
+        send_result(context, coordinator, id, write_result::Body::Receipt(receipt));
+    }
+}
+
 fn reject_failed_disk() -> Rejection {
     Rejection::new(RejectionCode::DiskFailure, "the store cannot write to its disk")
 }
@@ -164,7 +175,8 @@ impl Writer {
                 Err(error) => self.record_failure(context, &error),
             }
         }
-        let (mut stored, mut recipients, mut statements) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut stored, mut durable) =
+            (Vec::with_capacity(self.syncing.len()), Vec::with_capacity(self.syncing.len()));
         for Write { coordinator, epoch, prefix, id, statement, first_copy } in std::mem::take(&mut self.syncing) {
             if let Some((_, notice)) = first_copy {
                 if let Some(location) = locations.get_mut(&epoch).and_then(Iterator::next) {
@@ -177,16 +189,12 @@ impl Writer {
             }
             let Some(coordinator) = coordinator else { continue };
             if self.get_state(epoch, id) == Some(WriteState::Durable) {
-                recipients.push((coordinator, id));
-                statements.push(statement);
+                durable.push(((coordinator, id), statement));
             } else {
                 send_result(context, coordinator, id, write_result::Body::Refusal(reject_failed_disk().into()));
             }
         }
-        let receipts = sign_receipts(&context.keys, &context.checker, &statements);
-        for ((coordinator, id), receipt) in recipients.into_iter().zip(receipts) {
-            send_result(context, coordinator, id, write_result::Body::Receipt(receipt));
-        }
+        send_receipts(context, durable);
         context.counters.stored_messages += stored.len() as u64;
         stored
     }
