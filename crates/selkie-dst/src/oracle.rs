@@ -5,6 +5,8 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use prost::Message;
 use selkie_client::MessageUid;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
@@ -214,7 +216,8 @@ impl World<'_> {
             }
             Body::Write(wire::Write { message: Some(message), .. }) => {
                 let envelope = Envelope::from_wire(message.envelope.clone()).expect("a write has an envelope");
-                self.observe_votes(envelope.id(), &message.votes);
+                let decode_vote = |vote: &Bytes| wire::Vote::decode(vote.clone()).expect("a write has only votes");
+                self.observe_votes(envelope.id(), &Vec::from_iter(message.votes.iter().map(decode_vote)));
                 self.oracle.envelopes.insert(envelope.id(), envelope);
             }
             Body::WriteResult(wire::WriteResult { message_id, body: Some(wire::write_result::Body::Receipt(_)) }) => {
@@ -243,7 +246,7 @@ impl World<'_> {
             .scenario
             .liar
             .and_then(|liar| sign_false_vote(&self.relays[liar].keys, &oracle.checker, &roster, ballot));
-        for vote in votes.iter().cloned().chain(liar_vote) {
+        for vote in votes.iter().chain(&liar_vote) {
             attack.votes.insert(CheckedVote::new(vote, ballot, &roster, &oracle.checker).expect("the vote is signed"));
         }
         attack.is_certified = attack.votes.certify(&attack.envelope, &roster).is_some();

@@ -1,7 +1,14 @@
 //! Votes, and the certificates made of them. A nullifier gets a certificate for at most one signal.
 
+use bytes::Bytes;
+use prost::Message;
+use smallvec::SmallVec;
+
 use crate::batch_signature::sign_batch;
-use crate::{Ballot, Envelope, Hash, Rejection, RejectionCode, RelayKeys, Roster, SignatureChecker, hash_parts, wire};
+use crate::{
+    Ballot, Envelope, Hash, Rejection, RejectionCode, RelayKeys, Roster, SignatureChecker, VALIDATOR_GROUP_SIZE,
+    hash_parts, wire,
+};
 
 /// Up to this many votes are signed one by one. In a large network they go to different relays, so a shared signature
 /// would save no verification, and its path would lengthen about twenty copies of each certificate.
@@ -26,7 +33,8 @@ impl VoteStatement {
 }
 
 fn hash_vote(roster: &Roster, ballot: &Ballot, incarnations: &[u64]) -> Hash {
-    let incarnations: Vec<_> = incarnations.iter().map(|number| number.to_le_bytes()).collect();
+    let incarnations: SmallVec<[_; VALIDATOR_GROUP_SIZE]> =
+        incarnations.iter().map(|number| number.to_le_bytes()).collect();
     let epoch = ballot.epoch.0.to_le_bytes();
     hash_parts(
         "selkie vote v1",
@@ -48,76 +56,89 @@ pub fn sign_votes(keys: &RelayKeys, checker: &SignatureChecker, statements: Vec<
         .collect()
 }
 
-/// Verifies that members of the ballot's group have signed `votes`. Their statements are usually the same.
-fn verify_votes(
-    votes: &[wire::Vote],
-    ballot: &Ballot,
-    roster: &Roster,
-    checker: &SignatureChecker,
-) -> Result<(), Rejection> {
-    let group = roster.get_validators(&ballot.nullifier);
-    for run in votes.chunk_by(|left, right| left.incarnations == right.incarnations) {
-        let incarnations = &run[0].incarnations;
-        let digest = (incarnations.len() == group.size()).then(|| hash_vote(roster, ballot, incarnations));
-        for wire::Vote { signer_index, signature, .. } in run {
-            let signed = group.get_member(*signer_index as usize).zip(digest);
-            if !signed
-                .is_some_and(|(signer, digest)| checker.has_signed(&signer.public_key, digest, signature.as_ref()))
-            {
-                return Err(reject_certificate(format!("the vote with signer_index {signer_index} is invalid")));
+/// Who signed a valid vote, and what the signer knew of each validator's incarnation.
+#[derive(Clone, Default)]
+struct Signer {
+    index: usize,
+    /// Zero beyond the size of the group.
+    incarnations: [u64; VALIDATOR_GROUP_SIZE],
+}
+
+/// Whether none of `signers` is an incarnation that another knows to be over.
+fn are_consistent<'a>(signers: impl Iterator<Item = &'a Signer> + Clone) -> bool {
+    signers.clone().all(|Signer { index, incarnations }| {
+        signers.clone().all(|other| incarnations[*index] >= other.incarnations[*index])
+    })
+}
+
+/// Verifies votes on one ballot.
+struct VoteVerifier<'a> {
+    ballot: &'a Ballot,
+    roster: &'a Roster,
+    checker: &'a SignatureChecker,
+    /// The incarnations and digest of the previous vote. The next usually has the same.
+    statement: Option<([u64; VALIDATOR_GROUP_SIZE], Hash)>,
+}
+
+impl VoteVerifier<'_> {
+    /// Verifies that a member of the ballot's group has signed `vote`.
+    fn verify_vote(&mut self, vote: &wire::Vote) -> Result<Signer, Rejection> {
+        let reject_vote = || reject_certificate(format!("the vote with signer_index {} is invalid", vote.signer_index));
+        let group = self.roster.get_validators(&self.ballot.nullifier);
+        let mut signer = Signer { index: vote.signer_index as usize, ..Signer::default() };
+        let member = group.get_member(signer.index).filter(|_| vote.incarnations.len() == group.size());
+        let public_key = &member.ok_or_else(reject_vote)?.public_key;
+        signer.incarnations[..group.size()].copy_from_slice(&vote.incarnations);
+        let digest = match self.statement {
+            Some((incarnations, digest)) if incarnations == signer.incarnations => digest,
+            _ => {
+                self.statement.insert((signer.incarnations, hash_vote(self.roster, self.ballot, &vote.incarnations))).1
             }
-        }
+        };
+        self.checker.has_signed(public_key, digest, vote.signature.as_ref()).then_some(signer).ok_or_else(reject_vote)
     }
-    Ok(())
-}
-
-/// Whether the verified `vote` comes from an incarnation that the signer of `other` knows to be over.
-fn is_outdated_by(vote: &wire::Vote, other: &wire::Vote) -> bool {
-    let signer_index = vote.signer_index as usize;
-    vote.incarnations[signer_index] < other.incarnations[signer_index]
-}
-
-/// Whether none of the verified `votes` outdates another.
-fn are_consistent<'a>(votes: impl Iterator<Item = &'a wire::Vote> + Clone) -> bool {
-    votes.clone().all(|vote| votes.clone().all(|other| !is_outdated_by(vote, other)))
 }
 
 /// A vote with a valid signature by a member of its ballot's group.
 #[derive(Clone)]
-pub struct CheckedVote(wire::Vote);
+pub struct CheckedVote {
+    signer: Signer,
+    encoded: Bytes,
+}
 
 impl CheckedVote {
     /// Verifies `vote` against the `roster` of the ballot's epoch.
     pub fn new(
-        vote: wire::Vote,
+        vote: &wire::Vote,
         ballot: &Ballot,
         roster: &Roster,
         checker: &SignatureChecker,
     ) -> Result<Self, Rejection> {
-        verify_votes(std::slice::from_ref(&vote), ballot, roster, checker)?;
-        Ok(Self(vote))
+        let signer = VoteVerifier { ballot, roster, checker, statement: None }.verify_vote(vote)?;
+        Ok(Self { signer, encoded: vote.encode_to_vec().into() })
     }
 }
 
 /// The votes for one ballot so far: the latest of each validator.
 #[derive(Clone, Default)]
-pub struct VoteSet(Vec<wire::Vote>);
+pub struct VoteSet(Vec<CheckedVote>);
 
 impl VoteSet {
     /// Adds a vote that was checked against this set's ballot.
-    pub fn insert(&mut self, CheckedVote(vote): CheckedVote) {
-        self.0.retain(|known| known.signer_index != vote.signer_index);
+    pub fn insert(&mut self, vote: CheckedVote) {
+        self.0.retain(|known| known.signer.index != vote.signer.index);
         self.0.push(vote);
     }
 
     /// Finds `quorum` votes of which none outdates another. It searches the subsets, at most 2^8, because a liar's vote
     /// may claim to outdate all the honest ones.
-    fn select_quorum(&self, quorum: usize) -> Option<Vec<wire::Vote>> {
+    fn select_quorum(&self, quorum: usize) -> Option<Vec<Bytes>> {
         let select = |mask: u32| {
             self.0.iter().enumerate().filter(move |(index, _)| mask >> index & 1 == 1).map(|(_, vote)| vote)
         };
         let mut masks = ((1u32 << quorum) - 1..1 << self.0.len()).filter(|mask| mask.count_ones() as usize == quorum);
-        Some(select(masks.find(|&mask| are_consistent(select(mask)))?).cloned().collect())
+        let mask = masks.find(|&mask| are_consistent(select(mask).map(|vote| &vote.signer)))?;
+        Some(select(mask).map(|vote| vote.encoded.clone()).collect())
     }
 
     /// Makes the certificate of `envelope`, the message of this set's ballot, if the votes suffice.
@@ -131,14 +152,15 @@ impl VoteSet {
 #[derive(Clone)]
 pub struct CertifiedMessage {
     envelope: Envelope,
-    votes: Vec<wire::Vote>,
+    /// Encoded, without unknown fields.
+    votes: Vec<Bytes>,
 }
 
 impl CertifiedMessage {
-    /// Verifies `votes` against the `roster` of the envelope's epoch.
+    /// Verifies the encoded `votes` against the `roster` of the envelope's epoch.
     pub fn new(
         envelope: Envelope,
-        votes: Vec<wire::Vote>,
+        mut votes: Vec<Bytes>,
         roster: &Roster,
         checker: &SignatureChecker,
     ) -> Result<Self, Rejection> {
@@ -146,9 +168,20 @@ impl CertifiedMessage {
         if votes.len() != quorum {
             return Err(reject_certificate(format!("certificate has {} votes, expected {quorum}", votes.len())));
         }
-        verify_votes(&votes, envelope.ballot(), roster, checker)?;
-        let signers = votes.iter().fold(0u32, |signers, vote| signers | 1 << vote.signer_index);
-        if signers.count_ones() as usize != quorum || !are_consistent(votes.iter()) {
+        let mut verifier = VoteVerifier { ballot: envelope.ballot(), roster, checker, statement: None };
+        let mut vote = wire::Vote { incarnations: Vec::with_capacity(VALIDATOR_GROUP_SIZE), ..Default::default() };
+        let mut signers = SmallVec::<[Signer; VALIDATOR_GROUP_SIZE]>::new();
+        for encoded in &mut votes {
+            vote.clear();
+            vote.merge(encoded.clone())?;
+            signers.push(verifier.verify_vote(&vote)?);
+            // No signature covers the encoding, so a liar could pad it for every store and subscriber to carry.
+            if encoded.len() != vote.encoded_len() {
+                *encoded = vote.encode_to_vec().into();
+            }
+        }
+        let signer_mask = signers.iter().fold(0u32, |mask, signer| mask | 1 << signer.index);
+        if signer_mask.count_ones() as usize != quorum || !are_consistent(signers.iter()) {
             return Err(reject_certificate("certificate repeats a signer or has an outdated vote".into()));
         }
         Ok(Self { envelope, votes })

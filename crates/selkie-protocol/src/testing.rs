@@ -144,8 +144,8 @@ impl TestNetwork {
     /// Certifies `envelope` with the votes of the first validators of its group.
     pub fn certify(&self, envelope: Envelope) -> CertifiedMessage {
         let group = self.roster().get_validators(&envelope.ballot().nullifier);
-        let votes =
-            (0..group.vote_quorum()).map(|index| self.sign_vote(&envelope, index, vec![1; group.size()])).collect();
+        let encode_vote = |index| self.sign_vote(&envelope, index, vec![1; group.size()]).encode_to_vec().into();
+        let votes = (0..group.vote_quorum()).map(encode_vote).collect();
         CertifiedMessage::new(envelope, votes, self.roster(), &SignatureChecker::default()).expect("a quorum has voted")
     }
 }

@@ -34,6 +34,7 @@ fn make_envelope(test: &TestNetwork, message_id: u16) -> Envelope {
 }
 
 fn check_certificate(test: &TestNetwork, envelope: &Envelope, votes: Vec<wire::Vote>) -> Result<(), RejectionCode> {
+    let votes = votes.iter().map(|vote| vote.encode_to_vec().into()).collect();
     CertifiedMessage::new(envelope.clone(), votes, test.roster(), &SignatureChecker::default())
         .map(drop)
         .map_err(|error| error.code)
@@ -133,10 +134,22 @@ fn a_liar_that_outdates_every_vote_does_not_block_the_certificate() {
     for signer_index in 0..6 {
         assert!(votes.certify(&envelope, test.roster()).is_none());
         let vote = test.sign_vote(&envelope, signer_index, vec![if signer_index == 0 { u64::MAX } else { 1 }; 8]);
-        votes.insert(CheckedVote::new(vote, envelope.ballot(), test.roster(), &checker).unwrap());
+        votes.insert(CheckedVote::new(&vote, envelope.ballot(), test.roster(), &checker).unwrap());
     }
     let certificate = votes.certify(&envelope, test.roster()).unwrap().to_wire().votes;
-    assert_eq!(certificate.iter().map(|vote| vote.signer_index).collect::<Vec<_>>(), [1, 2, 3, 4, 5]);
+    let signers = certificate.into_iter().map(|vote| wire::Vote::decode(vote).unwrap().signer_index);
+    assert_eq!(signers.collect::<Vec<_>>(), [1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn a_certificate_passes_on_no_unknown_field_of_a_vote() {
+    let test = TestNetwork::new(9);
+    let expected = test.certify(make_envelope(&test, 0)).into_wire();
+    let mut padded = expected.clone();
+    let unknown_field = [15 << 3 | 2, 3, 1, 2, 3];
+    padded.votes[2] = [&padded.votes[2], &unknown_field[..]].concat().into();
+    let message = CertifiedMessage::from_wire(padded, test.roster(), &SignatureChecker::default()).unwrap();
+    assert!(message.into_wire() == expected);
 }
 
 #[test]

@@ -53,7 +53,7 @@ pub(crate) struct Assembly {
 
 impl UncertifiedWrite {
     fn add_vote(&mut self, context: &Context, vote: wire::Vote) -> Result<(), Rejection> {
-        self.votes.insert(CheckedVote::new(vote, self.envelope.ballot(), &self.roster, &context.checker)?);
+        self.votes.insert(CheckedVote::new(&vote, self.envelope.ballot(), &self.roster, &context.checker)?);
         Ok(())
     }
 }

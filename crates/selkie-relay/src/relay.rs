@@ -245,7 +245,7 @@ impl Relay {
         };
         if let Some(ballot) = ballot.filter(|_| self.coordinator.is_coordinating(message_id)) {
             let roster = self.chain.get_roster(ballot.epoch)?;
-            let vote = CheckedVote::new(vote.clone(), &ballot, roster, &self.context.checker)?;
+            let vote = CheckedVote::new(&vote, &ballot, roster, &self.context.checker)?;
             self.coordinator.handle_vote(&mut self.context, voter, message_id, vote);
             if !self.assembly.is_waiting_for(message_id) {
                 return Ok(());

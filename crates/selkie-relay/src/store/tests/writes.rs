@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use prost::Message;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, write_result};
 use selkie_protocol::{Epoch, MAX_PAYLOAD_BYTES, RejectionCode};
@@ -178,8 +180,9 @@ fn a_store_assembles_a_certificate_from_votes_before_and_after_the_write_despite
     let (message, other, store) = (cluster.make_message(), cluster.make_message(), cluster.list_stores()[0]);
     let (id, wire::CertifiedEnvelope { envelope, votes }) = (message.envelope().id(), message.to_wire());
     let voters: Vec<_> = cluster.list_relays().into_iter().filter(|&relay_id| relay_id != store).collect();
-    let send_vote = |cluster: &mut Cluster, voter_index: usize, vote: &wire::Vote| {
-        let cast = wire::CastVote { ballot: None, vote: Some(vote.clone()), message_id: id.as_bytes().to_vec().into() };
+    let send_vote = |cluster: &mut Cluster, voter_index: usize, vote: &Bytes| {
+        let vote = Some(wire::Vote::decode(vote.clone()).unwrap());
+        let cast = wire::CastVote { ballot: None, vote, message_id: id.as_bytes().to_vec().into() };
         let message = wire::ValidationMessage { body: Some(wire::validation_message::Body::Vote(cast)) };
         cluster.send_frame(voters[voter_index], store, Body::Validation(message));
         cluster.run_for(Duration::from_millis(100));
