@@ -157,7 +157,8 @@ impl Roots {
         }) else {
             return;
         };
-        let Some(route) = proxies.draw_route(context, proxy, |_| ()) else { return };
+        let is_late = |relay_id| proxies.has_open_request(RequestKind::Tree, relay_id);
+        let Some(route) = proxies.draw_route(context, proxy, is_late) else { return };
         let mut delay = proxy.round_trip + view.get_round_trip(&route.target.region) + HEDGE_MARGIN;
         if self.version.is_none() {
             delay += 2 * view.get_longest_round_trip();

@@ -63,6 +63,34 @@ fn phone_holds_the_proxies_that_its_messages_need_until_it_is_idle() {
 }
 
 #[test]
+fn returning_phone_has_all_its_proxies_again_within_a_second_and_without_a_proof() {
+    for seed in 0..8 {
+        let mut world = World::connect(20, seed);
+        let held_ids: BTreeSet<_> = world.relays.proxies.values().copied().collect();
+        world.core.suspend(world.time);
+        world.run_for(Duration::from_secs(30));
+        world.costs.proof_count = 0;
+        world.core.resume(world.time);
+        world.run_for(Duration::from_millis(500));
+        assert_eq!(world.relays.proxies.values().copied().collect::<BTreeSet<_>>(), held_ids, "seed {seed}");
+        assert_eq!(world.costs.proof_count, 0);
+    }
+}
+
+#[test]
+fn no_message_among_twenty_relays_waits_for_a_new_proxy() {
+    for seed in 0..8 {
+        let world = World::connect(20, seed);
+        let roster = world.relays.test.roster();
+        for (validator_position, store_position) in (0..20).flat_map(|left| (0..20).map(move |right| (left, right))) {
+            let groups = [roster.get_group(validator_position, 8), roster.get_group(store_position, 7)];
+            let is_outside = |&proxy| groups.iter().all(|group| !group.contains(proxy));
+            assert!(world.relays.proxies.values().any(is_outside), "seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn root_is_the_newest_after_arrival_and_then_the_epoch_root() {
     let mut world = World::connect(9, 2);
     let arrival_epoch = world.time.epoch();

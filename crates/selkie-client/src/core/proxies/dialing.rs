@@ -79,6 +79,11 @@ impl Proxies {
         now < self.arrival_time + ARRIVAL_PERIOD
     }
 
+    /// Returns the round trip to the region of `relay`, or zero if that is the phone's own or no view has arrived.
+    pub(super) fn estimate_round_trip(&self, relay: &RelayInfo) -> Duration {
+        self.view.as_ref().and_then(|_| self.get_distance(relay)).unwrap_or_default()
+    }
+
     fn dial_each_region(&mut self, context: &mut Context) -> Result<()> {
         let mut relay_counts = BTreeMap::<String, usize>::new();
         for relay in self.directory.relays() {
@@ -105,13 +110,14 @@ impl Proxies {
                 (
                     is_avoided,
                     distance,
-                    distance.is_none() && shares_stores(relay.id),
                     !admitting_ids.contains(&relay.id),
+                    distance.is_none() && shares_stores(relay.id),
                 )
             })
         };
         if let Some(relay) = draw_relay(&self.directory, network_time.epoch(), &mut context.rng, rank) {
-            self.proxies.push(Proxy::dial(context, relay));
+            let round_trip = self.estimate_round_trip(&relay);
+            self.proxies.push(Proxy::dial(context, relay, round_trip));
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! The phone's connections, and the sealed requests that pass through them.
 
 mod admission;
+mod cover;
 mod dialing;
 mod frames;
 mod proxy;
@@ -18,6 +19,7 @@ use selkie_protocol::{
 use selkie_rln::IdentitySecret;
 
 pub use self::proxy::Proxy;
+use self::spread::MAX_SPREAD_FAILURES;
 pub use self::spread::MIN_SEPARATING_ROSTER;
 use super::context::{Context, ProofJob};
 use super::roots::Roots;
@@ -50,7 +52,7 @@ pub struct Proxies {
     replies: VecDeque<Reply>,
     avoided_until: BTreeMap<RelayId, Timestamp>,
     is_view_stale: bool,
-    /// Whether the admitted proxies have changed since their spread on the ring was last checked.
+    /// Whether the proxies have changed since their spread on the ring was last checked.
     is_spread_stale: bool,
     view_quota: TokenBucket,
     failed_dial_count: u32,
@@ -169,6 +171,11 @@ impl Proxies {
         self.avoided_until.get(&relay_id).is_some_and(|&time| now < time)
             || self.view.as_ref().is_some_and(|view| !view.is_reachable(relay_id))
             || self.proxies.iter().any(|proxy| proxy.relay.id == relay_id && proxy.is_overdue(now))
+    }
+
+    /// Whether `relay_id` is the target of an open request of `kind`.
+    pub fn has_open_request(&self, kind: RequestKind, relay_id: RelayId) -> bool {
+        self.requests.values().any(|request| request.kind == kind && request.target == relay_id)
     }
 
     pub fn avoid_relay(&mut self, now: Timestamp, relay_id: RelayId) {
@@ -378,7 +385,8 @@ impl Proxies {
     }
 
     fn close_proxy(&mut self, context: &mut Context, connection_id: ConnectionId) {
-        self.is_spread_stale |= self.find_proxy(connection_id).is_some_and(Proxy::is_admitted);
+        let was_admitted = self.find_proxy(connection_id).is_some_and(Proxy::is_admitted);
+        self.is_spread_stale |= was_admitted || self.failed_dial_count < MAX_SPREAD_FAILURES;
         self.proxies.retain(|proxy| proxy.connection_id != connection_id);
         context.actions.push_back(Action::Close(connection_id));
         for (request_id, request) in self.requests.extract_if(.., |_, request| request.connection_id == connection_id) {

@@ -16,8 +16,10 @@ use crate::view::ClockOffset;
 
 /// From the dial to the first view.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
-/// A dial that takes longer gets a competitor.
-const DIAL_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// A dial gets a competitor after its round trips and `SUSPICION_MARGIN`, but no sooner than this.
+const MIN_DIAL_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// TCP, TLS and the first view.
+const DIAL_ROUND_TRIP_COUNT: u32 = 3;
 /// A proxy that stays silent this long after a probe is given up.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A proxy that is silent for two round trips and this margin after a probe is used last.
@@ -32,7 +34,7 @@ pub struct Proxy {
     pub relay: Arc<RelayInfo>,
     pub view: Option<NetworkView>,
     pub admission: Admission,
-    /// A moving average over the probes.
+    /// A moving average over the probes. Before the first, the estimate that the dial was given.
     pub round_trip: Duration,
     /// Before the first frame, when the dial started.
     pub last_frame_time: Timestamp,
@@ -62,7 +64,8 @@ pub struct Probe {
 }
 
 impl Proxy {
-    pub fn dial(context: &mut Context, relay: Arc<RelayInfo>) -> Self {
+    /// `round_trip` is an estimate, which delays the dial's hedge.
+    pub fn dial(context: &mut Context, relay: Arc<RelayInfo>, round_trip: Duration) -> Self {
         let connection_id = ConnectionId(context.allocate_id());
         context.actions.push_back(Action::Connect(connection_id, relay.clone()));
         Self {
@@ -70,7 +73,7 @@ impl Proxy {
             relay,
             view: None,
             admission: Admission::default(),
-            round_trip: Duration::ZERO,
+            round_trip,
             last_frame_time: context.now,
             flush_time: context.now,
             view_request_time: context.now,
@@ -123,7 +126,10 @@ impl Proxy {
     /// Returns when the dial or the open probe is overdue.
     pub fn get_overdue_time(&self) -> Option<Timestamp> {
         match self.view {
-            None => Some(self.last_frame_time + DIAL_HEDGE_DELAY),
+            None => {
+                let dial_time = DIAL_ROUND_TRIP_COUNT * self.round_trip + SUSPICION_MARGIN;
+                Some(self.last_frame_time + dial_time.max(MIN_DIAL_HEDGE_DELAY))
+            }
             Some(_) => self.get_silence_start().map(|time| time + 2 * self.round_trip + SUSPICION_MARGIN),
         }
     }

@@ -1,0 +1,198 @@
+//! Finds further proxies with which almost every message has one outside both of its groups.
+//!
+//! This is a hitting set problem, and small enough to search. Adding the best relay one at a time leaves about 1% of
+//! the messages among 20 relays without a proxy, where a planned set of the same size leaves none.
+
+use std::time::Duration;
+
+use selkie_protocol::{RelayId, Roster, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE};
+
+/// The share of messages that may have to wait for a new proxy. It is well below what the 99th percentile shows.
+const MAX_BLOCKED_SHARE: f64 = 0.002;
+
+/// A relay that can become a proxy.
+#[derive(Clone, Copy)]
+pub struct Candidate {
+    pub id: RelayId,
+    /// On the ring.
+    pub position: usize,
+    /// Whether the phone has no admission proof for it yet.
+    pub needs_proof: bool,
+    pub distance: Duration,
+}
+
+/// The ring positions at which a message's validators and stores start.
+#[derive(Clone, Copy)]
+struct GroupPair {
+    validators: usize,
+    stores: usize,
+}
+
+impl GroupPair {
+    fn contains(self, position: usize, relay_count: usize) -> bool {
+        let get_offset = |start| (position + relay_count - start) % relay_count;
+        get_offset(self.validators) < VALIDATOR_GROUP_SIZE || get_offset(self.stores) < STORE_GROUP_SIZE
+    }
+}
+
+/// Orders sets of further proxies. The fields are in order of importance, and less is better.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Cost {
+    /// The blocked pairs beyond those that [`MAX_BLOCKED_SHARE`] allows.
+    excess_count: usize,
+    proxy_count: usize,
+    proof_count: usize,
+    total_distance: Duration,
+}
+
+/// The group pairs that contain every proxy that a phone holds.
+pub struct BlockedPairs {
+    pairs: Vec<GroupPair>,
+    relay_count: usize,
+}
+
+impl BlockedPairs {
+    /// `proxy_ids` must not be empty. A proxy outside `roster` is in no group, so it leaves no pair blocked.
+    pub fn new(roster: &Roster, proxy_ids: impl Iterator<Item = RelayId>) -> Self {
+        let relay_count = roster.relays().len();
+        let positions: Option<Vec<_>> = proxy_ids.map(|relay_id| roster.get_position(relay_id)).collect();
+        let mut pairs = Vec::new();
+        if let Some(positions @ &[first, ..]) = positions.as_deref() {
+            // One of the two groups contains the first proxy, which keeps this linear in the roster's size.
+            let get_start = |offset| (first + relay_count - offset) % relay_count;
+            for validator_offset in 0..relay_count {
+                let offset_count = if validator_offset < VALIDATOR_GROUP_SIZE { relay_count } else { STORE_GROUP_SIZE };
+                let validators = get_start(validator_offset);
+                let candidates = (0..offset_count).map(|offset| GroupPair { validators, stores: get_start(offset) });
+                pairs.extend(candidates.filter(|pair| positions.iter().all(|&held| pair.contains(held, relay_count))));
+            }
+        }
+        Self { pairs, relay_count }
+    }
+
+    /// Whether the held proxies are enough.
+    pub fn is_acceptable(&self) -> bool {
+        self.count_excess() == 0
+    }
+
+    /// Returns at most `max_count` of `candidates`: the cheapest set that the search finds. Earlier ones win ties.
+    pub fn find_cover(&self, candidates: &[Candidate], max_count: usize) -> Vec<Candidate> {
+        let mut best = (self.compute_cost(&[]), Vec::new());
+        // A larger set that needs no proof is better than a smaller one that does.
+        let proven: Vec<_> = candidates.iter().copied().filter(|candidate| !candidate.needs_proof).collect();
+        for candidates in [&proven, candidates] {
+            for depth in 1..=max_count {
+                if best.0.excess_count > 0 {
+                    self.search_cover(candidates, depth, &mut Vec::new(), &mut best);
+                }
+            }
+        }
+        best.1
+    }
+
+    /// Extends `chosen` in each way that unblocks the first pair that can be unblocked.
+    fn search_cover(
+        &self,
+        candidates: &[Candidate],
+        depth: usize,
+        chosen: &mut Vec<Candidate>,
+        best: &mut (Cost, Vec<Candidate>),
+    ) {
+        let cost = self.compute_cost(chosen);
+        if cost < best.0 {
+            *best = (cost, chosen.clone());
+        }
+        if chosen.len() == depth {
+            return;
+        }
+        let list_outside = |pair: GroupPair| {
+            candidates.iter().filter(move |candidate| !pair.contains(candidate.position, self.relay_count))
+        };
+        let Some(&pair) = self.pairs.iter().find(|&&pair| list_outside(pair).next().is_some()) else { return };
+        for &candidate in list_outside(pair) {
+            chosen.push(candidate);
+            self.add_proxy(candidate.position).search_cover(candidates, depth, chosen, best);
+            chosen.pop();
+        }
+    }
+
+    fn add_proxy(&self, position: usize) -> Self {
+        let pairs = self.pairs.iter().copied().filter(|pair| pair.contains(position, self.relay_count)).collect();
+        Self { pairs, ..*self }
+    }
+
+    fn count_excess(&self) -> usize {
+        self.pairs.len().saturating_sub((MAX_BLOCKED_SHARE * self.relay_count.pow(2) as f64) as usize)
+    }
+
+    fn compute_cost(&self, chosen: &[Candidate]) -> Cost {
+        Cost {
+            excess_count: self.count_excess(),
+            proxy_count: chosen.len(),
+            proof_count: chosen.iter().filter(|candidate| candidate.needs_proof).count(),
+            total_distance: chosen.iter().map(|candidate| candidate.distance).sum(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    fn find_blocked_pairs(roster: &Roster, positions: &[usize]) -> BlockedPairs {
+        BlockedPairs::new(roster, positions.iter().map(|&position| roster.relays()[position].id))
+    }
+
+    /// Every relay needs a proof, and its distance is its position in milliseconds.
+    fn list_candidates(roster: &Roster) -> Vec<Candidate> {
+        let create_candidate = |position: usize| {
+            let (id, distance) = (roster.relays()[position].id, Duration::from_millis(position as u64));
+            Candidate { id, position, needs_proof: true, distance }
+        };
+        (0..roster.relays().len()).map(create_candidate).collect()
+    }
+
+    fn plan_positions(roster: &Roster, held: &[usize], candidates: &[Candidate]) -> Vec<usize> {
+        let cover = find_blocked_pairs(roster, held).find_cover(candidates, 4);
+        held.iter().copied().chain(cover.iter().map(|candidate| candidate.position)).collect()
+    }
+
+    #[test]
+    fn blocked_pairs_are_those_that_contain_every_proxy() {
+        let test = TestNetwork::new(24);
+        let count_pairs = |positions: &[usize]| find_blocked_pairs(test.roster(), positions).pairs.len();
+        assert_eq!(count_pairs(&[3]), 576 - 16 * 17);
+        assert_eq!(count_pairs(&[3, 15]), 2 * 8 * 7);
+        assert_eq!(count_pairs(&[3, 11, 19]), 0);
+    }
+
+    #[test]
+    fn any_two_proxies_are_completed_to_a_sufficient_set() {
+        for (relay_count, max_proxy_count) in [(20, 6), (22, 5), (30, 4), (60, 4), (400, 3)] {
+            let test = TestNetwork::new(relay_count);
+            let (roster, candidates) = (test.roster(), list_candidates(test.roster()));
+            for second in 1..=10 {
+                let positions = plan_positions(roster, &[0, second], &candidates);
+                assert!(positions.len() <= max_proxy_count, "{positions:?} among {relay_count} relays");
+                assert!(find_blocked_pairs(roster, &positions).is_acceptable(), "{positions:?} of {relay_count}");
+            }
+        }
+    }
+
+    #[test]
+    fn stored_proof_is_preferred_to_a_short_distance() {
+        let test = TestNetwork::new(60);
+        let mut candidates = list_candidates(test.roster());
+        assert_eq!(plan_positions(test.roster(), &[0, 30], &candidates), [0, 30, 8]);
+        candidates[45].needs_proof = false;
+        assert_eq!(plan_positions(test.roster(), &[0, 30], &candidates), [0, 30, 45]);
+    }
+
+    #[test]
+    fn too_few_candidates_still_lower_the_blocked_share() {
+        let test = TestNetwork::new(20);
+        assert_eq!(plan_positions(test.roster(), &[0, 1], &list_candidates(test.roster())[10..11]), [0, 1, 10]);
+    }
+}
