@@ -11,6 +11,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use super::event_loop::set_wake_interval;
 use super::inbox::{Input, Receivers};
 use super::lanes::Lanes;
+use super::member_credits::CREDIT_PERIOD;
 use super::mesh::{MAINTENANCE_INTERVAL, Mesh};
 use super::phone::create_overload_refusal;
 use super::phone_table::PhoneTable;
@@ -185,6 +186,9 @@ impl Driver {
         }
         if self.is_due(USAGE_HALF_LIFE) {
             self.shared.usage.lock().halve_counters();
+        }
+        if self.is_due(CREDIT_PERIOD) {
+            self.shared.member_credits.lock().start_generation();
         }
         self.tick_count += 1;
     }

@@ -50,11 +50,11 @@ const _: () = assert!(
     TURN_RATE.burst + TURN_RATE.per_second * MIN_CONNECTION_SECONDS
         <= count_protected_entries(MAX_UNAUTHENTICATED_CONNECTIONS) as f64
 );
-/// File descriptors that both tiers can hold together.
-pub(super) const MAX_UNAUTHENTICATED_SOCKETS: usize = 2 * (MAX_WAITING_SOCKETS + MAX_UNAUTHENTICATED_CONNECTIONS);
+/// File descriptors that the three tiers can hold together.
+pub(super) const MAX_UNAUTHENTICATED_SOCKETS: usize = 3 * (MAX_WAITING_SOCKETS + MAX_UNAUTHENTICATED_CONNECTIONS);
 
-/// The resources for one class of source addresses. Relays' addresses have a tier of their own, so that a flood from
-/// elsewhere does not keep relays from linking.
+/// The resources for one class of source addresses. Relays and recently admitted members have a tier each, so that a
+/// flood from elsewhere does not keep them from connecting.
 pub(super) struct Tier {
     pub(super) cpu_gate: Gate<Arrival>,
     /// Dropping an entry's sender closes its connection.
@@ -150,12 +150,24 @@ fn enqueue_backlog(shared: &Shared, listener: &TcpListener) -> bool {
 }
 
 fn enqueue_socket(shared: &Shared, stream: std::net::TcpStream, address: IpAddr) {
-    let tier = if shared.known_relays.read().has_address(address) { &shared.relay_tier } else { &shared.public_tier };
     let source = shared.usage.lock().derive_source(address);
+    let tier = assign_tier(shared, address, source);
     let score = shared.usage.lock().record_request(source);
     shared.metrics.accepted_connections.inc();
     if tier.cpu_gate.enqueue(score, Arrival { stream, source, score }).is_some() {
         shared.metrics.shed_connections.inc();
+    }
+}
+
+/// Returns the tier of a new connection. That of the members costs a credit.
+fn assign_tier(shared: &Shared, address: IpAddr, source: Source) -> &Tier {
+    if shared.known_relays.read().has_address(address) {
+        &shared.relay_tier
+    } else if shared.member_credits.lock().take_credit(source) {
+        shared.metrics.credited_connections.inc();
+        &shared.member_tier
+    } else {
+        &shared.public_tier
     }
 }
 
@@ -198,5 +210,26 @@ async fn serve_connection(shared: Arc<Shared>, stream: TcpStream, slot: Slot, mu
             Box::pin(link::serve_accepted_link(&shared, stream, public_key)).await;
         }
         Ok(Err(_)) | Err(_) => _ = shared.metrics.failed_handshakes.inc(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::super::{SystemEnvironment, inbox::create_inboxes};
+    use super::*;
+
+    #[test]
+    fn admitted_host_bypasses_the_public_tier_until_its_credits_are_spent() {
+        let (keys, bandwidth) = (&TestNetwork::new(5).relay_keys[0], Rate { per_second: 1e6, burst: 1e6 });
+        let shared = Shared::new(keys, Arc::new(SystemEnvironment), create_inboxes().0, bandwidth);
+        let derive_source = |address| shared.usage.lock().derive_source(address);
+        let is_member =
+            |address| std::ptr::eq(assign_tier(&shared, address, derive_source(address)), &*shared.member_tier);
+        let [member, neighbor] = ["192.0.2.1", "192.0.2.2"].map(|address| address.parse().unwrap());
+        assert!(!is_member(member));
+        shared.member_credits.lock().record_admission(derive_source(member));
+        assert_eq!([neighbor, member, member, member].map(is_member), [false, true, true, false]);
     }
 }

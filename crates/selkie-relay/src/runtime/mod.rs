@@ -14,6 +14,7 @@ mod inbox;
 mod lanes;
 mod link;
 mod listener;
+mod member_credits;
 mod mesh;
 mod metrics;
 mod phone;
@@ -154,8 +155,9 @@ async fn bind_listeners(config: &Config, shared: &Shared) -> Result<[TcpListener
 
 fn start_listeners(shared: &Arc<Shared>, [listener, metrics_listener]: [TcpListener; 2]) {
     shared.spawn(listener::accept_sockets(shared.clone(), listener));
-    shared.spawn(listener::start_handshakes(shared.clone(), shared.public_tier.clone()));
-    shared.spawn(listener::start_handshakes(shared.clone(), shared.relay_tier.clone()));
+    for tier in [&shared.public_tier, &shared.member_tier, &shared.relay_tier] {
+        shared.spawn(listener::start_handshakes(shared.clone(), tier.clone()));
+    }
     shared.spawn(phone::grant_downloads(shared.clone()));
     shared.spawn(metrics::serve_metrics(shared.clone(), metrics_listener));
 }

@@ -91,6 +91,7 @@ impl UnauthenticatedSession<'_> {
                     let answer = answer?;
                     if answer.is_admission {
                         self.shared.usage.lock().refund_requests(self.slot.source, 1 + self.download_count);
+                        self.shared.member_credits.lock().record_admission(self.slot.source);
                         return Some(());
                     }
                     pending_admit.take_if(|request_id| *request_id == answer.request_id);

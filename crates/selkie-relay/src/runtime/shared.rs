@@ -14,6 +14,7 @@ use super::Environment;
 use super::gate::Gate;
 use super::inbox::Inboxes;
 use super::listener::Tier;
+use super::member_credits::MemberCredits;
 use super::mesh::KnownRelays;
 use super::metrics::Metrics;
 use super::phone::MAX_WAITING_DOWNLOADS;
@@ -31,7 +32,9 @@ pub(super) struct Shared {
     pub(super) metrics: Metrics,
     pub(super) known_relays: RwLock<KnownRelays>,
     pub(super) usage: Mutex<UsageTable>,
+    pub(super) member_credits: Mutex<MemberCredits>,
     pub(super) public_tier: Arc<Tier>,
+    pub(super) member_tier: Arc<Tier>,
     pub(super) relay_tier: Arc<Tier>,
     /// Bytes sent to unauthenticated connections.
     pub(super) download_gate: Gate<oneshot::Sender<()>>,
@@ -52,7 +55,9 @@ impl Shared {
             metrics: Metrics::new(),
             known_relays: RwLock::default(),
             usage: Mutex::new(UsageTable::new()),
+            member_credits: Mutex::default(),
             public_tier: Tier::new(),
+            member_tier: Tier::new(),
             relay_tier: Tier::new(),
             download_gate: Gate::new(Rate { per_second, burst: 2.0 * per_second }, MAX_WAITING_DOWNLOADS),
             tasks: Mutex::new(Some(JoinSet::new())),

@@ -13,10 +13,12 @@ pub(super) const USAGE_HALF_LIFE: Duration = Duration::from_secs(30);
 /// A host's own use weighs this many times as much as its neighbors'.
 const HOST_WEIGHT: u32 = 8;
 
-/// Where a connection comes from, as indices derived with a per-process key. It cannot be printed.
+/// Where a connection comes from, as values derived with a per-process key. It cannot be printed.
 #[derive(Clone, Copy)]
 pub(super) struct Source {
-    /// Counters of the IPv4 address or IPv6 /64.
+    /// Identifies the IPv4 address or IPv6 /64.
+    pub(super) host_hash: u64,
+    /// Counters of the host.
     host: [u32; 2],
     /// Counters of the IPv4 /24 or IPv6 /48.
     network: [u32; 2],
@@ -34,12 +36,11 @@ impl UsageTable {
     }
 
     pub(super) fn derive_source(&self, address: IpAddr) -> Source {
-        let derive_indices = |prefix: &[u8]| {
-            let hash = self.hasher.hash_one(prefix);
-            [hash as u32, (hash >> 32) as u32].map(|index| index % COUNTER_COUNT as u32)
+        let derive_indices = |hash: u64| [hash as u32, (hash >> 32) as u32].map(|index| index % COUNTER_COUNT as u32);
+        let derive = |host: &[u8], network: &[u8]| {
+            let [host_hash, network_hash] = [host, network].map(|prefix| self.hasher.hash_one(prefix));
+            Source { host_hash, host: derive_indices(host_hash), network: derive_indices(network_hash) }
         };
-        let derive =
-            |host: &[u8], network: &[u8]| Source { host: derive_indices(host), network: derive_indices(network) };
         match address.to_canonical() {
             IpAddr::V4(address) => derive(&address.octets(), &address.octets()[..3]),
             IpAddr::V6(address) => derive(&address.octets()[..8], &address.octets()[..6]),
