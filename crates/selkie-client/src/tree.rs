@@ -3,12 +3,19 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use selkie_protocol::{Checkpoint, Directory, Epoch, Rejection, decode_nodes, encode_nodes, hash_bytes, wire};
+use selkie_protocol::{
+    Checkpoint, Directory, Epoch, Rejection, decode_nodes, encode_leaf_prefixes, encode_nodes, encode_sibling_prefixes,
+    hash_bytes, wire,
+};
 use selkie_rln::{BUCKET_LEAF_COUNT, Bucket, MerklePath, MerkleRoot, TreeNode, UpperPath};
 
 use crate::Environment;
 use crate::error::reject_tree_data;
 use crate::view::verify_checkpoint;
+
+/// At 50 changes per second, relays have the changes of 655 checkpoints. A phone whose bucket is this many behind
+/// sends the prefixes of its leaves, 2 KiB, in order not to get all of them again.
+const MIN_PREFIX_HEIGHT_GAP: u64 = 512;
 
 /// A leaf and its path to a signed root.
 #[derive(Clone)]
@@ -28,6 +35,8 @@ pub struct MemberPath {
 pub(crate) struct BucketVersion {
     pub path: Arc<MemberPath>,
     pub bucket: Bucket,
+    /// Encoded.
+    upper_path: Bytes,
 }
 
 impl BucketVersion {
@@ -37,6 +46,15 @@ impl BucketVersion {
             bucket_index: leaf_index / BUCKET_LEAF_COUNT,
             known_height: base.map_or(0, |base| base.path.checkpoint.height),
             epoch: epoch.map(|epoch| epoch.0),
+            ..Default::default()
+        }
+    }
+
+    /// Makes `request` ask only for the nodes that differ from this version's. `head` is the newest checkpoint known.
+    pub fn add_prefixes(&self, request: &mut wire::GetTree, head: &Checkpoint) {
+        request.sibling_prefixes = encode_sibling_prefixes(&self.upper_path);
+        if head.height.saturating_sub(self.path.checkpoint.height) >= MIN_PREFIX_HEIGHT_GAP {
+            request.leaf_prefixes = encode_leaf_prefixes(&encode_nodes(&self.bucket.get_leaves()));
         }
     }
 
@@ -54,20 +72,31 @@ impl BucketVersion {
             (false, Some(base)) => apply_changes(base.bucket.clone(), &tree.changes)?,
             (false, None) => return Err(Rejection::malformed("tree data has changes, expected a whole bucket")),
         };
+        let upper_path = match tree.path_changes.as_ref().zip(base) {
+            Some((changes, base)) => changes.apply_to(&base.upper_path)?,
+            None => Bytes::copy_from_slice(&tree.upper_path),
+        };
         let offset = leaf_index % BUCKET_LEAF_COUNT;
-        let upper_path = UpperPath::from_bytes(&tree.upper_path).map_err(reject_tree_data)?;
-        let path = bucket.join_path(offset, &upper_path, checkpoint.root).map_err(reject_tree_data)?;
+        let decoded_path = UpperPath::from_bytes(&upper_path).map_err(reject_tree_data)?;
+        let path = bucket.join_path(offset, &decoded_path, checkpoint.root).map_err(reject_tree_data)?;
         if path.get_leaf_index() != leaf_index {
             return Err(Rejection::malformed("tree data is for another bucket"));
         }
         let leaf = bucket.get_leaf(offset).map_err(reject_tree_data)?;
-        Ok(Self { path: Arc::new(MemberPath { root: checkpoint.root, path, leaf, checkpoint }), bucket })
+        Ok(Self { path: Arc::new(MemberPath { root: checkpoint.root, path, leaf, checkpoint }), bucket, upper_path })
     }
 
     /// Turns `tree`, which this version was verified from, into a form that needs no base.
     pub fn to_whole_tree(&self, tree: wire::Tree) -> wire::Tree {
         let leaves = encode_nodes(&self.bucket.get_leaves());
-        wire::Tree { is_whole_bucket: true, leaves, changes: Vec::new(), ..tree }
+        wire::Tree {
+            is_whole_bucket: true,
+            leaves,
+            changes: Vec::new(),
+            upper_path: self.upper_path.clone(),
+            path_changes: None,
+            ..tree
+        }
     }
 }
 

@@ -25,6 +25,7 @@ pub mod testing;
 mod time;
 mod token_bucket;
 mod toml_file;
+mod tree_changes;
 
 /// The types generated from `proto/`. They are unvalidated, and those that can hold a private value have no `Debug`.
 #[allow(clippy::large_enum_variant, clippy::enum_variant_names)]
@@ -64,4 +65,5 @@ pub use sealing::{EncodedReply, ReplyOpener, ReplySealer, SealingKey, open_reque
 pub use time::{EPOCH_DURATION, Epoch, Timestamp};
 pub use token_bucket::{Rate, TokenBucket};
 pub use toml_file::parse_toml;
+pub use tree_changes::{encode_leaf_prefixes, encode_sibling_prefixes};
 pub use wire::{RejectionCode, RequestKind};

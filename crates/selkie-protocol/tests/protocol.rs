@@ -218,7 +218,7 @@ fn a_small_network_is_one_group() {
 #[test]
 fn a_sealed_request_opens_only_at_its_target_and_its_replies_only_in_order() {
     let (test, mut rng) = (TestNetwork::new(5), make_rng());
-    let request = wire::GetTree { bucket_index: 3, known_height: 9, epoch: None };
+    let request = wire::GetTree { bucket_index: 3, known_height: 9, ..Default::default() };
     let (sealed, mut opener) =
         seal_request(&test.relay_keys[0].sealing_key(), RequestKind::Tree, &request, &mut rng).unwrap();
     let mut open = |relay: usize, kind, sealed: &[u8]| {

@@ -225,6 +225,11 @@ impl Client {
         Ok(Status { is_connected, is_subscribed, ..state.core.get_status(self.shared.get_time())? })
     }
 
+    /// Returns the bytes of membership tree data that this process has received for its proofs.
+    pub fn count_tree_bytes(&self) -> u64 {
+        self.shared.lock_state().core.count_tree_bytes()
+    }
+
     /// Returns a receiver that is notified whenever a message, a send state or the status may have changed.
     pub fn watch_changes(&self) -> watch::Receiver<()> {
         self.shared.changes.subscribe()

@@ -90,6 +90,11 @@ impl ClientCore {
         self.store().get_quota(self.store().load_clock_offset()?.to_network_time(now))
     }
 
+    /// Returns the bytes of membership tree data that this core has received for its identity.
+    pub fn count_tree_bytes(&self) -> u64 {
+        self.member.as_ref().map_or(0, |(_, roots)| roots.received_bytes)
+    }
+
     /// Returns a summary of the phone's state.
     pub fn get_status(&self, now: Timestamp) -> Result<Status> {
         let store = self.store();

@@ -1,7 +1,7 @@
 //! Which root a proof uses, and the tree requests that fetch the path to it.
 //!
 //! A root must not set its user apart. A phone proves against the epoch's root, as all others do. Until an epoch root
-//! postdates its arrival it takes the newest root for each proof, as every new member must.
+//! postdates its arrival it takes the newest root, as every new member must, and keeps that for one short period.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, reply};
-use selkie_protocol::{Directory, EPOCH_ROOT_AGE, Epoch, Rejection, RequestKind, Timestamp};
+use selkie_protocol::{Directory, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Rejection, RequestKind, Timestamp};
 use selkie_rln::TreeNode;
 
 use super::RequestId;
@@ -20,8 +20,9 @@ use crate::store::{CacheKey, Member};
 use crate::tree::{BucketVersion, check_epoch_root};
 use crate::{MemberPath, Result};
 
-/// A fetched root counts as the newest for this long, so that a burst of messages needs one request.
-const NEWEST_ROOT_LIFETIME: Duration = Duration::from_secs(4);
+/// A fetched root counts as the newest until the next multiple of this in network time. That limits a phone to five
+/// such requests in an epoch, and it takes none of these roots into the next epoch.
+const NEWEST_ROOT_PERIOD_MS: u64 = EPOCH_DURATION.as_millis() as u64 / 5;
 /// Proxies accept the roots of the last 24 hours, and a proof must last its whole hour.
 const ADMISSION_ROOT_LIFETIME: Duration = Duration::from_secs(22 * 3600);
 /// Added to the round trips before a second relay is asked. The first may have to fetch the bucket.
@@ -44,8 +45,8 @@ pub struct Roots {
     version: Option<BucketVersion>,
     /// The last path that held the member, and the network time up to which it counts as recent.
     latest: Option<(Arc<MemberPath>, Timestamp)>,
-    /// The local time until which `latest` counts as the newest root.
-    newest_expiry_time: Timestamp,
+    /// The period in which `latest` counts as the newest root.
+    newest_period: Option<u64>,
     epoch_paths: BTreeMap<Epoch, Arc<MemberPath>>,
     /// The first epoch whose root postdates the phone's arrival.
     first_settled_epoch: Option<Epoch>,
@@ -54,6 +55,10 @@ pub struct Roots {
     fetch: Option<Fetch>,
     failure_count: u32,
     retry_time: Timestamp,
+    /// Whether the last answer was wrong, which an unlucky prefix in the request can cause.
+    is_answer_invalid: bool,
+    /// The size of all answers so far. A hedged request's answer counts for each of its requests.
+    pub received_bytes: u64,
 }
 
 struct Fetch {
@@ -75,20 +80,22 @@ impl Roots {
             is_removed: false,
             latest: latest.map(|version| (version.path.clone(), version.path.checkpoint.time)),
             version,
-            newest_expiry_time: Timestamp(0),
+            newest_period: context.store.load_cached(CacheKey::NewestRootPeriod)?,
             epoch_paths: BTreeMap::new(),
             first_settled_epoch: None,
             missing: None,
             fetch: None,
             failure_count: 0,
             retry_time: Timestamp(0),
+            is_answer_invalid: false,
+            received_bytes: 0,
         })
     }
 
     /// Keeps the bucket, and makes the next connection count as a new arrival.
     pub fn handle_offline(&mut self) {
         (self.first_settled_epoch, self.missing, self.fetch) = (None, None, None);
-        (self.failure_count, self.retry_time, self.newest_expiry_time) = (0, Timestamp(0), Timestamp(0));
+        (self.failure_count, self.retry_time) = (0, Timestamp(0));
     }
 
     /// Makes the next proofs fetch their root again, because a relay has refused it.
@@ -115,7 +122,7 @@ impl Roots {
         if self.is_settled(epoch) {
             return self.require(Some(epoch), self.epoch_paths.get(&epoch).cloned());
         }
-        let newest = self.latest.as_ref().filter(|_| context.now < self.newest_expiry_time);
+        let newest = self.latest.as_ref().filter(|_| self.newest_period == Some(get_period(context)));
         self.require(None, newest.map(|(path, _)| path.clone()))
     }
 
@@ -170,7 +177,10 @@ impl Roots {
             proxies.cancel_request(context, fetch.request_ids.remove(0));
             self.failure_count += 1;
         }
-        let request = BucketVersion::build_request(self.leaf_index, self.version.as_ref(), fetch.target);
+        let mut request = BucketVersion::build_request(self.leaf_index, self.version.as_ref(), fetch.target);
+        if let Some(version) = self.version.as_ref().filter(|_| !self.is_answer_invalid) {
+            version.add_prefixes(&mut request, &view.checkpoint);
+        }
         fetch.request_ids.push(proxies.send_request(context, &route, RequestKind::Tree, &request, Schedule::Immediate));
         fetch.hedge_time = context.now + delay * (fetch.request_ids.len() as u32 + self.failure_count.min(16));
         context.wake_at(fetch.hedge_time);
@@ -180,8 +190,16 @@ impl Roots {
         let Some(mut fetch) = self.fetch.take_if(|fetch| fetch.request_ids.contains(&reply.request_id)) else {
             return Ok(());
         };
-        match reply.body.and_then(|body| self.verify_tree(context, proxies, fetch.target, body)) {
+        let reply_bytes = reply.body.as_ref().map_or(0, |body| body.encoded_len() as u64);
+        self.received_bytes += reply_bytes;
+        let result = reply.body.and_then(|body| {
+            let result = self.verify_tree(context, proxies, fetch.target, body);
+            self.is_answer_invalid = result.is_err();
+            result
+        });
+        match result {
             Ok((version, tree)) => {
+                self.received_bytes += reply_bytes * (fetch.request_ids.len() as u64 - 1);
                 for request_id in fetch.request_ids {
                     proxies.cancel_request(context, request_id);
                 }
@@ -243,7 +261,10 @@ impl Roots {
             self.included_height = Some(height);
         }
         self.failure_count = 0;
-        self.newest_expiry_time = if target.is_none() { context.now + NEWEST_ROOT_LIFETIME } else { Timestamp(0) };
+        // Within such a period only the next epoch's root is fetched. It is as recent, and then serves instead.
+        if target.is_none() {
+            context.store.save_cached(CacheKey::NewestRootPeriod, self.newest_period.insert(get_period(context)))?;
+        }
         self.latest = Some((path.clone(), context.get_network_time()));
         self.epoch_paths.extend(target.map(|epoch| (epoch, path)));
         Ok(())
@@ -270,6 +291,10 @@ impl Roots {
             self.first_settled_epoch = Some(epoch.next());
         }
     }
+}
+
+fn get_period(context: &Context) -> u64 {
+    context.get_network_time().0 / NEWEST_ROOT_PERIOD_MS
 }
 
 /// Returns the first epoch whose root postdates `arrival_time`.

@@ -12,6 +12,8 @@ pub(crate) enum CacheKey {
     View,
     /// A `Tree` with the member's whole bucket.
     Tree,
+    /// The number of the period in which `Tree` counts as the newest root.
+    NewestRootPeriod,
 }
 
 impl CacheKey {
@@ -19,6 +21,7 @@ impl CacheKey {
         match self {
             Self::View => "view",
             Self::Tree => "tree",
+            Self::NewestRootPeriod => "newest_root_period",
         }
     }
 }

@@ -13,6 +13,8 @@ const LEAF_COUNT: u32 = 64;
 
 /// The member is leaf 0.
 pub struct Chain {
+    /// Whether a comparison of leaf prefixes misses one changed leaf.
+    pub has_prefix_collision: bool,
     checkpoints: Vec<(wire::Checkpoint, MerkleTree)>,
     tree: MerkleTree,
     next_time: Timestamp,
@@ -27,7 +29,12 @@ fn derive_leaf(seed: u32) -> TreeNode {
 impl Chain {
     pub fn new(member_leaf: TreeNode, start_time: Timestamp) -> Self {
         let leaves: Vec<_> = [member_leaf].into_iter().chain((1..LEAF_COUNT).map(derive_leaf)).collect();
-        Self { checkpoints: Vec::new(), tree: MerkleTree::from_leaves(&leaves).unwrap(), next_time: start_time }
+        Self {
+            has_prefix_collision: false,
+            checkpoints: Vec::new(),
+            tree: MerkleTree::from_leaves(&leaves).unwrap(),
+            next_time: start_time,
+        }
     }
 
     /// Adds the checkpoints that are due. Of a long gap it fills only the last two epochs.
@@ -73,24 +80,27 @@ impl Chain {
     pub fn answer_request(&self, test: &TestNetwork, request: &wire::GetTree) -> wire::Tree {
         let index = request.epoch.map_or(self.checkpoints.len() - 1, |epoch| self.find_epoch_index(Epoch(epoch)));
         let (checkpoint, tree) = &self.checkpoints[index];
+        let upper_path = tree.get_upper_path(request.bucket_index).unwrap().to_bytes();
         let mut answer = wire::Tree {
             checkpoint: Some(test.sign_checkpoint(checkpoint)),
             successor: self.checkpoints.get(index + 1).map(|(next, _)| next.encode_to_vec()).unwrap_or_default().into(),
-            upper_path: tree.get_upper_path(request.bucket_index).unwrap().to_bytes().into(),
             is_whole_bucket: request.known_height == 0,
             ..Default::default()
         };
+        if request.sibling_prefixes.is_empty() {
+            answer.upper_path = upper_path.into();
+        } else {
+            answer.path_changes = Some(request.compute_path_changes(&upper_path).unwrap());
+        }
         if answer.is_whole_bucket {
             answer.leaves = encode_nodes(&tree.get_leaves());
+        } else if !request.leaf_prefixes.is_empty() {
+            answer.changes = request.compute_leaf_changes(&encode_nodes(&tree.get_leaves())).unwrap();
+            answer.changes.drain(..usize::from(self.has_prefix_collision));
         } else {
             let known_leaves = self.checkpoints[request.known_height as usize - 1].1.get_leaves();
             let changed = (0..).zip(tree.get_leaves()).filter(|&(index, leaf)| known_leaves[index as usize] != leaf);
-            let encode = |(index, leaf): (u32, TreeNode)| wire::NodeChange {
-                index,
-                value: leaf.as_bytes().to_vec().into(),
-                ..Default::default()
-            };
-            answer.changes = changed.map(encode).collect();
+            answer.changes = changed.map(|(index, leaf)| wire::NodeChange::new(index, leaf.as_bytes())).collect();
         }
         answer
     }

@@ -156,12 +156,12 @@ fn idle_phone_reads_from_no_store_between_reconnections() {
 #[test]
 fn idle_phone_stays_within_its_budget_under_full_churn() {
     let mut world = create_idle_world();
-    let tree_request_count = world.relays.tree_request_count;
+    let tree_request_count = world.relays.tree_requests.len();
     world.run_for(6 * HOUR);
     let Costs { frame_bytes, wake_up_count, proof_count } = world.costs;
     println!("per hour: {} bytes, {} wake-ups, {} proofs", frame_bytes / 6, wake_up_count / 6, proof_count / 6);
     assert!(frame_bytes <= 6 * 25_000 && wake_up_count / 6 <= 14 && proof_count <= 6 * 2);
-    assert_eq!(world.relays.tree_request_count, tree_request_count);
+    assert_eq!(world.relays.tree_requests.len(), tree_request_count);
 }
 
 #[test]

@@ -8,4 +8,5 @@ mod overload;
 mod privacy;
 mod quota;
 mod relays;
+mod tree_data;
 mod world;

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use selkie_client::MessageUid;
+use selkie_client::{MessageUid, SendState};
 use selkie_protocol::RejectionCode;
 
 use crate::relays::Verdict;
-use crate::world::{Costs, World};
+use crate::world::{Costs, ONE_WAY_DELAY, PROVING_TIME, World};
 
 const MESSAGE_COUNT: usize = 15;
 
@@ -70,4 +70,39 @@ fn messages_that_follow_a_refusal_wait_without_a_request_or_a_proof() {
     world.relays.default_verdict = Verdict::Accept;
     world.run_for(Duration::from_secs(10));
     assert_eq!(world.list_accepted(&ids).len(), MESSAGE_COUNT);
+}
+
+#[test]
+fn refused_and_held_messages_are_deferred_until_they_are_accepted() {
+    let mut world = World::connect(9, 4);
+    world.relays.default_verdict = Verdict::Refuse(RejectionCode::Overloaded);
+    let refused_id = world.send("refused");
+    world.run_for(PROVING_TIME);
+    assert!(!world.core.is_deferred(refused_id).unwrap());
+    world.run_for(4 * ONE_WAY_DELAY);
+    let ids = [refused_id, world.send("held")];
+    world.run_for(Duration::ZERO);
+    world.restart_phone();
+    assert_eq!(ids.map(|id| world.core.is_deferred(id).unwrap()), [true; 2]);
+    assert_eq!(ids.map(|id| world.core.get_send_state(id).unwrap()), [SendState::Pending, SendState::Pending]);
+
+    world.relays.default_verdict = Verdict::Accept;
+    world.run_for(Duration::from_secs(3));
+    assert_eq!((world.list_accepted(&ids).len(), world.relays.retry_count), (2, 2));
+    assert_eq!(ids.map(|id| world.core.is_deferred(id).unwrap()), [false; 2]);
+}
+
+#[test]
+fn refused_hedge_defers_nothing() {
+    let mut world = World::connect(9, 5);
+    world.relays.verdicts = vec![Verdict::Refuse(RejectionCode::Overloaded), Verdict::StoreWithoutAnswer];
+    let id = world.send("hello");
+    while world.relays.publishes.len() < 2 {
+        world.run_for(ONE_WAY_DELAY);
+    }
+    world.run_for(2 * ONE_WAY_DELAY);
+    assert_eq!((world.relays.low_priority_count, world.relays.retry_count), (1, 0));
+    assert!(!world.core.is_deferred(id).unwrap());
+    world.run_for(Duration::from_secs(3));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
 }

@@ -99,14 +99,36 @@ fn root_is_the_newest_after_arrival_and_then_the_epoch_root() {
         world.run_for(Duration::from_secs(7));
     }
     assert_eq!(world.relays.publishes.len(), 20);
-    for seen in &world.relays.publishes {
-        let (epoch, root) = (seen.content.0.epoch(), seen.content.1);
+    let get_period = |seen: &Seen<_>| seen.time.0 / 12_000;
+    for period in world.relays.publishes.chunk_by(|left, right| get_period(left) == get_period(right)) {
+        let (epoch, root) = (period[0].content.0.epoch(), period[0].content.1);
+        // The next epoch's root, once fetched, is also the newest that the phone has.
+        let next_root = world.relays.chain.get_epoch_root(epoch.next());
+        assert!(period.iter().all(|seen| [root, next_root].contains(&seen.content.1)));
         if epoch == arrival_epoch {
-            assert!(seen.time.duration_since(world.relays.chain.get_root_time(root)) < Duration::from_secs(3));
+            // The phone also fetched a root when it arrived, for its admission.
+            let fetch = world.relays.tree_requests.iter().rfind(|seen| seen.time < period[0].time).unwrap();
+            assert_eq!(fetch.time.0 / 12_000, get_period(&period[0]));
+            assert!(fetch.time.duration_since(world.relays.chain.get_root_time(root)) < Duration::from_secs(3));
         } else {
             assert_eq!(root, world.relays.chain.get_epoch_root(epoch));
         }
     }
+}
+
+#[test]
+fn newest_root_is_not_taken_into_the_next_epoch() {
+    let mut world = World::new(9, 7, 0);
+    world.core.suspend(world.time);
+    world.run_for(EPOCH_DURATION - Duration::from_secs(2));
+    world.core.resume(world.time);
+    for _ in 0..2 {
+        world.send("hello");
+        world.run_for(Duration::from_millis(2_500));
+    }
+    let [first, second] = &world.relays.publishes[..] else { panic!("expected two requests") };
+    assert_eq!(first.content.0.epoch().next(), second.content.0.epoch());
+    assert_ne!(first.content.1, second.content.1);
 }
 
 #[test]

@@ -69,8 +69,10 @@ pub struct Relays {
     pub publishes: Vec<Seen<(Envelope, MerkleRoot)>>,
     pub subscribes: Vec<Seen<wire::Subscribe>>,
     pub reads: Vec<Seen<wire::Read>>,
-    pub tree_request_count: usize,
+    pub tree_requests: Vec<Seen<wire::GetTree>>,
     pub low_priority_count: usize,
+    /// Those of low priority that are no hedges.
+    pub retry_count: usize,
     pub proxies: BTreeMap<ConnectionId, RelayId>,
     pub output: Vec<(ConnectionId, wire::ProxyFrame)>,
     stored: BTreeMap<(Epoch, TagPrefix), Vec<(MessageId, wire::CertifiedEnvelope)>>,
@@ -98,8 +100,9 @@ impl Relays {
             publishes,
             subscribes,
             reads,
-            tree_request_count: 0,
+            tree_requests: Vec::new(),
             low_priority_count: 0,
+            retry_count: 0,
             proxies,
             output,
             stored,
@@ -209,6 +212,7 @@ impl Relays {
         match forward.kind() {
             RequestKind::Publish => {
                 self.low_priority_count += usize::from(forward.is_low_priority);
+                self.retry_count += usize::from(forward.is_retry);
                 let seen = self.open_stream(now, id, forward);
                 self.handle_publish(id, seen);
             }
@@ -221,9 +225,9 @@ impl Relays {
                 self.handle_read(id, seen);
             }
             _ => {
-                let request = self.open_stream(now, id, forward).content;
-                self.tree_request_count += 1;
-                self.send_reply(id, reply::Body::Tree(self.chain.answer_request(&self.test, &request)));
+                let seen = self.open_stream(now, id, forward);
+                self.send_reply(id, reply::Body::Tree(self.chain.answer_request(&self.test, &seen.content)));
+                self.tree_requests.push(seen);
             }
         }
     }

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
+use prost::Message;
 use selkie_protocol::wire::{chain_message, registry_request, registry_response, reply};
 use selkie_protocol::{Epoch, Rejection, RejectionCode, RelayId, wire};
-use selkie_rln::{BUCKET_COUNT, Bucket, TreeNode};
+use selkie_rln::{BUCKET_COUNT, BUCKET_LEAF_COUNT, Bucket, TreeNode};
 
 use super::bucket_cache::BucketCache;
 use super::ledger::Ledger;
@@ -117,7 +119,7 @@ impl TreeService {
         FETCH_COST
     }
 
-    /// Answers `waiter` and returns the size of the leaves sent, or returns it if the bucket is not cached.
+    /// Answers `waiter` and returns the size of the leaves read, or returns it if the bucket is not cached.
     fn serve_waiter(
         &mut self,
         context: &mut Context,
@@ -129,7 +131,10 @@ impl TreeService {
         match waiter {
             Waiter::Phone(request, responder) => match self.build_tree(ledger, &request) {
                 Ok(Some(tree)) => {
-                    let leaf_bytes = tree.leaves.len() + tree.changes.len() * size_of::<TreeNode>();
+                    // Comparing prefixes reads the whole bucket, however few of its leaves are sent.
+                    let leaf_count =
+                        if request.leaf_prefixes.is_empty() { tree.changes.len() } else { BUCKET_LEAF_COUNT as usize };
+                    let leaf_bytes = tree.leaves.len().max(leaf_count * size_of::<TreeNode>());
                     responder.finish(context, reply::Body::Tree(tree));
                     Ok(leaf_bytes)
                 }
@@ -151,7 +156,7 @@ impl TreeService {
 
     /// Returns `None` if the answer needs a bucket that is not cached.
     fn build_tree(&mut self, ledger: &mut Ledger, request: &wire::GetTree) -> Result<Option<wire::Tree>, Rejection> {
-        let &wire::GetTree { bucket_index, known_height, epoch } = request;
+        let &wire::GetTree { bucket_index, known_height, epoch, .. } = request;
         let head_height = ledger.checkpoint().height;
         if known_height > head_height {
             return Err(Rejection::new(RejectionCode::NotReady, "known_height is above this relay's height"));
@@ -160,35 +165,39 @@ impl TreeService {
         let height = version.checkpoint.height;
         let upper_path =
             version.tree.get_upper_path(bucket_index).map_err(|error| Rejection::malformed(error.to_string()))?;
+        let upper_path = upper_path.to_bytes();
         let is_empty = version.tree.get_bucket_root(bucket_index) == Ok(Bucket::new().get_root());
         let mut tree = wire::Tree {
             checkpoint: Some(version.signed.clone()),
             successor: version.successor.clone(),
-            upper_path: upper_path.to_bytes().into(),
-            is_whole_bucket: true,
             ..wire::Tree::default()
         };
+        if request.sibling_prefixes.is_empty() {
+            tree.upper_path = upper_path.into();
+        } else {
+            tree.path_changes = Some(request.compute_path_changes(&upper_path)?);
+        }
         let leaf_log = &ledger.leaf_log;
         if let Some(difference) = leaf_log.compute_difference(bucket_index, known_height, height) {
-            let encode_change = |(index, value): (u32, TreeNode)| wire::NodeChange {
-                index,
-                value: value.as_bytes().to_vec().into(),
-                ..wire::NodeChange::default()
-            };
-            tree.is_whole_bucket = false;
-            tree.changes = difference.into_iter().map(encode_change).collect();
-        } else if !is_empty {
-            if !leaf_log.covers_height(bucket_index, height) {
-                return Err(Rejection::new(
-                    RejectionCode::NotReady,
-                    "the bucket was bulk-loaded after the requested root",
-                ));
-            }
-            let Some(leaves) = self.cache.get_leaves(leaf_log, bucket_index, height) else { return Ok(None) };
-            tree.leaves = leaves;
+            let changes = difference.iter().map(|(&index, value)| wire::NodeChange::new(index, value.as_bytes()));
+            return Ok(Some(wire::Tree { changes: changes.collect(), ..tree }));
         }
-        Ok(Some(tree))
+        if !is_empty && !leaf_log.covers_height(bucket_index, height) {
+            return Err(Rejection::new(RejectionCode::NotReady, "the bucket was bulk-loaded after the requested root"));
+        }
+        let leaves = if is_empty { Some(Bytes::new()) } else { self.cache.get_leaves(leaf_log, bucket_index, height) };
+        leaves.map(|leaves| add_leaves(tree, request, leaves)).transpose()
     }
+}
+
+/// Completes `tree` with a bucket's `leaves`, or with those that the phone lacks if that is shorter.
+fn add_leaves(tree: wire::Tree, request: &wire::GetTree, leaves: Bytes) -> Result<wire::Tree, Rejection> {
+    let whole = wire::Tree { is_whole_bucket: true, leaves, ..tree.clone() };
+    if request.leaf_prefixes.is_empty() {
+        return Ok(whole);
+    }
+    let partial = wire::Tree { changes: request.compute_leaf_changes(&whole.leaves)?, ..tree };
+    Ok(std::cmp::min_by_key(whole, partial, Message::encoded_len))
 }
 
 impl Waiter {

@@ -57,7 +57,7 @@ pub enum Event {
     LeafChecksStarted { time_ms: TimeMs },
     /// At the end of the run, a subscriber counts every message that was accepted before `until_ms` as read.
     CursorRead { member: MemberIndex, until_ms: TimeMs },
-    /// The sizes of the replies that brought some buckets from one epoch root to the next.
+    /// The bytes of tree data that each sending phone received in one epoch.
     TreeDataFetched { sizes: Vec<u32> },
     /// The client library told its application that an overload holds a message up.
     Deferred { key: MessageKey, time_ms: TimeMs },

@@ -79,6 +79,7 @@ pub(super) fn start_subscribers(run: &Arc<Run>) {
         .absences
         .iter()
         .for_each(|absence| absences.entry(absence.member).or_default().push(*absence));
+    run.spawn_task(record_tree_data(run.clone()));
     for &member in run.subscribers.phones.keys() {
         run.spawn_task(receive_messages(run.clone(), member));
         if let Some(absences) = absences.remove(&member) {
@@ -96,6 +97,23 @@ pub fn record_cursors(run: &Run) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Records the tree data that each phone receives in each epoch that ends in the measured time, unless it is none.
+async fn record_tree_data(run: Arc<Run>) -> Result<()> {
+    let count_bytes = || run.subscribers.phones.values().map(|phone| phone.client.count_tree_bytes());
+    let start_time = run.clock.start_time;
+    let (mut epoch, mut totals): (_, Vec<_>) = (start_time.epoch(), count_bytes().collect());
+    loop {
+        let end_ms = epoch.end_time().duration_since(start_time).as_millis() as TimeMs;
+        if end_ms > run.get_plan().get_duration_ms() {
+            return Ok(());
+        }
+        run.clock.sleep_until(end_ms).await;
+        let sizes = count_bytes().zip(&mut totals).map(|(total, last)| (total - std::mem::replace(last, total)) as u32);
+        run.recorder.record_event(Event::TreeDataFetched { sizes: sizes.filter(|&size| size > 0).collect() });
+        epoch = epoch.next();
+    }
 }
 
 async fn receive_messages(run: Arc<Run>, member: MemberIndex) -> Result<()> {

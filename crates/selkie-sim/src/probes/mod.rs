@@ -5,7 +5,6 @@
 mod leaves;
 mod offenders;
 mod roots;
-mod tree_data;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -83,9 +82,6 @@ pub fn start_probes(run: &Arc<Run>) {
     let shard = &run.testbed.shard;
     if (shard.relay_machines.end..shard.relay_machines.end + CHAIN_RECORDER_COUNT).contains(&shard.machine) {
         run.spawn_task(roots::record_chain(run.clone()));
-    }
-    if shard.has_phone(0) {
-        run.spawn_task(tree_data::follow_buckets(run.clone()));
     }
     for relay in run.fleet.list_relays() {
         run.spawn_task(roots::follow_roots(run.clone(), relay));

@@ -59,6 +59,9 @@ impl fmt::Display for Report {
             "{:<24}{} real, {} simulated",
             "proofs", resources.real_proofs, resources.simulated_proofs
         )?;
+        if let Some(Percentiles { p50, p99, max, .. }) = self.tree_bytes_per_epoch.get_measured() {
+            writeln!(formatter, "{:<24}p50 {p50}, p99 {p99}, max {max} bytes per phone and epoch", "tree data")?;
+        }
         let CheckCounts { missing_deliveries, lost_deliveries, .. } = self.counts;
         if missing_deliveries > 0 {
             let late_count = missing_deliveries - lost_deliveries;

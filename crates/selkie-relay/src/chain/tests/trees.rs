@@ -1,11 +1,15 @@
 //! Tree data for phones.
 
+use bytes::Bytes;
 use prost::Message;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, chain_message, registry_response, reply};
-use selkie_protocol::{Checkpoint, Epoch, Rejection, RejectionCode, RequestKind, decode_nodes};
+use selkie_protocol::{
+    Checkpoint, Epoch, Rejection, RejectionCode, RequestKind, decode_nodes, encode_leaf_prefixes, encode_nodes,
+    encode_sibling_prefixes,
+};
 use selkie_rln::{BUCKET_COUNT, BUCKET_LEAF_COUNT, Bucket, TreeNode, UpperPath};
 
 use super::cluster::{Cluster, SECOND, START_EPOCH};
@@ -16,6 +20,8 @@ struct Phone {
     bucket_index: u32,
     height: u64,
     bucket: Bucket,
+    upper_path: Bytes,
+    leaf_prefixes: Bytes,
 }
 
 impl Phone {
@@ -30,6 +36,8 @@ impl Phone {
             bucket_index: self.bucket_index,
             known_height: self.height,
             epoch: epoch.map(|epoch| epoch.0),
+            sibling_prefixes: encode_sibling_prefixes(&self.upper_path),
+            leaf_prefixes: self.leaf_prefixes.clone(),
         };
         let reply::Body::Tree(tree) = cluster.call_relay(target, RequestKind::Tree, &request)? else {
             panic!("no tree")
@@ -42,8 +50,13 @@ impl Phone {
         };
         self.bucket.apply_changes(&tree.changes.iter().map(decode_change).collect::<Vec<_>>()).unwrap();
         let checkpoint = cluster.network.network.genesis.verify_checkpoint(tree.checkpoint.as_ref().unwrap())?;
+        assert_eq!(tree.path_changes.is_some(), !self.upper_path.is_empty());
+        self.upper_path = match &tree.path_changes {
+            Some(changes) => changes.apply_to(&self.upper_path)?,
+            None => tree.upper_path.clone(),
+        };
         assert_eq!(
-            UpperPath::from_bytes(&tree.upper_path).unwrap().compute_root(self.bucket.get_root()),
+            UpperPath::from_bytes(&self.upper_path).unwrap().compute_root(self.bucket.get_root()),
             checkpoint.root
         );
         if let Some(epoch) = epoch {
@@ -132,6 +145,20 @@ fn a_bulk_load_replaces_cached_buckets() {
 }
 
 #[test]
+fn leaf_prefixes_replace_changes_that_the_relay_does_not_have() {
+    let (mut cluster, mut phone) = (Cluster::start(6), Phone::default());
+    for (numbers, expected_change_count) in [(1..50, 0), (50..55, 5)] {
+        phone.sync_bucket(&mut cluster, 5, None).unwrap();
+        phone.leaf_prefixes = encode_leaf_prefixes(&encode_nodes(&phone.bucket.get_leaves()));
+        numbers.for_each(|number| cluster.registry.add_member(number));
+        cluster.publish_checkpoint(true);
+        cluster.run_for(SECOND);
+        let tree = phone.sync_bucket(&mut cluster, 5, None).unwrap();
+        assert_eq!((tree.changes.len(), tree.is_whole_bucket), (expected_change_count, expected_change_count == 0));
+    }
+}
+
+#[test]
 fn requests_outside_the_chain_are_refused_by_name() {
     let mut cluster = Cluster::start(5);
     for (bucket_index, known_height, epoch, expected_code) in [
@@ -139,7 +166,7 @@ fn requests_outside_the_chain_are_refused_by_name() {
         (0, u64::MAX, None, RejectionCode::NotReady),
         (0, 0, Some(0), RejectionCode::NotReady),
     ] {
-        let request = wire::GetTree { bucket_index, known_height, epoch };
+        let request = wire::GetTree { bucket_index, known_height, epoch, ..Default::default() };
         assert_eq!(cluster.call_relay(0, RequestKind::Tree, &request).err().unwrap().code, expected_code);
     }
 }
@@ -147,7 +174,7 @@ fn requests_outside_the_chain_are_refused_by_name() {
 #[test]
 fn a_flood_of_unadmitted_requests_is_refused_and_delays_no_member() {
     let mut cluster = Cluster::start(5);
-    let request = wire::GetTree { bucket_index: 0, known_height: 1, epoch: None };
+    let request = wire::GetTree { bucket_index: 0, known_height: 1, ..Default::default() };
     let flood: Vec<_> = (0..1000).map(|_| cluster.start_request(1, 0, RequestKind::Tree, &request, false)).collect();
     let start_time = cluster.get_time();
     for (proxy, is_from_member) in [(1, true), (2, false)] {

@@ -1,0 +1,55 @@
+//! How much of the membership tree a phone asks for.
+
+use std::time::Duration;
+
+use selkie_protocol::EPOCH_DURATION;
+
+use crate::world::World;
+
+#[test]
+fn phone_that_arrives_for_every_message_makes_five_requests_in_an_epoch() {
+    for is_restarting in [false, true] {
+        let mut world = World::connect(9, 1);
+        let epoch = world.time.epoch().next();
+        world.run_until(epoch.start_time());
+        let mut ids = Vec::new();
+        for _ in 0..20 {
+            if is_restarting {
+                world.restart_phone();
+            } else {
+                world.core.suspend(world.time);
+                world.core.resume(world.time);
+            }
+            ids.push(world.send("hello"));
+            world.run_for(EPOCH_DURATION / 20);
+        }
+        assert_eq!(world.list_accepted(&ids), [epoch; 20]);
+        let requests: Vec<_> = world.relays.tree_requests.iter().filter(|seen| seen.time.epoch() == epoch).collect();
+        assert_eq!(requests.iter().filter(|seen| seen.content.epoch.is_none()).count(), 5);
+        assert!(requests.len() <= 6, "the next epoch's root is the only other request");
+        assert!(requests.iter().all(|seen| !seen.content.sibling_prefixes.is_empty()));
+        assert!(requests.iter().all(|seen| seen.content.leaf_prefixes.is_empty()));
+    }
+}
+
+#[test]
+fn phone_with_an_old_bucket_sends_leaf_prefixes_and_recovers_from_a_collision() {
+    for (has_prefix_collision, expected_lengths) in [(false, &[2048][..]), (true, &[2048, 0])] {
+        let mut world = World::connect(9, 2);
+        world.core.suspend(world.time);
+        for _ in 0..20 {
+            world.run_for(EPOCH_DURATION);
+            world.relays.chain.advance(&world.relays.test, world.time);
+        }
+        world.relays.chain.has_prefix_collision = has_prefix_collision;
+        world.relays.tree_requests.clear();
+        let previous_bytes = world.core.count_tree_bytes();
+        world.core.resume(world.time);
+        let id = world.send("hello");
+        world.run_for(Duration::from_secs(1));
+        assert_eq!(world.list_accepted(&[id]).len(), 1);
+        let lengths: Vec<_> = world.relays.tree_requests.iter().map(|seen| seen.content.leaf_prefixes.len()).collect();
+        assert_eq!(lengths, expected_lengths);
+        assert!(world.core.count_tree_bytes() > previous_bytes + 63 * 32, "all other leaves have changed");
+    }
+}
