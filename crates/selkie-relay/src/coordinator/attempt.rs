@@ -72,6 +72,11 @@ fn list_nearest(
     able
 }
 
+/// Whether CPU time matters more than latency. Retries are late already, and come in large numbers after an overload.
+fn prefers_low_cost(context: &Context, priority: Priority) -> bool {
+    context.pacer.is_busy() || priority == Priority::Retry
+}
+
 impl Attempt {
     /// Plans an attempt. `has_own_vote` says whether this relay's validator can vote.
     pub fn new(
@@ -95,7 +100,7 @@ impl Attempt {
         let get_initial_state =
             |id| if id == own_id { VoterState::Asked { time: context.uptime } } else { VoterState::Unasked };
         Self {
-            is_direct: !context.pacer.is_busy()
+            is_direct: !prefers_low_cost(context, priority)
                 && last_voter.is_some_and(|&voter| context.peers.get_round_trip(voter) >= DIRECT_ROUTE_ROUND_TRIP),
             voters: voters.into_iter().map(|id| (id, get_initial_state(id))).collect(),
             stores,
@@ -245,7 +250,8 @@ impl Attempt {
     fn send_vote_requests(&self, context: &mut Context, voters: &[RelayId], allows_attester: bool) {
         let Some((&nearest, others)) = voters.split_first() else { return };
         let has_attester = allows_attester
-            && (context.pacer.is_busy() || context.peers.get_round_trip(nearest) <= MAX_ATTESTER_ROUND_TRIP);
+            && (prefers_low_cost(context, self.priority)
+                || context.peers.get_round_trip(nearest) <= MAX_ATTESTER_ROUND_TRIP);
         let request = wire::VoteRequest {
             ballot: Some(self.envelope.ballot().to_wire()),
             proof: Some(self.proof.to_wire()),

@@ -241,6 +241,7 @@ impl Role for Coordinator {
     fn handle_tick(&mut self, context: &mut Context, _chain: &Chain) {
         let uptime = context.uptime;
         self.windows.handle_tick(uptime);
+        context.pacer.record_congestion(self.windows.is_congested());
         let is_expired = |request: &SealedRequest| uptime > request.arrival_time + MAX_QUEUE_DELAY;
         for request in self.queues.iter_mut().flat_map(|queue| queue.take_expired(is_expired)) {
             request.refuse(context, reject_overload());

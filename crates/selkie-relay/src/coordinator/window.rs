@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use selkie_protocol::{RelayId, wire};
 
-const MIN_ATTEMPTS: f64 = 8.0;
 const MAX_ATTEMPTS: f64 = 2048.0;
 /// A window is at most twice the attempts under way plus this, which bounds the overshoot when a load sets in.
 const IDLE_ATTEMPTS: f64 = 32.0;
@@ -19,6 +18,11 @@ const GAIN: f64 = 0.1;
 /// A validator's fastest vote is remembered for one to two of these periods, so that a slower route stops counting as
 /// a queue.
 const BASELINE_PERIOD: Duration = Duration::from_secs(30);
+/// When most votes queue for this long, the relay is congested. It is below the target delay of new messages, so that
+/// the relay saves CPU time before it refuses any.
+const CONGESTION_DELAY: Duration = Duration::from_millis(80);
+/// The weight of one vote in the share of late votes.
+const SMOOTHING_FACTOR: f64 = 1.0 / 32.0;
 /// Retries may have this many attempts for each of a new message, whatever the delay. That is a quarter of the capacity
 /// under overload, so that no refused message has to wait for its end.
 const RETRY_SHARE: f64 = 1.0 / 3.0;
@@ -47,6 +51,11 @@ impl Priority {
             Self::Hedge => Duration::from_millis(70),
         }
     }
+
+    /// Under overload almost every hedge is wasted work.
+    fn get_min_size(self) -> f64 {
+        if self == Self::Hedge { 2.0 } else { 8.0 }
+    }
 }
 
 impl From<&wire::StreamOpen> for Priority {
@@ -66,16 +75,29 @@ pub struct Windows {
     /// Each validator's shortest latency, in the current and the previous period.
     min_latencies: [BTreeMap<RelayId, Duration>; 2],
     period_end_time: Duration,
+    /// The moving share of the votes that queue for more than [`CONGESTION_DELAY`].
+    late_share: f64,
 }
 
 impl Windows {
     pub fn new() -> Self {
         let (attempt_counts, min_latencies, period_end_time) = Default::default();
-        Self { sizes: [IDLE_ATTEMPTS; Priority::COUNT], attempt_counts, min_latencies, period_end_time }
+        Self {
+            sizes: [IDLE_ATTEMPTS; Priority::COUNT],
+            attempt_counts,
+            min_latencies,
+            period_end_time,
+            late_share: 0.0,
+        }
     }
 
     pub fn has_room(&self, priority: Priority) -> bool {
         f64::from(self.attempt_counts[priority as usize]) < self.get_size(priority)
+    }
+
+    /// Whether votes queue, or new messages have filled their window.
+    pub fn is_congested(&self) -> bool {
+        self.late_share > 0.5 || !self.has_room(Priority::First)
     }
 
     fn get_size(&self, priority: Priority) -> f64 {
@@ -98,17 +120,21 @@ impl Windows {
         let [current, previous] = &mut self.min_latencies;
         let current_min = *current.entry(voter).and_modify(|min| *min = latency.min(*min)).or_insert(latency);
         let baseline = previous.get(&voter).map_or(current_min, |&previous_min| previous_min.min(current_min));
+        // A vote on a slow disk waits for the running fsync before its own, whatever the load.
+        let (delay, tolerance) = (latency - baseline, baseline.saturating_sub(round_trip));
+        self.late_share += (f64::from(delay > CONGESTION_DELAY + tolerance) - self.late_share) * SMOOTHING_FACTOR;
         for (size, priority) in self.sizes.iter_mut().zip(Priority::ALL) {
-            // A vote on a slow disk waits for the running fsync before its own, whatever the load.
-            let target = priority.get_target_delay() + baseline.saturating_sub(round_trip);
-            let headroom = (1.0 - (latency - baseline).div_duration_f64(target)).max(-1.0);
-            *size = (*size + GAIN * headroom).max(MIN_ATTEMPTS);
+            let headroom = (1.0 - delay.div_duration_f64(priority.get_target_delay() + tolerance)).max(-1.0);
+            *size = (*size + GAIN * headroom).max(priority.get_min_size());
         }
     }
 
     pub fn handle_tick(&mut self, uptime: Duration) {
         for (size, attempt_count) in self.sizes.iter_mut().zip(self.attempt_counts) {
             *size = size.min(MAX_ATTEMPTS).min(2.0 * f64::from(attempt_count) + IDLE_ATTEMPTS);
+        }
+        if self.attempt_counts == [0; Priority::COUNT] {
+            self.late_share = 0.0;
         }
         if uptime >= self.period_end_time {
             self.period_end_time = uptime + BASELINE_PERIOD;
@@ -122,7 +148,6 @@ mod tests {
     use super::*;
 
     const ROUND_TRIP: Duration = Duration::from_millis(200);
-    const MIN_SIZE: u32 = MIN_ATTEMPTS as u32;
     const MAX_SIZE: u32 = MAX_ATTEMPTS as u32;
 
     /// Offers `demands` attempts of each class in every round trip of `duration`, after one attempt alone, and returns
@@ -161,7 +186,7 @@ mod tests {
 
     #[test]
     fn hedges_take_only_the_spare_capacity() {
-        for (demand, expected_counts) in [(0, [0, 0, 350]), (100, [100, 0, 250]), (u32::MAX, [592, 0, MIN_SIZE])] {
+        for (demand, expected_counts) in [(0, [0, 0, 350]), (100, [100, 0, 250]), (u32::MAX, [598, 0, 2])] {
             check_counts([demand, 0, u32::MAX], expected_counts);
         }
     }
@@ -180,6 +205,21 @@ mod tests {
     }
 
     #[test]
+    fn a_majority_of_late_votes_or_a_full_window_is_congestion() {
+        for (late_count, attempt_count, is_congested) in [(1, 1, false), (3, 1, true), (3, 0, false), (0, 2048, true)] {
+            let mut windows = Windows::new();
+            (0..4).for_each(|voter| windows.record_vote(RelayId(voter), ROUND_TRIP, ROUND_TRIP));
+            for voter in (0..4).cycle().take(400) {
+                let delay = Duration::from_millis(if voter < late_count { 100 } else { 0 });
+                windows.record_vote(RelayId(voter), ROUND_TRIP + delay, ROUND_TRIP);
+            }
+            windows.attempt_counts = [attempt_count, 0, 0];
+            windows.handle_tick(Duration::ZERO);
+            assert_eq!(windows.is_congested(), is_congested, "{late_count} late voters, {attempt_count} attempts");
+        }
+    }
+
+    #[test]
     fn slow_disks_are_no_congestion() {
         let get_delay = |voter, count| Duration::from_millis(400 + if count > 1 { 100 * u64::from(voter) } else { 0 });
         assert_eq!(offer_attempts(BASELINE_PERIOD, [u32::MAX; 3], get_delay), [MAX_SIZE; 3]);
@@ -188,7 +228,7 @@ mod tests {
     #[test]
     fn lasting_delay_that_load_does_not_cause_is_forgotten() {
         let get_delay = |_, count| Duration::from_millis(if count > 1 { 500 } else { 0 });
-        assert_eq!(offer_attempts(BASELINE_PERIOD / 2, [u32::MAX; 3], get_delay), [MIN_SIZE; 3]);
+        assert_eq!(offer_attempts(BASELINE_PERIOD / 2, [u32::MAX; 3], get_delay), [8, 8, 2]);
         assert_eq!(offer_attempts(BASELINE_PERIOD * 3, [u32::MAX; 3], get_delay), [MAX_SIZE; 3]);
     }
 }
