@@ -12,7 +12,7 @@ use crate::store::{Channel, ChannelId, Delivery};
 /// Forgetting an id costs only a second download.
 const MAX_REMEMBERED_IDS: usize = 65_536;
 /// Keeps a request within a frame.
-const MAX_IDS_PER_REQUEST: usize = 8192;
+pub const MAX_IDS_PER_REQUEST: usize = 8192;
 
 #[derive(Default)]
 pub struct Mailbox {
@@ -65,8 +65,16 @@ impl Mailbox {
 
     /// Returns the `known_ids` field of a request for these channels and epochs.
     pub fn encode_known_ids(&self, keys: impl Iterator<Item = (Epoch, ChannelId)>) -> Bytes {
-        let entries = keys.flat_map(|(epoch, channel_id)| self.known_ids.range(select_ids(epoch, channel_id)));
-        MessageId::encode_list(entries.map(|&(_, _, id)| id).take(MAX_IDS_PER_REQUEST))
+        MessageId::encode_list(self.list_known_ids(keys).take(MAX_IDS_PER_REQUEST))
+    }
+
+    /// Returns the ids of the messages that were received for these channels and epochs.
+    pub fn list_known_ids(&self, keys: impl Iterator<Item = (Epoch, ChannelId)>) -> impl Iterator<Item = MessageId> {
+        keys.flat_map(|(epoch, channel_id)| self.known_ids.range(select_ids(epoch, channel_id))).map(|&(_, _, id)| id)
+    }
+
+    pub fn has_message(&self, epoch: Epoch, channel_id: ChannelId, id: MessageId) -> bool {
+        self.known_ids.contains(&(epoch, channel_id, id))
     }
 
     /// Commits messages and cursors together, so that no cursor is ever ahead of the inbox.

@@ -106,6 +106,24 @@ fn uncertified_message_is_not_delivered_and_its_fanout_is_replaced() {
 }
 
 #[test]
+fn catch_up_on_more_known_messages_than_a_request_can_name_downloads_only_the_missing_ones() {
+    let mut world = World::connect(9, 8);
+    let (invite, epoch) = (world.invite.clone(), world.time.epoch());
+    for index in 0..9000 {
+        let message = world.certify_text(&invite, epoch, &index.to_string());
+        world.relays.store_message(message, index % 500 > 0);
+    }
+    world.run_for(Duration::from_secs(1));
+    world.core.suspend(world.time);
+    world.run_for(2 * EPOCH_DURATION);
+    world.relays.reads.clear();
+    world.core.resume(world.time);
+    world.run_for(Duration::from_secs(1));
+    assert_eq!((world.core.get_status(world.time).unwrap().unread_count, count_missing_epochs(&world)), (9000, 0));
+    assert!(world.relays.reads.len() <= 10, "{} reads", world.relays.reads.len());
+}
+
+#[test]
 fn fifty_channels_catch_up_on_a_day_in_few_round_trips() {
     let mut world = World::new(400, 7, 0);
     let invites: Vec<_> = (0..49).map(|_| Invite::generate(&mut world.rng)).collect();

@@ -20,6 +20,8 @@ use crate::chain::Chain;
 const COMPLETION_DELAY: Duration = Duration::from_secs(5);
 /// Messages in one reply to a Read.
 const PAGE_MESSAGES: usize = 40;
+/// Ids in one reply to a Read.
+const PAGE_IDS: usize = 8192;
 
 pub type StreamId = (ConnectionId, u64);
 
@@ -296,39 +298,49 @@ impl Relays {
         }
         self.send_reply(id, reply::Body::Subscribed(wire::Subscribed {}));
         let known_ids = MessageId::decode_list(&seen.content.known_ids).unwrap();
-        tags.iter().for_each(|tag| _ = self.deliver_stored(id, (epoch, tag.prefix()), &known_ids));
+        tags.iter().for_each(|tag| self.deliver_stored(id, (epoch, tag.prefix()), &known_ids));
         self.streams.get_mut(&id).unwrap().subscription = Some((epoch, tags));
         self.subscribes.push(seen);
     }
 
     fn handle_read(&mut self, id: StreamId, seen: Seen<wire::Read>) {
-        let known_ids = MessageId::decode_list(&seen.content.known_ids).unwrap();
+        let known_ids = BTreeSet::from_iter(MessageId::decode_list(&seen.content.known_ids).unwrap());
         let list_keys = |query: &wire::EpochQuery| {
             let epoch = Epoch(query.epoch);
             TagPrefix::decode_list(&query.prefixes).unwrap().into_iter().map(move |prefix| (epoch, prefix))
         };
         let keys: Vec<_> = seen.content.queries.iter().flat_map(list_keys).collect();
-        let (mut listing, mut complete, mut message_count) =
-            (wire::Listing::default(), vec![0; keys.len().div_ceil(8)], 0);
-        for (index, &(epoch, prefix)) in keys.iter().enumerate() {
+        let (mut listing, mut complete) = (wire::Listing::default(), vec![0; keys.len().div_ceil(8)]);
+        let (mut ids, mut message_count) = (Vec::new(), 0);
+        let mut first_position = seen.content.cursor.first_chunk().map_or(0, |bytes| usize::from_le_bytes(*bytes));
+        'prefixes: for (index, &(epoch, prefix)) in keys.iter().enumerate() {
             assert!(self.test.roster().get_stores(prefix).contains(seen.target), "the prefix is another store's");
-            if message_count >= PAGE_MESSAGES {
-                (listing.truncated, listing.next_prefix_index) = (true, index as u32);
-                break;
-            }
-            if !self.hiding.contains(&seen.target) {
-                message_count += self.deliver_stored(id, (epoch, prefix), &known_ids);
+            let messages = self.stored.get(&(epoch, prefix)).filter(|_| !self.hiding.contains(&seen.target));
+            let messages = messages.cloned().unwrap_or_default().into_iter().enumerate();
+            for (position, (message_id, message)) in messages.skip(std::mem::take(&mut first_position)) {
+                if message_count == PAGE_MESSAGES || ids.len() == PAGE_IDS {
+                    (listing.truncated, listing.next_prefix_index) = (true, index as u32);
+                    listing.cursor = position.to_le_bytes().to_vec().into();
+                    break 'prefixes;
+                }
+                ids.push(message_id);
+                listing.prefix_indices.push(index as u32);
+                if !seen.content.ids_only && !known_ids.contains(&message_id) {
+                    self.send_reply(id, reply::Body::Delivery(message));
+                    message_count += 1;
+                }
             }
             complete[index / 8] |= u8::from(self.is_complete(seen.time, epoch)) << (index % 8);
         }
-        self.send_reply(id, reply::Body::Listing(wire::Listing { complete: complete.into(), ..listing }));
+        let ids = MessageId::encode_list(ids);
+        self.send_reply(id, reply::Body::Listing(wire::Listing { complete: complete.into(), ids, ..listing }));
         self.reads.push(seen);
     }
 
-    fn deliver_stored(&mut self, id: StreamId, key: (Epoch, TagPrefix), known_ids: &[MessageId]) -> usize {
+    fn deliver_stored(&mut self, id: StreamId, key: (Epoch, TagPrefix), known_ids: &[MessageId]) {
         let messages = self.stored.get(&key).cloned().unwrap_or_default();
         let unknown = messages.into_iter().filter(|(message_id, _)| !known_ids.contains(message_id));
-        unknown.map(|(_, message)| self.send_reply(id, reply::Body::Delivery(message))).count()
+        unknown.for_each(|(_, message)| self.send_reply(id, reply::Body::Delivery(message)));
     }
 
     fn refuse_request(&mut self, id: StreamId, code: RejectionCode) {

@@ -13,13 +13,15 @@ use bytes::Bytes;
 use rand::RngExt;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
-    Epoch, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind, TagPrefix, Timestamp, is_prefix_complete,
+    Epoch, MessageId, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind, TagPrefix, Timestamp,
+    is_prefix_complete,
 };
 
+use super::preview::Preview;
 use crate::NetworkView;
 use crate::core::RequestId;
 use crate::core::context::Context;
-use crate::core::mailbox::Mailbox;
+use crate::core::mailbox::{MAX_IDS_PER_REQUEST, Mailbox};
 use crate::core::proxies::{Proxies, Proxy, Reply, Route, Schedule};
 use crate::core::subscriber::Subscriber;
 use crate::error::reject_unexpected_reply;
@@ -75,6 +77,9 @@ struct Batch {
     /// Sorted, so that their order does not show which are padding.
     entries: Vec<Entry>,
     cursor: Bytes,
+    /// Whether the open request asks for ids alone.
+    is_ids_only: bool,
+    preview: Option<Preview>,
     progress_time: Timestamp,
     refusal_count: u32,
 }
@@ -238,18 +243,45 @@ impl Round {
             epoch: entries[0].epoch.0.0,
             prefixes: TagPrefix::encode_list(entries.iter().map(|entry| entry.prefix)),
         });
-        let holes = batch.entries.iter().filter_map(|entry| entry.hole_index).map(|index| &self.holes[index]);
-        let known_ids = mailbox.encode_known_ids(holes.map(|hole| (hole.epoch, hole.channel_id)));
-        let request =
-            wire::Read { queries: queries.collect(), ids_only: false, known_ids, cursor: batch.cursor.clone() };
+        let known_ids = self.select_known_ids(mailbox, &batch);
+        batch.is_ids_only = known_ids.is_none();
+        let request = wire::Read {
+            queries: queries.collect(),
+            ids_only: batch.is_ids_only,
+            known_ids: MessageId::encode_list(known_ids.unwrap_or_default()),
+            cursor: batch.cursor.clone(),
+        };
         let route = Route { connection_id: proxy.connection_id, target: batch.store.clone() };
-        if batch.cursor.is_empty() {
+        if batch.cursor.is_empty() && batch.preview.is_none() {
             batch.progress_time = context.now;
         }
         self.wave_deadline = self.wave_deadline.max(batch.progress_time + proxy.round_trip + WAVE_MARGIN);
         context.wake_at(batch.progress_time + READ_TIMEOUT);
         self.open
             .insert(proxies.send_request(context, &route, RequestKind::Read, &request, Schedule::Immediate), batch);
+    }
+
+    /// Returns the ids that the next request of `batch` names, or `None` if they are too many and it needs a [`Preview`].
+    fn select_known_ids(&self, mailbox: &Mailbox, batch: &Batch) -> Option<Vec<MessageId>> {
+        if let Some(preview) = &batch.preview {
+            return Some(preview.known_ids().to_vec());
+        }
+        let holes = batch.entries.iter().filter_map(|entry| entry.hole_index).map(|index| &self.holes[index]);
+        let known_ids = mailbox.list_known_ids(holes.map(|hole| (hole.epoch, hole.channel_id)));
+        Some(Vec::from_iter(known_ids.take(MAX_IDS_PER_REQUEST + 1))).filter(|ids| ids.len() <= MAX_IDS_PER_REQUEST)
+    }
+
+    /// Compares the ids of `listing` with what the phone has. Those under a padding prefix are ignored.
+    fn update_preview(&self, mailbox: &Mailbox, batch: &mut Batch, listing: &wire::Listing) {
+        let ids = MessageId::decode_list(&listing.ids).unwrap_or_default();
+        if !batch.is_ids_only {
+            batch.preview = batch.preview.take().and_then(|preview| preview.remove_ids(&ids));
+            return;
+        }
+        batch.preview = Preview::new(ids.into_iter().zip(&listing.prefix_indices).filter_map(|(id, &index)| {
+            let hole = &self.holes[batch.entries.get(index as usize)?.hole_index?];
+            Some((id, hole.is_closed || mailbox.has_message(hole.epoch, hole.channel_id, id)))
+        }));
     }
 
     fn handle_delivery(
@@ -276,9 +308,13 @@ impl Round {
         Ok(())
     }
 
-    /// A store delivers every message that it lists and the request did not name. One that lies can as well list
-    /// nothing, so the ids need no check: the second store's answer is the guard.
+    /// Unless it was asked for ids alone, a store delivers every message that it lists and the request did not name. One
+    /// that lies can as well list nothing, so those ids need no check: the second store's answer is the guard.
     fn handle_listing(&mut self, context: &Context, mailbox: &mut Mailbox, mut batch: Batch, listing: &wire::Listing) {
+        self.update_preview(mailbox, &mut batch, listing);
+        if batch.is_ids_only && batch.preview.is_some() {
+            return self.queued.push_front(batch);
+        }
         let final_count = if listing.truncated {
             batch.entries.len().min(listing.next_prefix_index as usize)
         } else {
@@ -320,6 +356,14 @@ impl Batch {
         });
         let mut entries: Vec<_> = entries.iter().copied().chain(padding).collect();
         entries.sort_unstable();
-        Self { store: store.clone(), entries, cursor: Bytes::new(), progress_time: context.now, refusal_count: 0 }
+        Self {
+            store: store.clone(),
+            entries,
+            cursor: Bytes::new(),
+            is_ids_only: false,
+            preview: None,
+            progress_time: context.now,
+            refusal_count: 0,
+        }
     }
 }
