@@ -50,6 +50,10 @@ const _: () = assert!(
     TURN_RATE.burst + TURN_RATE.per_second * MIN_CONNECTION_SECONDS
         <= count_protected_entries(MAX_UNAUTHENTICATED_CONNECTIONS) as f64
 );
+/// Connections of one tier that wait for the core, to be opened or for the verdict on their admission. Beyond it no
+/// handshake starts, so that the excess waits at the gate, by score, even if the relay has less CPU time than its budget.
+const MAX_CORE_BACKLOG: usize = 64;
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// File descriptors that the three tiers can hold together.
 pub(super) const MAX_UNAUTHENTICATED_SOCKETS: usize = 3 * (MAX_WAITING_SOCKETS + MAX_UNAUTHENTICATED_CONNECTIONS);
 
@@ -59,12 +63,27 @@ pub(super) struct Tier {
     pub(super) cpu_gate: Gate<Arrival>,
     /// Dropping an entry's sender closes its connection.
     slots: Mutex<ScoreQueue<(u64, oneshot::Sender<()>)>>,
+    /// Each [`BacklogEntry`] holds a reference.
+    core_backlog: Arc<()>,
 }
+
+/// Counts a connection as waiting for the core until it is dropped.
+pub(super) type BacklogEntry = Arc<()>;
 
 impl Tier {
     pub(super) fn new() -> Arc<Self> {
         let slots = Mutex::new(ScoreQueue::new(MAX_UNAUTHENTICATED_CONNECTIONS));
-        Arc::new(Self { cpu_gate: Gate::new(CPU_BUDGET, MAX_WAITING_SOCKETS), slots })
+        Arc::new(Self { cpu_gate: Gate::new(CPU_BUDGET, MAX_WAITING_SOCKETS), slots, core_backlog: Arc::default() })
+    }
+
+    pub(super) fn enter_backlog(&self) -> BacklogEntry {
+        self.core_backlog.clone()
+    }
+
+    async fn wait_for_core(&self) {
+        while Arc::strong_count(&self.core_backlog) > MAX_CORE_BACKLOG {
+            sleep(BACKLOG_POLL_INTERVAL).await;
+        }
     }
 }
 
@@ -171,13 +190,14 @@ fn assign_tier(shared: &Shared, address: IpAddr, source: Source) -> &Tier {
     }
 }
 
-/// Starts the handshakes of `tier` as fast as its CPU budget and `TURN_RATE` allow.
+/// Starts the handshakes of `tier` as fast as its CPU budget, `TURN_RATE` and the core allow.
 pub(super) async fn start_handshakes(shared: Arc<Shared>, tier: Arc<Tier>) {
     let mut turns = TokenBucket::new(TURN_RATE);
     loop {
         if let Some(refill_delay) = turns.get_refill_delay(shared.get_uptime()) {
             sleep(refill_delay).await;
         }
+        tier.wait_for_core().await;
         let Arrival { stream, source, score } = tier.cpu_gate.wait_for_turn(UNMETERED_COST).await;
         turns.charge(shared.get_uptime(), 1.0);
         let Ok(stream) = register_socket(stream) else { continue };
@@ -215,10 +235,20 @@ async fn serve_connection(shared: Arc<Shared>, stream: TcpStream, slot: Slot, mu
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
     use selkie_protocol::testing::TestNetwork;
 
     use super::super::{SystemEnvironment, inbox::create_inboxes};
     use super::*;
+
+    #[tokio::test]
+    async fn handshakes_pause_while_the_backlog_of_the_core_is_full() {
+        let tier = Tier::new();
+        let mut entries: Vec<_> = (0..MAX_CORE_BACKLOG).map(|_| tier.enter_backlog()).collect();
+        assert!(tier.wait_for_core().now_or_never().is_none());
+        entries.pop();
+        assert!(tier.wait_for_core().now_or_never().is_some());
+    }
 
     #[test]
     fn admitted_host_bypasses_the_public_tier_until_its_credits_are_spent() {

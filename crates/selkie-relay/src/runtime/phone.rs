@@ -42,7 +42,9 @@ pub(super) async fn serve_phone(shared: &Shared, stream: ServerStream<TcpStream>
     let mut connection = Connection::new(stream, FrameLimits::UNAUTHENTICATED);
     let (answer_sender, answers) = mpsc::unbounded_channel();
     let mut inbox = &shared.inboxes.unauthenticated;
+    let backlog_entry = slot.tier.enter_backlog();
     _ = inbox.send(Input::PhoneOpened { id, sender: connection.sender().clone(), answers: answer_sender }).await;
+    drop(backlog_entry);
 
     let tier = slot.tier.clone();
     let session = UnauthenticatedSession { shared, slot, answers, reserved_requests: Vec::new(), download_count: 0 };
@@ -94,12 +96,13 @@ impl UnauthenticatedSession<'_> {
                         self.shared.member_credits.lock().record_admission(self.slot.source);
                         return Some(());
                     }
-                    pending_admit.take_if(|request_id| *request_id == answer.request_id);
+                    pending_admit.take_if(|(request_id, _)| *request_id == answer.request_id);
                     self.settle_reservation(&answer);
                 }
                 frame = receive_unless_paused(connection, pending_admit.is_some()) => {
                     let frame = frame?;
-                    pending_admit = matches!(frame.body, Some(client_frame::Body::Admit(_))).then_some(frame.request_id);
+                    pending_admit = matches!(frame.body, Some(client_frame::Body::Admit(_)))
+                        .then(|| (frame.request_id, self.slot.tier.enter_backlog()));
                     self.submit_frame(connection, frame).await?;
                 }
             }
