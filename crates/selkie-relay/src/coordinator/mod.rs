@@ -1,6 +1,7 @@
 //! The coordinator: takes a phone's message, collects votes and receipts, and answers the phone.
 
 mod attempt;
+mod tag_limiter;
 mod window;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use selkie_protocol::{
 };
 
 use self::attempt::{Attempt, Outcome};
+use self::tag_limiter::TagLimiter;
 pub(crate) use self::window::Priority;
 use self::window::Windows;
 use crate::chain::Chain;
@@ -39,6 +41,7 @@ pub(crate) struct Coordinator {
     attempts: BTreeMap<MessageId, Box<Attempt>>,
     attempt_payload_bytes: usize,
     windows: Windows,
+    tag_limiter: TagLimiter,
     /// The moving average of how much longer than the round trip a vote takes. It keeps hedges from adding to a load
     /// that slows every validator.
     vote_delay: Duration,
@@ -58,6 +61,7 @@ impl Coordinator {
             attempts: BTreeMap::new(),
             attempt_payload_bytes: 0,
             windows: Windows::new(),
+            tag_limiter: TagLimiter::default(),
             vote_delay: Duration::ZERO,
             notices: BTreeMap::new(),
             notice_time: Duration::ZERO,
@@ -106,6 +110,13 @@ impl Coordinator {
                 responder.refuse(context, Rejection::new(RejectionCode::Overloaded, "the message is under way"));
             }
             return;
+        }
+        if let Err(rejection) = self.tag_limiter.check_rate(attempt.envelope.tag()) {
+            return responder.refuse(context, rejection);
+        }
+        // Replays need no quota, so they must not use up their channel's rate.
+        if !validator.has_share(attempt.envelope.ballot()) {
+            self.tag_limiter.record_message(attempt.envelope.tag());
         }
         let request = VoteRequest::new(
             context,
@@ -238,8 +249,11 @@ fn plan_attempt(
 }
 
 impl Role for Coordinator {
-    fn handle_tick(&mut self, context: &mut Context, _chain: &Chain) {
+    fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {
         let uptime = context.uptime;
+        if let Ok(roster) = chain.get_roster(context.now.epoch()) {
+            self.tag_limiter.handle_tick(uptime, roster.relays().len());
+        }
         self.windows.handle_tick(uptime);
         context.pacer.record_congestion(self.windows.is_congested());
         let is_expired = |request: &SealedRequest| uptime > request.arrival_time + MAX_QUEUE_DELAY;

@@ -146,6 +146,12 @@ impl Validator {
         if self.ledger.as_ref().is_none_or(Ledger::is_disk_failing) { Err(reject_disk_failure()) } else { Ok(()) }
     }
 
+    /// Whether the nullifier of `ballot` has its one share here already.
+    pub fn has_share(&self, ballot: &Ballot) -> bool {
+        let records = self.ledger.as_ref().and_then(|ledger| ledger.epochs.get(&ballot.epoch));
+        records.is_some_and(|records| records.has_one_share(&ballot.nullifier))
+    }
+
     /// Verifies a proof. This relay's own coordinator gets a [`ValidatorEvent::ProofVerified`] even if no vote can follow.
     pub fn submit(&mut self, context: &mut Context, chain: &Chain, request: VoteRequest) {
         match self.check_request(context, chain, &request) {
@@ -286,8 +292,7 @@ impl Validator {
         }
         self.check_ready(chain, ballot)?;
         // A merge can have brought another share since this one was recorded.
-        let records = self.ledger.as_ref().and_then(|ledger| ledger.epochs.get(&ballot.epoch));
-        if !records.is_some_and(|records| records.has_one_share(&ballot.nullifier)) {
+        if !self.has_share(ballot) {
             return Err(reject_second_share());
         }
         let roster = chain.get_roster(ballot.epoch)?;

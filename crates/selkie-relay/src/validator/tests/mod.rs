@@ -229,6 +229,29 @@ fn overload_is_refused_explicitly_and_leaves_nothing_behind() {
 }
 
 #[test]
+fn channel_over_its_rate_is_refused_before_any_vote_and_replays_do_not_count() {
+    let mut cluster = Cluster::start();
+    let coordinator = cluster.list_relays()[0];
+    let find_coordinator = |message: Message| {
+        Some((list_validators(&cluster, &message).iter().position(|&id| id == coordinator)?, message))
+    };
+    let messages = (0..).map(|id| make_message(&cluster, EPOCH, id, b"hello"));
+    let messages: Vec<_> = messages.filter_map(find_coordinator).take(400).collect();
+    let requests: Vec<_> = messages.iter().map(|(index, message)| (message, *index)).collect();
+    // A step offers 75 messages per second, in too small a burst to fill the coordinator's window.
+    let publish_step = |cluster: &mut Cluster, step| publish_within(cluster, step, Duration::from_millis(400));
+    let outcomes: Vec<_> = requests.chunks(30).flat_map(|step| publish_step(&mut cluster, step)).collect();
+    let accepted_count = outcomes.iter().filter(|outcome| outcome.is_ok()).count();
+    assert!(outcomes.iter().all(|outcome| matches!(outcome, Ok(()) | Err(RejectionCode::Overloaded))));
+    assert!((200..330).contains(&accepted_count), "{accepted_count}");
+    assert_eq!(count_records(&cluster), 5 * accepted_count);
+
+    for _ in 0..14 {
+        assert_eq!(publish_step(&mut cluster, &requests[..30]), [Ok(()); 30]);
+    }
+}
+
+#[test]
 fn overload_admits_no_bad_proof() {
     let mut cluster = Cluster::start();
     let make_load = |message_id| match make_message(&cluster, EPOCH, message_id, b"load") {

@@ -1,0 +1,121 @@
+//! Limits the rate of each channel, so that a very busy one does not delay the other channels of its stores.
+//!
+//! Nullifiers spread a tag's messages evenly over the coordinators, so each enforces its share of the limit alone.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use selkie_protocol::{Rejection, RejectionCode, STORE_GROUP_SIZE, Tag};
+
+/// Messages per second that one channel may always send, over all coordinators.
+const MIN_CHANNEL_RATE: f64 = 400.0;
+/// In a busier network, a channel may send this many times the other writes of an average store. The busiest channel of
+/// the peak sends as many as those.
+const STORE_LOAD_FACTOR: f64 = 1.5;
+/// How far a channel may run ahead of its rate.
+const BURST_DURATION: Duration = Duration::from_secs(1);
+/// In a large roster a coordinator's share is a few messages per second, and chance alone must not exceed it.
+const MIN_BURST_MESSAGES: f64 = 12.0;
+/// The time constant of the average rate of other messages.
+const AVERAGING_PERIOD: Duration = Duration::from_secs(5);
+
+/// A leaky bucket for each tag.
+#[derive(Default)]
+pub struct TagLimiter {
+    /// The messages that each tag has sent beyond its rate. A tag without any has no entry, so the messages of the last
+    /// few seconds bound the size.
+    excess_counts: HashMap<Tag, f64>,
+    /// The moving average of this coordinator's messages per second, without those of tags that are at their limit.
+    background_rate: f64,
+    /// This coordinator's share of a channel's limit, as of the last tick.
+    local_rate: f64,
+    last_tick_time: Duration,
+}
+
+impl TagLimiter {
+    /// Refuses a message of `tag` if the channel is over its limit.
+    pub fn check_rate(&self, tag: Tag) -> Result<(), Rejection> {
+        let burst_count = (self.local_rate * BURST_DURATION.as_secs_f64()).max(MIN_BURST_MESSAGES);
+        if self.excess_counts.get(&tag).is_none_or(|&count| count < burst_count) {
+            return Ok(());
+        }
+        let detail = format!("the channel exceeds {:.0} messages per second", self.get_channel_rate());
+        Err(Rejection::new(RejectionCode::Overloaded, detail))
+    }
+
+    pub fn record_message(&mut self, tag: Tag) {
+        let excess_count = self.excess_counts.entry(tag).or_default();
+        if *excess_count < 1.0 {
+            self.background_rate += AVERAGING_PERIOD.as_secs_f64().recip();
+        }
+        *excess_count += 1.0;
+    }
+
+    pub fn handle_tick(&mut self, uptime: Duration, relay_count: usize) {
+        let elapsed = uptime - std::mem::replace(&mut self.last_tick_time, uptime);
+        self.local_rate = self.get_channel_rate() / relay_count as f64;
+        let allowed_count = self.local_rate * elapsed.as_secs_f64();
+        self.excess_counts.retain(|_, count| {
+            *count -= allowed_count;
+            *count > 0.0
+        });
+        self.background_rate *= (-elapsed.div_duration_f64(AVERAGING_PERIOD)).exp();
+    }
+
+    /// Each message that a relay coordinates stands for `STORE_GROUP_SIZE` that it writes.
+    fn get_channel_rate(&self) -> f64 {
+        MIN_CHANNEL_RATE.max(STORE_LOAD_FACTOR * STORE_GROUP_SIZE as f64 * self.background_rate)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::ChaCha12Rng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::TICK_INTERVAL;
+
+    const RUN_SECONDS: u32 = 200;
+
+    /// Offers one coordinator its share of a channel's `channel_rate`, beside `background_rate` messages per second of
+    /// other channels, which start earlier and must all pass. Returns the share of the channel's messages that pass.
+    fn measure_passed_share(relay_count: usize, channel_rate: f64, background_rate: f64) -> f64 {
+        let (mut limiter, mut rng) = (TagLimiter::default(), ChaCha12Rng::seed_from_u64(1));
+        let (busy_tag, mut offered_count, mut passed_count) = (Tag::from([0; Tag::BYTES]), 0, 0);
+        for uptime in (1..=RUN_SECONDS * 1000).map(|time_ms| Duration::from_millis(time_ms.into())) {
+            if rng.random_bool(background_rate / 1000.0) {
+                let tag = rng.random::<[u8; Tag::BYTES]>().into();
+                limiter.check_rate(tag).unwrap();
+                limiter.record_message(tag);
+            }
+            if uptime > 4 * AVERAGING_PERIOD && rng.random_bool(channel_rate / relay_count as f64 / 1000.0) {
+                offered_count += 1;
+                if limiter.check_rate(busy_tag).is_ok() {
+                    limiter.record_message(busy_tag);
+                    passed_count += 1;
+                }
+            }
+            if uptime.as_millis().is_multiple_of(TICK_INTERVAL.as_millis()) {
+                limiter.handle_tick(uptime, relay_count);
+            }
+        }
+        assert!(limiter.excess_counts.len() < 200);
+        f64::from(passed_count) / f64::from(offered_count)
+    }
+
+    #[test]
+    fn busiest_channel_of_the_peak_and_of_five_times_the_peak_is_not_limited() {
+        for (relay_count, load_factor) in [(20, 1.0), (400, 1.0), (400, 5.0)] {
+            assert_eq!(measure_passed_share(relay_count, 342.0 * load_factor, 50.0 * load_factor), 1.0);
+        }
+    }
+
+    #[test]
+    fn busier_channel_is_held_to_the_limit_and_cannot_raise_it() {
+        for (relay_count, background_rate, expected_rate) in [(9, 0.0, 400.0), (20, 50.0, 525.0), (400, 50.0, 525.0)] {
+            let passed_rate = 5000.0 * measure_passed_share(relay_count, 5000.0, background_rate);
+            assert!((passed_rate / expected_rate - 1.0).abs() < 0.1, "{passed_rate}/s among {relay_count} relays");
+        }
+    }
+}
