@@ -31,6 +31,24 @@ pub enum Request {
     GetStatus,
 }
 
+impl Request {
+    /// Returns a hash that two requests share if they have the same effect, whoever sent them and with which proof.
+    pub(crate) fn compute_key(&self) -> Hash {
+        match self {
+            Self::Register { commitment, owner_key } => {
+                hash_parts("register", &[commitment.as_bytes(), owner_key.as_bytes()])
+            }
+            Self::Withdraw { commitment, owner_key } => {
+                hash_parts("withdraw", &[commitment.as_bytes(), owner_key.as_bytes()])
+            }
+            Self::Slash { commitment, .. } => hash_parts("slash", &[commitment.as_bytes()]),
+            Self::Command { digest, .. } => *digest,
+            Self::GetBucket { bucket_index } => hash_parts("get bucket", &[&bucket_index.to_le_bytes()]),
+            Self::GetStatus => hash_parts("get status", &[]),
+        }
+    }
+}
+
 /// Authenticates `request`. A replica does so when a request arrives, and again when it applies it from the log.
 pub fn verify_request(
     network: &Network,

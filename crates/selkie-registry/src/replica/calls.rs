@@ -1,11 +1,10 @@
-//! Answers the relays' calls. Any replica takes one, and forwards to the leader what its own state cannot settle.
+//! Answers the relays' calls. Any replica takes one.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use openraft::ReadPolicy;
 use openraft::rt::WatchReceiver;
 use prost::Message;
 use selkie_protocol::wire::operator_command::Action;
@@ -13,20 +12,18 @@ use selkie_protocol::wire::registry_response::Body;
 use selkie_protocol::wire::{self, ReplicaPhase, registry_request};
 use selkie_protocol::{Rejection, RejectionCode, RelayId, StatusStatement, encode_nodes, require_field};
 use selkie_rln::{BUCKET_LEAF_COUNT, Commitment, TreeError};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::call_limiter::Caller;
-use super::messages::{Attestation, PeerRequest, PeerResponse};
+use super::messages::{Attestation, PeerRequest};
 use super::node::Node;
 use super::signer::Head;
-use crate::raft::{Command, Raft};
-use crate::state::{Outcome, Preview, decode_directory};
+use super::submission::FORWARD_TIMEOUT;
+use crate::state::{Outcome, decode_directory};
 use crate::{Request, run_blocking, verify_request};
 
 /// Long enough for an election and the next checkpoint.
 const CALL_TIMEOUT: Duration = Duration::from_secs(6);
-const FORWARD_TIMEOUT: Duration = Duration::from_secs(2);
-const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A replica that is further behind the others takes no requests from phones. Slashings make five checkpoints a second.
 const MAX_LAG_HEIGHT: u64 = 5;
 
@@ -54,26 +51,32 @@ impl Node {
     }
 
     /// Answers a request that another replica has forwarded, or returns `None` if this one is not the leader.
-    pub async fn answer_forwarded(&self, encoded: wire::RegistryRequest) -> Option<Result<Outcome, Rejection>> {
+    pub async fn answer_forwarded(
+        self: &Arc<Self>,
+        encoded: wire::RegistryRequest,
+    ) -> Option<Result<Outcome, Rejection>> {
+        // Only `force_recovery` concerns a follower, which must not spend its CPU on others' stale view of the leader.
+        if !self.is_leader() && !matches!(encoded.body, Some(registry_request::Body::Command(_))) {
+            return None;
+        }
         match self.verify_request(&encoded).await {
             Ok(Request::Command { action: Action::ForceRecovery(command), .. }) => {
                 self.recovery.force_if_named(&command.recovery_ids);
                 Some(Ok(Outcome::Done))
             }
-            Ok(request) => {
-                timeout(FORWARD_TIMEOUT, self.execute_as_leader(&self.get_raft()?, &encoded, &request)).await.ok()?
-            }
+            Ok(_) if !self.is_leader() => None,
+            Ok(request) => timeout(CALL_TIMEOUT, self.submit_request(encoded, Arc::new(request))).await.ok(),
             Err(rejection) => Some(Err(rejection)),
         }
     }
 
-    async fn answer_call(&self, encoded: Option<wire::RegistryRequest>) -> Result<Body, Rejection> {
+    async fn answer_call(self: &Arc<Self>, encoded: Option<wire::RegistryRequest>) -> Result<Body, Rejection> {
         let encoded = require_field("request", encoded)?;
         if matches!(encoded.body, Some(registry_request::Body::Register(_) | registry_request::Body::Withdraw(_))) {
             self.check_serving_phones()?;
         }
-        let request = self.verify_request(&encoded).await?;
-        let outcome = match &request {
+        let request = Arc::new(self.verify_request(&encoded).await?);
+        let outcome = match &*request {
             Request::GetStatus => Outcome::Done,
             Request::GetBucket { bucket_index } => return self.get_bucket(*bucket_index),
             Request::Command { action: Action::ForceRecovery(command), .. } => {
@@ -85,13 +88,13 @@ impl Node {
                 .await;
                 Outcome::Done
             }
-            _ => self.execute_request(&encoded, &request).await?,
+            _ => self.submit_request(encoded, request.clone()).await?,
         };
-        if let (Outcome::Registered { leaf_index }, Request::Register { commitment, .. }) = (outcome, &request) {
+        if let (Outcome::Registered { leaf_index }, Request::Register { commitment, .. }) = (outcome, &*request) {
             return self.wait_for_checkpoint(leaf_index, *commitment).await.map(Body::Registered).map_err(to_malformed);
         }
         let Some(statement) = outcome.to_statement() else { return Ok(Body::Status(self.get_status())) };
-        let certificate = match request {
+        let certificate = match &*request {
             Request::Withdraw { commitment, owner_key } if outcome != Outcome::Leaving => {
                 let (commitment, owner_key) = (*commitment.as_bytes(), *owner_key.as_bytes());
                 let attestation = Attestation::Withdrawal { commitment, owner_key, outcome };
@@ -103,7 +106,7 @@ impl Node {
         Ok(Body::MemberStatus(wire::MemberStatus { state: state.into(), refund_time_ms, certificate }))
     }
 
-    fn check_quorum(&self) -> Result<(), Rejection> {
+    pub fn check_quorum(&self) -> Result<(), Rejection> {
         let detail = "a majority of the registry's replicas is unreachable";
         self.get_median_time().map(drop).ok_or_else(|| Rejection::new(RejectionCode::NoQuorum, detail))
     }
@@ -125,68 +128,6 @@ impl Node {
         let (network, issuer_key, encoded) =
             (self.machine.network.clone(), self.machine.issuer_key.clone(), encoded.clone());
         run_blocking(move || verify_request(&network, &issuer_key, &encoded)).await
-    }
-
-    /// Follows changes of leader until the request is settled. Every request is idempotent.
-    async fn execute_request(&self, encoded: &wire::RegistryRequest, request: &Request) -> Result<Outcome, Rejection> {
-        loop {
-            let raft =
-                self.get_raft().ok_or_else(|| Rejection::new(RejectionCode::NotReady, "the replica is recovering"))?;
-            self.check_quorum()?;
-            if let Preview::Settled(result) = self.read_registry(|registry| registry.preview_request(request)) {
-                return result;
-            }
-            let mut metrics = raft.server_metrics();
-            let leader_id = metrics.borrow_watched().current_leader.map(RelayId);
-            let wait_for_new_leader = async {
-                while metrics.changed().await.is_ok()
-                    && metrics.borrow_watched().current_leader.map(RelayId) == leader_id
-                {}
-            };
-            tokio::select! {
-                result = self.send_to_leader(&raft, leader_id, encoded, request) => match result {
-                    Some(result) => return result,
-                    None => sleep(RETRY_DELAY).await,
-                },
-                () = wait_for_new_leader => tokio::task::yield_now().await,
-            }
-        }
-    }
-
-    async fn send_to_leader(
-        &self,
-        raft: &Raft,
-        leader_id: Option<RelayId>,
-        encoded: &wire::RegistryRequest,
-        request: &Request,
-    ) -> Option<Result<Outcome, Rejection>> {
-        if leader_id? == self.host.id {
-            return self.execute_as_leader(raft, encoded, request).await;
-        }
-        match self.peers.call_peer(leader_id?, PeerRequest::Forward(encoded.clone()), FORWARD_TIMEOUT).await {
-            PeerResponse::Outcome(result) => Some(result.map_err(Into::into)),
-            _ => None,
-        }
-    }
-
-    /// Writes to the log only what changes the state, so that requests without a stake cannot fill it.
-    async fn execute_as_leader(
-        &self,
-        raft: &Raft,
-        encoded: &wire::RegistryRequest,
-        request: &Request,
-    ) -> Option<Result<Outcome, Rejection>> {
-        let preview = || self.read_registry(|registry| registry.preview_request(request));
-        if let Preview::Refused(_) = preview() {
-            raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
-        }
-        Some(match preview() {
-            Preview::Settled(result) => result,
-            Preview::Refused(rejection) => Err(rejection),
-            Preview::Effective => {
-                raft.client_write(Command::Request(encoded.clone())).await.ok()?.data.map_err(Into::into)
-            }
-        })
     }
 
     async fn wait_for_checkpoint(

@@ -11,6 +11,8 @@ mod peers;
 mod raft_network;
 mod recovery;
 mod signer;
+mod single_flight;
+mod submission;
 #[cfg(test)]
 mod tests;
 
@@ -119,7 +121,7 @@ impl Replica {
 
     /// Returns whether this replica believes that it is the Raft leader.
     pub fn is_leader(&self) -> bool {
-        self.node.get().and_then(|node| node.get_raft()).is_some_and(|raft| raft.is_leader())
+        self.node.get().is_some_and(|node| node.is_leader())
     }
 
     /// Returns the number of members, or `None` if the relay is not a replica.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
-use selkie_protocol::{RelayId, Timestamp};
+use selkie_protocol::{Rejection, RelayId, Timestamp};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep};
 
@@ -20,13 +20,14 @@ use super::peers::Peers;
 use super::raft_network::RaftNetwork;
 use super::recovery::Recovery;
 use super::signer::{Head, Signer};
+use super::single_flight::SingleFlight;
 use crate::bulk_load::read_bulk_load_file;
 use crate::codec::{self, to_invalid_data};
 use crate::raft::log_store::LogStore;
 use crate::raft::snapshot_store::SnapshotStore;
 use crate::raft::state_machine::{Applied, StateMachine};
 use crate::raft::{self, Membership, Raft};
-use crate::state::Registry;
+use crate::state::{Outcome, Registry};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// The wait before Raft starts again after a storage error.
@@ -51,6 +52,7 @@ pub struct Node {
     pub confirmations: Mutex<Confirmations>,
     pub call_limiter: CallLimiter,
     pub verification_permits: Semaphore,
+    pub submissions: SingleFlight<Result<Outcome, Rejection>>,
 }
 
 impl Node {
@@ -79,6 +81,7 @@ impl Node {
             confirmations: Mutex::default(),
             call_limiter: CallLimiter::default(),
             verification_permits: Semaphore::new(MAX_CONCURRENT_VERIFICATIONS),
+            submissions: SingleFlight::new(),
             host,
         })
     }
@@ -93,6 +96,11 @@ impl Node {
     /// Returns Raft if it runs.
     pub fn get_raft(&self) -> Option<Raft> {
         self.raft.borrow().clone()
+    }
+
+    /// Returns whether this replica believes that it is the Raft leader.
+    pub fn is_leader(&self) -> bool {
+        self.get_raft().is_some_and(|raft| raft.is_leader())
     }
 
     /// Reads the applied state. `read` delays the state machine, so it must be short.

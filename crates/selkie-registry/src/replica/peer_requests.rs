@@ -61,7 +61,7 @@ impl Node {
         Some(signatures)
     }
 
-    async fn answer_peer_request(&self, from: RelayId, request: PeerRequest) -> Option<PeerResponse> {
+    async fn answer_peer_request(self: &Arc<Self>, from: RelayId, request: PeerRequest) -> Option<PeerResponse> {
         Some(match request {
             PeerRequest::Append(request) => PeerResponse::Append(
                 self.wait_for_raft().await?.append_entries(request).await.ok()?.map_err(Into::into),

@@ -1,10 +1,13 @@
 use std::time::Duration;
 
+use futures_util::future::join_all;
+use openraft::EntryPayload;
 use selkie_protocol::wire::{self, MemberState, registry_message, registry_request, registry_response};
 use selkie_protocol::{RejectionCode, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
+use crate::raft::{Command, Entry};
 use crate::testing::{TestMember, make_request};
 use crate::write_bulk_load_file;
 
@@ -127,4 +130,21 @@ async fn bulk_loaded_members_have_their_position_as_leaf_and_can_withdraw() {
         MemberState::Leaving
     );
     cluster.expect_member_count(0..5, 1029).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_of_a_request_in_progress_share_one_log_entry() {
+    let cluster = Cluster::start().await;
+    let (member, (leader, _)) = (TestMember::new(1), cluster.find_leader().await);
+    let node = cluster.get_replica(leader).unwrap().node.get().unwrap().clone();
+    let count_logged_requests = || {
+        let is_request = |entry: &&Entry| matches!(entry.payload, EntryPayload::Normal(Command::Request(_)));
+        node.log.read_log().entries.iter().filter(is_request).count()
+    };
+    let requests = [member.make_registration(&cluster.network), member.make_slashing(&cluster.network)];
+    for (expected_count, request) in (1..).zip(&requests) {
+        let responses = join_all((0..40).map(|index| cluster.call_replica(index % 5, request))).await;
+        assert!(responses.iter().all(Result::is_ok));
+        assert_eq!(count_logged_requests(), expected_count);
+    }
 }

@@ -1,0 +1,99 @@
+//! Gets a verified request into the log, through the leader, unless this replica's own state settles it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::ReadPolicy;
+use openraft::rt::WatchReceiver;
+use selkie_protocol::{Rejection, RejectionCode, RelayId, wire};
+use tokio::time::sleep;
+
+use super::messages::{PeerRequest, PeerResponse};
+use super::node::Node;
+use crate::Request;
+use crate::raft::{Command, Raft};
+use crate::state::{Outcome, Preview};
+
+pub const FORWARD_TIMEOUT: Duration = Duration::from_secs(2);
+/// The wait before the same leader is asked again. A new leader is asked at once, so an election costs no polling,
+/// which thousands of waiting calls would do on the thread that runs the election.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+impl Node {
+    /// Returns the outcome of `request`. Phones, relays and followers all repeat a slow request, and its copies share
+    /// one submission, so that a slow log does not receive more entries than a fast one.
+    pub async fn submit_request(
+        self: &Arc<Self>,
+        encoded: wire::RegistryRequest,
+        request: Arc<Request>,
+    ) -> Result<Outcome, Rejection> {
+        let (node, key) = (self.clone(), request.compute_key());
+        self.submissions.run_or_join(key, async move { node.execute_request(&encoded, &request).await }).await
+    }
+
+    /// Follows changes of leader until the request is settled. Every request is idempotent.
+    async fn execute_request(&self, encoded: &wire::RegistryRequest, request: &Request) -> Result<Outcome, Rejection> {
+        loop {
+            let raft =
+                self.get_raft().ok_or_else(|| Rejection::new(RejectionCode::NotReady, "the replica is recovering"))?;
+            self.check_quorum()?;
+            if let Preview::Settled(result) = self.read_registry(|registry| registry.preview_request(request)) {
+                return result;
+            }
+            let mut metrics = raft.server_metrics();
+            let leader_id = metrics.borrow_watched().current_leader.map(RelayId);
+            let wait_for_new_leader = async {
+                while metrics.changed().await.is_ok()
+                    && metrics.borrow_watched().current_leader.map(RelayId) == leader_id
+                {}
+            };
+            let attempt = async {
+                let result = self.send_to_leader(&raft, leader_id, encoded, request).await;
+                if result.is_none() {
+                    sleep(RETRY_DELAY).await;
+                }
+                result
+            };
+            tokio::select! {
+                result = attempt => if let Some(result) = result { return result },
+                () = wait_for_new_leader => tokio::task::yield_now().await,
+            }
+        }
+    }
+
+    async fn send_to_leader(
+        &self,
+        raft: &Raft,
+        leader_id: Option<RelayId>,
+        encoded: &wire::RegistryRequest,
+        request: &Request,
+    ) -> Option<Result<Outcome, Rejection>> {
+        if leader_id? == self.host.id {
+            return self.execute_as_leader(raft, encoded, request).await;
+        }
+        match self.peers.call_peer(leader_id?, PeerRequest::Forward(encoded.clone()), FORWARD_TIMEOUT).await {
+            PeerResponse::Outcome(result) => Some(result.map_err(Into::into)),
+            _ => None,
+        }
+    }
+
+    /// Writes to the log only what changes the state, so that requests without a stake cannot fill it.
+    async fn execute_as_leader(
+        &self,
+        raft: &Raft,
+        encoded: &wire::RegistryRequest,
+        request: &Request,
+    ) -> Option<Result<Outcome, Rejection>> {
+        let preview = || self.read_registry(|registry| registry.preview_request(request));
+        if let Preview::Refused(_) = preview() {
+            raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+        }
+        Some(match preview() {
+            Preview::Settled(result) => result,
+            Preview::Refused(rejection) => Err(rejection),
+            Preview::Effective => {
+                raft.client_write(Command::Request(encoded.clone())).await.ok()?.data.map_err(Into::into)
+            }
+        })
+    }
+}
