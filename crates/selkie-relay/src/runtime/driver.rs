@@ -64,12 +64,12 @@ impl Driver {
     pub(super) async fn drive_relay(mut self, mut receivers: Receivers) -> Result<(), RunError> {
         let mut ticks = interval(TICK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut burst = Vec::new();
+        let mut buffer = Vec::new();
         loop {
             tokio::select! {
                 biased;
                 _ = ticks.tick() => self.handle_tick(),
-                () = receivers.receive_burst(&mut burst) => burst.drain(..).try_for_each(|input| self.handle_input(input))?,
+                mut burst = receivers.receive_burst(&mut buffer) => burst.try_for_each(|input| self.handle_input(input))?,
             }
             self.relay.flush(self.shared.read_clocks());
             while let Some(action) = self.relay.poll_action() {

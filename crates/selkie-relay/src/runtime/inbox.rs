@@ -4,11 +4,13 @@ use std::future::poll_fn;
 use std::iter;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use selkie_protocol::RelayId;
 use selkie_protocol::wire::{ClientFrame, PeerFrame};
 use selkie_transport::{FrameClass, FrameSender};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::Instant;
 
 use super::frame_class::classify_frame;
 use super::phone::Answer;
@@ -22,6 +24,10 @@ const MAX_CONTROL_INPUTS: usize = 512;
 const MAX_DATA_BURST: usize = 512;
 const MAX_MEMBER_INPUTS: usize = 128;
 const MAX_UNAUTHENTICATED_INPUTS: usize = 32;
+
+/// A burst spends at most this long on data frames. One frame can cost a thousand times as much as another, and
+/// control frames, new connections and the replica's heartbeats all wait for the end of the burst.
+const MAX_DATA_DURATION: Duration = Duration::from_millis(10);
 
 /// Links read far ahead of the driver, because a control frame can overtake only what has left the socket.
 const MAX_QUEUED_DATA_BYTES: usize = 48 << 20;
@@ -113,19 +119,25 @@ pub(super) fn create_inboxes() -> (Inboxes, Receivers) {
 }
 
 impl Receivers {
-    /// Waits for an input, and moves the next burst into the empty `burst`, by priority. Cancel-safe.
-    pub(super) async fn receive_burst(&mut self, burst: &mut Vec<Input>) {
+    /// Waits for an input, and returns the next burst, by priority. `buffer` must be empty. Cancel-safe.
+    pub(super) async fn receive_burst<'a>(&'a mut self, buffer: &'a mut Vec<Input>) -> impl Iterator<Item = Input> {
         poll_fn(|context| {
-            _ = self.local.poll_recv_many(context, burst, MAX_LOCAL_BURST);
-            _ = self.control.poll_recv_many(context, burst, MAX_CONTROL_INPUTS);
-            self.collect_data_frames(context);
-            burst.extend(iter::from_fn(|| self.data_backlog.pop()).take(MAX_DATA_BURST).map(|(input, _permit)| input));
+            _ = self.local.poll_recv_many(context, buffer, MAX_LOCAL_BURST);
+            _ = self.control.poll_recv_many(context, buffer, MAX_CONTROL_INPUTS);
             for receiver in &mut self.phones {
-                _ = receiver.poll_recv_many(context, burst, receiver.max_capacity());
+                _ = receiver.poll_recv_many(context, buffer, receiver.max_capacity());
             }
-            if burst.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+            self.collect_data_frames(context);
+            if buffer.is_empty() && !self.has_backlog() { Poll::Pending } else { Poll::Ready(()) }
         })
         .await;
+        // The time counts from the first data frame, so that other inputs cannot starve those.
+        let mut deadline = None;
+        let pop_data_frame = move || {
+            let now = Instant::now();
+            (now < *deadline.get_or_insert(now + MAX_DATA_DURATION)).then(|| self.data_backlog.pop())?
+        };
+        buffer.drain(..).chain(iter::from_fn(pop_data_frame).take(MAX_DATA_BURST).map(|(input, _permit)| input))
     }
 
     /// Whether data frames are left over from the last burst.
@@ -155,7 +167,7 @@ mod tests {
         unconstrained(inboxes.send_peer_frame(RelayId(1), 1, frame, frame_bytes)).now_or_never().is_some()
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn ping_overtakes_a_full_backlog_of_data_frames() {
         let (inboxes, mut receivers) = create_inboxes();
         let send_write = || try_send_frame(&inboxes, Body::Write(Write::default()), 3 * DECODED_FRAME_BYTES);
@@ -163,14 +175,25 @@ mod tests {
         assert_eq!(queued_count, MAX_QUEUED_DATA_BYTES / (4 * DECODED_FRAME_BYTES));
         assert!(try_send_frame(&inboxes, Body::Ping(Heartbeat::default()), 20));
 
-        let mut burst = Vec::new();
-        receivers.receive_burst(&mut burst).await;
+        let burst = Vec::from_iter(receivers.receive_burst(&mut Vec::new()).await);
         assert!(matches!(burst[0], Input::PeerFrame { frame: PeerFrame { body: Some(Body::Ping(_)) }, .. }));
         assert_eq!(burst.len(), 1 + MAX_DATA_BURST);
         assert!(receivers.has_backlog() && send_write());
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
+    async fn expensive_data_frames_end_a_burst_early() {
+        let (inboxes, mut receivers) = create_inboxes();
+        assert!((0..100).all(|_| try_send_frame(&inboxes, Body::Write(Write::default()), 500)));
+        let mut frame_count = 0;
+        for _ in receivers.receive_burst(&mut Vec::new()).await {
+            frame_count += 1;
+            tokio::time::advance(MAX_DATA_DURATION / 2).await;
+        }
+        assert_eq!((frame_count, receivers.has_backlog()), (2, true));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn one_link_cannot_delay_the_data_frames_of_another() {
         let (inboxes, mut receivers) = create_inboxes();
         let frame = || PeerFrame { body: Some(Body::Write(Write::default())) };
@@ -179,8 +202,7 @@ mod tests {
         let mut preceding_count = 0;
         loop {
             _ = (&mut send).now_or_never();
-            let mut burst = Vec::new();
-            receivers.receive_burst(&mut burst).await;
+            let burst = Vec::from_iter(receivers.receive_burst(&mut Vec::new()).await);
             if burst.iter().any(|input| matches!(input, Input::PeerFrame { link_id: 2, .. })) {
                 break;
             }
