@@ -13,7 +13,7 @@ const MIN_CHANNEL_RATE: f64 = 400.0;
 /// the peak sends as many as those.
 const STORE_LOAD_FACTOR: f64 = 1.5;
 /// How far a channel may run ahead of its rate.
-const BURST_DURATION: Duration = Duration::from_secs(1);
+const BURST_DURATION: Duration = Duration::from_secs(2);
 /// In a large roster a coordinator's share is a few messages per second, and chance alone must not exceed it.
 const MIN_BURST_MESSAGES: f64 = 12.0;
 /// The time constant of the average rate of other messages.
