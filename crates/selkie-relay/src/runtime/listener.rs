@@ -171,7 +171,7 @@ fn enqueue_backlog(shared: &Shared, listener: &TcpListener) -> bool {
 fn enqueue_socket(shared: &Shared, stream: std::net::TcpStream, address: IpAddr) {
     let source = shared.usage.lock().derive_source(address);
     let tier = assign_tier(shared, address, source);
-    let score = shared.usage.lock().record_request(source);
+    let score = shared.usage.lock().record_connection(source);
     shared.metrics.accepted_connections.inc();
     if tier.cpu_gate.enqueue(score, Arrival { stream, source, score }).is_some() {
         shared.metrics.shed_connections.inc();

@@ -92,7 +92,7 @@ impl UnauthenticatedSession<'_> {
                 answer = self.answers.recv() => {
                     let answer = answer?;
                     if answer.is_admission {
-                        self.shared.usage.lock().refund_requests(self.slot.source, 1 + self.download_count);
+                        self.shared.usage.lock().refund_connection(self.slot.source, self.download_count);
                         self.shared.member_credits.lock().record_admission(self.slot.source);
                         return Some(());
                     }

@@ -12,6 +12,9 @@ const COUNTER_COUNT: usize = 1 << 19;
 pub(super) const USAGE_HALF_LIFE: Duration = Duration::from_secs(30);
 /// A host's own use weighs this many times as much as its neighbors'.
 const HOST_WEIGHT: u32 = 8;
+/// A connection counts as this many requests, so that the few requests of a registration do not make the new member's
+/// next connection look like a bot's.
+const CONNECTION_WEIGHT: u16 = 4;
 
 /// Where a connection comes from, as values derived with a per-process key. It cannot be printed.
 #[derive(Clone, Copy)]
@@ -47,18 +50,27 @@ impl UsageTable {
         }
     }
 
-    /// Counts one request and returns the source's score before it. Lower scores are served first. The scale is
-    /// logarithmic, so that a phone's own few requests do not rank its address behind other bots' addresses.
+    /// Counts one connection and returns the source's score before it. Lower scores are served first.
+    pub(super) fn record_connection(&mut self, source: Source) -> u32 {
+        self.record_use(source, CONNECTION_WEIGHT)
+    }
+
+    /// Like [`Self::record_connection`], for a request on a connection.
     pub(super) fn record_request(&mut self, source: Source) -> u32 {
+        self.record_use(source, 1)
+    }
+
+    /// The scale is logarithmic, so that a phone's own few requests do not rank its address behind other bots' addresses.
+    fn record_use(&mut self, source: Source, weight: u16) -> u32 {
         let estimate = |[first, second]: [u32; 2]| self.counters[first as usize].min(self.counters[second as usize]);
         let score = HOST_WEIGHT * u32::from(estimate(source.host)) + u32::from(estimate(source.network));
-        self.update_counters(source, |count| count.saturating_add(1));
+        self.update_counters(source, |count| count.saturating_add(weight));
         (score + 1).ilog2()
     }
 
-    /// Takes back `request_count` requests, because they led to a member's admission.
-    pub(super) fn refund_requests(&mut self, source: Source, request_count: u16) {
-        self.update_counters(source, |count| count.saturating_sub(request_count));
+    /// Takes back a connection and its `request_count` requests, because they led to a member's admission.
+    pub(super) fn refund_connection(&mut self, source: Source, request_count: u16) {
+        self.update_counters(source, |count| count.saturating_sub(CONNECTION_WEIGHT).saturating_sub(request_count));
     }
 
     pub(super) fn halve_counters(&mut self) {
@@ -80,7 +92,7 @@ mod tests {
     use super::*;
 
     fn record_address(table: &mut UsageTable, address: &str) -> u32 {
-        table.record_request(table.derive_source(address.parse().unwrap()))
+        table.record_connection(table.derive_source(address.parse().unwrap()))
     }
 
     #[test]
@@ -98,11 +110,20 @@ mod tests {
     }
 
     #[test]
+    fn registration_scores_below_three_connections() {
+        let mut table = UsageTable::new();
+        let [phone, bot] = ["192.0.2.1", "198.51.100.1"].map(|address| table.derive_source(address.parse().unwrap()));
+        [phone, bot, bot, bot].into_iter().for_each(|source| _ = table.record_connection(source));
+        (0..2).for_each(|_| _ = table.record_request(phone));
+        assert!(table.record_connection(phone) < table.record_connection(bot));
+    }
+
+    #[test]
     fn use_decays_and_can_be_refunded() {
         let mut table = UsageTable::new();
-        (0..8).for_each(|_| _ = record_address(&mut table, "192.0.2.1"));
+        (0..4).for_each(|_| _ = record_address(&mut table, "192.0.2.1"));
         table.halve_counters();
-        table.refund_requests(table.derive_source("192.0.2.1".parse().unwrap()), 4);
+        table.refund_connection(table.derive_source("192.0.2.1".parse().unwrap()), 4);
         assert_eq!(record_address(&mut table, "192.0.2.1"), 0);
     }
 }
