@@ -79,8 +79,13 @@ fn returning_phone_has_all_its_proxies_again_within_a_second_and_without_a_proof
 
 #[test]
 fn no_message_among_twenty_relays_waits_for_a_new_proxy() {
-    for seed in 0..8 {
-        let world = World::connect(20, seed);
+    for seed in 0..16 {
+        let mut world = World::connect(20, seed);
+        // If no single relay can replace the dead one, the phone must change a further proxy.
+        if seed % 2 == 1 {
+            world.kill_relay(*world.relays.proxies.values().nth(seed as usize % 5).unwrap());
+            world.run_for(Duration::from_secs(5));
+        }
         let roster = world.relays.test.roster();
         for (validator_position, store_position) in (0..20).flat_map(|left| (0..20).map(move |right| (left, right))) {
             let groups = [roster.get_group(validator_position, 8), roster.get_group(store_position, 7)];

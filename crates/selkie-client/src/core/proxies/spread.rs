@@ -29,25 +29,30 @@ impl Proxies {
             return Ok(());
         }
         self.is_spread_stale = false;
-        let plan = self.plan_proxies(context)?;
+        let Some(plan) = self.plan_proxies(context)? else { return Ok(()) };
         // One new admission proof at a time, so that a message's proof does not wait for several. A returning phone has
         // its proofs, and dials all its proxies at once.
         let can_prove = self.proxies.iter().all(Proxy::is_admitted);
-        let next_new = plan.iter().filter(|next| can_prove && next.needs_proof).min_by_key(|next| next.distance);
-        (plan.iter().filter(|next| !next.needs_proof).chain(next_new))
-            .try_for_each(|next| self.dial_relay(context, |relay| relay.id == next.id))
+        let (new, proven): (Vec<&Candidate>, Vec<_>) =
+            plan.iter().filter(|next| !self.is_proxy(next.id)).partition(|next| next.needs_proof);
+        for next in proven.into_iter().chain(new.into_iter().filter(|_| can_prove).min_by_key(|next| next.distance)) {
+            if self.make_room(context, &plan) {
+                self.dial_relay(context, |relay| relay.id == next.id)?;
+            }
+        }
+        Ok(())
     }
 
-    /// Returns the proxies that the phone lacks.
-    fn plan_proxies(&self, context: &mut Context) -> Result<Vec<Candidate>> {
+    /// Returns the proxies to hold beside the two oldest, or `None` if the present ones are enough.
+    fn plan_proxies(&self, context: &mut Context) -> Result<Option<Vec<Candidate>>> {
         let network_time = context.get_network_time();
         let roster = self.directory.get_roster(network_time.epoch());
         let Some(roster) = roster.filter(|roster| roster.relays().len() >= MIN_SEPARATING_ROSTER) else {
-            return Ok(Vec::new());
+            return Ok(None);
         };
-        let blocked_pairs = BlockedPairs::new(roster, self.proxies.iter().map(|proxy| proxy.relay.id));
-        if blocked_pairs.is_acceptable() {
-            return Ok(Vec::new());
+        let held_ids = self.proxies.iter().map(|proxy| proxy.relay.id);
+        if BlockedPairs::new(roster, held_ids.clone()).is_acceptable() {
+            return Ok(None);
         }
         let admitting_ids = context.store.list_admitting_relays(network_time.hour())?;
         let mut candidates: Vec<_> = (roster.relays().iter().enumerate())
@@ -55,12 +60,26 @@ impl Proxies {
             .map(|(position, relay)| Candidate {
                 id: relay.id,
                 position,
-                needs_proof: !admitting_ids.contains(&relay.id),
+                needs_proof: !self.is_proxy(relay.id) && !admitting_ids.contains(&relay.id),
                 distance: self.estimate_round_trip(relay),
             })
             .collect();
         candidates.shuffle(&mut context.rng);
-        Ok(blocked_pairs.find_cover(&candidates, MAX_PROXIES.saturating_sub(self.proxies.len())))
+        // A proxy wins a tie, so that the next plan continues this one.
+        candidates.sort_by_key(|candidate| !self.is_proxy(candidate.id));
+        let blocked_pairs = BlockedPairs::new(roster, held_ids.take(TARGET_PROXY_COUNT));
+        Ok(Some(blocked_pairs.find_cover(&candidates, MAX_PROXIES - TARGET_PROXY_COUNT)))
+    }
+
+    /// Returns whether there is room for another proxy, after closing an unused one outside `plan` if necessary.
+    fn make_room(&mut self, context: &mut Context, plan: &[Candidate]) -> bool {
+        let is_surplus = |proxy: &&Proxy| self.is_unused(proxy) && plan.iter().all(|kept| kept.id != proxy.relay.id);
+        if self.proxies.len() >= MAX_PROXIES
+            && let Some(surplus) = self.proxies.iter().skip(TARGET_PROXY_COUNT).find(is_surplus)
+        {
+            self.close_proxy(context, surplus.connection_id);
+        }
+        self.proxies.len() < MAX_PROXIES
     }
 
     /// Closes the newest proxies that carry no request, until `kept_count` are left. The oldest always stays.
