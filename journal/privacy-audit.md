@@ -74,7 +74,7 @@ three epochs, and four round trips for a new proxy. It gives the share of messag
 | The same, up to six (chosen) | 0.9%, 552 ms | 0.01%, 517 ms | 0.01%, 522 ms |
 | The same, up to seven | 0.2%, 535 ms | 0.01%, 517 ms | 0.01%, 522 ms |
 
-Equal distances never wait, but put the standby on another continent. The chosen rule holds 6 proxies among 20 relays, 3.5
+(A [planned set](flood-protection.md#where-the-tail-was) has since replaced that rule.) Equal distances never wait, but put the standby on another continent. The chosen rule holds 6 proxies among 20 relays, 3.5
 among 40, 3.2 among 80 and 2 among 400; that is its price, in connections and in hourly admission proofs. Preferring ids
 whose validators overlap the stores would also need few proxies, and was dropped on paper: the overlap would show how
 many ids the member has left, and a busy tag would load the same validators.
