@@ -37,6 +37,9 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(5);
 const CPU_BUDGET: Rate = Rate { per_second: 0.2, burst: 0.03 };
 /// CPU seconds charged at a handshake's turn, for what no meter covers: the core's part, and closing the socket.
 const UNMETERED_COST: f64 = 100e-6;
+/// Handshakes that start before the first of them runs and is charged. That waits for every other ready task, which
+/// takes a busy relay up to 100 ms.
+const MAX_HANDSHAKE_BATCH: u64 = 8;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Accepted sockets of one tier that wait for their handshake. A phone redials only once it has left this queue.
 const MAX_WAITING_SOCKETS: usize = 128;
@@ -193,7 +196,7 @@ fn assign_tier(shared: &Shared, address: IpAddr, source: Source) -> &Tier {
 /// Starts the handshakes of `tier` as fast as its CPU budget, `TURN_RATE` and the core allow.
 pub(super) async fn start_handshakes(shared: Arc<Shared>, tier: Arc<Tier>) {
     let mut turns = TokenBucket::new(TURN_RATE);
-    loop {
+    for turn_number in 1u64.. {
         if let Some(refill_delay) = turns.get_refill_delay(shared.get_uptime()) {
             sleep(refill_delay).await;
         }
@@ -207,8 +210,9 @@ pub(super) async fn start_handshakes(shared: Arc<Shared>, tier: Arc<Tier>) {
             shared.metrics.shed_connections.inc();
         }
         shared.spawn(serve_connection(shared.clone(), stream, slot, eviction));
-        // The handshake runs and is charged before the next turn.
-        tokio::task::yield_now().await;
+        if turn_number.is_multiple_of(MAX_HANDSHAKE_BATCH) {
+            tokio::task::yield_now().await;
+        }
     }
 }
 
