@@ -23,6 +23,21 @@ pub struct MonicLine {
     pub c5: Fp2,
 }
 
+/// Multiplies `element` by the sum of the terms `coefficient w^power`, plus one if `is_monic`. As a macro, it leaves
+/// no operand's address to be computed at run time.
+macro_rules! multiply_by_terms {
+    ($element:expr, $is_monic:literal, $($power:literal => $coefficient:expr),+) => {{
+        let arena = create_arena!(3 * DEGREE + 5 * [$($power),+].len());
+        let mut right = [None; DEGREE];
+        let left = build_coefficients!(power => arena.prepare_left(&$element.0[power]));
+        $(right[$power] = Some(arena.prepare_right($coefficient));)+
+        unroll!(output in 0 1 2 3 4 5 => {
+            let pairs = [$(select_pair(output, &left, $power, &right[$power].unwrap())),+];
+            $element.0[output].store_products::<$is_monic, 0>(&pairs);
+        });
+    }};
+}
+
 impl Fp12 {
     #[target_feature(enable = "avx512ifma")]
     pub fn one() -> Self {
@@ -68,64 +83,41 @@ impl Fp12 {
         Self(build_coefficients!(power => self.0[power].mul(factor)))
     }
 
-    /// Multiplies by the sum of `coefficient w^power` over `terms`, plus one if `IS_MONIC`.
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    fn mul_by_terms<const IS_MONIC: bool, const COUNT: usize>(&mut self, terms: [(usize, &Fp2); COUNT]) {
-        let arena = create_arena!(8 * DEGREE);
-        let left = build_coefficients!(power => arena.prepare_left(&self.0[power]));
-        let right = terms.map(|(power, coefficient)| (power, arena.prepare_right(coefficient)));
-        unroll!(output in 0 1 2 3 4 5 => self.0[output].store_products::<IS_MONIC>(&list_pairs(output, &left, &right)));
-    }
-
     #[target_feature(enable = "avx512ifma")]
     pub fn mul_in_place(&mut self, other: &Self) {
-        self.mul_by_terms::<false, DEGREE>(build_coefficients!(power => (power, &other.0[power])));
+        let b = &other.0;
+        multiply_by_terms!(self, false, 0 => &b[0], 1 => &b[1], 2 => &b[2], 3 => &b[3], 4 => &b[4], 5 => &b[5]);
     }
 
     /// Multiplies by an element whose odd coefficients are zero.
     #[target_feature(enable = "avx512ifma")]
     pub fn mul_by_fp6(&mut self, other: &Self) {
-        self.mul_by_terms::<false, 3>([0, 2, 4].map(|power| (power, &other.0[power])));
+        multiply_by_terms!(self, false, 0 => &other.0[0], 2 => &other.0[2], 4 => &other.0[4]);
     }
 
-    /// With `a` and `b` in `Fp6 = Fp2[v]` and `v = w^2`, `(a + b w)^2` is `(a + b) (a + v b) - (1 + v) a b + 2 a b w`.
+    /// Takes 21 products of 24 operands. Two products in Fp6 would take 18, but of 48 operands.
     #[target_feature(enable = "avx512ifma")]
     pub fn square_in_place(&mut self) {
-        let arena = create_arena!(8 * DEGREE);
-        let [a0, b0, a1, b1, a2, b2] = &mut self.0;
-        let a = [arena.prepare_left(a0), arena.prepare_left(a1), arena.prepare_left(a2)];
-        let b = [(0, arena.prepare_right(b0)), (1, arena.prepare_right(b1)), (2, arena.prepare_right(b2))];
-        let sum = [
-            arena.prepare_left(&isolate!(*a0 + *b0)),
-            arena.prepare_left(&isolate!(*a1 + *b1)),
-            arena.prepare_left(&isolate!(*a2 + *b2)),
-        ];
-        let twisted_sum = [
-            (0, arena.prepare_right(&isolate!(*a0 + b2.mul_by_xi()))),
-            (1, arena.prepare_right(&isolate!(*a1 + *b0))),
-            (2, arena.prepare_right(&isolate!(*a2 + *b1))),
-        ];
-        for (output, [even, odd]) in [[&mut *a0, &mut *b0], [a1, b1], [a2, b2]].into_iter().enumerate() {
-            even.store_products::<false>(&list_pairs(output, &sum, &twisted_sum));
-            odd.store_products::<false>(&list_pairs(output, &a, &b));
-        }
-        isolate!(*a0 = *a0 - *b0 - b2.mul_by_xi());
-        isolate!(*a1 = *a1 - *b1 - *b0);
-        isolate!(*a2 = *a2 - *b2 - *b1);
-        for odd in [b0, b1, b2] {
-            isolate!(*odd = *odd * 2);
-        }
+        let arena = create_arena!(4 * DEGREE);
+        let a = build_coefficients!(power => arena.prepare_left(&self.0[power]));
+        let [b0, b1, b2] = build_array!(power in 0 1 2 => arena.prepare_plain(&self.0[power], &a[power]));
+        let [w3, w4, w5] = build_array!(power in 3 4 5 => arena.prepare_wrapped(&self.0[power], &a[power]));
+        self.0[0].store_products::<false, 2>(&[(a[1], w5), (a[2], w4), (a[0], b0), (a[3], w3)]);
+        self.0[2].store_products::<false, 2>(&[(a[2], b0), (a[3], w5), (a[1], b1), (a[4], w4)]);
+        self.0[4].store_products::<false, 2>(&[(a[4], b0), (a[3], b1), (a[2], b2), (a[5], w5)]);
+        self.0[1].store_products::<false, 3>(&[(a[1], b0), (a[2], w5), (a[3], w4)]);
+        self.0[3].store_products::<false, 3>(&[(a[3], b0), (a[2], b1), (a[4], w5)]);
+        self.0[5].store_products::<false, 3>(&[(a[5], b0), (a[4], b1), (a[3], b2)]);
     }
 
     #[target_feature(enable = "avx512ifma")]
     pub fn mul_by_line(&mut self, line: &Line) {
-        self.mul_by_terms::<false, 3>([(0, &line.c0), (2, &line.c2), (3, &line.c3)]);
+        multiply_by_terms!(self, false, 0 => &line.c0, 2 => &line.c2, 3 => &line.c3);
     }
 
     #[target_feature(enable = "avx512ifma")]
     pub fn mul_by_monic_line(&mut self, line: &MonicLine) {
-        self.mul_by_terms::<true, 2>([(3, &line.c3), (5, &line.c5)]);
+        multiply_by_terms!(self, true, 3 => &line.c3, 5 => &line.c5);
     }
 }
 
@@ -136,17 +128,13 @@ pub fn get_root_of_unity(power: usize) -> Fp {
     if power.is_multiple_of(2) { root } else { -root }
 }
 
-/// The factors of coefficient `output` of a product of polynomials in `t`, where `t^SIZE = ξ`. `right` has powers of
-/// `t` with their coefficients.
+/// The factors of the term of coefficient `output` in the product of `left` and `right w^power`.
 #[inline(always)]
-fn list_pairs<'a, const SIZE: usize, const COUNT: usize>(
+fn select_pair<'a>(
     output: usize,
-    left: &'a [Operand2<'a>; SIZE],
-    right: &'a [(usize, Multiplier<'a>); COUNT],
-) -> [(&'a Operand2<'a>, &'a Operand2<'a>); COUNT] {
-    let mut pairs = [(&left[0], &left[0]); COUNT];
-    for (pair, (power, multiplier)) in pairs.iter_mut().zip(right) {
-        *pair = (&left[(output + SIZE - power) % SIZE], multiplier.select(output < *power));
-    }
-    pairs
+    left: &[Operand2<'a>; DEGREE],
+    power: usize,
+    right: &Multiplier<'a>,
+) -> (Operand2<'a>, Operand2<'a>) {
+    (left[(output + DEGREE - power) % DEGREE], if output < power { right.wrapped } else { right.plain })
 }

@@ -140,18 +140,6 @@ impl Fp2 {
         )
     }
 
-    /// Adds `a b + c d`, for the `[a, b, c, d]` that `get_factors` returns. Those never pass through memory.
-    #[inline(never)]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn add_two_products(&mut self, get_factors: impl FnOnce() -> [Self; 4]) {
-        let [a, b, c, d] = get_factors();
-        let sum = Self::from_karatsuba(
-            #[inline(always)]
-            |part| a.get_part(part).mul_wide(&b.get_part(part)).add_product(&c.get_part(part), &d.get_part(part)),
-        );
-        *self = *self + sum;
-    }
-
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
     pub fn mul(&self, other: &Self) -> Self {

@@ -61,13 +61,19 @@ impl Fp4 {
     /// Adds `x z - y conj(z)`.
     #[target_feature(enable = "avx512ifma")]
     pub fn add_products(&mut self, x: &Self, y: &Self, z: &Self) {
+        let arena = create_arena!(6);
+        let z = &[arena.prepare_left(&z.c0), arena.prepare_left(&z.c1)];
         self.c0.add_two_products(
+            z,
+            [x, y],
             #[inline(always)]
-            || [x.c0 - y.c0, z.c0, (x.c1 + y.c1).mul_by_xi(), z.c1],
+            |x, y, term| if term == 0 { x.c0 - y.c0 } else { (x.c1 + y.c1).mul_by_xi() },
         );
         self.c1.add_two_products(
+            z,
+            [x, y],
             #[inline(always)]
-            || [x.c1 - y.c1, z.c0, x.c0 + y.c0, z.c1],
+            |x, y, term| if term == 0 { x.c1 - y.c1 } else { x.c0 + y.c0 },
         );
     }
 }

@@ -1,7 +1,7 @@
 //! Sums of products in Fp2 whose operands are prepared once and used several times.
 //!
 //! Karatsuba's method has a form that keeps only one unreduced value in memory: with `k = a0 (b0 + b1)`, the product
-//! `a b` is `k - (a0 + a1) b1` plus `u` times `k + (a1 - a0) b0`.
+//! `a b` is `k - (a0 + a1) b1` plus `u` times `k - (a0 - a1) b0`.
 //!
 //! A 512-bit store delays the multiplier by about two cycles on Zen 4. The code here therefore writes each result once,
 //! in place, and uses `black_box` to make the compiler reload a value instead of spilling a copy of it.
@@ -12,9 +12,12 @@ use std::mem::MaybeUninit;
 use super::fp::Fp;
 use super::fp2::Fp2;
 use super::product::{Operand, WideFp};
+use super::vector::Vector;
 
 /// Uninitialized stack space for operands. An operand that is returned by value would be copied.
 pub struct OperandArena<'a> {
+    /// Proves that the CPU supports the target feature.
+    pub witness: Vector,
     pub slots: &'a mut [MaybeUninit<Operand>],
 }
 
@@ -28,46 +31,44 @@ pub struct Multiplier<'a> {
     pub wrapped: Operand2<'a>,
 }
 
-impl<'a> Multiplier<'a> {
-    pub fn select(&self, is_wrapped: bool) -> &Operand2<'a> {
-        if is_wrapped { &self.wrapped } else { &self.plain }
-    }
-}
-
 impl<'a> OperandArena<'a> {
     #[inline(always)]
-    pub fn prepare(&mut self, value: &Fp) -> &'a Operand {
+    fn prepare(&mut self, value: &Fp2, combine: impl FnOnce(&Fp2) -> Fp) -> &'a Operand {
         let slot = self.slots.split_off_first_mut().expect("an arena has a slot for each operand of its formula");
-        slot.write(Operand::new(value))
+        self.witness.call_out_of_line(
+            #[inline(always)]
+            move || &*MaybeUninit::write(slot, Operand::new(&combine(value))),
+        )
     }
 
     /// Takes three slots.
-    #[inline(never)]
-    #[target_feature(enable = "avx512ifma")]
+    #[inline(always)]
     pub fn prepare_left(&mut self, value: &Fp2) -> Operand2<'a> {
-        build_array!(part in 0 1 2 => self.prepare(&get_left_factor(black_box(value), part)))
+        [
+            self.prepare(value, |value| value.c0),
+            self.prepare(value, |value| value.c0 + value.c1),
+            self.prepare(value, |value| value.c0 - value.c1),
+        ]
+    }
+
+    /// The right operand of `value`, given its left operand. Takes one slot.
+    #[inline(always)]
+    pub fn prepare_plain(&mut self, value: &Fp2, &[c0, sum, _]: &Operand2<'a>) -> Operand2<'a> {
+        [sum, self.prepare(value, |value| value.c1), c0]
+    }
+
+    /// The right operand of ξ times `value`, given the left operand of `value`. Takes one slot.
+    #[inline(always)]
+    pub fn prepare_wrapped(&mut self, value: &Fp2, &[_, sum, difference]: &Operand2<'a>) -> Operand2<'a> {
+        [self.prepare(value, |value| value.c0 * 2), sum, difference]
     }
 
     /// Takes five slots.
-    #[inline(never)]
-    #[target_feature(enable = "avx512ifma")]
+    #[inline(always)]
     pub fn prepare_right(&mut self, value: &Fp2) -> Multiplier<'a> {
-        let plain = build_array!(part in 0 1 2 => self.prepare(&get_right_factor(black_box(value), part)));
-        let [first, last] = build_array!(part in 0 2 => {
-            self.prepare(&get_right_factor(&black_box(value).mul_by_xi(), part))
-        });
-        Multiplier { plain, wrapped: [first, plain[0], last] }
+        let left = &self.prepare_left(value);
+        Multiplier { plain: self.prepare_plain(value, left), wrapped: self.prepare_wrapped(value, left) }
     }
-}
-
-#[inline(always)]
-fn get_left_factor(value: &Fp2, part: usize) -> Fp {
-    [value.c0, -(value.c0 + value.c1), value.c1 - value.c0][part]
-}
-
-#[inline(always)]
-fn get_right_factor(value: &Fp2, part: usize) -> Fp {
-    [value.c0 + value.c1, value.c1, value.c0][part]
 }
 
 /// Combines the three sums of products that `sum_part` returns. `store` receives `c0` and then `c1`, with their
@@ -76,18 +77,47 @@ fn get_right_factor(value: &Fp2, part: usize) -> Fp {
 pub fn combine_parts(sum_part: impl Fn(usize) -> WideFp, mut store: impl FnMut(usize, Fp)) {
     let shared = sum_part(0);
     black_box(&shared);
-    unroll!(index in 0 1 => store(index, (sum_part(1 + index) + *black_box(&shared)).reduce()));
+    unroll!(index in 0 1 => {
+        let sum = sum_part(1 + index);
+        store(index, (*black_box(&shared) - sum).reduce());
+    });
 }
 
 impl Fp2 {
-    /// Stores the sum of the products of `pairs`, or adds it if `IS_ADDED`.
+    /// Adds the products of each of the left `operands` and `compute_factor` of `x`, `y` and its index.
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
-    pub fn store_products<const IS_ADDED: bool>(&mut self, pairs: &[(&Operand2, &Operand2)]) {
+    pub fn add_two_products<T>(
+        &mut self,
+        operands: &[Operand2; 2],
+        [x, y]: [&T; 2],
+        compute_factor: impl Fn(&T, &T, usize) -> Self,
+    ) {
         combine_parts(
             #[inline(always)]
             |part| {
-                WideFp::from_products(
+                WideFp::from_two_products(
+                    [operands[0][part], operands[1][part]],
+                    #[inline(always)]
+                    |term| {
+                        let Self { c0, c1 } = compute_factor(black_box(x), black_box(y), term);
+                        [c0 + c1, c1, c0][part]
+                    },
+                )
+            },
+            #[inline(always)]
+            |index, sum| self[index] = self[index] + sum,
+        );
+    }
+
+    /// Stores the sum of the products of `pairs`, or adds it if `IS_ADDED`. The first `DOUBLED_COUNT` count twice.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn store_products<const IS_ADDED: bool, const DOUBLED_COUNT: usize>(&mut self, pairs: &[(Operand2, Operand2)]) {
+        combine_parts(
+            #[inline(always)]
+            |part| {
+                WideFp::from_products::<DOUBLED_COUNT>(
                     pairs.len(),
                     #[inline(always)]
                     |term, half| (pairs[term].0[part].0[half], pairs[term].1[part].0[half]),

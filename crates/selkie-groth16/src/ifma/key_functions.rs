@@ -132,7 +132,7 @@ impl KeyFunction {
     #[target_feature(enable = "avx512ifma")]
     fn sum_rows(&self, sources: Lanes, monomials: &Monomials) -> Fp2 {
         let [c0, c1] = build_array!(index in 0 1 => {
-            WideFp::from_products(self.0.len(), #[inline(always)] |row, half| {
+            WideFp::from_products::<0>(self.0.len(), #[inline(always)] |row, half| {
                 (build_half!(limb => self.0[row][index].0[half][limb].permute(sources)), monomials.0[row].0[half])
             })
             .reduce()

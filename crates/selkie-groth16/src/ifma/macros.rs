@@ -46,7 +46,10 @@ macro_rules! isolate {
 /// Creates an arena for `count` operands that lives as long as the variable that it is assigned to.
 macro_rules! create_arena {
     ($count:expr) => {
-        &mut $crate::ifma::karatsuba::OperandArena { slots: &mut [const { std::mem::MaybeUninit::uninit() }; $count] }
+        &mut $crate::ifma::karatsuba::OperandArena {
+            witness: $crate::ifma::vector::Vector::zero(),
+            slots: &mut [const { std::mem::MaybeUninit::uninit() }; $count],
+        }
     };
 }
 

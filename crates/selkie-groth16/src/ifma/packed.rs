@@ -80,7 +80,7 @@ impl PackedFp12 {
         combine_parts(
             #[inline(always)]
             |part| {
-                WideFp::from_products(
+                WideFp::from_products::<0>(
                     terms.len(),
                     #[inline(always)]
                     |term, half| {

@@ -33,6 +33,9 @@ const _: () = assert!(2 * MARGIN < MODULUS[HALF - 1] && MODULUS[HALF - 1] < LIMB
 /// Four limbs of an [`Operand`]. IFMA ignores bits 52 to 63, so they are arbitrary.
 pub type Half = [Vector; HALF];
 
+/// The columns of a sum of products of halves.
+type HalfProduct = [Vector; 2 * HALF];
+
 /// Eight non-negative factors that are prepared for sums of products, as `low`, `high` and `low + high`.
 pub struct Operand(pub [Half; 3]);
 
@@ -48,12 +51,7 @@ impl_limb_arithmetic!(WideFp, build_columns);
 impl Operand {
     #[inline(always)]
     pub fn new(value: &Fp) -> Self {
-        let mut limbs = value.to_non_negative_limbs();
-        let near_lanes = ((limbs[HALF - 1] + MARGIN) & (LIMB_MASK & !(2 * MARGIN - 1))).find_zero_lanes();
-        if near_lanes != 0 {
-            cold_path();
-            limbs = build_limbs!(index => limbs[index].blend(near_lanes, limbs[index] + MODULUS[index]));
-        }
+        let limbs = to_splittable_limbs(value);
         let low = build_half!(index => limbs[index]);
         let mut high = build_half!(index => limbs[HALF + index]);
         let carried_low = propagate_carries(low);
@@ -61,6 +59,18 @@ impl Operand {
         // The carry out of `low` leaves the sum again through bit 52 of its last limb.
         Self([carried_low, propagate_carries(high), propagate_carries(build_half!(index => low[index] + high[index]))])
     }
+}
+
+/// Congruent non-negative limbs without carries, whose halves have a sum below 2^208.
+#[inline(always)]
+fn to_splittable_limbs(value: &Fp) -> [Vector; LIMB_COUNT] {
+    let limbs = value.to_non_negative_limbs();
+    let near_lanes = ((limbs[HALF - 1] + MARGIN) & (LIMB_MASK & !(2 * MARGIN - 1))).find_zero_lanes();
+    if near_lanes == 0 {
+        return limbs;
+    }
+    cold_path();
+    build_limbs!(index => limbs[index].blend(near_lanes, limbs[index] + MODULUS[index]))
 }
 
 impl WideFp {
@@ -77,27 +87,48 @@ impl WideFp {
         Self { bound: self.bound.plus(Bound::UNIT), ..self }
     }
 
-    /// The sum of `count` products, at least one. `get_halves(term, part)` returns that part of both operands of a
-    /// term.
+    /// The sum of `count` products, at least one, of which the first `DOUBLED_COUNT` count twice.
+    /// `get_halves(term, part)` returns that part of both operands of a term.
     #[inline(always)]
-    pub fn from_products(count: usize, get_halves: impl Fn(usize, usize) -> (Half, Half)) -> Self {
+    pub fn from_products<const DOUBLED_COUNT: usize>(
+        count: usize,
+        get_halves: impl Fn(usize, usize) -> (Half, Half),
+    ) -> Self {
         assert!(count > 0);
         let zero = [get_halves(0, 0).0[0].splat(0); 2 * HALF];
-        let low = add_half_products(zero, count, 0, &get_halves);
-        let high = add_half_products(zero, count, 1, &get_halves);
-        // The sum is `low + (middle - low - high) 2^208 + high 2^416`, in which one difference occurs twice.
-        let shared = build_half!(index => low[HALF + index] - high[index]);
-        let middle = build_limbs!(index => match index.checked_sub(HALF) {
-            None => shared[index] - low[index],
-            Some(lower) => zero[0] - shared[lower] - high[index],
+        let low = add_half_products::<DOUBLED_COUNT>(zero, count, 0, &get_halves);
+        let high = add_half_products::<DOUBLED_COUNT>(zero, count, 1, &get_halves);
+        let middle = add_half_products::<DOUBLED_COUNT>(start_middle(low, high), count, 2, &get_halves);
+        Self::from_halves([low, middle, high], count + DOUBLED_COUNT)
+    }
+
+    /// The sum of the products of each of `operands` and `compute_factor` of its index, for factors that are used
+    /// once. They stay in registers, and the second is prepared while the multiplier works on the first.
+    #[inline(always)]
+    pub fn from_two_products(operands: [&Operand; 2], compute_factor: impl Fn(usize) -> Fp) -> Self {
+        let zero = [operands[0].0[0][0].splat(0); 2 * HALF];
+        let (mut low, mut high) = (zero, zero);
+        let sums = build_array!(term in 0 1 => {
+            let carried = propagate_carries(to_splittable_limbs(&compute_factor(term)));
+            let limbs = build_limbs!(index => carried[index] & LIMB_MASK);
+            add_half_product(&mut low, operands[term].0[0], build_half!(index => limbs[index]));
+            add_half_product(&mut high, operands[term].0[1], build_half!(index => limbs[HALF + index]));
+            propagate_carries(build_half!(index => limbs[index] + limbs[HALF + index]))
         });
-        let middle = add_half_products(middle, count, 2, &get_halves);
+        let mut middle = start_middle(low, high);
+        unroll!(term in 0 1 => add_half_product(&mut middle, operands[term].0[2], sums[term]));
+        Self::from_halves([low, middle, high], 2)
+    }
+
+    /// Completes what [`start_middle`] began.
+    #[inline(always)]
+    fn from_halves([low, middle, high]: [HalfProduct; 3], product_count: usize) -> Self {
         let limbs = build_columns!(column => match column / HALF {
             0 => low[column],
             1 | 2 => middle[column - HALF],
             _ => high[column - 2 * HALF],
         });
-        Self { limbs, bound: Bound::UNIT.times(count as u64) }
+        Self { limbs, bound: Bound::UNIT.times(product_count as u64) }
     }
 
     /// Each product of distinct limbs is computed once.
@@ -138,20 +169,37 @@ impl WideFp {
     }
 }
 
+/// Columns 4 to 11 of `low + (middle - low - high) 2^208 + high 2^416`, without `middle`. One difference occurs twice.
 #[inline(always)]
-fn add_half_products(
-    mut columns: [Vector; 2 * HALF],
+fn start_middle(low: HalfProduct, high: HalfProduct) -> HalfProduct {
+    let shared = build_half!(index => low[HALF + index] - high[index]);
+    build_limbs!(index => match index.checked_sub(HALF) {
+        None => shared[index] - low[index],
+        Some(lower) => high[0].splat(0) - shared[lower] - high[index],
+    })
+}
+
+#[inline(always)]
+fn add_half_products<const DOUBLED_COUNT: usize>(
+    addend: HalfProduct,
     count: usize,
     part: usize,
     get_halves: &impl Fn(usize, usize) -> (Half, Half),
-) -> [Vector; 2 * HALF] {
+) -> HalfProduct {
+    let mut columns = if DOUBLED_COUNT == 0 { addend } else { [addend[0].splat(0); 2 * HALF] };
     for term in 0..count {
         let (left, right) = get_halves(term, part);
-        unroll!(row in 0 1 2 3 => unroll!(index in 0 1 2 3 => {
-            add_limb_product(&mut columns, row + index, left[row], right[index]);
-        }));
+        add_half_product(&mut columns, left, right);
+        if term + 1 == DOUBLED_COUNT {
+            columns = build_limbs!(index => columns[index] + columns[index] + addend[index]);
+        }
     }
     columns
+}
+
+#[inline(always)]
+fn add_half_product(columns: &mut HalfProduct, left: Half, right: Half) {
+    unroll!(row in 0 1 2 3 => unroll!(index in 0 1 2 3 => add_limb_product(columns, row + index, left[row], right[index])));
 }
 
 /// Adds the 104-bit product of `left` and `right` to `columns[index]` and the next column.

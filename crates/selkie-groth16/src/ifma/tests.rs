@@ -134,7 +134,7 @@ define_tests! {
         let (integers, modulus) = (generate_integers(), get_modulus());
         for (a, b) in integers.iter().flat_map(|a| integers.iter().map(move |b| (a, b))) {
             let operands = [load_integers(a), -(load_integers(b) * 128 * 4)].map(|value| Operand::new(&value));
-            let sum = WideFp::from_products(126, |term, half| (operands[0].0[half], operands[term % 2].0[half]));
+            let sum = WideFp::from_products::<0>(126, |term, half| (operands[0].0[half], operands[term % 2].0[half]));
             assert_lanes(&sum.reduce(), |lane| &a[lane] * (&a[lane] + (&modulus - &b[lane]) * 512u32) * 63u32);
         }
     }
@@ -147,7 +147,7 @@ define_tests! {
             (limbs[3], limbs[7]) = ((offset[3] + distance).wrapping_neg() & LIMB_MASK, MODULUS[7]);
             let value = Fp::one().blend(0b0110_1001, &Fp::splat(&limbs));
             let operand = Operand::new(&value);
-            let square = WideFp::from_products(1, |_, half| (operand.0[half], operand.0[half])).reduce();
+            let square = WideFp::from_products::<0>(1, |_, half| (operand.0[half], operand.0[half])).reduce();
             assert_eq!((square - value.mul(&value)).find_zero_lanes(), ALL_LANES, "distance {distance}");
         }
     }

@@ -72,6 +72,13 @@ impl Vector {
         pub fn find_zero_lanes(self) -> LaneMask { _mm512_testn_epi64_mask(self.0, self.0) }
     }
 
+    /// [`call_out_of_line`] for code that is always inlined, and so cannot enable the target feature.
+    #[inline(always)]
+    pub fn call_out_of_line<T>(self, formula: impl FnOnce() -> T) -> T {
+        // SAFETY: `self` exists, so the CPU supports AVX-512 F and IFMA.
+        unsafe { call_out_of_line(formula) }
+    }
+
     /// Multiplies by a constant below 256, with shifts and additions.
     #[inline(always)]
     pub fn mul_small(self, factor: u64) -> Self {
