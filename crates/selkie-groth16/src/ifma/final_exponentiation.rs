@@ -9,9 +9,8 @@
 //! the nine products is `m` to a power that is not a multiple of r, as a unit test shows, so it is one only if the
 //! order of `m` is coprime to r.
 //!
-//! The argument has no exceptional `m`. Its identities are polynomial and hold in the whole cyclotomic subgroup, and a
-//! trivial value makes the three conjugates of `1 / m` three different ones of the nine products, so repeated roots do
-//! not matter. Only the value zero has no `m`, and it is rejected by a test of its own.
+//! The argument has no exceptional `m`: the formulas on traces are polynomial identities, which hold in the whole
+//! cyclotomic subgroup, with repeated roots too. Only the value zero has no `m`, and a test of its own rejects it.
 
 use super::constants::Z_MAGNITUDE;
 use super::fp4::{Fp4, PackedFp4};

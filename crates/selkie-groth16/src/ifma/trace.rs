@@ -63,41 +63,32 @@ macro_rules! impl_trace_arithmetic {
                 }
             }
 
-            /// The lanes in which the elements with traces `self`, `x` and `y` have conjugates whose product is one:
-            /// those in which the polynomial of the first one's inverse divides that of all products of the other two.
+            /// The lanes in which the elements with traces `self`, `x` and `y` have conjugates whose product is one.
+            ///
+            /// That holds if and only if `t = conj(self)` is one of the six sums `Σ x_i y_π(i)` over the conjugates,
+            /// for a permutation π: the terms of such a sum are the roots of the polynomial of the trace `t`. By
+            /// Cardano's formula, `u = 3 t - x y` then makes `2 u (u^2 - 3 A_x A_y) - C_x C_y` a square root of
+            /// `D_x D_y`, and only then.
             #[target_feature(enable = "avx512ifma")]
             pub fn find_unit_product_lanes(&self, x: &Self, y: &Self) -> LaneMask {
-                let (zero, one) = (Self::from_fp(Fp::zero()), Self::from_fp(Fp::one()));
-                let [e1, e2, e3, e4] = Self::compute_product_polynomial(x, y);
-                let mut remainder = [e2, zero - e1, one];
-                let [f1, f2, f3, f4] = [e1, e2, e3, e4].map(|coefficient| coefficient.conjugate());
-                for coefficient in [zero - e3, e4, zero - f4, f3, zero - f2, f1, zero - one] {
-                    let [low, middle, high] = &remainder;
-                    remainder = [
-                        coefficient + *high,
-                        high.mul_add(&(zero - *self), low),
-                        high.mul_add(&self.conjugate(), middle),
-                    ];
-                }
-                remainder.iter().fold(LaneMask::MAX, |lanes, coefficient| lanes & coefficient.find_zero_lanes())
+                let zero = &Self::from_fp(Fp::zero());
+                let ([a_x, c_x, d_x], [a_y, c_y, d_y]) = (&x.compute_invariants(), &y.compute_invariants());
+                let negated_u = &x.mul_add(y, &(*zero - self.conjugate() * 3).shrink());
+                let factor = negated_u.mul_add(negated_u, &(*zero - a_x.mul_add(a_y, zero) * 3));
+                let negated_root = &c_x.mul_add(c_y, &(negated_u.mul_add(&factor, zero) * 2));
+                (negated_root.mul_add(negated_root, zero) - d_x.mul_add(d_y, zero)).find_zero_lanes()
             }
 
-            /// The first four elementary symmetric functions of the nine products of a conjugate of each element; the
-            /// others are their conjugates. By the dual Cauchy identity, they are sums of products of Schur functions.
+            /// `A`, `C` and `D` of the polynomial of this trace. Its Lagrange resolvents have the product `A`, and
+            /// their cubes have the sum `C` and the squared difference `D = C^2 - 4 A^3`.
             #[target_feature(enable = "avx512ifma")]
-            fn compute_product_polynomial(x: &Self, y: &Self) -> [Self; 4] {
+            fn compute_invariants(&self) -> [Self; 3] {
                 let (zero, one) = (Self::from_fp(Fp::zero()), Self::from_fp(Fp::one()));
-                let [[x2, x21, x3, x31], [y2, y21, y3, y31]] = [x, y].map(|s1| {
-                    let s11 = &s1.conjugate();
-                    let (s2, s21) = (s1.mul_add(s1, &(zero - *s11)), s1.mul_add(s11, &(zero - one)));
-                    [s2, s21, s1.mul_add(&s2, &(zero - s21)), s11.mul_add(&s2, &(zero - *s1))]
-                });
-                [
-                    x.mul_add(y, &zero),
-                    x2.mul_add(&y.conjugate(), &y2.mul_add(&x.conjugate(), &zero)),
-                    x21.mul_add(&y21, &(x3 + y3)),
-                    x31.mul_add(y, &y31.mul_add(x, &x2.mul_add(&y2, &zero).conjugate())),
-                ]
+                let (linear, constant) = (zero - self.conjugate() * 3, one * 27);
+                let a = self.mul_add(self, &linear).shrink();
+                let c = self.mul_add(&(a * 2 + linear), &constant).shrink();
+                let a_squared = a.mul_add(&a, &zero);
+                [a, c, c.mul_add(&c, &a_squared.mul_add(&(zero - a * 4), &zero))]
             }
 
             #[inline(never)]
