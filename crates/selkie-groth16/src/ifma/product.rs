@@ -51,7 +51,12 @@ impl_limb_arithmetic!(WideFp, build_columns);
 impl Operand {
     #[inline(always)]
     pub fn new(value: &Fp) -> Self {
-        let limbs = to_splittable_limbs(value);
+        let mut limbs = value.to_non_negative_limbs();
+        let near_lanes = ((limbs[HALF - 1] + MARGIN) & (LIMB_MASK & !(2 * MARGIN - 1))).find_zero_lanes();
+        if near_lanes != 0 {
+            cold_path();
+            limbs = build_limbs!(index => limbs[index].blend(near_lanes, limbs[index] + MODULUS[index]));
+        }
         let low = build_half!(index => limbs[index]);
         let mut high = build_half!(index => limbs[HALF + index]);
         let carried_low = propagate_carries(low);
@@ -59,18 +64,6 @@ impl Operand {
         // The carry out of `low` leaves the sum again through bit 52 of its last limb.
         Self([carried_low, propagate_carries(high), propagate_carries(build_half!(index => low[index] + high[index]))])
     }
-}
-
-/// Congruent non-negative limbs without carries, whose halves have a sum below 2^208.
-#[inline(always)]
-fn to_splittable_limbs(value: &Fp) -> [Vector; LIMB_COUNT] {
-    let limbs = value.to_non_negative_limbs();
-    let near_lanes = ((limbs[HALF - 1] + MARGIN) & (LIMB_MASK & !(2 * MARGIN - 1))).find_zero_lanes();
-    if near_lanes == 0 {
-        return limbs;
-    }
-    cold_path();
-    build_limbs!(index => limbs[index].blend(near_lanes, limbs[index] + MODULUS[index]))
 }
 
 impl WideFp {
@@ -109,11 +102,10 @@ impl WideFp {
         let zero = [operands[0].0[0][0].splat(0); 2 * HALF];
         let (mut low, mut high) = (zero, zero);
         let sums = build_array!(term in 0 1 => {
-            let carried = propagate_carries(to_splittable_limbs(&compute_factor(term)));
-            let limbs = build_limbs!(index => carried[index] & LIMB_MASK);
-            add_half_product(&mut low, operands[term].0[0], build_half!(index => limbs[index]));
-            add_half_product(&mut high, operands[term].0[1], build_half!(index => limbs[HALF + index]));
-            propagate_carries(build_half!(index => limbs[index] + limbs[HALF + index]))
+            let Operand(factor) = Operand::new(&compute_factor(term));
+            add_half_product(&mut low, operands[term].0[0], factor[0]);
+            add_half_product(&mut high, operands[term].0[1], factor[1]);
+            factor[2]
         });
         let mut middle = start_middle(low, high);
         unroll!(term in 0 1 => add_half_product(&mut middle, operands[term].0[2], sums[term]));
