@@ -266,6 +266,9 @@ impl Relay {
 
     fn store_write(&mut self, CertifiedWrite { coordinator, message, stores }: CertifiedWrite) {
         self.store.handle_write(&mut self.context, &self.chain, coordinator, message, &stores);
+        for message in self.store.local_pushes.drain(..) {
+            self.fanout.handle_local_push(&mut self.context, message);
+        }
     }
 
     fn route_validator_events(&mut self) {

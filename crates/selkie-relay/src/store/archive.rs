@@ -124,8 +124,9 @@ impl SealedEpoch {
         entries: &[Entry],
         messages: Vec<Bytes>,
     ) -> Result<usize, StorageError> {
-        let records: Vec<Record> =
-            verify_messages(self.epoch, &self.roster, checker, entries, messages).map(Record::new).collect();
+        let records: Vec<Record> = verify_messages(self.epoch, &self.roster, checker, entries, messages)
+            .map(|message| Record::new(&message))
+            .collect();
         if !records.is_empty() {
             log::append_records(storage, self.epoch, &records)?;
         }

@@ -17,7 +17,7 @@ pub fn import_complete_epoch(
     messages: &[CertifiedMessage],
 ) -> Result<(), StorageError> {
     let is_own = |message: &&CertifiedMessage| roster.get_stores(message.envelope().tag().prefix()).contains(store_id);
-    let records: Vec<_> = messages.iter().filter(is_own).cloned().map(Record::new).collect();
+    let records: Vec<_> = messages.iter().filter(is_own).map(Record::new).collect();
     if !records.is_empty() {
         append_records(storage, epoch, &records)?;
     }

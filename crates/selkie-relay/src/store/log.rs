@@ -28,9 +28,9 @@ pub(super) fn limit_to_message_budget(storage: &Storage) -> Storage {
 pub(super) struct Record(Bytes);
 
 impl Record {
-    pub fn new(message: CertifiedMessage) -> Self {
+    pub fn new(message: &CertifiedMessage) -> Self {
         let (prefix, id) = (message.envelope().tag().prefix(), message.envelope().id());
-        let message = message.into_wire();
+        let message = message.to_wire();
         let mut record = Vec::with_capacity(RECORD_HEADER_BYTES + message.encoded_len());
         record.push(RECORD_VERSION);
         record.extend_from_slice(prefix.as_bytes());

@@ -75,6 +75,8 @@ pub(crate) struct Store {
     reconciler: Reconciler,
     backfill: Backfill,
     generation: LogGeneration,
+    /// Pushes for this relay's own fanout, which need no encoding and no second check.
+    pub local_pushes: Vec<CertifiedMessage>,
 }
 
 pub(crate) fn send_to_store(context: &mut Context, store: RelayId, body: store_message::Body) {
@@ -96,6 +98,7 @@ impl Store {
             reconciler: Reconciler::default(),
             backfill: Backfill::default(),
             generation: LogGeneration(context.rng.random()),
+            local_pushes: Vec::new(),
         })
     }
 
@@ -136,10 +139,13 @@ impl Store {
             .ok_or_else(|| Rejection::new(RejectionCode::WrongRelay, "the relay is not one of the tag's stores"))?;
         // The push does not depend on the disk: the other stores count on it even if this one refuses.
         let first_copy = (!self.writer.contains(epoch, id)).then(|| {
-            let record = Record::new(message);
+            let record = Record::new(&message);
             let notice = request.map_or(Notice::without_push(context.id), |(_, stores)| {
                 self.notifier.push_message(context, (epoch, prefix), &record, roster.get_stores(prefix), stores)
             });
+            if notice.is_pushed_to(context.id) {
+                self.local_pushes.push(message);
+            }
             (record, notice)
         });
         self.writer.check_capacity(first_copy.is_some())?;

@@ -39,6 +39,10 @@ impl Notice {
     pub fn without_push(store_id: RelayId) -> Self {
         Self { stores: smallvec![(0, store_id)], pushed_fanouts: SmallVec::new() }
     }
+
+    pub fn is_pushed_to(&self, fanout: RelayId) -> bool {
+        self.pushed_fanouts.binary_search(&fanout).is_ok()
+    }
 }
 
 #[derive(Default)]
@@ -148,7 +152,8 @@ impl Notifier {
         Ok(())
     }
 
-    /// Queues a push for each fanout to which this store is the nearest of `named_stores`.
+    /// Queues a push for each fanout to which this store is the nearest of `named_stores`. The caller serves this
+    /// relay's own fanout.
     pub fn push_message(
         &mut self,
         context: &mut Context,
@@ -157,12 +162,13 @@ impl Notifier {
         group: Group,
         named_stores: &[RelayId],
     ) -> Notice {
-        let can_push = |id: RelayId| id == context.id || (named_stores.contains(&id) && context.peers.is_reachable(id));
+        let own_id = context.id;
+        let can_push = |id: RelayId| id == own_id || (named_stores.contains(&id) && context.peers.is_reachable(id));
         let stores: SmallVec<_> = group.ids().enumerate().filter(|&(_, id)| can_push(id)).collect();
-        let is_pusher = |&(_, ranking): &(RelayId, Ranking)| ranking.select_nearest(&stores)[0] == Some(context.id);
+        let is_pusher = |&(_, ranking): &(RelayId, Ranking)| ranking.select_nearest(&stores)[0] == Some(own_id);
         let pushed_fanouts: SmallVec<_> =
             list_fanouts(&self.registrations, epoch, prefix).filter(is_pusher).map(|(fanout, _)| fanout).collect();
-        for &fanout in &pushed_fanouts {
+        for &fanout in pushed_fanouts.iter().filter(|&&fanout| fanout != own_id) {
             let batch = self.pushes.entry(fanout).or_default();
             if batch.byte_count >= MAX_PAGE_BYTES {
                 send_push(context, fanout, std::mem::take(batch));
@@ -176,7 +182,7 @@ impl Notifier {
     /// Queues an announcement for each fanout that this store has not pushed the message to.
     pub fn announce_message(&mut self, context: &mut Context, epoch: Epoch, entry: Entry, notice: &Notice) {
         for (fanout, ranking) in list_fanouts(&self.registrations, epoch, entry.prefix) {
-            if notice.pushed_fanouts.binary_search(&fanout).is_ok() {
+            if notice.is_pushed_to(fanout) {
                 continue;
             }
             let nearest_stores = ranking.select_nearest(&notice.stores);

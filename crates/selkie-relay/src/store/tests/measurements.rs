@@ -90,7 +90,7 @@ fn measure_writing_sealing_and_checking_a_peak_epoch() {
         let storage = Storage::open(directory.path()).unwrap();
         let start_time = Instant::now();
         for batch in messages.chunks(64) {
-            append_records(&storage, Epoch(0), &batch.iter().cloned().map(Record::new).collect::<Vec<_>>()).unwrap();
+            append_records(&storage, Epoch(0), &batch.iter().map(Record::new).collect::<Vec<_>>()).unwrap();
         }
         println!("append of 64 messages: {:.0?}", start_time.elapsed() / messages.len().div_ceil(64) as u32);
 
