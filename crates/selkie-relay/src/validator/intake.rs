@@ -30,7 +30,8 @@ const MAX_HELD_REQUESTS: usize = 1024;
 pub struct VoteRequest {
     pub coordinator: RelayId,
     pub ballot: Ballot,
-    pub proof: MembershipProof,
+    /// Boxed, because a request moves through six queues.
+    pub proof: Box<MembershipProof>,
     /// The stores that get the vote too. `None` asks only to keep the share, for a coordinator without a quorum.
     pub stores: Option<Vec<RelayId>>,
     /// The validator whose attestation can replace the verification.
@@ -43,7 +44,7 @@ pub struct VoteRequest {
 impl VoteRequest {
     /// A request of this relay's coordinator.
     pub fn new(context: &Context, ballot: Ballot, proof: MembershipProof, stores: Option<Vec<RelayId>>) -> Self {
-        let (coordinator, arrival_time) = (context.id, context.uptime);
+        let (coordinator, proof, arrival_time) = (context.id, Box::new(proof), context.uptime);
         Self { coordinator, ballot, proof, stores, attester: None, attestation_recipients: Vec::new(), arrival_time }
     }
 
@@ -52,7 +53,7 @@ impl VoteRequest {
         Ok(Self {
             coordinator,
             ballot: Ballot::from_wire(request.ballot.as_ref())?,
-            proof: MembershipProof::from_wire(request.proof.as_ref())?,
+            proof: MembershipProof::from_wire(request.proof.as_ref())?.into(),
             stores: Some(list_relays(request.stores, STORE_GROUP_SIZE)),
             attester: request.attester.map(RelayId),
             attestation_recipients: list_relays(request.attestation_recipients, VALIDATOR_GROUP_SIZE),

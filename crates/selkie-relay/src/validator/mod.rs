@@ -49,7 +49,6 @@ pub(crate) enum Completion {
 }
 
 /// What follows a group commit.
-#[allow(clippy::large_enum_variant)]
 pub(crate) enum Waiter {
     Vote(VoteRequest),
     SendPage(RelayId, wire::MergeRequest),
@@ -221,7 +220,7 @@ impl Validator {
             return request.refuse(context, rejection);
         }
         if request.coordinator == context.id {
-            self.events.push(ValidatorEvent::ProofVerified(request.ballot, request.proof.clone()));
+            self.events.push(ValidatorEvent::ProofVerified(request.ballot, (*request.proof).clone()));
         }
         match self.ledger.as_mut().filter(|ledger| !ledger.is_disk_failing()) {
             Some(ledger) => ledger.wait_for_commit(Waiter::Vote(request)),
