@@ -5,105 +5,12 @@ use std::collections::HashSet;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::{Hash, PublicKey, RelayKeys, hash_parts, take_prefix, wire};
+use crate::batch_tree::{MAX_LEAF_COUNT, SignedPath, TreeCache, build_tree};
+use crate::ed25519::{SignedDigest, verify_signatures};
+use crate::{Hash, PublicKey, RelayKeys, hash_parts, wire};
 
-const SIGNATURE_BYTES: usize = 64;
-const MAX_PATH_LENGTH: usize = 8;
-/// Each doubling halves the signatures to verify, but adds 32 bytes to every copy of every statement's path.
-/// `journal/cost.md` has the comparison.
-const MAX_BATCH_STATEMENTS: usize = 32;
-const _: () = assert!(MAX_BATCH_STATEMENTS <= 1 << MAX_PATH_LENGTH);
 /// The checker remembers between one and two times this many signatures.
 const CHECKER_GENERATION_SIZE: usize = 14_000;
-/// The slots of a relay's [`TreeCache`], with up to 2 KiB each.
-const RELAY_TREE_SLOT_COUNT: usize = 1024;
-/// The sibling of the last node of a level with an odd length.
-const PADDING: Hash = [0; 32];
-
-/// Keyed BLAKE3 separates inner nodes from statements at no cost in input length.
-fn hash_children(children: &[Hash; 2]) -> Hash {
-    blake3::keyed_hash(b"selkie batch signature node v1\0\0", children.as_flattened()).into()
-}
-
-/// Returns the parent of `node`, which is a right child if `position` is odd.
-fn hash_parent(position: usize, node: Hash, sibling: Hash) -> Hash {
-    hash_children(&if position.is_multiple_of(2) { [node, sibling] } else { [sibling, node] })
-}
-
-/// A statement's way to the root of its batch.
-#[derive(Clone, Copy)]
-struct Path<'a> {
-    statement: Hash,
-    /// The root has position 1, and the children of position `i` have `2 * i` and `2 * i + 1`.
-    position: usize,
-    siblings: &'a [Hash],
-}
-
-impl Path<'_> {
-    /// Calls `visit` with the position, node and sibling at each height, and returns the root.
-    fn compute_root(self, mut visit: impl FnMut(usize, Hash, Hash)) -> Hash {
-        self.siblings.iter().enumerate().fold(self.statement, |node, (height, &sibling)| {
-            visit(self.position >> height, node, sibling);
-            hash_parent(self.position >> height, node, sibling)
-        })
-    }
-}
-
-/// The nodes of one batch that are known to lead to a root with a valid signature.
-#[derive(Debug)]
-struct VerifiedTree {
-    signer: [u8; 32],
-    signature: [u8; SIGNATURE_BYTES],
-    /// Bit `i` says whether the node at position `i` is known. If so, its sibling and all above them are too.
-    known_positions: u64,
-    nodes: Box<[Hash]>,
-}
-
-const _: () = assert!(2 * MAX_BATCH_STATEMENTS <= u64::BITS as usize);
-
-impl VerifiedTree {
-    /// The caller verifies `signature` on the root before it keeps the result.
-    fn new(signer: [u8; 32], signature: [u8; SIGNATURE_BYTES], path: Path) -> Self {
-        let (mut nodes, mut known_positions) = (vec![PADDING; 2 << path.siblings.len()].into_boxed_slice(), 0);
-        nodes[1] = path.compute_root(|position, node, sibling| {
-            (nodes[position], nodes[position ^ 1]) = (node, sibling);
-            known_positions |= 0b11 << (position & !1);
-        });
-        Self { signer, signature, known_positions, nodes }
-    }
-
-    /// Whether `path` leads to the root. It hashes only up to the first known node, and compares the rest.
-    fn verify_path(&mut self, path: Path) -> bool {
-        let (mut position, mut node, mut new_positions) = (path.position, path.statement, 0);
-        for &sibling in path.siblings {
-            if self.known_positions >> position & 1 == 0 {
-                (self.nodes[position], self.nodes[position ^ 1]) = (node, sibling);
-                new_positions |= 0b11 << (position & !1);
-                node = hash_parent(position, node, sibling);
-            } else if self.nodes[position] == node && self.nodes[position ^ 1] == sibling {
-                node = self.nodes[position / 2];
-            } else {
-                return false;
-            }
-            position /= 2;
-        }
-        let is_valid = node == self.nodes[1];
-        if is_valid {
-            self.known_positions |= new_positions;
-        }
-        is_valid
-    }
-}
-
-/// A direct-mapped cache of recent batches, by signature. With it, a batch's paths together cost one hash for each.
-#[derive(Debug, Default)]
-struct TreeCache(Vec<Option<VerifiedTree>>);
-
-impl TreeCache {
-    fn get_slot(&mut self, signature: &[u8; SIGNATURE_BYTES]) -> Option<&mut Option<VerifiedTree>> {
-        self.0.get_mut(usize::from(u16::from_le_bytes(take_prefix(signature))) % RELAY_TREE_SLOT_COUNT)
-    }
-}
 
 fn hash_root(root: &Hash) -> Hash {
     hash_parts("selkie batch root v1", &[root])
@@ -116,19 +23,10 @@ pub(crate) fn sign_batch(
     statements: &[Hash],
 ) -> Vec<wire::BatchSignature> {
     let mut signatures = Vec::with_capacity(statements.len());
-    for batch in statements.chunks(MAX_BATCH_STATEMENTS) {
-        let mut levels = Vec::new();
-        let mut level = batch.to_vec();
-        while level.len() > 1 {
-            level.resize(level.len().next_multiple_of(2), PADDING);
-            let parents = level.as_chunks().0.iter().map(hash_children).collect();
-            levels.push(std::mem::replace(&mut level, parents));
-        }
-        let signature = keys.sign_digest(&hash_root(&level[0]));
-        checker.remember(compute_cache_key(&keys.public_key(), &level[0], &signature));
-        let list_siblings =
-            |index: usize| levels.iter().enumerate().map(move |(height, nodes)| nodes[(index >> height) ^ 1]);
-        let paths = Bytes::from(Vec::from_iter((0..batch.len()).flat_map(list_siblings)).into_flattened());
+    for batch in statements.chunks(MAX_LEAF_COUNT) {
+        let (root, paths) = build_tree(batch);
+        let (paths, signature) = (Bytes::from(paths), keys.sign_digest(&hash_root(&root)));
+        checker.remember(compute_cache_key(&keys.public_key(), &root, &signature));
         let path_bytes = paths.len() / batch.len();
         signatures.extend((0..batch.len()).map(|index| wire::BatchSignature {
             index: index as u32,
@@ -144,6 +42,24 @@ fn compute_cache_key(signer: &PublicKey, root: &Hash, signature: &[u8]) -> Hash 
     blake3::Hasher::new_keyed(signer.as_bytes()).update(root).update(signature).finalize().into()
 }
 
+/// The state of one statement's verification.
+pub(crate) enum SignatureCheck<'a> {
+    Valid,
+    Invalid,
+    /// Valid if the root's signature is, which is then remembered under the cache key.
+    Pending(SignedDigest<'a>, Hash),
+}
+
+impl SignatureCheck<'_> {
+    pub fn is_valid(&self) -> bool {
+        matches!(self, Self::Valid)
+    }
+
+    fn get_pending(&self) -> Option<(&SignedDigest<'_>, Hash)> {
+        if let Self::Pending(claim, cache_key) = self { Some((claim, *cache_key)) } else { None }
+    }
+}
+
 /// Verifies batch signatures, and remembers the recent ones so that each batch costs one Ed25519 verification.
 #[derive(Debug, Default)]
 pub struct SignatureChecker {
@@ -155,8 +71,7 @@ pub struct SignatureChecker {
 impl SignatureChecker {
     /// A checker for a relay, which sees many statements of each batch. It takes up to 2 MiB more than the default.
     pub fn with_tree_cache() -> Self {
-        let slots = std::iter::repeat_with(|| None).take(RELAY_TREE_SLOT_COUNT);
-        Self { trees: TreeCache(slots.collect()).into(), ..Self::default() }
+        Self { trees: TreeCache::for_relay().into(), ..Self::default() }
     }
 
     /// Whether `signer` has signed a batch that contains `statement`.
@@ -166,42 +81,50 @@ impl SignatureChecker {
         statement: Hash,
         signature: Option<&wire::BatchSignature>,
     ) -> bool {
-        let Some(wire::BatchSignature { index, path, signature }) = signature else { return false };
-        let ((siblings, []), Ok(signature)) = (path.as_chunks(), signature[..].try_into()) else { return false };
-        if siblings.len() > MAX_PATH_LENGTH || index >> siblings.len() != 0 {
-            return false;
-        }
-        let leaf_count = 1 << siblings.len();
-        let path = Path { statement, position: leaf_count + *index as usize, siblings };
-        let mut trees = self.trees.lock();
-        let Some(slot) = trees.get_slot(signature).filter(|_| (2..=MAX_BATCH_STATEMENTS).contains(&leaf_count)) else {
-            drop(trees);
-            return self.has_signed_root(signer, &path.compute_root(|_, _, _| {}), signature);
-        };
-        let is_same_batch = |tree: &&mut VerifiedTree| {
-            (&tree.signer, &tree.signature, tree.nodes.len()) == (signer.as_bytes(), signature, 2 * leaf_count)
-        };
-        if slot.as_mut().filter(is_same_batch).is_some_and(|tree| tree.verify_path(path)) {
-            return true;
-        }
-        let tree = VerifiedTree::new(*signer.as_bytes(), *signature, path);
-        let is_valid = self.has_signed_root(signer, &tree.nodes[1], signature);
-        if is_valid {
-            *slot = Some(tree);
-        }
-        is_valid
+        let mut checks = [self.start_check(signer, statement, signature)];
+        self.finish_checks(&mut checks);
+        checks[0].is_valid()
     }
 
-    fn has_signed_root(&self, signer: &PublicKey, root: &Hash, signature: &[u8; SIGNATURE_BYTES]) -> bool {
-        let cache_key = compute_cache_key(signer, root, signature);
+    /// The part of [`Self::has_signed`] that needs no Ed25519 verification.
+    pub(crate) fn start_check<'a>(
+        &self,
+        signer: &'a PublicKey,
+        statement: Hash,
+        signature: Option<&wire::BatchSignature>,
+    ) -> SignatureCheck<'a> {
+        let Some(path) = signature.and_then(|signature| SignedPath::new(statement, signature)) else {
+            return SignatureCheck::Invalid;
+        };
+        if self.trees.lock().verify_path(signer, path) {
+            return SignatureCheck::Valid;
+        }
+        let root = path.compute_root();
+        let cache_key = compute_cache_key(signer, &root, path.signature);
         if self.generations.lock().iter().any(|generation| generation.contains(&cache_key)) {
-            return true;
+            self.trees.lock().insert_root(signer, path, root);
+            return SignatureCheck::Valid;
         }
-        let is_valid = signer.has_signed(&hash_root(root), signature);
-        if is_valid {
-            self.remember(cache_key);
+        SignatureCheck::Pending(
+            SignedDigest { signer, digest: hash_root(&root), signature: *path.signature },
+            cache_key,
+        )
+    }
+
+    /// Decides the pending `checks`, which costs less together than one by one.
+    pub(crate) fn finish_checks(&self, checks: &mut [SignatureCheck]) {
+        let claims: Vec<_> = checks.iter().filter_map(|check| Some(check.get_pending()?.0)).collect();
+        if claims.is_empty() {
+            return;
         }
-        is_valid
+        let mut verdicts = verify_signatures(&claims).into_iter();
+        for check in checks {
+            let Some((_, cache_key)) = check.get_pending() else { continue };
+            *check = if verdicts.next() == Some(true) { SignatureCheck::Valid } else { SignatureCheck::Invalid };
+            if check.is_valid() {
+                self.remember(cache_key);
+            }
+        }
     }
 
     fn remember(&self, cache_key: Hash) {
@@ -240,7 +163,7 @@ mod tests {
     fn cache_changes_no_verdict() {
         let (keys, other_keys) = (RelayKeys::from_seed(&[1; 32]), RelayKeys::from_seed(&[2; 32]));
         let (cached, uncached) = (SignatureChecker::with_tree_cache(), SignatureChecker::default());
-        let statements: Vec<Hash> = (0..2 * MAX_BATCH_STATEMENTS as u8 + 3).map(|index| [index; 32]).collect();
+        let statements: Vec<Hash> = (0..2 * MAX_LEAF_COUNT as u8 + 3).map(|index| [index; 32]).collect();
         for (&statement, signature) in statements.iter().zip(sign_batch(&keys, &uncached, &statements)) {
             let cases = [
                 (&keys, [255; 32], signature.clone(), false),

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use prost::Message;
 use smallvec::SmallVec;
 
-use crate::batch_signature::sign_batch;
+use crate::batch_signature::{SignatureCheck, sign_batch};
 use crate::{
     Ballot, Envelope, Hash, Rejection, RejectionCode, RelayKeys, Roster, SignatureChecker, VALIDATOR_GROUP_SIZE,
     hash_parts, wire,
@@ -56,54 +56,61 @@ pub fn sign_votes(keys: &RelayKeys, checker: &SignatureChecker, statements: Vec<
         .collect()
 }
 
-/// Who signed a valid vote, and what the signer knew of each validator's incarnation.
-#[derive(Clone, Default)]
-struct Signer {
-    index: usize,
+/// A vote with a valid signature by a member of its ballot's group.
+#[derive(Clone)]
+pub struct CheckedVote {
+    signer_index: usize,
     /// Zero beyond the size of the group.
     incarnations: [u64; VALIDATOR_GROUP_SIZE],
+    /// Without unknown fields.
+    encoded: Bytes,
 }
 
-/// Whether none of `signers` is an incarnation that another knows to be over.
-fn are_consistent<'a>(signers: impl Iterator<Item = &'a Signer> + Clone) -> bool {
-    signers.clone().all(|Signer { index, incarnations }| {
-        signers.clone().all(|other| incarnations[*index] >= other.incarnations[*index])
+/// Whether none of `votes` comes from an incarnation that another knows to be over.
+fn are_consistent<'a>(votes: impl Iterator<Item = &'a CheckedVote> + Clone) -> bool {
+    votes.clone().all(|CheckedVote { signer_index, incarnations, .. }| {
+        votes.clone().all(|other| incarnations[*signer_index] >= other.incarnations[*signer_index])
     })
 }
 
-/// Verifies votes on one ballot.
+/// Verifies votes on one ballot. None becomes visible before [`Self::list_valid_votes`].
 struct VoteVerifier<'a> {
     ballot: &'a Ballot,
     roster: &'a Roster,
     checker: &'a SignatureChecker,
     /// The incarnations and digest of the previous vote. The next usually has the same.
     statement: Option<([u64; VALIDATOR_GROUP_SIZE], Hash)>,
+    candidates: Vec<CheckedVote>,
+    checks: Vec<SignatureCheck<'a>>,
 }
 
-impl VoteVerifier<'_> {
-    /// Verifies that a member of the ballot's group has signed `vote`.
-    fn verify_vote(&mut self, vote: &wire::Vote) -> Result<Signer, Rejection> {
-        let reject_vote = || reject_certificate(format!("the vote with signer_index {} is invalid", vote.signer_index));
-        let group = self.roster.get_validators(&self.ballot.nullifier);
-        let mut signer = Signer { index: vote.signer_index as usize, ..Signer::default() };
-        let member = group.get_member(signer.index).filter(|_| vote.incarnations.len() == group.size());
-        let public_key = &member.ok_or_else(reject_vote)?.public_key;
-        signer.incarnations[..group.size()].copy_from_slice(&vote.incarnations);
-        let digest = match self.statement {
-            Some((incarnations, digest)) if incarnations == signer.incarnations => digest,
-            _ => {
-                self.statement.insert((signer.incarnations, hash_vote(self.roster, self.ballot, &vote.incarnations))).1
-            }
-        };
-        self.checker.has_signed(public_key, digest, vote.signature.as_ref()).then_some(signer).ok_or_else(reject_vote)
+impl<'a> VoteVerifier<'a> {
+    fn new(ballot: &'a Ballot, roster: &'a Roster, checker: &'a SignatureChecker, vote_count: usize) -> Self {
+        let (candidates, checks) = (Vec::with_capacity(vote_count), Vec::with_capacity(vote_count));
+        Self { ballot, roster, checker, statement: None, candidates, checks }
     }
-}
 
-/// A vote with a valid signature by a member of its ballot's group.
-#[derive(Clone)]
-pub struct CheckedVote {
-    signer: Signer,
-    encoded: Bytes,
+    /// Ignores a `vote` that does not fit the ballot's group.
+    fn add_vote(&mut self, vote: &wire::Vote, encoded: Bytes) {
+        let (group, signer_index) = (self.roster.get_validators(&self.ballot.nullifier), vote.signer_index as usize);
+        let Some(signer) = group.get_member(signer_index).filter(|_| vote.incarnations.len() == group.size()) else {
+            return;
+        };
+        let mut incarnations = [0; VALIDATOR_GROUP_SIZE];
+        incarnations[..group.size()].copy_from_slice(&vote.incarnations);
+        self.statement.take_if(|(previous, _)| *previous != incarnations);
+        let hash_statement = || (incarnations, hash_vote(self.roster, self.ballot, &vote.incarnations));
+        let (_, digest) = *self.statement.get_or_insert_with(hash_statement);
+        self.checks.push(self.checker.start_check(&signer.public_key, digest, vote.signature.as_ref()));
+        self.candidates.push(CheckedVote { signer_index, incarnations, encoded });
+    }
+
+    fn list_valid_votes(mut self) -> Vec<CheckedVote> {
+        self.checker.finish_checks(&mut self.checks);
+        let mut checks = self.checks.iter();
+        self.candidates.retain(|_| checks.next().is_some_and(SignatureCheck::is_valid));
+        self.candidates
+    }
 }
 
 impl CheckedVote {
@@ -114,8 +121,25 @@ impl CheckedVote {
         roster: &Roster,
         checker: &SignatureChecker,
     ) -> Result<Self, Rejection> {
-        let signer = VoteVerifier { ballot, roster, checker, statement: None }.verify_vote(vote)?;
-        Ok(Self { signer, encoded: vote.encode_to_vec().into() })
+        let mut verifier = VoteVerifier::new(ballot, roster, checker, 1);
+        verifier.add_vote(vote, vote.encode_to_vec().into());
+        let reject_vote = || reject_certificate(format!("the vote with signer_index {} is invalid", vote.signer_index));
+        verifier.list_valid_votes().pop().ok_or_else(reject_vote)
+    }
+
+    /// Returns the valid ones of the encoded `votes`. It costs less than [`Self::new`] for each.
+    pub fn select_valid(votes: Vec<Bytes>, ballot: &Ballot, roster: &Roster, checker: &SignatureChecker) -> Vec<Self> {
+        let mut verifier = VoteVerifier::new(ballot, roster, checker, votes.len());
+        let mut vote = wire::Vote { incarnations: Vec::with_capacity(VALIDATOR_GROUP_SIZE), ..Default::default() };
+        for encoded in votes {
+            vote.clear();
+            if vote.merge(encoded.clone()).is_ok() {
+                // No signature covers the encoding, so a liar could pad it for every store and subscriber to carry.
+                let is_padded = encoded.len() != vote.encoded_len();
+                verifier.add_vote(&vote, if is_padded { vote.encode_to_vec().into() } else { encoded });
+            }
+        }
+        verifier.list_valid_votes()
     }
 }
 
@@ -126,8 +150,13 @@ pub struct VoteSet(Vec<CheckedVote>);
 impl VoteSet {
     /// Adds a vote that was checked against this set's ballot.
     pub fn insert(&mut self, vote: CheckedVote) {
-        self.0.retain(|known| known.signer.index != vote.signer.index);
+        self.0.retain(|known| known.signer_index != vote.signer_index);
         self.0.push(vote);
+    }
+
+    /// The number of validators that have voted.
+    pub fn count_votes(&self) -> usize {
+        self.0.len()
     }
 
     /// Finds `quorum` votes of which none outdates another. It searches the subsets, at most 2^8, because a liar's vote
@@ -137,7 +166,7 @@ impl VoteSet {
             self.0.iter().enumerate().filter(move |(index, _)| mask >> index & 1 == 1).map(|(_, vote)| vote)
         };
         let mut masks = ((1u32 << quorum) - 1..1 << self.0.len()).filter(|mask| mask.count_ones() as usize == quorum);
-        let mask = masks.find(|&mask| are_consistent(select(mask).map(|vote| &vote.signer)))?;
+        let mask = masks.find(|&mask| are_consistent(select(mask)))?;
         Some(select(mask).map(|vote| vote.encoded.clone()).collect())
     }
 
@@ -160,7 +189,7 @@ impl CertifiedMessage {
     /// Verifies the encoded `votes` against the `roster` of the envelope's epoch.
     pub fn new(
         envelope: Envelope,
-        mut votes: Vec<Bytes>,
+        votes: Vec<Bytes>,
         roster: &Roster,
         checker: &SignatureChecker,
     ) -> Result<Self, Rejection> {
@@ -168,23 +197,17 @@ impl CertifiedMessage {
         if votes.len() != quorum {
             return Err(reject_certificate(format!("certificate has {} votes, expected {quorum}", votes.len())));
         }
-        let mut verifier = VoteVerifier { ballot: envelope.ballot(), roster, checker, statement: None };
-        let mut vote = wire::Vote { incarnations: Vec::with_capacity(VALIDATOR_GROUP_SIZE), ..Default::default() };
-        let mut signers = SmallVec::<[Signer; VALIDATOR_GROUP_SIZE]>::new();
-        for encoded in &mut votes {
-            vote.clear();
-            vote.merge(encoded.clone())?;
-            signers.push(verifier.verify_vote(&vote)?);
-            // No signature covers the encoding, so a liar could pad it for every store and subscriber to carry.
-            if encoded.len() != vote.encoded_len() {
-                *encoded = vote.encode_to_vec().into();
-            }
+        let votes = CheckedVote::select_valid(votes, envelope.ballot(), roster, checker);
+        let signer_count = votes.iter().fold(0u32, |mask, vote| mask | 1 << vote.signer_index).count_ones();
+        if signer_count as usize != quorum {
+            return Err(reject_certificate(format!(
+                "certificate has valid votes of {signer_count} signers, expected {quorum}"
+            )));
         }
-        let signer_mask = signers.iter().fold(0u32, |mask, signer| mask | 1 << signer.index);
-        if signer_mask.count_ones() as usize != quorum || !are_consistent(signers.iter()) {
-            return Err(reject_certificate("certificate repeats a signer or has an outdated vote".into()));
+        if !are_consistent(votes.iter()) {
+            return Err(reject_certificate("certificate has an outdated vote".into()));
         }
-        Ok(Self { envelope, votes })
+        Ok(Self { envelope, votes: votes.into_iter().map(|vote| vote.encoded).collect() })
     }
 
     /// Validates a wire message against the `roster` of its epoch, which [`wire::CertifiedEnvelope::epoch`] gives.

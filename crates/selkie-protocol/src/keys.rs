@@ -3,6 +3,7 @@
 use std::fmt;
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use curve25519_dalek::EdwardsPoint;
 use ed25519_dalek::{Signature, Verifier, VerifyingKey};
 use rand::CryptoRng;
 use zeroize::Zeroizing;
@@ -43,6 +44,10 @@ impl PublicKey {
     /// The compressed point.
     pub fn as_bytes(&self) -> &[u8; 32] {
         self.0.as_bytes()
+    }
+
+    pub(crate) fn to_point(self) -> EdwardsPoint {
+        self.0.to_edwards()
     }
 
     /// The id of the relay with this key.

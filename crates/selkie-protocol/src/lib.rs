@@ -2,10 +2,12 @@
 //! checkpoints, sealed requests and the network file. `docs/protocol.md` describes it for other implementations.
 
 mod batch_signature;
+mod batch_tree;
 mod certificate;
 mod checkpoint;
 mod custody;
 mod directory;
+mod ed25519;
 mod envelope;
 mod evidence;
 mod hash;

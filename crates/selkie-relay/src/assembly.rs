@@ -5,6 +5,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::{
     CertifiedMessage, CheckedVote, Envelope, MessageId, Rejection, RelayId, Roster, VALIDATOR_GROUP_SIZE, VoteSet, wire,
@@ -38,9 +39,9 @@ struct UncertifiedWrite {
 #[derive(Default)]
 struct Pending {
     write: Option<UncertifiedWrite>,
-    /// The votes that came before the write, one for each sender. They cannot be checked yet, and are kept encoded so
-    /// that they hold on to no frame.
-    early_votes: Vec<(RelayId, Vec<u8>)>,
+    /// One for each sender. They wait for the write and for enough of them, because they cost less to check together.
+    /// They are encoded, so that they hold on to no frame.
+    unchecked_votes: Vec<(RelayId, Bytes)>,
 }
 
 #[derive(Default)]
@@ -49,13 +50,6 @@ pub(crate) struct Assembly {
     /// When each message expires, in order.
     expiries: VecDeque<(Duration, MessageId)>,
     payload_bytes: usize,
-}
-
-impl UncertifiedWrite {
-    fn add_vote(&mut self, context: &Context, vote: wire::Vote) -> Result<(), Rejection> {
-        self.votes.insert(CheckedVote::new(&vote, self.envelope.ballot(), &self.roster, &context.checker)?);
-        Ok(())
-    }
 }
 
 impl Assembly {
@@ -82,13 +76,9 @@ impl Assembly {
             return Ok(None);
         }
         let (roster, votes) = (roster.clone(), VoteSet::default());
-        let write = pending.write.insert(UncertifiedWrite { coordinator, envelope, roster, stores, votes });
-        for vote in pending.early_votes.drain(..).filter_map(|(_, vote)| wire::Vote::decode(&*vote).ok()) {
-            // An invalid vote is no fault of the coordinator.
-            _ = write.add_vote(context, vote);
-        }
+        pending.write = Some(UncertifiedWrite { coordinator, envelope, roster, stores, votes });
         self.payload_bytes += payload_bytes;
-        Ok(self.try_certify(id))
+        Ok(self.try_certify(context, id))
     }
 
     pub fn handle_vote(
@@ -97,18 +87,13 @@ impl Assembly {
         voter: RelayId,
         id: MessageId,
         vote: wire::Vote,
-    ) -> Result<Option<CertifiedWrite>, Rejection> {
-        match self.get_pending(context, id) {
-            Some(Pending { write: Some(write), .. }) => write.add_vote(context, vote)?,
-            Some(Pending { early_votes, .. }) => {
-                early_votes.retain(|&(sender, _)| sender != voter);
-                if early_votes.len() < VALIDATOR_GROUP_SIZE && vote.encoded_len() <= MAX_VOTE_BYTES {
-                    early_votes.push((voter, vote.encode_to_vec()));
-                }
-            }
-            None => {}
+    ) -> Option<CertifiedWrite> {
+        let votes = &mut self.get_pending(context, id)?.unchecked_votes;
+        votes.retain(|&(sender, _)| sender != voter);
+        if votes.len() < VALIDATOR_GROUP_SIZE && vote.encoded_len() <= MAX_VOTE_BYTES {
+            votes.push((voter, vote.encode_to_vec().into()));
         }
-        Ok(self.try_certify(id))
+        self.try_certify(context, id)
     }
 
     pub fn is_waiting_for(&self, id: MessageId) -> bool {
@@ -129,8 +114,18 @@ impl Assembly {
         self.pending.get_mut(&id)
     }
 
-    fn try_certify(&mut self, id: MessageId) -> Option<CertifiedWrite> {
-        let write = self.pending.get(&id)?.write.as_ref()?;
+    fn try_certify(&mut self, context: &Context, id: MessageId) -> Option<CertifiedWrite> {
+        let Pending { write: Some(write), unchecked_votes } = self.pending.get_mut(&id)? else { return None };
+        let ballot = write.envelope.ballot();
+        if write.votes.count_votes() + unchecked_votes.len()
+            < write.roster.get_validators(&ballot.nullifier).vote_quorum()
+        {
+            return None;
+        }
+        let votes = unchecked_votes.drain(..).map(|(_, vote)| vote).collect();
+        for vote in CheckedVote::select_valid(votes, ballot, &write.roster, &context.checker) {
+            write.votes.insert(vote);
+        }
         let message = write.votes.certify(&write.envelope, &write.roster)?;
         let UncertifiedWrite { coordinator, stores, .. } = self.remove(id)?;
         Some(CertifiedWrite { coordinator, message, stores })

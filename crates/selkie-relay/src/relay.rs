@@ -251,7 +251,7 @@ impl Relay {
                 return Ok(());
             }
         }
-        if let Some(write) = self.assembly.handle_vote(&self.context, voter, message_id, vote)? {
+        if let Some(write) = self.assembly.handle_vote(&self.context, voter, message_id, vote) {
             self.store_write(write);
         }
         Ok(())
