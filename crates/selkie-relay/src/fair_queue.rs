@@ -35,10 +35,19 @@ impl<K: Ord + Copy, T> FairQueue<K, T> {
 
     /// Takes the oldest item of the next source.
     pub fn pop(&mut self) -> Option<T> {
+        self.take_in_turn(VecDeque::pop_front)
+    }
+
+    /// Takes the newest item of the next source.
+    pub fn pop_newest(&mut self) -> Option<T> {
+        self.take_in_turn(VecDeque::pop_back)
+    }
+
+    fn take_in_turn(&mut self, take: fn(&mut VecDeque<T>) -> Option<T>) -> Option<T> {
         let start = self.last_served.map_or(Bound::Unbounded, Bound::Excluded);
         let (&source, _) = self.queues.range((start, Bound::Unbounded)).chain(&self.queues).next()?;
         self.last_served = Some(source);
-        self.take_from(source, VecDeque::pop_front)
+        self.take_from(source, take)
     }
 
     /// Takes, from the front of each source's queue, the items for which `is_expired` holds.

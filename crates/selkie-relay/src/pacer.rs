@@ -16,11 +16,30 @@ const MAX_UNPACED_RATE: f64 = 100.0;
 const BUSY_RATE: f64 = 700.0;
 /// The weight of one tick in the average rate.
 const SMOOTHING_FACTOR: f64 = 0.05;
-/// Lasting congestion counts as this many writes per second.
-const MAX_CONGESTION_RATE: f64 = 1_100.0;
-/// How long congestion takes to reach that rate, and how long the rate takes to return to zero.
-const CONGESTION_RISE_TIME: Duration = Duration::from_millis(250);
-const CONGESTION_FALL_TIME: Duration = Duration::from_secs(5);
+/// By how many writes per second the load that stands for congestion rises and falls in a second.
+const CONGESTION_RISE: f64 = 4_400.0;
+const CONGESTION_FALL: f64 = 440.0;
+
+/// What a coordinator's windows say about the load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Congestion {
+    None,
+    /// Only retries wait. Short intervals drain them faster, and new messages keep the fast routes.
+    Backlog,
+    /// New messages or their votes wait.
+    Full,
+}
+
+impl Congestion {
+    /// The writes per second that it counts as.
+    fn get_load(self) -> f64 {
+        match self {
+            Self::None => 0.0,
+            Self::Backlog => 600.0,
+            Self::Full => 2_200.0,
+        }
+    }
+}
 
 /// Work that is done in batches.
 #[derive(Clone, Copy)]
@@ -51,8 +70,7 @@ impl BatchKind {
 pub(crate) struct Pacer {
     write_count: u64,
     write_rate: f64,
-    /// From 0 to 1.
-    congestion_level: f64,
+    congestion_load: f64,
 }
 
 impl Pacer {
@@ -62,18 +80,15 @@ impl Pacer {
         self.write_rate += (new_count as f64 / TICK_INTERVAL.as_secs_f64() - self.write_rate) * SMOOTHING_FACTOR;
     }
 
-    /// Notes whether the coordinator's messages have queued during a tick.
-    pub fn record_congestion(&mut self, is_congested: bool) {
-        let step = match is_congested {
-            true => TICK_INTERVAL.div_duration_f64(CONGESTION_RISE_TIME),
-            false => -TICK_INTERVAL.div_duration_f64(CONGESTION_FALL_TIME),
-        };
-        self.congestion_level = (self.congestion_level + step).clamp(0.0, 1.0);
+    /// Notes the state during one tick.
+    pub fn record_congestion(&mut self, congestion: Congestion) {
+        let [fall, rise] = [CONGESTION_FALL, CONGESTION_RISE].map(|slope| slope * TICK_INTERVAL.as_secs_f64());
+        self.congestion_load = congestion.get_load().clamp(self.congestion_load - fall, self.congestion_load + rise);
     }
 
     /// In writes per second.
     fn get_load(&self) -> f64 {
-        self.write_rate.max(self.congestion_level * MAX_CONGESTION_RATE)
+        self.write_rate.max(self.congestion_load)
     }
 
     /// Whether the relay prefers the routes that cost less CPU time to the faster ones.
@@ -95,12 +110,14 @@ mod tests {
     #[test]
     fn congestion_paces_a_relay_with_few_writes_until_soon_after_its_end() {
         let mut pacer = Pacer::default();
-        for (is_congested, duration, expected_ms) in
-            [(true, 2 * CONGESTION_RISE_TIME, 25), (false, CONGESTION_FALL_TIME, 0)]
-        {
-            (0..duration.as_millis() / TICK_INTERVAL.as_millis()).for_each(|_| pacer.record_congestion(is_congested));
+        for (congestion, duration_ms, expected_ms, is_busy) in [
+            (Congestion::Full, 250, 25, true),
+            (Congestion::Backlog, 4_000, 9, false),
+            (Congestion::None, 1_500, 0, false),
+        ] {
+            (0..duration_ms / TICK_INTERVAL.as_millis()).for_each(|_| pacer.record_congestion(congestion));
             let interval = pacer.get_batch_interval(BatchKind::Proofs);
-            assert_eq!((pacer.is_busy(), interval.as_millis()), (is_congested, expected_ms));
+            assert_eq!((interval.as_millis(), pacer.is_busy()), (expected_ms, is_busy), "{congestion:?}");
         }
     }
 

@@ -16,6 +16,10 @@ use crate::{Environment, MemberPath, PreparedProof, Result, Store};
 
 /// A phone that has neither sent nor received for this long is idle, and then wakes as rarely as it can.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// For this long after a refusal as overload, a late answer is more likely queued than lost.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(10);
+/// How long an answer is then awaited before its request is hedged.
+pub const SLOW_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each running proof takes a core and some tens of MB.
 const MAX_RUNNING_PROOFS: usize = 3;
 
@@ -30,6 +34,8 @@ pub struct Context {
     /// The earliest time that [`Self::is_due`] was asked about in the last pass and found in the future.
     pub deadline: Option<Timestamp>,
     pub last_activity_time: Timestamp,
+    /// When a relay last refused a message as overload.
+    pub overload_time: Timestamp,
     /// Counts the changes that a waiting caller can observe.
     pub revision: u64,
     pub running_proof_count: usize,
@@ -60,6 +66,11 @@ impl Context {
 
     pub fn is_idle(&self) -> bool {
         self.now >= self.last_activity_time + IDLE_TIMEOUT
+    }
+
+    /// Returns the shortest delay before a hedge. In an overloaded network, hedges and their probes only add load.
+    pub fn get_min_hedge_delay(&self) -> Duration {
+        if self.now < self.overload_time + OVERLOAD_MEMORY { SLOW_ANSWER_TIMEOUT } else { Duration::ZERO }
     }
 
     /// Returns a number that no connection, request or proof of this core has had.

@@ -127,6 +127,7 @@ impl ClientCore {
             actions: VecDeque::new(),
             deadline: None,
             last_activity_time: now,
+            overload_time: Timestamp(0),
             revision: 0,
             running_proof_count: 0,
             last_id: 0,

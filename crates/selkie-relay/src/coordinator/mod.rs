@@ -26,8 +26,7 @@ use crate::stream::{Responder, SealedRequest};
 use crate::validator::{Validator, VoteRequest, send_validation};
 
 const MAX_QUEUED_REQUESTS: usize = 1024;
-/// A request that has waited this long is refused unopened. Under overload every request waits so long, and a phone
-/// hedges soon after.
+/// A request that has waited this long is refused unopened.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 const MAX_ATTEMPT_PAYLOAD_BYTES: usize = 24 << 20;
 const MAX_RESPONDERS_PER_ATTEMPT: usize = 4;
@@ -86,12 +85,13 @@ impl Coordinator {
         }
     }
 
-    /// Takes the next request whose window has room.
+    /// Takes a request whose window has room. The newest goes first: under overload the oldest has always waited for
+    /// [`MAX_QUEUE_DELAY`], and every accepted message would take that much longer.
     fn pop_request(&mut self) -> Option<(SealedRequest, Priority)> {
         let has_memory = self.attempt_payload_bytes < MAX_ATTEMPT_PAYLOAD_BYTES;
         let mut open_classes =
             Priority::ALL.into_iter().filter(|&priority| has_memory && self.windows.has_room(priority));
-        open_classes.find_map(|priority| Some((self.queues[priority as usize].pop()?, priority)))
+        open_classes.find_map(|priority| Some((self.queues[priority as usize].pop_newest()?, priority)))
     }
 
     fn start_attempt(
@@ -255,7 +255,7 @@ impl Role for Coordinator {
             self.tag_limiter.handle_tick(uptime, roster.relays().len());
         }
         self.windows.handle_tick(uptime);
-        context.pacer.record_congestion(self.windows.is_congested());
+        context.pacer.record_congestion(self.windows.get_congestion());
         let is_expired = |request: &SealedRequest| uptime > request.arrival_time + MAX_QUEUE_DELAY;
         for request in self.queues.iter_mut().flat_map(|queue| queue.take_expired(is_expired)) {
             request.refuse(context, reject_overload());

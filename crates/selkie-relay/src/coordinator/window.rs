@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use selkie_protocol::{RelayId, wire};
 
+use crate::pacer::Congestion;
+
 const MAX_ATTEMPTS: f64 = 2048.0;
 /// A window is at most twice the attempts under way plus this, which bounds the overshoot when a load sets in.
 const IDLE_ATTEMPTS: f64 = 32.0;
@@ -47,7 +49,7 @@ impl Priority {
     fn get_target_delay(self) -> Duration {
         match self {
             Self::First => Duration::from_millis(120),
-            Self::Retry => Duration::from_millis(30),
+            Self::Retry => Duration::from_millis(50),
             Self::Hedge => Duration::from_millis(70),
         }
     }
@@ -95,9 +97,14 @@ impl Windows {
         f64::from(self.attempt_counts[priority as usize]) < self.get_size(priority)
     }
 
-    /// Whether votes queue, or new messages have filled their window.
-    pub fn is_congested(&self) -> bool {
-        self.late_share > 0.5 || !self.has_room(Priority::First)
+    pub fn get_congestion(&self) -> Congestion {
+        if self.late_share > 0.5 || !self.has_room(Priority::First) {
+            Congestion::Full
+        } else if self.has_room(Priority::Retry) {
+            Congestion::None
+        } else {
+            Congestion::Backlog
+        }
     }
 
     fn get_size(&self, priority: Priority) -> f64 {
@@ -193,7 +200,7 @@ mod tests {
 
     #[test]
     fn retries_keep_queues_short_and_get_a_quarter_under_overload() {
-        for (demand, expected_counts) in [(0, [0, 150, 0]), (50, [50, 100, 0]), (u32::MAX, [450, 150, 0])] {
+        for (demand, expected_counts) in [(0, [0, 250, 0]), (50, [50, 200, 0]), (u32::MAX, [450, 150, 0])] {
             check_counts([demand, u32::MAX, 0], expected_counts);
         }
     }
@@ -206,16 +213,22 @@ mod tests {
 
     #[test]
     fn a_majority_of_late_votes_or_a_full_window_is_congestion() {
-        for (late_count, attempt_count, is_congested) in [(1, 1, false), (3, 1, true), (3, 0, false), (0, 2048, true)] {
+        for (late_count, attempt_counts, expected) in [
+            (1, [1, 0, 0], Congestion::None),
+            (3, [1, 0, 0], Congestion::Full),
+            (3, [0, 0, 0], Congestion::None),
+            (0, [MAX_SIZE, 0, 0], Congestion::Full),
+            (0, [0, MAX_SIZE, 0], Congestion::Backlog),
+        ] {
             let mut windows = Windows::new();
             (0..4).for_each(|voter| windows.record_vote(RelayId(voter), ROUND_TRIP, ROUND_TRIP));
             for voter in (0..4).cycle().take(400) {
                 let delay = Duration::from_millis(if voter < late_count { 100 } else { 0 });
                 windows.record_vote(RelayId(voter), ROUND_TRIP + delay, ROUND_TRIP);
             }
-            windows.attempt_counts = [attempt_count, 0, 0];
+            windows.attempt_counts = attempt_counts;
             windows.handle_tick(Duration::ZERO);
-            assert_eq!(windows.is_congested(), is_congested, "{late_count} late voters, {attempt_count} attempts");
+            assert_eq!(windows.get_congestion(), expected, "{late_count} late voters, {attempt_counts:?}");
         }
     }
 

@@ -117,6 +117,9 @@ impl Testbed {
         if self.list_local_relays().any(|relay| self.relays[relay as usize].is_replica) {
             self.keys.write_members(&self.plan, &self.layout.get_directory().join(MEMBERS_FILE))?;
         }
+        if self.list_local_relays().next().is_none() {
+            return Ok(());
+        }
         let assignment = CoreAssignment::reserve_cores(&self.plan.workload.network)?;
         let core_count = self.plan.workload.network.relay_cores.unwrap_or(0) as usize;
         let identities = self.keys.relays.iter().map(|keys| keys.relay_id().0).zip(self.plan.relay_regions.clone());

@@ -7,9 +7,9 @@ use std::time::Duration;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{Envelope, Group, Rejection, RejectionCode, RelayId, RequestKind, RetryClass, Roster, Timestamp};
 
-use super::backlog::{ANSWER_TIMEOUT, Backlog, Turn};
+use super::backlog::{Backlog, Turn};
 use crate::core::RequestId;
-use crate::core::context::Context;
+use crate::core::context::{Context, SLOW_ANSWER_TIMEOUT};
 use crate::core::proxies::{MIN_SEPARATING_ROSTER, Proxies, Proxy, Reply, Route, Schedule};
 use crate::error::{make_retryable, reject_unexpected_reply};
 use crate::{NetworkView, Result};
@@ -171,8 +171,8 @@ impl Attempt {
         let path_time =
             proxy_round_trip + view.get_round_trip(&route.target.region) + view.get_longest_round_trip() * 3 / 2;
         // A paced request's hedge would displace another phone's retry.
-        let min_delay = if turn == Turn::Paced { ANSWER_TIMEOUT.max(usual_latency) } else { usual_latency };
-        let hedge_delay = (path_time + HEDGE_MARGIN).max(min_delay) * self.requests.len() as u32;
+        let min_delay = if turn == Turn::Paced { SLOW_ANSWER_TIMEOUT } else { context.get_min_hedge_delay() };
+        let hedge_delay = (path_time + HEDGE_MARGIN).max(usual_latency).max(min_delay) * self.requests.len() as u32;
         self.next_send_time = context.now + hedge_delay.min(MAX_HEDGE_DELAY);
         context.wake_at(self.next_send_time);
         Ok(true)
@@ -278,6 +278,7 @@ impl Attempt {
             // Hedges are refused well below the capacity, and the earlier request is still under way.
             return Outcome::Undecided;
         }
+        context.overload_time = context.now;
         backlog.record_overload(context, turn);
         Outcome::Deferred
     }

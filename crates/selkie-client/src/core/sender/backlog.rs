@@ -9,17 +9,17 @@ use std::time::Duration;
 
 use selkie_protocol::Timestamp;
 
-use crate::core::context::Context;
+use crate::core::context::{Context, SLOW_ANSWER_TIMEOUT};
 
 /// The delay after a paced request, which doubles until one makes progress.
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(400)..Duration::from_secs(4);
-/// Its replacement if the request is refused as overload.
+/// Its replacement if the request is refused as overload. It doubles once more with each such refusal.
 const OVERLOAD_DELAYS: Range<Duration> = RETRY_DELAYS.start..Duration::from_secs(8);
 /// After a new message is refused as overload, those of this period join the backlog without a request of their own.
 const SHED_PERIOD: Duration = Duration::from_secs(3);
-/// How long a paced request's answer is awaited before it is hedged, and before other messages get their proofs.
-pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PERMITS: u32 = 8;
+/// Both delays have reached their maximum by then.
+const MAX_DELAY_COUNT: u32 = 6;
 /// An attempt's later requests are paced.
 const MAX_UNPACED_REQUESTS: u32 = 4;
 
@@ -40,7 +40,7 @@ pub enum Turn {
 pub struct Backlog {
     /// Paced requests that may leave before `resume_time`.
     permit_count: u32,
-    /// Delays since a paced request last made progress.
+    /// The number of the current delay, from 1.
     delay_count: u32,
     resume_time: Timestamp,
     /// Whether a paced request has left since any request last made progress.
@@ -88,7 +88,9 @@ impl Backlog {
     pub fn record_progress(&mut self, turn: Turn) {
         self.is_failing = false;
         if turn == Turn::Paced {
-            *self = Self { permit_count: (self.permit_count + 2).min(MAX_PERMITS), ..Self::default() };
+            // One acceptance does not show that the overload is over, so a part of the delay remains for the next refusal.
+            let (permit_count, delay_count) = ((self.permit_count + 2).min(MAX_PERMITS), self.delay_count / 2);
+            *self = Self { permit_count, delay_count, ..Self::default() };
         }
     }
 
@@ -97,15 +99,16 @@ impl Backlog {
             self.shed_end_time = context.now + SHED_PERIOD;
         }
         // A new message's refusal prolongs no delay: a user who keeps sending must not starve the older messages.
-        if turn == Turn::Paced || self.delay_count == 0 {
-            self.start_delay(context, self.delay_count.max(1), OVERLOAD_DELAYS);
-            self.hold_end_time = self.resume_time + ANSWER_TIMEOUT;
+        if turn == Turn::Paced || self.hold_end_time <= context.now {
+            let delay_count = if turn == Turn::Paced { self.delay_count + 1 } else { 1 };
+            self.start_delay(context, delay_count, OVERLOAD_DELAYS);
+            self.hold_end_time = self.resume_time + SLOW_ANSWER_TIMEOUT;
         }
     }
 
     /// Makes the next paced request wait for the delay number `delay_count` of `delays`.
     fn start_delay(&mut self, context: &mut Context, delay_count: u32, delays: Range<Duration>) {
-        (self.permit_count, self.delay_count) = (0, delay_count);
+        (self.permit_count, self.delay_count) = (0, delay_count.min(MAX_DELAY_COUNT));
         self.resume_time = context.get_retry_time(delay_count + 1, delays);
     }
 }
