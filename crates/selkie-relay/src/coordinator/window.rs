@@ -15,6 +15,8 @@ use crate::pacer::Congestion;
 const MAX_ATTEMPTS: f64 = 2048.0;
 /// A window is at most twice the attempts under way plus this, which bounds the overshoot when a load sets in.
 const IDLE_ATTEMPTS: f64 = 32.0;
+/// Once votes queue there is little spare capacity, and a window keeps only this share of that margin.
+const CONGESTED_MARGIN_SHARE: f64 = 0.25;
 /// The most that one vote changes a window. With five votes for each attempt, that is half of it in a round trip.
 const GAIN: f64 = 0.1;
 /// A validator's fastest vote is remembered for one to two of these periods, so that a slower route stops counting as
@@ -98,13 +100,17 @@ impl Windows {
     }
 
     pub fn get_congestion(&self) -> Congestion {
-        if self.late_share > 0.5 || !self.has_room(Priority::First) {
+        if self.are_votes_late() || !self.has_room(Priority::First) {
             Congestion::Full
         } else if self.has_room(Priority::Retry) {
             Congestion::None
         } else {
             Congestion::Backlog
         }
+    }
+
+    fn are_votes_late(&self) -> bool {
+        self.late_share > 0.5
     }
 
     fn get_size(&self, priority: Priority) -> f64 {
@@ -137,8 +143,9 @@ impl Windows {
     }
 
     pub fn handle_tick(&mut self, uptime: Duration) {
-        for (size, attempt_count) in self.sizes.iter_mut().zip(self.attempt_counts) {
-            *size = size.min(MAX_ATTEMPTS).min(2.0 * f64::from(attempt_count) + IDLE_ATTEMPTS);
+        let margin_share = if self.are_votes_late() { CONGESTED_MARGIN_SHARE } else { 1.0 };
+        for (size, attempt_count) in self.sizes.iter_mut().zip(self.attempt_counts.map(f64::from)) {
+            *size = size.min(MAX_ATTEMPTS).min(attempt_count + (attempt_count + IDLE_ATTEMPTS) * margin_share);
         }
         if self.attempt_counts == [0; Priority::COUNT] {
             self.late_share = 0.0;

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use rand::RngExt;
+use rand::seq::SliceRandom;
 
 use super::{derive_rng, draw_arrivals};
 use crate::history::{MemberIndex, TimeMs, convert_seconds};
@@ -42,8 +43,10 @@ impl Members {
     pub(super) fn new(workload: &Workload) -> Self {
         let Workload { seed, members, duration_s, .. } = workload;
         let draw_times = |purpose, rate| draw_arrivals(derive_rng(*seed, purpose, 0), rate, 0.0..*duration_s);
-        let withdrawals: Vec<_> =
-            (members.online..).zip(draw_times("withdrawals", members.withdrawals_per_s)).collect();
+        let mut withdrawal_times: Vec<_> = draw_times("withdrawals", members.withdrawals_per_s).collect();
+        // In the order of their leaves, they would change only a few neighboring buckets at a time.
+        withdrawal_times.shuffle(&mut derive_rng(*seed, "withdrawal order", 0));
+        let withdrawals: Vec<_> = (members.online..).zip(withdrawal_times).collect();
         let mut next_member = members.online + withdrawals.len() as u32;
         let mut attackers = Vec::new();
         for attack in &workload.attacks {
