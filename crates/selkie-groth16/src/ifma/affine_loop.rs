@@ -129,7 +129,7 @@ impl AffineLoop {
             self.advance(step, |index, line| {
                 products.mul_by_monic_line(&line);
                 if (index + 1).is_multiple_of(SHRINK_INTERVAL) {
-                    products.0.iter_mut().for_each(|coefficient| *coefficient = coefficient.shrink());
+                    products.0.iter_mut().for_each(|coefficient| coefficient.shrink_in_place());
                 }
             });
         }

@@ -8,6 +8,9 @@ use super::fp2::Fp2;
 use super::fp12::Fp12;
 use super::inversion::invert_nonzero;
 
+/// A squaring turns a bound `b` into at most `2 b + 12`, so the bound is restored after this many.
+pub const SHRINK_INTERVAL: u32 = 3;
+
 impl Fp12 {
     /// Raises an element of the cyclotomic subgroup to |z|, whose highest set bits are too dense to repay a
     /// decompression each.
@@ -15,7 +18,12 @@ impl Fp12 {
     pub fn raise_to_z_magnitude(&self) -> Self {
         let (mut power, mut bit) = (*self, 0);
         let mut powers = Z_SHIFTS.map(|target_bit| {
-            (bit..target_bit).for_each(|_| power.square_compressed());
+            for remaining_count in (0..target_bit - bit).rev() {
+                power.square_compressed();
+                if remaining_count.is_multiple_of(SHRINK_INTERVAL) {
+                    unroll!(index in 1 2 4 5 => power.0[index].shrink_in_place());
+                }
+            }
             bit = target_bit;
             power
         });
@@ -32,6 +40,7 @@ impl Fp12 {
         let [g0, _, _, g3, ..] = &mut self.0;
         square_pair::<3>(g0, g3);
         self.square_compressed();
+        self.0.iter_mut().for_each(|coefficient| coefficient.shrink_in_place());
     }
 
     /// Updates all coefficients but those of `w^0` and `w^3`.
@@ -59,7 +68,7 @@ pub fn square_pair<const FACTOR: u64>(x: &mut Fp2, y: &mut Fp2) {
 #[target_feature(enable = "avx512ifma")]
 fn update_even<const FACTOR: u64>(coefficient: &mut Fp2, x: &Fp2, y: &Fp2, cross: &Fp2) {
     let product = (*x + *y).mul_inline(&(*x + y.mul_by_xi()));
-    *coefficient = ((product - *cross - cross.mul_by_xi()) * FACTOR - *coefficient * 2).shrink();
+    *coefficient = (product - *cross - cross.mul_by_xi()) * FACTOR - *coefficient * 2;
 }
 
 /// Sets `coefficient` to `2 (FACTOR x y + coefficient)`, where `cross` is `x y`, times ξ if `IS_WRAPPED`.
@@ -67,7 +76,7 @@ fn update_even<const FACTOR: u64>(coefficient: &mut Fp2, x: &Fp2, y: &Fp2, cross
 #[target_feature(enable = "avx512ifma")]
 fn update_odd<const FACTOR: u64, const IS_WRAPPED: bool>(coefficient: &mut Fp2, cross: &Fp2) {
     let cross = if IS_WRAPPED { cross.mul_by_xi() } else { *cross };
-    unroll!(index in 0 1 => coefficient[index] = ((cross[index] * FACTOR + coefficient[index]) * 2).shrink());
+    unroll!(index in 0 1 => coefficient[index] = (cross[index] * FACTOR + coefficient[index]) * 2);
 }
 
 /// Recovers the coefficients of `w^0` and `w^3`. Returns `None` if a coefficient of `w` is zero, as it is for one.

@@ -23,6 +23,11 @@ use super::trace::{COFACTOR_CHAINS, CUBING, Z_CHAINS};
 pub const Z_SHIFTS: [u32; 3] = [16, 48, 57];
 const _: () = assert!(Z_MAGNITUDE == (1 << Z_SHIFTS[0]) + (1 << Z_SHIFTS[1]) + (105 << Z_SHIFTS[2]));
 
+/// Bit `k` is set if `w^k` is in the subfield.
+const FP2_POWERS: u8 = 0b00_0001;
+const FP4_POWERS: u8 = 0b00_1001;
+const FP6_POWERS: u8 = 0b01_0101;
+
 /// Implements the steps that both layouts of Fp12 share.
 macro_rules! impl_exponentiation {
     ($type:ident, $trace:ident) => {
@@ -38,10 +43,11 @@ macro_rules! impl_exponentiation {
             #[target_feature(enable = "avx512ifma")]
             pub fn find_trivial_lanes(&self) -> LaneMask {
                 let start = self.map_to_cyclotomic_subgroup();
-                let power = $trace::from_trace(&start.raise_to_z_magnitude().conjugate().mul(&start.apply_frobenius()));
-                let y = power.raise(COFACTOR_CHAINS).raise(COFACTOR_CHAINS).raise([CUBING]);
+                let mut power = start.raise_to_z_magnitude().conjugate();
+                power.mul_partially(&start.apply_frobenius(), FP4_POWERS);
+                let y = $trace::from_trace(&power).raise(COFACTOR_CHAINS).raise(COFACTOR_CHAINS).raise([CUBING]);
                 let mut x = y.raise(Z_CHAINS).raise(Z_CHAINS);
-                (0..2 * Z_SHIFTS[0]).for_each(|_| x.square_trace());
+                x.square_repeatedly(2 * Z_SHIFTS[0]);
                 $trace::from_trace(&start).find_unit_product_lanes(&x, &y) & !self.find_zero_lanes()
             }
 
@@ -49,13 +55,15 @@ macro_rules! impl_exponentiation {
             #[target_feature(enable = "avx512ifma")]
             pub fn map_to_cyclotomic_subgroup(&self) -> Self {
                 let mut unitary = self.conjugate();
-                let mut norm = self.mul(&unitary);
+                let mut norm = *self;
+                norm.mul_partially(&unitary, FP6_POWERS);
                 let mut adjugate = norm.apply_frobenius_twice();
-                adjugate.mul_by_fp6(&adjugate.apply_frobenius_twice());
-                norm.mul_by_fp6(&adjugate);
+                adjugate.mul_partially(&adjugate.apply_frobenius_twice(), FP6_POWERS);
+                norm.mul_partially(&adjugate, FP2_POWERS);
                 unitary.square_in_place();
                 unitary.mul_by_fp6(&adjugate.scale(&norm.get_constant_term().invert()));
-                unitary.apply_frobenius_twice().mul(&unitary)
+                unitary.mul_in_place(&unitary.apply_frobenius_twice());
+                unitary
             }
 
             /// Raises an element of the cyclotomic subgroup to the power `2^count`.

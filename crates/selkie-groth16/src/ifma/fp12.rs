@@ -12,6 +12,7 @@ use super::lanes::{ALL_LANES, LaneMask};
 
 /// The degree of Fp12 over Fp2.
 pub const DEGREE: usize = 6;
+const ALL_POWERS: u8 = 0b11_1111;
 
 /// The coefficients of `w^0` to `w^5`.
 #[derive(Clone, Copy)]
@@ -23,17 +24,19 @@ pub struct MonicLine {
     pub c5: Fp2,
 }
 
-/// Multiplies `element` by the sum of the terms `coefficient w^power`, plus one if `is_monic`. As a macro, it leaves
-/// no operand's address to be computed at run time.
+/// Multiplies `element` by the sum of the terms `coefficient w^power`, plus one if `is_monic`, and zeroes the
+/// coefficients outside `output_powers`. As a macro, it leaves no operand's address to be computed at run time.
 macro_rules! multiply_by_terms {
-    ($element:expr, $is_monic:literal, $($power:literal => $coefficient:expr),+) => {{
+    ($element:expr, $is_monic:literal, $output_powers:expr, $($power:literal => $coefficient:expr),+) => {{
         let arena = create_arena!(3 * DEGREE + 5 * [$($power),+].len());
-        let mut right = [None; DEGREE];
         let left = build_coefficients!(power => arena.prepare_left(&$element.0[power]));
+        let mut right = [None; DEGREE];
         $(right[$power] = Some(arena.prepare_right($coefficient));)+
-        unroll!(output in 0 1 2 3 4 5 => {
+        unroll!(output in 0 1 2 3 4 5 => if $output_powers >> output & 1 == 1 {
             let pairs = [$(select_pair(output, &left, $power, &right[$power].unwrap())),+];
             $element.0[output].store_products::<$is_monic, 0>(&pairs);
+        } else {
+            $element.0[output] = Fp2::zero();
         });
     }};
 }
@@ -85,14 +88,20 @@ impl Fp12 {
 
     #[target_feature(enable = "avx512ifma")]
     pub fn mul_in_place(&mut self, other: &Self) {
+        self.mul_partially(other, ALL_POWERS);
+    }
+
+    /// Computes the product's coefficient of `w^k` if bit `k` of `output_powers` is set, and zeroes the others.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn mul_partially(&mut self, other: &Self, output_powers: u8) {
         let b = &other.0;
-        multiply_by_terms!(self, false, 0 => &b[0], 1 => &b[1], 2 => &b[2], 3 => &b[3], 4 => &b[4], 5 => &b[5]);
+        multiply_by_terms!(self, false, output_powers, 0 => &b[0], 1 => &b[1], 2 => &b[2], 3 => &b[3], 4 => &b[4], 5 => &b[5]);
     }
 
     /// Multiplies by an element whose odd coefficients are zero.
     #[target_feature(enable = "avx512ifma")]
     pub fn mul_by_fp6(&mut self, other: &Self) {
-        multiply_by_terms!(self, false, 0 => &other.0[0], 2 => &other.0[2], 4 => &other.0[4]);
+        multiply_by_terms!(self, false, ALL_POWERS, 0 => &other.0[0], 2 => &other.0[2], 4 => &other.0[4]);
     }
 
     /// Takes 21 products of 24 operands. Two products in Fp6 would take 18, but of 48 operands.
@@ -112,12 +121,12 @@ impl Fp12 {
 
     #[target_feature(enable = "avx512ifma")]
     pub fn mul_by_line(&mut self, line: &Line) {
-        multiply_by_terms!(self, false, 0 => &line.c0, 2 => &line.c2, 3 => &line.c3);
+        multiply_by_terms!(self, false, ALL_POWERS, 0 => &line.c0, 2 => &line.c2, 3 => &line.c3);
     }
 
     #[target_feature(enable = "avx512ifma")]
     pub fn mul_by_monic_line(&mut self, line: &MonicLine) {
-        multiply_by_terms!(self, true, 3 => &line.c3, 5 => &line.c5);
+        multiply_by_terms!(self, true, ALL_POWERS, 3 => &line.c3, 5 => &line.c5);
     }
 }
 

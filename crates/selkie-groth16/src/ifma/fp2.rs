@@ -115,6 +115,12 @@ impl Fp2 {
         Self { c0: self.c0.shrink(), c1: self.c1.shrink() }
     }
 
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn shrink_in_place(&mut self) {
+        unroll!(index in 0 1 => self[index] = self[index].shrink());
+    }
+
     /// Karatsuba's method, where `multiply` returns the product of one part of each factor.
     #[inline(always)]
     fn from_karatsuba(multiply: impl Fn(Part) -> WideFp) -> Self {

@@ -2,7 +2,7 @@
 //!
 //! The only product is `x z - y conj(z)`, which is `z0 (x - y) + z1 s (x + y)`.
 
-use super::cyclotomic::square_pair;
+use super::cyclotomic::{SHRINK_INTERVAL, square_pair};
 use super::fp::Fp;
 use super::fp2::Fp2;
 use super::fp12::Fp12;
@@ -52,10 +52,16 @@ impl Fp4 {
         self.c0.find_zero_lanes() & self.c1.find_zero_lanes()
     }
 
-    /// Turns the trace `t` of an element into `t^2 - 2 conj(t)`, the trace of its square.
+    /// Squares the element `count` times. Its square has the trace `t^2 - 2 conj(t)`.
     #[target_feature(enable = "avx512ifma")]
-    pub fn square_trace(&mut self) {
-        square_pair::<1>(&mut self.c0, &mut self.c1);
+    pub fn square_repeatedly(&mut self, count: u32) {
+        for remaining_count in (0..count).rev() {
+            square_pair::<1>(&mut self.c0, &mut self.c1);
+            if remaining_count.is_multiple_of(SHRINK_INTERVAL) {
+                self.c0.shrink_in_place();
+                self.c1.shrink_in_place();
+            }
+        }
     }
 
     /// Adds `x z - y conj(z)`.
@@ -109,8 +115,8 @@ impl PackedFp4 {
     }
 
     #[target_feature(enable = "avx512ifma")]
-    pub fn square_trace(&mut self) {
-        *self = self.raise([SQUARING]);
+    pub fn square_repeatedly(&mut self, count: u32) {
+        *self = self.raise((0..count).map(|_| SQUARING));
     }
 
     /// Adds `x z - y conj(z)`. Lanes 0 to 3 compute the term of `z0`, and the others that of `z1`.

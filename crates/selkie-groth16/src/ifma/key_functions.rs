@@ -119,25 +119,25 @@ impl KeyFunction {
     /// The value at one point, given by [`Monomials::new_packed`].
     #[target_feature(enable = "avx512ifma")]
     pub fn evaluate_packed(&self, monomials: &Monomials) -> PackedFp12 {
-        PackedFp12(self.sum_rows([0, 1, 2, 3, 4, 5, 0, 0], monomials))
+        let mut value = PackedFp12(Fp2::zero());
+        self.store_sum(&mut value.0, [0, 1, 2, 3, 4, 5, 0, 0], monomials);
+        value
     }
 
-    /// The values at eight points, given by [`Monomials::new_lanes`].
+    /// Stores the values at eight points, given by [`Monomials::new_lanes`].
     #[target_feature(enable = "avx512ifma")]
-    pub fn evaluate_lanes(&self, monomials: &[Monomials; DEGREE]) -> Fp12 {
-        Fp12(build_coefficients!(power => self.sum_rows(broadcast(power), &monomials[power])))
+    pub fn evaluate_lanes(&self, values: &mut Fp12, monomials: &[Monomials; DEGREE]) {
+        unroll!(power in 0 1 2 3 4 5 => self.store_sum(&mut values.0[power], broadcast(power), &monomials[power]));
     }
 
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
-    fn sum_rows(&self, sources: Lanes, monomials: &Monomials) -> Fp2 {
-        let [c0, c1] = build_array!(index in 0 1 => {
-            WideFp::from_products::<0>(self.0.len(), #[inline(always)] |row, half| {
-                (build_half!(limb => self.0[row][index].0[half][limb].permute(sources)), monomials.0[row].0[half])
-            })
-            .reduce()
-        });
-        Fp2 { c0, c1 }
+    fn store_sum(&self, sum: &mut Fp2, sources: Lanes, monomials: &Monomials) {
+        let (rows, monomials) = (&self.0[..], &monomials.0[..self.0.len()]);
+        unroll!(index in 0 1 => sum[index] = WideFp::from_products::<0>(rows.len(), #[inline(always)] |row, half| {
+            (build_half!(limb => rows[row][index].0[half][limb].permute(sources)), monomials[row].0[half])
+        })
+        .reduce());
     }
 }
 

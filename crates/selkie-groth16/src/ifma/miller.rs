@@ -78,14 +78,15 @@ impl KeyLoop {
         mut multiply_by_step: impl FnMut(Step, &mut Fp12),
     ) -> Fp12 {
         let monomials = Monomials::new_lanes(c);
-        let mut products = start.broadcast();
+        let (mut products, mut values) = (start.broadcast(), Fp12::one());
         for (index, (step, segment)) in list_steps().zip(&self.0).enumerate() {
             if step == Step::Double && index > 0 {
                 products.square_in_place();
             }
             multiply_by_step(step, &mut products);
             if let Some(segment) = segment {
-                products.mul_in_place(&segment[KeyPoint::Delta as usize].evaluate_lanes(&monomials));
+                segment[KeyPoint::Delta as usize].evaluate_lanes(&mut values, &monomials);
+                products.mul_in_place(&values);
             }
         }
         products

@@ -107,6 +107,12 @@ impl PackedFp12 {
         self.store_products(left, &build_coefficients!(power => Term::new(power, &right, power)));
     }
 
+    /// Like [`Fp12::mul_partially`], but the other coefficients are computed too, at no cost.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn mul_partially(&mut self, other: &Self, _output_powers: u8) {
+        self.mul_in_place(other);
+    }
+
     /// Multiplies by an element whose odd coefficients are zero, which is too rare to deserve its own formula.
     #[target_feature(enable = "avx512ifma")]
     pub fn mul_by_fp6(&mut self, other: &Self) {
