@@ -19,8 +19,9 @@ use super::packed::PackedFp12;
 use super::product::{Operand, WideFp};
 use crate::VerifyingKey;
 
-/// One more step would double the rows, which costs more than the multiplications that it saves.
-const MAX_ROW_COUNT: usize = 6;
+/// Most segments have six rows, and one more step would double them, which costs more than the multiplication that it
+/// saves. One segment of seven rows keeps the last step from being a segment of its own.
+const MAX_ROW_COUNT: usize = 7;
 /// The orders of the first row. No term has order 1.
 const FIRST_ORDERS: [usize; DEGREE] = [0, 7, 2, 3, 4, 5];
 
