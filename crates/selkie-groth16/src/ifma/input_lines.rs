@@ -18,7 +18,7 @@ use super::packed::PackedFp12;
 use super::vector::prefetch;
 
 /// A table takes `2^(TOOTH_COUNT + 7)` bytes.
-const TOOTH_COUNT: usize = 13;
+const TOOTH_COUNT: usize = 15;
 pub const COLUMN_COUNT: usize = (Scalar::NUM_BITS as usize).div_ceil(TOOTH_COUNT);
 /// The entries in which the last tooth is positive. The others are their inverses, and so their conjugates.
 const ENTRY_COUNT: usize = 1 << (TOOTH_COUNT - 1);
