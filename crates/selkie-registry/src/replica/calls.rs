@@ -19,11 +19,11 @@ use super::messages::{Attestation, PeerRequest};
 use super::node::Node;
 use super::signer::Head;
 use super::submission::FORWARD_TIMEOUT;
+use crate::Request;
 use crate::state::{Outcome, decode_directory};
-use crate::{Request, run_blocking, verify_request};
 
 /// Long enough for an election and the next checkpoint.
-const CALL_TIMEOUT: Duration = Duration::from_secs(6);
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(6);
 /// A replica that is further behind the others takes no requests from phones. Slashings make five checkpoints a second.
 const MAX_LAG_HEIGHT: u64 = 5;
 
@@ -59,14 +59,17 @@ impl Node {
         if !self.is_leader() && !matches!(encoded.body, Some(registry_request::Body::Command(_))) {
             return None;
         }
-        match self.verify_request(&encoded).await {
-            Ok(Request::Command { action: Action::ForceRecovery(command), .. }) => {
+        let request = match self.verifier.verify_request(&encoded).await {
+            Ok(request) => request,
+            Err(rejection) => return Some(Err(rejection)),
+        };
+        match &*request {
+            Request::Command { action: Action::ForceRecovery(command), .. } => {
                 self.recovery.force_if_named(&command.recovery_ids);
                 Some(Ok(Outcome::Done))
             }
-            Ok(_) if !self.is_leader() => None,
-            Ok(request) => timeout(CALL_TIMEOUT, self.submit_request(encoded, Arc::new(request))).await.ok(),
-            Err(rejection) => Some(Err(rejection)),
+            _ if self.is_leader() => Some(self.submit_request(encoded, request).await),
+            _ => None,
         }
     }
 
@@ -75,7 +78,7 @@ impl Node {
         if matches!(encoded.body, Some(registry_request::Body::Register(_) | registry_request::Body::Withdraw(_))) {
             self.check_serving_phones()?;
         }
-        let request = Arc::new(self.verify_request(&encoded).await?);
+        let request = self.verifier.verify_request(&encoded).await?;
         let outcome = match &*request {
             Request::GetStatus => Outcome::Done,
             Request::GetBucket { bucket_index } => return self.get_bucket(*bucket_index),
@@ -121,13 +124,6 @@ impl Node {
             return Err(Rejection::new(RejectionCode::NotReady, format!("the replica is behind, at height {height}")));
         }
         Ok(())
-    }
-
-    async fn verify_request(&self, encoded: &wire::RegistryRequest) -> Result<Request, Rejection> {
-        let _permit = self.verification_permits.acquire().await;
-        let (network, issuer_key, encoded) =
-            (self.machine.network.clone(), self.machine.issuer_key.clone(), encoded.clone());
-        run_blocking(move || verify_request(&network, &issuer_key, &encoded)).await
     }
 
     async fn wait_for_checkpoint(

@@ -10,6 +10,7 @@ mod peer_requests;
 mod peers;
 mod raft_network;
 mod recovery;
+mod request_verifier;
 mod signer;
 mod single_flight;
 mod submission;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use selkie_protocol::{Rejection, RelayId, Timestamp};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::Host;
@@ -19,6 +19,7 @@ use super::messages::{Heartbeat, Message};
 use super::peers::Peers;
 use super::raft_network::RaftNetwork;
 use super::recovery::Recovery;
+use super::request_verifier::RequestVerifier;
 use super::signer::{Head, Signer};
 use super::single_flight::SingleFlight;
 use crate::bulk_load::read_bulk_load_file;
@@ -35,8 +36,6 @@ const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// A restart replays at most this many entries: 200 s of peak churn.
 const ENTRIES_PER_SNAPSHOT: u64 = 10_000;
 const MIN_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(5);
-/// Requests whose signatures are being checked at one time.
-const MAX_CONCURRENT_VERIFICATIONS: usize = 2;
 
 /// A replica whose state is loaded.
 pub struct Node {
@@ -51,7 +50,7 @@ pub struct Node {
     pub head: watch::Sender<Option<Head>>,
     pub confirmations: Mutex<Confirmations>,
     pub call_limiter: CallLimiter,
-    pub verification_permits: Semaphore,
+    pub verifier: RequestVerifier,
     pub submissions: SingleFlight<Result<Outcome, Rejection>>,
 }
 
@@ -74,13 +73,13 @@ impl Node {
             peers: Arc::new(Peers::new(host.id, host.outbound.clone())),
             log,
             signer: Mutex::new(Signer::new(config.keys.clone(), network.id)),
+            verifier: RequestVerifier::new(network.clone(), Arc::clone(&issuer_key)),
             machine: StateMachine { network, issuer_key, snapshots, applied },
             raft: watch::Sender::new(None),
             recovery: Recovery::new(),
             head: watch::Sender::new(None),
             confirmations: Mutex::default(),
             call_limiter: CallLimiter::default(),
-            verification_permits: Semaphore::new(MAX_CONCURRENT_VERIFICATIONS),
             submissions: SingleFlight::new(),
             host,
         })

@@ -11,6 +11,7 @@ use selkie_rln::Commitment;
 use selkie_voucher::OwnerPublicKey;
 use tokio::time::timeout;
 
+use super::calls::CALL_TIMEOUT;
 use super::messages::{Attestation, Message, PeerRequest, PeerResponse};
 use super::node::Node;
 use crate::raft::Raft;
@@ -83,7 +84,8 @@ impl Node {
             PeerRequest::GetReport => PeerResponse::Report(self.make_report()),
             PeerRequest::GetEntries { previous } => PeerResponse::Entries(self.log.read_log().get_page_after(previous)),
             PeerRequest::Forward(request) => {
-                PeerResponse::Outcome(self.answer_forwarded(request).await?.map_err(Into::into))
+                let outcome = timeout(CALL_TIMEOUT, self.answer_forwarded(request)).await.ok()??;
+                PeerResponse::Outcome(outcome.map_err(Into::into))
             }
             PeerRequest::Attest(attestation) => PeerResponse::Signature(self.sign_attestation(&attestation).await?),
         })
