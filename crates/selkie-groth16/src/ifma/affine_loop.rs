@@ -9,7 +9,6 @@ use blst::blst_p2_affine;
 
 use super::constants::{Step, list_steps};
 use super::fp::Fp;
-use super::fp2::Fp2;
 use super::fp12::{Fp12, MonicLine};
 use super::g1::ProjectiveG1;
 use super::g2::AffineG2;
@@ -21,9 +20,10 @@ const SHRINK_INTERVAL: usize = 16;
 
 /// Up to eight pairs (P, Q), one in each lane. Both factors are zero in an unused lane, whose lines are then one.
 struct AffineGroup {
+    /// Both points hold `2 y`, the denominator of a tangent's slope, in place of `y`.
     base: AffineG2,
     multiple: AffineG2,
-    /// `1 / (4 y_P)`.
+    /// `1 / (8 y_P)`.
     intercept_factor: Fp,
     /// `-x_P / (2 y_P)`.
     slope_factor: Fp,
@@ -32,12 +32,13 @@ struct AffineGroup {
 }
 
 impl AffineGroup {
-    /// The denominator of the slope.
-    #[inline(always)]
-    fn get_denominator(&self, step: Step) -> Fp2 {
+    /// The norm of the denominator of the slope.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    fn compute_norm(&self, step: Step) -> Fp {
         match step {
-            Step::Double => self.multiple.y * 2,
-            Step::Add => self.multiple.x - self.base.x,
+            Step::Double => self.multiple.y.compute_norm(),
+            Step::Add => ((self.multiple.x - self.base.x) * 2).compute_norm(),
         }
     }
 
@@ -45,29 +46,35 @@ impl AffineGroup {
     #[inline]
     #[target_feature(enable = "avx512ifma")]
     fn advance(&mut self, step: Step, norm_inverse: &Fp) -> MonicLine {
-        let inverse = isolate!(self.get_denominator(step).conjugate()).scale(norm_inverse);
         let AffineG2 { x, y } = &mut self.multiple;
-        let slope = match step {
-            Step::Double => {
-                let xx = x.square();
-                isolate!(xx * 3)
-            }
-            Step::Add => isolate!(*y - self.base.y),
-        }
-        .mul(&inverse);
-        let intercept = match step {
-            // By the curve equation, `2 (λ x - y) = y - 3 b / y`, where `b = 4ξ`, and `(1 - u) ξ = 2`.
-            Step::Double => isolate!(y.mul_by_conjugate_xi() - inverse * 48),
-            Step::Add => (slope.mul(x) - *y).mul_by_conjugate_xi() * 2,
+        let mut inverse = match step {
+            Step::Double => y.scale(norm_inverse),
+            Step::Add => ((*x - self.base.x) * 2).scale(norm_inverse),
         };
-        let slope_squared = slope.square();
-        let difference = isolate!({
-            let next_x = (slope_squared - *x - if step == Step::Double { *x } else { self.base.x }).shrink();
-            std::mem::replace(x, next_x) - next_x
-        });
-        let product = slope.mul(&difference);
-        isolate!(*y = product - *y);
-        let slope = isolate!(slope.mul_by_conjugate_xi());
+        isolate!(inverse.c1 = -inverse.c1);
+        let slope = &match step {
+            Step::Double => {
+                let xx = &mut x.square();
+                isolate!(*xx = *xx * 3);
+                xx.mul(&inverse)
+            }
+            Step::Add => (*y - self.base.y).mul(&inverse),
+        };
+        let intercept = &match step {
+            // By the curve equation, `2 (λ x - y) = y - 3 b / y`, where `b = 4ξ`, and `(1 - u) ξ = 2`.
+            Step::Double => isolate!(y.mul_by_conjugate_xi() - inverse * 96),
+            Step::Add => (slope.mul(x) * 2 - *y).mul_by_conjugate_xi() * 2,
+        };
+        let difference = &mut slope.square();
+        isolate!(unroll!(index in 0 1 => {
+            let other_x = if step == Step::Double { x[index] } else { self.base.x[index] };
+            let next_x = (difference[index] - x[index] - other_x).shrink();
+            difference[index] = (x[index] - next_x) * 2;
+            x[index] = next_x;
+        }));
+        let product = &slope.mul(difference);
+        isolate!(*y = *product - *y);
+        let slope = &isolate!(slope.mul_by_conjugate_xi());
         MonicLine { c3: intercept.scale(&self.intercept_factor), c5: slope.scale(&self.slope_factor) }
     }
 }
@@ -79,12 +86,13 @@ impl AffineLoop {
     /// `a` holds finite points. None has `y = 0`, because the curve has odd order.
     #[target_feature(enable = "avx512ifma")]
     pub fn new(a: &[ProjectiveG1], b: &[&blst_p2_affine]) -> Self {
-        let mut inverses: Vec<_> = a.iter().map(|a| a.y * 4).collect();
+        let mut inverses: Vec<_> = a.iter().map(|a| a.y * 8).collect();
         invert_all(&mut inverses);
         let build_group = |((a, inverse), b): ((&ProjectiveG1, &Fp), &[&blst_p2_affine])| {
             let inverse = Fp::zero().blend(build_mask(|lane| lane < b.len()), inverse);
-            let base = AffineG2::from_blst(fill_lanes(b, |point| *point));
-            let (intercept_factor, slope_factor) = (-a.z.mul(&inverse), a.x.mul(&inverse) * 2);
+            let AffineG2 { x, y } = AffineG2::from_blst(fill_lanes(b, |point| *point));
+            let base = AffineG2 { x, y: y * 2 };
+            let (intercept_factor, slope_factor) = (-a.z.mul(&inverse), a.x.mul(&inverse) * 4);
             AffineGroup { base, multiple: base, intercept_factor, slope_factor, exceptional_lanes: 0 }
         };
         Self(a.iter().zip(&inverses).zip(b.chunks(LANE_COUNT)).map(build_group).collect())
@@ -93,7 +101,7 @@ impl AffineLoop {
     /// Performs `step`, and passes the index and the lines of each group to `multiply`.
     #[target_feature(enable = "avx512ifma")]
     fn advance(&mut self, step: Step, mut multiply: impl FnMut(usize, MonicLine)) {
-        let mut norm_inverses: Vec<_> = self.0.iter().map(|group| group.get_denominator(step).compute_norm()).collect();
+        let mut norm_inverses: Vec<_> = self.0.iter().map(|group| group.compute_norm(step)).collect();
         let zero_lanes = invert_all(&mut norm_inverses);
         for (index, group) in self.0.iter_mut().enumerate() {
             group.exceptional_lanes |= zero_lanes[index];

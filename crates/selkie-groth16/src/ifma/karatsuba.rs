@@ -32,6 +32,8 @@ pub struct Multiplier<'a> {
 }
 
 impl<'a> OperandArena<'a> {
+    /// Only this call is out of line. Were the methods below not inlined, their references would be copied with wider
+    /// loads than the stores that wrote them, and each such load waits for all earlier stores.
     #[inline(always)]
     fn prepare(&mut self, value: &Fp2, combine: impl FnOnce(&Fp2) -> Fp) -> &'a Operand {
         let slot = self.slots.split_off_first_mut().expect("an arena has a slot for each operand of its formula");
@@ -84,7 +86,7 @@ pub fn combine_parts(sum_part: impl Fn(usize) -> WideFp, mut store: impl FnMut(u
 }
 
 impl Fp2 {
-    /// Adds the products of each of the left `operands` and `compute_factor` of `x`, `y` and its index.
+    /// Adds the products of each of the two left `operands` with `compute_factor(x, y, its index)`.
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
     pub fn add_two_products<T>(
