@@ -59,8 +59,9 @@ work. The input counts include each run's replay of its corpus.
 - An edited acknowledgement failed a `debug_assert!` in openraft, which trusts its peers. Release builds lack the assertion,
   and a replica restarts a Raft that has stopped, so the target now ignores panics inside openraft.
 - One job aborted with an empty input, and libFuzzer's fork mode did not keep the message. Forty replays passed. The
-  suspect is the target's own start-up assertion, which raced with a follower's download and now waits for it. The last run
-  had no abort.
+  suspect was the target's own start-up assertion, which raced with a follower's download and now waits for it. A later test
+  confirmed that race: with the old assertion restored, 26 of 5,852 runs of the empty input failed it, and with the new one 0 of
+  5,764 failed. Forty replays had had an 84% chance of missing it.
 
 Writing the history target showed, by reading, that `merge` panicked on a file that named a machine or channel outside its
 run. That is now an error, with a test. Coverage was still growing in every run.

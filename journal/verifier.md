@@ -18,7 +18,8 @@ on five cores, mostly within ±2%. They used simulated proofs with six inputs, t
 
 Zen 4 issues one 512-bit IFMA per cycle. With eight 52-bit limbs, a product and a Montgomery reduction are 128 each. The
 roofline is the number of IFMA instructions, counted with temporary counters in the kernels, times 0.39 ns. "Best" is the
-fastest call in one alternating run. The last column is the first release, in the same run.
+fastest call in one alternating run. The last column is the first release, in the same run. The table and the profile
+below are from the end of the second round.
 
 | Batch | IFMA per proof | Roofline, µs | Best, µs | Share | First release, µs |
 |---|---|---|---|---|---|
@@ -113,7 +114,7 @@ Three ideas gave most of the gain.
   multiplying once replaces five sparse products.
 - **Traces.** Only a yes or a no is needed of the final exponentiation, and four of its five exponentiations are by
   integers. XTR chains do those on traces, at 1.5 small steps for each bit. Traces cannot be multiplied, but whether
-  conjugates of three elements multiply to one is a polynomial division in Fp4, of 29 such steps.
+  conjugates of three elements multiply to one was a polynomial division in Fp4, of 29 such steps.
 - **Lines as table entries.** Up to factors that the final exponentiation removes, an element of Fp12 has four
   coordinates, and so has a line with a leading one. A precomputed pairing can therefore be stored as a line. Sixty sparse
   products replace 96 additions in G1 and gamma's whole loop.
@@ -142,23 +143,94 @@ Instead the verifier keeps a moving average `p` of the invalid fraction and comb
 above `p = 1/16`. A failed combination is verified proof by proof, so the worst case is one combined and one separate
 verification for each proof. Because an attacker controls `p`, traffic classes should not share it: see `Verifier::fork`.
 
-## The flood target is still missed
+## Review of the final exponentiation
 
-It is 14 times zerokit, and three runs gave 12.3, 13.2 and 13.4. The roofline of 142 µs would now be 17 to 18
-times, so tuning could close it, but the changes that were measured and left out give about 1% each. These were only
-estimated, from operation counts:
+The test on traces is this project's derivation, so a model that had not written it reviewed it. It found no flaw.
+
+| Question | Answer |
+|---|---|
+| Can a wrong conjugate pass? | Passing means `m^e = 1` for one of nine exponents. The right one has `gcd(e, h r) = h`. The other eight have a gcd of 1, so they accept only `m = 1`. |
+| Can a valid value fail? | No. The right exponent is `h`, and the formulas are polynomial identities, so repeated roots do no harm. |
+| Zero divisors | The traces are in a field, and their formulas never divide. A decompression that would divide by zero falls back to plain squarings. |
+| Subfields | `h r` is coprime to `p^4 - 1` and `p^6 - 1`, so they meet the cyclotomic subgroup only in one. A factor in a subfield vanishes in the easy part, as it should. |
+| Zero | It has a test of its own. |
+| What can an attacker choose? | Nothing that matters: the argument covers every element of Fp12, not only the values of Miller loops. |
+
+A throwaway model in Python, with Fp12 as one polynomial ring, confirmed the exponent, the gcds and the polynomial of the nine
+products. It gave the right verdict on 60 elements: one, r-th powers and elements of order 4,513, the smallest factor of `h`,
+each alone and times an element of order r. Two unit tests now cover such elements and repeated roots.
+
+The reviewer then replaced the division by Cardano's formula, which is therefore not independently reviewed. With `t` the trace of
+`1 / m`, the two sides of its equation differ by `4 3^6 Π (t - Σ x_i y_π(i))` over the six permutations π, which was checked at 200
+random points modulo `2^127 - 1`. If a factor is zero, its three terms have the sum `t`, the product one, and, by the Frobenius map
+`p^6`, inverses with the sum `conj(t)`. They are then the conjugates of `1 / m`, which is the condition above. The model and the
+unchanged tests give the same verdicts.
+
+## The third round
+
+The second round left the flood at 12.3 to 13.4 times zerokit in six runs, against a target of 14.
+
+Whole batches were too noisy this time, at a load average of 40 to 90. So the old and the new crate were linked into one
+program, which alternated runs of about 25 µs of one kernel and compared the fastest 0.2% of them. Loops in assembly gave the
+cost model. The figures are cycles for 256 IFMA instructions and the others named.
+
+| Other instructions | Spread evenly | In one burst |
+|---|---|---|
+| 64 additions, shifts or loads | 257 to 259 | 257 to 266 |
+| 128 of them | 257 to 259 | 284 to 298 |
+| 16 stores | 273 | 281 |
+| 64 stores | 359 | 390 |
+| 64 `vpmuludq` | 321 | 324 |
+
+So a store takes one to two cycles from the multiplier wherever it is, other instructions are free in bursts of up to 64, and
+there is no second multiplier. The flood column is a median ratio of whole batches, within about ±1%, or in parentheses the
+kernel's gain times its share.
+
+| Change | Kernel | Flood | Kept |
+|---|---|---|---|
+| Fp12 squaring with 21 products of 24 operands, instead of 18 of 48 | 0.93 | (0.99) | yes |
+| Operand addresses as constants; copying arrays of them had stalled on store forwarding | 0.96 for a line | (0.985) | yes |
+| Trace steps with Karatsuba on limbs, one factor in registers at a time | 0.85 to 0.95 | (0.98) | yes |
+| The same with both factors prepared first | 0.94 to 0.96 | | no |
+| The same with all factors in memory | 1.2 | | no |
+| Schoolbook trace steps with 32 stores instead of 135 | 1.01 | | no |
+| Trace factors without masks | 0.98 | (0.996) | yes |
+| Cardano's formula: 17 steps instead of 29 | 0.98 for one proof | (0.99) | yes |
+| Together: products only in the subfield that is needed, a shrink after every third squaring, segments evaluated in place | 0.96 for the final exponentiation | 0.96 to 0.99 | yes |
+| 13 segments instead of 14 | 0.99 for one proof | 0.995 | yes |
+| Tables with 15 teeth instead of 13 | | 0.976 to 0.992 | yes |
+| The affine step in place, with `2 y` as a coordinate | 0.99 for 512 | | yes |
+| Karatsuba on limbs in registers for Fp2 products and squares | 1.00 to 1.13 | | no |
+| An Fp2 product with one unreduced value in memory | 1.17 | | no |
+| IFMA as ordered inline assembly, which halved the stores of G1 doublings | 0.96 to 1.04 | | no |
+| Operands of 8 limbs, with the sum of halves computed at each use | 0.97 to 1.05 | | no |
+| Winograd's inner product for the key's functions | | 1.00 | no |
+| Prefetching in eight parts between products, or into L2 | | No gain; the stalls look like page walks | no |
+| 16 groups in an affine loop instead of 32 | | 1.01 | no |
+| Affine lines from 20 proofs, or subset sums from 72 | 1.03 for 24, 1.04 for 80 | | no |
+| Regrouping the factors of the trace chains | Saves 1 step of 334 | | no |
+
+Before the last kept row, the total against the second round was 0.92 for a flood of 512, 0.94 for one of 8, and 0.97 to 0.98
+for valid batches of 1 to 512. The larger tables were rejected in the second round, and are a real trade: they cost 9 MiB more for
+RLN messages, and the first failed batch takes 100 to 150 ms longer on a busy machine.
+
+The wrong guess of this round was that stores explain everything. Kernels with a quarter of the stores were no faster when their
+additions came in long bursts, and the order in which the compiler emits them decided most rows. Deleting the carries after a reduction,
+or the offset before a product, gives wrong results and showed that each is worth only about 2%.
+
+These were only estimated, from operation counts:
 
 | Option | Estimated gain | Why not |
 |---|---|---|
 | Fewer equations than proofs, by syndromes over groups of six | 7% of a flood | Needs the values in Fp12 that the traces no longer give, and an attacker defeats it with related errors |
+| A Weil pairing, which has no hard part | A loss | Its three more Miller loops cost more than the final exponentiation |
+| One function for two doublings of B | Under 1% of a flood | Its coefficients cost three more products in Fp2 |
 | One Karatsuba level over the dense products | Under 1% of a flood | Its extra operands cost most of what it saves |
 | Checking G1 only for accepted proofs | 1% of a flood of 512, 5% of a small one | Changes which error a proof gets |
+| Subset sums with coefficients 0 and ±1 | 2% of a batch of 512 | Eight lanes give 63.4 bits instead of 64 |
 | Caching the sum of the root and the external nullifier | 2% of one proof, nothing in a combined equation | Needs a lock and an eviction policy |
 | Weights that sum to one, which makes alpha and beta a constant | 7% for 2 or 3 proofs only | A special case where CPU is not scarce |
 | Compressed squarings for one element | Under 1% of one proof | The inversion costs what they save |
 
 The benchmark's flood is not the most expensive one. One point outside G1 in each batch makes the subset check fail, and
 every point is then checked, which by the operation counts adds about 15%.
-
-With thin link-time optimization (`257c1bd`), three simultaneous runs on a busy machine gave 12.6, 13.2 and 13.1 for the flood,
-37.6, 38.7 and 41.9 for batches, 5.8 to 6.2 for one proof and 6.0 to 6.7 for the portable batch.
