@@ -107,7 +107,12 @@ impl Relay {
 
     /// Takes the next action.
     pub fn poll_action(&mut self) -> Option<Action> {
-        self.context.actions.pop_front()
+        let action = self.context.actions.pop_front();
+        if action.is_none() {
+            // Rewinds the ring, which would otherwise cycle through all the memory of its longest burst.
+            self.context.actions.clear();
+        }
+        action
     }
 
     /// Handles one event.

@@ -72,11 +72,7 @@ impl Driver {
                 mut burst = receivers.receive_burst(&mut buffer) => burst.try_for_each(|input| self.handle_input(input))?,
             }
             self.relay.flush(self.shared.read_clocks());
-            while let Some(action) = self.relay.poll_action() {
-                if let Some(action) = self.shared.environment.intercept_action(action) {
-                    self.perform_action(action);
-                }
-            }
+            self.perform_queued_actions();
             if receivers.has_backlog() {
                 // Lets the connections write this burst's frames and read new control frames.
                 tokio::task::yield_now().await;
@@ -115,6 +111,8 @@ impl Driver {
             Input::Completed(completion) => self.handle_event(Event::Completed(completion)),
             Input::TaskPanicked(lane) => return Err(RunError::TaskPanicked(lane)),
         }
+        // The frames are encoded while they are in the cache, and their memory serves the next input.
+        self.perform_queued_actions();
         Ok(())
     }
 
@@ -151,6 +149,14 @@ impl Driver {
         }
         for action in extra_actions {
             self.perform_action(action);
+        }
+    }
+
+    fn perform_queued_actions(&mut self) {
+        while let Some(action) = self.relay.poll_action() {
+            if let Some(action) = self.shared.environment.intercept_action(action) {
+                self.perform_action(action);
+            }
         }
     }
 
