@@ -77,14 +77,14 @@ impl From<Refusal> for Rejection {
     }
 }
 
-/// Returns the Raft settings, which suit round trips of up to about 400 ms.
+/// Returns the Raft settings, with which the registry takes writes at round trips of up to 2 s.
 pub fn make_config() -> openraft::Config {
     openraft::Config {
         cluster_name: "registry".into(),
         heartbeat_interval: 100,
-        // A follower campaigns after the leader's lease, which is the maximum, plus one timeout: 1.1 to 1.3 s.
-        election_timeout_min: 450,
-        election_timeout_max: 650,
+        // The maximum is also the leader's lease. `replica/election.rs` starts elections long before these timers do.
+        election_timeout_min: 2000,
+        election_timeout_max: 4000,
         enable_pre_vote: Some(true),
         // A replica with an old disk may have less than it once acknowledged. Its recovery is what makes that safe.
         allow_log_reversion: Some(true),

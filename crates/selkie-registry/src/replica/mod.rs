@@ -3,6 +3,7 @@
 mod call_limiter;
 mod calls;
 mod confirmations;
+mod election;
 mod leader;
 mod messages;
 mod node;

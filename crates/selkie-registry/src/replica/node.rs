@@ -268,6 +268,7 @@ impl Node {
         tokio::select! {
             _ = wait.metrics(|metrics| metrics.running_state.is_err(), "stopped") => {}
             never = self.lead_when_elected(&raft) => match never {},
+            never = self.campaign_when_leaderless(&raft) => match never {},
             never = self.save_snapshots(&raft) => match never {},
         }
         Err(raft.is_initialized().await.map_or_else(io::Error::other, |_| io::Error::other("Raft has stopped")))

@@ -120,6 +120,14 @@ impl Peers {
         self.heartbeats.lock().insert(from, (Instant::now(), heartbeat));
     }
 
+    /// Returns whether the last heartbeat of `relay_id` is younger than `max_age` and says that its Raft runs.
+    pub fn has_run_within(&self, relay_id: RelayId, max_age: Duration) -> bool {
+        let heartbeats = self.heartbeats.lock();
+        heartbeats
+            .get(&relay_id)
+            .is_some_and(|(time, heartbeat)| time.elapsed() < max_age && heartbeat.recovery_id.is_none())
+    }
+
     /// Returns the last heartbeat of each reachable replica, this one included, with its time brought up to now.
     pub fn list_reachable(&self) -> BTreeMap<RelayId, Heartbeat> {
         let update_time = |(&relay_id, (arrival_time, heartbeat)): (&RelayId, &(Instant, Heartbeat))| {

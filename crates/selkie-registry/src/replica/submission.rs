@@ -17,7 +17,7 @@ use crate::state::{Outcome, Preview};
 pub const FORWARD_TIMEOUT: Duration = Duration::from_secs(2);
 /// The wait before the same leader is asked again. A new leader is asked at once, so an election costs no polling,
 /// which thousands of waiting calls would do on the thread that runs the election.
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 impl Node {
     /// Returns the outcome of `request`. Phones, relays and followers all repeat a slow request, and its copies share

@@ -42,6 +42,7 @@ struct State {
     relays: Vec<Relay>,
     /// These relays reach each other and none of the rest.
     isolated: BTreeSet<usize>,
+    link_delay: Duration,
     clock_offset: Duration,
     bulk_load_file: Option<PathBuf>,
     /// The one chain that all replicas have published.
@@ -76,6 +77,7 @@ impl Cluster {
         let state = State {
             relays: relay_keys.into_iter().map(make_relay).collect(),
             isolated: BTreeSet::new(),
+            link_delay: LINK_DELAY,
             clock_offset: Duration::ZERO,
             bulk_load_file,
             chain: BTreeMap::new(),
@@ -163,6 +165,11 @@ impl Cluster {
     /// Replaces the partition. An empty `indices` heals it.
     pub fn isolate_relays(&self, indices: impl IntoIterator<Item = usize>) {
         self.state.lock().isolated = indices.into_iter().collect();
+    }
+
+    /// Sets the one-way delay of the frames that are sent from now on.
+    pub fn set_link_delay(&self, delay: Duration) {
+        self.state.lock().link_delay = delay;
     }
 
     pub fn skew_clock(&self, index: usize, skew: Duration) {
@@ -303,7 +310,7 @@ impl Cluster {
     fn send_frame(&self, from: RelayId, to: RelayId, frame: wire::PeerFrame) {
         match frame.body {
             Some(peer_frame::Body::Chain(message)) => self.handle_chain_message(message.body.unwrap()),
-            _ => drop(self.frames.send((Instant::now() + LINK_DELAY, from, to, frame))),
+            _ => drop(self.frames.send((Instant::now() + self.state.lock().link_delay, from, to, frame))),
         }
     }
 

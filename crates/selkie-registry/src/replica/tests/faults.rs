@@ -288,3 +288,15 @@ async fn replica_sends_phones_elsewhere_until_it_has_caught_up() {
     sleep(SETTLE_TIME).await;
     assert_eq!(call_lagging_replica().await, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn registry_takes_writes_when_queues_make_a_round_trip_last_a_second() {
+    let cluster = Cluster::start().await;
+    cluster.set_link_delay(Duration::from_millis(500));
+    sleep(Duration::from_secs(3)).await;
+    for seed in 0..5 {
+        let start_time = Instant::now();
+        cluster.register_member(&TestMember::new(seed)).await;
+        assert!(start_time.elapsed() < Duration::from_secs(8), "took {:?}", start_time.elapsed());
+    }
+}
