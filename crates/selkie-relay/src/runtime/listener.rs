@@ -32,6 +32,8 @@ const ACCEPT_CPU_BUDGET: Rate = Rate { per_second: 0.15, burst: 0.015 };
 /// Long enough to amortize the kernel's compilation of the SYN filter.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const MAX_ACCEPT_BATCH: usize = 64;
+/// The budget refills with the wall clock, so it does not stop a thread that gets less CPU time than the budget.
+const MAX_ACCEPT_BATCHES_PER_ROUND: u64 = 4;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(5);
 /// CPU seconds that one tier's connections may use before they are authenticated.
 const CPU_BUDGET: Rate = Rate { per_second: 0.2, burst: 0.03 };
@@ -123,7 +125,7 @@ pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 /// Queues each new socket in its tier. One that is evicted from there has cost only a few system calls.
 pub(super) async fn accept_sockets(shared: Arc<Shared>, listener: TcpListener) {
     let mut budget = TokenBucket::new(ACCEPT_CPU_BUDGET);
-    loop {
+    for batch_number in 1u64.. {
         let result = if budget.get_refill_delay(shared.get_uptime()).is_some() {
             pause_accepting(&shared, &listener, &mut budget).await
         } else {
@@ -134,6 +136,9 @@ pub(super) async fn accept_sockets(shared: Arc<Shared>, listener: TcpListener) {
         if result.is_err() {
             shared.metrics.accept_errors.inc();
             sleep(ACCEPT_RETRY_DELAY).await;
+        }
+        if batch_number.is_multiple_of(MAX_ACCEPT_BATCHES_PER_ROUND) {
+            tokio::task::yield_now().await;
         }
     }
 }
