@@ -194,7 +194,10 @@ impl Sender {
         self.previous.take_if(|table| {
             table.epoch != epoch.previous() || network_time >= epoch.start_time() + PREPARED_PROOF_GRACE
         });
-        context.is_network_time_due(epoch.end_time());
+        // Otherwise every phone with a backlog would prove again at the same instant.
+        if !self.backlog.is_holding(context) {
+            context.is_network_time_due(epoch.end_time());
+        }
         Ok(())
     }
 
