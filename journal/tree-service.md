@@ -36,3 +36,28 @@ alternating runs (thread CPU time on a busy AMD EPYC machine):
 
 The relay then does not compare each delta's result with its checkpoint's root. It need not: the replicas signed the
 delta's hash, and the phone checks the path.
+
+## 8 KB in every epoch
+
+A phone that stayed online needed 1.6 KB an epoch. One that had just arrived fetched the newest root every 4 s, and at every
+restart: 15 to 20 answers of about 1.5 KB. The options were compared by calculation, at 50 random changes a second:
+
+| Option | Bytes in an epoch | Verdict |
+|---|---|---|
+| Only the changed siblings, every 4 s | About 12,000 | Not enough. Ten of the 24 occupied siblings cover 64 buckets or more and change almost every time, and the signed checkpoint is 390 bytes |
+| The same, with only the checkpoint's changed fields | About 10,500 | Three signatures and two hashes remain |
+| No signatures | Not calculated | A relay could give a phone a root of its own |
+| Common roots every 10 s for all recent arrivals | About 7,000 | A new member is in none of them for its first 10 s. It would hide among the arrivals of 10 s instead of 70 s |
+| The changed siblings, and a root that lasts until the next multiple of 12 s (chosen) | About 6,000 | Measured: 5,687 at most |
+
+The price is that a recent arrival's messages share a root for up to 12 s instead of 4 s, with every phone that fetched the same
+checkpoint. In return no such root crosses an epoch boundary, which one could for 4 s before. The common boundaries also make
+these phones fetch together: with 6,000 of them sending once a second, tree requests peaked at 3,900 a second.
+
+The relay does not have the tree at the phone's height, so the phone sends prefixes of what it holds. The same comparison
+serves the leaves after a long absence, where a longer log would have cost every relay 14 MB for each hour.
+
+- **A wrong first measurement:** 3,333 bytes at most. The simulator withdrew members in the order of their leaves, so few
+  siblings changed. With a random order the same workload gave 5,053.
+- **Not built: private information retrieval from two relays.** It is the only way found to keep a return after a day small.
+  The phone would then hold no bucket to apply changes to, and relays would need every bucket's inner nodes.

@@ -144,16 +144,23 @@ fn a_bulk_load_replaces_cached_buckets() {
     assert_eq!(phone.sync_bucket(&mut cluster, 5, None).unwrap().leaves.len(), 50 * 32);
 }
 
+/// At 50 changes per second among 2 million members, these many leaves of a bucket change in one hour, two and 24.
 #[test]
 fn leaf_prefixes_replace_changes_that_the_relay_does_not_have() {
-    let (mut cluster, mut phone) = (Cluster::start(6), Phone::default());
-    for (numbers, expected_change_count) in [(1..50, 0), (50..55, 5)] {
-        phone.sync_bucket(&mut cluster, 5, None).unwrap();
-        phone.leaf_prefixes = encode_leaf_prefixes(&encode_nodes(&phone.bucket.get_leaves()));
-        numbers.for_each(|number| cluster.registry.add_member(number));
-        cluster.publish_checkpoint(true);
-        cluster.run_for(SECOND);
-        let tree = phone.sync_bucket(&mut cluster, 5, None).unwrap();
+    for (changed_count, expected_change_count) in [(88, 88), (169, 169), (906, 0)] {
+        let (mut cluster, mut phone) = (Cluster::start(6), Phone::default());
+        (1..BUCKET_LEAF_COUNT).for_each(|number| cluster.registry.add_member(number));
+        let mut sync_after_bulk_load = |cluster: &mut Cluster| {
+            cluster.publish_checkpoint(true);
+            cluster.run_for(SECOND);
+            let tree = phone.sync_bucket(cluster, 5, None).unwrap();
+            phone.leaf_prefixes = encode_leaf_prefixes(&encode_nodes(&phone.bucket.get_leaves()));
+            tree
+        };
+        let first_bytes = sync_after_bulk_load(&mut cluster).encoded_len();
+        (1..=changed_count).for_each(|number| cluster.registry.remove_member(number));
+        let tree = sync_after_bulk_load(&mut cluster);
+        println!("first download: {first_bytes} bytes; {changed_count} changed leaves: {} bytes", tree.encoded_len());
         assert_eq!((tree.changes.len(), tree.is_whole_bucket), (expected_change_count, expected_change_count == 0));
     }
 }
