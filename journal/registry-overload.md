@@ -1,0 +1,64 @@
+# Registration on starved relays
+
+## Problem
+
+On 400 relays with half a core each, [`partition.toml` and `botnet.toml`](scale.md) made registrations take up to 16.5 s. We had
+blamed the rebuilding of links and the replay of subscriptions, without a profile. At `--scale 0.05` nothing was late, because
+scaling also divides the joins, withdrawals and offenses, and every replica handles all of those.
+
+The histories of those runs split the time into three parts:
+
+| Part, worst case | `partition.toml`, the 25 s after the heal | `botnet.toml` |
+|---|---|---|
+| From the request to the first checkpoint with the member | Up to 15 s for new requests, with two gaps of 2 s between checkpoints | 9.6 s, usually under 4 s |
+| From there until the last relay has the checkpoint | 2.8 s | 1.5 s |
+| Until the last relay has admitted a proof against it | 8 s after the heal | 8.1 s |
+
+## Reproducing it on one machine
+
+28 or 40 relays shared 11 or 12 vCPUs, with 4,200 or 5,000 phones, the unscaled churn and a partition of 45 s. A temporary
+patch timed each stage at the phone, the replica and the event loop. Builds ran on the same cores, and some event loops got only 7% of
+one, so these runs found causes and measure nothing else. Two more runs were useless, because the phones' processes were starved.
+
+| Run | What it showed | Change |
+|---|---|---|
+| `e1202bb` | The registry had no leader for 30 s after the heal, even once the load had ended. Up to 2,048 calls each polled for a leader 20 times a second, on the thread that ran the election. Followers verified forwarded requests before they noticed that they did not lead, and every hedge became a log entry. | Copies of a request share one submission. A call waits for a new leader instead of polling |
+| The same | Event loops went up to 3.2 s without reading a control frame | A burst spends at most 10 ms on data frames |
+| With those | Phones took 5 s to connect. A relay started one handshake for each round of its event loop, a few dozen a second | Eight for each round |
+| With that | The leader verified about 100 requests a second, because each went to the blocking pool and back, and a wake-up took 10 ms or more. The queue outlasted the 6 s timeout of every call in it | Verification runs on the replica's thread, in turns with Raft, behind a cache |
+| With that | One poll of the listener took 55 ms of CPU time, or over a second. Its budget refills at 15% of the wall clock, which a starved thread never uses up | It yields after 256 sockets |
+| The same | A healthy leader with two slow followers committed nothing for 24 s | The lease, below |
+
+## The lease
+
+openraft refuses a write unless a majority has acknowledged a message that was sent within the lease, and the lease is
+`election_timeout_max`. Ours was 650 ms, for the sake of failover. Heartbeats are sent one at a time, so writes failed part of
+the time from a round trip of 325 ms, and always from 650 ms. The longest round trip between regions is 310 ms before any queue.
+
+This needs no load to show. Five replicas in virtual time, with the same delay on every link; 20 registrations for each round
+trip, and 40 crashes of the leader at 310 ms. Times are median / maximum in seconds.
+
+| Lease | Registration at 310 ms | 500 ms | 700 ms | 1,000 ms | 1,400 ms | Just after the leader crashes |
+|---|---|---|---|---|---|---|
+| 650 ms | 1.2 / 1.4 | 2.4 / 2.8 | Over 30 | Over 30 | Over 30 | 3.7 / 3.9 |
+| 1.2 s | 1.2 / 1.2 | 2.0 / 2.5 | 2.8 / 3.2 | 4.8 / over 30 | Over 30 | 4.3 / 4.7 |
+| 1.5 s | 1.2 / 1.2 | 2.0 / 2.5 | 2.8 / 2.8 | 4.2 / 4.6 | Over 30 | 4.7 / 5.2 |
+| 2 s | 1.2 / 1.2 | 2.0 / 2.5 | 2.8 / 2.8 | 4.0 / 4.4 | 6.0 / 6.4 | 5.2 / 6.0 |
+| **4 s, which followers end when the leader is silent** | 1.2 / 1.2 | 2.0 / 2.5 | 2.8 / 2.8 | 4.0 / 4.4 | 5.6 / 6.1 | 3.6 / 3.8 |
+
+A series ends at the first registration that takes over 30 s. Each plain lease above 650 ms failed the test that allows a registration 5 s through a crash. The
+last row tells silence from delay: the replicas' own heartbeats need no round trip, so they keep arriving behind any queue. A
+follower ends its lease through openraft's handler for a leadership transfer, and then campaigns with a pre-vote.
+
+What it costs: a follower whose lease has ended stays without one until the next election. Three false alarms in one term, at
+different followers, therefore allow an election that was not needed.
+
+Answering openraft's heartbeats from the last acknowledgement would also have kept the lease valid. It was rejected on paper,
+because the same acknowledgements confirm the leader's reads, and a stale read can refuse a request for good.
+
+## Wrong guesses
+
+- **That pacing links and replays was the cure.** Messages for fanouts are the event loop's largest item after a heal, but the
+  registry stalled for reasons of its own. Hashing the offenders' nullifiers takes another 17% of the relays' CPU time then, and was left.
+- **That the slow verification queue was RSA.** The arithmetic was under 1% of the profile.
+- **That a longer retry delay is free.** It was first set to 500 ms, which made each refusal by the lease cost more. It is 200 ms.
