@@ -1,7 +1,7 @@
 # CPU cost per message
 
 The goals were 1,200 accepted messages/s per relay core at saturation, and half a core for the busiest relay at peak.
-The first is missed: a relay core carries about 550 messages/s with AVX-512 IFMA and 420 without. [The last
+The first is missed: with AVX-512 IFMA a relay core carries 610 to 650 messages/s. [The last
 section](#what-remains) has the profile. The sections before [the roles' work](#the-roles-work) describe release 0.1.0,
 whose relay core carried about 240.
 
@@ -157,30 +157,89 @@ Spreading a hot channel's pushes over farther stores would cost it the 50 to 150
 the hottest channel alone has 1.7% of the messages, so it would move the p99. It was not built. Neither was a smaller
 certificate, which every phone would have to understand.
 
+With all the changes of the next section the same command gives 13.5 and 23.7 Mbit/s: nothing there shortens an unbatched
+certificate. Without its pushes the busiest relay would send 12.5.
+
+## Certificates and copies
+
+A call-graph profile of `e1202bb` at saturation had 16% of its samples in `memmove` and the allocator, 8% in checking
+signatures and paths, and 8% in Protocol Buffers. Most of that was the certificate, which a message carries about twenty
+times. Equal runs on this host differ by more than most of these changes gain, so a change's own effect is given as
+the share of its functions in two profiles. The second profile had no link-time optimization.
+
+| Change | Its own effect, in % of the relays' samples |
+|---|---|
+| A certificate's votes stay encoded, and are decoded only to be checked | Protocol Buffers 8.5 to 6.0; making a record 1.7 to 1.0 |
+| At most 32 statements a signature; receipts sorted by coordinator | 51,000 to 45,000 bytes a message, but Ed25519 1.7 to 3.3 |
+| A cache of verified trees instead of single nodes | Checking paths, without Ed25519: 5.8 to 2.1, with the shorter paths |
+| Send and append buffers start at their size | Growing vectors 4.3 to 2.4 |
+| A store hands its own fanout the checked message | Up to 1.9, the fanout's decoding and checking; nothing among 400 relays |
+| One inversion for a certificate's five signatures | A verification is 18 µs and a 7 µs inversion, so about 20 µs instead of 25; computed, and 3% of the peak's time |
+| A vote request's proof is boxed; each input's actions are carried out at once | None found: copying and allocation were 13.1 before and 13.2 after |
+| [Backfill by log listings](completeness.md#following-the-neighbors-logs), for comparison | Costs about 0.7 |
+
+The first four, on an idle 32-vCPU AMD EPYC without IFMA, with 8,000 phones offering 8,000 messages/s for 20 s, alternately:
+
+| Commit | Accepted per relay CPU second |
+|---|---|
+| `07ba493` | 391, 364, 428 |
+| `2f73769` | 446, 436, 489 |
+| `2f73769` with `MIMALLOC_ALLOW_THP=1` | 475, 448, 507 |
+
+All of them, with the other changes of the same days, on `workloads/saturation.toml` with `--drain-s 0`. The host had IFMA,
+and compilers ran beside the test at idle priority. The baseline ran with 2,520 phones at 1,800 messages/s, which overloaded
+it: it also reported deliveries as missing when its runs ended.
+
+| Commit | Accepted per relay CPU second | Bytes a message | Delivery p99, s |
+|---|---|---|---|
+| `baseline` | 94, 94, 90 | 55,200 to 57,500 | 31, 30, 31 |
+| `e1202bb` | 606, 543 | 51,100, 50,500 | 8.4, 19.9 |
+| `9afae11` | 652, 611 | 43,200, 43,500 | 1.4, 3.2 |
+
+`9afae11` accepts nearly all of the 5,000/s, so this workload now only just saturates it.
+
+### What failed or was not built
+
+- **Longer intervals at saturation.** With proofs every 60 ms and both commits every 50, the verifier's thread fell from 25
+  to 21% of the samples, but the network carried 4,100 messages/s against 4,200 and 4,300. At 100 ms the coordinators'
+  windows closed, and it carried 2,800 at 77% of the cores.
+- **Transparent huge pages** gain 3 to 6%, in the table above, for 25 to 30 MB more. They stay off, because the memory
+  limit was not measured with them under a flood.
+- **Evicting written pages.** In one profile 19% of the samples were the store's thread allocating page cache, and in the
+  next under 3%. We take that for a virtual machine touching memory for the first time. Dropping the pages would only have
+  moved the cost to the seal's scan, after the measured time.
+- **Preallocated or direct writes** for the validator's fsync: 266 to 270 µs of CPU time for an append, 240 to 256 into a zeroed
+  file, 237 with `O_DIRECT`, on ext4 without a journal.
+- **Tables for each signer**, measured again: an addition through dalek's public API takes 0.45 µs, and its whole AVX-512 double
+  multiplication 18.
+- **An attester wherever it is nearly on the way.** If a voter takes the attestation whenever the detour is at most 10 ms, a
+  model of propagation gives 2.46 verifications a message instead of 3.26, about 4% of the peak's time. It also adds 3 ms to the
+  p99, which is over its limit. Letting near voters wait 10 ms for a batch adds 2 ms.
+
 ## What remains
 
-One run with IFMA on a host whose other cores were fully loaded: 8 relays on 4 cores, 3,000 phones, 2,400 messages/s
-offered and 2,210 accepted, or 1,810 µs a message. The generator needs 1.5 ms a message, so 8 whole cores could not be
-saturated there. Two relays on a core have half the batches of one, which understates a core. The bounds are estimates.
+`9afae11` in the second run above, over 8 s at about 5,000 messages/s on 7.4 cores. The bounds are estimates.
 
 | Work for one message | Share | µs | Bound, µs |
 |---|---|---|---|
-| 2.2 proofs | 23% | 420 | 210, in batches of 64 on a quiet core |
-| The roles' maps, queues and allocations | 15% | 270 | 60 |
-| TLS, framing and the event loop | 14% | 250 | 60 |
-| Socket calls, among them 6.4 writes to phones | 13% | 230 | 100 |
-| Signatures and Merkle paths | 10% | 170 | 60 |
-| Appends and fsyncs | 8% | 150 | 40 |
-| Protocol Buffers | 7% | 130 | 30 |
-| X25519, sealing and payload hashes | 6% | 115 | 80 |
-| Registry, admissions and the simulator's audit | 4% | 70 | 20 |
-| Total | | 1,810 | 660, or 1,500 messages/s |
+| 2.2 proofs | 22% | 320 | 210, in batches of 64 on a quiet core |
+| The roles' maps, queues and allocations | 20% | 290 | 60 |
+| TLS, framing and the event loop | 17% | 245 | 60 |
+| Socket calls, among them 6.4 writes to phones | 13% | 190 | 100 |
+| Signatures and Merkle paths | 9% | 130 | 60 |
+| X25519, sealing and payload hashes | 7% | 110 | 80 |
+| Protocol Buffers | 6% | 90 | 30 |
+| Appends and fsyncs | 4% | 60 | 40 |
+| Registry, admissions and the simulator's audit | 2% | 30 | 20 |
+| Total | | 1,470 | 660, or 1,500 messages/s |
 
-The distance is a factor of 2.7, and 2.2 to the goal. No row is more than a quarter.
-Much of it grows with the 45 KB that a message moves, of which the five Merkle paths in each copy
-of the certificate are the largest part. One aggregate signature would remove them, but BLS costs a pairing at each of
-a dozen checkers. Batches of at most 32 votes were estimated to save 22 µs in bytes and cost 28 µs in signatures, and
-were not built.
+The distance is a factor of 2.2, and 1.8 to the goal. Proofs, socket calls, signatures, sealing and the disk take 810 µs,
+which is the goal's whole budget. The rest is spread thin, over lookups and copies that we take for cache misses; this host has no
+hardware counters to confirm it. It grows with the 43 KB that a message moves, of which the five Merkle paths in each
+certificate are still the largest part. One aggregate signature would remove them, but BLS costs a pairing at each of a dozen
+checkers. One tree that all five voters sign would leave a single path. Every phone would have to understand either.
 
-These figures hold for a small network. Among 400 relays a batch's votes go to different stores, so the 60 or so signature
-checks of a message, about 30 µs each, are hardly shared even at saturation.
+These figures hold for a small network. Among 400 relays a batch's votes go to different stores, so the 45 or so signature
+checks of a message are hardly shared even at saturation. At the peak's load (`e1202bb`, 20 relays, about 10 ms a message) the
+shares are: proofs 26%, signatures 21%, system calls of the main thread 18%, TLS and the event loop 14%, the disk 8%,
+the roles 7% and the rest 6%.
