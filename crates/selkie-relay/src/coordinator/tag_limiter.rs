@@ -40,7 +40,7 @@ impl TagLimiter {
             return Ok(());
         }
         let detail = format!("the channel exceeds {:.0} messages per second", self.get_channel_rate());
-        Err(Rejection::new(RejectionCode::Overloaded, detail))
+        Err(Rejection::new(RejectionCode::QuotaExceeded, detail))
     }
 
     pub fn record_message(&mut self, tag: Tag) {

@@ -243,7 +243,9 @@ impl Attempt {
             Err(rejection) => rejection,
         };
         tracing::debug!(%rejection, "publish request failed");
-        if matches!(rejection.code, RejectionCode::Overloaded | RejectionCode::QuotaExceeded) {
+        // A coordinator's sealed `QuotaExceeded` concerns one channel, so the phone's other messages need not wait.
+        let is_proxy_quota = rejection.code == RejectionCode::QuotaExceeded && reply.forwarder.is_some();
+        if rejection.code == RejectionCode::Overloaded || is_proxy_quota {
             return self.handle_overload(context, backlog, turn);
         }
         self.failure_count += 1;

@@ -12,8 +12,8 @@ use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::wire::{reply, stream_reply};
 use selkie_protocol::{
-    Envelope, Epoch, MembershipProof, RejectionCode, RelayId, RequestKind, SignatureChecker, Timestamp, seal_request,
-    wire,
+    Envelope, Epoch, MembershipProof, RejectionCode, RelayId, RequestKind, SignatureChecker, Tag, Timestamp,
+    seal_request, wire,
 };
 use selkie_rln::{IdentitySecret, MerkleRoot, PROOF_BYTES, Proof, Share, UpperTree};
 use selkie_storage::{DiskFault, MemoryDisk};
@@ -31,8 +31,12 @@ struct Message {
 }
 
 fn make_message(cluster: &Cluster, epoch: Epoch, message_id: u16, text: &[u8]) -> Message {
+    make_tagged_message(cluster, epoch, message_id, TAG.into(), text)
+}
+
+fn make_tagged_message(cluster: &Cluster, epoch: Epoch, message_id: u16, tag: Tag, text: &[u8]) -> Message {
     let secret = IdentitySecret::from_bytes(&[5; 32]).unwrap();
-    let envelope = cluster.network.make_envelope(&secret, message_id, epoch, TAG.into(), text);
+    let envelope = cluster.network.make_envelope(&secret, message_id, epoch, tag, text);
     let scope = cluster.network.network.id.derive_external_nullifier(epoch);
     let (_, y) = secret.compute_share(&scope, message_id, envelope.ballot().x);
     let proof = Proof::from_bytes(&[1; PROOF_BYTES]).unwrap();
@@ -242,7 +246,7 @@ fn channel_over_its_rate_is_refused_before_any_vote_and_replays_do_not_count() {
     let publish_step = |cluster: &mut Cluster, step| publish_within(cluster, step, Duration::from_millis(400));
     let outcomes: Vec<_> = requests.chunks(30).flat_map(|step| publish_step(&mut cluster, step)).collect();
     let accepted_count = outcomes.iter().filter(|outcome| outcome.is_ok()).count();
-    assert!(outcomes.iter().all(|outcome| matches!(outcome, Ok(()) | Err(RejectionCode::Overloaded))));
+    assert!(outcomes.iter().all(|outcome| matches!(outcome, Ok(()) | Err(RejectionCode::QuotaExceeded))));
     assert!((200..330).contains(&accepted_count), "{accepted_count}");
     assert_eq!(count_records(&cluster), 5 * accepted_count);
 
@@ -378,7 +382,11 @@ fn version_1_records_stay_readable() {
 fn overload_refuses_retries_before_any_vote_and_leaves_room_for_new_messages() {
     let mut cluster = Cluster::start();
     let coordinator = cluster.list_relays()[0];
-    let make_retry = |id| Message { is_low_priority: true, ..make_message(&cluster, EPOCH, id, b"hello") };
+    // Each message has its own tag, so that the windows refuse them and not the limit of a channel.
+    let make_retry = |id: u16| {
+        let tag = u128::from(id).to_be_bytes().into();
+        Message { is_low_priority: true, ..make_tagged_message(&cluster, EPOCH, id, tag, b"hello") }
+    };
     let find_coordinator = |message: Message| {
         Some((list_validators(&cluster, &message).iter().position(|&id| id == coordinator)?, message))
     };
