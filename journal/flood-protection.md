@@ -158,3 +158,81 @@ and do not retransmit it, which real ones would.
 `heavy-users.toml` (`3e0a98f`, separate machines) changed delivery p99 from 680 to 651 ms, which is noise, and the median from 309
 to 319 ms. The byte quota ended 1,174 of the readers' 1,199 turns. One honest catch-up took 10 s, and we did not find out why. A
 channel faster than 200 messages per second was not run.
+
+## Where the tail was
+
+A temporary patch logged each phone's dials, requests and deliveries. The workload was `botnet.toml` at scale 0.05, cut to 110 s
+with the attacks in the last 60, on 30 virtual cores with IFMA beside builds, which raised every latency. Each delivery was
+assigned to the first stage that took it more than 60 ms. One run for each version.
+
+| Stage | `e1202bb`, no flood | `e1202bb`, flood | `60e6406`, no flood | `60e6406`, flood |
+|---|---|---|---|---|
+| A connected sender waits for a new proxy: share of all deliveries, and of the slowest 1% | 1.15%, 64% | 0.99%, 69% | 0.00%, 0% | 0.00%, 0.3% |
+| A returning sender does | 0.04%, 2.5% | 0.42%, 20% | 0.03%, 2% | 0.09%, 6% |
+| A new member does | 0.08%, 3% | 0.06%, 5% | 0.09%, 3% | 0.07%, 5% |
+| Generator lag | 0.13%, 1% | 0.17%, 0% | 0.09%, 0.2% | 0.22%, 2% |
+| Median of the first row's deliveries | 614 ms | 1,266 ms | | |
+| Reconnection p99 of the whole run | | 1,219 ms | | 218 ms |
+
+So the p99 was the time of a dial, with or without bots, and the flood doubled that time. The greedy choice of six proxies left
+about 1% of the group pairs among 20 relays without one. Each such message closed a proxy and dialed another at random, and a
+dial to another continent outlasted the hedge delay of 500 ms, so it closed a second. Broadcast channels, the guess of the last
+section, were not needed to explain anything. The time inside the network was too noisy on this machine to compare: its p99
+was 502 and 673 ms in the first run, and 610 and 906 ms in the second.
+
+| Option, in a model of 20 relays | Proxies | Blocked messages | Mean time from phone to coordinator |
+|---|---|---|---|
+| Greedy | 6 | 0.7% | 79 ms |
+| Greedy, up to 8 | 7.5 | 0.05% | 80 ms |
+| The smallest, then nearest, set that blocks nothing (chosen) | 5.8 | 0 | 86 ms |
+| The set and the proxy with the least expected delay | 6 | 0 | 83 ms |
+
+Eight were built first, and broke the test that allows six. An exhaustive search then showed that any two proxies can be
+completed to six that block nothing. The price is more distant proxies: 18 ms at the model's p99 of the messages that were not
+blocked. The first version planned only additions, so a failed dial could leave a bad set of six (0.05% of the deliveries
+waited); it now keeps only the two oldest fixed. The changes were not measured apart from the members' tier.
+
+Changing the proxies made a failover test fail by chance, and showed that a tree request's hedge could go to the relay that
+was already late.
+
+**Members' tier.** Among 200,000 slow bots most have a score near zero, so a score cannot favor members. A permanent exemption
+for admitted addresses was rejected on paper, because one stake can be admitted from many addresses; hence credits. A ticket in
+the ClientHello would survive a change of address and a bot behind the same NAT, but the relay would have to read every socket
+that it sheds. It was not built. Halving the public CPU budget for 35 s of one run moved the median from 386 to 378 ms, and
+was not kept.
+
+**Final runs** (`8adfdb0`, an idle machine without IFMA): 1.18, 1.20 and 1.11 times. The old code was not run on that machine.
+The relays answered 204,000 forged proofs there, against 590,000 with IFMA, so the lottery is worse and newcomers took 4.3, 4.8
+and 5.07 s. In these runs 2, 0 and 3 of 2.64 million SYNs were dropped, so the bots' 200 ms timeout does not lighten
+`botnet.toml`. It does lighten `botnet-one-relay.toml`, where retransmissions would be further SYNs for the filter.
+
+## The catch-up of 10 s
+
+The guess was a lost request. With five times the reconnections, the eight slowest of 2,875 catch-ups (3.6 to 7.9 s) were all
+those of the busy channel's subscribers, with up to 67 reads each. A read names at most 8,192 known ids and the channel's epoch
+had more, so each store sent the rest again. Listing the ids first brought those subscribers to 0.84 s at most in a second run.
+
+That does not make `heavy-users.toml` harmless. Its final run had a p99 of 1,467 ms against 558, and a catch-up of 4.0 s. Two
+shortened runs, on the old and the new code, both had bursts of two to four slow seconds, several of them just before an
+epoch's end. They were not profiled.
+
+## A really busy channel
+
+`peak.toml` at scale 0.05 with a `busy_channel` attack in steps of 25 s, beside builds, one run each. Delivery p99 in ms:
+
+| Offered per second | 0 | 500 | 1,000 | 2,500 |
+|---|---|---|---|---|
+| No limit (`e1202bb`), other channels | 656 | 680 | 748 | 979 |
+| Limit (`60e6406`), other channels | 514 | 687 | 807 | 9,128 |
+| The same, only phones that never send to the busy channel | 522 | 687 | 759 | 768 |
+| The same, the busy channel's honest messages | 507 | 823 | 35,475 | 26,861 |
+
+The first row includes the waits for proxies; without them it was 499, 598, 695 and 901 over all channels. So the limit caps
+the damage, and below 1,000 per second gains nothing that these runs can show. The 9 s were a mistake: the limit refused with
+`OVERLOADED`, after which a phone holds back all its messages. It now refuses with a sealed `QUOTA_EXCEEDED`, which delays that
+message alone. A scripted test covers this; the workload was not run again. The run with the limit was observed for only 6 s
+after its end, so 57 of those held messages were unresolved, and five deliveries were reported as missing. The three
+of them that we traced were reaching their subscribers in the last half second of observation.
+
+A limit that follows the stores' congestion would let a channel use idle capacity, but needs a signal from seven stores to
+every coordinator that one liar cannot abuse. It was not built.
