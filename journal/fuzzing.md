@@ -65,3 +65,28 @@ work. The input counts include each run's replay of its corpus.
 
 Writing the history target showed, by reading, that `merge` panicked on a file that named a machine or channel outside its
 run. That is now an error, with a test. Coverage was still growing in every run.
+
+## The last decoders
+
+A second list of every function that parses bytes or text left these without a target.
+
+| Decoders | Obstacle | Way in |
+|---|---|---|
+| The registry's answers to a `Client`, and `Session` | They need a connection. | A dialer that returns pipes in memory, with a model of a relay behind TLS, on a paused clock. |
+| TLS raw public keys | The parser is private, and follows the key exchange. | A rustls server that presents the input as its key. |
+| `--timeout` and `--partition` | Their parsers were in programs without a library. | The first file is included by path, and the second moved into the simulator's library. |
+| Relay entries, segment names, the simulator's payloads | None | More rows in `decoders`. |
+
+The `proof` decoder now also puts its input in a batch, which reaches the combined equation and the lanes. The runs had one core
+each, at idle priority on a machine with a load average of 20 to 90. The corpora started empty, and the code was updated between runs.
+
+| Target | Wall time | Inputs | Edges | Findings |
+|---|---|---|---|---|
+| `decoders` | 481 s, 181 s, 91 s | 1,178,404; 439,097; 209,529 | 36,317 | None |
+| `keys` | About 300 s | 4,798 | 1,254 | None |
+| `membership` | 481 s, 121 s, 91 s | 10,467; 3,068; 2,480 | 14,022 | None |
+| `phone` | About 420 s, 301 s, 241 s | 1,727; 1,703; 1,387 | 27,217 | None |
+| `relay` | 421 s, 241 s, 181 s | 7,230; 4,139; 2,841 | 26,906 | None |
+| `replica` | 421 s, 165 s | 2,962; 1,335 | 27,936 | None |
+
+Coverage was still growing in the targets that run scripts.
