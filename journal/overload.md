@@ -118,3 +118,49 @@ and the verifiers a quarter, at the capacity and at three times it alike.
 
 What it costs: the first step, from 300 to 1,500 offered, already refuses messages while the windows grow, and those wait up to
 61 s, because the load after it leaves the backlog nothing.
+
+## Refusals at the phone, starvation and the drain
+
+Four things were open. Nobody had timed a refusal at the phone, and an application could not see one. New messages had a p99 of
+0.9 to 1.0 s while the backlog drained. The share fell to 84% beside other work. And a refused message could starve.
+
+`network.shared_cores` replaced moving processes by hand, and keeps the phones off the relays' cores. All runs below are single runs
+on a machine with other builds, where the capacity of three cores varied twofold, so only large differences mean anything.
+
+**The state in the API.** A new `SendState` would have ended every loop of the form "while pending". The deferral is therefore a flag beside
+the state, stored in the database so that other processes see it.
+
+**A wrong start.** Giving retries their own class and a quarter of the window made things worse: 290 to 350 accepted per second,
+against about 850 for the previous release at the same moment. Per-second counters showed five to six verifications per message
+against two. The cheap route, the attester and the batch intervals all started at 700 writes per second. A slow CPU was saturated below
+that rate, and so never got to the mode in which it carries three times as much. The previous release had only just crossed the threshold.
+That probably explains the low shares beside other work, and the refusals at a step within the capacity.
+
+| Change | Effect |
+|---|---|
+| Congestion counts as load in the pacer; hedges keep 2 attempts instead of 8; the tree requests of [tree-service.md](tree-service.md) | 1,500 offered: 353 to 886 accepted per second. 5,400 offered: 287 to 741 |
+| Congestion counts as 3,200 writes per second instead of 1,100 | Best 10 s 1,096 against 953, and 757 against 689 on another machine. 2,200 was taken |
+| The backoff quadruples and survives one acceptance; hedges wait 2 s after a refusal; the newest request first. Not measured apart | While draining, about 1.5 refusals per acceptance instead of 5.5, with the retry target at 50 ms instead of 30 and 3,600 phones instead of 6,000 |
+| A congested window keeps a quarter of its margin | The vote delay at the onset peaked at 130 ms instead of 378, and phones no longer reconnected then |
+| Waiting retries count as 600 writes per second | The drain ran at 508 against 404 per second |
+
+The retries' target delay trades the drain against new messages' latency:
+
+| Target | Drain | New messages' p99, against that before the load |
+|---|---|---|
+| 30 ms, before waiting retries were paced | 260 to 285 per second, the smallest windows | 730 to 815 ms, against 950 to 1,200 at 300 per second |
+| 35 ms (chosen) | 420 per second | 685 against 675 ms |
+| 50 ms | 510 per second | About 850 against 720 ms, apart from an epoch boundary |
+
+The backlog now takes about twice as long to drain as with the previous 70 ms. That is the price of a normal latency.
+
+- **Missed: an answer within 1 s for accepted messages.** Refusals have a p99 of 0.55 s, but an acceptance under overload takes the
+  usual 0.65 s plus the cheap route and two queues of 120 ms. A target of 90 ms gave 992 ms, and 550 accepted per second against about 670.
+- **Wrong guess: that the wait in the coordinator's queue caused that.** Opening the newest request first left the p99 at about 1,080 ms.
+- **The simulator distorts epoch boundaries.** Thousands of phones compute their 20 nullifiers at once on a few cores, and the generator
+  stalled for up to 1 s with 11 cores. With 27 it stalled for 0.1 s.
+- **Open:** the runs with 6,000 phones and 7,148 offered carried about 1,450 per second, and one with 3,600 phones and 3,929 offered
+  carried 2,080, minutes apart. Its twin carried 1,343, so the machine explains some of that. The cost of more phones and refusals
+  may explain the rest; a share that is taken within one run does not show it.
+- **Not rerun:** the peak on starved relays, where one message took 34 s. A refused hedge used to put its message into the backlog, and
+  retries competed with hedges for eight attempts. Both are gone, but that they were the cause is inferred.
