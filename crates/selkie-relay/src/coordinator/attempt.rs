@@ -42,6 +42,8 @@ pub struct Attempt {
     pub priority: Priority,
     /// The phone's first request and its retries.
     pub responders: Vec<Responder>,
+    /// Whether the share is new to this relay, and has not yet counted toward its channel's rate.
+    pub has_uncounted_share: bool,
     roster: Arc<Roster>,
     /// The validators that seemed able to vote, nearest first.
     voters: Vec<(RelayId, VoterState)>,
@@ -108,6 +110,7 @@ impl Attempt {
             proof,
             priority,
             responders: Vec::new(),
+            has_uncounted_share: false,
             roster,
             is_verified: false,
             votes: VoteSet::default(),

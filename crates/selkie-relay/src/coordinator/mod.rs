@@ -111,13 +111,13 @@ impl Coordinator {
             }
             return;
         }
-        if let Err(rejection) = self.tag_limiter.check_rate(attempt.envelope.tag()) {
+        let tag = attempt.envelope.tag();
+        let unverified =
+            self.attempts.values().filter(|other| other.has_uncounted_share && other.envelope.tag() == tag);
+        if let Err(rejection) = self.tag_limiter.check_rate(tag, || unverified.count()) {
             return responder.refuse(context, rejection);
         }
-        // Replays need no quota, so they must not use up their channel's rate.
-        if !validator.has_share(attempt.envelope.ballot()) {
-            self.tag_limiter.record_message(attempt.envelope.tag());
-        }
+        attempt.has_uncounted_share = !validator.has_share(attempt.envelope.ballot());
         let request = VoteRequest::new(
             context,
             *attempt.envelope.ballot(),
@@ -136,9 +136,14 @@ impl Coordinator {
     }
 
     pub fn handle_proof_verified(&mut self, context: &mut Context, ballot: &Ballot, proof: MembershipProof) {
-        self.update_attempt(context, ballot.compute_message_id(), |context, attempt| {
-            attempt.handle_proof_verified(context, proof)
-        });
+        let message_id = ballot.compute_message_id();
+        // Forged proofs and replays need no quota, so they must not count toward their channel's rate.
+        if let Some(attempt) = self.attempts.get_mut(&message_id)
+            && std::mem::take(&mut attempt.has_uncounted_share)
+        {
+            self.tag_limiter.record_message(attempt.envelope.tag());
+        }
+        self.update_attempt(context, message_id, |context, attempt| attempt.handle_proof_verified(context, proof));
     }
 
     pub fn handle_vote(&mut self, context: &mut Context, voter: RelayId, message_id: MessageId, vote: CheckedVote) {

@@ -34,9 +34,13 @@ pub struct TagLimiter {
 
 impl TagLimiter {
     /// Refuses a message of `tag` if the channel is over its limit.
-    pub fn check_rate(&self, tag: Tag) -> Result<(), Rejection> {
+    ///
+    /// `count_unverified` returns the tag's messages whose proofs are being verified. They count only against the second
+    /// half of the burst, so forged proofs cannot lower a channel's sustained rate.
+    pub fn check_rate(&self, tag: Tag, count_unverified: impl FnOnce() -> usize) -> Result<(), Rejection> {
         let burst_count = (self.local_rate * BURST_DURATION.as_secs_f64()).max(MIN_BURST_MESSAGES);
-        if self.excess_counts.get(&tag).is_none_or(|&count| count < burst_count) {
+        let excess_count = self.excess_counts.get(&tag).copied().unwrap_or(0.0);
+        if excess_count < burst_count / 2.0 || excess_count + (count_unverified() as f64) < burst_count {
             return Ok(());
         }
         let detail = format!("the channel exceeds {:.0} messages per second", self.get_channel_rate());
@@ -86,12 +90,12 @@ mod tests {
         for uptime in (1..=RUN_SECONDS * 1000).map(|time_ms| Duration::from_millis(time_ms.into())) {
             if rng.random_bool(background_rate / 1000.0) {
                 let tag = rng.random::<[u8; Tag::BYTES]>().into();
-                limiter.check_rate(tag).unwrap();
+                limiter.check_rate(tag, || 0).unwrap();
                 limiter.record_message(tag);
             }
             if uptime > 4 * AVERAGING_PERIOD && rng.random_bool(channel_rate / relay_count as f64 / 1000.0) {
                 offered_count += 1;
-                if limiter.check_rate(busy_tag).is_ok() {
+                if limiter.check_rate(busy_tag, || 0).is_ok() {
                     limiter.record_message(busy_tag);
                     passed_count += 1;
                 }
@@ -108,6 +112,18 @@ mod tests {
     fn busiest_channel_of_the_peak_and_of_five_times_the_peak_is_not_limited() {
         for (relay_count, load_factor) in [(20, 1.0), (400, 1.0), (400, 5.0)] {
             assert_eq!(measure_passed_share(relay_count, 342.0 * load_factor, 50.0 * load_factor), 1.0);
+        }
+    }
+
+    #[test]
+    fn unverified_messages_take_at_most_half_of_the_burst() {
+        for (unverified_count, expected_count) in [(0, 12), (2, 10), (1000, 6)] {
+            let (mut limiter, tag, mut passed_count) = (TagLimiter::default(), Tag::from([0; Tag::BYTES]), 0);
+            while limiter.check_rate(tag, || unverified_count).is_ok() {
+                limiter.record_message(tag);
+                passed_count += 1;
+            }
+            assert_eq!(passed_count, expected_count, "unverified_count = {unverified_count}");
         }
     }
 

@@ -256,6 +256,21 @@ fn channel_over_its_rate_is_refused_before_any_vote_and_replays_do_not_count() {
 }
 
 #[test]
+fn requests_without_a_valid_proof_do_not_use_up_a_channel_rate() {
+    let mut cluster = Cluster::start();
+    let coordinator = cluster.list_relays()[0];
+    let find_index = |message: &Message| list_validators(&cluster, message).iter().position(|&id| id == coordinator);
+    let messages = (0..).map(|id| make_message(&cluster, EPOCH, id, b"hello"));
+    let mut messages = messages.filter_map(|message| Some((find_index(&message)?, message)));
+    let valid: Vec<_> = messages.by_ref().take(14).collect();
+    let forged: Vec<_> = messages.take(30).map(|(index, message)| (index, invalidate_proof(message))).collect();
+    for message in &valid {
+        let requests: Vec<_> = forged.iter().chain([message]).map(|(index, message)| (message, *index)).collect();
+        assert_eq!(publish_within(&mut cluster, &requests, Duration::from_millis(400)).pop(), Some(Ok(())));
+    }
+}
+
+#[test]
 fn overload_admits_no_bad_proof() {
     let mut cluster = Cluster::start();
     let make_load = |message_id| match make_message(&cluster, EPOCH, message_id, b"load") {
