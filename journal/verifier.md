@@ -218,6 +218,11 @@ The wrong guess of this round was that stores explain everything. Kernels with a
 additions came in long bursts, and the order in which the compiler emits them decided most rows. Deleting the carries after a reduction,
 or the offset before a product, gives wrong results and showed that each is worth only about 2%.
 
+Six full runs of the benchmark, on a core that also served the disk's interrupts, gave 14.37, 13.96, 15.53, 12.46, 14.27 and 13.38
+for the flood. The median is just above the target, and the spread is the machine's: no idle machine with IFMA was available. Page walks
+for the tables and the stored lines are about 3% of a flood. Huge pages might remove them, but the relay's allocator is built without
+those, so they were not tried.
+
 These were only estimated, from operation counts:
 
 | Option | Estimated gain | Why not |
