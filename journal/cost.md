@@ -193,10 +193,18 @@ it: it also reported deliveries as missing when its runs ended.
 | Commit | Accepted per relay CPU second | Bytes a message | Delivery p99, s |
 |---|---|---|---|
 | `baseline` | 94, 94, 90 | 55,200 to 57,500 | 31, 30, 31 |
-| `e1202bb` | 606, 543 | 51,100, 50,500 | 8.4, 19.9 |
-| `9afae11` | 652, 611 | 43,200, 43,500 | 1.4, 3.2 |
+| `e1202bb` | 606, 543, 576 | 50,300 to 51,100 | 8.4, 19.9, 17.3 |
+| `9afae11` | 652, 611, 640 | 43,200 to 43,600 | 1.4, 3.2, 0.4 |
 
-`9afae11` accepts nearly all of the 5,000/s, so this workload now only just saturates it.
+The third baseline run was not next to the third pair, and a run of `e1202bb` that a time limit ended has no report. `9afae11`
+accepts nearly all of the 5,000/s, so this workload now only just saturates it.
+
+At the peak's load the gain is within the noise. `peak.toml` for 22 s with 400,000 members at `--scale 0.05`, on the same host:
+
+| Commit | Relay CPU, s | Busiest relay, % | Its Mbit/s | Delivery p50 / p99, ms |
+|---|---|---|---|---|
+| `e1202bb`, two runs | 232, 234 | 64, 64 | 17.5, 17.2 | 280 / 526, 286 / 621 |
+| `9afae11`, one run | 227 | 63 | 16.8 | 294 / 479 |
 
 ### What failed or was not built
 
