@@ -107,16 +107,16 @@ fn root_is_the_newest_after_arrival_and_then_the_epoch_root() {
     let get_period = |seen: &Seen<_>| seen.time.0 / 12_000;
     for period in world.relays.publishes.chunk_by(|left, right| get_period(left) == get_period(right)) {
         let (epoch, root) = (period[0].content.0.epoch(), period[0].content.1);
-        // The next epoch's root, once fetched, is also the newest that the phone has.
-        let next_root = world.relays.chain.get_epoch_root(epoch.next());
-        assert!(period.iter().all(|seen| [root, next_root].contains(&seen.content.1)));
         if epoch == arrival_epoch {
+            // The next epoch's root, once fetched, is also the newest that the phone has.
+            let next_root = world.relays.chain.get_epoch_root(epoch.next());
+            assert!(period.iter().all(|seen| [root, next_root].contains(&seen.content.1)));
             // The phone also fetched a root when it arrived, for its admission.
             let fetch = world.relays.tree_requests.iter().rfind(|seen| seen.time < period[0].time).unwrap();
             assert_eq!(fetch.time.0 / 12_000, get_period(&period[0]));
             assert!(fetch.time.duration_since(world.relays.chain.get_root_time(root)) < Duration::from_secs(3));
         } else {
-            assert_eq!(root, world.relays.chain.get_epoch_root(epoch));
+            assert!(period.iter().all(|seen| seen.content.1 == world.relays.chain.get_epoch_root(epoch)));
         }
     }
 }
