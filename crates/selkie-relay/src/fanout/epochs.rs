@@ -43,6 +43,12 @@ impl Epochs {
         self.0.get(&epoch).is_some_and(|state| state.subscriptions.is_needed(entry.prefix, entry.id))
     }
 
+    /// Charges an offer of `entry` to a subscriber that lacks it, and returns whether one had any allowance left.
+    pub fn take_replay_allowance(&mut self, epoch: Epoch, entry: &Entry) -> bool {
+        self.get_subscriptions(epoch)
+            .is_some_and(|subscriptions| subscriptions.take_replay_allowance(entry.prefix, entry.id))
+    }
+
     /// Returns the subscriptions of `epoch` if it can take another.
     pub fn open_epoch(&mut self, context: &Context, epoch: Epoch) -> Result<&mut Subscriptions, Rejection> {
         let listed_epoch = self.0.iter().rev().find(|(_, state)| state.round_time.is_some());

@@ -2,6 +2,7 @@
 //!
 //! `docs/storage.md` describes pushes, announcements and completion.
 
+mod backlog;
 mod epochs;
 mod registrar;
 mod source;
@@ -21,7 +22,7 @@ use selkie_protocol::{
 
 use self::epochs::Epochs;
 use self::registrar::Registrar;
-use self::source::{FETCH_HEDGE_DELAY, FetchTimes, Source};
+use self::source::{Fetches, Source};
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::fair_queue::FairQueue;
@@ -41,7 +42,7 @@ pub(crate) struct Fanout {
     registrar: Registrar,
     /// Only the stores that have something to fetch or list.
     sources: BTreeMap<RelayId, Source>,
-    fetch_times: FetchTimes,
+    fetches: Fetches,
 }
 
 impl Fanout {
@@ -51,7 +52,7 @@ impl Fanout {
             epochs: Epochs::default(),
             registrar: Registrar::default(),
             sources: BTreeMap::new(),
-            fetch_times: FetchTimes::new(),
+            fetches: Fetches::new(),
         }
     }
 
@@ -94,13 +95,16 @@ impl Fanout {
         message: wire::FanoutMessage,
     ) {
         match message.body {
-            Some(fanout_message::Body::Push(push)) => return self.deliver_messages(context, chain, push.messages),
+            Some(fanout_message::Body::Push(push)) => {
+                self.deliver_messages(context, chain, push.messages);
+                return;
+            }
             Some(fanout_message::Body::Announce(announce)) => self.handle_announce(context, store, announce),
             Some(fanout_message::Body::Response(response)) => self.handle_response(context, chain, store, response),
             None => return,
         }
         if let Some(source) = self.sources.get_mut(&store) {
-            source.advance(context, &mut self.epochs, &mut self.fetch_times);
+            source.advance(context, &mut self.epochs, &mut self.fetches);
         }
     }
 
@@ -116,7 +120,8 @@ impl Fanout {
         let entries = Entry::decode_list(&announce.entries, MAX_PAGE_ENTRIES).unwrap_or_default();
         for (entry, pusher) in entries.into_iter().zip(announce.pushers) {
             if self.epochs.is_needed(epoch, &entry) {
-                self.get_source(store).add_announced(context.uptime, epoch, entry, RelayId(pusher));
+                let source = self.sources.entry(store).or_insert_with(|| Source::new(store));
+                source.add_announced(context.uptime, &mut self.epochs, epoch, entry, RelayId(pusher));
             }
         }
     }
@@ -124,26 +129,29 @@ impl Fanout {
     fn handle_response(&mut self, context: &mut Context, chain: &Chain, store: RelayId, response: wire::StoreResponse) {
         let mut page = None;
         match response.body {
-            Some(store_response::Body::Messages(push)) => self.deliver_messages(context, chain, push.messages),
+            Some(store_response::Body::Messages(push)) => {
+                let delivered_count = self.deliver_messages(context, chain, push.messages);
+                self.fetches.charge_messages(context.uptime, delivered_count);
+            }
             Some(store_response::Body::PrefixPage(prefix_page)) => page = Some(prefix_page),
             _ => {}
         }
         if let Some(source) = self.sources.get_mut(&store) {
-            source.finish_request(&self.epochs, &mut self.fetch_times, response.request_id, page);
+            source.finish_request(&mut self.epochs, &mut self.fetches, response.request_id, page);
         }
     }
 
-    /// An honest store sends no invalid message, so the first one ends the frame.
-    fn deliver_messages(&mut self, context: &mut Context, chain: &Chain, messages: Vec<Bytes>) {
-        if let Err(rejection) =
-            messages.into_iter().try_for_each(|message| self.deliver_message(context, chain, message))
-        {
-            tracing::debug!(%rejection, "message from a store dropped");
-        }
+    /// An honest store sends no invalid message, so the first one ends the frame. Returns how many were needed.
+    fn deliver_messages(&mut self, context: &mut Context, chain: &Chain, messages: Vec<Bytes>) -> usize {
+        let results = messages.into_iter().map_while(|message| {
+            let result = self.deliver_message(context, chain, message);
+            result.inspect_err(|rejection| tracing::debug!(%rejection, "message from a store dropped")).ok()
+        });
+        results.filter(|&was_needed| was_needed).count()
     }
 
     /// Only a checked certificate marks an id as delivered, so a forgery cannot displace the real message.
-    fn deliver_message(&mut self, context: &mut Context, chain: &Chain, message: Bytes) -> Result<(), Rejection> {
+    fn deliver_message(&mut self, context: &mut Context, chain: &Chain, message: Bytes) -> Result<bool, Rejection> {
         let wire::CertifiedEnvelope { envelope, votes } = wire::CertifiedEnvelope::decode(message)?;
         let envelope = Envelope::from_wire(envelope)?;
         if let Some(subscriptions) = self.epochs.get_subscriptions(envelope.epoch())
@@ -152,8 +160,9 @@ impl Fanout {
             let roster = chain.get_roster(envelope.epoch())?;
             let message = CertifiedMessage::new(envelope, votes, roster, &context.checker)?;
             subscriptions.deliver_message(context, message);
+            return Ok(true);
         }
-        Ok(())
+        Ok(false)
     }
 
     fn get_source(&mut self, store: RelayId) -> &mut Source {
@@ -177,9 +186,9 @@ impl Role for Fanout {
             let start_time = context.uptime + LISTING_SPREAD.mul_f64(context.rng.random());
             self.get_source(store).add_listing(epoch, prefixes, start_time);
         }
-        self.fetch_times.retain(|_, &mut time| context.uptime < time + FETCH_HEDGE_DELAY);
+        self.fetches.remove_expired(context.uptime);
         self.sources.retain(|_, source| {
-            source.advance(context, &mut self.epochs, &mut self.fetch_times);
+            source.advance(context, &mut self.epochs, &mut self.fetches);
             !source.is_idle()
         });
     }

@@ -4,13 +4,15 @@
 //! needs no timeout: it is answered or its link is lost, and meanwhile other stores offer the same messages.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::iter;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
 use selkie_protocol::wire::{self, store_message, store_request};
-use selkie_protocol::{Epoch, MessageId, RelayId, TagPrefix, is_prefix_complete};
+use selkie_protocol::{Epoch, MessageId, RelayId, TagPrefix, TokenBucket, is_prefix_complete};
 
+use super::backlog::{Backlog, FETCH_RATE};
 use super::epochs::Epochs;
 use crate::context::Context;
 use crate::store::{Entry, MAX_LIST_PREFIXES, MAX_PAGE_ENTRIES, send_to_store};
@@ -18,16 +20,37 @@ use crate::store::{Entry, MAX_LIST_PREFIXES, MAX_PAGE_ENTRIES, send_to_store};
 /// How long an announced message may take to arrive by push. Its pusher may be far from the validators.
 const PUSH_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a message is left to one store's fetch before another store is asked for it.
-pub(super) const FETCH_HEDGE_DELAY: Duration = Duration::from_millis(500);
+const FETCH_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// Announcements beyond this are dropped. The listings after the seal find whatever no other store has offered.
 const MAX_OFFERS: usize = 1 << 16;
 /// Bounds the certificate checks that one response causes.
 const FETCH_ENTRIES: usize = 64;
+/// Smaller, because several stores' backlogs start their fetches together when the budget has recovered.
+const BACKLOG_FETCH_ENTRIES: usize = 32;
 /// Enough to pass over the fetches in flight at a group's other stores.
 const MAX_SCANNED_OFFERS: usize = 8 * FETCH_ENTRIES;
 
-/// The uptime at which each message was last requested from any store.
-pub(super) type FetchTimes = HashMap<MessageId, Duration>;
+/// What the sources share.
+pub(super) struct Fetches {
+    /// The uptime at which each message was last requested from any store.
+    request_times: HashMap<MessageId, Duration>,
+    budget: TokenBucket,
+}
+
+impl Fetches {
+    pub fn new() -> Self {
+        Self { request_times: HashMap::new(), budget: TokenBucket::new(FETCH_RATE) }
+    }
+
+    /// Only messages with a valid certificate count, so a store cannot use up the budget with false offers.
+    pub fn charge_messages(&mut self, uptime: Duration, message_count: usize) {
+        self.budget.charge(uptime, message_count as f64);
+    }
+
+    pub fn remove_expired(&mut self, uptime: Duration) {
+        self.request_times.retain(|_, &mut time| uptime < time + FETCH_HEDGE_DELAY);
+    }
+}
 
 /// A message that the store has and a subscriber lacked.
 struct Offer {
@@ -55,9 +78,44 @@ enum Request {
     List(Epoch),
 }
 
+type NextRequest = (Epoch, store_request::Body, Request);
+
+/// Draws from `offers` until `max_count` can be fetched now. Returns those, and the ones that must wait.
+fn select_offers(
+    context: &Context,
+    epochs: &Epochs,
+    fetches: &mut Fetches,
+    mut offers: impl Iterator<Item = Offer>,
+    max_count: usize,
+) -> (Vec<Offer>, Vec<Offer>) {
+    let (mut fetched, mut waiting) = (Vec::<Offer>::new(), Vec::new());
+    while fetched.len() < max_count
+        && waiting.len() < MAX_SCANNED_OFFERS
+        && let Some(offer) = offers.find(|offer| epochs.is_needed(offer.epoch, &offer.entry))
+    {
+        let expects_push =
+            offer.push.is_some_and(|(pusher, time)| context.uptime < time && context.peers.is_reachable(pusher));
+        let request_time = fetches.request_times.get(&offer.entry.id);
+        let is_requested = request_time.is_some_and(|&time| context.uptime < time + FETCH_HEDGE_DELAY);
+        if expects_push || is_requested || fetched.first().is_some_and(|first| first.epoch != offer.epoch) {
+            waiting.push(offer);
+        } else {
+            fetches.request_times.insert(offer.entry.id, context.uptime);
+            fetched.push(offer);
+        }
+    }
+    (fetched, waiting)
+}
+
+fn build_fetch(offers: Vec<Offer>) -> Option<NextRequest> {
+    let fetch = wire::FetchMessages { entries: Entry::encode_list(offers.iter().map(|offer| &offer.entry)) };
+    Some((offers.first()?.epoch, store_request::Body::Fetch(fetch), Request::Fetch(offers)))
+}
+
 pub(super) struct Source {
     store: RelayId,
     offers: VecDeque<Offer>,
+    backlog: Backlog,
     listings: BTreeMap<Epoch, Listing>,
     confirmation: Option<Confirmation>,
     request: Option<(u64, Request)>,
@@ -65,18 +123,38 @@ pub(super) struct Source {
 
 impl Source {
     pub fn new(store: RelayId) -> Self {
-        Self { store, offers: VecDeque::new(), listings: BTreeMap::new(), confirmation: None, request: None }
+        Self {
+            store,
+            offers: VecDeque::new(),
+            backlog: Backlog::default(),
+            listings: BTreeMap::new(),
+            confirmation: None,
+            request: None,
+        }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.offers.is_empty() && self.listings.is_empty() && self.confirmation.is_none() && self.request.is_none()
+        self.offers.is_empty()
+            && self.backlog.is_empty()
+            && self.listings.is_empty()
+            && self.confirmation.is_none()
+            && self.request.is_none()
     }
 
-    /// Queues an announced message that `pusher` is expected to push.
-    pub fn add_announced(&mut self, uptime: Duration, epoch: Epoch, entry: Entry, pusher: RelayId) {
-        if self.offers.len() < MAX_OFFERS {
-            let push = (pusher != self.store).then_some((pusher, uptime + PUSH_TIMEOUT));
+    /// Queues an announced message that `pusher` is expected to push. A replay names the store itself.
+    pub fn add_announced(
+        &mut self,
+        uptime: Duration,
+        epochs: &mut Epochs,
+        epoch: Epoch,
+        entry: Entry,
+        pusher: RelayId,
+    ) {
+        let push = (pusher != self.store).then_some((pusher, uptime + PUSH_TIMEOUT));
+        if self.offers.len() < MAX_OFFERS && (push.is_some() || epochs.take_replay_allowance(epoch, &entry)) {
             self.offers.push_back(Offer { epoch, entry, push });
+        } else if !self.backlog.is_full() {
+            self.backlog.insert(epoch, entry);
         }
     }
 
@@ -86,15 +164,16 @@ impl Source {
     }
 
     /// Confirms what has been delivered, and sends the next request if there is one.
-    pub fn advance(&mut self, context: &mut Context, epochs: &mut Epochs, fetch_times: &mut FetchTimes) {
+    pub fn advance(&mut self, context: &mut Context, epochs: &mut Epochs, fetches: &mut Fetches) {
         self.confirm_delivered(context, epochs);
         if self.request.is_some() || !context.peers.is_reachable(self.store) {
             return;
         }
-        let next_request = self.start_fetch(context, epochs, fetch_times);
-        let Some((epoch, body, request)) = next_request.or_else(|| self.start_listing(context.uptime, epochs)) else {
-            return;
-        };
+        let next_request = self
+            .start_fetch(context, epochs, fetches)
+            .or_else(|| self.start_listing(context.uptime, epochs))
+            .or_else(|| self.start_backlog_fetch(context, epochs, fetches));
+        let Some((epoch, body, request)) = next_request else { return };
         let request_id = context.rng.random();
         self.request = Some((request_id, request));
         let request = wire::StoreRequest { request_id, epoch: epoch.0, body: Some(body) };
@@ -115,39 +194,34 @@ impl Source {
         }
     }
 
-    fn start_fetch(
-        &mut self,
-        context: &Context,
-        epochs: &Epochs,
-        fetch_times: &mut FetchTimes,
-    ) -> Option<(Epoch, store_request::Body, Request)> {
-        let (mut fetched, mut waiting) = (Vec::<Offer>::new(), Vec::new());
-        while fetched.len() < FETCH_ENTRIES
-            && waiting.len() < MAX_SCANNED_OFFERS
-            && let Some(offer) = self.offers.pop_front()
-        {
-            if !epochs.is_needed(offer.epoch, &offer.entry) {
-                continue;
-            }
-            let expects_push =
-                offer.push.is_some_and(|(pusher, time)| context.uptime < time && context.peers.is_reachable(pusher));
-            let is_requested =
-                fetch_times.get(&offer.entry.id).is_some_and(|&time| context.uptime < time + FETCH_HEDGE_DELAY);
-            if expects_push || is_requested || fetched.first().is_some_and(|first| first.epoch != offer.epoch) {
-                waiting.push(offer);
-            } else {
-                fetch_times.insert(offer.entry.id, context.uptime);
-                fetched.push(offer);
-            }
-        }
+    fn start_fetch(&mut self, context: &Context, epochs: &Epochs, fetches: &mut Fetches) -> Option<NextRequest> {
+        let offers = iter::from_fn(|| self.offers.pop_front());
+        let (fetched, waiting) = select_offers(context, epochs, fetches, offers, FETCH_ENTRIES);
         for offer in waiting.into_iter().rev() {
             self.offers.push_front(offer);
         }
-        let fetch = wire::FetchMessages { entries: Entry::encode_list(fetched.iter().map(|offer| &offer.entry)) };
-        Some((fetched.first()?.epoch, store_request::Body::Fetch(fetch), Request::Fetch(fetched)))
+        build_fetch(fetched)
     }
 
-    fn start_listing(&mut self, uptime: Duration, epochs: &Epochs) -> Option<(Epoch, store_request::Body, Request)> {
+    fn start_backlog_fetch(
+        &mut self,
+        context: &Context,
+        epochs: &Epochs,
+        fetches: &mut Fetches,
+    ) -> Option<NextRequest> {
+        if fetches.budget.get_refill_delay(context.uptime).is_some() {
+            return None;
+        }
+        let entries = iter::from_fn(|| self.backlog.pop()).take(MAX_SCANNED_OFFERS);
+        let offers = entries.map(|(epoch, entry)| Offer { epoch, entry, push: None });
+        let (fetched, waiting) = select_offers(context, epochs, fetches, offers, BACKLOG_FETCH_ENTRIES);
+        for offer in waiting {
+            self.backlog.insert(offer.epoch, offer.entry);
+        }
+        build_fetch(fetched)
+    }
+
+    fn start_listing(&mut self, uptime: Duration, epochs: &Epochs) -> Option<NextRequest> {
         self.listings.retain(|&epoch, _| epochs.contains(epoch));
         if self.confirmation.is_some() {
             return None;
@@ -161,13 +235,13 @@ impl Source {
     /// Ends the request in flight. The caller has delivered any messages in the response; `page` is any listing in it.
     pub fn finish_request(
         &mut self,
-        epochs: &Epochs,
-        fetch_times: &mut FetchTimes,
+        epochs: &mut Epochs,
+        fetches: &mut Fetches,
         request_id: u64,
         page: Option<wire::PrefixPage>,
     ) {
         match self.request.take_if(|(expected_id, _)| *expected_id == request_id) {
-            Some((_, Request::Fetch(offers))) => self.finish_fetch(epochs, fetch_times, offers),
+            Some((_, Request::Fetch(offers))) => self.finish_fetch(epochs, fetches, offers),
             Some((_, Request::List(epoch))) => {
                 if let Some((listing, page)) = self.listings.remove(&epoch).zip(page) {
                     self.handle_page(epochs, epoch, listing, page);
@@ -177,9 +251,9 @@ impl Source {
         }
     }
 
-    fn finish_fetch(&mut self, epochs: &Epochs, fetch_times: &mut FetchTimes, offers: Vec<Offer>) {
+    fn finish_fetch(&mut self, epochs: &Epochs, fetches: &mut Fetches, offers: Vec<Offer>) {
         for offer in &offers {
-            fetch_times.remove(&offer.entry.id);
+            fetches.request_times.remove(&offer.entry.id);
         }
         if offers.first().is_some_and(|first| epochs.is_needed(first.epoch, &first.entry)) {
             // The store has failed to supply what it offered, so its listing no longer counts.
@@ -194,11 +268,18 @@ impl Source {
         }
     }
 
-    fn handle_page(&mut self, epochs: &Epochs, epoch: Epoch, mut listing: Listing, page: wire::PrefixPage) {
+    fn handle_page(&mut self, epochs: &mut Epochs, epoch: Epoch, mut listing: Listing, page: wire::PrefixPage) {
         let Ok(mut entries) = Entry::decode_list(&page.entries, MAX_PAGE_ENTRIES) else { return };
         entries.retain(|entry| epochs.is_needed(epoch, entry));
         self.offers.truncate(MAX_OFFERS);
-        self.offers.extend(entries.iter().map(|&entry| Offer { epoch, entry, push: None }));
+        self.backlog.truncate();
+        for &entry in &entries {
+            if epochs.take_replay_allowance(epoch, &entry) {
+                self.offers.push_back(Offer { epoch, entry, push: None });
+            } else {
+                self.backlog.insert(epoch, entry);
+            }
+        }
 
         let requested_count = listing.prefixes.len().min(MAX_LIST_PREFIXES);
         let listed_count =

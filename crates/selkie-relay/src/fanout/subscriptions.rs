@@ -17,6 +17,8 @@ const MAX_EPOCH_TAGS: usize = 1 << 18;
 const MAX_EPOCH_DELIVERED_IDS: usize = 1 << 21;
 /// A subscription counts as at least this many tags, which bounds the number of subscriptions.
 const MIN_COUNTED_TAGS: usize = 8;
+/// The offers of replayed or listed messages that one subscription gets ahead of the backlogs.
+const REPLAY_ALLOWANCE: usize = 256;
 
 /// Counts the epoch's subscriptions in order of arrival.
 type SequenceNumber = u64;
@@ -30,6 +32,8 @@ struct Subscription {
     /// The known ids and the deliveries since.
     id_count: usize,
     incomplete_count: usize,
+    /// What is left of [`REPLAY_ALLOWANCE`].
+    replay_allowance: usize,
 }
 
 /// The subscriptions to one prefix.
@@ -125,8 +129,9 @@ impl Subscriptions {
         let (id_count, incomplete_count) = (known_ids.len(), list_prefixes(&tags).count());
         self.delivered_id_count += id_count;
         self.by_stream.insert(key, self.last_number);
-        self.by_number
-            .insert(self.last_number, Subscription { responder, tags, known_ids, id_count, incomplete_count });
+        let subscription =
+            Subscription { responder, tags, known_ids, id_count, incomplete_count, replay_allowance: REPLAY_ALLOWANCE };
+        self.by_number.insert(self.last_number, subscription);
     }
 
     pub fn remove(&mut self, key: StreamKey) -> Option<Responder> {
@@ -173,6 +178,16 @@ impl Subscriptions {
     pub fn is_needed(&self, prefix: TagPrefix, id: MessageId) -> bool {
         let unserved = self.by_prefix.get(&prefix).map(|channel| channel.list_unserved(id)).unwrap_or_default();
         unserved.iter().any(|number| !self.by_number[number].known_ids.contains(&id))
+    }
+
+    /// Charges one offer of the message to a subscriber that lacks it. Returns false if none has any allowance left.
+    pub fn take_replay_allowance(&mut self, prefix: TagPrefix, id: MessageId) -> bool {
+        let unserved = self.by_prefix.get(&prefix).map(|channel| channel.list_unserved(id)).unwrap_or_default();
+        unserved.iter().any(|number| {
+            let subscription = self.by_number.get_mut(number);
+            let payer = subscription.filter(|entry| entry.replay_allowance > 0 && !entry.known_ids.contains(&id));
+            payer.map(|payer| payer.replay_allowance -= 1).is_some()
+        })
     }
 
     /// Sends `message` to each subscriber of its tag that lacks it.

@@ -161,6 +161,39 @@ fn replay_of_a_busy_channel_is_paged_and_delays_no_other_channel() {
 }
 
 #[test]
+fn large_replay_is_paced_and_a_small_one_of_the_same_channel_overtakes_it() {
+    let mut cluster = Cluster::start();
+    let (fanout, stores) = cluster.select_fanout();
+    let ids = cluster.store_messages(4000, &stores);
+    let mut large_stream = cluster.subscribe(fanout, EPOCH);
+    let (known_ids, missing_ids) = ids.split_at(3900);
+    let mut small_stream =
+        Stream::open(&mut cluster, fanout, RequestKind::Subscribe, &make_subscribe(EPOCH, known_ids));
+    cluster.run_for(SECOND / 2);
+    assert_eq!(sort_ids(&small_stream.poll_replies(&cluster).delivered_ids), sort_ids(missing_ids));
+    let delivered_count = large_stream.poll_replies(&cluster).delivered_ids.len();
+    assert!(delivered_count < 2000, "delivered_count = {delivered_count}");
+
+    cluster.run_for(4 * SECOND);
+    assert_eq!(sort_ids(&large_stream.poll_replies(&cluster).delivered_ids), sort_ids(&ids));
+}
+
+#[test]
+fn epoch_is_not_complete_before_a_paced_replay_has_ended() {
+    let mut cluster = Cluster::start();
+    let (fanout, stores) = cluster.select_fanout();
+    let ids = cluster.store_messages(1500, &stores);
+    // Without announcements, the whole epoch comes from the listings after the seal.
+    cluster.filter = Box::new(|_, _, body| {
+        !matches!(body, Body::Fanout(wire::FanoutMessage { body: Some(fanout_message::Body::Announce(_)) }))
+    });
+    let mut stream = cluster.subscribe(fanout, EPOCH);
+    cluster.run_until(EPOCH.seal_time() + 15 * SECOND);
+    assert!(stream.poll_replies(&cluster).is_complete);
+    assert_eq!(sort_ids(&stream.delivered_ids), sort_ids(&ids));
+}
+
+#[test]
 fn subscription_outlives_the_restart_of_all_its_stores() {
     let mut cluster = Cluster::start();
     let (fanout, stores) = cluster.select_fanout();
