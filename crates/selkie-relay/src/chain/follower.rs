@@ -17,7 +17,7 @@ use super::paging::take_page;
 use super::{Completion, send_chain_message, send_registry_message};
 use crate::context::Context;
 
-const SEGMENT: SegmentId = SegmentId { kind: "chain", number: 0 };
+pub const SEGMENT: SegmentId = SegmentId { kind: "chain", number: 0 };
 /// How long the broadcast tree, or the last peer asked, gets to deliver an update before the next peer is asked.
 const FETCH_INTERVAL: Duration = Duration::from_millis(400);
 /// How long an answer may take if it contains a snapshot.

@@ -13,6 +13,7 @@ mod ledger;
 mod log_writer;
 mod paging;
 mod request_queue;
+mod scan;
 #[cfg(test)]
 mod tests;
 mod tree_service;
@@ -32,6 +33,7 @@ use self::evidence_pool::EvidencePool;
 use self::follower::{Follower, list_peers_above};
 use self::gateway::Gateway;
 use self::ledger::Ledger;
+pub use self::scan::list_stored_checkpoints;
 use self::tree_service::TreeService;
 use crate::Lane;
 use crate::context::Context;

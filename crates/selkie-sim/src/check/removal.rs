@@ -60,7 +60,7 @@ struct Slashings<'a> {
     context: &'a Context<'a>,
     /// Everyone whom a checkpoint or a relay treats as slashed.
     members: BTreeSet<MemberIndex>,
-    /// When the checkpoint that slashes a member was first seen, and its height.
+    /// When the checkpoint that slashes a member, or a later one, was first seen, and the former's height.
     commits: BTreeMap<MemberIndex, (TimeMs, u64)>,
     refusals: BTreeMap<(MemberIndex, RelayIndex), TimeMs>,
 }
@@ -70,16 +70,20 @@ impl<'a> Slashings<'a> {
         fn keep_earliest<K: Ord, V: Ord + Copy>(map: &mut BTreeMap<K, V>, key: K, value: V) {
             map.entry(key).and_modify(|earliest| *earliest = value.min(*earliest)).or_insert(value);
         }
-        let (mut commits, mut refusals) = (BTreeMap::new(), BTreeMap::new());
+        let (mut slash_heights, mut seen_times, mut refusals) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for event in &context.history.events {
             match event {
                 Event::CheckpointSeen { height, time_ms, slashed, .. } => {
-                    slashed.iter().for_each(|member| keep_earliest(&mut commits, *member, (*time_ms, *height)));
+                    keep_earliest(&mut seen_times, *height, *time_ms);
+                    slashed.iter().for_each(|member| keep_earliest(&mut slash_heights, *member, *height));
                 }
                 Event::Blocked { relay, member, time_ms } => keep_earliest(&mut refusals, (*member, *relay), *time_ms),
                 _ => {}
             }
         }
+        let find_commit =
+            |(member, height)| Some((member, (*seen_times.range(height..).map(|(_, time)| time).min()?, height)));
+        let commits: BTreeMap<_, _> = slash_heights.into_iter().filter_map(find_commit).collect();
         let told = context.history.sends.iter().filter_map(|send| match &send.outcome {
             Outcome::Rejected { reason, .. } if &**reason == "slashed" => Some(send.member),
             _ => None,

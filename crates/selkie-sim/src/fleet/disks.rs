@@ -1,4 +1,4 @@
-//! Reads which messages are in the data directories of stopped relays.
+//! Reads which messages and checkpoints are in the data directories of stopped relays.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -6,15 +6,20 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use selkie_client::Invite;
-use selkie_protocol::{Envelope, Epoch, Tag};
+use selkie_protocol::{Checkpoint, Envelope, Epoch, Tag};
 use selkie_storage::Storage;
 
 use crate::history::{DiskContents, MessageKey, RelayIndex};
 use crate::payload::decode_payload;
 use crate::testbed::Testbed;
 
-/// Decrypts every stored message of `relays`, so that only an intact copy counts.
-pub fn scan_disks(testbed: &Testbed, relays: Vec<RelayIndex>) -> Result<Vec<DiskContents>> {
+/// Decrypts every stored message of `relays`, so that only an intact copy counts. Also calls `visit_checkpoint` with each
+/// stored checkpoint.
+pub fn scan_disks(
+    testbed: &Testbed,
+    relays: Vec<RelayIndex>,
+    visit_checkpoint: impl Fn(&Checkpoint) + Sync,
+) -> Result<Vec<DiskContents>> {
     let channel_count = if relays.is_empty() { 0 } else { testbed.plan.topology.subscribers.len() as u32 };
     let invites = (0..channel_count).map(|channel| testbed.keys.derive_invite(channel)).collect();
     let identifier = Identifier { invites, channels: Mutex::default() };
@@ -24,6 +29,7 @@ pub fn scan_disks(testbed: &Testbed, relays: Vec<RelayIndex>) -> Result<Vec<Disk
         if directory.exists() {
             let storage = Storage::open(&directory)?;
             selkie_relay::scan_stored_messages(&storage, |envelope| keys.push(identifier.identify(&envelope)))?;
+            selkie_relay::list_stored_checkpoints(&storage)?.iter().for_each(&visit_checkpoint);
         }
         anyhow::Ok(DiskContents { relay, keys })
     };

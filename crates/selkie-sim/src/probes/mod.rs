@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 pub use leaves::check_leaves;
 use rand::RngExt;
+pub use roots::observe_checkpoint;
 use selkie_client::{MemberPath, Result, Session};
 use selkie_protocol::{Hash, Rejection};
 

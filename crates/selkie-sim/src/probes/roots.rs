@@ -44,7 +44,9 @@ async fn poll_checkpoints(run: &Run, relay: RelayIndex, newest: &watch::Sender<A
     admit_probe(run, &session, session.get_view().checkpoint).await?;
     loop {
         let checkpoint = session.refresh_view().await?.checkpoint;
-        record_checkpoint(run, &checkpoint);
+        if let Some(event) = observe_checkpoint(run, &checkpoint) {
+            run.recorder.record_event(event);
+        }
         newest.send_if_modified(|known| std::mem::replace(known, checkpoint).hash != known.hash);
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -80,10 +82,11 @@ async fn admit_probe(run: &Run, session: &Session, checkpoint: Arc<Checkpoint>) 
     session.admit(&secret, &path, 0).await
 }
 
-fn record_checkpoint(run: &Run, checkpoint: &Checkpoint) {
+/// Returns the event for `checkpoint`, unless this machine has seen it before.
+pub fn observe_checkpoint(run: &Run, checkpoint: &Checkpoint) -> Option<Event> {
     let mut state = run.observations.lock_state();
     if !state.checkpoints.insert(checkpoint.hash) {
-        return;
+        return None;
     }
     let secrets = checkpoint.slashed_secrets.iter().map(|secret| secret.expose_bytes());
     let slashed: Vec<_> =
@@ -91,5 +94,5 @@ fn record_checkpoint(run: &Run, checkpoint: &Checkpoint) {
     let (height, digest) =
         (checkpoint.height, u64::from_le_bytes(*checkpoint.hash.first_chunk().expect("a hash has 32 bytes")));
     state.slash_heights.extend(slashed.iter().map(|member| (*member, height)));
-    run.record_now(|time_ms| Event::CheckpointSeen { height, digest, time_ms, slashed });
+    Some(Event::CheckpointSeen { height, digest, time_ms: run.clock.get_time_ms(), slashed })
 }

@@ -94,9 +94,17 @@ async fn drive_run(run: &Arc<Run>, options: &RunOptions) -> Result<History> {
     let metrics = audit.fetch_metrics().await?;
     run.fleet.kill_all().await?;
 
-    let (testbed, relays) = (run.testbed.clone(), list_remaining_disks(run, &history));
+    let (scanned_run, relays) = (run.clone(), list_remaining_disks(run, &history));
     eprintln!("reading {} disks", relays.len());
-    history.disks = tokio::task::spawn_blocking(move || fleet::scan_disks(&testbed, relays)).await??;
+    // Probes see only a relay's newest checkpoint, so they miss one that is published together with the next.
+    let (sender, unseen_checkpoints) = std::sync::mpsc::channel();
+    let scan_disks = move || {
+        fleet::scan_disks(&scanned_run.testbed, relays, |checkpoint| {
+            _ = sender.send(probes::observe_checkpoint(&scanned_run, checkpoint));
+        })
+    };
+    history.disks = tokio::task::spawn_blocking(scan_disks).await??;
+    history.events.extend(unseen_checkpoints.into_iter().flatten());
     history.events.push(Event::AuditSample(Box::new(audit.collect_sample(metrics).await?)));
     Ok(history)
 }

@@ -84,6 +84,19 @@ fn shares_examined_without_a_quorum_make_an_offender() {
 }
 
 #[test]
+fn slashing_that_only_a_disk_shows_counts_from_the_next_checkpoint_that_was_seen() {
+    for (next_time_ms, expected_failures) in [(22_000, &[][..]), (60_000, &["offender_slashed"])] {
+        let mut scenario = Scenario::new();
+        scenario.history.events.retain(|event| !matches!(event, Event::CheckpointSeen { height: 3, .. }));
+        scenario.history.events.extend([
+            Event::CheckpointSeen { height: 4, digest: 4, time_ms: next_time_ms, slashed: Vec::new() },
+            Event::CheckpointSeen { height: 3, digest: 3, time_ms: 200_000, slashed: vec![OFFENDER] },
+        ]);
+        scenario.expect_failures(expected_failures);
+    }
+}
+
+#[test]
 fn slashing_an_honest_member_is_a_violation() {
     for event in [
         Event::CheckpointSeen { height: 4, digest: 4, time_ms: 50_000, slashed: vec![SENDER] },
