@@ -56,6 +56,23 @@ different followers, therefore allow an election that was not needed.
 Answering openraft's heartbeats from the last acknowledgement would also have kept the lease valid. It was rejected on paper,
 because the same acknowledgements confirm the leader's reads, and a stale read can refuse a request for good.
 
+## Result
+
+`starved-partition.toml` with `--drain-s 25` on an idle machine of 32 vCPUs without IFMA, alternately. Its 20 relays have 0.4 cores
+each and are overloaded for most of the run. `44c44b7` also has other changes of that day, to proxies, admissions and windows.
+
+| Commit | Late registrations, of 2,757 | Slowest, s | Slowest removal, s | Other violations |
+|---|---|---|---|---|
+| `2f73769` | 2,041; 882; 1,176 | 18.3; 31.4; 61.3 | 18.3; 52.5; 30.0 | `checkpoint_spreads` in the first run, P3 in the others, and 18 missing deliveries in the third |
+| `44c44b7` | 13; 33; 259 | 11.8; 13.6; 11.5 | 27.8; 20.8; 10.9 | None |
+
+**P1 is still missed there,** counted from the request. Counted from the answer, it held in all three runs. The violations that were
+printed are of requests from the time of the partition. In the instrumented runs the slow relays were those that had been cut off: each then hashes
+hundreds of offenders, reconciles its stores and serves its phones' catch-up at once, and its event loop gets about half of its CPU time.
+Lowering those threads' priority was estimated to save a quarter, at the cost of P3's margin, and was not built.
+
+The unscaled workloads were not run again.
+
 ## Wrong guesses
 
 - **That pacing links and replays was the cure.** Messages for fanouts are the event loop's largest item after a heal, but the

@@ -64,3 +64,12 @@ therefore states the generator's lag and CPU time.
 
 `registration_kept` once failed wrongly, for 1,090 of 3,354 members on a busy machine: it downloaded a bucket for each
 member, and ran out of its 10 s. It now downloads each bucket once, and judges the same leaves.
+
+## A checkpoint that no probe can see
+
+`flapping.toml` at `--scale 0.0225` reported an offender as never slashed, twice in two runs. It offends 1.1 s before the registry loses its
+majority. In the second run the probes had seen heights 111 and 114, and a relay's disk held one slashing at height 112. That checkpoint was
+cut as the partition began, and signed after the heal together with the next, so it never was any relay's newest for a poll.
+
+The same gap would have hidden the slashing of an honest member. The run now ends by reading the checkpoints on every disk, and dates one
+that no probe saw by the next that a probe did see, which cannot be too early.
