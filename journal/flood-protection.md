@@ -236,3 +236,39 @@ of them that we traced were reaching their subscribers in the last half second o
 
 A limit that follows the stores' congestion would let a channel use idle capacity, but needs a signal from seven stores to
 every coordinator that one liar cannot abuse. It was not built.
+
+## Forged proofs and the channel limit
+
+The limit counted a request before its proof was verified, so forged proofs with a channel's tag got its valid messages refused.
+Counting at the verdict fixed that, but let a whole burst pass while it was being verified, and the limit's own test failed.
+Counting every unverified request would bring the denial back in a large roster, where the burst is 12. They now count only once
+the verified ones have used half of the burst.
+
+## What made the heavy users' tail
+
+All runs had 9 relays on 12 cores with IFMA, beside other work. Each delivery was recorded with its channel and sender, and each
+relay's CPU time every second.
+
+The first two runs found nothing. History readers with the busy channel added about ten points of a core to the relays and gave a
+p99 of 504 ms. Stalled subscribers with the busy channel, starting 10 s into the run, caused no slow second at their start; that
+run's worst seconds (p99 629 ms overall) coincided with attaching a profiler. But a subscription replays the open epoch, so its
+cost depends on when it arrives. Started at second 45 of an epoch, five stalled subscribers drove four relays to 100% within
+three seconds, and phones unrelated to the busy channel were as late as any. The fanout fetched and checked every stored message
+of 64 busy channels as fast as the stores answered. A few such seconds are more than 1% of a run.
+
+| Delivery p99 (worst second at the onset), ms | Before | Paced replay |
+|---|---|---|
+| Attacks started one after another, the stalled subscribers at second 45 of an epoch | 956 (2,956) | 534 (586) |
+| `heavy-users.toml` for 90 s, the attacks starting at second 50 to 57 | 617 (1,219) | 506 (762) |
+| The same, an earlier pair | 1,028 (2,598) | 491 (516) |
+
+The 1,028 ms prove little: the generator lagged by 95 ms at its p99 in that run, and the relays' cores were not full. Every run,
+`peak.toml` too, has a slow second near second 69, whose cause was not examined.
+
+A budget for all fetches would have put a reconnecting phone's few messages behind a stalled subscriber's thousands in the same
+channel, hence the allowance for each subscription. The budget is charged for valid messages and not for requests, or a lying
+store could drain it with false offers. The rate of 1,000 per second was the only one tried. Pacing history reads at the proxy
+was considered and not built, since no run showed them in the latency.
+
+The busy channel was run again with its sealed refusal, offering 1,000 messages per second until its senders' quota of an epoch
+ran out, which it did for about 12 s of 60. The other channels of its senders had a p99 of 677 ms, and unrelated phones 735 ms.
