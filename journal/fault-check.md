@@ -280,3 +280,55 @@ The last two depend on where in an epoch a run starts. The harness is unchanged 
 | Harness: a restart waits for the killed process to exit | As strict. No limit changed. |
 | Harness: under overload the disk copy runs in the background | The schedule now holds. The copy can be later than second 62, so a rollback may lose somewhat less. The other scenarios are unchanged. |
 | Checker: the row for four copies less the lost disks | It matches the corrected guarantee. It excuses any lost store of the group that lacks the message, even one that never had it, so it cannot replace the three-copies row, which stays. |
+
+## The repeat with log-following backfill
+
+The three scenarios ran once at `e29e5da`. The fanout then began to pace replays, so two ran again at `0a7edc1`. The
+schedule, workload and limits are unchanged; the release profile ran on twelve vCPUs of a shared AMD EPYC machine at a load
+average of 25 to 65. **Every row passed in all five runs.** The start is now fixed within the epoch, which leaves the
+messages of seconds 95 to 103 unsealed at second 160 and avoids the harness's two defects. The upgrade starts from `e1202bb`.
+
+| Row: cases, and the worst | Light load | Overload | Upgrade | Overload, `0a7edc1` | Upgrade, `0a7edc1` |
+|---|---|---|---|---|---|
+| Rows passed | 31 | 47 | 37 | 47 | 37 |
+| Messages accepted | 1,966 | 183,275 | 1,914 | 194,828 | 1,972 |
+| P1: every relay has the checkpoint within 10 s | 1,236; 0.7 s | 1,236; 2.3 s | 1,236; 0.6 s | 1,236; 2.8 s | 1,236; 0.9 s |
+| P1: a relay admits the new member's proof within 10 s | 129; 7.4 s | 129; 3.1 s | 129; 4.4 s | 129; 3.2 s | 129; 7.9 s |
+| P2: at most 20 per member and epoch; one message per id | 220; 44 | 217; 44 | 221; 44 | 218; 44 | 219; 44 |
+| P3: every relay blocks an offender within 30 s | 504; 10.2 s | 456; 10.5 s | 504; 1.7 s | 480; 8.9 s | 492; 10.4 s |
+| P4: three copies at second 160 | 1,845; 7 | 183,128; 5 | 1,800; 7 | 194,654; 5 | 1,854; 7 |
+| Of these, on four disks at second 103, two of them rolled back | 28; 7 | none | 12; 7 | 1,607; 5 | none |
+| P4: exactly one delivery to each subscriber | 31,729 | 212,902 | 30,918 | 224,615 | 31,813 |
+| P5: no tag, nullifier or nonce in two epochs | 3,962 | 3,933 | 3,853 | 3,968 | 3,971 |
+| Registrations that a registry of mixed versions answered | | | 27 | | 27 |
+| Databases of version 1 that the new build opened | | | 25 | | 25 |
+
+- The first overload run missed the case that failed before: its random ring put the two rolled-back relays in no group
+  with only four running stores. The second met it. One more overload run was stopped before its first fault, to take the
+  newer commit. The last upgrade ran while the second overload run drained.
+- Under overload a rolled-back store is not refilled within 11 s: at second 160 of the first run, each lacked about 34,000 messages.
+- The overload runs accepted 16% and 11% fewer messages than at `257c1bd`. The machine was busy, and the cause was not examined.
+- The mixed registry had an old leader throughout the first upgrade, and mostly a new one in the second.
+- The checker found each of 24 planted faults. Everything under "Not covered" above still is, as are planned proxies,
+  which need 20 relays, the channel limit, and catch-up on more than 8,192 messages.
+
+### What reading the changes since `e1202bb` found
+
+No way was found to break P1 to P5 through the backfill, the encoded votes, the signature caches, the elections, the shared
+registry requests, the members' tier, the tree prefixes or the migration. The verifier's arithmetic was not reviewed.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| The channel limit counted requests before their proofs were verified, so one relay or subscriber could silence any channel | `requests_without_a_valid_proof_do_not_use_up_a_channel_rate` failed | `cf054f7` counts verified shares only |
+| Older and newer stores do not backfill from each other, except for what an older one pushes | Read | In the changelog; the seal repairs it |
+| A member can give two of its own messages one short id with about 2^32 hashes, and backfill then skips one | Read | Left: reconciliation compares whole ids |
+
+| Change to a test, workload or checker | Verdict |
+|---|---|
+| `1e27f63`: a phone's newest root may be as old as its 12 s period, not 3 s | **Weaker,** by design. It also stopped checking every message of later epochs, which `3bafbe3` restores. |
+| `d8fa864`: store tests run without backfill unless they ask for it; one test moves | As strict: the reconciler must still copy, and the moved test compares every id on every disk. |
+| `0a7edc1`, after a miss: the simulator reads unseen checkpoints from the disks | As strict. A later checkpoint proves the earlier one, so the time is an upper bound, and two other checks see more. That it explains the miss was not checked here. |
+| `44c44b7`: the test of refused retries gives each message its own tag | As strict. The channel limit would otherwise refuse in place of the windows. |
+| `overload.toml` offers more, to three cores instead of nine; `tree-data.toml` sends more and reconnects; withdrawals come in random order | Harsher. Their figures do not compare with earlier ones. |
+| Phones count their own tree data, in place of a probe | Stricter: it includes arrivals and hedges. |
+| The nextest profile is gone; tests of the windows, the inbox, scores, votes and the mock store follow their new designs | As strict. |
