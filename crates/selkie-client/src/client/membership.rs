@@ -200,7 +200,11 @@ impl Client {
         let (network, owner_key) = (&self.environment().network, member.identity.owner_key.get_public_key());
         let (membership, certificate) =
             self.call_registry(request, |_, response| verify_status(network, owner_key.as_bytes(), response)).await?;
-        self.update_store(|store| store.save_membership(membership))?;
+        self.update_store(|store| {
+            // The cached root still holds the member, and the next start must not take it for the newest.
+            store.remove_cached(CacheKey::NewestRootPeriod)?;
+            store.save_membership(membership)
+        })?;
         Ok((membership, certificate))
     }
 
