@@ -71,6 +71,22 @@ printed are of requests from the time of the partition. In the instrumented runs
 hundreds of offenders, reconciles its stores and serves its phones' catch-up at once, and its event loop gets about half of its CPU time.
 Lowering those threads' priority was estimated to save a quarter, at the cost of P3's margin, and was not built.
 
+`starved-botnet.toml` with `--drain-s 40`, on the same kind of machine:
+
+| Commit | Late registrations, of 1,767 | Slowest, s | Accepted per second | Other violations |
+|---|---|---|---|---|
+| `2f73769` | 275; 16; 421 | 17.4; 12.6; 25.4 | 372; 380; 322 | Missing deliveries in all, unresolved sends in two, `checkpoint_spreads` in one |
+| `3bafbe3` | 0; 0; 0 | 6.8; 6.4; 7.5 | 441; 465; 445 | None |
+
+The eight fault workloads ran at `--scale 0.0225`, each with its relays and phones on eight vCPUs of a busy machine.
+
+| Commit | Workloads | Violations |
+|---|---|---|
+| `e29e5da`, or just before it | `crashes`, `power-cuts`, `lost-disks`, `liar`, `clock-skew` | None |
+| The same | `flapping`, twice | One each, [the checker's error](simulator.md#a-checkpoint-that-no-probe-can-see) |
+| `0a7edc1` | `flapping`, `roster-churn` | None |
+| `0a7edc1` | `partition` | **Three of P1,** up to 10.6 s, about 9 s after the heal. A cold build ran on other cores and the generator lagged by up to 1.5 s. It was neither examined nor repeated |
+
 The unscaled workloads were not run again.
 
 ## Wrong guesses

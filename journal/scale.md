@@ -146,8 +146,8 @@ priority from then on.
   had waited to register were answered 7.1 s after the heal at the median and 15.6 s at worst; new registrations took 6.0 s
   instead of about 1.5. Two gaps of 2 s between checkpoints followed the heal, and the first checkpoint after it took 7.8 s to
   the slowest relay. The registry's thread used under 4% of a core in the one sample that shows it, so the wait seems to be in
-  the relays' event loops, which also rebuild 36,400 links and replay subscriptions. No window limits that work. It is the
-  next thing to pace.
+  the relays' event loops, which also rebuild 36,400 links and replay subscriptions. No window limits that work. That guess
+  was [mostly wrong](registry-overload.md).
 - **The checker first reported 51 offenders of `botnet` as removed 100 s late.** It had timed them from a first turn whose
   shares were refused as overload, unopened; their second turn came 100 s later. With that corrected, the same history gives
   13.8 s at worst.

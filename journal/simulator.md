@@ -72,4 +72,4 @@ majority. In the second run the probes had seen heights 111 and 114, and a relay
 cut as the partition began, and signed after the heal together with the next, so it never was any relay's newest for a poll.
 
 The same gap would have hidden the slashing of an honest member. The run now ends by reading the checkpoints on every disk, and dates one
-that no probe saw by the next that a probe did see, which cannot be too early.
+that no probe saw by the next that a probe did see, which cannot be too early. The next run had no violation.
