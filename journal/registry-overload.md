@@ -85,7 +85,14 @@ The eight fault workloads ran at `--scale 0.0225`, each with its relays and phon
 | `e29e5da`, or just before it | `crashes`, `power-cuts`, `lost-disks`, `liar`, `clock-skew` | None |
 | The same | `flapping`, twice | One each, [the checker's error](simulator.md#a-checkpoint-that-no-probe-can-see) |
 | `0a7edc1` | `flapping`, `roster-churn` | None |
-| `0a7edc1` | `partition` | **Three of P1,** up to 10.6 s, about 9 s after the heal. A cold build ran on other cores and the generator lagged by up to 1.5 s. It was neither examined nor repeated |
+| `0a7edc1` | `partition` | **Three of P1,** up to 10.6 s, about 9 s after the heal. A cold build ran on other cores and the generator lagged by up to 1.5 s. It was not examined |
+
+`partition.toml` at `--scale 0.05` then ran once at `0a7edc1`, on 32 otherwise idle vCPUs, and **broke P1 twice**, in 12.3 and 11.7 s. Both phones
+asked during the partition, on the registry's side, while checkpoints continued. Those that had waited for the heal were answered within 2.6 s of it.
+
+The two were answered after 9.9 and 10.8 s, though no gap between checkpoints exceeded 2.4 s. The cause is not known, and the previous release was not
+run in this configuration. Reading the code found one way to such a delay: a gateway refuses a voucher for 10 s after it has answered for it, and a phone always
+draws the nearest gateway, so a lost answer costs 10 s. That cannot explain the first of the two, and it is not fixed.
 
 The unscaled workloads were not run again.
 
