@@ -90,8 +90,11 @@ The eight fault workloads ran at `--scale 0.0225`, each with its relays and phon
 `partition.toml` at `--scale 0.05` then ran once at `0a7edc1`, on 32 otherwise idle vCPUs, and **broke P1 twice**, in 12.3 and 11.7 s. Both phones
 asked during the partition, on the registry's side, while checkpoints continued. Those that had waited for the heal were answered within 2.6 s of it.
 
-The two were answered after 9.9 and 10.8 s, though no gap between checkpoints exceeded 2.4 s. The cause is not known, and the previous release was not
-run in this configuration. Reading the code found one way to such a delay: a gateway refuses a voucher for 10 s after it has answered for it, and a phone always
+The two were answered after 9.9 and 10.8 s, though no gap between checkpoints exceeded 2.4 s. One run of `e1202bb` on the same machine, with a shorter drain, kept P1 with
+a worst time of 4.3 s, so this is **probably a regression**. Its cause is not known. The partition leaves exactly three replicas, so the changes to
+elections and submissions are the first to bisect, and then those to the listener.
+
+Reading the code found one way to such a delay: a gateway refuses a voucher for 10 s after it has answered for it, and a phone always
 draws the nearest gateway, so a lost answer costs 10 s. That cannot explain the first of the two, and it is not fixed.
 
 The unscaled workloads were not run again.
