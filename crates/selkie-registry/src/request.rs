@@ -19,6 +19,9 @@ pub enum Request {
     /// Signed by `owner_key`, which may or may not own `commitment`.
     #[non_exhaustive]
     Withdraw { commitment: Commitment, owner_key: OwnerPublicKey },
+    /// Signed by `owner_key`, which may or may not own `commitment`.
+    #[non_exhaustive]
+    Locate { commitment: Commitment, owner_key: OwnerPublicKey, vacated_leaf_index: Option<u32>, nonce: u64 },
     /// Evidence that yields `secret`, whose commitment may or may not be registered.
     #[non_exhaustive]
     Slash { commitment: Commitment, secret: IdentitySecret },
@@ -40,6 +43,10 @@ impl Request {
             }
             Self::Withdraw { commitment, owner_key } => {
                 hash_parts("withdraw", &[commitment.as_bytes(), owner_key.as_bytes()])
+            }
+            Self::Locate { commitment, owner_key, vacated_leaf_index, nonce } => {
+                let leaf_bytes = vacated_leaf_index.map_or(u64::MAX, u64::from).to_le_bytes();
+                hash_parts("locate", &[commitment.as_bytes(), owner_key.as_bytes(), &leaf_bytes, &nonce.to_le_bytes()])
             }
             Self::Slash { commitment, .. } => hash_parts("slash", &[commitment.as_bytes()]),
             Self::Command { digest, .. } => *digest,
@@ -63,6 +70,14 @@ pub fn verify_request(
             let statement = Statement::Withdraw { commitment: commitment.as_bytes() };
             owner_key.verify_statement(&network.id.0, statement, &withdraw.signature).map_err(to_rejection)?;
             Ok(Request::Withdraw { commitment, owner_key })
+        }
+        Body::Locate(locate) => {
+            let (commitment, vacated_leaf_index) =
+                (Commitment::from_bytes(&locate.commitment)?, locate.vacated_leaf_index);
+            let owner_key = OwnerPublicKey::from_bytes(&locate.owner_key).map_err(to_rejection)?;
+            let statement = Statement::Locate { commitment: commitment.as_bytes(), vacated_leaf_index };
+            owner_key.verify_statement(&network.id.0, statement, &locate.signature).map_err(to_rejection)?;
+            Ok(Request::Locate { commitment, owner_key, vacated_leaf_index, nonce: locate.nonce })
         }
         Body::Slash(evidence) => {
             let secret = Evidence::from_wire(evidence)?.secret().clone();

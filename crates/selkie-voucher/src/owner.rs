@@ -14,15 +14,22 @@ pub enum Statement<'a> {
     Register { commitment: &'a [u8; 32] },
     /// Withdraw the member `commitment`.
     Withdraw { commitment: &'a [u8; 32] },
+    /// Report the state of the member `commitment`, and give it another leaf if it has `vacated_leaf_index`.
+    Locate { commitment: &'a [u8; 32], vacated_leaf_index: Option<u32> },
     /// Pay the refund as a signature on `blinded_message`.
     Refund { blinded_message: &'a [u8] },
 }
 
 impl Statement<'_> {
     fn compute_digest(&self, network_id: &NetworkId) -> [u8; 32] {
+        let location;
         let (context, subject): (_, &[u8]) = match *self {
             Self::Register { commitment } => ("selkie owner register v1", commitment),
             Self::Withdraw { commitment } => ("selkie owner withdraw v1", commitment),
+            Self::Locate { commitment, vacated_leaf_index } => {
+                location = [&commitment[..], &vacated_leaf_index.map_or(u64::MAX, u64::from).to_le_bytes()].concat();
+                ("selkie owner locate v1", &location)
+            }
             Self::Refund { blinded_message } => ("selkie owner refund v1", blinded_message),
         };
         blake3::Hasher::new_derive_key(context).update(network_id).update(subject).finalize().into()

@@ -75,7 +75,14 @@ impl Node {
 
     async fn answer_call(self: &Arc<Self>, encoded: Option<wire::RegistryRequest>) -> Result<Body, Rejection> {
         let encoded = require_field("request", encoded)?;
-        if matches!(encoded.body, Some(registry_request::Body::Register(_) | registry_request::Body::Withdraw(_))) {
+        if matches!(
+            encoded.body,
+            Some(
+                registry_request::Body::Register(_)
+                    | registry_request::Body::Withdraw(_)
+                    | registry_request::Body::Locate(_)
+            )
+        ) {
             self.check_serving_phones()?;
         }
         let request = self.verifier.verify_request(&encoded).await?;
@@ -96,9 +103,18 @@ impl Node {
         if let (Outcome::Registered { leaf_index }, Request::Register { commitment, .. }) = (outcome, &*request) {
             return self.wait_for_checkpoint(leaf_index, *commitment).await.map(Body::Registered).map_err(to_malformed);
         }
+        if let Outcome::Registered { leaf_index } | Outcome::Relocated { leaf_index } = outcome
+            && let Request::Locate { commitment, .. } = &*request
+        {
+            self.wait_for_checkpoint(leaf_index, *commitment).await.map_err(to_malformed)?;
+            let is_relocated = matches!(outcome, Outcome::Relocated { .. });
+            return Ok(Body::Location(wire::Location { leaf_index, is_relocated }));
+        }
         let Some(statement) = outcome.to_statement() else { return Ok(Body::Status(self.get_status())) };
         let certificate = match &*request {
-            Request::Withdraw { commitment, owner_key } if outcome != Outcome::Leaving => {
+            Request::Withdraw { commitment, owner_key } | Request::Locate { commitment, owner_key, .. }
+                if outcome != Outcome::Leaving =>
+            {
                 let (commitment, owner_key) = (*commitment.as_bytes(), *owner_key.as_bytes());
                 let attestation = Attestation::Withdrawal { commitment, owner_key, outcome };
                 self.certify_status(statement, &owner_key, &attestation).await?

@@ -17,6 +17,9 @@ use super::roster::to_conflict;
 use super::withdrawals::Progress;
 use crate::Request;
 
+/// A relocation costs no stake, so it waits while the next checkpoint has this many changed leaves.
+const MAX_CHANGES_BEFORE_RELOCATION: usize = 64;
+
 /// The state that a request has reached. It can hold a leaf index, so it has no `Debug`.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
@@ -31,6 +34,10 @@ pub enum Outcome {
     Slashed,
     /// A command has taken effect.
     Done,
+    /// This request has given the member another leaf.
+    Relocated {
+        leaf_index: u32,
+    },
 }
 
 impl Outcome {
@@ -41,7 +48,7 @@ impl Outcome {
             Self::Removed { refund_time_ms } => (MemberState::Removed, refund_time_ms),
             Self::Refunded => (MemberState::Refunded, 0),
             Self::Slashed => (MemberState::Slashed, 0),
-            Self::Registered { .. } | Self::Done => return None,
+            Self::Registered { .. } | Self::Relocated { .. } | Self::Done => return None,
         };
         Some(StatusStatement { state, refund_time_ms })
     }
@@ -60,6 +67,7 @@ pub enum Preview {
 /// A validated change.
 enum Change<'a> {
     Register { commitment: &'a Commitment, owner_key: &'a OwnerPublicKey },
+    Relocate(Member, &'a Commitment),
     Withdraw(Member),
     Refund(Member),
     Slash(Member, &'a IdentitySecret),
@@ -101,6 +109,9 @@ impl Registry {
         let plan = match request {
             Request::Register { commitment, owner_key } => self.plan_registration(commitment, owner_key)?,
             Request::Withdraw { commitment, owner_key } => self.plan_withdrawal(commitment, owner_key)?,
+            Request::Locate { commitment, owner_key, vacated_leaf_index, .. } => {
+                self.plan_location(commitment, owner_key, *vacated_leaf_index)?
+            }
             Request::Slash { commitment, secret } => self.plan_slashing(commitment, secret)?,
             Request::Command { sequence, action, digest } => self.plan_command(*sequence, action, *digest)?,
             Request::GetBucket { .. } | Request::GetStatus => return Err(Rejection::malformed("request is a query")),
@@ -154,6 +165,33 @@ impl Registry {
         Ok(Plan::Settled(Ok(outcome)))
     }
 
+    fn plan_location<'a>(
+        &self,
+        commitment: &'a Commitment,
+        owner_key: &OwnerPublicKey,
+        vacated_leaf_index: Option<u32>,
+    ) -> Result<Plan<'a>, Rejection> {
+        let plan = self.plan_withdrawal(commitment, owner_key)?;
+        let Plan::Change(Change::Withdraw(member)) = plan else { return Ok(plan) };
+        let Status::Active { leaf_index } = member.get_status() else {
+            unreachable!("only an active member can withdraw")
+        };
+        if vacated_leaf_index != Some(leaf_index) {
+            return Ok(Plan::Settled(Ok(Outcome::Registered { leaf_index })));
+        }
+        let changes = &self.ledger.pending.leaves;
+        if changes.len() >= MAX_CHANGES_BEFORE_RELOCATION
+            || changes.contains_key(&leaf_index)
+            || self.ledger.leaves.is_exhausted()
+        {
+            return Err(Rejection::new(
+                RejectionCode::Overloaded,
+                "the next checkpoint has no capacity for this relocation",
+            ));
+        }
+        Ok(Plan::Change(Change::Relocate(member, commitment)))
+    }
+
     fn plan_slashing<'a>(&self, commitment: &Commitment, secret: &'a IdentitySecret) -> Result<Plan<'a>, Rejection> {
         let member = self.members.get(commitment).ok_or_else(|| to_conflict("evidence yields no member's secret"))?;
         Ok(match member.get_status() {
@@ -189,12 +227,15 @@ impl Registry {
     fn apply_change(&mut self, change: Change<'_>) -> Outcome {
         match change {
             Change::Register { commitment, owner_key } => {
-                let leaf_index = self.ledger.leaves.allocate_leaf().expect("the plan found an unused leaf");
+                let leaf_index = self.fill_leaf(commitment);
                 self.members.insert(Member::new(commitment, owner_key, leaf_index));
                 self.members.spend_voucher(owner_key);
-                self.ledger.pending.leaves.insert(leaf_index, *commitment.as_bytes());
-                self.ledger.member_count += 1;
                 Outcome::Registered { leaf_index }
+            }
+            Change::Relocate(member, commitment) => {
+                let leaf_index = self.fill_leaf(commitment);
+                self.deactivate_member(member, Status::Active { leaf_index });
+                Outcome::Relocated { leaf_index }
             }
             Change::Withdraw(member) => {
                 self.deactivate_member(member, Status::Withdrawn { height: self.get_height() + 1 });
@@ -218,6 +259,14 @@ impl Registry {
                 Outcome::Done
             }
         }
+    }
+
+    /// Puts `commitment` into an unused leaf, and returns its index.
+    fn fill_leaf(&mut self, commitment: &Commitment) -> u32 {
+        let leaf_index = self.ledger.leaves.allocate_leaf().expect("the plan found an unused leaf");
+        self.ledger.pending.leaves.insert(leaf_index, *commitment.as_bytes());
+        self.ledger.member_count += 1;
+        leaf_index
     }
 
     /// Sets the member's status, and empties its leaf if it still has one.

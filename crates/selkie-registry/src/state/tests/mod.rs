@@ -1,5 +1,6 @@
 mod checkpoints;
 mod members;
+mod relocation;
 mod roster;
 
 use std::sync::Arc;

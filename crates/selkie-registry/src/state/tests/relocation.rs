@@ -1,0 +1,83 @@
+use std::time::Duration;
+
+use selkie_protocol::RejectionCode;
+use selkie_protocol::wire::{self, registry_request::Body};
+use selkie_rln::TreeNode;
+use selkie_voucher::Statement;
+
+use super::Fixture;
+use crate::state::Outcome;
+use crate::testing::{TestMember, make_request};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn sign_location(fixture: &Fixture, member: &TestMember, vacated_leaf_index: Option<u32>) -> wire::Locate {
+    let commitment = *member.secret.compute_commitment().as_bytes();
+    let statement = Statement::Locate { commitment: &commitment, vacated_leaf_index };
+    wire::Locate {
+        commitment: commitment.to_vec().into(),
+        signature: member.owner_key.sign_statement(&fixture.network.id.0, statement).to_vec().into(),
+        owner_key: member.owner_key.get_public_key().as_bytes().to_vec().into(),
+        vacated_leaf_index,
+        nonce: 0,
+    }
+}
+
+fn locate_member(fixture: &mut Fixture, seed: u64, vacated_leaf_index: Option<u32>) -> Result<Outcome, RejectionCode> {
+    let request = sign_location(fixture, &TestMember::new(seed), vacated_leaf_index);
+    fixture.apply_request(&make_request(Body::Locate(request)))
+}
+
+/// Each member's seed is its leaf index.
+fn create_fixture(member_count: u64) -> Fixture {
+    let mut fixture = Fixture::new(9);
+    for seed in 0..member_count {
+        assert!(fixture.apply_request(&TestMember::new(seed).make_registration(&fixture.network)).is_ok());
+    }
+    fixture.cut_after(SECOND);
+    fixture
+}
+
+#[test]
+fn only_the_first_request_that_names_the_leaf_relocates_the_member() {
+    let mut fixture = create_fixture(1);
+    assert!(locate_member(&mut fixture, 0, None) == Ok(Outcome::Registered { leaf_index: 0 }));
+    assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Relocated { leaf_index: 1 }));
+    fixture.reload_snapshot();
+    assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Registered { leaf_index: 1 }));
+    let leaves = fixture.cut_after(SECOND).tree.as_ref().unwrap().get_leaves();
+    assert!(leaves == [TreeNode::EMPTY_LEAF, TestMember::new(0).secret.compute_commitment().into()]);
+    assert_eq!(fixture.registry.get_member_count(), 1);
+}
+
+#[test]
+fn withdrawn_or_unknown_member_gets_no_leaf() {
+    let mut fixture = create_fixture(1);
+    fixture.expect_outcome(&TestMember::new(0).make_withdrawal(&fixture.network), Outcome::Leaving);
+    fixture.cut_after(SECOND);
+    assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Leaving));
+    assert!(locate_member(&mut fixture, 1, Some(0)) == Err(RejectionCode::Conflict));
+    assert_eq!(fixture.registry.get_member_count(), 0);
+}
+
+#[test]
+fn signature_of_a_query_authorizes_no_change() {
+    let mut fixture = create_fixture(1);
+    let query = sign_location(&fixture, &TestMember::new(0), None);
+    let relocation = Body::Locate(wire::Locate { vacated_leaf_index: Some(0), ..query.clone() });
+    let wire::Locate { commitment, signature, owner_key, .. } = query;
+    for body in [relocation, Body::Withdraw(wire::Withdraw { commitment, signature, owner_key })] {
+        fixture.expect_refusal(&make_request(body), RejectionCode::Unauthorized);
+    }
+}
+
+#[test]
+fn checkpoint_has_at_most_32_relocations_and_one_per_member() {
+    let mut fixture = create_fixture(33);
+    assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Relocated { leaf_index: 33 }));
+    assert!(locate_member(&mut fixture, 0, Some(33)) == Err(RejectionCode::Overloaded));
+    assert!((1..32).all(|index| locate_member(&mut fixture, index.into(), Some(index)).is_ok()));
+    assert!(locate_member(&mut fixture, 32, Some(32)) == Err(RejectionCode::Overloaded));
+    fixture.cut_after(SECOND);
+    assert!(locate_member(&mut fixture, 32, Some(32)).is_ok());
+}
