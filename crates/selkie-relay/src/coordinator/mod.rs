@@ -117,7 +117,7 @@ impl Coordinator {
         if let Err(rejection) = self.tag_limiter.check_rate(tag, || unverified.count()) {
             return responder.refuse(context, rejection);
         }
-        attempt.has_uncounted_share = !validator.has_share(attempt.envelope.ballot());
+        attempt.has_uncounted_share = validator.count_shares(attempt.envelope.ballot()) == 0;
         let request = VoteRequest::new(
             context,
             *attempt.envelope.ballot(),

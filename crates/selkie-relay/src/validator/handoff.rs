@@ -8,8 +8,9 @@ use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{Epoch, RelayId, wire};
 
 use super::Completion;
+use super::epoch_records::EpochRecords;
 use super::intake::send_validation;
-use super::records::{EpochRecords, MAX_PAGE_RECORDS, Record, RecordLog};
+use super::records::{MAX_PAGE_RECORDS, Record, RecordLog};
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;

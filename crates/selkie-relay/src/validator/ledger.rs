@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, Timestamp};
+use selkie_protocol::{Epoch, RelayId, Timestamp};
 use selkie_storage::{Storage, StorageError};
 
+use super::epoch_records::EpochRecords;
 use super::handoff::HANDOFF_DELAY;
 use super::incarnations::Incarnations;
-use super::records::{EpochRecords, Record, RecordLog};
+use super::records::{Record, RecordLog};
 use super::{Completion, Waiter};
 use crate::Lane;
 use crate::context::Context;
@@ -105,6 +106,11 @@ impl Ledger {
     /// Makes `waiter` wait until all the records and incarnations known now are on disk.
     pub fn wait_for_commit(&mut self, waiter: Waiter) {
         self.waiters.push(waiter);
+    }
+
+    /// The merge requests of `peer` that wait for the next commit.
+    pub fn count_page_requests(&self, peer: RelayId) -> usize {
+        self.waiters.iter().filter(|waiter| matches!(waiter, Waiter::SendPage(id, _) if *id == peer)).count()
     }
 
     /// Drops closed epochs from memory, and expired ones from the disk.

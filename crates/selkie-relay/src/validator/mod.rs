@@ -1,6 +1,7 @@
 //! The validator: makes sure that a proof is valid, durably records its share, and votes for the first signal of each nullifier.
 
 mod attestations;
+mod epoch_records;
 mod handoff;
 mod incarnations;
 mod intake;
@@ -21,12 +22,13 @@ use selkie_rln::Share;
 use selkie_storage::{Storage, StorageError};
 
 use self::attestations::send_attestations;
+use self::epoch_records::{Insertion, Origin};
 use self::handoff::Handoff;
 use self::incarnations::Incarnations;
 use self::intake::Intake;
 pub(crate) use self::intake::{VoteRequest, send_validation};
 use self::ledger::{Commit, Ledger, StoredState};
-use self::records::{Insertion, Record};
+use self::records::Record;
 use self::recovery::{Answer, Recovery};
 use crate::Lane;
 use crate::chain::Chain;
@@ -58,7 +60,7 @@ pub(crate) enum Waiter {
 /// What the validator tells the relay's other roles.
 #[allow(clippy::large_enum_variant)]
 pub(crate) enum ValidatorEvent {
-    /// The proof of this relay's own request is valid, and its share is the nullifier's first.
+    /// The proof of this relay's own request is valid, and its share exposes no offense.
     ProofVerified(Ballot, MembershipProof),
     Offense(Evidence),
 }
@@ -81,10 +83,6 @@ pub(crate) struct Validator {
 
 fn reject_not_ready(detail: &'static str) -> Rejection {
     Rejection::new(RejectionCode::NotReady, detail)
-}
-
-fn reject_second_share() -> Rejection {
-    Rejection::new(RejectionCode::NullifierUsed, "the nullifier is bound to another signal")
 }
 
 fn reject_disk_failure() -> Rejection {
@@ -145,10 +143,10 @@ impl Validator {
         if self.ledger.as_ref().is_none_or(Ledger::is_disk_failing) { Err(reject_disk_failure()) } else { Ok(()) }
     }
 
-    /// Whether the nullifier of `ballot` has its one share here already.
-    pub fn has_share(&self, ballot: &Ballot) -> bool {
+    /// The number of different shares that the nullifier of `ballot` has here.
+    pub fn count_shares(&self, ballot: &Ballot) -> usize {
         let records = self.ledger.as_ref().and_then(|ledger| ledger.epochs.get(&ballot.epoch));
-        records.is_some_and(|records| records.has_one_share(&ballot.nullifier))
+        records.map_or(0, |records| records.count_shares(&ballot.nullifier))
     }
 
     /// Verifies a proof. This relay's own coordinator gets a [`ValidatorEvent::ProofVerified`] even if no vote can follow.
@@ -228,19 +226,19 @@ impl Validator {
         }
     }
 
-    /// Records a verified share, and refuses it unless it is the only one of its nullifier.
+    /// Records a verified share, and refuses it if the member has used its nullifier twice.
     fn record_share(&mut self, context: &Context, request: &VoteRequest) -> Result<(), Rejection> {
         let Ballot { epoch, nullifier, x } = request.ballot;
         let records = self.ledger.as_mut().and_then(|ledger| ledger.get_records(context.now, epoch));
         let records =
             records.ok_or_else(|| Rejection::new(RejectionCode::BadEpoch, format!("epoch {epoch} is closed")))?;
         let record = Record { nullifier, share: Share { x, y: request.proof.y } };
-        match records.insert(record) {
-            Insertion::First => self.handoff.track_record(context, epoch, record),
-            Insertion::Repeated => {}
-            Insertion::Conflict(evidence) => {
+        match records.insert(record, Origin::Request(request.coordinator)) {
+            Insertion::New => self.handoff.track_record(context, epoch, record),
+            Insertion::Known => {}
+            Insertion::Offense(evidence) => {
                 self.events.extend(evidence.map(ValidatorEvent::Offense));
-                return Err(reject_second_share());
+                return Err(Rejection::new(RejectionCode::NullifierUsed, "the nullifier is bound to another signal"));
             }
         }
         Ok(())
@@ -290,9 +288,9 @@ impl Validator {
             return Err(Rejection::new(RejectionCode::NoQuorum, "too few validators or stores are reachable"));
         }
         self.check_ready(chain, ballot)?;
-        // A merge can have brought another share since this one was recorded.
-        if !self.has_share(ballot) {
-            return Err(reject_second_share());
+        // An earlier start may have voted for the other share, or a peer may have made it up.
+        if self.count_shares(ballot) != 1 {
+            return Err(reject_not_ready("a merge has reported another share of the nullifier"));
         }
         let roster = chain.get_roster(ballot.epoch)?;
         let group = roster.get_validators(&ballot.nullifier);

@@ -4,11 +4,34 @@ use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{Epoch, Evidence, Rejection, RelayId, require_field, split_chunks, wire};
 use selkie_rln::Nullifier;
 
-use super::records::{EpochRecords, Insertion, Record, RecordLog};
+use super::epoch_records::{EpochRecords, Insertion, Origin};
+use super::records::{Record, RecordLog};
 use super::{Completion, Validator, ValidatorEvent, VoteRequest, Waiter, send_validation};
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
+
+/// A peer merges at most three epochs at once, and announces its incarnation in a fourth.
+const MAX_PAGE_REQUESTS: usize = 4;
+
+/// Decodes the records of `epoch` whose groups contain both this relay and `peer`.
+fn decode_shared_records(
+    context: &Context,
+    chain: &Chain,
+    peer: RelayId,
+    epoch: Epoch,
+    encoded: &[u8],
+) -> Result<Vec<Record>, Rejection> {
+    let mut records = Record::decode_list(encoded)?;
+    if !records.is_empty() {
+        let roster = chain.get_roster(epoch)?;
+        records.retain(|record| {
+            let group = roster.get_validators(&record.nullifier);
+            group.contains(context.id) && group.contains(peer)
+        });
+    }
+    Ok(records)
+}
 
 impl Validator {
     /// Handles everything but votes and refusals, which are for the coordinator. An error blames `peer`.
@@ -32,11 +55,11 @@ impl Validator {
             Validation::Certified(notice) => {
                 if let Some(records) = self.get_records(context, Epoch(notice.epoch)) {
                     for nullifier in split_chunks::<32>("nullifiers", &notice.nullifiers)? {
-                        records.mark_certified(&Nullifier::from_bytes(nullifier)?);
+                        records.mark_certified(&Nullifier::from_bytes(nullifier)?, peer);
                     }
                 }
             }
-            Validation::Handoff(handoff) => self.handle_handoff(context, peer, &handoff)?,
+            Validation::Handoff(handoff) => self.handle_handoff(context, chain, peer, &handoff)?,
             Validation::HandoffAck(acknowledgement) => {
                 self.handoff.handle_acknowledgement(peer, acknowledgement.handoff_id)
             }
@@ -54,13 +77,14 @@ impl Validator {
     fn handle_handoff(
         &mut self,
         context: &mut Context,
+        chain: &Chain,
         peer: RelayId,
         handoff: &wire::Handoff,
     ) -> Result<(), Rejection> {
-        let (epoch, handoff_id, handed_off) =
-            (Epoch(handoff.epoch), handoff.handoff_id, Record::decode_list(&handoff.records)?);
+        let (epoch, handoff_id) = (Epoch(handoff.epoch), handoff.handoff_id);
+        let handed_off = decode_shared_records(context, chain, peer, epoch, &handoff.records)?;
         let match_records = move |records: &mut EpochRecords| {
-            handed_off.into_iter().filter_map(|record| records.match_handoff(record)).collect()
+            handed_off.into_iter().filter_map(|record| records.match_handoff(peer, record)).collect()
         };
         if let Some(records) = self.get_records(context, epoch) {
             let evidence = match_records(records);
@@ -97,7 +121,9 @@ impl Validator {
     ) -> Result<(), Rejection> {
         let claim =
             require_field("incarnation", request.incarnation.as_ref().filter(|claim| claim.relay_id == peer.0))?;
-        if let Some(ledger) = self.ledger.as_mut().filter(|ledger| !ledger.is_disk_failing()) {
+        if let Some(ledger) = self.ledger.as_mut().filter(|ledger| !ledger.is_disk_failing())
+            && ledger.count_page_requests(peer) < MAX_PAGE_REQUESTS
+        {
             self.recovery.incarnations.merge_claim(context, chain.get_directory(), claim);
             ledger.wait_for_commit(Waiter::SendPage(peer, request));
         }
@@ -121,15 +147,17 @@ impl Validator {
         peer: RelayId,
         page: &wire::MergePage,
     ) -> Result<(), Rejection> {
-        let merged = Record::decode_list(&page.records)?;
         let epoch = Epoch(require_field("request", page.request.as_ref())?.epoch);
+        let merged = decode_shared_records(context, chain, peer, epoch, &page.records)?;
         let Some(ledger) = &mut self.ledger else { return Ok(()) };
         let Some(answer) = self.recovery.handle_page(context, chain, &self.neighbors, peer, page) else {
             return Ok(());
         };
         let Some(records) = ledger.get_records(context.now, epoch) else { return Ok(()) };
         for record in merged {
-            if let Insertion::Conflict(Some(evidence)) = records.insert(record) {
+            if !self.recovery.is_recovered(epoch, chain.get_roster(epoch)?.get_validators(&record.nullifier))
+                && let Insertion::Offense(Some(evidence)) = records.insert(record, Origin::Merge)
+            {
                 self.events.push(ValidatorEvent::Offense(evidence));
             }
         }

@@ -1,7 +1,4 @@
-//! The shares that a validator has seen in one epoch, and their encoding on disk and on the wire.
-
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
+//! The encoding of shares on disk and on the wire.
 
 use bytes::Bytes;
 use selkie_protocol::{Epoch, Evidence, Rejection, Timestamp, split_chunks};
@@ -11,8 +8,6 @@ use selkie_storage::{SegmentId, Storage, StorageError};
 const RECORD_BYTES: usize = 96;
 /// The most records in one frame or storage record.
 pub const MAX_PAGE_RECORDS: usize = 2048;
-/// The most handed-off shares remembered per epoch.
-const MAX_UNVERIFIED_SHARES: usize = 100_000;
 
 /// A share and its nullifier.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -101,95 +96,5 @@ impl RecordLog {
     pub fn remove_before(self, storage: &Storage, first_kept: Epoch) -> Result<(), StorageError> {
         let mut expired = self.list_epochs(storage)?.into_iter().filter(|&epoch| epoch < first_kept);
         expired.try_for_each(|epoch| self.remove(storage, epoch))
-    }
-}
-
-struct Slot {
-    index: u32,
-    has_conflict: bool,
-    is_certified: bool,
-}
-
-/// What [`EpochRecords::insert`] found.
-pub enum Insertion {
-    First,
-    Repeated,
-    /// The nullifier has another share, so it gets no more votes.
-    Conflict(Option<Evidence>),
-}
-
-/// One epoch's records. They only grow, so an index into them is a stable cursor.
-#[derive(Default)]
-pub struct EpochRecords {
-    /// The first share of each nullifier, and the first that conflicts with it.
-    records: Vec<Record>,
-    slots: HashMap<Nullifier, Slot>,
-    /// Shares that peers have handed off. They are unverified, so they can expose an offender but block no vote.
-    unverified_shares: HashMap<Nullifier, Share>,
-    /// How many of `records` are on disk.
-    pub written_count: usize,
-}
-
-impl EpochRecords {
-    /// Restores the records that a segment holds.
-    pub fn restore(records: Vec<Record>) -> Self {
-        let mut restored = Self::default();
-        for record in records {
-            restored.insert(record);
-        }
-        restored.written_count = restored.records.len();
-        restored
-    }
-
-    pub fn as_slice(&self) -> &[Record] {
-        &self.records
-    }
-
-    pub fn insert(&mut self, record: Record) -> Insertion {
-        match self.slots.entry(record.nullifier) {
-            Entry::Vacant(entry) => {
-                let evidence =
-                    self.unverified_shares.remove(&record.nullifier).and_then(|share| record.find_evidence(share));
-                let has_conflict = evidence.is_some();
-                entry.insert(Slot { index: self.records.len() as u32, has_conflict, is_certified: false });
-                self.records.push(record);
-                if has_conflict { Insertion::Conflict(evidence) } else { Insertion::First }
-            }
-            Entry::Occupied(entry) => {
-                let slot = entry.into_mut();
-                let first = self.records[slot.index as usize];
-                if first == record && !slot.has_conflict {
-                    return Insertion::Repeated;
-                }
-                if !std::mem::replace(&mut slot.has_conflict, true) {
-                    self.records.push(record);
-                }
-                Insertion::Conflict(record.find_evidence(first.share))
-            }
-        }
-    }
-
-    /// Matches a handed-off share against the known ones, and remembers it if there is none.
-    pub fn match_handoff(&mut self, record: Record) -> Option<Evidence> {
-        let recorded = self.slots.get(&record.nullifier).map(|slot| self.records[slot.index as usize].share);
-        let known = recorded.or_else(|| self.unverified_shares.get(&record.nullifier).copied());
-        if known.is_none() && self.unverified_shares.len() < MAX_UNVERIFIED_SHARES {
-            self.unverified_shares.insert(record.nullifier, record.share);
-        }
-        record.find_evidence(known?)
-    }
-
-    pub fn has_one_share(&self, nullifier: &Nullifier) -> bool {
-        self.slots.get(nullifier).is_some_and(|slot| !slot.has_conflict)
-    }
-
-    pub fn mark_certified(&mut self, nullifier: &Nullifier) {
-        if let Some(slot) = self.slots.get_mut(nullifier) {
-            slot.is_certified = true;
-        }
-    }
-
-    pub fn is_certified(&self, nullifier: &Nullifier) -> bool {
-        self.slots.get(nullifier).is_some_and(|slot| slot.is_certified)
     }
 }

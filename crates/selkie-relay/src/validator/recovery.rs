@@ -18,8 +18,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// An earlier start may have voted by a clock that was this far ahead.
 const CLOCK_MARGIN: Duration = Duration::from_secs(5);
-/// Bounds the records that one peer can make this validator hold for one epoch.
-const MAX_MERGE_PAGES: usize = 1024;
+/// Bounds the records that one peer can make this validator hold for one epoch. It is above what a core can vote on.
+const MAX_MERGE_PAGES: usize = 256;
 /// The cursor of a request that only announces an incarnation.
 const END_CURSOR: u64 = u64::MAX;
 
@@ -39,6 +39,8 @@ struct Merge {
     /// The peer's incarnation that `cursor` belongs to.
     peer_number: u64,
     full_page_count: usize,
+    /// Whether a request is unanswered.
+    is_requested: bool,
     next_request_time: Duration,
     answer: Option<Answer>,
 }
@@ -70,7 +72,8 @@ impl Recovery {
         self.last_merge_epoch = Some(*(context.now + CLOCK_MARGIN).open_epochs().end());
     }
 
-    fn is_recovered(&self, epoch: Epoch, group: Group<'_>) -> bool {
+    /// Whether the records of `group` need no further merge.
+    pub fn is_recovered(&self, epoch: Epoch, group: Group<'_>) -> bool {
         self.last_merge_epoch.is_some_and(|last_merge_epoch| epoch > last_merge_epoch)
             || self.recovered.contains(&(epoch, group.position()))
     }
@@ -109,7 +112,7 @@ impl Recovery {
         }
         let merge = self.merges.entry((epoch, peer)).or_default();
         if context.uptime >= merge.next_request_time && merge.full_page_count < MAX_MERGE_PAGES {
-            merge.next_request_time = context.uptime + REQUEST_TIMEOUT;
+            (merge.is_requested, merge.next_request_time) = (true, context.uptime + REQUEST_TIMEOUT);
             let cursor = if Some(epoch) > self.last_merge_epoch { END_CURSOR } else { merge.cursor };
             let incarnation = self.incarnations.get_claim(context.id).cloned();
             let request = wire::MergeRequest { incarnation, epoch: epoch.0, cursor };
@@ -161,7 +164,7 @@ impl Recovery {
     ) -> Option<Option<Answer>> {
         let request = page.request.as_ref()?;
         let epoch = Epoch(request.epoch);
-        self.merges.get(&(epoch, peer))?;
+        self.merges.get(&(epoch, peer)).filter(|merge| merge.is_requested)?;
         let find_claim = |relay_id: RelayId| page.incarnations.iter().find(|claim| claim.relay_id == relay_id.0);
         for claim in neighbors.iter().copied().chain([context.id]).filter_map(find_claim) {
             if self.incarnations.merge_claim(context, chain.get_directory(), claim) == ClaimOutcome::Renumbered {
@@ -182,7 +185,7 @@ impl Recovery {
             *merge = Merge { full_page_count: merge.full_page_count, ..Merge::default() };
             return None;
         }
-        merge.cursor = page.next_cursor;
+        (merge.is_requested, merge.cursor) = (false, page.next_cursor);
         if !page.is_last {
             merge.full_page_count += 1;
             merge.next_request_time = Duration::ZERO;

@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn send_validation(cluster: &mut Cluster, from: RelayId, to: RelayId, body: Validation) {
+pub fn send_validation(cluster: &mut Cluster, from: RelayId, to: RelayId, body: Validation) {
     cluster.send_frame(from, to, Body::Validation(wire::ValidationMessage { body: Some(body) }));
 }
 

@@ -1,6 +1,7 @@
 //! Publishing on whole relays. `selkie-dst` covers the same code under random faults.
 
 mod attestations;
+mod lying_peer;
 
 use std::cell::Cell;
 use std::rc::Rc;

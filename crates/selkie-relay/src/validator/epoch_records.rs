@@ -1,0 +1,121 @@
+//! The shares that a validator has seen in one epoch.
+//!
+//! Only a share with a verified proof is known to be the member's. A peer can make up the others, so a nullifier counts
+//! as used twice only if two of its shares yield the secret behind it.
+
+use std::collections::{BTreeMap, HashMap};
+
+use selkie_protocol::{Evidence, RelayId};
+use selkie_rln::{Nullifier, Share};
+use smallvec::SmallVec;
+
+use super::records::Record;
+
+/// The most handed-off shares remembered per epoch and peer.
+const MAX_HANDED_OFF_SHARES: usize = 50_000;
+/// Two different shares end a nullifier's votes, so a merge needs to bring no third.
+const MAX_MERGED_SHARES: usize = 2;
+
+/// Where a record comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    /// A request of this coordinator, with a valid proof.
+    Request(RelayId),
+    Merge,
+    Disk,
+}
+
+struct Slot {
+    /// Of the nullifier's different shares.
+    indices: SmallVec<[u32; 2]>,
+    /// Of the first share.
+    origin: Origin,
+    has_offense: bool,
+    is_certified: bool,
+}
+
+/// What [`EpochRecords::insert`] found.
+pub enum Insertion {
+    New,
+    Known,
+    /// The member has used the nullifier twice. The evidence is missing if the record adds none.
+    Offense(Option<Evidence>),
+}
+
+/// One epoch's records. They only grow, so an index into them is a stable cursor.
+#[derive(Default)]
+pub struct EpochRecords {
+    records: Vec<Record>,
+    slots: HashMap<Nullifier, Slot>,
+    /// By peer, so that none displaces another's. They can expose an offender, but block no vote.
+    handed_off_shares: BTreeMap<RelayId, HashMap<Nullifier, Share>>,
+    /// How many of `records` are on disk.
+    pub written_count: usize,
+}
+
+impl EpochRecords {
+    /// Restores the records that a segment holds.
+    pub fn restore(records: Vec<Record>) -> Self {
+        let mut restored = Self::default();
+        for record in records {
+            restored.insert(record, Origin::Disk);
+        }
+        restored.written_count = restored.records.len();
+        restored
+    }
+
+    pub fn as_slice(&self) -> &[Record] {
+        &self.records
+    }
+
+    pub fn insert(&mut self, record: Record, origin: Origin) -> Insertion {
+        let evidence = self.find_evidence(record);
+        let new_slot = Slot { indices: SmallVec::new(), origin, has_offense: false, is_certified: false };
+        let slot = self.slots.entry(record.nullifier).or_insert(new_slot);
+        let is_full = slot.has_offense || (origin == Origin::Merge && slot.indices.len() >= MAX_MERGED_SHARES);
+        let is_new = !is_full && slot.indices.iter().all(|&index| self.records[index as usize] != record);
+        if is_new {
+            slot.indices.push(self.records.len() as u32);
+            self.records.push(record);
+        }
+        slot.has_offense |= evidence.is_some();
+        match (slot.has_offense, is_new) {
+            (true, _) => Insertion::Offense(evidence),
+            (false, true) => Insertion::New,
+            (false, false) => Insertion::Known,
+        }
+    }
+
+    /// Matches a share that `peer` has handed off against the known ones, and remembers it.
+    pub fn match_handoff(&mut self, peer: RelayId, record: Record) -> Option<Evidence> {
+        let evidence = self.find_evidence(record);
+        let shares = self.handed_off_shares.entry(peer).or_default();
+        if shares.len() < MAX_HANDED_OFF_SHARES {
+            shares.insert(record.nullifier, record.share);
+        }
+        evidence
+    }
+
+    fn find_evidence(&self, record: Record) -> Option<Evidence> {
+        let indices = self.slots.get(&record.nullifier).into_iter().flat_map(|slot| &slot.indices);
+        let recorded = indices.map(|&index| self.records[index as usize].share);
+        let handed_off = self.handed_off_shares.values().filter_map(|shares| shares.get(&record.nullifier).copied());
+        recorded.chain(handed_off).filter(|&share| share != record.share).find_map(|share| record.find_evidence(share))
+    }
+
+    /// The number of different shares of `nullifier`.
+    pub fn count_shares(&self, nullifier: &Nullifier) -> usize {
+        self.slots.get(nullifier).map_or(0, |slot| slot.indices.len() + usize::from(slot.has_offense))
+    }
+
+    /// Believes only the `coordinator` that asked for the vote, so that no other relay can suppress a handoff.
+    pub fn mark_certified(&mut self, nullifier: &Nullifier, coordinator: RelayId) {
+        if let Some(slot) = self.slots.get_mut(nullifier) {
+            slot.is_certified |= slot.origin == Origin::Request(coordinator);
+        }
+    }
+
+    pub fn is_certified(&self, nullifier: &Nullifier) -> bool {
+        self.slots.get(nullifier).is_some_and(|slot| slot.is_certified)
+    }
+}
