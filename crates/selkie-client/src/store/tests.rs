@@ -166,15 +166,24 @@ fn another_network_or_a_newer_version_is_refused() {
     let path = directory.path().join("client.sqlite");
     let store = Store::open(&path, &NETWORK_ID).unwrap();
     assert!(matches!(Store::open(&path, &NetworkId([8; 32])), Err(Error::WrongNetwork)));
-    store.connection.pragma_update(None, "user_version", 3).unwrap();
-    assert!(matches!(Store::open(&path, &NETWORK_ID), Err(Error::UnsupportedStoreVersion { version: 3, .. })));
+    store.connection.pragma_update(None, "user_version", 4).unwrap();
+    assert!(matches!(Store::open(&path, &NETWORK_ID), Err(Error::UnsupportedStoreVersion { version: 4, .. })));
 }
 
 #[test]
 fn version_1_fixture_is_readable() {
+    check_fixture(include_str!("../../tests/fixtures/store-v1.sql"), false);
+}
+
+#[test]
+fn version_2_fixture_is_readable() {
+    check_fixture(include_str!("../../tests/fixtures/store-v2.sql"), true);
+}
+
+fn check_fixture(dump: &str, has_deferred_message: bool) {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("client.sqlite");
-    Connection::open(&path).unwrap().execute_batch(include_str!("../../tests/fixtures/store-v1.sql")).unwrap();
+    Connection::open(&path).unwrap().execute_batch(dump).unwrap();
     let store = Store::open(&path, &NETWORK_ID).unwrap();
 
     let member = store.load_registered_member().unwrap();
@@ -196,7 +205,7 @@ fn version_1_fixture_is_readable() {
         (b"received", None),
     ];
     assert_eq!(entries, expected);
-    assert!(history.iter().all(|entry| !entry.is_deferred));
+    assert!(history.iter().map(|entry| entry.is_deferred).eq([false, false, has_deferred_message, false]));
     store.defer_message(history[2].id).unwrap();
     assert!(Store::open(&path, &NETWORK_ID).unwrap().is_deferred(history[2].id).unwrap());
 
