@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use crate::format::{FORMAT_VERSION, MAX_RECORD_BYTES, SegmentId};
 
-/// Why a storage operation failed. No variant leaves the segment unusable.
+/// Why a storage operation failed.
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
     #[error("cannot open data directory {}: {source}", directory.display())]
@@ -16,9 +16,9 @@ pub enum StorageError {
     List(#[source] io::Error),
     #[error("I/O error on segment {segment}: {source}")]
     Io { segment: SegmentId, source: io::Error },
-    #[error("segment {segment} has format version {version}, but this build reads version {FORMAT_VERSION}")]
+    #[error("segment {segment} has format version {version}, but this build reads up to version {FORMAT_VERSION}")]
     UnsupportedVersion { segment: SegmentId, version: u16 },
-    #[error("segment {segment} has no intact record at offset {offset}")]
+    #[error("segment {segment} is damaged: it has no intact record at offset {offset}")]
     Corrupt { segment: SegmentId, offset: u64 },
     #[error("record of {length} bytes exceeds the limit of {MAX_RECORD_BYTES} bytes")]
     RecordTooLarge { length: usize },

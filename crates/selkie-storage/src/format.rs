@@ -1,25 +1,34 @@
 //! The layout of a segment file.
 //!
 //! ```text
-//! file   = "selkie" version:u16le record*
-//! record = length:u32le crc:u32le data        crc = CRC-32 of offset:u64le, length and data
+//! file     = preamble preamble preamble (record | padding)* end?
+//! preamble = "selkie" version:u16le salt:u32le
+//! record   = length:u32le crc:u32le data        crc = CRC-32, from the salt, of offset:u64le, length and data
+//! padding  = (2^31 + length):u32le crc:u32le    followed by `length` ignored bytes
+//! end      = (2^32 - 1):u32le crc:u32le
 //! ```
 //!
-//! The checksum covers the record's offset, so neither zeroes nor a misplaced copy pass as a record.
+//! The checksum covers the offset, so neither zeroes nor a misplaced copy pass as a record. The salt is random and
+//! never leaves the disk, so no payload can imitate a record. The end marker is written after the fsync, which proves
+//! that the bytes before it are not a torn write. The next append overwrites it.
+//!
+//! Version 1 starts with `"selkie" version:u16le` alone, and its salt is 0.
 
-use std::fmt;
+use std::{array, fmt};
 
-use bytes::{Buf, Bytes};
+use crate::StorageError;
 
-use crate::{Disk, StorageError};
-
-pub(crate) const FORMAT_VERSION: u16 = 1;
+pub(crate) const FORMAT_VERSION: u16 = 2;
 /// The largest record.
 pub const MAX_RECORD_BYTES: usize = 1 << 30;
 
 const MAGIC: &[u8; 6] = b"selkie";
-const FILE_HEADER_BYTES: usize = 8;
-const RECORD_HEADER_BYTES: usize = 8;
+const VERSION_1_HEADER: &[u8; 8] = b"selkie\x01\x00";
+const PREAMBLE_BYTES: usize = 12;
+pub(crate) const FILE_HEADER_BYTES: usize = 3 * PREAMBLE_BYTES;
+pub(crate) const RECORD_HEADER_BYTES: usize = 8;
+pub(crate) const PADDING_FLAG: u32 = 1 << 31;
+pub(crate) const END_MARKER: u32 = u32::MAX;
 
 /// Names a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -43,13 +52,13 @@ pub(crate) fn parse_file_name(name: &str) -> Option<(&str, u64)> {
     Some((kind, number.parse().ok()?))
 }
 
-/// A record's byte offset in its segment.
+/// A record's position in its segment: its byte offset, with the file header of any version counted as 8 bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Location(pub u64);
 
 impl Location {
     /// The location of a segment's first record.
-    pub const FIRST: Self = Self(FILE_HEADER_BYTES as u64);
+    pub const FIRST: Self = Self(VERSION_1_HEADER.len() as u64);
 
     /// Returns the location that follows a record of `record_bytes` bytes at this one.
     pub const fn skip_record(self, record_bytes: usize) -> Self {
@@ -57,101 +66,94 @@ impl Location {
     }
 }
 
-/// Encodes `records` for a file of `file_bytes` bytes, with the file header if it is empty.
-pub(crate) fn encode_records(
-    file_bytes: u64,
-    records: impl IntoIterator<Item: AsRef<[u8]>>,
-) -> Result<(Vec<u8>, Vec<Location>), StorageError> {
-    let records = Vec::from_iter(records);
-    let end = records.iter().fold(Location::FIRST, |end, record| end.skip_record(record.as_ref().len()));
-    let mut buffer = Vec::with_capacity(end.0 as usize);
-    if file_bytes == 0 {
-        buffer.extend_from_slice(MAGIC);
-        buffer.extend_from_slice(&FORMAT_VERSION.to_le_bytes());
-    }
-    let mut locations = Vec::with_capacity(records.len());
-    for record in records {
-        let record = record.as_ref();
-        if record.len() > MAX_RECORD_BYTES {
-            return Err(StorageError::RecordTooLarge { length: record.len() });
-        }
-        let location = Location(file_bytes + buffer.len() as u64);
-        buffer.extend_from_slice(&(record.len() as u32).to_le_bytes());
-        buffer.extend_from_slice(&compute_checksum(location, record).to_le_bytes());
-        buffer.extend_from_slice(record);
-        locations.push(location);
-    }
-    Ok((buffer, locations))
+/// Splits the start of a file into its version and the bytes after it.
+pub(crate) fn split_version(bytes: &[u8]) -> Option<(u16, &[u8])> {
+    let (version, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
+    Some((u16::from_le_bytes(*version), rest))
 }
 
-fn compute_checksum(location: Location, record: &[u8]) -> u32 {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(&location.0.to_le_bytes());
-    hasher.update(&(record.len() as u32).to_le_bytes());
-    hasher.update(record);
-    hasher.finalize()
+/// The parameters with which one file's records are encoded.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct FileHeader {
+    salt: u32,
 }
 
-/// Decodes a segment's records through a read-ahead buffer.
-pub struct SegmentReader<'a> {
-    disk: &'a dyn Disk,
-    segment: SegmentId,
-    file_name: String,
-    file_bytes: u64,
-    read_ahead_bytes: usize,
-    buffer: Bytes,
-    buffer_offset: u64,
-}
+impl FileHeader {
+    pub const VERSION_1: Self = Self { salt: 0 };
 
-impl<'a> SegmentReader<'a> {
-    pub(crate) fn new(disk: &'a dyn Disk, segment: SegmentId, file_bytes: u64, read_ahead_bytes: usize) -> Self {
-        let file_name = segment.to_string();
-        Self { disk, segment, file_name, file_bytes, read_ahead_bytes, buffer: Bytes::new(), buffer_offset: 0 }
+    /// Returns the header for a new file.
+    pub fn generate() -> Self {
+        Self { salt: rand::random_range(1..=u32::MAX) }
     }
 
-    /// Returns whether the segment is missing or has no bytes.
-    pub fn is_empty(&self) -> bool {
-        self.file_bytes == 0
-    }
-
-    /// Returns the record at `location`.
-    pub fn read(&mut self, location: Location) -> Result<Bytes, StorageError> {
-        self.read_record(location)?.ok_or(StorageError::Corrupt { segment: self.segment, offset: location.0 })
-    }
-
-    /// Returns whether the file header is intact. A header of another version is an error.
-    pub(crate) fn check_header(&mut self) -> Result<bool, StorageError> {
-        let header = self.read_bytes(0, FILE_HEADER_BYTES)?;
-        match header.as_deref().and_then(|header| header.strip_prefix(MAGIC)) {
-            Some(&[low, high]) => match u16::from_le_bytes([low, high]) {
-                0 => Ok(false),
-                FORMAT_VERSION => Ok(true),
-                version => Err(StorageError::UnsupportedVersion { segment: self.segment, version }),
-            },
-            _ => Ok(false),
+    /// Decodes the start of a file. Each bit of the preamble is the majority of its three copies.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        if let [first, second, third, ..] = bytes.as_chunks::<PREAMBLE_BYTES>().0 {
+            let preamble: [u8; PREAMBLE_BYTES] =
+                array::from_fn(|index| first[index] & (second[index] | third[index]) | second[index] & third[index]);
+            if let Some((FORMAT_VERSION, salt)) = split_version(&preamble) {
+                let salt = u32::from_le_bytes(*salt.first_chunk()?);
+                return (salt != 0).then_some(Self { salt });
+            }
         }
+        bytes.starts_with(VERSION_1_HEADER).then_some(Self::VERSION_1)
     }
 
-    /// Returns the record at `location`, or `None` if no intact record starts there.
-    pub(crate) fn read_record(&mut self, location: Location) -> Result<Option<Bytes>, StorageError> {
-        let Some(mut header) = self.read_bytes(location.0, RECORD_HEADER_BYTES)? else { return Ok(None) };
-        let length = header.get_u32_le() as usize;
-        let checksum = header.get_u32_le();
-        let record = self.read_bytes(location.0 + RECORD_HEADER_BYTES as u64, length)?;
-        Ok(record.filter(|record| compute_checksum(location, record) == checksum))
+    pub fn encode(self) -> Vec<u8> {
+        if self == Self::VERSION_1 {
+            return VERSION_1_HEADER.to_vec();
+        }
+        [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &self.salt.to_le_bytes()].concat().repeat(3)
     }
 
-    fn read_bytes(&mut self, offset: u64, length: usize) -> Result<Option<Bytes>, StorageError> {
-        let available_bytes = self.file_bytes.saturating_sub(offset);
-        if length as u64 > available_bytes {
-            return Ok(None);
+    pub fn get_first_offset(self) -> u64 {
+        if self == Self::VERSION_1 { Location::FIRST.0 } else { FILE_HEADER_BYTES as u64 }
+    }
+
+    pub fn get_offset(self, location: Location) -> u64 {
+        location.0.saturating_add(self.get_first_offset() - Location::FIRST.0)
+    }
+
+    pub fn get_location(self, offset: u64) -> Location {
+        Location(offset - self.get_first_offset() + Location::FIRST.0)
+    }
+
+    /// Returns the bytes that precede `data` at `offset`.
+    pub fn encode_record_header(self, offset: u64, length_field: u32, data: &[u8]) -> [u8; RECORD_HEADER_BYTES] {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.salt);
+        hasher.update(&offset.to_le_bytes());
+        hasher.update(&length_field.to_le_bytes());
+        hasher.update(data);
+        (u64::from(hasher.finalize()) << 32 | u64::from(length_field)).to_le_bytes()
+    }
+
+    pub fn encode_end_marker(self, offset: u64) -> [u8; RECORD_HEADER_BYTES] {
+        self.encode_record_header(offset, END_MARKER, &[])
+    }
+
+    /// Encodes `records` for a file of `file_bytes` bytes, with the file header if it is empty.
+    pub fn encode_records(
+        self,
+        file_bytes: u64,
+        records: impl IntoIterator<Item: AsRef<[u8]>>,
+    ) -> Result<(Vec<u8>, Vec<Location>), StorageError> {
+        let records = Vec::from_iter(records);
+        let record_bytes: usize = records.iter().map(|record| RECORD_HEADER_BYTES + record.as_ref().len()).sum();
+        let mut buffer = Vec::with_capacity(FILE_HEADER_BYTES + record_bytes + RECORD_HEADER_BYTES);
+        if file_bytes == 0 {
+            buffer.extend(self.encode());
         }
-        if offset < self.buffer_offset || offset + length as u64 > self.buffer_offset + self.buffer.len() as u64 {
-            let read_bytes = available_bytes.min(length.max(self.read_ahead_bytes) as u64) as usize;
-            let data = self.disk.read_at(&self.file_name, offset, read_bytes).map_err(self.segment.wrap_error())?;
-            (self.buffer, self.buffer_offset) = (data.into(), offset);
+        let mut locations = Vec::with_capacity(records.len());
+        for record in records {
+            let record = record.as_ref();
+            if record.len() > MAX_RECORD_BYTES {
+                return Err(StorageError::RecordTooLarge { length: record.len() });
+            }
+            let offset = file_bytes + buffer.len() as u64;
+            buffer.extend(self.encode_record_header(offset, record.len() as u32, record));
+            buffer.extend_from_slice(record);
+            locations.push(self.get_location(offset));
         }
-        let start = (offset - self.buffer_offset) as usize;
-        Ok((start + length <= self.buffer.len()).then(|| self.buffer.slice(start..start + length)))
+        Ok((buffer, locations))
     }
 }

@@ -19,11 +19,13 @@ mod error;
 mod file_disk;
 mod format;
 mod memory_disk;
+mod reader;
 mod storage;
 
 pub use disk::Disk;
 pub use error::StorageError;
 pub use file_disk::FileDisk;
-pub use format::{Location, MAX_RECORD_BYTES, SegmentId, SegmentReader};
+pub use format::{Location, MAX_RECORD_BYTES, SegmentId};
 pub use memory_disk::{DiskFault, MemoryDisk};
+pub use reader::SegmentReader;
 pub use storage::Storage;

@@ -58,6 +58,11 @@ impl MemoryDisk {
         self.state.lock().fault = fault;
     }
 
+    /// Inverts one bit of the file `name`, as a failing medium would. Panics if the file has no such bit.
+    pub fn flip_bit(&self, name: &str, bit_index: usize) {
+        self.state.lock().files.get_mut(name).expect("the file exists").data[bit_index / 8] ^= 1 << (bit_index % 8);
+    }
+
     /// Drops everything that was not synced, except for the first `torn_bytes` unsynced bytes of each file.
     ///
     /// Open a new [`Storage`](crate::Storage) afterwards, as a restarted process would.

@@ -9,8 +9,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
-use crate::format::{SegmentReader, encode_records, parse_file_name};
-use crate::{Disk, FileDisk, Location, SegmentId, StorageError};
+use crate::format::{FileHeader, MAX_RECORD_BYTES, PADDING_FLAG, RECORD_HEADER_BYTES, parse_file_name};
+use crate::reader::Layout;
+use crate::{Disk, FileDisk, Location, SegmentId, SegmentReader, StorageError};
 
 const SCAN_READ_AHEAD_BYTES: usize = 256 * 1024;
 /// Covers most records and their header in one read.
@@ -36,8 +37,12 @@ struct Shared {
 
 #[derive(Default)]
 struct Segment {
-    /// The file's length until the first scan, then the length of its intact records.
+    /// The file's length until the first scan, then the offset of the next append.
     length: AtomicU64,
+    /// What the file adds to [`Shared::used_bytes`].
+    used_bytes: AtomicU64,
+    /// Known from the first read or write on.
+    header: Mutex<Option<FileHeader>>,
     state: Mutex<SegmentState>,
     /// Shared by readers, and held exclusively while the file is renamed over or removed.
     file_lock: RwLock<()>,
@@ -61,8 +66,8 @@ impl Storage {
         for (name, length) in disk.list_files().map_err(StorageError::List)? {
             if parse_file_name(&name).is_some() {
                 used_bytes += length;
-                let segment =
-                    Segment { length: length.into(), state: SegmentState::Unscanned.into(), ..Segment::default() };
+                let state = SegmentState::Unscanned.into();
+                let segment = Segment { length: length.into(), used_bytes: length.into(), state, ..Segment::default() };
                 segments.insert(name, Arc::new(segment));
             } else if name.strip_suffix(TEMPORARY_SUFFIX).and_then(parse_file_name).is_some() {
                 remove_temporary_file(&*disk, &name);
@@ -109,8 +114,10 @@ impl Storage {
             self.scan_locked(segment, &entry, &mut state, |_, _| {})?;
         }
         let length = entry.length.load(Relaxed);
-        let (data, locations) = encode_records(length, records)?;
-        self.check_budget(data.len() as u64)?;
+        let header = entry.header.lock().filter(|_| length > 0).unwrap_or_else(FileHeader::generate);
+        let (data, locations) = header.encode_records(length, records)?;
+        let end = length + data.len() as u64;
+        self.check_budget(&entry, end)?;
 
         // A failed fsync may leave pages that read back but never reach the disk, so they are truncated, not retried.
         let disk = &*self.shared.disk;
@@ -120,10 +127,13 @@ impl Storage {
         if let Err(error) = disk.write_at(&name, length, &data).and_then(|()| disk.sync(&name)) {
             // If this fails too, the next append or the next process's first scan deals with the tail.
             _ = disk.truncate(&name, length);
+            self.write_end_marker(&name, &entry);
             return Err(segment.wrap_error()(error));
         }
         *state = SegmentState::Clean;
-        self.set_length(&entry, length + data.len() as u64);
+        *entry.header.lock() = Some(header);
+        self.set_length(&entry, end);
+        self.write_end_marker(&name, &entry);
         Ok(locations)
     }
 
@@ -136,8 +146,11 @@ impl Storage {
         let name = segment.to_string();
         let entry = self.get_or_insert_segment(&name);
         let mut state = entry.state.lock();
-        let (data, locations) = encode_records(0, records)?;
-        self.check_budget((data.len() as u64).saturating_sub(entry.length.load(Relaxed)))?;
+        let header = FileHeader::generate();
+        let (mut data, locations) = header.encode_records(0, records)?;
+        let end = data.len() as u64;
+        self.check_budget(&entry, end)?;
+        data.extend(header.encode_end_marker(end));
 
         let disk = &*self.shared.disk;
         let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
@@ -154,12 +167,14 @@ impl Storage {
             // Either file may now have the name. The next scan finds the true length.
             if entry.length.load(Relaxed) > 0 {
                 *state = SegmentState::Unscanned;
+                *entry.header.lock() = None;
                 self.set_length(&entry, entry.length.load(Relaxed).max(data.len() as u64));
             }
             return Err(segment.wrap_error()(error));
         }
         *state = SegmentState::Clean;
-        self.set_length(&entry, data.len() as u64);
+        *entry.header.lock() = Some(header);
+        self.set_length(&entry, end);
         Ok(locations)
     }
 
@@ -172,8 +187,8 @@ impl Storage {
 
     /// Calls `visit` with each record in order. If the scan succeeds, all of them are durable.
     ///
-    /// The segment ends at its first damaged record. Damage to records that this process has seen intact is reported
-    /// once, as [`StorageError::Corrupt`].
+    /// A torn write at the end is dropped. Damage to synced bytes is [`StorageError::Corrupt`], after `visit` has seen
+    /// every intact record, and the file stays as it is until [`Storage::discard_damage`].
     ///
     /// Records share 256 KiB read buffers, so copy any that you keep for long.
     /// `visit` must not write to or scan the same segment.
@@ -182,6 +197,39 @@ impl Storage {
             Some(entry) => self.scan_locked(segment, &entry, &mut entry.state.lock(), visit),
             None => Ok(()),
         }
+    }
+
+    /// Like [`Storage::scan`], but discards damage. It suits independent records whose loss other relays make good.
+    pub fn scan_intact(&self, segment: SegmentId) -> Result<Vec<(Location, Bytes)>, StorageError> {
+        match self.scan(segment) {
+            Err(StorageError::Corrupt { .. }) => self.discard_damage(segment).and_then(|()| self.scan(segment)),
+            result => result,
+        }
+    }
+
+    /// Like [`Storage::scan`], but cuts the segment at its first damage. It suits a log in which each record builds on
+    /// the previous one, and whose end other relays can supply.
+    pub fn scan_prefix(&self, segment: SegmentId) -> Result<Vec<(Location, Bytes)>, StorageError> {
+        match self.scan(segment) {
+            Err(StorageError::Corrupt { .. }) => self.repair_file(segment, true).and_then(|()| self.scan(segment)),
+            result => result,
+        }
+    }
+
+    /// Verifies every checksum and writes nothing. Returns the length of the torn write that a scan would drop, or
+    /// [`StorageError::Corrupt`] for the first damage.
+    pub fn check_segment(&self, segment: SegmentId) -> Result<u64, StorageError> {
+        let entry = self.get_segment(segment).unwrap_or_default();
+        let state = entry.state.lock();
+        let layout = self.read_layout(segment, &entry, *state, |_, _| {})?;
+        check_layout(segment, &layout).map(|()| layout.torn_bytes)
+    }
+
+    /// Durably drops the damaged records, so that scans succeed again. Intact records keep their locations.
+    ///
+    /// Nothing shows the loss afterwards, so first withdraw whatever says that the segment is complete.
+    pub fn discard_damage(&self, segment: SegmentId) -> Result<(), StorageError> {
+        self.repair_file(segment, false)
     }
 
     /// Returns the record at `location`.
@@ -195,10 +243,12 @@ impl Storage {
     pub fn read_with<T>(&self, segment: SegmentId, read: impl FnOnce(&mut SegmentReader) -> T) -> T {
         let entry = self.get_segment(segment).unwrap_or_default();
         let _file_lock = entry.file_lock.read();
-        read(&mut SegmentReader::new(&*self.shared.disk, segment, entry.length.load(Relaxed), RECORD_READ_AHEAD_BYTES))
+        read(&mut self.open_reader(segment, &entry, RECORD_READ_AHEAD_BYTES))
     }
 
     /// Returns the segment's length in bytes, or 0 if it is missing. It does not touch the disk.
+    ///
+    /// Until the first scan of an earlier process's file, this includes the bytes after the last record.
     pub fn get_length(&self, segment: SegmentId) -> u64 {
         self.get_segment(segment).map_or(0, |entry| entry.length.load(Relaxed))
     }
@@ -234,38 +284,89 @@ impl Storage {
         segment: SegmentId,
         entry: &Segment,
         state: &mut SegmentState,
-        mut visit: impl FnMut(Location, Bytes),
+        visit: impl FnMut(Location, Bytes),
     ) -> Result<(), StorageError> {
-        let disk = &*self.shared.disk;
-        let length = entry.length.load(Relaxed);
-        let mut reader = SegmentReader::new(disk, segment, length, SCAN_READ_AHEAD_BYTES);
-        let mut end = Location(0);
-        if reader.check_header()? {
-            end = Location::FIRST;
-            while let Some(record) = reader.read_record(end)? {
-                let location = end;
-                end = location.skip_record(record.len());
-                visit(location, record);
-            }
-        }
+        let layout = self.read_layout(segment, entry, *state, visit)?;
+        check_layout(segment, &layout)?;
         if *state != SegmentState::Unscanned {
-            if end.0 == length {
-                return Ok(());
-            }
-            // These bytes were intact once, so this is damage and not a torn write.
-            *state = SegmentState::Unscanned;
-            return Err(StorageError::Corrupt { segment, offset: end.0 });
+            return Ok(());
         }
-        if end.0 < length {
-            tracing::warn!(%segment, intact_bytes = end.0, file_bytes = length, "segment ends in a torn record");
+        if layout.torn_bytes > 0 {
+            tracing::warn!(%segment, intact_bytes = layout.end, layout.torn_bytes, "segment ends in a torn record");
         }
-        sync_inherited_file(disk, &segment.to_string(), end.0).map_err(segment.wrap_error())?;
+        self.adopt_file(segment, entry, state, layout.end)
+    }
+
+    /// Makes the file's first `end` bytes durable, and continues the segment after them.
+    fn adopt_file(
+        &self,
+        segment: SegmentId,
+        entry: &Segment,
+        state: &mut SegmentState,
+        end: u64,
+    ) -> Result<(), StorageError> {
+        let name = segment.to_string();
+        sync_inherited_file(&*self.shared.disk, &name, end).map_err(segment.wrap_error())?;
         *state = SegmentState::DirtyTail;
-        self.set_length(entry, end.0);
+        self.set_length(entry, end);
+        self.write_end_marker(&name, entry);
         Ok(())
     }
 
-    fn check_budget(&self, length: u64) -> Result<(), StorageError> {
+    /// Restores a damaged header, and overwrites damaged records with padding, or cuts the file at the first of them.
+    fn repair_file(&self, segment: SegmentId, keeps_prefix_only: bool) -> Result<(), StorageError> {
+        let entry = self.get_segment(segment).unwrap_or_default();
+        let mut state = entry.state.lock();
+        let Layout { mut end, damaged_ranges, .. } = self.read_layout(segment, &entry, *state, |_, _| {})?;
+        if damaged_ranges.is_empty() {
+            return Ok(());
+        }
+        let (disk, name, header) = (&*self.shared.disk, segment.to_string(), *entry.header.lock());
+        for range in damaged_ranges {
+            let (offset, length) = (range.start, (range.end - range.start) as usize);
+            tracing::warn!(%segment, offset, length, "discarding damaged bytes");
+            let patch = match header.filter(|_| offset < end) {
+                Some(header) if offset == 0 => header.encode(),
+                Some(header) if !keeps_prefix_only && length <= MAX_RECORD_BYTES => {
+                    let length_field = PADDING_FLAG + (length - RECORD_HEADER_BYTES) as u32;
+                    header.encode_record_header(offset, length_field, &[]).to_vec()
+                }
+                _ => {
+                    end = offset;
+                    break;
+                }
+            };
+            disk.write_at(&name, offset, &patch).map_err(segment.wrap_error())?;
+        }
+        disk.truncate(&name, end).map_err(segment.wrap_error())?;
+        self.adopt_file(segment, &entry, &mut state, end)
+    }
+
+    /// The records are durable without the marker, so failing to write it is not an error.
+    fn write_end_marker(&self, name: &str, entry: &Segment) {
+        let (end, header) = (entry.length.load(Relaxed), *entry.header.lock());
+        if let Some(header) = header.filter(|_| end > 0) {
+            _ = self.shared.disk.write_at(name, end, &header.encode_end_marker(end));
+        }
+    }
+
+    fn read_layout(
+        &self,
+        segment: SegmentId,
+        entry: &Segment,
+        state: SegmentState,
+        visit: impl FnMut(Location, Bytes),
+    ) -> Result<Layout, StorageError> {
+        self.open_reader(segment, entry, SCAN_READ_AHEAD_BYTES).visit_records(state != SegmentState::Unscanned, visit)
+    }
+
+    fn open_reader<'a>(&'a self, segment: SegmentId, entry: &'a Segment, read_ahead_bytes: usize) -> SegmentReader<'a> {
+        SegmentReader::new(&*self.shared.disk, segment, &entry.header, entry.length.load(Relaxed), read_ahead_bytes)
+    }
+
+    /// Checks that the budget allows the records of `entry` to end at `end`.
+    fn check_budget(&self, entry: &Segment, end: u64) -> Result<(), StorageError> {
+        let length = get_file_bytes(end).saturating_sub(entry.used_bytes.load(Relaxed));
         if length > self.budget_bytes.saturating_sub(self.get_used_bytes()) {
             return Err(StorageError::BudgetExceeded { length, budget_bytes: self.budget_bytes });
         }
@@ -273,8 +374,10 @@ impl Storage {
     }
 
     fn set_length(&self, entry: &Segment, length: u64) {
-        let previous_length = entry.length.swap(length, Relaxed);
-        self.shared.used_bytes.fetch_add(length.wrapping_sub(previous_length), Relaxed);
+        entry.length.store(length, Relaxed);
+        let file_bytes = get_file_bytes(length);
+        let previous_bytes = entry.used_bytes.swap(file_bytes, Relaxed);
+        self.shared.used_bytes.fetch_add(file_bytes.wrapping_sub(previous_bytes), Relaxed);
     }
 
     fn get_segment(&self, segment: SegmentId) -> Option<Arc<Segment>> {
@@ -284,6 +387,15 @@ impl Storage {
     fn get_or_insert_segment(&self, name: &str) -> Arc<Segment> {
         self.shared.segments.lock().entry(name.to_owned()).or_default().clone()
     }
+}
+
+/// Returns the length of a file whose records end at `end`, with its end marker.
+fn get_file_bytes(end: u64) -> u64 {
+    if end == 0 { 0 } else { end + RECORD_HEADER_BYTES as u64 }
+}
+
+fn check_layout(segment: SegmentId, layout: &Layout) -> Result<(), StorageError> {
+    layout.damaged_ranges.first().map_or(Ok(()), |range| Err(StorageError::Corrupt { segment, offset: range.start }))
 }
 
 /// A leftover temporary file only wastes space, so failing to remove it is not an error.

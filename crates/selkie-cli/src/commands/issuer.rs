@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use selkie_protocol::Network;
-use selkie_registry::issuer::{InvitationKey, Issuer, Policy, Url};
+use selkie_registry::issuer::{InvitationKey, Issuer, Policy, Url, repair_ledger};
 use selkie_storage::Storage;
 use selkie_voucher::IssuerSecretKey;
 use serde_json::json;
@@ -27,6 +27,12 @@ pub enum Command {
         /// How many codes to print
         #[arg(long, value_name = "N", default_value_t = 1)]
         count: u32,
+    },
+    /// Keep the intact records of a damaged ledger. The codes and refunds of the others then work once more
+    Repair {
+        /// The --data directory of the stopped issuer
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
     },
 }
 
@@ -56,6 +62,12 @@ pub async fn run_command(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Run(arguments) => run_issuer(arguments, output).await,
         Command::Invite { key, count } => print_invitations(&key, count, output),
+        Command::Repair { data } => {
+            ensure!(data.is_dir(), "--data {} is not a directory", data.display());
+            let record_count = repair_ledger(&Storage::open(&data)?)?;
+            let text = format!("The ledger has {record_count} intact records.");
+            Ok(output.print_result(text, json!({ "record_count": record_count }))?)
+        }
     }
 }
 

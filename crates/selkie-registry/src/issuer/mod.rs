@@ -16,7 +16,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
 use selkie_protocol::{Hash, Network, StatusStatement, hash_bytes, hash_parts};
-use selkie_storage::Storage;
+use selkie_storage::{Storage, StorageError};
 use selkie_voucher::api::{ErrorResponse, IssueRequest, IssueResponse, REFUNDS_PATH, RefundRequest, VOUCHERS_PATH};
 use selkie_voucher::{IssuerPublicKey, IssuerSecretKey, OwnerPublicKey, Statement};
 use serde::Serialize;
@@ -25,6 +25,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub use invitation::InvitationKey;
 use ledger::Ledger;
+pub use ledger::repair_ledger;
 pub use reqwest::Url;
 
 use crate::run_blocking;
@@ -56,9 +57,24 @@ pub enum OpenError {
     /// Without its ledger, it could honor a credential twice.
     #[error("cannot read the issuer's ledger: {0}")]
     Ledger(io::Error),
+    /// The ledger has lost records, and the file is left as it was.
+    #[error(
+        "the issuer's ledger has lost spent credentials: {0}. Restore the file from a backup, or run \
+         `selkie issuer repair`, after which the lost credentials work once more"
+    )]
+    DamagedLedger(StorageError),
     /// The hook could not be called.
     #[error("cannot create the hook's HTTP client: {0}")]
     Hook(reqwest::Error),
+}
+
+impl From<StorageError> for OpenError {
+    fn from(error: StorageError) -> Self {
+        match error {
+            StorageError::Corrupt { .. } => Self::DamagedLedger(error),
+            _ => Self::Ledger(io::Error::other(error)),
+        }
+    }
 }
 
 /// The issuer of one network.
@@ -104,7 +120,7 @@ impl Issuer {
                 Check::Hook { url, client: client.build().map_err(OpenError::Hook)? }
             }
         };
-        let ledger = Ledger::open(storage).map_err(OpenError::Ledger)?;
+        let ledger = Ledger::open(storage)?;
         let request_permits = Semaphore::new(MAX_CONCURRENT_REQUESTS);
         Ok(Self { network, invitation_key: InvitationKey::new(&key), key, check, ledger, request_permits })
     }

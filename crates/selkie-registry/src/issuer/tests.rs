@@ -5,11 +5,11 @@ use axum::{Json, Router};
 use selkie_protocol::StatusStatement;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire;
-use selkie_storage::{DiskFault, MemoryDisk, Storage};
+use selkie_storage::{Disk, DiskFault, MemoryDisk, Storage};
 use selkie_voucher::{IssuerClient, IssuerError, OwnerKey, Voucher};
 use tokio::net::TcpListener;
 
-use super::{InvitationKey, Issuer, OpenError, Policy};
+use super::{InvitationKey, Issuer, OpenError, Policy, repair_ledger};
 use crate::testing::{ISSUER_KEY, load_disk, make_network, save_disk};
 
 async fn bind_loopback() -> (TcpListener, String) {
@@ -66,6 +66,38 @@ async fn invitation_buys_one_voucher_across_a_full_disk_and_a_power_cut() {
     let pasted_code = format!(" {}\n", code.to_lowercase().replace('-', " \r\n"));
     assert_eq!(get_status(client.request_voucher(&make_key(2), Some(&pasted_code)).await), 409);
     assert_eq!(get_status(client.request_voucher(&make_key(1), Some(&pasted_code)).await), 200);
+}
+
+#[tokio::test]
+async fn damaged_ledger_is_refused_by_name_and_its_repair_revives_only_the_lost_codes() {
+    const FILE_NAME: &str = "issuer-0.seg";
+    let disk = Arc::new(MemoryDisk::new());
+    let client = start_issuer(Policy::Invitations, &disk).await;
+    let codes: Vec<_> = (0..10).map(|_| InvitationKey::new(&ISSUER_KEY).generate_code(&mut rand::rng())).collect();
+    for code in &codes {
+        assert_eq!(get_status(client.request_voucher(&make_key(1), Some(code)).await), 200);
+    }
+    // The file has a header of 36 bytes, 10 records of 41 and an end marker of 8.
+    let damages: [(fn(&MemoryDisk), _); 4] = [
+        (|disk| disk.flip_bit(FILE_NAME, 90 * 8), 1),
+        (|disk| disk.flip_bit(FILE_NAME, 79 * 8), 1),
+        (|disk| disk.flip_bit(FILE_NAME, 445 * 8), 1),
+        (|disk| disk.write_at(FILE_NAME, 354, &[0; 100]).unwrap(), 3),
+    ];
+    for (damage_disk, lost_count) in damages {
+        let disk = Arc::new(MemoryDisk::clone(&disk));
+        damage_disk(&disk);
+        let storage = Storage::new(disk.clone()).unwrap();
+        let result = Issuer::open(make_network(5).network, ISSUER_KEY.clone(), storage.clone(), Policy::Invitations);
+        assert!(result.err().unwrap().to_string().contains(FILE_NAME));
+
+        assert_eq!(repair_ledger(&storage).unwrap(), codes.len() - lost_count);
+        let (client, mut revived_count) = (start_issuer(Policy::Invitations, &disk).await, 0);
+        for code in &codes {
+            revived_count += usize::from(client.request_voucher(&make_key(2), Some(code)).await.is_ok());
+        }
+        assert_eq!(revived_count, lost_count);
+    }
 }
 
 #[tokio::test]

@@ -93,10 +93,10 @@ impl LogStore {
         storage.get_length(SEGMENT) > 0
     }
 
-    /// Reads the log. Blocks.
+    /// Reads the log up to its first damage, which makes it the log of an old disk. Blocks.
     pub fn open(storage: Storage) -> io::Result<Self> {
         let mut log = Log::default();
-        for (_, record) in storage.scan(SEGMENT).map_err(io::Error::other)? {
+        for (_, record) in storage.scan_prefix(SEGMENT).map_err(io::Error::other)? {
             log.apply_record(codec::decode(&record)?);
         }
         Ok(Self { storage: Arc::new(Mutex::new(storage)), log: Arc::new(RwLock::new(log)) })

@@ -10,7 +10,7 @@ use futures_util::{Stream, TryStreamExt};
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use selkie_protocol::Network;
-use selkie_storage::{Location, SegmentId, Storage};
+use selkie_storage::{Location, SegmentId, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -184,7 +184,10 @@ fn scan_snapshot(storage: &Storage, number: u64) -> io::Result<Option<(Descripto
         chunks.push(location);
         last_record = Some(record);
     };
-    storage.scan_with(get_segment(number), visit_record).map_err(io::Error::other)?;
+    match storage.scan_with(get_segment(number), visit_record) {
+        Err(StorageError::Corrupt { .. }) => return Ok(None),
+        result => result.map_err(io::Error::other)?,
+    }
     chunks.pop();
     Ok(match last_record.as_deref().map(codec::decode).transpose()? {
         Some(Record::End(descriptor)) => Some((descriptor, chunks)),

@@ -24,10 +24,10 @@ pub struct LogWriter<M> {
 }
 
 impl<M: Message + Default + 'static> LogWriter<M> {
-    /// Returns the writer and the records that the segment holds.
+    /// Returns the writer and the intact records that the segment holds.
     pub fn open(storage: &Storage, segment: SegmentId) -> Result<(Self, Vec<M>), StorageError> {
         let records: Vec<_> =
-            storage.scan(segment)?.into_iter().map_while(|(_, bytes)| M::decode(bytes).ok()).collect();
+            storage.scan_intact(segment)?.into_iter().map_while(|(_, bytes)| M::decode(bytes).ok()).collect();
         let writer = Self {
             segment,
             unwritten: Vec::new(),

@@ -63,6 +63,7 @@ impl SealedEpoch {
     pub fn prepare_backlog(&self, storage: &Storage, history: LogHistory) -> Result<Backlog, StorageError> {
         if history == LogHistory::Damaged {
             storage.remove(get_index_segment(self.epoch))?;
+            storage.discard_damage(log::get_log_segment(self.epoch))?;
         }
         let header = read_index(storage, self.epoch, |index| Ok(index.header.clone()))?;
         let mut coverages = header.as_ref().map(list_coverages).unwrap_or_default();

@@ -89,6 +89,7 @@ impl Store {
         let indexed_numbers = storage.list(index::INDEX_KIND)?;
         let log_numbers = storage.list(log::LOG_KIND)?.into_iter();
         let open_epochs = log_numbers.filter(|number| indexed_numbers.binary_search(number).is_err()).map(Epoch);
+        open_epochs.clone().try_for_each(|epoch| storage.discard_damage(log::get_log_segment(epoch)))?;
         Ok(Self {
             sealing: Sealing::new(context, indexed_numbers.last().copied().map(Epoch)),
             writer: Writer::load(storage, open_epochs)?,

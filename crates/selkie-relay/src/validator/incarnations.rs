@@ -33,7 +33,8 @@ pub struct Incarnations {
 impl Incarnations {
     /// Loads the known claims, and claims the number after this relay's last. The disk may be old: peers correct that.
     pub fn load(context: &mut Context, storage: &Storage) -> Result<Self, StorageError> {
-        let stored = storage.scan(SEGMENT)?.into_iter().filter_map(|(_, bytes)| wire::Incarnation::decode(bytes).ok());
+        let stored =
+            storage.scan_intact(SEGMENT)?.into_iter().filter_map(|(_, bytes)| wire::Incarnation::decode(bytes).ok());
         let mut incarnations =
             Self { claims: stored.map(|claim| (RelayId(claim.relay_id), claim)).collect(), is_dirty: true };
         incarnations.claim_number(context, incarnations.get_number(context.id) + 1);

@@ -71,13 +71,13 @@ impl RecordLog {
         storage.append(self.get_segment(epoch), records.chunks(MAX_PAGE_RECORDS).map(encode_page)).map(drop)
     }
 
-    /// Reads the pages of `epoch`, each with the time of its write.
+    /// Reads the intact pages of `epoch`, each with the time of its write.
     pub fn read_pages(self, storage: &Storage, epoch: Epoch) -> Result<Vec<(Timestamp, Vec<Record>)>, StorageError> {
         let decode_page = |(_, bytes): (_, Bytes)| {
             let (time, records) = bytes.split_first_chunk()?;
             Some((Timestamp(u64::from_le_bytes(*time)), Record::decode_list(records).ok()?))
         };
-        Ok(storage.scan(self.get_segment(epoch))?.into_iter().filter_map(decode_page).collect())
+        Ok(storage.scan_intact(self.get_segment(epoch))?.into_iter().filter_map(decode_page).collect())
     }
 
     pub fn read_records(self, storage: &Storage, epoch: Epoch) -> Result<Vec<Record>, StorageError> {

@@ -255,7 +255,7 @@ fn store_whose_disk_is_full_at_the_seal_serves_what_it_has_and_completes_later()
 
 #[test]
 fn damaged_log_or_index_is_never_served_as_complete_and_is_repaired() {
-    for (kind, offset_from_end) in [("messages", 1200), ("index", 1)] {
+    for (kind, offset_from_end) in [("messages", 1200), ("index", 9)] {
         let mut cluster = Cluster::start();
         let stores = cluster.list_stores();
         let ids = cluster.store_messages(3, &stores);
