@@ -216,7 +216,8 @@ impl Subscription {
         });
         tags.sort_unstable();
         let known_ids = mailbox.encode_known_ids(self.channels.values().map(|&channel_id| (self.epoch, channel_id)));
-        let request = wire::Subscribe { epoch: self.epoch.0, tags: Tag::encode_list(tags), known_ids };
+        let request =
+            wire::Subscribe { epoch: self.epoch.0, tags: Tag::encode_list(tags), known_ids, ..Default::default() };
         let schedule = release_time.map_or(Schedule::Immediate, Schedule::Held);
         self.request_id = Some(proxies.send_request(context, &route, RequestKind::Subscribe, &request, schedule));
         self.fanout = Some(route.target.id);

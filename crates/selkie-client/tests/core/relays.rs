@@ -10,7 +10,8 @@ use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, client_frame, proxy_frame, reply};
 use selkie_protocol::{
     Envelope, Epoch, Group, MessageId, ReceiptStatement, Rejection, RejectionCode, RelayId, ReplySealer, RequestKind,
-    SignatureChecker, Tag, TagPrefix, Timestamp, WRITE_QUORUM, open_request, sign_receipts,
+    SignatureChecker, Tag, TagPrefix, Timestamp, WRITE_QUORUM, compute_epoch_digest, hash_message_ids, open_request,
+    sign_receipts,
 };
 use selkie_rln::MerkleRoot;
 
@@ -47,7 +48,9 @@ struct Stream {
     target: RelayId,
     sealer: ReplySealer,
     is_held: bool,
+    /// A witness has no tags.
     subscription: Option<(Epoch, Vec<Tag>)>,
+    witness_prefixes: Vec<TagPrefix>,
 }
 
 pub struct Relays {
@@ -57,7 +60,7 @@ pub struct Relays {
     pub dead: BTreeSet<RelayId>,
     /// Silent, and not detected.
     pub paused: BTreeSet<RelayId>,
-    /// Stores that list nothing and claim to be complete.
+    /// Relays that claim, as stores, fanouts and witnesses, that every epoch is complete and empty.
     pub hiding: BTreeSet<RelayId>,
     /// Replaces the views of one proxy.
     pub false_view: Option<(RelayId, wire::View)>,
@@ -70,6 +73,7 @@ pub struct Relays {
     pub default_verdict: Verdict,
     pub publishes: Vec<Seen<(Envelope, MerkleRoot)>>,
     pub subscribes: Vec<Seen<wire::Subscribe>>,
+    pub witness_requests: Vec<Seen<wire::Subscribe>>,
     pub reads: Vec<Seen<wire::Read>>,
     pub tree_requests: Vec<Seen<wire::GetTree>>,
     pub low_priority_count: usize,
@@ -101,6 +105,7 @@ impl Relays {
             default_verdict: Verdict::Accept,
             publishes,
             subscribes,
+            witness_requests: Vec::new(),
             reads,
             tree_requests: Vec::new(),
             low_priority_count: 0,
@@ -145,8 +150,26 @@ impl Relays {
         for id in self.select_streams(|stream| {
             stream.subscription.as_ref().is_some_and(|&(epoch, _)| self.is_complete(now, epoch))
         }) {
-            self.send_reply(id, reply::Body::EpochComplete(wire::EpochComplete {}));
+            self.send_reply(id, reply::Body::EpochComplete(wire::EpochComplete { digest: self.compute_digest(id) }));
         }
+    }
+
+    fn compute_digest(&self, id: StreamId) -> bytes::Bytes {
+        let Stream { target, subscription, witness_prefixes, .. } = &self.streams[&id];
+        let hash_prefix = |&prefix| {
+            let messages = self.list_visible(*target, (subscription.as_ref().unwrap().0, prefix));
+            hash_message_ids(BTreeSet::from_iter(messages.into_iter().map(|(message_id, _)| message_id)))
+        };
+        if witness_prefixes.is_empty() {
+            Default::default()
+        } else {
+            compute_epoch_digest(witness_prefixes.iter().map(hash_prefix))
+        }
+    }
+
+    /// Returns the stored messages of `key`, unless `relay_id` hides them.
+    fn list_visible(&self, relay_id: RelayId, key: (Epoch, TagPrefix)) -> Vec<(MessageId, wire::CertifiedEnvelope)> {
+        self.stored.get(&key).filter(|_| !self.hiding.contains(&relay_id)).cloned().unwrap_or_default()
     }
 
     pub fn close_connection(&mut self, connection_id: ConnectionId) {
@@ -168,7 +191,10 @@ impl Relays {
         let envelope = Envelope::from_wire(message.envelope.clone()).unwrap();
         let is_subscriber =
             |(epoch, tags): &(Epoch, Vec<Tag>)| *epoch == envelope.epoch() && tags.contains(&envelope.tag());
-        for id in self.select_streams(|stream| is_pushed && stream.subscription.as_ref().is_some_and(is_subscriber)) {
+        let is_pushed = |stream: &Stream| is_pushed && !self.hiding.contains(&stream.target);
+        for id in
+            self.select_streams(|stream| is_pushed(stream) && stream.subscription.as_ref().is_some_and(is_subscriber))
+        {
             self.send_reply(id, reply::Body::Delivery(message.clone()));
         }
         self.stored.entry((envelope.epoch(), envelope.tag().prefix())).or_default().push((envelope.id(), message));
@@ -176,7 +202,7 @@ impl Relays {
 
     /// Sends `message` on every subscription, and stores nothing.
     pub fn push_everywhere(&mut self, message: &wire::CertifiedEnvelope) {
-        for id in self.select_streams(|stream| stream.subscription.is_some()) {
+        for id in self.select_streams(|stream| stream.subscription.is_some() && stream.witness_prefixes.is_empty()) {
             self.send_reply(id, reply::Body::Delivery(message.clone()));
         }
     }
@@ -243,7 +269,16 @@ impl Relays {
         let target = RelayId(forward.relay_id);
         let (content, sealer) =
             open_request(self.test.get_keys(target), forward.kind(), &forward.sealed, &mut self.rng).unwrap();
-        self.streams.insert(id, Stream { target, sealer, is_held: forward.release_time_ms > 0, subscription: None });
+        self.streams.insert(
+            id,
+            Stream {
+                target,
+                sealer,
+                is_held: forward.release_time_ms > 0,
+                subscription: None,
+                witness_prefixes: Vec::new(),
+            },
+        );
         Seen { time, proxy: self.proxies[&id.0], target, content }
     }
 
@@ -296,6 +331,12 @@ impl Relays {
         if let Err(rejection) = epoch.check_within(&(Epoch(0)..=seen.time.epoch().next())) {
             return self.send_reply(id, reply::Body::Refusal(rejection.into()));
         }
+        if !seen.content.witness_prefixes.is_empty() {
+            let stream = self.streams.get_mut(&id).unwrap();
+            stream.witness_prefixes = TagPrefix::decode_list(&seen.content.witness_prefixes).unwrap();
+            stream.subscription = Some((epoch, tags));
+            return self.witness_requests.push(seen);
+        }
         self.send_reply(id, reply::Body::Subscribed(wire::Subscribed {}));
         let known_ids = MessageId::decode_list(&seen.content.known_ids).unwrap();
         tags.iter().for_each(|tag| self.deliver_stored(id, (epoch, tag.prefix()), &known_ids));
@@ -315,8 +356,7 @@ impl Relays {
         let mut first_position = seen.content.cursor.first_chunk().map_or(0, |bytes| usize::from_le_bytes(*bytes));
         'prefixes: for (index, &(epoch, prefix)) in keys.iter().enumerate() {
             assert!(self.test.roster().get_stores(prefix).contains(seen.target), "the prefix is another store's");
-            let messages = self.stored.get(&(epoch, prefix)).filter(|_| !self.hiding.contains(&seen.target));
-            let messages = messages.cloned().unwrap_or_default().into_iter().enumerate();
+            let messages = self.list_visible(seen.target, (epoch, prefix)).into_iter().enumerate();
             for (position, (message_id, message)) in messages.skip(std::mem::take(&mut first_position)) {
                 if message_count == PAGE_MESSAGES || ids.len() == PAGE_IDS {
                     (listing.truncated, listing.next_prefix_index) = (true, index as u32);
@@ -338,7 +378,7 @@ impl Relays {
     }
 
     fn deliver_stored(&mut self, id: StreamId, key: (Epoch, TagPrefix), known_ids: &[MessageId]) {
-        let messages = self.stored.get(&key).cloned().unwrap_or_default();
+        let messages = self.list_visible(self.streams[&id].target, key);
         let unknown = messages.into_iter().filter(|(message_id, _)| !known_ids.contains(message_id));
         unknown.for_each(|(_, message)| self.send_reply(id, reply::Body::Delivery(message)));
     }

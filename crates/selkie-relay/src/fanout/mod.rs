@@ -7,6 +7,7 @@ mod epochs;
 mod registrar;
 mod source;
 mod subscriptions;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use rand::RngExt;
 use selkie_protocol::wire::{self, fanout_message, reply, store_response};
 use selkie_protocol::{
     CertifiedMessage, Envelope, Epoch, MAX_KNOWN_IDS, MAX_SUBSCRIBE_TAGS, MessageId, Rejection, RejectionCode, RelayId,
-    Tag,
+    Tag, TagPrefix,
 };
 
 use self::epochs::Epochs;
@@ -66,8 +67,18 @@ impl Fanout {
     fn subscribe(&mut self, context: &mut Context, chain: &Chain, request: SealedRequest) {
         let Some((request, mut responder)) = request.open::<wire::Subscribe>(context) else { return };
         let (epoch, now) = (Epoch(request.epoch), context.now);
+        if !request.witness_prefixes.is_empty() {
+            let validated = decode_witness_request(&request).and_then(|prefixes| {
+                chain.get_roster(epoch)?;
+                Ok((self.epochs.open_epoch(context, epoch)?, prefixes))
+            });
+            return match validated {
+                Ok((state, prefixes)) => state.witness.insert(context, responder, prefixes),
+                Err(rejection) => responder.refuse(context, rejection),
+            };
+        }
         let validated = decode_subscribe(&request).and_then(|(tags, known_ids)| {
-            let subscriptions = self.epochs.open_epoch(context, epoch)?;
+            let subscriptions = &mut self.epochs.open_epoch(context, epoch)?.subscriptions;
             subscriptions.check_capacity(responder.key.proxy, &tags)?;
             Ok((subscriptions, chain.get_roster(epoch)?, tags, known_ids))
         });
@@ -179,8 +190,17 @@ fn decode_subscribe(request: &wire::Subscribe) -> Result<(Vec<Tag>, Vec<MessageI
     Ok((Tag::decode_list(&request.tags)?, MessageId::decode_list(&request.known_ids)?))
 }
 
+fn decode_witness_request(request: &wire::Subscribe) -> Result<Vec<TagPrefix>, Rejection> {
+    check_count("witness_prefixes", request.witness_prefixes.len() / TagPrefix::BYTES, MAX_SUBSCRIBE_TAGS)?;
+    if !request.tags.is_empty() || !request.known_ids.is_empty() {
+        return Err(Rejection::malformed("witness_prefixes excludes tags and known_ids"));
+    }
+    TagPrefix::decode_list(&request.witness_prefixes)
+}
+
 impl Role for Fanout {
     fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {
+        self.epochs.list_witnesses().for_each(|witness| witness.send_digests(context));
         self.epochs.remove_finished(context);
         for ((epoch, store), prefixes) in self.epochs.start_rounds(context, chain) {
             let start_time = context.uptime + LISTING_SPREAD.mul_f64(context.rng.random());
@@ -219,6 +239,7 @@ impl Role for Fanout {
     fn handle_link_down(&mut self, _context: &mut Context, _chain: &Chain, peer: RelayId) {
         self.sources.remove(&peer);
         self.requests.remove_source(peer);
+        self.epochs.list_witnesses().for_each(|witness| witness.remove_proxy(peer));
         for (_, subscriptions) in self.epochs.list_subscriptions() {
             subscriptions.remove_proxy(peer);
         }
@@ -226,6 +247,7 @@ impl Role for Fanout {
 
     fn handle_cancel(&mut self, _context: &mut Context, stream: StreamKey) {
         self.requests.retain_from(stream.proxy, |request| request.key != stream);
+        self.epochs.list_witnesses().for_each(|witness| drop(witness.remove(stream)));
         for (_, subscriptions) in self.epochs.list_subscriptions() {
             subscriptions.remove(stream);
         }

@@ -270,6 +270,12 @@ impl Source {
 
     fn handle_page(&mut self, epochs: &mut Epochs, epoch: Epoch, mut listing: Listing, page: wire::PrefixPage) {
         let Ok(mut entries) = Entry::decode_list(&page.entries, MAX_PAGE_ENTRIES) else { return };
+        let requested_count = listing.prefixes.len().min(MAX_LIST_PREFIXES);
+        let listed_count =
+            if page.truncated { requested_count.min(page.next_prefix_index as usize) } else { requested_count };
+        if let Some(witness) = epochs.get_witness(epoch) {
+            witness.record_page(self.store, &listing.prefixes, listed_count, &page.complete, &entries);
+        }
         entries.retain(|entry| epochs.is_needed(epoch, entry));
         self.offers.truncate(MAX_OFFERS);
         self.backlog.truncate();
@@ -281,9 +287,6 @@ impl Source {
             }
         }
 
-        let requested_count = listing.prefixes.len().min(MAX_LIST_PREFIXES);
-        let listed_count =
-            if page.truncated { requested_count.min(page.next_prefix_index as usize) } else { requested_count };
         let is_complete = |index| is_prefix_complete(&page.complete, index);
         let listed_prefixes = listing.prefixes.drain(..listed_count).enumerate();
         let prefixes = listed_prefixes.filter(|&(index, _)| is_complete(index)).map(|(_, prefix)| prefix).collect();

@@ -226,7 +226,7 @@ impl Subscriptions {
             if subscription.incomplete_count == 0
                 && let Some(responder) = self.remove(key)
             {
-                responder.finish(context, reply::Body::EpochComplete(wire::EpochComplete {}));
+                responder.finish(context, reply::Body::EpochComplete(wire::EpochComplete::default()));
             }
         }
     }

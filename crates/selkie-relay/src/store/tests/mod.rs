@@ -8,4 +8,5 @@ mod model;
 mod phone;
 mod reads;
 mod repair;
+mod witness;
 mod writes;

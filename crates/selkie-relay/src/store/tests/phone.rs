@@ -21,6 +21,7 @@ pub struct Stream {
     pub delivered_ids: Vec<MessageId>,
     pub last_reply_time: Timestamp,
     pub is_complete: bool,
+    pub digest: Vec<u8>,
     pub listing: Option<wire::Listing>,
     pub refusal: Option<RejectionCode>,
 }
@@ -47,6 +48,7 @@ impl Stream {
             delivered_ids: Vec::new(),
             last_reply_time: Timestamp(0),
             is_complete: false,
+            digest: Vec::new(),
             listing: None,
             refusal: None,
         }
@@ -72,7 +74,7 @@ impl Stream {
                     let message = CertifiedMessage::from_wire(message, cluster.network.roster(), &checker).unwrap();
                     self.delivered_ids.push(message.envelope().id());
                 }
-                reply::Body::EpochComplete(_) => self.is_complete = true,
+                reply::Body::EpochComplete(reply) => (self.is_complete, self.digest) = (true, reply.digest.into()),
                 reply::Body::Listing(listing) => self.listing = Some(listing),
                 reply::Body::Refusal(refusal) => self.refusal = Some(refusal.code()),
                 _ => {}
@@ -95,7 +97,12 @@ impl Stream {
 
 pub fn make_subscribe(epoch: Epoch, known_ids: &[MessageId]) -> wire::Subscribe {
     let tags = Tag::encode_list([TAG, [1; 16], [2; 16], [3; 16]].map(Tag::from));
-    wire::Subscribe { epoch: epoch.0, tags, known_ids: MessageId::encode_list(known_ids.iter().copied()) }
+    wire::Subscribe {
+        epoch: epoch.0,
+        tags,
+        known_ids: MessageId::encode_list(known_ids.iter().copied()),
+        ..Default::default()
+    }
 }
 
 pub fn make_read(epoch: Epoch, prefixes: impl IntoIterator<Item = TagPrefix>) -> wire::Read {
