@@ -61,6 +61,9 @@ fn run_with_faults_keeps_its_promises_and_can_be_checked_again() {
     assert_eq!(report.traffic.deliveries, 5 * report.traffic.accepted);
     assert_eq!(report.faults.iter().filter(|fault| fault.relays.len() == 1 && fault.end_ms.is_some()).count(), 2);
     assert!(report.min_replicas >= 3 && report.resources.relay_cpu_s > 0.0);
+    let (phase, whole_run) = (report.traffic.phases[0].load, report.resources.load);
+    assert!(phase.relay_cpu_ms_per_message > 0.0 && phase.relay_median_mbit_s > 0.0);
+    assert!((phase.relay_bytes_per_message / whole_run.relay_bytes_per_message - 1.0).abs() < 0.1);
     assert_eq!(get_status(&report, "offender_blocked"), CheckStatus::NotTested);
 
     let merged = run_to_report(directory.path(), "merge machine-0.history", 0);
@@ -119,6 +122,7 @@ fn no_fault_action_breaks_a_promise() {
         "action = 'disk_full'\nat_s = 0.5\nfor_s = 1\ntarget = 'random:1'",
         "action = 'pause'\nat_s = 1\nfor_s = 1\ntarget = 'busiest:1'",
         "action = 'partition'\nat_s = 2\nfor_s = 1\ntarget = 'random:2'\none_way = true",
+        "action = 'isolate'\nat_s = 2.5\nfor_s = 1\ntarget = 'random:2'",
         "action = 'rollback'\nat_s = 3\nfor_s = 0.5\ntarget = 'registry:1'",
         "action = 'wipe'\nat_s = 4\nfor_s = 0.5\ntarget = 'random:1'",
         "action = 'kill'\nat_s = 5\nfor_s = 0.5\ntarget = 'all'",

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::outages::Node;
+use crate::link::Node;
 use super::{Check, Context, Verdict};
 use crate::history::{Event, MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs};
 

@@ -4,16 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::history::{Event, History, MemberIndex, RelayIndex, TimeMs, Topology};
+use crate::link::Node;
 use crate::workload::FaultAction;
 
 pub(super) type Interval = Range<TimeMs>;
-
-/// A relay or a phone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Node {
-    Relay(RelayIndex),
-    Phone(MemberIndex),
-}
 
 struct Partition {
     interval: Interval,
@@ -26,7 +20,8 @@ pub(super) struct Outages {
     replica_sets: Vec<(TimeMs, Vec<RelayIndex>)>,
     /// Every relay's faults other than partitions.
     faults: BTreeMap<RelayIndex, Vec<(FaultAction, Interval)>>,
-    partitions: BTreeMap<u32, Partition>,
+    /// By the index of their fault. An isolated relay is a partition of its own, with no phone: it cannot serve one.
+    partitions: BTreeMap<(u32, Option<RelayIndex>), Partition>,
     /// The times at which a fault starts or ends, between the two extremes.
     boundaries: Vec<TimeMs>,
 }
@@ -47,7 +42,7 @@ impl Outages {
             let get_end = |relay| end_times.get(&(*index, relay)).copied().unwrap_or(TimeMs::MAX);
             if *action == FaultAction::Partition {
                 let empty = Partition { interval: *time_ms..get_end(None), isolated: BTreeSet::new() };
-                let isolated = &mut partitions.entry(*index).or_insert(empty).isolated;
+                let isolated = &mut partitions.entry((*index, None)).or_insert(empty).isolated;
                 isolated.extend(relays.iter().copied().map(Node::Relay).chain(phones.iter().copied().map(Node::Phone)));
                 continue;
             }
@@ -57,7 +52,11 @@ impl Outages {
                     FaultAction::Leave => get_end(Some(relay))..TimeMs::MAX,
                     _ => *time_ms..get_end(Some(relay)),
                 };
-                faults.entry(relay).or_default().push((*action, interval));
+                if *action == FaultAction::Isolate {
+                    partitions.insert((*index, Some(relay)), Partition { interval, isolated: [Node::Relay(relay)].into() });
+                } else {
+                    faults.entry(relay).or_default().push((*action, interval));
+                }
             }
         }
         let intervals = faults.values().flatten().map(|(_, interval)| interval);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::deadline::{Deadline, WorstProgress};
-use super::outages::Node;
+use crate::link::Node;
 use super::{Check, Context, Verdict};
 use crate::history::{Event, TimeMs};
 

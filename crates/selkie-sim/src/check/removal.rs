@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::deadline::{Deadline, Progress, WorstProgress};
-use super::outages::Node;
+use crate::link::Node;
 use super::{Check, Context, Verdict};
 use crate::history::{Event, History, MemberIndex, Origin, Outcome, RelayIndex, SentMessage, TimeMs};
 

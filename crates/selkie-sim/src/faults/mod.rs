@@ -10,7 +10,7 @@ use futures_util::future::try_join_all;
 pub use targets::resolve_target;
 
 use crate::history::{Event, MemberIndex, RelayIndex, TimeMs, convert_seconds};
-use crate::link::Partition;
+use crate::link::{Partition, PartitionKind};
 use crate::plan::derive_rng;
 use crate::run::Run;
 use crate::workload::{Fault, FaultAction, Target};
@@ -50,7 +50,7 @@ async fn inject_fault(run: Arc<Run>, index: u32) -> Result<()> {
         None => run.get_plan().get_joining_relays(index as usize).collect(),
     };
     eprintln!("faults[{index}]: {:?} of relays {relays:?}", fault.action);
-    if fault.action == FaultAction::Partition {
+    if matches!(fault.action, FaultAction::Partition | FaultAction::Isolate) {
         return partition_network(&run, index, fault, relays).await;
     }
     let local_relays = relays.iter().copied().filter(|relay| run.testbed.shard.has_relay(*relay));
@@ -92,9 +92,13 @@ async fn disturb_relay(run: &Run, index: u32, fault: &Fault, relay: RelayIndex) 
 }
 
 async fn partition_network(run: &Run, index: u32, fault: &Fault, relays: Vec<RelayIndex>) -> Result<()> {
-    let phones = list_isolated_phones(run, fault, &relays);
+    let (kind, phones) = match (fault.action, fault.one_way) {
+        (FaultAction::Isolate, _) => (PartitionKind::RelayLinks, Vec::new()),
+        (_, true) => (PartitionKind::OneWay, list_isolated_phones(run, fault, &relays)),
+        (_, false) => (PartitionKind::TwoWay, list_isolated_phones(run, fault, &relays)),
+    };
     let partition = Partition {
-        is_one_way: fault.one_way,
+        kind,
         relays: relays.iter().copied().collect(),
         phones: phones.iter().copied().collect(),
     };

@@ -38,10 +38,14 @@ impl UsageMeter {
         self.recent_bytes.truncate(RECENT_SAMPLE_COUNT);
     }
 
-    /// Returns the usage since the last call.
-    pub fn take_usage(&mut self) -> RelayUsage {
-        let empty = RelayUsage { relay: self.usage.relay, ..RelayUsage::default() };
-        std::mem::replace(&mut self.usage, empty)
+    /// Returns the usage since the last reset.
+    pub fn get_usage(&self) -> &RelayUsage {
+        &self.usage
+    }
+
+    /// Discards the usage up to the last sample.
+    pub fn reset_usage(&mut self) {
+        self.usage = RelayUsage { relay: self.usage.relay, ..RelayUsage::default() };
     }
 
     /// Returns the bytes sent during the last few samples.

@@ -61,6 +61,8 @@ pub enum Event {
     TreeDataFetched { sizes: Vec<u32> },
     /// The client library told its application that an overload holds a message up.
     Deferred { key: MessageKey, time_ms: TimeMs },
+    /// One relay's resources in the traffic phase that starts at `start_ms`.
+    PhaseUsage { start_ms: TimeMs, usage: RelayUsage },
 }
 
 /// What an attack did. Floods count here instead of recording each message.
@@ -89,7 +91,7 @@ pub struct GeneratorTotals {
     pub cpu_ms: u64,
 }
 
-/// What one relay used during the measured time, over all its processes.
+/// What one relay used during the measured time or one phase of it, over all its processes.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
 pub struct RelayUsage {
     pub relay: RelayIndex,
@@ -97,4 +99,16 @@ pub struct RelayUsage {
     pub max_rss_bytes: u64,
     pub bytes_sent: u64,
     pub verifications: u64,
+}
+
+impl RelayUsage {
+    /// Returns the increase of each counter since the reading `earlier`.
+    pub fn subtract_counters(&self, earlier: &Self) -> Self {
+        Self {
+            cpu_ms: self.cpu_ms - earlier.cpu_ms,
+            bytes_sent: self.bytes_sent - earlier.bytes_sent,
+            verifications: self.verifications - earlier.verifications,
+            ..*self
+        }
+    }
 }

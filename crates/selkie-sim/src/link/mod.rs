@@ -9,7 +9,7 @@ pub use delay::delay_reads;
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 
-use crate::history::RelayIndex;
+use crate::history::{MemberIndex, RelayIndex};
 use crate::workload::{Latency, NetworkSpec};
 use crate::world::{self, RegionIndex};
 
@@ -54,21 +54,48 @@ impl Path {
 /// The active partitions, by the index of their fault.
 pub type Partitions = BTreeMap<u32, Partition>;
 
-/// Some relays and phones that are cut off from the rest.
-#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+/// Which links of its relays and phones a [`Partition`] cuts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+pub enum PartitionKind {
+    /// Those to the rest, in both directions.
+    TwoWay,
+    /// Those to the rest, in the outbound direction.
+    OneWay,
+    /// Those to all other relays, its own included, and none to a phone.
+    RelayLinks,
+}
+
+/// Some relays and phones that are cut off.
+#[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Partition {
-    /// Whether the isolated side still receives.
-    pub is_one_way: bool,
+    pub kind: PartitionKind,
     pub relays: BTreeSet<RelayIndex>,
     /// This machine's phones on the isolated side. Relay processes do not need them.
     #[serde(skip)]
-    pub phones: BTreeSet<u32>,
+    pub phones: BTreeSet<MemberIndex>,
+}
+
+/// A relay or a phone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Node {
+    Relay(RelayIndex),
+    Phone(MemberIndex),
 }
 
 impl Partition {
-    /// Returns whether bytes between nodes on the given sides are lost.
-    pub fn is_cut(&self, is_sender_isolated: bool, is_receiver_isolated: bool) -> bool {
-        is_sender_isolated != is_receiver_isolated && (is_sender_isolated || !self.is_one_way)
+    /// Returns whether bytes from `sender` to `receiver` are lost.
+    pub fn is_cut(&self, sender: Node, receiver: Node) -> bool {
+        let [is_sender_isolated, is_receiver_isolated] = [sender, receiver].map(|node| match node {
+            Node::Relay(relay) => self.relays.contains(&relay),
+            Node::Phone(member) => self.phones.contains(&member),
+        });
+        match self.kind {
+            PartitionKind::TwoWay => is_sender_isolated != is_receiver_isolated,
+            PartitionKind::OneWay => is_sender_isolated && !is_receiver_isolated,
+            PartitionKind::RelayLinks => {
+                matches!((sender, receiver), (Node::Relay(_), Node::Relay(_))) && (is_sender_isolated || is_receiver_isolated)
+            }
+        }
     }
 }
 
@@ -87,12 +114,22 @@ mod tests {
     }
 
     #[test]
-    fn one_way_partition_cuts_only_what_the_isolated_side_sends() {
-        let list_cuts = |is_one_way| {
-            let partition = Partition { is_one_way, ..Partition::default() };
-            [(true, false), (false, true), (true, true), (false, false)].map(|(from, to)| partition.is_cut(from, to))
-        };
-        assert_eq!(list_cuts(false), [true, true, false, false]);
-        assert_eq!(list_cuts(true), [true, false, false, false]);
+    fn each_kind_of_partition_cuts_its_own_links() {
+        use Node::{Phone, Relay};
+        // A link, and whether a two-way partition, a one-way partition and an isolation cut it.
+        for (sender, receiver, expected) in [
+            (Relay(0), Relay(2), [true, true, true]),
+            (Relay(2), Relay(0), [true, false, true]),
+            (Relay(0), Relay(1), [false, false, true]),
+            (Relay(2), Relay(3), [false, false, false]),
+            (Phone(0), Relay(0), [false, false, false]),
+            (Phone(0), Relay(2), [true, true, false]),
+            (Phone(1), Relay(0), [true, false, false]),
+            (Relay(0), Phone(1), [true, true, false]),
+        ] {
+            let cuts = [PartitionKind::TwoWay, PartitionKind::OneWay, PartitionKind::RelayLinks]
+                .map(|kind| Partition { kind, relays: [0, 1].into(), phones: [0].into() }.is_cut(sender, receiver));
+            assert_eq!(cuts, expected, "{sender:?} to {receiver:?}");
+        }
     }
 }

@@ -16,7 +16,7 @@ use super::liar::Liar;
 use super::{RelaySettings, SharedConditions, Status};
 use crate::audit::Tap;
 use crate::history::RelayIndex;
-use crate::link::{self, Path};
+use crate::link::{self, Node, Path};
 
 const TICKS_PER_STATUS: u32 = 8;
 
@@ -54,7 +54,7 @@ impl Environment for FaultEnvironment {
         link::delay_reads(plaintext, path, move || {
             conditions.read(|conditions| {
                 let mut partitions = conditions.partitions.values();
-                partitions.any(|cut| cut.is_cut(cut.relays.contains(&remote), cut.relays.contains(&local)))
+                partitions.any(|cut| cut.is_cut(Node::Relay(remote), Node::Relay(local)))
             })
         })
     }

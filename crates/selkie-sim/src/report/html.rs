@@ -75,7 +75,7 @@ fn render_headline(Report { traffic, resources, .. }: &Report) -> Markup {
         ("Accepted", format_share(traffic.accepted)),
         ("Within 2 s", format_share(traffic.accepted_within_2_s)),
         ("Accepted per s", Some(format!("{:.1}", traffic.accepted_per_s))),
-        ("Max relay CPU", Some(format!("{:.0}%", resources.relay_max_cpu_percent))),
+        ("Max relay CPU", Some(format!("{:.0}%", resources.load.relay_max_cpu_percent))),
     ];
     html! { dl { @for (name, value) in figures { div { dt { (name) } dd { (value.as_deref().unwrap_or("none")) } } } } }
 }
@@ -162,7 +162,7 @@ fn render_totals(report @ Report { traffic, resources, .. }: &Report) -> Markup 
         cells!["Proofs verified", resources.verifications],
         cells!["CPU time of all relays", format!("{:.1} s", resources.relay_cpu_s)],
         cells!["Most memory of one relay", format!("{:.0} MB", resources.relay_max_rss_mb)],
-        cells!["Most traffic from one relay", format!("{:.1} Mbit/s", resources.relay_max_mbit_s)],
+        cells!["Most traffic from one relay", format!("{:.1} Mbit/s", resources.load.relay_max_mbit_s)],
     ];
     render_table("Totals", ["Figure", "Value"], 1..2, rows)
 }

@@ -1,5 +1,7 @@
 //! The JSON report of a run. `docs/simulator.md` defines each key.
 
+mod absences;
+mod cut_off;
 mod html;
 mod percentiles;
 mod plot;
@@ -12,10 +14,11 @@ mod traffic;
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Result, ensure};
+pub use cut_off::CutOffDeliveries;
 pub use html::render_html;
 pub use percentiles::Percentiles;
 pub use plot::{plot_load, plot_timeline};
-pub use resources::ResourceFigures;
+pub use resources::{RelayLoad, ResourceFigures};
 use serde::{Deserialize, Serialize};
 pub use traffic::{PhaseFigures, TimelineEntry, TrafficFigures};
 
@@ -98,6 +101,7 @@ impl Report {
         let verdict = check::check_history(topology, history);
         let measure_events =
             |measure: fn(&Event) -> Option<TimeMs>| history.events.iter().filter_map(measure).collect();
+        let traffic = TrafficFigures::new(history, workload, topology);
         Self {
             version: REPORT_VERSION,
             workload: workload.clone(),
@@ -120,8 +124,8 @@ impl Report {
             faults: collect_faults(history),
             privacy: verdict.privacy,
             attacks: collect_attacks(history),
-            resources: ResourceFigures::new(topology, history, workload.duration_s),
-            traffic: TrafficFigures::new(history, workload),
+            resources: ResourceFigures::new(topology, history, workload.duration_s, traffic.accepted_per_s),
+            traffic,
         }
     }
 }

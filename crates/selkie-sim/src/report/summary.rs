@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Percentiles, PhaseFigures, Report};
+use super::{CutOffDeliveries, Percentiles, PhaseFigures, RelayLoad, Report};
 use crate::check::{CheckCounts, CheckStatus};
 
 impl fmt::Display for Percentiles {
@@ -14,11 +14,25 @@ impl fmt::Display for Percentiles {
 
 impl fmt::Display for PhaseFigures {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { offered_per_s, accepted_per_s, accept_ms, refusal_ms, answer_ms, .. } = self;
+        let Self { offered_per_s, accepted_per_s, deferred_share, accept_ms, refusal_ms, answer_ms, .. } = self;
         write!(formatter, "{offered_per_s:.0} offered/s, {accepted_per_s:.0} accepted/s, ")?;
-        write!(formatter, "p99 {} ms to acceptance", accept_ms.p99)?;
-        let Some(Percentiles { count, p99, .. }) = refusal_ms.get_measured() else { return Ok(()) };
-        write!(formatter, ", {p99} to refusal ({count} messages), {} to either", answer_ms.p99)
+        write!(formatter, "{:.2}% deferred, p99 {} ms to acceptance", 100.0 * deferred_share, accept_ms.p99)?;
+        let Some(Percentiles { p99, .. }) = refusal_ms.get_measured() else { return Ok(()) };
+        write!(formatter, ", {p99} to refusal, {} to either", answer_ms.p99)
+    }
+}
+
+impl fmt::Display for RelayLoad {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{:.2} CPU ms and {:.1} KB per message; median {:.1} Mbit/s; at most {:.1} Mbit/s and {:.0}% of a core",
+            self.relay_cpu_ms_per_message,
+            self.relay_bytes_per_message / 1e3,
+            self.relay_median_mbit_s,
+            self.relay_max_mbit_s,
+            self.relay_max_cpu_percent,
+        )
     }
 }
 
@@ -39,21 +53,24 @@ impl fmt::Display for Report {
         if traffic.phases.len() > 1 {
             for phase in &traffic.phases {
                 writeln!(formatter, "{:<24}{phase}", format!("  from {} s", phase.at_s))?;
+                writeln!(formatter, "{:<24}{}", "    delivery", phase.delivery_ms)?;
+                writeln!(formatter, "{:<24}{}", "    relays", phase.load)?;
             }
             writeln!(formatter, "{:<24}{:.0} accepted/s", "  best 10 s", traffic.best_accepted_per_s)?;
         }
         for (name, percentiles) in self.list_latencies() {
             writeln!(formatter, "{name:<24}{percentiles}")?;
         }
-        writeln!(
-            formatter,
-            "{:<24}{:.1} CPU s in all; at most {:.0}% of a core, {:.0} MB and {:.1} Mbit/s each",
-            "relays",
-            resources.relay_cpu_s,
-            resources.relay_max_cpu_percent,
-            resources.relay_max_rss_mb,
-            resources.relay_max_mbit_s,
-        )?;
+        if traffic.delivery_ms.count > 0 {
+            let (second, p99) = (traffic.worst_second, traffic.worst_second_p99_ms);
+            writeln!(formatter, "{:<24}delivery p99 {p99} ms in second {second}", "worst second")?;
+        }
+        if let CutOffDeliveries { due: due @ 1.., within_2_s } = traffic.cut_off_deliveries {
+            writeln!(formatter, "{:<24}{within_2_s} of {due} within 2 s", "cut-off deliveries")?;
+        }
+        writeln!(formatter, "{:<24}{}", "relays", resources.load)?;
+        let (cpu_s, rss_mb) = (resources.relay_cpu_s, resources.relay_max_rss_mb);
+        writeln!(formatter, "{:<24}{cpu_s:.1} CPU s in all; at most {rss_mb:.0} MB each", "")?;
         writeln!(
             formatter,
             "{:<24}{} real, {} simulated",

@@ -1,7 +1,11 @@
 use super::*;
-use crate::history::{Delivery, Origin, SentMessage};
+use crate::history::{Delivery, Origin, RelayUsage, SentMessage};
 
 fn build_report() -> Report {
+    build_edited_report(|_, _| ())
+}
+
+fn build_edited_report(edit: impl FnOnce(&mut Workload, &mut History)) -> Report {
     let text = "name = 'test'\nduration_s = 2\n[network]\nrelays = 9\n[members]\nregistered = 9\nonline = 3\n\
                 [traffic]\nphases = [{ messages_per_s = 3 }, { at_s = 1, messages_per_s = 0 }]\n\
                 channel_classes = [{ name = 'all', channels = 1, subscribers = 3, share = 1 }]";
@@ -31,7 +35,9 @@ fn build_report() -> Report {
         ],
         ..History::default()
     };
-    Report::new(&Workload::parse(text).unwrap(), &topology, &mut history)
+    let mut workload = Workload::parse(text).unwrap();
+    edit(&mut workload, &mut history);
+    Report::new(&workload, &topology, &mut history)
 }
 
 #[test]
@@ -60,6 +66,46 @@ fn a_deferral_answers_a_message_and_phases_count_acceptances_when_they_arrive() 
     let rates: Vec<_> = traffic.phases.iter().map(|phase| (phase.offered_per_s, phase.accepted_per_s)).collect();
     assert_eq!((rates, traffic.phases[0].accept_ms.max), (vec![(3.0, 0.0), (0.0, 1.0)], 300));
     assert_eq!(traffic.best_accepted_per_s, 0.5);
+}
+
+#[test]
+fn each_phase_has_its_own_deliveries_deferrals_and_relay_load() {
+    let report = build_edited_report(|_, history| {
+        for (relay, cpu_ms, bytes_sent) in [(0, 100, 125_000), (1, 500, 1_000_000), (2, 200, 250_000)] {
+            let usage = RelayUsage { relay, cpu_ms, bytes_sent, ..RelayUsage::default() };
+            history.events.extend([Event::RelayUsage(usage.clone()), Event::PhaseUsage { start_ms: 1_000, usage }]);
+        }
+    });
+    let [first, second] = &report.traffic.phases[..] else { panic!("expected two phases") };
+    assert_eq!((first.delivery_ms.p99, first.deferred_share, first.load.relay_cpu_ms_per_message), (250, 1.0 / 3.0, 0.0));
+    assert_eq!((second.delivery_ms.count, second.deferred_share), (0, 0.0));
+    for (load, duration_s) in [(second.load, 1.0), (report.resources.load, 2.0)] {
+        assert_eq!((load.relay_cpu_ms_per_message, load.relay_bytes_per_message), (800.0, 1_375_000.0));
+        let rates = [load.relay_median_mbit_s, load.relay_max_mbit_s, load.relay_max_cpu_percent];
+        assert_eq!(rates.map(|rate| rate * duration_s), [2.0, 8.0, 50.0]);
+    }
+    assert_eq!((report.traffic.worst_second, report.traffic.worst_second_p99_ms), (0, 250));
+}
+
+#[test]
+fn cut_off_deliveries_need_both_phones_online_and_inside_for_two_seconds() {
+    let count_deliveries = |target: &str, for_s: f64, phones: &[u32], delivery_ms: TimeMs| {
+        let report = build_edited_report(|workload, history| {
+            let fault = format!("action = 'partition'\nfor_s = {for_s}\ntarget = '{target}'");
+            workload.faults = vec![toml::from_str(&fault).unwrap()];
+            let (action, relays, phones) = (FaultAction::Partition, Vec::new(), phones.into());
+            history.events.push(Event::FaultStarted { index: 0, action, time_ms: 0, relays, phones });
+            history.deliveries[1].time_ms = delivery_ms;
+        });
+        (report.traffic.cut_off_deliveries.due, report.traffic.cut_off_deliveries.within_2_s)
+    };
+    // Member 0 offers three messages at 900 ms, of which member 1 gets one. Member 2 is offline.
+    assert_eq!(count_deliveries("region:oceania", 2.9, &[0, 1, 2], 2_900), (3, 1));
+    assert_eq!(count_deliveries("region:oceania", 2.9, &[0, 1, 2], 2_901), (3, 0));
+    assert_eq!(count_deliveries("region:oceania", 2.899, &[0, 1, 2], 1_000), (0, 0));
+    assert_eq!(count_deliveries("region:oceania", 9.0, &[0, 2], 1_000), (0, 0));
+    assert_eq!(count_deliveries("region:oceania", 9.0, &[1, 2], 1_000), (0, 0));
+    assert_eq!(count_deliveries("random:1", 9.0, &[0, 1, 2], 1_000), (0, 0));
 }
 
 #[test]

@@ -5,8 +5,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::absences::Absences;
+use super::cut_off::CutOffDeliveries;
+use super::resources::RelayLoad;
 use super::percentiles::{Histogram, Percentiles};
-use crate::history::{Event, History, MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs, convert_seconds};
+use crate::history::{Event, History, MessageKey, Origin, Outcome, SentMessage, TimeMs, Topology, convert_seconds};
 use crate::workload::Workload;
 
 const BEST_PERIOD_S: usize = 10;
@@ -26,6 +29,13 @@ pub struct TrafficFigures {
     pub deliveries: u64,
     /// To subscribers other than the sender that were online from the scheduled time until the delivery.
     pub delivery_ms: Percentiles,
+    /// The second of the timeline with the highest delivery p99.
+    #[serde(default)]
+    pub worst_second: usize,
+    #[serde(default)]
+    pub worst_second_p99_ms: TimeMs,
+    #[serde(default)]
+    pub cut_off_deliveries: CutOffDeliveries,
     pub accept_ms: Percentiles,
     /// Until the application learned that an overload had deferred the message.
     #[serde(default)]
@@ -43,14 +53,20 @@ pub struct TrafficFigures {
 
 /// The messages that were scheduled in one traffic phase.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(default)]
 pub struct PhaseFigures {
     pub at_s: f64,
     pub offered_per_s: f64,
     /// The acceptances that arrived in this phase, whenever their messages were scheduled.
     pub accepted_per_s: f64,
+    /// The share of the offered messages that an overload deferred.
+    pub deferred_share: f64,
+    pub delivery_ms: Percentiles,
     pub accept_ms: Percentiles,
     pub refusal_ms: Percentiles,
     pub answer_ms: Percentiles,
+    #[serde(flatten)]
+    pub load: RelayLoad,
 }
 
 /// The messages that were scheduled in one second.
@@ -104,10 +120,24 @@ impl Tally {
         TimelineEntry { second, offered, accepted, completed, delivery_ms, accept_ms, refusal_ms, answer_ms }
     }
 
-    fn summarize_phase(&self, Range { start, end }: Range<f64>) -> PhaseFigures {
-        let TimelineEntry { offered, completed, accept_ms, refusal_ms, answer_ms, .. } = self.summarize(0);
+    fn summarize_phase(&self, history: &History, Range { start, end }: Range<f64>) -> PhaseFigures {
+        let TimelineEntry { offered, completed, delivery_ms, accept_ms, refusal_ms, answer_ms, .. } = self.summarize(0);
         let [offered_per_s, accepted_per_s] = [offered, completed].map(|count| count as f64 / (end - start));
-        PhaseFigures { at_s: start, offered_per_s, accepted_per_s, accept_ms, refusal_ms, answer_ms }
+        let usages = history.events.iter().filter_map(|event| match event {
+            Event::PhaseUsage { start_ms, usage } if *start_ms == convert_seconds(start) => Some(usage.clone()),
+            _ => None,
+        });
+        PhaseFigures {
+            at_s: start,
+            offered_per_s,
+            accepted_per_s,
+            deferred_share: refusal_ms.count as f64 / offered.max(1) as f64,
+            delivery_ms,
+            accept_ms,
+            refusal_ms,
+            answer_ms,
+            load: RelayLoad::new(&Vec::from_iter(usages), end - start, accepted_per_s),
+        }
     }
 }
 
@@ -120,13 +150,10 @@ struct Tallies {
 
 impl Tallies {
     fn new(workload: &Workload) -> Self {
-        let starts = workload.traffic.phases.iter().map(|phase| phase.at_s);
-        let ends = starts.clone().skip(1).chain([workload.duration_s]);
-        let periods = starts.zip(ends).map(|(start, end)| start..end).filter(|period| !period.is_empty());
         Self {
             total: Tally::default(),
             seconds: vec![Tally::default(); workload.duration_s.ceil() as usize],
-            phases: periods.map(|period| (period, Tally::default())).collect(),
+            phases: workload.list_phase_periods().map(|period| (period, Tally::default())).collect(),
         }
     }
 
@@ -147,16 +174,14 @@ impl Tallies {
 
 impl TrafficFigures {
     /// Summarizes a sorted `history`.
-    pub(super) fn new(history: &History, workload: &Workload) -> Self {
-        let (absences, deferrals) = (collect_absences(history), collect_deferrals(history));
+    pub(super) fn new(history: &History, workload: &Workload, topology: &Topology) -> Self {
+        let (absences, deferrals) = (Absences::new(history), collect_deferrals(history));
         let (mut figures, mut tallies) = (Self::default(), Tallies::new(workload));
         for send in history.sends.iter().filter(|send| send.origin == Origin::Honest) {
             let deliveries = history.get_deliveries(send.key);
             figures.deliveries += deliveries.len() as u64;
             let live = deliveries.iter().filter(|delivery| {
-                let mut absences = absences.get(&delivery.member).into_iter().flatten();
-                delivery.member != send.member
-                    && !absences.any(|absence| absence.start <= delivery.time_ms && send.scheduled_ms < absence.end)
+                delivery.member != send.member && absences.is_online(delivery.member, send.scheduled_ms..=delivery.time_ms)
             });
             let delivery_times: Vec<_> = live.map(|delivery| delivery.time_ms).collect();
             let deferred_ms = deferrals.get(&send.key).copied();
@@ -176,7 +201,12 @@ impl TrafficFigures {
         }
         let TimelineEntry { offered, accepted, completed, delivery_ms, accept_ms, refusal_ms, answer_ms, .. } =
             tallies.total.summarize(0);
+        let timeline: Vec<_> = tallies.seconds.iter().enumerate().map(|(second, tally)| tally.summarize(second)).collect();
+        let worst = timeline.iter().max_by_key(|entry| entry.delivery_ms.p99).expect("duration_s is at least 1");
         Self {
+            worst_second: worst.second,
+            worst_second_p99_ms: worst.delivery_ms.p99,
+            cut_off_deliveries: CutOffDeliveries::new(history, workload, topology, &absences),
             offered,
             accepted,
             accepted_per_s: completed as f64 / workload.duration_s,
@@ -185,8 +215,8 @@ impl TrafficFigures {
             refusal_ms,
             answer_ms,
             best_accepted_per_s: tallies.compute_best_rate(),
-            phases: tallies.phases.iter().map(|(period, tally)| tally.summarize_phase(period.clone())).collect(),
-            timeline: tallies.seconds.iter().enumerate().map(|(second, tally)| tally.summarize(second)).collect(),
+            phases: tallies.phases.iter().map(|(period, tally)| tally.summarize_phase(history, period.clone())).collect(),
+            timeline,
             ..figures
         }
     }
@@ -199,23 +229,4 @@ fn collect_deferrals(history: &History) -> HashMap<MessageKey, TimeMs> {
         _ => None,
     });
     deferrals.collect()
-}
-
-/// Returns each phone's intervals from going offline until it was connected again.
-fn collect_absences(history: &History) -> HashMap<MemberIndex, Vec<Range<TimeMs>>> {
-    let mut absences: HashMap<_, Vec<Range<TimeMs>>> = HashMap::new();
-    for event in &history.events {
-        match *event {
-            Event::WentOffline { member, time_ms } => absences.entry(member).or_default().push(time_ms..TimeMs::MAX),
-            Event::Reconnected { member, time_ms, .. } => {
-                absences
-                    .entry(member)
-                    .or_default()
-                    .iter_mut()
-                    .for_each(|absence| absence.end = absence.end.min(time_ms));
-            }
-            _ => {}
-        }
-    }
-    absences
 }

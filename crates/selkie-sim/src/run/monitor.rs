@@ -8,7 +8,7 @@ use anyhow::Result;
 
 use super::Run;
 use crate::fleet::read_own_cpu_ms;
-use crate::history::{Event, GeneratorTotals, RelayUsage, TimeMs};
+use crate::history::{Event, GeneratorTotals, RelayUsage, TimeMs, convert_seconds};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const PROGRESS_INTERVAL_MS: TimeMs = 5_000;
@@ -35,23 +35,40 @@ pub(super) async fn measure_resources(run: &Run) -> Result<()> {
     run.clock.sleep_until(0).await;
     let start_cpu_ms = read_own_cpu_ms()?;
     take_proof_counts();
-    take_usages(run).await;
+    for relay in run.fleet.list_relays() {
+        let mut host = run.fleet.lock_host(relay).await;
+        host.sample_usage();
+        host.meter.reset_usage();
+    }
+    measure_phases(run).await;
 
     run.clock.sleep_until(run.get_plan().get_duration_ms()).await;
     let cpu_ms = read_own_cpu_ms()? - start_cpu_ms;
     let (real_proofs, simulated_proofs) = take_proof_counts();
-    take_usages(run).await.into_iter().for_each(|usage| run.recorder.record_event(Event::RelayUsage(usage)));
+    read_usages(run).await.into_iter().for_each(|usage| run.recorder.record_event(Event::RelayUsage(usage)));
     let totals = GeneratorTotals { real_proofs, simulated_proofs, cpu_ms, ..GeneratorTotals::default() };
     run.recorder.record_event(Event::GeneratorTotals(totals));
     Ok(())
 }
 
-async fn take_usages(run: &Run) -> Vec<RelayUsage> {
+async fn measure_phases(run: &Run) {
+    for period in run.get_plan().workload.list_phase_periods() {
+        let start_ms = convert_seconds(period.start);
+        run.clock.sleep_until(start_ms).await;
+        let start_usages = read_usages(run).await;
+        run.clock.sleep_until(convert_seconds(period.end)).await;
+        for (usage, start_usage) in read_usages(run).await.iter().zip(&start_usages) {
+            run.recorder.record_event(Event::PhaseUsage { start_ms, usage: usage.subtract_counters(start_usage) });
+        }
+    }
+}
+
+async fn read_usages(run: &Run) -> Vec<RelayUsage> {
     let mut usages = Vec::new();
     for relay in run.fleet.list_relays() {
         let mut host = run.fleet.lock_host(relay).await;
         host.sample_usage();
-        usages.push(host.meter.take_usage());
+        usages.push(host.meter.get_usage().clone());
     }
     usages
 }

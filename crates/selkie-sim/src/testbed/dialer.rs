@@ -12,7 +12,7 @@ use tokio::net::{TcpSocket, TcpStream};
 
 use super::Testbed;
 use crate::history::{MemberIndex, RelayIndex};
-use crate::link::{self, Path};
+use crate::link::{self, Node, Path};
 use crate::world::RegionIndex;
 
 const PIPE_BYTES: usize = 64 << 10;
@@ -47,16 +47,9 @@ impl PhoneDialer {
         Ipv4Addr::new(127, (1 + member % 127) as u8, (member / 127) as u8, (1 + member / (127 * 256) % 254) as u8)
     }
 
-    fn build_cut_test(&self, relay: RelayIndex, is_upstream: bool) -> impl Fn() -> bool + Send + Unpin + use<> {
-        let (testbed, member) = (self.testbed.clone(), self.member);
-        move || {
-            testbed.read_partitions(|partitions| {
-                partitions.values().any(|partition| {
-                    let (phone, relay) = (partition.phones.contains(&member), partition.relays.contains(&relay));
-                    if is_upstream { partition.is_cut(phone, relay) } else { partition.is_cut(relay, phone) }
-                })
-            })
-        }
+    fn build_cut_test(&self, sender: Node, receiver: Node) -> impl Fn() -> bool + Send + Unpin + use<> {
+        let testbed = self.testbed.clone();
+        move || testbed.read_partitions(|partitions| partitions.values().any(|cut| cut.is_cut(sender, receiver)))
     }
 }
 
@@ -70,8 +63,8 @@ impl Dialer for PhoneDialer {
         };
         let (plan, address) = (&self.testbed.plan, self.testbed.relays[relay as usize].address.clone());
         let path = Path::new(&plan.workload.network, (self.region, plan.relay_regions[relay as usize]));
-        let (is_upstream_cut, is_downstream_cut) =
-            (self.build_cut_test(relay, true), self.build_cut_test(relay, false));
+        let is_upstream_cut = self.build_cut_test(Node::Phone(self.member), Node::Relay(relay));
+        let is_downstream_cut = self.build_cut_test(Node::Relay(relay), Node::Phone(self.member));
         let source = Self::get_source_address(self.member);
         let registration = Arc::new(relay);
         let mut connections = self.connections.lock().expect("no task panics while it holds the connections");

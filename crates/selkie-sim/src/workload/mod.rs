@@ -7,6 +7,7 @@ mod target;
 mod tests;
 mod validate;
 
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -191,7 +192,7 @@ pub struct Fault {
     pub count: Option<u32>,
 }
 
-/// What happens to each target relay.
+/// What happens to each target relay. Add variants at the end: history files store the position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FaultAction {
@@ -205,6 +206,7 @@ pub enum FaultAction {
     Lie,
     Join,
     Leave,
+    Isolate,
 }
 
 fn get_default_replica_count() -> u32 {
@@ -232,6 +234,13 @@ impl Workload {
     /// Returns the connections per second of all attacks without stake together.
     pub fn get_flood_rate(&self) -> f64 {
         self.attacks.iter().filter(|attack| !attack.kind.needs_members()).map(|attack| attack.rate_per_s).sum()
+    }
+
+    /// Returns the seconds of each traffic phase that has a part in the measured time.
+    pub fn list_phase_periods(&self) -> impl Iterator<Item = Range<f64>> {
+        let starts = self.traffic.phases.iter().map(|phase| phase.at_s.min(self.duration_s));
+        let ends = starts.clone().skip(1).chain([self.duration_s]);
+        starts.zip(ends).map(|(start, end)| start..end).filter(|period| !period.is_empty())
     }
 
     /// Returns whether any fault has one of `actions`.

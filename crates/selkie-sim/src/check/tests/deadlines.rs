@@ -18,7 +18,7 @@ fn late_root_violates_p1() {
 #[test]
 fn registration_clock_starts_when_the_relay_or_the_registry_returns() {
     for (action, relays) in
-        [(FaultAction::Pause, &[6][..]), (FaultAction::Partition, &[6]), (FaultAction::Kill, &[0, 1, 2, 3, 4, 5])]
+        [(FaultAction::Pause, &[6][..]), (FaultAction::Partition, &[6]), (FaultAction::Isolate, &[6]), (FaultAction::Kill, &[0, 1, 2, 3, 4, 5])]
     {
         let mut scenario = Scenario::new();
         scenario.add_fault(action, relays, 1_500, Some(12_000));
@@ -27,6 +27,16 @@ fn registration_clock_starts_when_the_relay_or_the_registry_returns() {
         scenario.delay_roots(6, 2, Some(22_001));
         scenario.expect_failures(&["registration_visible", "checkpoint_spreads"]);
     }
+}
+
+#[test]
+fn isolated_replicas_form_no_majority() {
+    let mut scenario = Scenario::new();
+    scenario.history.events.push(Event::RegistrationStarted { member: 9, time_ms: 100_000 });
+    scenario.add_fault(FaultAction::Isolate, &[0, 1], 99_000, None);
+    scenario.expect_failures(&["registration_visible"]);
+    scenario.add_fault(FaultAction::Isolate, &[2], 99_000, None);
+    scenario.expect_failures(&[]);
 }
 
 #[test]
