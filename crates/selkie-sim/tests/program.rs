@@ -1,9 +1,11 @@
 //! Runs the `selkie-sim` program, with real relay processes on loopback.
 
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, SystemTime};
 
+use rustix::process::{Pid, Resource, Rlimit};
 use selkie_devnet::PortReservations;
 use selkie_sim::check::CheckStatus;
 use selkie_sim::report::Report;
@@ -146,20 +148,53 @@ fn losing_every_disk_is_a_violation() {
 }
 
 #[test]
-fn split_run_is_merged_only_when_complete() {
-    let directory = create_directory("[[attacks]]\nkind = 'connection_flood'\nsources = 3\nrate_per_s = 2");
+fn generator_without_file_descriptors_gives_no_verdict() {
+    let directory = create_directory("");
+    let workload = WORKLOAD.replace("duration_s = 6", "duration_s = 60").replace("offline_s = 2", "joins_per_s = 5");
+    std::fs::write(directory.path().join("workload.toml"), workload).unwrap();
+    let mut child = build_command(directory.path(), "run workload.toml").spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    lines.find(|line| line.contains("5 s of 60 s")).unwrap();
+    let limit = Rlimit { current: Some(0), maximum: Some(0) };
+    rustix::process::prlimit(Some(Pid::from_child(&child)), Resource::Nofile, limit).unwrap();
+
+    let error = lines.find(|line| line.starts_with("error:")).unwrap();
+    assert!(error.contains("the load generator has run out of file descriptors"), "{error}");
+    assert_eq!(expect_status(child.wait_with_output().unwrap(), 2), "");
+}
+
+/// Runs the workload in `directory` as `machine_count` machines on this host.
+fn run_machines(directory: &Path, machine_count: usize, options: &str) {
     let (base_port, _ports) = PortReservations::reserve_range(7).unwrap();
-    std::fs::write(directory.path().join("hosts"), "127.0.0.1\n".repeat(4)).unwrap();
+    std::fs::write(directory.join("hosts"), "127.0.0.1\n".repeat(machine_count)).unwrap();
     let start_s = (SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(40)).as_secs();
-    let options = format!(
-        "--hosts hosts --start-time {start_s} --base-port {base_port} --drain-s 15 --bot-machines 1 --output-directory ."
-    );
-    let machines = [0, 1, 2, 3].map(|machine| {
-        build_command(directory.path(), &format!("run workload.toml --machine {machine} {options}")).spawn().unwrap()
-    });
-    for output in machines.map(|machine| machine.wait_with_output().unwrap()) {
+    let options =
+        format!("--hosts hosts --start-time {start_s} --base-port {base_port} --output-directory . {options}");
+    let start_machine = |machine| {
+        build_command(directory, &format!("run workload.toml --machine {machine} {options}")).spawn().unwrap()
+    };
+    let machines: Vec<_> = (0..machine_count).map(start_machine).collect();
+    let outputs: Vec<_> = machines.into_iter().map(|machine| machine.wait_with_output().unwrap()).collect();
+    for output in outputs {
         expect_status(output, 0);
     }
+}
+
+#[test]
+fn split_run_reads_every_new_leaf_after_a_short_drain() {
+    let directory = create_directory("");
+    let workload = WORKLOAD.replace("reconnects_per_s = 0.5", "joins_per_s = 2");
+    std::fs::write(directory.path().join("workload.toml"), workload).unwrap();
+    run_machines(directory.path(), 2, "--drain-s 5 --relay-machines 1");
+    let report = run_to_report(directory.path(), "merge machine-0.history machine-1.history", 0);
+    let kept = report.checks.iter().find(|check| check.name == "registration_kept").unwrap();
+    assert_eq!((kept.status, kept.judged), (CheckStatus::Kept, report.registration_visible_ms.count));
+}
+
+#[test]
+fn split_run_is_merged_only_when_complete() {
+    let directory = create_directory("[[attacks]]\nkind = 'connection_flood'\nsources = 3\nrate_per_s = 2");
+    run_machines(directory.path(), 4, "--drain-s 15 --bot-machines 1");
 
     let output = build_command(directory.path(), "merge machine-0.history machine-2.history").output().unwrap();
     assert!(expect_status(output, 2).contains("machines [1, 3]"));

@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 
-use crate::link::Node;
 use super::{Check, Context, Verdict};
 use crate::history::{Event, MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs};
+use crate::link::Node;
 
 const MIN_REPLICA_COUNT: u32 = 3;
 /// A retry may have to wait for the next epoch's quota, but no longer.

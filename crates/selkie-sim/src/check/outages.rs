@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crate::history::{Event, History, MemberIndex, RelayIndex, TimeMs, Topology};
+use crate::history::{Event, History, RelayIndex, TimeMs, Topology};
 use crate::link::Node;
 use crate::workload::FaultAction;
 
@@ -53,7 +53,8 @@ impl Outages {
                     _ => *time_ms..get_end(Some(relay)),
                 };
                 if *action == FaultAction::Isolate {
-                    partitions.insert((*index, Some(relay)), Partition { interval, isolated: [Node::Relay(relay)].into() });
+                    partitions
+                        .insert((*index, Some(relay)), Partition { interval, isolated: [Node::Relay(relay)].into() });
                 } else {
                     faults.entry(relay).or_default().push((*action, interval));
                 }

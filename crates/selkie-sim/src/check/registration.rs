@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::deadline::{Deadline, WorstProgress};
-use crate::link::Node;
 use super::{Check, Context, Verdict};
 use crate::history::{Event, TimeMs};
+use crate::link::Node;
 
 const VISIBILITY_LIMIT_MS: TimeMs = 10_000;
 /// A probe may notice a checkpoint this long after a phone got it from the same relay.

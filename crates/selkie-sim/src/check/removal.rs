@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::deadline::{Deadline, Progress, WorstProgress};
-use crate::link::Node;
 use super::{Check, Context, Verdict};
 use crate::history::{Event, History, MemberIndex, Origin, Outcome, RelayIndex, SentMessage, TimeMs};
+use crate::link::Node;
 
 const REMOVAL_LIMIT_MS: TimeMs = 30_000;
 /// The refusals that a relay gives only after it has verified the proof and kept the share.

@@ -8,7 +8,8 @@ use selkie_sim::plan::Plan;
 use selkie_sim::report::Percentiles;
 use selkie_sim::workload::Workload;
 
-use super::run::{raise_file_limit, run_until_signal};
+use super::open_files::raise_file_limit;
+use super::run::run_until_signal;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -3,6 +3,7 @@
 pub mod catch_up;
 mod local_split;
 pub mod merge;
+mod open_files;
 pub mod render;
 pub mod run;
 mod split;

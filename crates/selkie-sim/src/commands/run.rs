@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use rustix::process::{Resource, Rlimit};
 use selkie_protocol::Timestamp;
 use selkie_sim::history::{History, HistoryFile, HistoryHeader, Prediction};
 use selkie_sim::plan::Plan;
@@ -15,15 +14,9 @@ use selkie_sim::testbed::{Shard, Split, Testbed};
 use selkie_sim::workload::Workload;
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::open_files::{count_processes, raise_file_limit};
 use super::split::SplitArguments;
 use super::{ReportArguments, local_split, merge};
-
-/// The open files that a run needs for each phone: its proxy, its standby, and a margin for reconnections.
-const FILES_PER_PHONE: f64 = 2.2;
-/// The further proxies that a subscriber holds, by the roster sizes up to which they apply.
-const EXTRA_PROXY_COUNTS: [(u32, f64); 4] = [(19, 0.0), (29, 3.8), (59, 2.5), (240, 1.2)];
-/// The open files that a run needs for each relay: pipes, a port reservation and probes.
-const FILES_PER_RELAY: f64 = 12.0;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -60,7 +53,7 @@ pub fn run_workload(arguments: Arguments) -> Result<ExitCode> {
         split.as_ref().is_some_and(|split| split.is_resuming) || fs_err::read_dir(directory)?.next().is_none();
     ensure!(is_usable, "--data-directory {} is not empty", directory.display());
 
-    match count_processes(&plan, split.as_ref().map_or(&Shard::WHOLE, |split| &split.shard))? {
+    match count_processes(&plan, split.as_ref().map_or(&Shard::WHOLE, |split| &split.shard), raise_file_limit()?) {
         1 => run_in_process(&arguments, plan, split, directory),
         count => {
             ensure!(split.is_none(), "this machine's phones need {count} times the limit on open files: add hosts");
@@ -97,27 +90,6 @@ pub(super) fn run_until_signal<T>(task: impl Future<Output = Result<T>>) -> Resu
             _ = terminate.recv() => bail!("interrupted by SIGTERM"),
         }
     })
-}
-
-/// Raises the soft limit on open files to the hard limit, and returns it.
-pub(super) fn raise_file_limit() -> Result<u64> {
-    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
-    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    Ok(maximum.unwrap_or(u64::MAX))
-}
-
-/// Returns how many processes the shard needs under the limit on open files.
-fn count_processes(plan: &Plan, shard: &Shard) -> Result<u32> {
-    let phone_count = plan.members.list_all().filter(|member| shard.has_phone(*member)).count();
-    let relay_count = (0..plan.relay_regions.len() as u32).filter(|relay| shard.has_relay(*relay)).count();
-    let subscriber_count = plan.members.online.clone().filter(|member| shard.has_phone(*member)).count();
-    let extra_count = EXTRA_PROXY_COUNTS.iter().find(|(max_size, _)| plan.topology.relay_count <= *max_size);
-    let extra_files = extra_count.map_or(0.0, |(_, count)| count * subscriber_count as f64);
-    let file_count = FILES_PER_PHONE * phone_count as f64 + extra_files + FILES_PER_RELAY * relay_count as f64;
-    let max_file_count = raise_file_limit()? as f64;
-    // Bots hold a socket for less than a second on average, and never more than half of the limit.
-    let flood_rate = if shard.bot_machines.contains(&shard.machine) { plan.workload.get_flood_rate() } else { 0.0 };
-    Ok(((file_count + flood_rate.min(max_file_count / 2.0)) / max_file_count).ceil().max(1.0) as u32)
 }
 
 fn save_history(testbed: &Testbed, history: History, start_time: Timestamp, directory: &Path) -> Result<()> {

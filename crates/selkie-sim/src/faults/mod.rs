@@ -97,11 +97,8 @@ async fn partition_network(run: &Run, index: u32, fault: &Fault, relays: Vec<Rel
         (_, true) => (PartitionKind::OneWay, list_isolated_phones(run, fault, &relays)),
         (_, false) => (PartitionKind::TwoWay, list_isolated_phones(run, fault, &relays)),
     };
-    let partition = Partition {
-        kind,
-        relays: relays.iter().copied().collect(),
-        phones: phones.iter().copied().collect(),
-    };
+    let partition =
+        Partition { kind, relays: relays.iter().copied().collect(), phones: phones.iter().copied().collect() };
     let relays: Vec<_> = relays.into_iter().filter(|relay| run.testbed.shard.has_relay(*relay)).collect();
     run.record_now(|time_ms| Event::FaultStarted {
         index,

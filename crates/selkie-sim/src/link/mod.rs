@@ -93,7 +93,8 @@ impl Partition {
             PartitionKind::TwoWay => is_sender_isolated != is_receiver_isolated,
             PartitionKind::OneWay => is_sender_isolated && !is_receiver_isolated,
             PartitionKind::RelayLinks => {
-                matches!((sender, receiver), (Node::Relay(_), Node::Relay(_))) && (is_sender_isolated || is_receiver_isolated)
+                matches!((sender, receiver), (Node::Relay(_), Node::Relay(_)))
+                    && (is_sender_isolated || is_receiver_isolated)
             }
         }
     }

@@ -74,7 +74,8 @@ async fn prove_root(run: &Run, relay: RelayIndex, checkpoint: Arc<Checkpoint>) -
     Ok(())
 }
 
-async fn admit_probe(run: &Run, session: &Session, checkpoint: Arc<Checkpoint>) -> Result<()> {
+/// Makes `session` a member connection, with a proof against the root of `checkpoint`.
+pub(super) async fn admit_probe(run: &Run, session: &Session, checkpoint: Arc<Checkpoint>) -> Result<()> {
     // A proxy admits one member only every 5 s, which is less often than checkpoints come. So each proof is by a new
     // secret, which the trapdoor makes a member of any root.
     let secret = IdentitySecret::generate(&mut rand::rng());

@@ -10,22 +10,24 @@ pub(super) struct Absences(HashMap<MemberIndex, Vec<Range<TimeMs>>>);
 
 impl Absences {
     pub fn new(history: &History) -> Self {
-    let mut absences: HashMap<_, Vec<Range<TimeMs>>> = HashMap::new();
-    for event in &history.events {
-        match *event {
-            Event::WentOffline { member, time_ms } => absences.entry(member).or_default().push(time_ms..TimeMs::MAX),
-            Event::Reconnected { member, time_ms, .. } => {
-                absences
-                    .entry(member)
-                    .or_default()
-                    .iter_mut()
-                    .for_each(|absence| absence.end = absence.end.min(time_ms));
+        let mut absences: HashMap<_, Vec<Range<TimeMs>>> = HashMap::new();
+        for event in &history.events {
+            match *event {
+                Event::WentOffline { member, time_ms } => {
+                    absences.entry(member).or_default().push(time_ms..TimeMs::MAX)
+                }
+                Event::Reconnected { member, time_ms, .. } => {
+                    absences
+                        .entry(member)
+                        .or_default()
+                        .iter_mut()
+                        .for_each(|absence| absence.end = absence.end.min(time_ms));
+                }
+                _ => {}
             }
-            _ => {}
         }
+        Self(absences)
     }
-    Self(absences)
-}
 
     /// Returns whether `member` was online throughout `period`.
     pub fn is_online(&self, member: MemberIndex, period: RangeInclusive<TimeMs>) -> bool {

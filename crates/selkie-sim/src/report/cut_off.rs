@@ -32,7 +32,8 @@ impl CutOffDeliveries {
     pub(super) fn new(history: &History, workload: &Workload, topology: &Topology, absences: &Absences) -> Self {
         let (sides, mut counts) = (list_sides(history, workload), Self::default());
         for send in history.sends.iter().filter(|send| send.origin == Origin::Honest) {
-            let has_sender = |side: &&Side| side.send_period.contains(&send.scheduled_ms) && side.phones.contains(&send.member);
+            let has_sender =
+                |side: &&Side| side.send_period.contains(&send.scheduled_ms) && side.phones.contains(&send.member);
             let sender_sides: Vec<_> = sides.iter().filter(has_sender).collect();
             if sender_sides.is_empty() {
                 continue;
@@ -46,7 +47,8 @@ impl CutOffDeliveries {
             for &member in receivers {
                 let first = deliveries.get(deliveries.partition_point(|delivery| delivery.member < member));
                 counts.due += 1;
-                counts.within_2_s += u64::from(first.is_some_and(|first| first.member == member && first.time_ms <= deadline_ms));
+                counts.within_2_s +=
+                    u64::from(first.is_some_and(|first| first.member == member && first.time_ms <= deadline_ms));
             }
         }
         counts
@@ -63,7 +65,10 @@ fn list_sides(history: &History, workload: &Workload) -> Vec<Side> {
             Event::FaultStarted { index, phones, .. } if *index == fault_index => &phones[..],
             _ => &[],
         });
-        Side { send_period: convert_seconds(fault.at_s)..=end_ms - DELIVERY_LIMIT_MS, phones: phones.copied().collect() }
+        Side {
+            send_period: convert_seconds(fault.at_s)..=end_ms - DELIVERY_LIMIT_MS,
+            phones: phones.copied().collect(),
+        }
     });
     sides.collect()
 }

@@ -77,7 +77,10 @@ fn each_phase_has_its_own_deliveries_deferrals_and_relay_load() {
         }
     });
     let [first, second] = &report.traffic.phases[..] else { panic!("expected two phases") };
-    assert_eq!((first.delivery_ms.p99, first.deferred_share, first.load.relay_cpu_ms_per_message), (250, 1.0 / 3.0, 0.0));
+    assert_eq!(
+        (first.delivery_ms.p99, first.deferred_share, first.load.relay_cpu_ms_per_message),
+        (250, 1.0 / 3.0, 0.0)
+    );
     assert_eq!((second.delivery_ms.count, second.deferred_share), (0, 0.0));
     for (load, duration_s) in [(second.load, 1.0), (report.resources.load, 2.0)] {
         assert_eq!((load.relay_cpu_ms_per_message, load.relay_bytes_per_message), (800.0, 1_375_000.0));

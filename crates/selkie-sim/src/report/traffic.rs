@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::absences::Absences;
 use super::cut_off::CutOffDeliveries;
-use super::resources::RelayLoad;
 use super::percentiles::{Histogram, Percentiles};
+use super::resources::RelayLoad;
 use crate::history::{Event, History, MessageKey, Origin, Outcome, SentMessage, TimeMs, Topology, convert_seconds};
 use crate::workload::Workload;
 
@@ -181,7 +181,8 @@ impl TrafficFigures {
             let deliveries = history.get_deliveries(send.key);
             figures.deliveries += deliveries.len() as u64;
             let live = deliveries.iter().filter(|delivery| {
-                delivery.member != send.member && absences.is_online(delivery.member, send.scheduled_ms..=delivery.time_ms)
+                delivery.member != send.member
+                    && absences.is_online(delivery.member, send.scheduled_ms..=delivery.time_ms)
             });
             let delivery_times: Vec<_> = live.map(|delivery| delivery.time_ms).collect();
             let deferred_ms = deferrals.get(&send.key).copied();
@@ -201,7 +202,8 @@ impl TrafficFigures {
         }
         let TimelineEntry { offered, accepted, completed, delivery_ms, accept_ms, refusal_ms, answer_ms, .. } =
             tallies.total.summarize(0);
-        let timeline: Vec<_> = tallies.seconds.iter().enumerate().map(|(second, tally)| tally.summarize(second)).collect();
+        let timeline: Vec<_> =
+            tallies.seconds.iter().enumerate().map(|(second, tally)| tally.summarize(second)).collect();
         let worst = timeline.iter().max_by_key(|entry| entry.delivery_ms.p99).expect("duration_s is at least 1");
         Self {
             worst_second: worst.second,
@@ -215,7 +217,11 @@ impl TrafficFigures {
             refusal_ms,
             answer_ms,
             best_accepted_per_s: tallies.compute_best_rate(),
-            phases: tallies.phases.iter().map(|(period, tally)| tally.summarize_phase(history, period.clone())).collect(),
+            phases: tallies
+                .phases
+                .iter()
+                .map(|(period, tally)| tally.summarize_phase(history, period.clone()))
+                .collect(),
             timeline,
             ..figures
         }

@@ -7,15 +7,13 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::{Run, RunOptions};
+use crate::check;
 use crate::history::{TimeMs, convert_seconds};
 use crate::plan::Plan;
-use crate::{check, phones, probes};
 
 /// The history is first examined this long after the last planned event, so that late duplicates are in it.
 const MIN_DRAIN_MS: TimeMs = 3_000;
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// How long reading the new members' leaves may take.
-const LEAF_CHECK_MS: TimeMs = 10_000;
 
 /// Returns when the last phone returns and the last fault is undone, or the measured time ends if that is later.
 fn get_last_event_ms(plan: &Plan) -> TimeMs {
@@ -29,9 +27,6 @@ pub(super) async fn wait_until_drained(run: &Arc<Run>, options: &RunOptions) -> 
     let end_ms = last_event_ms + options.drain.as_millis() as TimeMs;
     if options.split.is_some() {
         // No machine can tell alone that nothing is due, and all must stop together.
-        run.clock.sleep_until(end_ms - LEAF_CHECK_MS).await;
-        phones::record_cursors(run)?;
-        run.spawn_task(probes::check_leaves(run.clone()));
         run.clock.sleep_until(end_ms).await;
         return Ok(());
     }
@@ -42,9 +37,7 @@ pub(super) async fn wait_until_drained(run: &Arc<Run>, options: &RunOptions) -> 
     {
         tokio::time::sleep(CHECK_INTERVAL).await;
     }
-    phones::record_cursors(run)?;
-    let timeout = Duration::from_millis(LEAF_CHECK_MS as u64);
-    tokio::time::timeout(timeout, probes::check_leaves(run.clone())).await.unwrap_or(Ok(()))
+    Ok(())
 }
 
 /// Returns whether every honest send is resolved and delivered, and every registration and removal is done or overdue.

@@ -43,6 +43,15 @@ impl RunOptions {
 
 /// Runs this machine's share of the plan. Returns its history and when the measured time started.
 pub async fn execute_run(testbed: Arc<Testbed>, options: &RunOptions) -> Result<(History, Timestamp)> {
+    let file_limit = testbed.file_limit.clone();
+    tokio::select! {
+        biased;
+        error = file_limit.wait_until_exhausted() => Err(error),
+        result = set_up_and_drive(testbed, options) => result,
+    }
+}
+
+async fn set_up_and_drive(testbed: Arc<Testbed>, options: &RunOptions) -> Result<(History, Timestamp)> {
     let Setup { fleet, subscribers, observations } = Setup::start(&testbed, options).await?;
     let start_time = options.split.as_ref().map_or(get_wall_time() + START_DELAY, |split| split.start_time);
     let (errors, mut error_receiver) = mpsc::channel(1);
@@ -84,6 +93,7 @@ async fn drive_run(run: &Arc<Run>, options: &RunOptions) -> Result<History> {
     monitor::measure_resources(run).await?;
 
     drain::wait_until_drained(run, options).await?;
+    phones::record_cursors(run)?;
     run.cancellation.cancel();
     let mut history = run.recorder.take_snapshot(run.clock.get_time_ms());
     if options.split.is_some() {
@@ -91,6 +101,8 @@ async fn drive_run(run: &Arc<Run>, options: &RunOptions) -> Result<History> {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     run.subscribers.suspend_all();
+    // With its phones running, an overloaded generator would time out, and every registration would count as lost.
+    history.events.extend(probes::check_leaves(run).await);
     let metrics = audit.fetch_metrics().await?;
     run.fleet.kill_all().await?;
 

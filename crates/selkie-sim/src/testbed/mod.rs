@@ -2,6 +2,7 @@
 
 mod cores;
 mod dialer;
+mod file_limit;
 mod keys;
 mod proofs;
 mod shard;
@@ -17,10 +18,11 @@ use anyhow::Result;
 use cores::CoreAssignment;
 pub use cores::pin_thread;
 pub use dialer::{PhoneDialer, connect_from, resolve_address};
+use file_limit::FileLimitMonitor;
 pub use keys::Keys;
 pub use proofs::ProofCounts;
 use proofs::{CountingProver, TrapdoorSource};
-use selkie_client::{Client, Environment};
+use selkie_client::{Client, Environment, TcpDialer};
 use selkie_devnet::{Blueprint, Layout, PortReservations, RelayBlueprint};
 use selkie_protocol::{Network, Parameters, RelayId, RelayInfo, Timestamp};
 pub use shard::{Shard, Split};
@@ -50,6 +52,7 @@ pub struct Testbed {
     /// The environment of probes and operator commands: trapdoor proofs, no latency and no partitions.
     pub observer: Environment,
     pub proof_counts: Arc<ProofCounts>,
+    pub file_limit: FileLimitMonitor,
     partitions: RwLock<Partitions>,
     relay_indices: HashMap<RelayId, RelayIndex>,
     _ports: PortReservations,
@@ -96,13 +99,16 @@ impl Testbed {
         };
         let network = Arc::new(blueprint.write_files(&layout)?);
         let proofs = Arc::new(TrapdoorSource { trapdoor: keys.trapdoor.clone(), counts: Arc::default() });
+        let file_limit = FileLimitMonitor::default();
+        let dialer = file_limit.wrap_dialer(Arc::new(TcpDialer));
         let testbed = Self {
-            observer: Environment { proofs, keeps_history: false, ..Environment::new(network.clone()) },
+            observer: Environment { proofs, dialer, keeps_history: false, ..Environment::new(network.clone()) },
             relay_indices: keys.relays.iter().map(|keys| keys.relay_id()).zip(0..).collect(),
             shard: split.map_or(Shard::WHOLE, |split| split.shard.clone()),
             proof_counts: Arc::default(),
             partitions: RwLock::default(),
             _ports: ports,
+            file_limit,
             plan,
             keys,
             layout,
@@ -172,7 +178,7 @@ impl Testbed {
         let counts = self.proof_counts.clone();
         let mut environment = Environment {
             proofs: Arc::new(TrapdoorSource { trapdoor: self.keys.trapdoor.clone(), counts: counts.clone() }),
-            dialer: dialer.clone(),
+            dialer: self.file_limit.wrap_dialer(dialer.clone()),
             region: Some(self.relays[self.plan.find_home_relay(member) as usize].region.clone()),
             ..self.observer.clone()
         };

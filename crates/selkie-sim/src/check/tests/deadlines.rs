@@ -17,9 +17,12 @@ fn late_root_violates_p1() {
 
 #[test]
 fn registration_clock_starts_when_the_relay_or_the_registry_returns() {
-    for (action, relays) in
-        [(FaultAction::Pause, &[6][..]), (FaultAction::Partition, &[6]), (FaultAction::Isolate, &[6]), (FaultAction::Kill, &[0, 1, 2, 3, 4, 5])]
-    {
+    for (action, relays) in [
+        (FaultAction::Pause, &[6][..]),
+        (FaultAction::Partition, &[6]),
+        (FaultAction::Isolate, &[6]),
+        (FaultAction::Kill, &[0, 1, 2, 3, 4, 5]),
+    ] {
         let mut scenario = Scenario::new();
         scenario.add_fault(action, relays, 1_500, Some(12_000));
         scenario.delay_roots(6, 2, Some(22_000));
