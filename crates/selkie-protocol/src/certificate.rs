@@ -68,6 +68,7 @@ pub struct CheckedVote {
 
 /// Whether none of `votes` comes from an incarnation that another knows to be over.
 fn are_consistent<'a>(votes: impl Iterator<Item = &'a CheckedVote> + Clone) -> bool {
+    fail::fail_point!("incarnation_check", |_| true);
     votes.clone().all(|CheckedVote { signer_index, incarnations, .. }| {
         votes.clone().all(|other| incarnations[*signer_index] >= other.incarnations[*signer_index])
     })

@@ -161,6 +161,7 @@ impl<'a> Group<'a> {
 
     /// Votes in a certificate. Any two certificates share two signers, so one liar cannot make both.
     pub fn vote_quorum(&self) -> usize {
+        fail::fail_point!("vote_quorum", |_| self.size / 2 - 1);
         self.size.div_ceil(2) + 1
     }
 

@@ -123,6 +123,7 @@ impl Disk for MemoryDisk {
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
+        fail::fail_point!("fsync", |_| Ok(()));
         let mut state = self.state.lock();
         let is_failing = state.fault == Some(DiskFault::SyncFails);
         let file = state.files.get_mut(name).ok_or(ErrorKind::NotFound)?;

@@ -12,6 +12,12 @@ use crate::{HistoryEntry, Message, MessageUid, Result};
 pub const HISTORY_RETENTION: Duration = Duration::from_secs(30 * 86_400);
 const DIGEST_BYTES: usize = 16;
 
+/// Returns the inbox's unique key for a message.
+fn compute_digest(uid: &MessageUid, payload: &[u8]) -> selkie_protocol::Hash {
+    fail::fail_point!("deduplication", |_| rand::random());
+    hash_parts("selkie inbox digest v1", &[&uid.0, payload])
+}
+
 /// A certified and decrypted message.
 pub(crate) struct Delivery {
     pub channel_id: ChannelId,
@@ -24,7 +30,7 @@ impl Store {
     /// Adds `delivery`, unless the inbox has it already or the channel was left.
     pub(crate) fn insert_delivery(&self, delivery: &Delivery, time: Timestamp) -> Result<()> {
         let Delivery { channel_id, uid, epoch, payload } = delivery;
-        let digest = hash_parts("selkie inbox digest v1", &[&uid.0, payload]);
+        let digest = compute_digest(uid, payload);
         self.execute(
             "INSERT INTO inbox (channel_id, digest, uid, epoch, time_ms, is_own, payload)
              SELECT id, ?2, ?3, ?4, ?5, EXISTS (SELECT 1 FROM outbox WHERE uid = ?3), ?6 FROM channels WHERE id = ?1

@@ -107,6 +107,7 @@ impl Blocklist {
     }
 
     pub fn contains_message_nullifier(&self, epoch: Epoch, nullifier: &Nullifier) -> bool {
+        fail::fail_point!("blocklist", |_| false);
         self.nullifiers.get(&Scope::Messages(epoch)).is_some_and(|nullifiers| nullifiers.contains(nullifier))
     }
 

@@ -141,6 +141,7 @@ impl Handoff {
     }
 
     fn send_pages(&mut self, context: &mut Context, chain: &Chain) {
+        fail::fail_point!("share_handoff", |_| ());
         for (&epoch, backlog) in self.backlogs.iter().rev() {
             let Backlog { records: Records::Loaded(records), cursors: Some(cursors) } = backlog else { continue };
             let Ok(roster) = chain.get_roster(epoch) else { continue };

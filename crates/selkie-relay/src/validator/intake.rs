@@ -85,7 +85,11 @@ impl VoteRequest {
         if !group.contains(context.id) || !group.contains(self.coordinator) {
             return Err(Rejection::new(RejectionCode::WrongRelay, "the relay is not in the nullifier's group"));
         }
-        if self.attester.is_some_and(|id| id == self.coordinator || id == context.id || !group.contains(id)) {
+        let is_third_party = |id| {
+            fail::fail_point!("second_verifier", |_| id != context.id);
+            id != self.coordinator && id != context.id
+        };
+        if self.attester.is_some_and(|id| !is_third_party(id) || !group.contains(id)) {
             return Err(Rejection::malformed("attester is not a third member of the nullifier's group"));
         }
         if chain.is_blocked(epoch, &nullifier) {

@@ -148,7 +148,11 @@ impl Validator {
         page: &wire::MergePage,
     ) -> Result<(), Rejection> {
         let epoch = Epoch(require_field("request", page.request.as_ref())?.epoch);
-        let merged = decode_shared_records(context, chain, peer, epoch, &page.records)?;
+        let decode_page = || {
+            fail::fail_point!("record_merge", |_| Ok(Vec::new()));
+            decode_shared_records(context, chain, peer, epoch, &page.records)
+        };
+        let merged = decode_page()?;
         let Some(ledger) = &mut self.ledger else { return Ok(()) };
         let Some(answer) = self.recovery.handle_page(context, chain, &self.neighbors, peer, page) else {
             return Ok(());
