@@ -17,6 +17,10 @@ pub const MAX_IDS_PER_REQUEST: usize = 8192;
 #[derive(Default)]
 pub struct Mailbox {
     pub channels: BTreeMap<ChannelId, Channel>,
+    /// Whether the store may have other channels than `channels`.
+    pub is_stale: bool,
+    /// Where a fanout has sent an invalid message, or has not sent what its witness reports. Catch-up reads these.
+    pub disputes: BTreeSet<(Epoch, ChannelId)>,
     /// Whether an epoch may have become a hole since catch-up last looked.
     pub has_new_holes: bool,
     /// The messages received in epochs that are not complete yet, which relays need not send again.
@@ -35,7 +39,7 @@ impl Mailbox {
         self.known_ids.retain(|(epoch, channel_id, _)| {
             channels.get(channel_id).is_some_and(|channel| channel.needs_epoch(*epoch))
         });
-        self.channels = channels;
+        (self.channels, self.is_stale) = (channels, false);
         self.has_new_holes |= has_changed;
         Ok(has_changed)
     }
@@ -55,7 +59,7 @@ impl Mailbox {
         is_new
     }
 
-    /// Records that two complete stores were read for this channel and epoch.
+    /// Records that two relays have confirmed that the phone has every message of this channel and epoch.
     pub fn mark_complete(&mut self, channel_id: ChannelId, epoch: Epoch) {
         let Some(channel) = self.channels.get_mut(&channel_id) else { return };
         channel.complete_epochs.insert(epoch.0..epoch.next().0);

@@ -179,8 +179,11 @@ impl ClientCore {
             if let Some((_, retry_time)) = self.failure {
                 self.context.wake_at(retry_time);
             }
-            let connectivity =
-                self.online.as_ref().map(|online| online.get_connectivity(&self.context)).unwrap_or_default();
+            let connectivity = self
+                .online
+                .as_ref()
+                .map(|online| online.get_connectivity(&self.context, &self.mailbox))
+                .unwrap_or_default();
             self.context.revision += u64::from(std::mem::replace(&mut self.connectivity, connectivity) != connectivity);
         }
         self.context.actions.pop_front()
@@ -253,11 +256,12 @@ impl ClientCore {
             self.load_state()?;
         }
         let Some((member, roots)) = &mut self.member else { return Ok(()) };
-        let has_work = self.is_connection_requested || !self.mailbox.channels.is_empty();
         if self.online.is_none()
             && member.membership.can_send()
             && !roots.is_removed
-            && (has_work || self.context.store.count_pending()? > 0)
+            && (self.is_connection_requested
+                || self.context.store.count_channels()? > 0
+                || self.context.store.count_pending()? > 0)
         {
             self.online = Some(Online::new(&self.context, &member.identity.secret, self.directory.clone())?);
             self.context.last_activity_time = self.context.now;
@@ -288,14 +292,9 @@ impl ClientCore {
                 self.member = stored.zip(roots);
             }
         }
-        let has_new_channels = self.mailbox.reload(&self.context)?;
+        self.mailbox.is_stale = true;
         if let Some(online) = &mut self.online {
             online.sender.is_outbox_changed = true;
-            if has_new_channels {
-                online.subscriber.reset(&mut self.context, &mut online.proxies, &mut self.mailbox);
-                online.catch_up.has_finished_round = false;
-                self.context.last_activity_time = self.context.now;
-            }
         }
         Ok(())
     }

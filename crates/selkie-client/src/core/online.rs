@@ -1,8 +1,9 @@
 //! The state that exists while the phone uses the network, and the order in which its parts run.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use selkie_protocol::{Directory, RequestKind};
+use selkie_protocol::{Directory, Rate, RequestKind, TokenBucket};
 use selkie_rln::IdentitySecret;
 
 use super::catch_up::CatchUp;
@@ -15,11 +16,16 @@ use super::subscriber::Subscriber;
 use super::{Connectivity, Event};
 use crate::Result;
 
+/// Changes of the channels beyond this rate take effect together, which keeps the phone within its proxy's quota of
+/// subscriptions.
+const CHANNEL_CHANGE_RATE: Rate = Rate { per_second: 0.2, burst: 12.0 };
+
 pub struct Online {
     pub proxies: Proxies,
     pub sender: Sender,
     pub subscriber: Subscriber,
     pub catch_up: CatchUp,
+    channel_change_quota: TokenBucket,
     secret: IdentitySecret,
 }
 
@@ -35,13 +41,15 @@ impl Online {
             sender: Sender::new(secret.clone()),
             subscriber: Subscriber::default(),
             catch_up: CatchUp::default(),
+            channel_change_quota: TokenBucket::new(CHANNEL_CHANGE_RATE),
             secret: secret.clone(),
         })
     }
 
-    pub fn get_connectivity(&self, context: &Context) -> Connectivity {
+    pub fn get_connectivity(&self, context: &Context, mailbox: &Mailbox) -> Connectivity {
         let is_connected = self.proxies.is_admitted();
-        let is_subscribed = is_connected && self.subscriber.is_subscribed(context.get_network_time());
+        let is_subscribed =
+            is_connected && !mailbox.is_stale && self.subscriber.is_subscribed(context.get_network_time());
         Connectivity { is_connected, is_subscribed, is_caught_up: is_subscribed && self.catch_up.has_finished_round }
     }
 
@@ -63,6 +71,7 @@ impl Online {
 
     /// Runs each part once. A part looks at the whole state, does what is due, and notes its next deadline.
     pub fn advance(&mut self, context: &mut Context, roots: &mut Roots, mailbox: &mut Mailbox) -> Result<()> {
+        self.reload_channels(context, mailbox)?;
         loop {
             self.dispatch_replies(context, roots, mailbox)?;
             self.proxies.advance_admissions(context, roots, &self.secret)?;
@@ -76,6 +85,18 @@ impl Online {
                 return mailbox.save(context);
             }
         }
+    }
+
+    fn reload_channels(&mut self, context: &mut Context, mailbox: &mut Mailbox) -> Result<()> {
+        let now = Duration::from_millis(context.now.0);
+        let quota_time = context.now + self.channel_change_quota.get_refill_delay(now).unwrap_or_default();
+        if mailbox.is_stale && self.proxies.is_admitted() && context.is_due(quota_time) && mailbox.reload(context)? {
+            self.channel_change_quota.charge(now, 1.0);
+            self.subscriber.handle_channel_change(context, &mut self.proxies, mailbox);
+            self.catch_up.has_finished_round = false;
+            context.last_activity_time = context.now;
+        }
+        Ok(())
     }
 
     fn dispatch_replies(&mut self, context: &mut Context, roots: &mut Roots, mailbox: &mut Mailbox) -> Result<()> {

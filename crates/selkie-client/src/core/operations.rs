@@ -101,15 +101,17 @@ impl ClientCore {
         let channels = store.load_channels()?;
         let epochs =
             get_readable_epochs(&self.context.environment.network, store.load_clock_offset()?.to_network_time(now));
-        let gaps = channels.iter().flat_map(|channel| channel.list_gaps(epochs.clone()));
-        let is_uncovered =
-            |&epoch: &u64| !self.online.as_ref().is_some_and(|online| online.subscriber.covers(Epoch(epoch)));
+        let missing_epochs = channels.iter().flat_map(|channel| {
+            let is_covered =
+                |epoch| self.online.as_ref().is_some_and(|online| online.subscriber.covers(epoch, channel));
+            channel.list_gaps(epochs.clone()).into_iter().flatten().filter(move |&epoch| !is_covered(Epoch(epoch)))
+        });
         Ok(Status {
             membership: self.get_membership()?,
             quota: self.get_quota(now)?,
             is_connected: self.connectivity.is_connected,
             is_subscribed: self.connectivity.is_subscribed,
-            missing_epoch_count: gaps.flatten().filter(is_uncovered).count() as u64,
+            missing_epoch_count: missing_epochs.count() as u64,
             pending_count: store.count_pending()?,
             unread_count: store.count_unread()?,
             channel_count: channels.len() as u64,

@@ -59,7 +59,7 @@ impl Store {
                     return Err(Error::ChannelExists(existing_name));
                 }
                 Some((existing_name, false)) => return Err(Error::ChannelJoined(existing_name)),
-                None if self.query_value::<usize>("SELECT count(*) FROM channels", [])? >= MAX_CHANNELS => {
+                None if self.count_channels()? >= MAX_CHANNELS => {
                     return Err(Error::LimitReached { name: "MAX_CHANNELS", limit: MAX_CHANNELS });
                 }
                 None => {}
@@ -82,6 +82,10 @@ impl Store {
     pub(crate) fn find_channel(&self, name: &str) -> Result<Channel> {
         let sql = "SELECT id, name, secret, first_epoch, complete_epochs FROM channels WHERE name = ?";
         self.query_optional(sql, [name], read_channel)?.ok_or_else(|| Error::UnknownChannel(name.into()))
+    }
+
+    pub(crate) fn count_channels(&self) -> Result<usize> {
+        self.query_value("SELECT count(*) FROM channels", [])
     }
 
     pub(crate) fn load_channels(&self) -> Result<Vec<Channel>> {

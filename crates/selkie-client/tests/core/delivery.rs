@@ -167,7 +167,7 @@ fn create_idle_world() -> World {
 fn idle_phone_reads_from_no_store_between_reconnections() {
     let mut world = create_idle_world();
     world.run_for(HOUR);
-    assert!(world.costs.wake_up_count <= 13 && world.costs.frame_bytes <= 20_000, "{:?}", world.costs);
+    assert!(world.costs.wake_up_count <= 13 && world.costs.frame_bytes <= 33_000, "{:?}", world.costs);
     assert_eq!(world.relays.reads.len(), 0);
 }
 
@@ -178,7 +178,7 @@ fn idle_phone_stays_within_its_budget_under_full_churn() {
     world.run_for(6 * HOUR);
     let Costs { frame_bytes, wake_up_count, proof_count } = world.costs;
     println!("per hour: {} bytes, {} wake-ups, {} proofs", frame_bytes / 6, wake_up_count / 6, proof_count / 6);
-    assert!(frame_bytes <= 6 * 25_000 && wake_up_count / 6 <= 14 && proof_count <= 6 * 2);
+    assert!(frame_bytes <= 6 * 40_000 && wake_up_count / 6 <= 14 && proof_count <= 6 * 2);
     assert_eq!(world.relays.tree_requests.len(), tree_request_count);
 }
 

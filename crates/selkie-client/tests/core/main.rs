@@ -3,7 +3,9 @@
 mod chain;
 mod delivery;
 mod failover;
+mod lying_fanout;
 mod lying_proxy;
+mod many_channels;
 mod overload;
 mod privacy;
 mod quota;

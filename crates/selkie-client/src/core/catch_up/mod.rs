@@ -16,6 +16,8 @@ use super::subscriber::Subscriber;
 
 const RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(10);
 const IDLE_RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(600);
+/// The time between two rounds for disputes. It bounds the reads that a lying relay can cause.
+const DISPUTE_INTERVAL: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct CatchUp {
@@ -23,6 +25,7 @@ pub struct CatchUp {
     /// Rounds in a row that left holes, and when the next one starts.
     failure_count: u32,
     retry_time: Option<Timestamp>,
+    next_dispute_time: Timestamp,
     /// Whether every hole was asked for since the phone came online.
     pub has_finished_round: bool,
 }
@@ -45,13 +48,19 @@ impl CatchUp {
         let epochs = get_readable_epochs(&context.environment.network, context.get_network_time());
         loop {
             if self.round.is_none() {
-                if !std::mem::take(&mut mailbox.has_new_holes)
-                    && !self.retry_time.is_some_and(|time| context.is_due(time))
+                if std::mem::take(&mut mailbox.has_new_holes)
+                    || self.retry_time.is_some_and(|time| context.is_due(time))
                 {
+                    self.round = Some(Round::new(context, mailbox, subscriber, epochs.clone()));
+                    self.retry_time = None;
+                } else if let Some(&(epoch, _)) = mailbox.disputes.first()
+                    && context.is_due(self.next_dispute_time)
+                {
+                    self.round = Some(Round::from_disputes(context, mailbox, subscriber, epoch));
+                    self.next_dispute_time = context.now + context.draw_duration(DISPUTE_INTERVAL);
+                } else {
                     return;
                 }
-                self.round = Some(Round::new(context, mailbox, subscriber, epochs.clone()));
-                self.retry_time = None;
             }
             let Some(round) = self.round.take_if(|round| !round.advance(context, proxies, mailbox, &view)) else {
                 return;
@@ -66,7 +75,7 @@ impl CatchUp {
             }
             self.round =
                 round.remainder_end.map(|end_epoch| Round::new(context, mailbox, subscriber, epochs.start..end_epoch));
-            self.has_finished_round |= self.round.is_none();
+            self.has_finished_round |= self.round.is_none() && !mailbox.has_new_holes;
         }
     }
 

@@ -25,7 +25,7 @@ use crate::core::mailbox::{MAX_IDS_PER_REQUEST, Mailbox};
 use crate::core::proxies::{Proxies, Proxy, Reply, Route, Schedule};
 use crate::core::subscriber::Subscriber;
 use crate::error::reject_unexpected_reply;
-use crate::store::ChannelId;
+use crate::store::{Channel, ChannelId};
 use crate::view::verify_message;
 
 /// Holes per round: over a day of 50 channels. Further rounds take the older ones.
@@ -69,6 +69,22 @@ struct Hole {
     /// The first store that reported the hole complete.
     first_complete_store: Option<RelayId>,
     is_closed: bool,
+    /// If not, a subscription still serves the epoch. Any two stores then close the hole, and the cursor stays.
+    needs_completeness: bool,
+}
+
+impl Hole {
+    fn new(channel: &Channel, epoch: Epoch, needs_completeness: bool) -> Self {
+        Self {
+            channel_id: channel.id,
+            epoch,
+            prefix: channel.invite.derive_tag(epoch).prefix(),
+            asked_mask: 0,
+            first_complete_store: None,
+            is_closed: false,
+            needs_completeness,
+        }
+    }
 }
 
 /// The prefixes that one request asks of one store.
@@ -103,21 +119,30 @@ impl Round {
                 remainder_end = Some(epoch.next());
                 break;
             }
-            let channels =
-                mailbox.channels.values().filter(|channel| channel.needs_epoch(epoch) && !subscriber.covers(epoch));
-            holes.extend(channels.map(|channel| Hole {
-                channel_id: channel.id,
-                epoch,
-                prefix: channel.invite.derive_tag(epoch).prefix(),
-                asked_mask: 0,
-                first_complete_store: None,
-                is_closed: false,
-            }));
+            let channels = mailbox.channels.values().filter(|channel| {
+                channel.needs_epoch(epoch)
+                    && !subscriber.covers(epoch, channel)
+                    && !mailbox.disputes.contains(&(epoch, channel.id))
+            });
+            holes.extend(channels.map(|channel| Hole::new(channel, epoch, true)));
         }
+        Self { remainder_end, ..Self::from_holes(context, holes) }
+    }
+
+    /// Takes the disputes of `epoch`. They get a round of their own, so that a lying fanout cannot make the phone name
+    /// two epochs in one request.
+    pub fn from_disputes(context: &Context, mailbox: &mut Mailbox, subscriber: &Subscriber, epoch: Epoch) -> Self {
+        let disputes = mailbox.disputes.extract_if(.., |&(disputed_epoch, _)| disputed_epoch == epoch);
+        let channels = disputes.filter_map(|(_, channel_id)| mailbox.channels.get(&channel_id));
+        let holes = channels.map(|channel| Hole::new(channel, epoch, !subscriber.covers(epoch, channel)));
+        Self::from_holes(context, holes.collect())
+    }
+
+    fn from_holes(context: &Context, holes: Vec<Hole>) -> Self {
         let now = context.now;
         Self {
             holes,
-            remainder_end,
+            remainder_end: None,
             wave_count: 0,
             wave_deadline: now,
             queued: VecDeque::new(),
@@ -321,13 +346,16 @@ impl Round {
             batch.entries.len()
         };
         for (index, entry) in batch.entries.drain(..final_count).enumerate() {
-            let is_complete = is_prefix_complete(&listing.complete, index);
-            let Some(hole) = entry.hole_index.filter(|_| is_complete).map(|index| &mut self.holes[index]) else {
+            let is_counted =
+                |hole: &&mut Hole| !hole.needs_completeness || is_prefix_complete(&listing.complete, index);
+            let Some(hole) = entry.hole_index.map(|index| &mut self.holes[index]).filter(is_counted) else {
                 continue;
             };
             if *hole.first_complete_store.get_or_insert(batch.store.id) != batch.store.id && !hole.is_closed {
                 hole.is_closed = true;
-                mailbox.mark_complete(hole.channel_id, hole.epoch);
+                if hole.needs_completeness {
+                    mailbox.mark_complete(hole.channel_id, hole.epoch);
+                }
             }
         }
         if final_count > 0 {

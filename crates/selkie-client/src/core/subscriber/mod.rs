@@ -1,0 +1,163 @@
+//! Live delivery: plans each epoch's subscriptions ahead of time, and follows changes of the channels.
+
+mod subscription;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use selkie_protocol::{Epoch, MAX_SUBSCRIBE_TAGS, RelayId, Timestamp};
+
+use self::subscription::Subscription;
+use super::context::Context;
+use super::mailbox::Mailbox;
+use super::proxies::{Proxies, Reply};
+use crate::NetworkView;
+use crate::store::Channel;
+
+/// How long before an epoch the phone hands its subscription to the proxy.
+const PLAN_LEAD: Range<Duration> = Duration::from_secs(32)..Duration::from_secs(58);
+/// How many epochs' subscriptions an idle phone hands over at one wake-up.
+const IDLE_EPOCH_BATCH: u64 = 5;
+/// A new subscription replaces one with at most this many times its channels. An epoch then has few subscriptions, and a
+/// tag is sent a logarithmic number of times, however the joins are spaced.
+const MERGE_RATIO: usize = 4;
+/// It always replaces one with at most this many channels.
+const ALWAYS_MERGED_CHANNELS: usize = 16;
+
+#[derive(Default)]
+pub struct Subscriber {
+    subscriptions: Vec<Subscription>,
+    /// The relays of the subscriptions that ended last.
+    recent_relays: Vec<(Epoch, RelayId)>,
+    /// The first epoch that has no subscriptions yet, and the network time at which it gets them.
+    next_plan: Option<(Epoch, Timestamp)>,
+}
+
+impl Subscriber {
+    /// Whether every epoch that has started and is not sealed has a working fanout.
+    pub fn is_subscribed(&self, network_time: Timestamp) -> bool {
+        let mut started = self.subscriptions.iter().filter(|subscription| subscription.epoch <= network_time.epoch());
+        self.next_plan.is_some_and(|(epoch, _)| epoch > network_time.epoch()) && started.all(Subscription::has_fanout)
+    }
+
+    /// Whether a subscription is still responsible for `channel` in `epoch`.
+    pub fn covers(&self, epoch: Epoch, channel: &Channel) -> bool {
+        (self.subscriptions.iter())
+            .any(|other| other.epoch == epoch && other.channels.contains_key(&channel.invite.derive_tag(epoch)))
+    }
+
+    /// Cancels every subscription, so that the next pass plans them again.
+    pub fn reset(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox) {
+        self.plan_again(context, proxies, |_| true);
+        mailbox.has_new_holes = true;
+    }
+
+    /// Makes the next pass subscribe to the new channels. It cancels only the subscriptions that have a channel that was
+    /// left, and those that an idle phone has planned far ahead.
+    pub fn handle_channel_change(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &Mailbox) {
+        let next_epoch = context.get_network_time().epoch().next();
+        self.plan_again(context, proxies, |Subscription { epoch, channels, .. }| {
+            *epoch > next_epoch || channels.values().any(|channel_id| !mailbox.channels.contains_key(channel_id))
+        });
+    }
+
+    pub fn advance(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox) {
+        let Some(view) = proxies.get_view().filter(|_| proxies.is_admitted()) else { return };
+        self.plan_epochs(context, proxies, mailbox, &view);
+        self.subscriptions.retain_mut(|subscription| {
+            let is_live = subscription.check_timeouts(context, proxies);
+            if !is_live {
+                subscription.cancel_requests(context, proxies);
+                self.recent_relays.extend(subscription.list_relays());
+                mailbox.has_new_holes = true;
+            }
+            is_live
+        });
+        for index in 0..self.subscriptions.len() {
+            while let Some(role) = self.subscriptions[index].find_due_role(context) {
+                // One relay with two neighboring epochs of a phone could link their tags.
+                let epoch = self.subscriptions[index].epoch;
+                let relays =
+                    self.subscriptions.iter().flat_map(Subscription::list_relays).chain(self.recent_relays.clone());
+                let neighbors = relays.filter(|(other, _)| other.0.abs_diff(epoch.0) <= 1);
+                let used_relays: Vec<_> = neighbors.map(|(_, relay_id)| relay_id).collect();
+                if self.subscriptions[index]
+                    .send_request(role, context, proxies, mailbox, &view, &used_relays)
+                    .is_none()
+                {
+                    break;
+                }
+            }
+        }
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox, reply: Reply) {
+        let mut subscriptions = self.subscriptions.iter().enumerate();
+        let found = subscriptions.find_map(|(index, other)| Some((index, other.find_role(reply.request_id)?)));
+        let Some((index, role)) = found else { return };
+        self.subscriptions[index].handle_reply(role, context, proxies, mailbox, reply);
+        if self.subscriptions[index].is_answered() {
+            self.recent_relays.extend(self.subscriptions[index].list_relays());
+            self.subscriptions.remove(index).finish(mailbox);
+        }
+    }
+
+    fn plan_again(
+        &mut self,
+        context: &mut Context,
+        proxies: &mut Proxies,
+        is_outdated: impl Fn(&Subscription) -> bool,
+    ) {
+        let outdated = self.subscriptions.extract_if(.., |subscription| is_outdated(subscription));
+        outdated.for_each(|subscription| subscription.cancel_requests(context, proxies));
+        self.next_plan = None;
+    }
+
+    fn plan_epochs(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox, view: &NetworkView) {
+        loop {
+            let unsealed_epoch = context.get_network_time().first_unsealed_epoch();
+            let (planned_epoch, plan_time) = self.next_plan.unwrap_or_default();
+            if !context.is_network_time_due(plan_time) {
+                return;
+            }
+            mailbox.has_new_holes |= planned_epoch < unsealed_epoch;
+            self.recent_relays.retain(|(epoch, _)| epoch.next() >= unsealed_epoch);
+            let first_epoch = planned_epoch.max(unsealed_epoch);
+            let end_epoch = Epoch(first_epoch.0 + if context.is_idle() { IDLE_EPOCH_BATCH } else { 1 });
+            for epoch in
+                first_epoch.through(end_epoch.previous()).filter(|&epoch| view.directory.get_roster(epoch).is_some())
+            {
+                self.add_subscriptions(context, proxies, mailbox, epoch);
+            }
+            self.next_plan = Some((end_epoch, end_epoch.start_time() - context.draw_duration(PLAN_LEAD)));
+            if view.checkpoint.lease_end_epoch < end_epoch {
+                proxies.invalidate_view();
+            } else if context.is_idle() {
+                proxies.probe_all(context);
+            }
+        }
+    }
+
+    /// Subscribes to the channels that need `epoch` and have no subscription in it.
+    fn add_subscriptions(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &Mailbox, epoch: Epoch) {
+        let existing = self.subscriptions.iter().filter(|other| other.epoch == epoch);
+        let covered_ids: BTreeSet<_> = existing.flat_map(|other| other.channels.values()).collect();
+        let channels = mailbox
+            .channels
+            .values()
+            .filter(|channel| channel.needs_epoch(epoch) && !covered_ids.contains(&channel.id));
+        let mut tags: Vec<_> = channels.map(|channel| (channel.invite.derive_tag(epoch), channel.id)).collect();
+        while !tags.is_empty() {
+            let max_count = (MERGE_RATIO * tags.len()).clamp(ALWAYS_MERGED_CHANNELS, MAX_SUBSCRIBE_TAGS - 1);
+            let is_merged = |other: &Subscription| other.epoch == epoch && other.channels.len() <= max_count;
+            let Some(index) = self.subscriptions.iter().position(is_merged) else { break };
+            let merged = self.subscriptions.remove(index);
+            merged.cancel_requests(context, proxies);
+            tags.extend(merged.channels);
+        }
+        let chunks = tags.chunks(MAX_SUBSCRIBE_TAGS);
+        self.subscriptions
+            .extend(chunks.map(|chunk| Subscription::new(context, epoch, chunk.iter().copied().collect())));
+    }
+}

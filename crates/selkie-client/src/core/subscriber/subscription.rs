@@ -1,0 +1,316 @@
+//! One epoch of a set of channels. A fanout delivers the messages, and a witness reports a digest of those that the stores
+//! hold. The epoch is complete only if the two agree, so neither can hide a message.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::RngExt;
+use selkie_protocol::wire::{self, reply};
+use selkie_protocol::{
+    Epoch, Rejection, RejectionCode, RelayId, RequestKind, Tag, TagPrefix, Timestamp, compute_epoch_digest,
+    hash_message_ids,
+};
+
+use crate::NetworkView;
+use crate::core::RequestId;
+use crate::core::context::Context;
+use crate::core::mailbox::Mailbox;
+use crate::core::proxies::{Proxies, Proxy, Reply, Route, Schedule};
+use crate::error::reject_unexpected_reply;
+use crate::store::ChannelId;
+use crate::view::{draw_relay, verify_message};
+
+/// How long before an epoch the proxy releases the fanout's request. A fixed moment would link a phone's epochs.
+const FANOUT_RELEASE_LEAD: Range<Duration> = Duration::from_secs(8)..Duration::from_secs(30);
+/// How long before the seal the witness gets its request.
+const WITNESS_RELEASE_LEAD: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(70);
+/// The fewest tags in a request. Above it, the number is a power of two.
+const MIN_TAG_COUNT: usize = 4;
+/// Added to the round trips before a fanout that has not confirmed is replaced. It doubles with each failure.
+const CONFIRMATION_MARGIN: Duration = Duration::from_secs(1);
+/// An epoch that its fanout or witness has not completed this long after the seal is left to catch-up.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_DELAYS: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(4);
+const ROLES: [Role; 2] = [Role::Fanout, Role::Witness];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Fanout,
+    Witness,
+}
+
+pub struct Subscription {
+    pub epoch: Epoch,
+    pub channels: BTreeMap<Tag, ChannelId>,
+    /// Sorted. Both relays get the same padding, or a store could tell the real tags by their two listings.
+    padded_tags: Vec<Tag>,
+    fanout: Request,
+    witness: Request,
+    /// When to stop waiting for the confirmation of a request that the proxy does not hold.
+    confirmation_deadline: Option<Timestamp>,
+    /// By when the fanout of a held request must have confirmed. The proxy holds that reply back too.
+    held_deadline: Option<Timestamp>,
+    has_invalid_delivery: bool,
+}
+
+#[derive(Default)]
+struct Request {
+    /// Set while the request is open.
+    id: Option<RequestId>,
+    /// The relay of the open or last attempt.
+    target: Option<RelayId>,
+    /// The network time before which the relay should not get the request.
+    release_time: Timestamp,
+    retry_time: Timestamp,
+    failure_count: u32,
+    completion: Option<wire::EpochComplete>,
+}
+
+impl Request {
+    fn is_unsent(&self) -> bool {
+        self.id.is_none() && self.completion.is_none()
+    }
+
+    fn fail(&mut self, context: &mut Context, proxies: &mut Proxies) {
+        if let Some(request_id) = self.id.take() {
+            proxies.cancel_request(context, request_id);
+        }
+        self.failure_count += 1;
+        self.retry_time = context.get_retry_time(self.failure_count, RETRY_DELAYS);
+    }
+}
+
+impl Subscription {
+    pub fn new(context: &mut Context, epoch: Epoch, channels: BTreeMap<Tag, ChannelId>) -> Self {
+        let mut padded_tags: Vec<Tag> = channels.keys().copied().collect();
+        padded_tags.resize_with(channels.len().next_power_of_two().max(MIN_TAG_COUNT), || {
+            context.rng.random::<[u8; Tag::BYTES]>().into()
+        });
+        padded_tags.sort_unstable();
+        let [fanout, witness] = [(epoch.start_time(), FANOUT_RELEASE_LEAD), (epoch.seal_time(), WITNESS_RELEASE_LEAD)]
+            .map(|(time, lead)| Request { release_time: time - context.draw_duration(lead), ..Request::default() });
+        let (confirmation_deadline, held_deadline, has_invalid_delivery) = Default::default();
+        Self {
+            epoch,
+            channels,
+            padded_tags,
+            fanout,
+            witness,
+            confirmation_deadline,
+            held_deadline,
+            has_invalid_delivery,
+        }
+    }
+
+    /// Whether the fanout has confirmed, or the proxy holds its request.
+    pub fn has_fanout(&self) -> bool {
+        !self.fanout.is_unsent() && self.confirmation_deadline.is_none()
+    }
+
+    /// Whether both relays have completed the epoch.
+    pub fn is_answered(&self) -> bool {
+        self.fanout.completion.is_some() && self.witness.completion.is_some()
+    }
+
+    pub fn list_relays(&self) -> impl Iterator<Item = (Epoch, RelayId)> {
+        self.fanout.target.into_iter().chain(self.witness.target).map(|relay_id| (self.epoch, relay_id))
+    }
+
+    pub fn find_role(&self, request_id: RequestId) -> Option<Role> {
+        [self.fanout.id, self.witness.id].iter().position(|&id| id == Some(request_id)).map(|index| ROLES[index])
+    }
+
+    /// Returns a role whose request is to be sent now. A phone that is awake anyway holds the witness's request itself.
+    pub fn find_due_role(&self, context: &mut Context) -> Option<Role> {
+        if self.fanout.is_unsent() && context.is_due(self.fanout.retry_time) {
+            return Some(Role::Fanout);
+        }
+        let is_due = self.witness.is_unsent()
+            && context.is_due(self.witness.retry_time)
+            && (context.is_idle() || context.is_network_time_due(self.witness.release_time));
+        is_due.then_some(Role::Witness)
+    }
+
+    pub fn cancel_requests(&self, context: &mut Context, proxies: &mut Proxies) {
+        self.fanout.id.into_iter().chain(self.witness.id).for_each(|id| proxies.cancel_request(context, id));
+    }
+
+    /// Leaves a proxy that does not answer, or a fanout that does not confirm. Returns false once the epoch is left to catch-up.
+    pub fn check_timeouts(&mut self, context: &mut Context, proxies: &mut Proxies) -> bool {
+        let completion_deadline = context.clock_offset.to_local_time(self.epoch.seal_time() + COMPLETION_TIMEOUT);
+        for request in [&mut self.fanout, &mut self.witness] {
+            let Some(request_id) = request.id else { continue };
+            if has_missed(context, proxies, request_id, completion_deadline) {
+                proxies.expire_request(context, request_id);
+                return false;
+            }
+            if proxies.is_stalled(context.now, request_id) {
+                request.fail(context, proxies);
+            }
+        }
+        if let Some((request_id, fanout)) = self.fanout.id.zip(self.fanout.target)
+            && (self.confirmation_deadline.is_some_and(|time| context.is_due(time))
+                || self.held_deadline.is_some_and(|deadline| has_missed(context, proxies, request_id, deadline)))
+        {
+            proxies.probe_request_proxy(context, request_id);
+            proxies.avoid_relay(context.now, fanout);
+            proxies.expire_request(context, request_id);
+            self.fanout.fail(context, proxies);
+        }
+        !((self.fanout.is_unsent() || self.witness.is_unsent()) && context.is_network_time_due(self.epoch.seal_time()))
+    }
+
+    /// Sends the request of `role`, if possible to a relay outside `used_relays`. Returns `None` without a route.
+    pub fn send_request(
+        &mut self,
+        role: Role,
+        context: &mut Context,
+        proxies: &mut Proxies,
+        mailbox: &Mailbox,
+        view: &NetworkView,
+        used_relays: &[RelayId],
+    ) -> Option<()> {
+        let proxy = proxies.choose_proxy(context.now, |proxy| proxy.is_admitted().then_some(()))?;
+        // The proxy holds back the routine replies only of a request with a release time, so an idle phone always sets one.
+        let (network_time, release_time) = (context.get_network_time(), self.get_request(role).release_time);
+        let release_time = (release_time > network_time || context.is_idle()).then_some(release_time.max(network_time));
+        let mut plaintext = wire::Subscribe { epoch: self.epoch.0, ..Default::default() };
+        let route = match role {
+            Role::Fanout => {
+                let rank = |relay_id| (self.witness.target == Some(relay_id), used_relays.contains(&relay_id));
+                let route = proxies.draw_route(context, proxy, rank)?;
+                let round_trip =
+                    proxy.round_trip + view.get_round_trip(&route.target.region) + view.get_longest_round_trip();
+                let timeout = round_trip + CONFIRMATION_MARGIN * (1 << self.fanout.failure_count.min(3));
+                self.confirmation_deadline = release_time.is_none().then_some(context.now + timeout);
+                self.held_deadline = release_time.map(|time| context.clock_offset.to_local_time(time) + timeout);
+                self.confirmation_deadline.inspect(|&time| context.wake_at(time));
+                plaintext.tags = Tag::encode_list(self.padded_tags.iter().copied());
+                plaintext.known_ids = mailbox.encode_known_ids(self.channels.values().map(|&id| (self.epoch, id)));
+                route
+            }
+            Role::Witness => {
+                plaintext.witness_prefixes = TagPrefix::encode_list(self.padded_tags.iter().map(|tag| tag.prefix()));
+                self.draw_witness(context, proxies, proxy, used_relays)?
+            }
+        };
+        let (request, schedule) = (self.get_request(role), release_time.map_or(Schedule::Immediate, Schedule::Held));
+        request.id = Some(proxies.send_request(context, &route, RequestKind::Subscribe, &plaintext, schedule));
+        request.target = Some(route.target.id);
+        Some(())
+    }
+
+    /// A witness's distance delays nothing, so it leaves the nearby relays to the fanouts.
+    fn draw_witness(
+        &self,
+        context: &mut Context,
+        proxies: &Proxies,
+        proxy: &Proxy,
+        used_relays: &[RelayId],
+    ) -> Option<Route> {
+        let now = context.now;
+        let target = draw_relay(proxies.directory(), self.epoch.next(), &mut context.rng, |relay| {
+            let is_exposed = (used_relays.contains(&relay.id), proxies.is_proxy(relay.id));
+            let rank = (proxies.is_avoided(now, relay.id), is_exposed, relay.region == proxy.relay.region);
+            (relay.id != proxy.relay.id && Some(relay.id) != self.fanout.target).then_some(rank)
+        })?;
+        Some(Route { connection_id: proxy.connection_id, target })
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        role: Role,
+        context: &mut Context,
+        proxies: &mut Proxies,
+        mailbox: &mut Mailbox,
+        reply: Reply,
+    ) {
+        let result = match reply.body {
+            // A fanout that completed an epoch before its end would stop the live deliveries.
+            Ok(reply::Body::EpochComplete(completion)) if context.get_network_time() >= self.epoch.end_time() => {
+                proxies.cancel_request(context, reply.request_id);
+                let request = self.get_request(role);
+                (request.id, request.completion) = (None, Some(completion));
+                Ok(())
+            }
+            Ok(_) if reply.is_last || role == Role::Witness => Err(reject_unexpected_reply()),
+            Ok(reply::Body::Subscribed(_)) => {
+                (self.confirmation_deadline, self.held_deadline, self.fanout.failure_count) = (None, None, 0);
+                Ok(())
+            }
+            Ok(reply::Body::Delivery(message)) => self.handle_delivery(context, proxies, mailbox, message),
+            Ok(_) => Err(reject_unexpected_reply()),
+            Err(rejection) => Err(rejection),
+        };
+        if let Err(rejection) = result {
+            tracing::debug!(%rejection, "subscription failed");
+            if rejection.code != RejectionCode::Unreachable {
+                proxies.avoid_relay(context.now, reply.target);
+                proxies.invalidate_view();
+            }
+            self.get_request(role).fail(context, proxies);
+        }
+    }
+
+    /// A fanout may pass on a store's forgery unchecked, and take it for the real message. The phone then asks the stores.
+    /// Only the first forgery fails the request, because the next fanout can be given the same ones.
+    fn handle_delivery(
+        &mut self,
+        context: &Context,
+        proxies: &Proxies,
+        mailbox: &mut Mailbox,
+        message: wire::CertifiedEnvelope,
+    ) -> Result<(), Rejection> {
+        // The tag may be one of the padding, under which any member can publish.
+        let envelope = message.envelope.as_ref().filter(|envelope| envelope.epoch == self.epoch.0);
+        let channel_id =
+            envelope.and_then(|envelope| self.channels.get(&Tag::from_bytes(&envelope.tag).ok()?)).copied();
+        match verify_message(&context.environment, proxies.directory(), message) {
+            Ok(message) => _ = channel_id.map(|channel_id| mailbox.accept_message(channel_id, &message)),
+            Err(rejection) => {
+                mailbox.disputes.extend(channel_id.map(|channel_id| (self.epoch, channel_id)));
+                if !std::mem::replace(&mut self.has_invalid_delivery, true) {
+                    return Err(rejection);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Marks the epoch complete if the witness confirms exactly the messages that arrived, and disputes it otherwise.
+    pub fn finish(self, mailbox: &mut Mailbox) {
+        let digest = compute_epoch_digest(self.padded_tags.iter().map(|tag| {
+            let key = self.channels.get(tag).map(|&channel_id| (self.epoch, channel_id));
+            hash_message_ids(mailbox.list_known_ids(key.into_iter()))
+        }));
+        let is_confirmed = self.witness.completion.is_some_and(|completion| completion.digest == digest)
+            && self.witness.target != self.fanout.target
+            && !self.has_invalid_delivery;
+        for channel_id in self.channels.into_values() {
+            if is_confirmed {
+                mailbox.mark_complete(channel_id, self.epoch);
+            } else {
+                mailbox.disputes.insert((self.epoch, channel_id));
+            }
+        }
+    }
+
+    fn get_request(&mut self, role: Role) -> &mut Request {
+        match role {
+            Role::Fanout => &mut self.fanout,
+            Role::Witness => &mut self.witness,
+        }
+    }
+}
+
+/// Whether a reply that the proxy may hold back was not sent by `deadline`. Once that has passed, a probe releases the
+/// held replies, and its answer decides. An idle phone does not wake for this.
+fn has_missed(context: &mut Context, proxies: &mut Proxies, request_id: RequestId, deadline: Timestamp) -> bool {
+    let is_flushed = proxies.find_request_proxy(request_id).is_some_and(|proxy| proxy.flush_time >= deadline);
+    let has_passed = if context.is_idle() { context.now >= deadline } else { context.is_due(deadline) };
+    if has_passed && !is_flushed {
+        proxies.probe_request_proxy(context, request_id);
+    }
+    is_flushed
+}
