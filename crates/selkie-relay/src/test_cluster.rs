@@ -7,7 +7,7 @@ use std::time::Duration;
 use prost::Message;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::peer_frame::Body;
-use selkie_protocol::wire::{self, store_message, write_result};
+use selkie_protocol::wire::{self, write_result};
 use selkie_protocol::{
     CertifiedMessage, Directory, Envelope, Epoch, MessageId, RejectionCode, RelayId, RelayKeys, SignatureChecker, Tag,
     Timestamp, get_size_class, hash_bytes,
@@ -39,10 +39,6 @@ impl ProofVerifier for FirstByteVerifier {
     }
 }
 
-fn is_backfill_request(body: &Body) -> bool {
-    matches!(body, Body::Store(wire::StoreMessage { body: Some(store_message::Body::BackfillRequest(_)) }))
-}
-
 enum Input {
     Frame(RelayId, Box<Body>),
     Task(Task),
@@ -54,8 +50,6 @@ pub struct Cluster {
     pub disks: BTreeMap<RelayId, Arc<MemoryDisk>>,
     pub disk_budget_bytes: u64,
     pub filter: FrameFilter,
-    /// Off by default, so that a test's partial writes stay partial and the reconciler has to copy the rest.
-    pub is_backfill_enabled: bool,
     /// What the relays have sent to the tester, with the sender and the time.
     pub received: Vec<(RelayId, Timestamp, Body)>,
     running: BTreeMap<RelayId, (Relay, Services)>,
@@ -104,7 +98,6 @@ impl Cluster {
             network,
             disk_budget_bytes: u64::MAX,
             filter: Box::new(|_, _, _| true),
-            is_backfill_enabled: false,
             received: Vec::new(),
             running: BTreeMap::new(),
             partitioned: BTreeSet::new(),
@@ -305,6 +298,14 @@ impl Cluster {
         message.envelope().id()
     }
 
+    /// Stores a message of [`EPOCH`] so close to the seal that only reconciliation can copy it to the other stores.
+    pub fn store_message_at_seal(&mut self, stores: &[RelayId]) -> MessageId {
+        self.run_until(EPOCH.seal_time() - Duration::from_secs(1));
+        let message = self.make_message_with(EPOCH, TAG.into(), 1);
+        assert_eq!(self.write_message(&message, stores), vec![Ok(()); stores.len()]);
+        message.envelope().id()
+    }
+
     /// Writes `count` new messages for [`TAG`] to `stores` at once.
     pub fn store_messages(&mut self, count: usize, stores: &[RelayId]) -> Vec<MessageId> {
         let messages: Vec<_> = (0..count).map(|_| self.make_message()).collect();
@@ -371,9 +372,7 @@ impl Cluster {
                 Action::Spawn(_, task) => self.queue_input(relay_id, TASK_TIME, Input::Task(task)),
                 Action::Send(peer, wire::PeerFrame { body: Some(mut body) }) if peer != relay_id => {
                     assert!(body.encoded_len() <= 1 << 20, "a frame exceeds the link's limit");
-                    if (self.is_backfill_enabled || !is_backfill_request(&body))
-                        && (self.filter)(relay_id, peer, &mut body)
-                    {
+                    if (self.filter)(relay_id, peer, &mut body) {
                         self.send_frame(relay_id, peer, body);
                     }
                 }

@@ -16,8 +16,7 @@ use crate::test_cluster::{Cluster, EPOCH, TESTER};
 const SECOND: Duration = Duration::from_secs(1);
 
 fn start_cluster() -> (Cluster, Vec<RelayId>) {
-    let mut cluster = Cluster::start();
-    cluster.is_backfill_enabled = true;
+    let cluster = Cluster::start();
     let stores = cluster.list_stores();
     (cluster, stores)
 }
@@ -105,11 +104,12 @@ fn rolled_back_store_is_refilled_and_is_a_source_for_what_it_stores_next() {
     cluster.run_for(5 * SECOND);
     assert_stored(&cluster, &stores, &ids);
     // The message is at the start of a new log, before the cursors that the peers have in the old one.
-    cluster.is_backfill_enabled = false;
     cluster.replace_disk(stores[0], MemoryDisk::new());
-    cluster.run_for(2 * SECOND);
+    while !cluster.is_storing(stores[0]) {
+        cluster.run_for(Duration::from_millis(1));
+    }
     ids.push(cluster.store_message(&stores[..1]));
-    cluster.is_backfill_enabled = true;
+    assert_eq!(cluster.list_durable_ids(stores[0]).first(), ids.last());
     cluster.run_for(10 * SECOND);
     assert_stored(&cluster, &stores, &ids);
 }

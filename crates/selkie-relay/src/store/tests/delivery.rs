@@ -309,7 +309,7 @@ fn store_that_signs_without_storing_and_claims_completeness_hides_nothing() {
         }
         true
     });
-    let id = cluster.store_message(&stores[4..]);
+    let id = cluster.store_message_at_seal(&stores[4..]);
     cluster.run_past_seal(EPOCH);
     assert_eq!(stream.poll_replies(&cluster).delivered_ids, [id]);
     assert!(stream.is_complete);

@@ -42,7 +42,7 @@ fn reconciliation_copies_every_message_to_the_whole_group() {
     for relay_count in [5, 9, 16] {
         let mut cluster = Cluster::start_with(ClusterPlan { relay_count, ..ClusterPlan::default() });
         let stores = cluster.list_stores();
-        let ids = [cluster.store_message(&stores[..4]), cluster.store_message(&stores[stores.len() - 4..])];
+        let ids = [&stores[..4], &stores[stores.len() - 4..]].map(|holders| cluster.store_message_at_seal(holders));
         assert_eq!(cluster.read_tag(stores[0], EPOCH), ReadResult { ids: vec![ids[0]], is_complete: false });
         cluster.run_until(EPOCH.seal_time() + 4 * SECOND);
         cluster.assert_complete(&stores, EPOCH, &ids);
@@ -69,7 +69,7 @@ fn stores_with_the_same_messages_exchange_no_entries() {
 fn five_intact_stores_complete_and_four_do_not() {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
-    let id = cluster.store_message(&stores[3..]);
+    let id = cluster.store_message_at_seal(&stores[3..]);
     cluster.set_partition(&stores[4..]);
     cluster.run_past_seal(EPOCH);
     assert_eq!(cluster.read_tag(stores[0], EPOCH), ReadResult { ids: vec![id], is_complete: false });
@@ -206,8 +206,8 @@ fn repair_takes_no_message_without_a_valid_certificate() {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
     let (liar, other_votes) = (stores[0], cluster.make_message().to_wire().votes);
-    cluster.store_message(&[liar]);
-    let id = cluster.store_message(&stores[..4]);
+    cluster.store_message_at_seal(&[liar]);
+    let id = cluster.store_message_at_seal(&stores[..4]);
     cluster.filter = Box::new(move |from, _, body| {
         if let Some(store_response::Body::Messages(push)) = get_store_response(body).filter(|_| from == liar) {
             for message in &mut push.messages {
@@ -226,7 +226,7 @@ fn store_that_lists_forever_or_never_answers_cannot_stall_completion() {
     for is_silent in [false, true] {
         let mut cluster = Cluster::start();
         let stores = cluster.list_stores();
-        let (liar, id) = (stores[0], cluster.store_message(&stores[3..]));
+        let (liar, id) = (stores[0], cluster.store_message_at_seal(&stores[3..]));
         cluster.filter = Box::new(move |from, _, body| match get_store_response(body).filter(|_| from == liar) {
             Some(store_response::Body::GroupPage(page)) => {
                 page.next_entry = vec![0; 32].into();
