@@ -31,6 +31,9 @@ pub struct Config {
     /// Accepts a network whose proving key is a test key, with which its maker can forge proofs.
     #[serde(default)]
     pub allow_test_key: bool,
+    /// Starts without a majority of the roster's clocks. A wall clock that is fast can then delete messages early.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trust_wall_clock: bool,
     /// Members that a registry replica loads into an empty registry.
     pub bulk_load_file: Option<PathBuf>,
     /// Writes that would grow the data directory past this size are refused.
@@ -70,6 +73,7 @@ impl Config {
             listen_address,
             metrics_address: get_default_metrics_address(),
             allow_test_key: false,
+            trust_wall_clock: false,
             bulk_load_file: None,
             disk_budget_mb: DEFAULT_DISK_BUDGET_MB,
             bandwidth_budget_mbit_s: DEFAULT_BANDWIDTH_BUDGET_MBIT_S,

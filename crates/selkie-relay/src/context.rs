@@ -41,7 +41,7 @@ pub(crate) struct Context {
     pub network: Arc<Network>,
     /// Network time, for epochs. It jumps when the clock is corrected.
     pub now: Timestamp,
-    /// False until `now` has been compared with the peers' clocks. Seal and delete nothing before that.
+    /// False until `now` rests on a majority of the roster's clocks. Seal and delete nothing before that.
     pub is_clock_checked: bool,
     /// Monotonic time, for timeouts.
     pub uptime: Duration,

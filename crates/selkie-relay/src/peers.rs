@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use selkie_protocol::{RelayId, wire};
 
+use crate::clock::ClockSample;
+
 /// Ring neighbors share groups with this relay, so it needs their state before it has traffic for them.
 const NEIGHBOR_PING_INTERVAL: Duration = Duration::from_millis(500);
 /// A ping travels with the next frame to a peer once the last one is this old.
@@ -38,8 +40,7 @@ struct Peer {
     /// The recent peak of a pong's delay beyond `round_trip`. Declaring a congested peer unreachable ends its streams,
     /// and their retries add to the congestion.
     queue_delay: Duration,
-    /// The peer's network time minus this relay's uptime, in milliseconds.
-    clock_offset_ms: Option<i64>,
+    clock_sample: Option<ClockSample>,
     heartbeat: wire::Heartbeat,
     ping: Option<Ping>,
     last_ping_time: Option<Duration>,
@@ -107,8 +108,8 @@ impl Peers {
         self.linked.get(&relay_id).and_then(|peer| peer.round_trip).unwrap_or(UNKNOWN_ROUND_TRIP)
     }
 
-    pub fn list_clock_offsets(&self) -> Vec<i64> {
-        self.linked.values().filter(|peer| peer.is_reachable).filter_map(|peer| peer.clock_offset_ms).collect()
+    pub fn list_clock_samples(&self) -> impl Iterator<Item = ClockSample> {
+        self.linked.values().filter(|peer| peer.is_reachable).filter_map(|peer| peer.clock_sample)
     }
 
     pub fn handle_link_up(&mut self, relay_id: RelayId, uptime: Duration) {
@@ -154,7 +155,12 @@ impl Peers {
             // Queueing only ever adds to a sample, so the estimate falls at once and rises slowly.
             peer.round_trip = Some(peer.round_trip.map_or(sample, |estimate| sample.min((estimate * 7 + sample) / 8)));
             let midpoint_ms = (ping.send_time + sample / 2).as_millis() as i64;
-            peer.clock_offset_ms = i64::try_from(heartbeat.time_ms).ok().map(|time_ms| time_ms - midpoint_ms);
+            peer.clock_sample = i64::try_from(heartbeat.time_ms).ok().map(|time_ms| ClockSample {
+                relay_id,
+                offset_ms: time_ms - midpoint_ms,
+                is_checked: heartbeat.is_clock_checked,
+                chain_height: heartbeat.chain_height,
+            });
         }
         peer.is_reachable = true;
         peer.heartbeat = heartbeat;
@@ -176,7 +182,9 @@ impl Peers {
                     unreachable.push(relay_id);
                 }
             } else if peer.is_ping_due(uptime, NEIGHBOR_PING_INTERVAL)
-                && (peer.is_ping_due(uptime, IDLE_PING_INTERVAL) || neighbors.binary_search(&relay_id).is_ok())
+                && (peer.is_ping_due(uptime, IDLE_PING_INTERVAL)
+                    || !self.own_heartbeat.is_clock_checked
+                    || neighbors.binary_search(&relay_id).is_ok())
             {
                 to_ping.push(relay_id);
             }
@@ -213,6 +221,7 @@ mod tests {
     /// pings, and when the peer became unreachable.
     fn exchange_frames(stop_time: Duration) -> (usize, Option<Duration>) {
         let (mut peers, mut ping_count) = (Peers::new(RelayId(1)), 0);
+        peers.own_heartbeat.is_clock_checked = true;
         peers.handle_link_up(PEER_ID, Duration::ZERO);
         for uptime in (0..400).map(|tick| TICK_INTERVAL * tick) {
             if !peers.handle_tick(uptime, &[]).is_empty() {

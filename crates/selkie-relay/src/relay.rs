@@ -6,14 +6,14 @@ use std::time::Duration;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{
-    Ballot, CheckedVote, Directory, MessageId, Network, Rejection, RelayId, RelayKeys, RequestKind, Timestamp,
+    Ballot, CheckedVote, Directory, Epoch, MessageId, Network, Rejection, RelayId, RelayKeys, RequestKind, Timestamp,
     require_field, wire,
 };
 use selkie_storage::{Storage, StorageError};
 
 use crate::assembly::{Assembly, CertifiedWrite};
 use crate::chain::Chain;
-use crate::clock::NetworkClock;
+use crate::clock::{ChainHead, NetworkClock};
 use crate::context::Context;
 use crate::coordinator::{Coordinator, Priority};
 use crate::fanout::Fanout;
@@ -67,7 +67,7 @@ impl Relay {
         let mut context = Context::new(setup.network.clone(), setup.keys.clone(), setup.random_seed, now);
         let chain = Chain::load(&mut context, storage)?;
         Ok(Self {
-            clock: NetworkClock::new(now),
+            clock: NetworkClock::new(context.id, now),
             local_time: now,
             proxy: Proxy::new(&setup),
             coordinator: Coordinator::new(),
@@ -83,6 +83,16 @@ impl Relay {
     /// The network time at the last event.
     pub fn get_time(&self) -> Timestamp {
         self.context.now
+    }
+
+    /// Whether [`Relay::get_time`] rests on a majority of the roster's clocks. Until then it is the wall clock.
+    pub fn is_clock_checked(&self) -> bool {
+        self.context.is_clock_checked
+    }
+
+    /// Takes the wall clock for the network time, in a network that has lost half of its roster for good.
+    pub fn trust_wall_clock(&mut self) {
+        self.clock.trust_wall_clock(self.local_time);
     }
 
     /// The newest directory. The driver keeps a link to each of its relays.
@@ -183,9 +193,17 @@ impl Relay {
         wire::Heartbeat { sequence, time_ms: self.clock.get_reported_time(self.local_time).0, ..*self.get_heartbeat() }
     }
 
-    fn handle_tick(&mut self) {
-        self.clock.handle_tick(self.local_time, || self.context.peers.list_clock_offsets());
+    fn update_clock(&mut self) {
+        let (height, time, directory) =
+            (self.chain.get_height(), self.chain.get_head_time(), self.chain.get_directory());
+        let roster_epoch = time.epoch().max(Epoch(self.context.network.file.first_epoch));
+        let head = ChainHead { height, time, directory, roster_epoch };
+        self.clock.handle_tick(self.local_time, &head, self.context.peers.list_clock_samples());
         self.set_time(self.local_time);
+    }
+
+    fn handle_tick(&mut self) {
+        self.update_clock();
         for peer in self.context.peers.handle_tick(self.context.uptime, self.validator.get_neighbors()) {
             self.for_each_role(|role, context, chain| role.handle_unreachable(context, chain, peer));
         }
@@ -197,6 +215,7 @@ impl Relay {
         }
         self.for_each_role(|role, context, chain| role.handle_tick(context, chain));
         self.context.peers.own_heartbeat = wire::Heartbeat {
+            is_clock_checked: self.clock.is_checked(),
             chain_height: self.chain.get_height(),
             is_voting: self.validator.is_voting(&self.context, &self.chain),
             is_storing: self.store.is_storing(&self.context),

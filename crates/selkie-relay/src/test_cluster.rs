@@ -49,6 +49,8 @@ pub struct Cluster {
     pub directory: Directory,
     pub disks: BTreeMap<RelayId, Arc<MemoryDisk>>,
     pub disk_budget_bytes: u64,
+    /// How far relays' wall clocks are ahead.
+    pub clock_skews: BTreeMap<RelayId, Duration>,
     pub filter: FrameFilter,
     /// What the relays have sent to the tester, with the sender and the time.
     pub received: Vec<(RelayId, Timestamp, Body)>,
@@ -97,6 +99,7 @@ impl Cluster {
             disks: network.relay_keys.iter().map(|keys| (keys.relay_id(), Arc::default())).collect(),
             network,
             disk_budget_bytes: u64::MAX,
+            clock_skews: BTreeMap::new(),
             filter: Box::new(|_, _, _| true),
             received: Vec::new(),
             running: BTreeMap::new(),
@@ -157,7 +160,7 @@ impl Cluster {
             max_member_connections: 1,
         };
         let storage = self.open_storage(relay_id).with_budget(self.disk_budget_bytes);
-        let relay = Relay::new(setup, &storage, self.read_clocks()).unwrap();
+        let relay = Relay::new(setup, &storage, self.read_clocks(relay_id)).unwrap();
         let peers: Vec<_> = self.running.keys().copied().collect();
         self.running.insert(relay_id, (relay, Services { storage, verifier: Box::new(FirstByteVerifier) }));
         self.handle_event(relay_id, Event::Frame(relay_id, self.network.make_snapshot(&self.directory)));
@@ -340,12 +343,17 @@ impl Cluster {
         self.running[&relay_id].0.get_heartbeat().is_storing
     }
 
+    pub fn get_relay(&self, relay_id: RelayId) -> &Relay {
+        &self.running[&relay_id].0
+    }
+
     pub fn open_storage(&self, relay_id: RelayId) -> Storage {
         Storage::new(self.disks[&relay_id].clone()).unwrap()
     }
 
-    fn read_clocks(&self) -> Now {
-        Now { uptime: Duration::from_millis(self.now.0), wall_time: self.now }
+    fn read_clocks(&self, relay_id: RelayId) -> Now {
+        let skew = self.clock_skews.get(&relay_id).copied().unwrap_or_default();
+        Now { uptime: Duration::from_millis(self.now.0), wall_time: self.now + skew }
     }
 
     fn queue_input(&mut self, relay_id: RelayId, delay: Duration, input: Input) {
@@ -363,7 +371,7 @@ impl Cluster {
     }
 
     fn handle_event(&mut self, relay_id: RelayId, event: Event) {
-        let now = self.read_clocks();
+        let now = self.read_clocks(relay_id);
         let Some((relay, _)) = self.running.get_mut(&relay_id) else { return };
         relay.handle_event(now, event);
         relay.flush(now);

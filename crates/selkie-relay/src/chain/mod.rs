@@ -87,6 +87,11 @@ impl Chain {
         self.follower.get_height()
     }
 
+    /// The time of the newest checkpoint, or 0.
+    pub fn get_head_time(&self) -> Timestamp {
+        self.follower.ledger().map(|ledger| ledger.checkpoint().time).unwrap_or_default()
+    }
+
     /// The newest directory, or that of the network file.
     pub fn get_directory(&self) -> &Arc<Directory> {
         self.follower.get_directory()
@@ -208,7 +213,7 @@ impl Chain {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
-        let head_time = self.follower.ledger().map(|ledger| ledger.checkpoint().time).unwrap_or_default();
+        let head_time = self.get_head_time();
         self.follower.handle_tick(context);
         if context.is_clock_checked {
             self.blocklist.advance_time(context.now);

@@ -22,6 +22,7 @@ use crate::{Action, ClientAction, ClientEvent, ConnectionId, Event, Relay, TICK_
 
 /// How often the metrics are refreshed and closed connections are swept.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+const CLOCK_WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(super) struct Driver {
     shared: Arc<Shared>,
@@ -107,6 +108,7 @@ impl Driver {
                 self.phones.remove_phone(id);
                 self.handle_event(Event::Client(ClientEvent::Disconnected(id)));
             }
+            Input::ReplicaFrame(relay_id, _) if !self.may_replica_reach(relay_id) => {}
             Input::ReplicaFrame(relay_id, frame) => self.perform_action(Action::Send(relay_id, frame)),
             Input::Completed(completion) => self.handle_event(Event::Completed(completion)),
             Input::TaskPanicked(lane) => return Err(RunError::TaskPanicked(lane)),
@@ -116,8 +118,14 @@ impl Driver {
         Ok(())
     }
 
+    /// The replica dates and signs checkpoints by this relay's clock, so it is isolated until that is checked.
+    fn may_replica_reach(&self, relay_id: RelayId) -> bool {
+        relay_id == self.shared.relay_id || self.relay.is_clock_checked()
+    }
+
     fn route_inbound_frame(&mut self, from: RelayId, frame: PeerFrame) {
         match frame.body {
+            Some(peer_frame::Body::Registry(_)) if !self.may_replica_reach(from) => {}
             Some(peer_frame::Body::Registry(message)) => self.registry.handle_message(from, message),
             _ => self.handle_event(Event::Frame(from, frame)),
         }
@@ -189,6 +197,12 @@ impl Driver {
         if self.is_due(SWEEP_INTERVAL) {
             self.phones.sweep_phones();
             self.update_metrics();
+        }
+        if self.is_due(CLOCK_WARNING_INTERVAL) && self.tick_count > 0 && !self.relay.is_clock_checked() {
+            tracing::warn!(
+                linked_peer_count = self.status.linked_peer_count,
+                "no network time yet: it takes two peers that have it, or a majority of the roster whose clocks agree"
+            );
         }
         if self.is_due(USAGE_HALF_LIFE) {
             self.shared.usage.lock().halve_counters();

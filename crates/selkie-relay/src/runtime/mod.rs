@@ -75,7 +75,11 @@ pub async fn run(
     let (inboxes, receivers) = create_inboxes();
     let shared = Arc::new(Shared::new(&setup.keys, environment, inboxes, bandwidth));
     let (network, keys, verifier_threads) = (setup.network.clone(), setup.keys.clone(), setup.verifier_threads);
-    let relay = Relay::new(setup, &storage, shared.read_clocks()).map_err(to_storage_error)?;
+    let mut relay = Relay::new(setup, &storage, shared.read_clocks()).map_err(to_storage_error)?;
+    if config.trust_wall_clock {
+        warn!("trust_wall_clock is set; remove it once the network runs");
+        relay.trust_wall_clock();
+    }
     if relay.get_directory().get_relay(shared.relay_id).is_none() {
         warn!(relay = %shared.relay_id, "this relay is not in its directory; no relay links to it before its admission");
     }

@@ -1,0 +1,73 @@
+//! Whole relays that start with wrong wall clocks.
+
+use std::time::Duration;
+
+use selkie_protocol::RelayId;
+
+use crate::test_cluster::{Cluster, EPOCH};
+
+const EIGHT_HOURS: Duration = Duration::from_hours(8);
+const EIGHT_DAYS: Duration = Duration::from_hours(8 * 24);
+
+fn start_relays(cluster: &mut Cluster, relay_ids: &[RelayId]) {
+    for &relay_id in relay_ids {
+        cluster.start_relay(relay_id);
+    }
+    cluster.run_for(Duration::from_secs(5));
+}
+
+fn assert_network_time(cluster: &Cluster, relay_ids: &[RelayId]) {
+    for &relay_id in relay_ids {
+        let error_ms = cluster.get_relay(relay_id).get_time().0.abs_diff(cluster.get_time().0);
+        assert!(error_ms < 200 && cluster.is_storing(relay_id), "relay {relay_id} has error_ms {error_ms}");
+    }
+}
+
+#[test]
+fn first_relays_of_a_restarting_network_with_fast_clocks_delete_and_seal_nothing() {
+    for skew in [EIGHT_DAYS, EIGHT_HOURS] {
+        let mut cluster = Cluster::start();
+        let (stores, mut relays) = (cluster.list_stores(), cluster.list_relays());
+        relays.sort_by_key(|relay_id| !stores.contains(relay_id));
+        let message_id = cluster.store_message(&stores);
+        cluster.run_past_seal(EPOCH);
+        for &relay_id in &relays {
+            cluster.kill_relay(relay_id);
+        }
+
+        cluster.clock_skews.extend([(relays[0], skew), (relays[1], skew)]);
+        start_relays(&mut cluster, &relays[..3]);
+        start_relays(&mut cluster, &relays[3..]);
+        assert_eq!(cluster.count_copies(message_id), stores.len());
+        assert_network_time(&cluster, &relays);
+        assert!(relays.iter().all(|&relay_id| cluster.get_relay(relay_id).get_heartbeat().is_voting));
+    }
+}
+
+#[test]
+fn minority_side_keeps_its_time_through_wrong_clocks_and_a_restart() {
+    let mut cluster = Cluster::start();
+    let side = &cluster.list_relays()[..3];
+    cluster.set_partition(side);
+    cluster.clock_skews.extend(side.iter().map(|&relay_id| (relay_id, EIGHT_DAYS)));
+    cluster.run_for(Duration::from_secs(30));
+    cluster.kill_relay(side[0]);
+    start_relays(&mut cluster, &side[..1]);
+    assert_network_time(&cluster, side);
+}
+
+#[test]
+fn bare_majority_with_a_wrong_clock_starts_once_it_is_corrected() {
+    let mut cluster = Cluster::start();
+    let relays = cluster.list_relays();
+    for &relay_id in &relays {
+        cluster.kill_relay(relay_id);
+    }
+    let majority = &relays[..5];
+    cluster.clock_skews.extend(majority[..3].iter().map(|&relay_id| (relay_id, EIGHT_HOURS)));
+    start_relays(&mut cluster, majority);
+    assert!(!majority.iter().any(|&relay_id| cluster.is_storing(relay_id)));
+    cluster.clock_skews.clear();
+    cluster.run_for(Duration::from_secs(2));
+    assert_network_time(&cluster, majority);
+}

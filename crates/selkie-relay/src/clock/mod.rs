@@ -1,0 +1,194 @@
+//! Network time: set by a majority of the roster's wall clocks, and carried forward by the monotonic clock.
+//!
+//! A relay's clock is *checked* once it has the time from such a majority, either directly or from peers whose clocks
+//! are checked. So a minority can keep the time and pass it on, but can neither set nor move it.
+
+#[cfg(test)]
+mod cluster_tests;
+#[cfg(test)]
+mod tests;
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use selkie_protocol::{Directory, Epoch, RelayId, Timestamp};
+
+use crate::Now;
+
+const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
+/// The time that a relay reports is moved this far toward its wall clock. A majority of wall clocks therefore steers
+/// the network, while one that is wrong or jumps moves nothing.
+const MAX_WALL_CORRECTION_MS: i64 = 50;
+/// A smaller correction backward makes the clock stand still instead.
+const MAX_STANDSTILL: Duration = Duration::from_secs(5);
+/// Clocks agree if they differ by at most this.
+pub(crate) const MAX_DISAGREEMENT_MS: u64 = 3000;
+/// With this many checked peers their median is trusted at once, and with fewer after [`SPARSE_SAMPLE_DELAY`].
+const SUFFICIENT_SAMPLE_COUNT: usize = 4;
+const SPARSE_SAMPLE_DELAY: Duration = Duration::from_secs(2);
+/// The fewest clocks of which a majority includes an honest relay's.
+const MIN_VOTER_COUNT: usize = 3;
+/// Replicas sign no checkpoint that is this far ahead of the network time.
+const MAX_CHECKPOINT_LEAD: Duration = Duration::from_secs(15);
+
+/// One relay's reported time.
+#[derive(Clone, Copy)]
+pub(crate) struct ClockSample {
+    pub relay_id: RelayId,
+    /// The reported time minus this relay's uptime.
+    pub offset_ms: i64,
+    /// Whether it is the network time, as opposed to a wall clock.
+    pub is_checked: bool,
+    pub chain_height: u64,
+}
+
+/// The newest checkpoint, or the start of the network at height 0.
+pub(crate) struct ChainHead<'a> {
+    pub height: u64,
+    pub time: Timestamp,
+    pub directory: &'a Directory,
+    /// Selects the roster whose majority sets the time. It does not depend on this relay's clock.
+    pub roster_epoch: Epoch,
+}
+
+pub(crate) struct NetworkClock {
+    own_id: RelayId,
+    /// Network time minus uptime. `None` until the clock is checked: the wall clock serves until then.
+    offset_ms: Option<i64>,
+    start_time: Duration,
+    update_time: Duration,
+    last_reading: Timestamp,
+}
+
+impl NetworkClock {
+    pub fn new(own_id: RelayId, now: Now) -> Self {
+        Self { own_id, offset_ms: None, start_time: now.uptime, update_time: now.uptime, last_reading: Timestamp(0) }
+    }
+
+    pub fn is_checked(&self) -> bool {
+        self.offset_ms.is_some()
+    }
+
+    /// Takes the wall clock for the network time, without a majority.
+    pub fn trust_wall_clock(&mut self, now: Now) {
+        self.offset_ms = Some(compute_offset(now.wall_time, now.uptime));
+    }
+
+    /// The network time.
+    pub fn read_time(&mut self, now: Now) -> Timestamp {
+        let Some(offset_ms) = self.offset_ms else { return now.wall_time };
+        let time = add_offset(now.uptime, offset_ms);
+        if time > self.last_reading || self.last_reading.duration_since(time) > MAX_STANDSTILL {
+            self.last_reading = time;
+        }
+        self.last_reading
+    }
+
+    /// The time to put in heartbeats.
+    pub fn get_reported_time(&self, now: Now) -> Timestamp {
+        add_offset(now.uptime, self.get_reported_offset(now))
+    }
+
+    /// Checks or corrects the clock. `peer_samples` are those of the reachable peers.
+    pub fn handle_tick(&mut self, now: Now, head: &ChainHead<'_>, peer_samples: impl Iterator<Item = ClockSample>) {
+        if self.is_checked() && now.uptime < self.update_time + UPDATE_INTERVAL {
+            return;
+        }
+        self.update_time = now.uptime;
+        let own_sample = ClockSample {
+            relay_id: self.own_id,
+            offset_ms: self.get_reported_offset(now),
+            is_checked: self.is_checked(),
+            chain_height: head.height,
+        };
+        let mut samples: Vec<_> = peer_samples.chain([own_sample]).collect();
+        samples.sort_unstable_by_key(|sample| sample.offset_ms);
+        let checked_samples: Vec<_> = samples.iter().copied().filter(|sample| sample.is_checked).collect();
+        let offset_ms = match self.offset_ms {
+            Some(offset_ms) => Some(correct_offset(offset_ms, head, &checked_samples)),
+            None => self.inherit_offset(now, &checked_samples).or_else(|| elect_offset(head, &samples)),
+        };
+        // Epochs before the newest checkpoint are sealed, so a network whose clocks are behind it resumes from there.
+        self.offset_ms = offset_ms.map(|offset_ms| {
+            let is_behind = add_offset(now.uptime, offset_ms) + MAX_CHECKPOINT_LEAD < head.time;
+            if is_behind { compute_offset(head.time, now.uptime) } else { offset_ms }
+        });
+    }
+
+    fn get_reported_offset(&self, now: Now) -> i64 {
+        let wall_offset = compute_offset(now.wall_time, now.uptime);
+        self.offset_ms.map_or(wall_offset, |offset| {
+            wall_offset
+                .clamp(offset.saturating_sub(MAX_WALL_CORRECTION_MS), offset.saturating_add(MAX_WALL_CORRECTION_MS))
+        })
+    }
+
+    /// The time of a network that is running.
+    fn inherit_offset(&self, now: Now, checked_samples: &[ClockSample]) -> Option<i64> {
+        let has_waited = now.uptime >= self.start_time + SPARSE_SAMPLE_DELAY;
+        let is_sufficient = has_waited || checked_samples.len() >= SUFFICIENT_SAMPLE_COUNT;
+        Votes::count_all(checked_samples).find_agreed_offset().filter(|_| is_sufficient)
+    }
+}
+
+/// The time of a network that is starting.
+fn elect_offset(head: &ChainHead<'_>, samples: &[ClockSample]) -> Option<i64> {
+    // A majority of an outdated roster can be a minority. One peer may lie about its height.
+    let is_roster_current = samples.iter().filter(|sample| sample.chain_height > head.height).count() <= 1;
+    Votes::count_roster(head, samples).find_agreed_offset().filter(|_| is_roster_current)
+}
+
+/// Follows a majority of the roster. Fewer peers correct only a monotonic clock that has stopped, as in a suspension.
+fn correct_offset(offset_ms: i64, head: &ChainHead<'_>, checked_samples: &[ClockSample]) -> i64 {
+    match Votes::count_roster(head, checked_samples).find_median_range() {
+        Some(range) => offset_ms.clamp(*range.start(), *range.end()),
+        None => (Votes::count_all(checked_samples).find_agreed_offset())
+            .filter(|agreed_ms| agreed_ms.abs_diff(offset_ms) > MAX_DISAGREEMENT_MS)
+            .unwrap_or(offset_ms),
+    }
+}
+
+/// The clocks of some of `voter_count` relays.
+struct Votes {
+    sorted_offsets_ms: Vec<i64>,
+    voter_count: usize,
+}
+
+impl Votes {
+    fn count_all(sorted_samples: &[ClockSample]) -> Self {
+        Self {
+            sorted_offsets_ms: sorted_samples.iter().map(|sample| sample.offset_ms).collect(),
+            voter_count: sorted_samples.len().max(MIN_VOTER_COUNT),
+        }
+    }
+
+    fn count_roster(head: &ChainHead<'_>, sorted_samples: &[ClockSample]) -> Self {
+        let is_voter = |relay_id| head.directory.get_relay(relay_id).is_some_and(|it| it.is_active(head.roster_epoch));
+        let voters = sorted_samples.iter().filter(|sample| is_voter(sample.relay_id));
+        Self {
+            sorted_offsets_ms: voters.map(|sample| sample.offset_ms).collect(),
+            voter_count: head.directory.relays().filter(|relay| relay.is_active(head.roster_epoch)).count(),
+        }
+    }
+
+    /// Where the median of all voters lies, whatever the absent ones' clocks show. `None` without a majority.
+    fn find_median_range(&self) -> Option<RangeInclusive<i64>> {
+        let index = self.voter_count / 2;
+        Some(*self.sorted_offsets_ms.iter().nth_back(index)?..=self.sorted_offsets_ms[index])
+    }
+
+    /// The median, if the absent voters could hardly change it.
+    fn find_agreed_offset(&self) -> Option<i64> {
+        let range = self.find_median_range()?;
+        let median_ms = self.sorted_offsets_ms[self.sorted_offsets_ms.len() / 2];
+        (range.end().abs_diff(*range.start()) <= MAX_DISAGREEMENT_MS).then_some(median_ms)
+    }
+}
+
+fn compute_offset(time: Timestamp, uptime: Duration) -> i64 {
+    time.0 as i64 - uptime.as_millis() as i64
+}
+
+fn add_offset(uptime: Duration, offset_ms: i64) -> Timestamp {
+    Timestamp((uptime.as_millis() as u64).saturating_add_signed(offset_ms))
+}

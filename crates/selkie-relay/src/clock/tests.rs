@@ -1,0 +1,99 @@
+use selkie_protocol::testing::TestNetwork;
+
+use super::*;
+
+const TRUE_OFFSET_MS: i64 = 1_000_000_000;
+const HOUR_MS: i64 = 3_600_000;
+
+/// The clock of one of nine relays. Every error is a distance from the true time.
+struct Fixture {
+    network: TestNetwork,
+    clock: NetworkClock,
+    uptime: Duration,
+    wall_error_ms: i64,
+    head_time: Timestamp,
+    peer_height: u64,
+}
+
+impl Fixture {
+    fn new(wall_error_ms: i64) -> Self {
+        let (network, uptime) = (TestNetwork::with_edit(9, |_| {}), Duration::ZERO);
+        let clock = NetworkClock::new(network.relay_keys[0].relay_id(), Now { uptime, wall_time: Timestamp(0) });
+        Self { network, clock, uptime, wall_error_ms, head_time: Timestamp(0), peer_height: 1 }
+    }
+
+    /// Ticks a second later, and returns the error of the network time if the clock is checked.
+    fn measure_error(&mut self, checked_errors_ms: &[i64], unchecked_errors_ms: &[i64]) -> Option<i64> {
+        self.uptime += Duration::from_secs(1);
+        let (uptime, network) = (self.uptime, &self.network.network);
+        let now = Now { uptime, wall_time: add_offset(uptime, TRUE_OFFSET_MS + self.wall_error_ms) };
+        let errors_ms = checked_errors_ms.iter().chain(unchecked_errors_ms).enumerate();
+        let samples = errors_ms.map(|(index, error_ms)| ClockSample {
+            relay_id: self.network.relay_keys[index + 1].relay_id(),
+            offset_ms: TRUE_OFFSET_MS + error_ms,
+            is_checked: index < checked_errors_ms.len(),
+            chain_height: self.peer_height,
+        });
+        let roster_epoch = Epoch(network.file.first_epoch);
+        let head = ChainHead { height: 1, time: self.head_time, directory: &network.genesis, roster_epoch };
+        self.clock.handle_tick(now, &head, samples);
+        self.clock.is_checked().then(|| compute_offset(self.clock.read_time(now), uptime) - TRUE_OFFSET_MS)
+    }
+}
+
+#[test]
+fn peers_outvote_a_wrong_clock_and_a_liar() {
+    let mut fixture = Fixture::new(300_000);
+    assert_eq!(fixture.measure_error(&[0, 0], &[]), None);
+    assert_eq!(fixture.measure_error(&[0, 0, 0, 900_000], &[]), Some(0));
+}
+
+#[test]
+fn liar_cannot_confirm_wrong_wall_clocks() {
+    let mut fixture = Fixture::new(HOUR_MS);
+    for checked_errors_ms in [&[][..], &[HOUR_MS], &[HOUR_MS, 0]] {
+        assert_eq!(fixture.measure_error(checked_errors_ms, &[HOUR_MS; 2]), None);
+    }
+    assert_eq!(fixture.measure_error(&[HOUR_MS, 0, 0], &[HOUR_MS; 2]), Some(0));
+}
+
+#[test]
+fn whole_roster_with_scattered_wall_clocks_takes_their_median() {
+    let errors_ms = [-4, -3, -2, -1, 0, 1, 2, 3].map(|hours| hours * HOUR_MS);
+    assert_eq!(Fixture::new(4 * HOUR_MS).measure_error(&[], &errors_ms), Some(0));
+}
+
+#[test]
+fn majority_of_an_outdated_roster_sets_no_time() {
+    assert_eq!(Fixture { peer_height: 2, ..Fixture::new(0) }.measure_error(&[], &[0; 4]), None);
+}
+
+#[test]
+fn a_jump_of_the_wall_clock_moves_nothing_even_without_peers() {
+    let mut fixture = Fixture::new(0);
+    fixture.measure_error(&[], &[0; 4]);
+    fixture.wall_error_ms = -300_000;
+    assert_eq!(fixture.measure_error(&[0; 4], &[]), Some(0));
+    assert_eq!(fixture.measure_error(&[], &[]), Some(0));
+}
+
+#[test]
+fn two_peers_correct_a_suspended_relay() {
+    let mut fixture = Fixture::new(0);
+    fixture.measure_error(&[-HOUR_MS; 4], &[]);
+    assert_eq!(fixture.measure_error(&[0], &[]), Some(-HOUR_MS));
+    assert_eq!(fixture.measure_error(&[0, 0], &[]), Some(0));
+}
+
+#[test]
+fn network_with_slow_clocks_resumes_from_its_newest_checkpoint() {
+    let mut fixture = Fixture { head_time: Timestamp(TRUE_OFFSET_MS as u64), ..Fixture::new(-HOUR_MS) };
+    assert_eq!(fixture.measure_error(&[], &[-HOUR_MS; 8]), Some(-1000));
+}
+
+#[test]
+fn a_small_correction_backward_is_a_standstill() {
+    let mut fixture = Fixture::new(0);
+    assert_eq!(fixture.measure_error(&[3000; 8], &[]), Some(3000));
+    assert_eq!([(); 4].map(|()| fixture.measure_error(&[0; 8], &[]).unwrap()), [2000, 1000, 0, 0]);
+}
