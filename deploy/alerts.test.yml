@@ -20,6 +20,7 @@ tests:
       - { series: 'selkie_chain_height', values: 1+1x9 10x30 }
       - { series: 'selkie_disk_used_bytes', values: 80x9 95x30 }
       - { series: 'selkie_disk_budget_bytes', values: 100x40 }
+      - { series: 'selkie_disk_pressure_ratio', values: 0.1x9 0.4x30 }
       - { series: 'selkie_clock_offset_seconds', values: 0x9 -5x30 }
       - { series: 'selkie_rejections_total{code="no_quorum"}', values: 0x9 600+600x30 }
       - { series: 'selkie_rejections_total{code="bad_proof"}', values: 0+600x40 }
@@ -35,6 +36,7 @@ tests:
           - { labels: '{alertname="SelkiePeersMissing"}', value: 1 }
           - { labels: '{alertname="SelkieChainStalled"}', value: 1 }
           - { labels: '{alertname="SelkieDiskNearBudget"}', value: 1 }
+          - { labels: '{alertname="SelkieDiskTooSmall"}', value: 1 }
           - { labels: '{alertname="SelkieClockSkewed"}', value: 1 }
           - { labels: '{alertname="SelkieRefusingMembers"}', value: 1 }
           - { labels: '{alertname="SelkieConnectionFlood"}', value: 1 }

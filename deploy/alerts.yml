@@ -33,6 +33,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The data directory is above 90% of disk_budget_mb.
+      - alert: SelkieDiskTooSmall
+        expr: selkie_disk_pressure_ratio > 0.37 or selkie_disk_shortfall_bytes > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The disk lacks room for large messages, or the file system is smaller than disk_budget_mb.
       - alert: SelkieClockSkewed
         expr: abs(selkie_clock_offset_seconds) > 2
         for: 10m

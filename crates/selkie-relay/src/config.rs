@@ -11,7 +11,8 @@ use selkie_protocol::parse_toml;
 use serde::{Deserialize, Serialize};
 
 const DEFAULT_METRICS_PORT: u16 = 9740;
-const DEFAULT_DISK_BUDGET_MB: NonZeroU32 = NonZeroU32::new(20_000).unwrap();
+/// Holds a week of one relay's share, among 400, of a third of 20,000 messages/s.
+pub(crate) const DEFAULT_DISK_BUDGET_MB: NonZeroU32 = NonZeroU32::new(160_000).unwrap();
 const DEFAULT_BANDWIDTH_BUDGET_MBIT_S: NonZeroU32 = NonZeroU32::new(100).unwrap();
 const DEFAULT_MAX_MEMBER_CONNECTIONS: usize = 4096;
 
@@ -36,7 +37,7 @@ pub struct Config {
     pub trust_wall_clock: bool,
     /// Members that a registry replica loads into an empty registry.
     pub bulk_load_file: Option<PathBuf>,
-    /// Writes that would grow the data directory past this size are refused.
+    /// The largest size of the data directory. The store spreads it over the retention.
     #[serde(default = "get_default_disk_budget_mb")]
     pub disk_budget_mb: NonZeroU32,
     /// While it sends faster than this, the relay refuses phones' requests for history and tree data.

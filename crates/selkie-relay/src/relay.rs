@@ -219,6 +219,8 @@ impl Relay {
             chain_height: self.chain.get_height(),
             is_voting: self.validator.is_voting(&self.context, &self.chain),
             is_storing: self.store.is_storing(&self.context),
+            disk_pressure: self.store.capacity.get_pressure(),
+            disk_shortfall_mb: self.store.capacity.get_shortfall_mb(),
             ..wire::Heartbeat::default()
         };
     }

@@ -7,6 +7,11 @@ pub trait Disk: Send + Sync {
     /// Returns the name and length of every file.
     fn list_files(&self) -> io::Result<Vec<(String, u64)>>;
 
+    /// Returns by how many bytes the files can still grow.
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
+
     /// Reads `length` bytes at `offset`, or fewer if the file ends first.
     fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 

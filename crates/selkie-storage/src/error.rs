@@ -14,6 +14,8 @@ pub enum StorageError {
     Locked { directory: PathBuf },
     #[error("cannot list the data directory: {0}")]
     List(#[source] io::Error),
+    #[error("cannot read the free space of the data directory: {0}")]
+    FreeSpace(#[source] io::Error),
     #[error("I/O error on segment {segment}: {source}")]
     Io { segment: SegmentId, source: io::Error },
     #[error("segment {segment} has format version {version}, but this build reads up to version {FORMAT_VERSION}")]

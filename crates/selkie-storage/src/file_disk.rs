@@ -72,6 +72,11 @@ impl Disk for FileDisk {
         Ok(files)
     }
 
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
     fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let open_file = self.open_files.lock().get(name).cloned();
         match open_file {

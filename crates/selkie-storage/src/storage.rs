@@ -98,6 +98,12 @@ impl Storage {
         self.shared.used_bytes.load(Relaxed)
     }
 
+    /// Returns the total length that the segments can reach: the budget, or less if the file system lacks the space.
+    pub fn measure_capacity(&self) -> Result<u64, StorageError> {
+        let free_bytes = self.shared.disk.get_free_bytes().map_err(StorageError::FreeSpace)?;
+        Ok(self.budget_bytes.min(self.get_used_bytes().saturating_add(free_bytes)))
+    }
+
     /// Appends `records` with one write and one fsync, and returns their locations. Creates a missing segment.
     ///
     /// After an error the segment keeps every earlier record and takes new ones. A prefix of the failed records may

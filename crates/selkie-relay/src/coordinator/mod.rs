@@ -249,6 +249,7 @@ fn plan_attempt(
         envelope.epoch().check_within(&context.now.open_epochs())?;
     }
     let roster = chain.get_roster(envelope.epoch())?.clone();
+    crate::store::check_room(context, &roster, &envelope)?;
     let has_own_vote = validator.check_ready(chain, envelope.ballot()).is_ok();
     Ok(Attempt::new(context, roster, envelope, proof, priority, has_own_vote))
 }

@@ -188,7 +188,7 @@ impl Proxy {
 impl Role for Proxy {
     fn handle_tick(&mut self, context: &mut Context, _chain: &Chain) {
         self.cached_view = None;
-        self.totals.handle_tick(context.now.epoch(), &context.counters);
+        self.totals.handle_tick(context.now.epoch(), &context.counters, &context.peers.own_heartbeat);
         self.release_held_requests(context);
         if context.uptime >= self.next_sweep_time {
             self.next_sweep_time = context.uptime + SWEEP_INTERVAL;

@@ -4,6 +4,7 @@ use selkie_protocol::{Epoch, wire};
 
 use crate::Counters;
 use crate::context::Context;
+use crate::store::find_limited_class;
 
 #[derive(Default)]
 pub(super) struct EpochTotals {
@@ -11,12 +12,14 @@ pub(super) struct EpochTotals {
     /// The counters at the start of the previous epoch, and at the start of `epoch`.
     previous: Counters,
     current: Counters,
+    /// The relay's heartbeat at the start of `epoch`.
+    heartbeat: wire::Heartbeat,
 }
 
 impl EpochTotals {
-    pub(super) fn handle_tick(&mut self, epoch: Epoch, counters: &Counters) {
+    pub(super) fn handle_tick(&mut self, epoch: Epoch, counters: &Counters, heartbeat: &wire::Heartbeat) {
         if epoch != self.epoch {
-            self.epoch = epoch;
+            (self.epoch, self.heartbeat) = (epoch, *heartbeat);
             self.previous = std::mem::replace(&mut self.current, counters.clone());
         }
     }
@@ -34,6 +37,8 @@ impl EpochTotals {
             accepted_messages: current.accepted_messages - previous.accepted_messages,
             deliveries: current.deliveries - previous.deliveries,
             rejections: rejections.filter(|rejection| rejection.count > 0).collect(),
+            limited_size_class: find_limited_class(self.heartbeat.disk_pressure).map(|class| class as u32),
+            disk_shortfall_mb: self.heartbeat.disk_shortfall_mb,
         }
     }
 }
@@ -46,7 +51,11 @@ mod tests {
     fn totals_change_only_when_an_epoch_ends() {
         let mut totals = EpochTotals::default();
         let published = [(1, 0), (1, 5), (2, 7), (2, 8), (3, 9)].map(|(epoch, accepted_messages)| {
-            totals.handle_tick(Epoch(epoch), &Counters { accepted_messages, ..Counters::default() });
+            totals.handle_tick(
+                Epoch(epoch),
+                &Counters { accepted_messages, ..Counters::default() },
+                &wire::Heartbeat::default(),
+            );
             totals.current.accepted_messages - totals.previous.accepted_messages
         });
         assert_eq!(published, [0, 0, 7, 7, 2]);

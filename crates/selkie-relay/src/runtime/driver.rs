@@ -250,6 +250,9 @@ impl Driver {
         metrics.joining.set(own_entry.is_some_and(|relay| now.epoch() < relay.first_epoch).into());
         metrics.disk_used_bytes.set(self.storage.get_used_bytes());
         metrics.disk_budget_bytes.set(self.storage.get_budget_bytes());
+        let heartbeat = self.relay.get_heartbeat();
+        metrics.disk_pressure_ratio.set(f64::from(heartbeat.disk_pressure) / f64::from(crate::store::MAX_PRESSURE));
+        metrics.disk_shortfall_bytes.set(heartbeat.disk_shortfall_mb * 1_000_000);
         metrics.clock_offset_seconds.set(clock_offset_ms / 1000.0);
     }
 }

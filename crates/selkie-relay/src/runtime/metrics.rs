@@ -54,6 +54,8 @@ define_metrics! {
     unauthenticated_connections: Gauge = "Phone connections that are not admitted",
     disk_used_bytes: Gauge = "Size of the data directory",
     disk_budget_bytes: Gauge = "Configured maximum size of the data directory",
+    disk_shortfall_bytes: Gauge = "By how much the file system is too small for the disk budget",
+    disk_pressure_ratio: Gauge<f64> = "How far writes are ahead of what the disk sustains; refusals start at 0.37",
     clock_offset_seconds: Gauge<f64> = "The wall clock minus the network time",
     sent_bytes: Counter = "Bytes of frames to relays and phones",
     verified_proofs: Counter = "Message and admission proofs verified, valid or not",

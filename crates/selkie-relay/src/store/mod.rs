@@ -4,6 +4,7 @@
 
 mod archive;
 mod backfill;
+mod capacity;
 mod completeness;
 mod entry;
 mod import;
@@ -31,6 +32,9 @@ use selkie_storage::{Storage, StorageError};
 
 use self::archive::Backlog;
 use self::backfill::{Backfill, LogKey};
+use self::capacity::Capacity;
+pub use self::capacity::compute_sustained_rate;
+pub(crate) use self::capacity::{MAX_PRESSURE, check_room, find_limited_class};
 pub(crate) use self::entry::{Entry, MAX_PAGE_ENTRIES, check_count};
 pub use self::import::import_complete_epoch;
 use self::log::Record;
@@ -56,6 +60,7 @@ pub(crate) const MAX_FUTURE_EPOCHS: u64 = 3;
 
 pub(crate) enum Completion {
     BatchWritten(BatchResult),
+    CapacityMeasured(Result<u64, StorageError>),
     DiskProbed(Result<(), StorageError>),
     PhoneSliceRead(Box<Lookup>, Option<(Epoch, StorageError)>),
     PeerSliceRead(PeerRead, Option<(Epoch, StorageError)>),
@@ -67,6 +72,7 @@ pub(crate) enum Completion {
 }
 
 pub(crate) struct Store {
+    pub capacity: Capacity,
     sealing: Sealing,
     writer: Writer,
     notifier: Notifier,
@@ -91,6 +97,7 @@ impl Store {
         let open_epochs = log_numbers.filter(|number| indexed_numbers.binary_search(number).is_err()).map(Epoch);
         open_epochs.clone().try_for_each(|epoch| storage.discard_damage(log::get_log_segment(epoch)))?;
         Ok(Self {
+            capacity: Capacity::load(context, storage)?,
             sealing: Sealing::new(context, indexed_numbers.last().copied().map(Epoch)),
             writer: Writer::load(storage, open_epochs)?,
             notifier: Notifier::default(),
@@ -138,6 +145,7 @@ impl Store {
         let roster = chain.get_roster(epoch)?;
         let statement = ReceiptStatement::new(roster, envelope, context.id)
             .ok_or_else(|| Rejection::new(RejectionCode::WrongRelay, "the relay is not one of the tag's stores"))?;
+        let ciphertext_bytes = envelope.payload().len();
         // The push does not depend on the disk: the other stores count on it even if this one refuses.
         let first_copy = (!self.writer.contains(epoch, id)).then(|| {
             let record = Record::new(&message);
@@ -151,6 +159,10 @@ impl Store {
         });
         self.writer.check_capacity(first_copy.is_some())?;
         let coordinator = request.map(|(coordinator, _)| coordinator);
+        if let Some((record, _)) = &first_copy {
+            coordinator.map_or(Ok(()), |_| self.capacity.check_write(ciphertext_bytes))?;
+            self.capacity.record_write(ciphertext_bytes, record.as_ref().len());
+        }
         self.writer.queue_write(Write { coordinator, epoch, prefix, id, statement, first_copy });
         Ok(())
     }
@@ -208,6 +220,8 @@ impl Store {
                 let has_succeeded = queued.count() > 0;
                 self.backfill.finish_fetch(context, key, has_succeeded);
             }
+            Completion::CapacityMeasured(Ok(capacity_bytes)) => self.capacity.capacity_bytes = capacity_bytes,
+            Completion::CapacityMeasured(Err(error)) => tracing::warn!(%error, "the store keeps its last capacity"),
             Completion::DiskProbed(result) => self.writer.finish_probe(context, result),
             Completion::PhoneSliceRead(lookup, failure) => {
                 self.phone_reads.finish_slice(context, lookup);
@@ -283,6 +297,7 @@ impl Role for Store {
         if let Some(step) = self.sealing.advance(context, chain) {
             self.apply_sealing_step(context, step);
         }
+        self.capacity.handle_tick(context);
         self.writer.start_probe(context);
         self.notifier.retain_epochs(|epoch| can_register(context, epoch));
         self.notifier.handle_tick(context, &self.writer.indexes);

@@ -61,6 +61,10 @@ struct RelayReport {
     state: &'static str,
     version: Option<String>,
     height: Option<u64>,
+    /// The smallest size class, in bytes, for which the relay's disk lacks room.
+    limited_size_class: Option<u32>,
+    /// By how much its file system is too small for its disk budget.
+    disk_shortfall_mb: Option<u64>,
     accepted_per_s: f64,
     deliveries_per_s: f64,
     rejections: BTreeMap<String, u64>,
@@ -140,6 +144,8 @@ async fn query_relay(environment: &Environment, relay: &Arc<RelayInfo>, epoch: E
         state: if statistics.is_ready { "ready" } else { "not_ready" },
         version: Some(statistics.version.chars().filter(char::is_ascii_graphic).take(32).collect()),
         height: Some(statistics.chain_height),
+        limited_size_class: statistics.limited_size_class,
+        disk_shortfall_mb: Some(statistics.disk_shortfall_mb),
         accepted_per_s: statistics.accepted_messages as f64 / EPOCH_DURATION.as_secs_f64(),
         deliveries_per_s: statistics.deliveries as f64 / EPOCH_DURATION.as_secs_f64(),
         rejections: statistics.rejections.iter().map(|entry| (entry.code().name(), entry.count)).collect(),
@@ -170,10 +176,30 @@ fn render_report(report: &Report) -> String {
     )
 }
 
+fn describe_disk(relay: &RelayReport) -> String {
+    match (relay.limited_size_class, relay.disk_shortfall_mb) {
+        (Some(size_class), _) => format!("limits classes from {size_class} B"),
+        (None, Some(0)) => "ok".into(),
+        (None, Some(shortfall_mb)) => format!("{shortfall_mb} MB below budget"),
+        (None, None) => "-".into(),
+    }
+}
+
 fn render_relays(relays: &[RelayReport]) -> String {
     let mut table = Table::new();
-    let header =
-        ["RELAY", "ADDRESS", "REGION", "ROSTER", "STATE", "REPLICA", "VERSION", "HEIGHT", "ACCEPTED/S", "REJECTED"];
+    let header = [
+        "RELAY",
+        "ADDRESS",
+        "REGION",
+        "ROSTER",
+        "STATE",
+        "REPLICA",
+        "VERSION",
+        "HEIGHT",
+        "ACCEPTED/S",
+        "REJECTED",
+        "DISK",
+    ];
     table.load_preset(presets::NOTHING).set_header(header);
     for relay in relays {
         table.add_row([
@@ -187,6 +213,7 @@ fn render_relays(relays: &[RelayReport]) -> String {
             &relay.height.map_or("-".into(), |height| height.to_string()),
             &format!("{:.2}", relay.accepted_per_s),
             &relay.rejections.values().copied().fold(0, u64::saturating_add).to_string(),
+            &describe_disk(relay),
         ]);
     }
     for column in table.column_iter_mut() {

@@ -7,7 +7,7 @@ use prost::Message;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, write_result};
 use selkie_protocol::{Epoch, MAX_PAYLOAD_BYTES, RejectionCode};
-use selkie_storage::{DiskFault, MemoryDisk};
+use selkie_storage::{Disk, DiskFault, MemoryDisk};
 
 use crate::test_cluster::{Cluster, ClusterPlan, EPOCH, TAG, TASK_TIME};
 
@@ -82,8 +82,11 @@ fn failing_disk_refuses_and_recovers() {
 fn store_at_its_disk_budget_refuses_and_still_seals() {
     let mut cluster = Cluster::start();
     let store = cluster.list_stores()[0];
-    cluster.disk_budget_bytes = 1 << 20;
-    cluster.replace_disk(store, MemoryDisk::new());
+    // Another role's file leaves the messages 15/16 MiB of their 30 MiB.
+    cluster.disk_budget_bytes = 32 << 20;
+    let disk = MemoryDisk::new();
+    disk.truncate("other-0.seg", (30 << 20) - (15 << 16)).unwrap();
+    cluster.replace_disk(store, disk);
     cluster.run_for(Duration::from_secs(1));
     let mut results = Vec::new();
     for _ in 0..16 {

@@ -1,6 +1,7 @@
 //! Publishing on whole relays. `selkie-dst` covers the same code under random faults.
 
 mod attestations;
+mod disks;
 mod lying_peer;
 
 use std::cell::Cell;
