@@ -11,13 +11,13 @@ use selkie_dst::Registry;
 use selkie_protocol::wire::{self, MemberState, client_frame, proxy_frame, registry_request, registry_response, reply};
 use selkie_protocol::{RelayId, RequestKind, StatusStatement, Timestamp, encode_nodes, open_request};
 use selkie_rln::MerkleTree;
+use selkie_sim::mutator::Mutator;
 use selkie_transport::{BoxedStream, Connection, Endpoint, FrameLimits, TransportError};
 use selkie_voucher::{OwnerKey, Voucher};
 use tokio::io::DuplexStream;
 use tokio::sync::mpsc;
 
 use crate::fixture::{FIRST_EPOCH, ISSUER, MEMBERS, TEST, create_paused_runtime, create_rng};
-use crate::mutator::Mutator;
 
 const MAX_STEPS: usize = 8;
 const PIPE_BYTES: usize = 1 << 16;

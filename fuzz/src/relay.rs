@@ -9,10 +9,11 @@ use selkie_protocol::wire::{self, client_frame, peer_frame::Body};
 use selkie_protocol::{Envelope, Epoch, RequestKind, Tag, TagPrefix, seal_request};
 use selkie_relay::{ClientEvent, ConnectionId, Event};
 use selkie_rln::PROOF_BYTES;
+use selkie_sim::mutator::Mutator;
 
 use crate::cluster::{Cluster, get_relay_id};
+use crate::damage::damage_record;
 use crate::fixture::{FIRST_EPOCH, MEMBERS, TEST, create_rng};
-use crate::mutator::Mutator;
 
 /// The relay whose frames are edited.
 const LIAR: usize = 0;
@@ -101,7 +102,7 @@ impl Script<'_> {
                 self.cluster.push_event(target.max(LIAR + 1), Event::Frame(get_relay_id(LIAR), frame));
             }
             9 => {
-                self.mutator.damage_record(&self.cluster.hosts[target].disk)?;
+                damage_record(&self.cluster.hosts[target].disk, &mut self.mutator)?;
                 self.cluster.restart_relay(target);
             }
             _ => {

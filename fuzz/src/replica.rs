@@ -10,14 +10,15 @@ use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, peer_frame, registry_message};
 use selkie_protocol::{MIN_RELAY_COUNT, RelayId};
 use selkie_registry::{Replica, ReplicaConfig};
+use selkie_sim::mutator::Mutator;
 use selkie_storage::{Disk, MemoryDisk, Storage};
 use selkie_voucher::OwnerKey;
 use tokio::sync::mpsc;
 
 use crate::cluster::{find_relay, get_relay_id};
+use crate::damage::damage_record;
 use crate::decoders::build_registry_requests;
 use crate::fixture::{FIRST_EPOCH, ISSUER, MEMBERS, create_paused_runtime};
-use crate::mutator::Mutator;
 
 const MAX_STEPS: usize = 24;
 /// Replicas whose files are damaged may never elect a leader.
@@ -103,7 +104,7 @@ fn prepare_files(mutator: &mut Mutator, member_file: &Path) -> Result<Option<Arc
     let disk = Arc::new(MemoryDisk::new());
     STORED_FILES.iter().for_each(|(name, content)| disk.write_at(name, 0, content).unwrap());
     if variant >= 4 {
-        mutator.damage_record(&disk)?;
+        damage_record(&disk, mutator)?;
     }
     Ok(Some(disk))
 }

@@ -16,15 +16,27 @@ struct Arguments {
     /// How many consecutive seeds to run, on all cores.
     #[arg(long, default_value_t = 1)]
     count: u64,
-    /// Print each fault, send and frame to standard error.
+    /// Give every seed a liar that also drops, repeats, delays, pads and mutates frames.
+    #[arg(long)]
+    tamper: bool,
+    /// Print each fault, send, lie and frame to standard error.
     #[arg(long)]
     trace: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, trace } = Arguments::parse();
+    let Arguments { seed, count, tamper, trace } = Arguments::parse();
+    if trace {
+        tracing_subscriber::fmt()
+            .with_env_filter("selkie=debug")
+            .without_time()
+            .with_ansi(false)
+            .with_writer(std::io::stderr)
+            .init();
+    }
+    let generate_scenario = if tamper { Scenario::generate_with_tampering } else { Scenario::generate };
     let run_seed = |seed| {
-        let outcome = std::panic::catch_unwind(|| run_scenario(&Scenario::generate(seed), trace));
+        let outcome = std::panic::catch_unwind(|| run_scenario(&generate_scenario(seed), trace));
         let (violations, totals) = outcome
             .map_or_else(|_| (vec!["panic".into()], Totals::default()), |outcome| (outcome.violations, outcome.totals));
         if let Some(first) = violations.first() {

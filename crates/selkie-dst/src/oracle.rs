@@ -13,7 +13,7 @@ use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{Ballot, CheckedVote, Envelope, MessageId, SignatureChecker, VoteSet, WRITE_QUORUM, wire};
 use selkie_relay::scan_stored_messages;
 use selkie_rln::{Nullifier, PublicInputs, Signal};
-use selkie_sim::relay::sign_false_vote;
+use selkie_sim::relay::{LieMode, sign_false_vote};
 use selkie_storage::{MemoryDisk, Storage};
 
 use crate::scenario::{Crash, PHONE_COUNT};
@@ -200,7 +200,8 @@ impl World<'_> {
         body.encode(&mut encoded);
         self.oracle.hasher.update(&encoded);
         self.trace_frame(sender, receiver, body);
-        if self.scenario.liar == Some(sender) && !matches!(body, Body::Write(_)) {
+        let is_intact = self.scenario.lie_mode == LieMode::Scripted && matches!(body, Body::Write(_));
+        if self.scenario.liar == Some(sender) && !is_intact {
             return;
         }
         match body {

@@ -68,14 +68,16 @@ impl World<'_> {
         self.drive_phone(index);
     }
 
-    pub fn send_message(&mut self, phone: usize, channel: usize) {
+    pub fn send_message(&mut self, phone: usize, channel: usize) -> Option<MessageUid> {
         let (now, payload) =
             (self.read_phone_clock(phone), vec![0; if self.rng.random_bool(0.05) { 5000 } else { 50 }]);
-        match self.phones[phone].core.send(now, &channel.to_string(), &payload) {
-            Ok(uid) => _ = self.oracle.sent.insert(uid, phone),
+        let result = self.phones[phone].core.send(now, &channel.to_string(), &payload);
+        match &result {
+            Ok(uid) => _ = self.oracle.sent.insert(*uid, phone),
             Err(error) => self.oracle.report(format!("phone {phone} cannot queue a message: {error}")),
         }
         self.drive_phone(phone);
+        result.ok()
     }
 
     pub fn deliver_to_phone(&mut self, phone: usize, number: ConnectionNumber, packet: Packet) {

@@ -10,7 +10,7 @@ use selkie_protocol::{RelayId, RelayKeys, Timestamp, wire};
 use selkie_relay::{
     Action, ClientAction, ClientEvent, ConnectionId, Event, Lane, Now, Relay, RelaySetup, Services, TICK_INTERVAL, Task,
 };
-use selkie_sim::relay::Liar;
+use selkie_sim::relay::{Liar, TamperSettings};
 use selkie_storage::{DiskFault, MemoryDisk, Storage};
 
 use crate::network::{ConnectionNumber, Node, Packet};
@@ -35,6 +35,15 @@ struct Process {
     lane_end_times: BTreeMap<Lane, Duration>,
     /// What has come up during a pause.
     backlog: Vec<Work>,
+}
+
+impl Process {
+    fn falsify_action(&mut self, action: Action) -> Option<Action> {
+        match &mut self.liar {
+            Some(liar) => liar.falsify_action(action),
+            None => Some(action),
+        }
+    }
 }
 
 pub struct RelayHost {
@@ -136,12 +145,13 @@ impl World<'_> {
             Err(error) => return self.oracle.report(format!("relay {index} does not start: {error}")),
         };
         let verifier = HashVerifier::default();
+        let tampering = TamperSettings { seed: self.scenario.seed, excluded_codes: &[] };
         host.start_count += 1;
         host.process = Some(Process {
             relay,
             services: Services { storage, verifier: Box::new(verifier.clone()) },
             verifier,
-            liar: (self.scenario.liar == Some(index)).then(|| Liar::new(network, host.keys.clone())),
+            liar: (self.scenario.liar == Some(index)).then(|| Liar::new(network, host.keys.clone(), tampering)),
             links: BTreeMap::new(),
             lane_end_times: BTreeMap::new(),
             backlog: Vec::new(),
@@ -152,10 +162,22 @@ impl World<'_> {
         );
     }
 
+    /// Ends the process of `relay`. The memory that this frees is what its state machine held.
+    pub fn stop_process(&mut self, relay: usize) {
+        let Some(process) = self.relays[relay].process.take() else { return };
+        match process.liar {
+            Some(liar) => liar.get_lie_counts().iter().for_each(|(name, count)| self.oracle.totals.add(name, *count)),
+            None => {
+                let allocations = allocation_counter::measure(|| drop(process.relay));
+                self.check_relay_size(relay, allocations.bytes_current.unsigned_abs());
+            }
+        }
+    }
+
     pub fn crash_relay(&mut self, relay: usize, crash: Crash) {
         self.close_connections(Node::Relay(relay));
+        self.stop_process(relay);
         let host = &mut self.relays[relay];
-        host.process = None;
         match crash {
             Crash::Kill => {}
             Crash::PowerLoss => host.disk.lose_power(self.rng.random_range(0..200)),
@@ -197,7 +219,11 @@ impl World<'_> {
     }
 
     pub fn send_chain_message(&mut self, replica: usize, receiver: usize, body: chain_message::Body) {
-        self.send_frame(replica, receiver, Body::Chain(wire::ChainMessage { body: Some(body) }));
+        let frame = wire::PeerFrame { body: Some(Body::Chain(wire::ChainMessage { body: Some(body) })) };
+        let action = Action::Send(self.relays[receiver].keys.relay_id(), frame);
+        if let Some(action) = self.relays[replica].process.as_mut().and_then(|process| process.falsify_action(action)) {
+            self.perform_action(replica, action);
+        }
     }
 
     /// Sends a frame in the name of `sender`, if it has a link to `receiver` or is `receiver`.
@@ -216,6 +242,7 @@ impl World<'_> {
             body => {
                 if let Some(&number) = process.links.get(&receiver) {
                     self.observe_frame(sender, receiver, &body);
+                    self.check_frame_size(sender, &body);
                     self.send_packet(number, Node::Relay(sender), Packet::Peer(wire::PeerFrame { body: Some(body) }));
                 }
             }
@@ -241,19 +268,16 @@ impl World<'_> {
         }
         let mut actions = Vec::new();
         let event = match &mut process.liar {
-            Some(liar) => liar.intercept_event(event, true, &mut actions),
+            Some(liar) => liar.intercept_event(event, self.scenario.lie_mode, &mut actions),
             None => Some(event),
         };
         if let Some(event) = event {
             process.relay.handle_event(now, event);
         }
         process.relay.flush(now);
-        actions.extend(std::iter::from_fn(|| process.relay.poll_action()).filter_map(
-            |action| match &mut process.liar {
-                Some(liar) => liar.falsify_action(action),
-                None => Some(action),
-            },
-        ));
+        while let Some(action) = process.relay.poll_action() {
+            actions.extend(process.falsify_action(action));
+        }
         for action in actions {
             self.perform_action(relay, action);
         }
@@ -267,6 +291,7 @@ impl World<'_> {
                 }
             }
             Action::Client(ClientAction::Send(id, frame)) => {
+                self.check_proxy_frame(relay, &frame);
                 self.send_packet(id.0, Node::Relay(relay), Packet::Proxy(frame))
             }
             Action::Client(ClientAction::Close(id)) => self.send_packet(id.0, Node::Relay(relay), Packet::Close),

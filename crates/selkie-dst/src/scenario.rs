@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use selkie_sim::relay::LieMode;
 use selkie_sim::world::{RegionIndex, select_region};
 use selkie_storage::DiskFault;
 
@@ -102,6 +103,7 @@ pub struct Scenario {
     pub(crate) initial_relay_count: usize,
     pub(crate) phone_regions: Vec<RegionIndex>,
     pub(crate) liar: Option<usize>,
+    pub(crate) lie_mode: LieMode,
     pub(crate) offender_count: usize,
     /// How far into its first epoch the run starts.
     pub(crate) start_offset: Duration,
@@ -118,6 +120,15 @@ struct Generator {
 impl Scenario {
     /// Draws the scenario of `seed`.
     pub fn generate(seed: u64) -> Self {
+        Self::draw_scenario(seed, LieMode::Scripted)
+    }
+
+    /// Draws a scenario that always has a liar, which tampers with any frame.
+    pub fn generate_with_tampering(seed: u64) -> Self {
+        Self::draw_scenario(seed, LieMode::General)
+    }
+
+    fn draw_scenario(seed: u64, lie_mode: LieMode) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let initial_relay_count = *[5, 6, 7, 8, 8, 9, 9, 9, 12].choose(&mut rng).expect("the list is not empty");
         let (has_new_relay, is_worldwide) = (rng.random_bool(0.15), rng.random_bool(0.7));
@@ -128,7 +139,9 @@ impl Scenario {
             relay_regions: draw_regions(initial_relay_count + usize::from(has_new_relay)),
             initial_relay_count,
             phone_regions: draw_regions(PHONE_COUNT),
-            liar: rng.random_bool(0.4).then(|| rng.random_range(0..initial_relay_count)),
+            lie_mode,
+            liar: (rng.random_bool(0.4) || lie_mode == LieMode::General)
+                .then(|| rng.random_range(0..initial_relay_count)),
             offender_count: 0,
             start_offset: Duration::from_millis(rng.random_range(0..60_000)),
             faults: Vec::new(),

@@ -9,12 +9,15 @@ use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{chain_message, peer_frame::Body};
 use selkie_protocol::{Epoch, Timestamp, wire};
 use selkie_rln::IdentitySecret;
+use selkie_sim::mutator::{get_frame_kind, reflect_message};
+use selkie_sim::relay::LieMode;
 use selkie_sim::world::get_regions;
 
 use crate::faults::Conditions;
 use crate::network::{ConnectionNumber, Connections, Packet};
 use crate::oracle::Oracle;
 use crate::phone::Phone;
+use crate::progress::{PROGRESS_TIMEOUT, Probe};
 use crate::registry::Registry;
 use crate::relay_host::{RelayHost, Work};
 use crate::scenario::{CHANNEL_COUNT, Crash, PHONE_COUNT, REPLICA_COUNT, Step};
@@ -42,6 +45,7 @@ pub enum Wakeup {
     Depart { relay: usize },
     Maintain,
     CheckObligations,
+    Probe(Probe),
 }
 
 pub struct World<'a> {
@@ -59,6 +63,8 @@ pub struct World<'a> {
     pub conditions: Conditions,
     pub oracle: Oracle,
     new_relay: Option<wire::RelayEntry>,
+    /// When the last probe of progress is sent, once they have started.
+    last_probe_time: Option<Duration>,
     is_traced: bool,
 }
 
@@ -88,6 +94,7 @@ impl<'a> World<'a> {
             test,
             members,
             new_relay,
+            last_probe_time: None,
             is_traced,
         }
     }
@@ -128,8 +135,10 @@ impl<'a> World<'a> {
                     self.crash_relay(relay, Crash::Wipe);
                 }
                 Wakeup::Maintain => self.run_maintenance(),
+                Wakeup::Probe(probe) => self.run_probe(probe),
                 Wakeup::CheckObligations => {
                     if let Some(unmet_obligations) = self.check_obligations() {
+                        (0..self.relays.len()).for_each(|relay| self.stop_process(relay));
                         return self.oracle.finish(unmet_obligations);
                     }
                 }
@@ -140,7 +149,7 @@ impl<'a> World<'a> {
     fn take_step(&mut self, step: &Step) {
         self.trace(format_args!("{step:?}"));
         match *step {
-            Step::Send { phone, channel } => self.send_message(phone, channel),
+            Step::Send { phone, channel } => _ = self.send_message(phone, channel),
             Step::Attack(ref attack) => self.run_attack(attack),
             Step::StartFault(index) => self.start_fault(index),
             Step::EndFault(index) => self.end_fault(index),
@@ -188,8 +197,21 @@ impl<'a> World<'a> {
             }
         }
         let unmet_obligations = self.list_unmet_obligations();
+        if unmet_obligations.is_empty() && self.scenario.lie_mode == LieMode::General && self.last_probe_time.is_none()
+        {
+            let last_probe_time = self.schedule_probes();
+            self.last_probe_time = Some(last_probe_time);
+            self.scheduler.schedule_at(last_probe_time + PROGRESS_TIMEOUT + CHECK_INTERVAL, Wakeup::CheckObligations);
+            return None;
+        }
+        let settling_time = self.last_probe_time.map_or(settling_time, |time| self.scheduler.now() - time);
         self.scheduler.schedule_after(CHECK_INTERVAL, Wakeup::CheckObligations);
         (unmet_obligations.is_empty() || settling_time >= SETTLING_TIMEOUT).then_some(unmet_obligations)
+    }
+
+    /// Reports `violation` with the current time, by which it can be found in a trace.
+    pub fn report_now(&mut self, violation: String) {
+        self.oracle.report(format!("{violation} at {:.3} s", self.scheduler.now().as_secs_f64()));
     }
 
     pub fn trace(&self, line: std::fmt::Arguments<'_>) {
@@ -199,19 +221,14 @@ impl<'a> World<'a> {
     }
 
     pub fn trace_frame(&self, sender: usize, receiver: usize, body: &Body) {
-        let kind = match body {
-            Body::Ping(_) | Body::Pong(_) => return,
-            Body::StreamOpen(open) => open.kind().as_str_name(),
-            Body::StreamCancel(_) => "stream cancel",
-            Body::StreamReply(_) => "stream reply",
-            Body::Validation(_) => "validation",
-            Body::Write(_) => "write",
-            Body::WriteResult(_) => "write result",
-            Body::Store(_) => "store",
-            Body::Fanout(_) => "fanout",
-            Body::Chain(_) => "chain",
-            Body::Registry(_) => "registry",
-        };
-        self.trace(format_args!("relay {sender} to {receiver}: {kind}, {} bytes", body.encoded_len()));
+        if self.is_traced && !matches!(body, Body::Ping(_) | Body::Pong(_)) {
+            self.trace(format_args!("relay {sender} to {receiver}: {}", describe_frame(body)));
+        }
     }
+}
+
+/// Returns the kind and the size of a frame.
+pub fn describe_frame(body: &Body) -> String {
+    let kind = get_frame_kind(&reflect_message(&wire::PeerFrame { body: Some(body.clone()) }));
+    format!("{kind} of {} bytes", body.encoded_len())
 }

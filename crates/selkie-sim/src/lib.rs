@@ -11,6 +11,7 @@ pub mod faults;
 pub mod fleet;
 pub mod history;
 pub mod link;
+pub mod mutator;
 pub mod payload;
 pub mod phones;
 pub mod plan;

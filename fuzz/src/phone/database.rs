@@ -5,8 +5,7 @@ use std::path::Path;
 use arbitrary::Result;
 use rusqlite::Connection;
 use rusqlite::types::Value;
-
-use crate::mutator::Mutator;
+use selkie_sim::mutator::Mutator;
 
 const LIST_COLUMNS: &str = "SELECT tables.name, columns.name
     FROM sqlite_schema AS tables, pragma_table_info(tables.name) AS columns

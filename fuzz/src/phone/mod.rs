@@ -12,12 +12,12 @@ use selkie_client::{Action, ClientCore, ConnectionId, Environment, Event, Identi
 use selkie_client::{PreparedProof, ProofSource};
 use selkie_relay::{ClientAction, ClientEvent};
 use selkie_rln::{PROOF_BYTES, Proof, PublicInputs, Witness};
+use selkie_sim::mutator::Mutator;
 use tamper::Tamperer;
 use tempfile::TempDir;
 
 use crate::cluster::{Cluster, find_relay};
 use crate::fixture::{MEMBERS, TEST, create_rng};
-use crate::mutator::Mutator;
 
 const CHANNEL: &str = "channel";
 const TEXT: &[u8] = b"text";

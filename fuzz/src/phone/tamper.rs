@@ -2,12 +2,11 @@
 
 use std::collections::HashMap;
 
-use prost::Message;
 use selkie_protocol::wire::{self, client_frame, proxy_frame};
-use selkie_protocol::{RelayId, ReplyOpener, ReplySealer, RequestKind, open_request, seal_request};
+use selkie_protocol::{RelayId, ReplyOpener, ReplySealer};
+use selkie_sim::mutator::{Mutator, reseal_request};
 
 use crate::fixture::{TEST, create_rng};
-use crate::mutator::Mutator;
 
 /// For each request id, the context toward the relay and the one toward the phone.
 #[derive(Default)]
@@ -17,13 +16,8 @@ impl Tamperer {
     /// Opens a sealed request, and seals it again under a context of its own.
     pub fn take_over_request(&mut self, frame: &mut wire::ClientFrame) {
         let Some(client_frame::Body::Forward(forward)) = &mut frame.body else { return };
-        let contexts = match forward.kind() {
-            RequestKind::Publish => reseal_request::<wire::Publish>(forward),
-            RequestKind::Subscribe => reseal_request::<wire::Subscribe>(forward),
-            RequestKind::Read => reseal_request::<wire::Read>(forward),
-            RequestKind::Tree => reseal_request::<wire::GetTree>(forward),
-            RequestKind::Registry | RequestKind::Unspecified => reseal_request::<wire::RegistryRequest>(forward),
-        };
+        let keys = TEST.get_keys(RelayId(forward.relay_id));
+        let contexts = reseal_request(keys, forward.kind(), &mut forward.sealed, &mut create_rng()).unwrap();
         self.0.insert(frame.request_id, contexts);
     }
 
@@ -38,12 +32,4 @@ impl Tamperer {
         sealed.ciphertext = sealer.seal_reply(edited.or(reply.body).unwrap());
         frame
     }
-}
-
-fn reseal_request<T: Message + Default>(forward: &mut wire::Forward) -> (ReplyOpener, ReplySealer) {
-    let (keys, kind, rng) = (TEST.get_keys(RelayId(forward.relay_id)), forward.kind(), &mut create_rng());
-    let (request, sealer) = open_request::<T>(keys, kind, &forward.sealed, rng).unwrap();
-    let (sealed, opener) = seal_request(&keys.sealing_key(), kind, &request, rng).unwrap();
-    forward.sealed = sealed;
-    (opener, sealer)
 }

@@ -1,8 +1,8 @@
 //! Lists the fields of a wire message by reflection, so that a field added to the schema is audited without a change here.
 
-use std::sync::LazyLock;
+use prost_reflect::{DynamicMessage, ReflectMessage, Value};
 
-use prost_reflect::{DescriptorPool, DynamicMessage, ReflectMessage, Value};
+use crate::mutator::SCHEMA;
 
 pub const ROOT_FIELD: &str = "MembershipProof.root";
 pub const TAG_FIELD: &str = "Envelope.tag";
@@ -20,10 +20,6 @@ const SKIPPED_FIELDS: [&str; 9] = [
     "CertifiedEnvelope.votes",
     "VoteRefusal.refusal",
 ];
-
-static SCHEMA: LazyLock<DescriptorPool> = LazyLock::new(|| {
-    DescriptorPool::decode(selkie_protocol::WIRE_DESCRIPTORS).expect("the build made the descriptors")
-});
 
 /// Returns the name and bytes of each scalar in `encoded`, a `message_name`. Integers are little-endian, and have four
 /// bytes if they fit in them.

@@ -16,10 +16,12 @@ use outages::Outages;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{self, PrivacyFigures};
-use crate::history::{Event, History, RelayIndex, TimeMs, Topology};
+use crate::history::{Event, History, RelayIndex, RelayUsage, TimeMs, Topology};
 
 /// A check lists this many violations in full, and counts the rest.
 const MAX_LISTED_VIOLATIONS: usize = 20;
+/// The memory that a relay with a replica is sized for.
+const MAX_RSS_BYTES: u64 = 1_000_000_000;
 
 /// The result of one check.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -145,6 +147,7 @@ pub fn check_history(topology: &Topology, history: &mut History) -> Verdict {
     delivery::check_deliveries(&context, &mut verdict);
     validity::check_validity(&context, &mut verdict);
     verdict.checks.push(check_relay_exits(&context));
+    verdict.checks.extend(check_memory(&context));
     let (audit_checks, privacy) = audit::judge_samples(history).unwrap_or_default();
     verdict.checks.extend(collect_external_checks(history.events.iter().chain(&audit_checks)));
     verdict.privacy = privacy;
@@ -188,6 +191,20 @@ fn check_relay_exits(context: &Context) -> Check {
         }
     }
     check
+}
+
+/// Applies only to a run with a liar.
+fn check_memory(Context { history, outages, .. }: &Context) -> Option<Check> {
+    outages.list_relays().find(|relay| outages.has_ever_lied(*relay))?;
+    let mut check = Check::new("a liar exhausts no other relay's memory", "memory_bounded");
+    for event in &history.events {
+        if let Event::RelayUsage(RelayUsage { relay, max_rss_bytes, .. }) = *event
+            && !outages.has_ever_lied(relay)
+        {
+            check.judge_case(max_rss_bytes <= MAX_RSS_BYTES, || format!("relay {relay} used {max_rss_bytes} bytes"));
+        }
+    }
+    Some(check)
 }
 
 fn collect_external_checks<'a>(events: impl Iterator<Item = &'a Event>) -> impl Iterator<Item = Check> {

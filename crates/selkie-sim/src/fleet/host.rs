@@ -12,7 +12,7 @@ use tokio::sync::watch;
 
 use super::usage::UsageMeter;
 use crate::history::{RelayIndex, convert_seconds};
-use crate::relay::{Conditions, Status};
+use crate::relay::{Conditions, LieMode, Status};
 use crate::testbed::Testbed;
 use crate::workload::{Fault, FaultAction};
 
@@ -121,11 +121,13 @@ impl Host {
                 None => Ok(()),
             };
         }
+        let lies = self.faults.values().filter(|fault| fault.action == Lie);
+        let lie_modes = lies.map(|fault| if fault.tamper { LieMode::General } else { LieMode::Scripted });
         let conditions = serde_json::to_string(&Conditions {
             partitions: self.testbed.read_partitions(Clone::clone),
             skew_ms: self.faults.values().filter_map(|fault| fault.skew_s).map(convert_seconds).sum(),
             is_disk_full: has_fault(DiskFull),
-            is_lying: has_fault(Lie),
+            lie_mode: lie_modes.max().unwrap_or_default(),
         })?;
         let (process, _) = match &mut self.process {
             Some(running) => running,

@@ -6,19 +6,22 @@ use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
 use anyhow::Result;
-use selkie_protocol::{Network, RelayId, Timestamp};
+use selkie_protocol::{Network, RejectionCode, RelayId, Timestamp};
 use selkie_relay::{Action, Config, Environment, Event, RelayStatus};
 use selkie_storage::Disk;
 use selkie_transport::BoxedStream;
 
 use super::disk::FillableDisk;
-use super::liar::Liar;
+use super::liar::{Liar, TamperSettings};
 use super::{RelaySettings, SharedConditions, Status};
 use crate::audit::Tap;
 use crate::history::RelayIndex;
 use crate::link::{self, Node, Path};
 
 const TICKS_PER_STATUS: u32 = 8;
+/// The checks take an attacker's report of these refusals as evidence.
+const EVIDENCE_CODES: [RejectionCode; 3] =
+    [RejectionCode::Slashed, RejectionCode::NullifierUsed, RejectionCode::NoQuorum];
 
 pub(super) struct FaultEnvironment {
     settings: RelaySettings,
@@ -31,7 +34,8 @@ pub(super) struct FaultEnvironment {
 impl FaultEnvironment {
     pub fn new(config: &Config, settings: RelaySettings, conditions: SharedConditions, tap: Tap) -> Result<Self> {
         let (network, keys) = (Network::load(&config.network_file)?, selkie_relay::read_key_file(&config.key_file)?);
-        let liar = settings.may_lie.then(|| Mutex::new(Liar::new(network.into(), keys.into())));
+        let tampering = TamperSettings { seed: settings.seed, excluded_codes: &EVIDENCE_CODES };
+        let liar = settings.may_lie.then(|| Mutex::new(Liar::new(network.into(), keys.into(), tampering)));
         Ok(Self { settings, conditions, liar, tap, tick_count: AtomicU32::new(0) })
     }
 }
@@ -64,21 +68,24 @@ impl Environment for FaultEnvironment {
             self.tap.observe_received_frame(*sender, frame);
         }
         let Some(liar) = &self.liar else { return Some(event) };
-        let is_lying = self.conditions.read(|conditions| conditions.is_lying);
-        liar.lock().expect("only the core thread takes the lock").intercept_event(event, is_lying, extra_actions)
+        let mode = self.conditions.read(|conditions| conditions.lie_mode);
+        liar.lock().expect("only the core thread takes the lock").intercept_event(event, mode, extra_actions)
     }
 
     fn intercept_action(&self, action: Action) -> Option<Action> {
         if let Action::Send(_, frame) = &action {
             self.tap.observe_sent_frame(frame);
         }
-        match self.liar.as_ref().filter(|_| self.conditions.read(|conditions| conditions.is_lying)) {
+        match &self.liar {
             Some(liar) => liar.lock().expect("only the core thread takes the lock").falsify_action(action),
             None => Some(action),
         }
     }
 
     fn observe_status(&self, status: &RelayStatus) {
+        if let Some(liar) = &self.liar {
+            liar.lock().expect("only the core thread takes the lock").set_registry_leader(status.is_registry_leader);
+        }
         if self.tick_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(TICKS_PER_STATUS) {
             self.tap.synchronize();
             let RelayStatus { is_ready, sent_bytes, verified_proofs, .. } = *status;

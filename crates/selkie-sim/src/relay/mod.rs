@@ -11,7 +11,7 @@ use std::sync::{Arc, RwLock};
 
 use anyhow::Result;
 use environment::FaultEnvironment;
-pub use liar::{Liar, sign_false_vote};
+pub use liar::{Liar, LieMode, TamperSettings, sign_false_vote};
 use selkie_relay::Config;
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
@@ -33,6 +33,8 @@ pub struct RelaySettings {
     pub cores: Vec<usize>,
     /// Whether the workload has a `lie` fault, for which the relay must watch its frames from the start.
     pub may_lie: bool,
+    /// The workload's.
+    pub seed: u64,
 }
 
 impl RelaySettings {
@@ -48,7 +50,7 @@ pub struct Conditions {
     pub partitions: Partitions,
     pub skew_ms: i64,
     pub is_disk_full: bool,
-    pub is_lying: bool,
+    pub lie_mode: LieMode,
 }
 
 /// What a relay tells its parent, as JSON lines. No check relies on it.

@@ -149,7 +149,14 @@ impl Testbed {
             let cores = assignment.list_relay_cores(slot);
             let (network, may_lie) =
                 (self.plan.workload.network.clone(), self.plan.workload.has_fault(&[FaultAction::Lie]));
-            let settings = RelaySettings { index, network, relays: identities.clone(), cores, may_lie };
+            let settings = RelaySettings {
+                index,
+                network,
+                relays: identities.clone(),
+                cores,
+                may_lie,
+                seed: self.plan.workload.seed,
+            };
             let path = RelaySettings::get_path(&self.layout.get_relay(relay.index).config_file);
             fs_err::write(path, serde_json::to_vec(&settings)?)?;
         }

@@ -21,6 +21,7 @@ impl fmt::Display for AttackKind {
 impl fmt::Display for Fault {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}{}", if self.one_way { "one-way " } else { "" }, self.action)?;
+        formatter.write_str(if self.tamper { " and tamper" } else { "" })?;
         self.target.iter().try_for_each(|target| write!(formatter, " {target}"))?;
         self.skew_s.iter().try_for_each(|skew_s| write!(formatter, " by {skew_s:+} s"))?;
         self.count.iter().try_for_each(|count| write!(formatter, " {count}"))

@@ -186,6 +186,9 @@ pub struct Fault {
     /// For `partition`: only what the targets send is lost.
     #[serde(default)]
     pub one_way: bool,
+    /// For `lie`: the seed also decides which frames are dropped, repeated, delayed, padded and mutated.
+    #[serde(default)]
+    pub tamper: bool,
     /// For `clock_skew`.
     pub skew_s: Option<f64>,
     /// For `join`.

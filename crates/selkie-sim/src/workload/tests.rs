@@ -58,6 +58,7 @@ fn errors_name_the_key_or_value() {
     assert_refused("[[faults]]\naction = 'kill'\ntarget = 'registry:6'", "registry:N = 6");
     assert_refused("[[faults]]\naction = 'kill'", "faults[0]: this action needs the key `target`");
     assert_refused("[[faults]]\naction = 'kill'\ntarget = 'all'\none_way = true", "`one_way` does not apply");
+    assert_refused("[[faults]]\naction = 'kill'\ntarget = 'all'\ntamper = true", "`tamper` does not apply");
     assert_refused("[[faults]]\naction = 'clock_skew'\ntarget = 'all'", "`skew_s`");
 }
 

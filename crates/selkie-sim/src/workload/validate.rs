@@ -102,6 +102,7 @@ impl Workload {
         check_presence("count", fault.count.is_some(), fault.action == FaultAction::Join)?;
         check_presence("skew_s", fault.skew_s.is_some(), fault.action == FaultAction::ClockSkew)?;
         check_presence("one_way", fault.one_way, fault.one_way && fault.action == FaultAction::Partition)?;
+        check_presence("tamper", fault.tamper, fault.tamper && fault.action == FaultAction::Lie)?;
         check_range("count", fault.count.unwrap_or(1), 1..=*RELAY_COUNTS.end())?;
         check_range("skew_s", fault.skew_s.unwrap_or(0.0), -1e9..=1e9)?;
         self.validate_timing(fault.at_s, fault.for_s)?;

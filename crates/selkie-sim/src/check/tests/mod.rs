@@ -122,3 +122,15 @@ fn relay_crash_and_external_finding_are_violations() {
     let violations = scenario.expect_failures(&["relay_running", "audit"]).list_violations();
     assert_eq!(violations.last(), Some(&Violation { promise: "P5".into(), detail: "audit: 5 more violations".into() }));
 }
+
+#[test]
+fn liar_must_not_exhaust_the_memory_of_another_relay() {
+    let mut scenario = Scenario::new();
+    scenario.add_fault(FaultAction::Lie, &[6], 0, None);
+    for (relay, max_rss_bytes, expected_failures) in
+        [(6, u64::MAX, &[][..]), (5, MAX_RSS_BYTES, &[]), (4, MAX_RSS_BYTES + 1, &["memory_bounded"])]
+    {
+        scenario.history.events.push(Event::RelayUsage(RelayUsage { relay, max_rss_bytes, ..RelayUsage::default() }));
+        scenario.expect_failures(expected_failures);
+    }
+}

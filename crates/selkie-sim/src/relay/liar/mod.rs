@@ -1,8 +1,10 @@
 //! The `lie` fault. The relay votes for everything, hides its records from a merge, signs receipts without storing,
 //! pushes uncertified messages, lists nothing, forges verdicts as a coordinator, and falsifies frames as a proxy.
+//! Those scripted lies need valid signatures or knowledge of a role. The `tamperer` module has the general ones.
 
 mod answers;
 mod proxy;
+mod tamperer;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -17,9 +19,21 @@ use selkie_protocol::{
     TagPrefix, VoteStatement, sign_receipts, sign_votes,
 };
 use selkie_relay::{Action, ClientAction, Event};
+pub use tamperer::TamperSettings;
+use tamperer::Tamperer;
 
 /// Registrations are kept for this many epochs.
 const MAX_EPOCH_COUNT: usize = 8;
+
+/// Which lies a relay tells.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Deserialize, serde::Serialize)]
+pub enum LieMode {
+    #[default]
+    Honest,
+    Scripted,
+    /// It tampers with any frame, and adds the scripted lies at times.
+    General,
+}
 
 /// Watches a relay's frames, answers some of them in its place, and falsifies others.
 pub struct Liar {
@@ -29,6 +43,8 @@ pub struct Liar {
     directory: Arc<Directory>,
     fanouts: BTreeMap<Epoch, HashMap<TagPrefix, Vec<RelayId>>>,
     rng: ChaCha8Rng,
+    has_scripted_lies: bool,
+    tamperer: Tamperer,
 }
 
 /// Signs a vote for `ballot` that no other vote can outdate, if the relay of `keys` is one of its validators.
@@ -46,23 +62,50 @@ pub fn sign_false_vote(
 
 impl Liar {
     /// Returns the liar of the relay that has `keys`. It must see every event from the relay's start.
-    pub fn new(network: Arc<Network>, keys: Arc<RelayKeys>) -> Self {
+    pub fn new(network: Arc<Network>, keys: Arc<RelayKeys>, settings: TamperSettings) -> Self {
         let (directory, rng) = (network.genesis.clone(), ChaCha8Rng::seed_from_u64(keys.relay_id().0.into()));
-        Self { network, keys, checker: SignatureChecker::default(), directory, fanouts: BTreeMap::new(), rng }
+        let (checker, tamperer) = (SignatureChecker::default(), Tamperer::new(keys.clone(), settings));
+        Self { network, keys, checker, directory, fanouts: BTreeMap::new(), rng, has_scripted_lies: false, tamperer }
+    }
+
+    /// Tells the liar whether its relay leads the registry.
+    pub fn set_registry_leader(&mut self, is_leader: bool) {
+        self.tamperer.is_registry_leader = is_leader;
+    }
+
+    /// Returns how many general lies it has told, by name.
+    pub fn get_lie_counts(&self) -> &BTreeMap<&'static str, u64> {
+        &self.tamperer.lie_counts
     }
 
     /// Returns `event`, unless the liar has answered it.
-    pub fn intercept_event(&mut self, event: Event, is_lying: bool, actions: &mut Vec<Action>) -> Option<Event> {
+    pub fn intercept_event(&mut self, event: Event, mode: LieMode, actions: &mut Vec<Action>) -> Option<Event> {
+        self.tamperer.is_active = mode == LieMode::General;
+        self.has_scripted_lies =
+            mode == LieMode::Scripted || (self.tamperer.is_active && self.tamperer.has_scripted_lies());
+        let mut event = self.answer_event(event, actions)?;
+        self.tamperer.intercept_event(&mut event, actions);
+        Some(event)
+    }
+
+    /// Returns what the relay does instead of `action`, if anything. It must see every action, in any mode.
+    pub fn falsify_action(&mut self, action: Action) -> Option<Action> {
+        let action = if self.has_scripted_lies { self.apply_scripted_lies(action)? } else { action };
+        self.tamperer.falsify_action(action)
+    }
+
+    fn answer_event(&mut self, event: Event, actions: &mut Vec<Action>) -> Option<Event> {
         let Event::Frame(sender, wire::PeerFrame { body: Some(body) }) = &event else { return Some(event) };
         self.observe_frame(*sender, body);
-        let Some(lies) = is_lying.then(|| self.forge_answers(*sender, body)).flatten() else { return Some(event) };
+        let Some(lies) = self.has_scripted_lies.then(|| self.forge_answers(*sender, body)).flatten() else {
+            return Some(event);
+        };
         let lies = lies.into_iter().filter(|(target, _)| *target != self.keys.relay_id());
         actions.extend(lies.map(|(target, body)| Action::Send(target, wire::PeerFrame { body: Some(body) })));
         None
     }
 
-    /// Returns what the lying relay does instead of `action`, if anything.
-    pub fn falsify_action(&mut self, mut action: Action) -> Option<Action> {
+    fn apply_scripted_lies(&mut self, mut action: Action) -> Option<Action> {
         match action {
             Action::Client(ClientAction::Send(connection_id, frame)) => {
                 let frame = proxy::falsify_frame(frame, &self.directory, &mut self.rng)?;

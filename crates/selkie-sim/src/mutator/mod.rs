@@ -1,12 +1,18 @@
 //! Edits wire messages field by field. Edits of the raw bytes would rarely get past the first hash or signature.
 
-use std::sync::{Arc, LazyLock};
+mod padding;
+mod refusals;
+mod resealing;
+
+use std::sync::LazyLock;
 
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
+pub(crate) use padding::pad_message;
 use prost::Message;
 use prost_reflect::{DescriptorPool, DynamicMessage, Kind, ReflectMessage, Value};
-use selkie_storage::{Disk, MemoryDisk, SegmentId, Storage};
+pub(crate) use refusals::{has_rejection_code, insert_refusal};
+pub use resealing::reseal_request;
 
 const MAX_EDITS: u32 = 6;
 const MAX_DEPTH: u32 = 8;
@@ -15,10 +21,33 @@ const BOUNDARY_NUMBERS: [u64; 10] =
 /// The sizes of prefixes, ids, field elements, signatures, records and proofs.
 const ITEM_SIZES: [usize; 7] = [1, 8, 16, 32, 64, 96, 384];
 
-static SCHEMA: LazyLock<DescriptorPool> =
-    LazyLock::new(|| DescriptorPool::decode(selkie_protocol::WIRE_DESCRIPTORS).unwrap());
+/// The wire schema.
+pub(crate) static SCHEMA: LazyLock<DescriptorPool> = LazyLock::new(|| {
+    DescriptorPool::decode(selkie_protocol::WIRE_DESCRIPTORS).expect("the build made the descriptors")
+});
 
-/// Draws edits from the fuzzer's input.
+/// Converts a message of [`selkie_protocol::wire`] to a form whose fields can be listed.
+pub fn reflect_message<T: Message>(message: &T) -> DynamicMessage {
+    let name = std::any::type_name::<T>().rsplit("::").next().expect("a type has a name");
+    let descriptor = SCHEMA.get_message_by_name(&format!("selkie.v1.{name}")).expect("the schema has the message");
+    DynamicMessage::decode(descriptor, Bytes::from(message.encode_to_vec()))
+        .expect("the type is generated from the schema")
+}
+
+/// Names a frame by the variant of each `oneof` in it, such as `PeerFrame.chain.update`.
+pub fn get_frame_kind(mut message: &DynamicMessage) -> String {
+    let mut kind = message.descriptor().name().to_owned();
+    while let Some((field, value)) =
+        message.fields().find(|(field, _)| field.containing_oneof().is_some_and(|oneof| !oneof.is_synthetic()))
+    {
+        kind.extend([".", field.name()]);
+        let Some(part) = value.as_message() else { break };
+        message = part;
+    }
+    kind
+}
+
+/// Draws edits from a fuzzer's input, or from random bytes.
 pub struct Mutator<'a> {
     pub input: Unstructured<'a>,
     /// Numbers that mean something now, such as the epoch and the relays' ids.
@@ -28,13 +57,16 @@ pub struct Mutator<'a> {
 impl Mutator<'_> {
     /// Returns `message` after a few edits, or none.
     pub fn mutate_message<T: Message + Default>(&mut self, message: &T) -> Result<T> {
-        let name = std::any::type_name::<T>().rsplit("::").next().unwrap();
-        let mut dynamic = DynamicMessage::new(SCHEMA.get_message_by_name(&format!("selkie.v1.{name}")).unwrap());
-        dynamic.transcode_from(message).unwrap();
+        let mut dynamic = reflect_message(message);
         for _ in 0..self.input.int_in_range(0..=MAX_EDITS)? {
             self.edit_message(&mut dynamic, MAX_DEPTH)?;
         }
-        Ok(dynamic.transcode_to().unwrap())
+        Ok(dynamic.transcode_to().expect("each edit keeps the type of its field"))
+    }
+
+    /// Edits one field of `message`, at any depth.
+    pub(crate) fn edit_field(&mut self, message: &mut DynamicMessage) -> Result<()> {
+        self.edit_message(message, MAX_DEPTH)
     }
 
     fn edit_message(&mut self, message: &mut DynamicMessage, depth: u32) -> Result<()> {
@@ -108,22 +140,4 @@ impl Mutator<'_> {
         }
         Ok(bytes.into())
     }
-
-    /// Edits one record of one segment on `disk`, and gives it a valid checksum.
-    pub fn damage_record(&mut self, disk: &Arc<MemoryDisk>) -> Result<()> {
-        let mut files = disk.list_files().unwrap();
-        files.sort();
-        let Some(segment) = parse_segment_name(&self.input.choose(&files)?.0) else { return Ok(()) };
-        let storage = Storage::new(disk.clone()).unwrap();
-        let mut records: Vec<_> = storage.scan(segment).unwrap().into_iter().map(|(_, record)| record).collect();
-        let index = self.input.choose_index(records.len())?;
-        records[index] = self.edit_bytes(&records[index])?;
-        storage.replace(segment, records).unwrap();
-        Ok(())
-    }
-}
-
-fn parse_segment_name(name: &str) -> Option<SegmentId> {
-    let (kind, number) = name.strip_suffix(".seg")?.rsplit_once('-')?;
-    Some(SegmentId { kind: kind.to_owned().leak(), number: number.parse().ok()? })
 }

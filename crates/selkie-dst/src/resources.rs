@@ -1,0 +1,32 @@
+//! Checks that an honest relay neither keeps nor passes on a liar's padding. Each bound is a few times the largest
+//! value of runs without tampering.
+
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_storage::Disk;
+
+use crate::world::{World, describe_frame};
+
+const MAX_MEMORY_BYTES: u64 = 2 << 20;
+const MAX_DISK_BYTES: u64 = 512 << 10;
+const MAX_FRAME_BYTES: usize = 256 << 10;
+
+impl World<'_> {
+    /// Checks the disk of an honest `relay`, and the `memory_bytes` of its state machine.
+    pub fn check_relay_size(&mut self, relay: usize, memory_bytes: u64) {
+        let files = self.relays[relay].disk.list_files().expect("no fault prevents a listing");
+        let disk_bytes: u64 = files.iter().map(|(_, length)| length).sum();
+        self.oracle.totals.add("relay sizes", 1);
+        if memory_bytes > MAX_MEMORY_BYTES {
+            self.report_now(format!("resources: relay {relay} holds {memory_bytes} bytes of memory"));
+        }
+        if disk_bytes > MAX_DISK_BYTES {
+            self.report_now(format!("resources: relay {relay} holds {disk_bytes} bytes on disk"));
+        }
+    }
+
+    pub fn check_frame_size(&mut self, sender: usize, body: &Body) {
+        if self.scenario.liar != Some(sender) && body.encoded_len() > MAX_FRAME_BYTES {
+            self.report_now(format!("resources: relay {sender} sends a {}", describe_frame(body)));
+        }
+    }
+}
