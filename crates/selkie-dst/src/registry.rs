@@ -116,7 +116,7 @@ impl Registry {
             lease_end_epoch,
             delta_hash: hash_bytes(&delta).to_vec().into(),
             slashed_secrets: slashings.iter().map(|(_, secret)| secret.expose_bytes().to_vec().into()).collect(),
-            replica_set_version: 0,
+            ..wire::Checkpoint::default()
         };
         self.published_directory =
             Arc::new(Directory::decode(&test.network, directory.clone()).expect("the directory is valid"));

@@ -9,6 +9,7 @@ pub mod issuer;
 mod raft;
 mod replica;
 mod request;
+mod request_verifier;
 mod state;
 #[cfg(test)]
 mod testing;

@@ -55,7 +55,9 @@ impl Log {
     /// Returns the number of checkpoints that the entries after `previous` cut.
     pub fn count_cuts_after(&self, previous: Option<LogId>) -> u64 {
         let entries = self.list_entries_after(previous).into_iter().flatten();
-        entries.filter(|entry| matches!(entry.payload, EntryPayload::Normal(Command::Cut(_)))).count() as u64
+        entries
+            .filter(|entry| matches!(entry.payload, EntryPayload::Normal(Command::Cut(_) | Command::AttestedCut(_))))
+            .count() as u64
     }
 
     /// Returns the membership of the last entry that has one.

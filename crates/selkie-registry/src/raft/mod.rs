@@ -11,7 +11,7 @@ use selkie_protocol::{Rejection, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
-use crate::state::{CutOrder, Outcome};
+use crate::state::{AttestedCut, CutOrder, Outcome};
 
 openraft::declare_raft_types!(
     /// A node id is a `RelayId`. The relay's links find the address.
@@ -36,11 +36,13 @@ const RETAINED_ENTRY_COUNT: u64 = 30_000;
 pub enum Command {
     /// As received, so that every replica authenticates it.
     Request(#[serde(with = "codec::protobuf")] wire::RegistryRequest),
+    /// Like `DropRelay`, only in version 1 logs.
     Cut(CutOrder),
     Handover(#[serde(with = "codec::protobuf")] wire::ReplicaHandover),
     DropRelay {
         relay_id: u32,
     },
+    AttestedCut(AttestedCut),
 }
 
 /// openraft logs commands, so only their kind is printed.
@@ -48,7 +50,7 @@ impl fmt::Display for Command {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::Request(_) => "Request",
-            Self::Cut(_) => "Cut",
+            Self::Cut(_) | Self::AttestedCut(_) => "Cut",
             Self::Handover(_) => "Handover",
             Self::DropRelay { .. } => "DropRelay",
         })

@@ -8,13 +8,13 @@ use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::type_config::alias;
 use selkie_protocol::{Network, Rejection, RelayId};
-use selkie_voucher::IssuerPublicKey;
 use tokio::sync::watch;
 
 use super::snapshot_store::{Descriptor, SnapshotStore};
 use super::{Command, Entry, LogId, MAX_ENTRIES_PER_MESSAGE, SnapshotMeta, StoredMembership, Types};
+use crate::request_verifier::RequestVerifier;
+use crate::run_blocking;
 use crate::state::{Outcome, Registry};
-use crate::{run_blocking, verify_request};
 
 pub type Snapshot = alias::SnapshotOf<Types, Descriptor>;
 
@@ -29,7 +29,7 @@ pub struct Applied {
 #[derive(Clone)]
 pub struct StateMachine {
     pub network: Arc<Network>,
-    pub issuer_key: Arc<IssuerPublicKey>,
+    pub verifier: Arc<RequestVerifier>,
     pub snapshots: SnapshotStore,
     /// Signatures are checked and the tree is hashed outside this lock, so readers never wait long.
     pub applied: watch::Sender<Applied>,
@@ -37,7 +37,7 @@ pub struct StateMachine {
 
 impl StateMachine {
     /// Applies one entry. An error means that this replica's state differs from the leader's.
-    fn apply_entry(&self, Entry { log_id, payload }: Entry) -> io::Result<Result<Outcome, Rejection>> {
+    pub fn apply_entry(&self, Entry { log_id, payload }: Entry) -> io::Result<Result<Outcome, Rejection>> {
         let command = match payload {
             EntryPayload::Normal(command) => command,
             EntryPayload::Blank => return Ok(self.modify_state(log_id, |_| Ok(Outcome::Done))),
@@ -50,23 +50,32 @@ impl StateMachine {
         };
         Ok(match command {
             Command::Request(request) => {
-                let request = verify_request(&self.network, &self.issuer_key, &request);
-                self.modify_state(log_id, |applied| applied.registry.apply_request(&request?))
+                let request = self.verifier.verify_blocking(&request);
+                self.modify_state(log_id, |applied| applied.registry.apply_request(&*request?))
             }
-            Command::Cut(order) => {
-                let mut registry = self.applied.borrow().registry.clone();
-                registry.cut_checkpoint(&order)?;
-                self.modify_state(log_id, |applied| {
-                    std::mem::swap(&mut applied.registry, &mut registry);
-                    Ok(Outcome::Done)
-                })
-            }
+            Command::Cut(order) => self.apply_cut(log_id, |registry| registry.apply_unattested_cut(order))?,
+            Command::AttestedCut(cut) => self.apply_cut(log_id, |registry| registry.apply_attested_cut(&cut))?,
             Command::Handover(handover) => {
                 self.modify_state(log_id, |applied| applied.registry.apply_handover(handover).map(|()| Outcome::Done))
             }
-            Command::DropRelay { relay_id } => self
-                .modify_state(log_id, |applied| applied.registry.drop_relay(RelayId(relay_id)).map(|()| Outcome::Done)),
+            Command::DropRelay { relay_id } => self.modify_state(log_id, |applied| {
+                applied.registry.apply_unattested_drop(RelayId(relay_id)).map(|()| Outcome::Done)
+            }),
         })
+    }
+
+    /// Runs `cut`, which hashes the tree, on a copy of the state.
+    fn apply_cut(
+        &self,
+        log_id: LogId,
+        cut: impl FnOnce(&mut Registry) -> io::Result<()>,
+    ) -> io::Result<Result<Outcome, Rejection>> {
+        let mut registry = self.applied.borrow().registry.clone();
+        cut(&mut registry)?;
+        Ok(self.modify_state(log_id, |applied| {
+            std::mem::swap(&mut applied.registry, &mut registry);
+            Ok(Outcome::Done)
+        }))
     }
 
     /// Skips an entry that is applied already: after a restart of Raft, the old worker may still finish its batch.

@@ -59,7 +59,7 @@ impl Node {
         if !self.is_leader() && !matches!(encoded.body, Some(registry_request::Body::Command(_))) {
             return None;
         }
-        let request = match self.verifier.verify_request(&encoded).await {
+        let request = match self.machine.verifier.verify_request(&encoded).await {
             Ok(request) => request,
             Err(rejection) => return Some(Err(rejection)),
         };
@@ -85,7 +85,7 @@ impl Node {
         ) {
             self.check_serving_phones()?;
         }
-        let request = self.verifier.verify_request(&encoded).await?;
+        let request = self.machine.verifier.verify_request(&encoded).await?;
         let outcome = match &*request {
             Request::GetStatus => Outcome::Done,
             Request::GetBucket { bucket_index } => return self.get_bucket(*bucket_index),
@@ -127,7 +127,7 @@ impl Node {
 
     pub fn check_quorum(&self) -> Result<(), Rejection> {
         let detail = "a majority of the registry's replicas is unreachable";
-        self.get_median_time().map(drop).ok_or_else(|| Rejection::new(RejectionCode::NoQuorum, detail))
+        self.get_majority_time().map(drop).ok_or_else(|| Rejection::new(RejectionCode::NoQuorum, detail))
     }
 
     /// Refuses before any signature is checked. All phones that a partition has held up come to the replicas on their
@@ -208,7 +208,7 @@ impl Node {
         };
         let leader_id = self.get_raft().and_then(|raft| raft.server_metrics().borrow_watched().current_leader);
         let leader_id =
-            leader_id.filter(|&id| heartbeats.contains_key(&RelayId(id)) && self.get_median_time().is_some());
+            leader_id.filter(|&id| heartbeats.contains_key(&RelayId(id)) && self.get_majority_time().is_some());
         let replicas = self.host.directory.borrow().replicas().ids().map(describe_replica).collect();
         let height = self.get_signed_height();
         self.read_registry(|registry| wire::RegistryStatus {

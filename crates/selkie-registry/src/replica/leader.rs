@@ -1,4 +1,4 @@
-//! The leader's duties: cutting checkpoints, replacing replicas and dropping dead relays.
+//! The leader's duties: cutting checkpoints and replacing replicas.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use openraft::ReadPolicy;
 use openraft::rt::WatchReceiver;
-use selkie_protocol::{EPOCH_DURATION, RelayId, wire};
+use selkie_protocol::{RelayId, wire};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::Attestation;
 use super::node::Node;
 use super::signer::CLOCK_TOLERANCE;
 use crate::raft::{Command, Raft};
-use crate::state::CutOrder;
+use crate::state::AttestedCut;
 
 /// The leader also checks whenever an entry is applied.
 const CUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -33,9 +33,7 @@ impl Node {
                 && raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok()
             {
                 tracing::info!(term = metrics.current_term, "this replica leads the registry");
-                let duties = async {
-                    tokio::join!(self.cut_checkpoints(raft), self.replace_replicas(raft), self.drop_dead_relays(raft))
-                };
+                let duties = async { tokio::join!(self.cut_checkpoints(raft), self.replace_replicas(raft)) };
                 tokio::select! {
                     _ = wait.metrics(|latest| latest.vote != metrics.vote || !latest.state.is_leader(), "deposed") => {}
                     _ = duties => {}
@@ -53,8 +51,9 @@ impl Node {
         loop {
             let start_time = Instant::now();
             let elapsed = last_cut_time.map_or(Duration::MAX, |time| start_time - time);
-            if let Some(order) = self.plan_cut(elapsed, start_time < takeover_end_time)
-                && raft.client_write(Command::Cut(order)).await.is_ok()
+            if self.is_cut_due(elapsed, start_time < takeover_end_time)
+                && let Some(cut) = self.plan_cut()
+                && raft.client_write(Command::AttestedCut(cut)).await.is_ok()
             {
                 last_cut_time = Some(start_time);
             }
@@ -62,21 +61,24 @@ impl Node {
         }
     }
 
-    fn plan_cut(&self, elapsed: Duration, is_new_leader: bool) -> Option<CutOrder> {
-        let (now, signed_height) = (self.get_median_time()?, self.get_signed_height());
+    fn plan_cut(&self) -> Option<AttestedCut> {
+        let (now, heartbeats) = (self.get_majority_time()?, self.peers.list_reachable());
+        let observations: Vec<_> = heartbeats.into_values().map(|heartbeat| heartbeat.observation).collect();
+        self.read_registry(|registry| registry.make_attested_cut(now, &observations))
+    }
+
+    /// Returns whether the leader should cut a checkpoint, `elapsed` after its previous one.
+    pub fn is_cut_due(&self, elapsed: Duration, is_new_leader: bool) -> bool {
+        let (Some(now), signed_height) = (self.get_majority_time(), self.get_signed_height()) else { return false };
+        let confirmed_height =
+            self.compute_heartbeat_floor(|heartbeat| heartbeat.observation.observation.confirmed_height);
         self.read_registry(|registry| {
-            let confirmed_height = self.confirmations.lock().compute_confirmed_height(
-                registry.get_directory(),
-                now,
-                registry.get_lease_end_epoch(),
-            );
             // Replicas sign an old checkpoint only together with a timely one after it.
             let is_signing_stalled = registry.get_cuts().back().is_some_and(|cut| {
                 cut.checkpoint.height > signed_height
                     && now.duration_since(cut.checkpoint.time).min(elapsed) > CLOCK_TOLERANCE / 2
             });
-            let is_due = is_signing_stalled || registry.is_cut_due(now, confirmed_height, elapsed, is_new_leader);
-            is_due.then(|| registry.make_cut_order(now, confirmed_height, signed_height))
+            is_signing_stalled || registry.is_cut_due(now, confirmed_height.unwrap_or(0), elapsed, is_new_leader)
         })
     }
 
@@ -123,24 +125,5 @@ impl Node {
         raft.change_membership(replica_ids, false).await.ok()?;
         tracing::info!("the registry's voters are now the newest replica set");
         Some(())
-    }
-
-    /// Drops one relay an epoch, so that stores can repair between changes, and only if a majority finds it dead.
-    async fn drop_dead_relays(&self, raft: &Raft) -> Infallible {
-        loop {
-            sleep(EPOCH_DURATION).await;
-            let heartbeats = self.peers.list_reachable();
-            let reported_ids = || heartbeats.values().flat_map(|heartbeat| &heartbeat.dead_relay_ids).copied();
-            let dead_id = self.read_registry(|registry| {
-                let majority = registry.get_directory().replicas().majority();
-                let is_dead = |id: &u32| reported_ids().filter(|other| other == id).count() >= majority;
-                reported_ids().filter(is_dead).find(|&id| registry.can_drop_relay(RelayId(id)))
-            });
-            if let Some(relay_id) = dead_id
-                && raft.client_write(Command::DropRelay { relay_id }).await.is_ok()
-            {
-                tracing::warn!(relay_id = %RelayId(relay_id), "dropped a dead relay from the roster");
-            }
-        }
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec;
 use crate::raft::snapshot_store::Descriptor;
 use crate::raft::{Entry, LogId, Membership, Refusal, Types, Vote};
-use crate::state::Outcome;
+use crate::state::{Outcome, SignedObservation};
 
 #[derive(Serialize, Deserialize)]
 pub enum Message {
@@ -84,8 +84,10 @@ pub struct Heartbeat {
     pub signed_height: u64,
     /// The first checkpoint for which the sender lacks signatures.
     pub unsigned_height: Option<u64>,
-    /// The relays that the sender would drop.
-    pub dead_relay_ids: Vec<u32>,
+    /// For the leader's next order to cut.
+    pub observation: SignedObservation,
+    /// The leader, if it makes no progress as far as the sender can tell.
+    pub stalled_leader_id: Option<u32>,
 }
 
 /// Signatures on one checkpoint, by signer index.

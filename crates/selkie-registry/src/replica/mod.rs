@@ -11,7 +11,6 @@ mod peer_requests;
 mod peers;
 mod raft_network;
 mod recovery;
-mod request_verifier;
 mod signer;
 mod single_flight;
 mod submission;

@@ -19,16 +19,16 @@ use super::messages::{Heartbeat, Message};
 use super::peers::Peers;
 use super::raft_network::RaftNetwork;
 use super::recovery::Recovery;
-use super::request_verifier::RequestVerifier;
 use super::signer::{Head, Signer};
 use super::single_flight::SingleFlight;
 use crate::bulk_load::read_bulk_load_file;
-use crate::codec::{self, to_invalid_data};
+use crate::codec;
 use crate::raft::log_store::LogStore;
 use crate::raft::snapshot_store::SnapshotStore;
 use crate::raft::state_machine::{Applied, StateMachine};
 use crate::raft::{self, Membership, Raft};
-use crate::state::{Outcome, Registry};
+use crate::request_verifier::RequestVerifier;
+use crate::state::{MAX_DEAD_RELAY_COUNT, Observation, Outcome, Registry, SignedObservation, compute_majority_floor};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// The wait before Raft starts again after a storage error.
@@ -50,7 +50,6 @@ pub struct Node {
     pub head: watch::Sender<Option<Head>>,
     pub confirmations: Mutex<Confirmations>,
     pub call_limiter: CallLimiter,
-    pub verifier: RequestVerifier,
     pub submissions: SingleFlight<Result<Outcome, Rejection>>,
 }
 
@@ -59,7 +58,7 @@ impl Node {
     pub fn open(host: Arc<Host>) -> io::Result<Self> {
         let config = &host.config;
         let network = config.network.clone();
-        let issuer_key = Arc::new(network.file.issuer.public_key.parse().map_err(to_invalid_data)?);
+        let verifier = Arc::new(RequestVerifier::new(network.clone())?);
         let log = LogStore::open(config.storage.clone())?;
         let snapshots = SnapshotStore::open(config.storage.clone())?;
         let snapshot = snapshots.get_current();
@@ -73,8 +72,7 @@ impl Node {
             peers: Arc::new(Peers::new(host.id, host.outbound.clone())),
             log,
             signer: Mutex::new(Signer::new(config.keys.clone(), network.id)),
-            verifier: RequestVerifier::new(network.clone(), Arc::clone(&issuer_key)),
-            machine: StateMachine { network, issuer_key, snapshots, applied },
+            machine: StateMachine { network, verifier, snapshots, applied },
             raft: watch::Sender::new(None),
             recovery: Recovery::new(),
             head: watch::Sender::new(None),
@@ -118,14 +116,15 @@ impl Node {
         in_log.or_else(|| Some(self.machine.snapshots.get_current()?.meta.last_membership.membership().clone()))
     }
 
-    /// Returns the median of the replicas' clocks, or `None` unless a majority is reachable.
-    ///
-    /// Checkpoint times never decrease, so one leader with a fast clock must not get to choose them.
-    pub fn get_median_time(&self) -> Option<Timestamp> {
-        let mut times: Vec<u64> = self.peers.list_reachable().values().map(|heartbeat| heartbeat.time_ms).collect();
-        times.sort_unstable();
+    /// Returns the latest time that the clocks of a majority of the replicas have reached, if so many are reachable.
+    pub fn get_majority_time(&self) -> Option<Timestamp> {
+        self.compute_heartbeat_floor(|heartbeat| heartbeat.time_ms).map(Timestamp)
+    }
+
+    /// Returns the greatest value that the heartbeats of a majority of the replicas reach.
+    pub fn compute_heartbeat_floor(&self, get_value: impl Fn(&Heartbeat) -> u64) -> Option<u64> {
         let majority = self.host.directory.borrow().replicas().majority();
-        (times.len() >= majority).then(|| Timestamp(times[(times.len() - 1) / 2]))
+        compute_majority_floor(self.peers.list_reachable().values().map(get_value).collect(), majority)
     }
 
     /// Records that the relay `from` holds the chain up to `height`.
@@ -155,6 +154,7 @@ impl Node {
         match codec::decode(encoded) {
             Ok(Message::Request { id, request }) => self.handle_peer_request(from, id, request),
             Ok(Message::Response { id, response }) => self.peers.handle_response(from, id, response),
+            Ok(Message::Heartbeat(heartbeat)) if heartbeat.observation.replica_id != from.0 => {}
             Ok(Message::Heartbeat(heartbeat)) => {
                 let signatures = heartbeat.unsigned_height.map(|height| self.signer.lock().list_signatures(height));
                 if let Some(signatures) = signatures.filter(|signatures| !signatures.is_empty()) {
@@ -179,7 +179,8 @@ impl Node {
                 recovery_id: self.raft.borrow().is_none().then_some(self.recovery.id),
                 signed_height: self.get_signed_height(),
                 unsigned_height: self.signer.lock().get_unsigned_height(),
-                dead_relay_ids: self.list_dead_relay_ids(),
+                observation: self.sign_observation(),
+                stalled_leader_id: None,
             };
             self.peers.record_heartbeat(self.host.id, heartbeat.clone());
             self.peers.broadcast_message(&Message::Heartbeat(heartbeat));
@@ -197,12 +198,25 @@ impl Node {
         newest.into_iter().flat_map(|replicas| replicas.ids()).chain(nodes).collect()
     }
 
-    fn list_dead_relay_ids(&self) -> Vec<u32> {
-        let directory = self.read_registry(|registry| registry.get_directory().clone());
+    fn sign_observation(&self) -> SignedObservation {
+        let (now, signed_height) = (self.host.get_time(), self.get_signed_height());
         let partition_timeout = self.machine.network.parameters().evidence_retention();
-        let mut confirmations = self.confirmations.lock();
-        confirmations.track_relays(&directory, Instant::now());
-        confirmations.list_dead_relays(&directory, Instant::now(), partition_timeout).iter().map(|id| id.0).collect()
+        self.read_registry(|registry| {
+            let (directory, mut confirmations) = (registry.get_directory(), self.confirmations.lock());
+            confirmations.track_relays(directory, Instant::now());
+            let dead_ids = confirmations.list_dead_relays(directory, Instant::now(), partition_timeout);
+            let observation = Observation {
+                time_ms: now.0,
+                confirmed_height: confirmations.compute_confirmed_height(
+                    directory,
+                    now,
+                    registry.get_lease_end_epoch(),
+                ),
+                signed_height,
+                dead_relay_ids: dead_ids.iter().take(MAX_DEAD_RELAY_COUNT).map(|id| id.0).collect(),
+            };
+            registry.sign_observation(&self.host.config.keys, observation)
+        })
     }
 
     async fn sign_checkpoints(&self) -> Infallible {

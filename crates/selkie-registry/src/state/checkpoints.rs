@@ -11,7 +11,7 @@ use selkie_protocol::{Checkpoint, Directory, EPOCH_DURATION, Epoch, Hash, Timest
 use selkie_rln::{BUCKET_LEAF_COUNT, MerkleTree, TreeError, TreeNode};
 use serde::{Deserialize, Serialize};
 
-use super::Registry;
+use super::{AttestedCut, Registry};
 use crate::codec::to_invalid_data;
 
 /// Keeps a checkpoint, its delta and the directory within one frame.
@@ -22,16 +22,18 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 const URGENT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(200);
 /// Signed checkpoints that the state keeps, in case a power cut comes before any relay has stored them.
 const RETAINED_SIGNED_CUT_COUNT: u64 = 64;
+/// The `version` of every checkpoint but those that a version 1 log has cut.
+const CHECKPOINT_VERSION: u32 = 1;
 
 /// The leader's command to cut a checkpoint.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CutOrder {
-    time_ms: u64,
+    pub time_ms: u64,
     /// All but one relay of every leased group hold the chain up to this height.
-    confirmed_height: u64,
+    pub confirmed_height: u64,
     /// A majority has signed the chain up to this height.
-    signed_height: u64,
-    genesis_digest: Hash,
+    pub signed_height: u64,
+    pub genesis_digest: Hash,
 }
 
 /// A committed checkpoint, before its signatures.
@@ -66,8 +68,26 @@ impl Registry {
         CutOrder { time_ms: now.0, confirmed_height, signed_height, genesis_digest: self.ledger.genesis_digest }
     }
 
-    /// Appends a checkpoint. Fails if this state did not start from the leader's, and is then unusable.
-    pub fn cut_checkpoint(&mut self, order: &CutOrder) -> io::Result<()> {
+    /// Applies the `Cut` of a version 1 log, which rests on the leader's word.
+    pub fn apply_unattested_cut(&mut self, order: CutOrder) -> io::Result<()> {
+        if self.requires_attestation() {
+            return self.apply_attested_cut(&AttestedCut { order, observations: Vec::new() });
+        }
+        self.append_checkpoint(&order, 0)
+    }
+
+    /// Returns whether the entries of a version 1 log have ended.
+    pub(super) fn requires_attestation(&self) -> bool {
+        let checkpoint = self.cuts.back().and_then(|cut| wire::Checkpoint::decode(cut.encoded.clone()).ok());
+        checkpoint.is_some_and(|checkpoint| checkpoint.version > 0)
+    }
+
+    /// Appends the checkpoint of a trusted `order`. Fails if this state has another `genesis_digest`.
+    pub(super) fn cut_checkpoint(&mut self, order: &CutOrder) -> io::Result<()> {
+        self.append_checkpoint(order, CHECKPOINT_VERSION)
+    }
+
+    fn append_checkpoint(&mut self, order: &CutOrder, version: u32) -> io::Result<()> {
         if order.genesis_digest != self.ledger.genesis_digest {
             return Err(to_invalid_data("bulk_load_file is not the one that the registry started with"));
         }
@@ -94,6 +114,7 @@ impl Registry {
             delta_hash: Bytes::copy_from_slice(&hash_bytes(&delta)),
             slashed_secrets: pending.slashed_secrets,
             replica_set_version: self.directory.replicas().version(),
+            version,
         }
         .encode_to_vec();
         let checkpoint = Checkpoint::decode(&encoded).map_err(to_invalid_data)?;

@@ -3,6 +3,7 @@
 mod checkpoints;
 mod leaves;
 mod members;
+mod observations;
 mod requests;
 mod roster;
 mod snapshot;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 pub use checkpoints::{Cut, CutOrder};
 use leaves::LeafAllocator;
 use members::{Member, Members, MembersBuilder};
+pub use observations::{AttestedCut, MAX_DEAD_RELAY_COUNT, Observation, SignedObservation, compute_majority_floor};
 pub use requests::{Outcome, Preview};
 use roster::DirectoryEditor;
 pub use roster::decode_directory;
@@ -151,13 +153,15 @@ impl Registry {
         Ok(())
     }
 
-    /// Returns whether [`Self::drop_relay`] would succeed.
-    pub fn can_drop_relay(&self, relay_id: RelayId) -> bool {
-        self.edit_directory().remove_relay(relay_id).is_ok()
+    /// Applies the `DropRelay` of a version 1 log, which rests on the leader's word.
+    pub fn apply_unattested_drop(&mut self, relay_id: RelayId) -> Result<(), Rejection> {
+        if self.requires_attestation() {
+            return Err(roster::to_conflict("only a majority's observations drop a relay"));
+        }
+        self.drop_relay(relay_id)
     }
 
-    /// Removes a relay that has stayed dead.
-    pub fn drop_relay(&mut self, relay_id: RelayId) -> Result<(), Rejection> {
+    fn drop_relay(&mut self, relay_id: RelayId) -> Result<(), Rejection> {
         self.directory = self.edit_directory().remove_relay(relay_id)?;
         Ok(())
     }

@@ -18,6 +18,7 @@ use selkie_storage::{MemoryDisk, Storage};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::replica::node::Node;
 use crate::testing::{START_EPOCH, TestMember, make_network, make_request};
 use crate::{Replica, ReplicaConfig, sign_command};
 
@@ -160,6 +161,10 @@ impl Cluster {
 
     pub fn get_replica(&self, index: usize) -> Option<Arc<Replica>> {
         self.with_relay(index, |relay| relay.replica.clone())
+    }
+
+    pub fn get_node(&self, index: usize) -> Arc<Node> {
+        self.get_replica(index).unwrap().node.get().unwrap().clone()
     }
 
     /// Replaces the partition. An empty `indices` heals it.

@@ -3,5 +3,6 @@
 mod cluster;
 mod faults;
 mod formats;
+mod leader;
 mod membership;
 mod operator;

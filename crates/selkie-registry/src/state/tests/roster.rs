@@ -65,7 +65,7 @@ fn commands_need_the_operator_key_and_cannot_be_replayed() {
 fn replicas_and_the_last_five_relays_stay() {
     let mut fixture = Fixture::new(6);
     assert_eq!(fixture.run_command(fixture.make_removal(0)), Err(RejectionCode::Conflict));
-    assert!(!fixture.registry.can_drop_relay(fixture.keys.relay_keys[0].relay_id()));
+    assert!(fixture.registry.drop_relay(fixture.keys.relay_keys[0].relay_id()).is_err());
 
     let mut file = fixture.network.file.clone();
     file.relays[3..].iter_mut().for_each(|relay| relay.is_replica = false);

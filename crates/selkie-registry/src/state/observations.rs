@@ -1,0 +1,141 @@
+//! The facts that are not in the log: the time, the relays' confirmations and which relays are dead.
+//!
+//! Each replica signs what it observes, and the leader attaches the signed observations to its order to cut. The state
+//! machine believes the order only as far as a majority of them support it.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use selkie_protocol::{EPOCH_DURATION, Hash, RelayId, RelayKeys, Timestamp, hash_parts};
+use serde::{Deserialize, Serialize};
+
+use super::{CutOrder, Registry};
+
+/// How far a checkpoint's time may exceed the observed one, which has aged on its way into the log.
+const MAX_OBSERVATION_AGE_MS: u64 = 2000;
+/// One relay is dropped in each epoch, so an observation need not name many.
+pub const MAX_DEAD_RELAY_COUNT: usize = 64;
+
+/// What one replica sees.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Observation {
+    /// Its network time.
+    pub time_ms: u64,
+    /// All but one relay of every leased group have confirmed this height to it.
+    pub confirmed_height: u64,
+    /// It holds a majority's signatures up to this height.
+    pub signed_height: u64,
+    /// The relays that it would drop.
+    pub dead_relay_ids: Vec<u32>,
+}
+
+/// An observation, and its replica's signature on it and on the state that the replica started from.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SignedObservation {
+    pub observation: Observation,
+    pub replica_id: u32,
+    signature: Bytes,
+}
+
+/// The leader's order to cut a checkpoint, with the observations that support it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AttestedCut {
+    pub order: CutOrder,
+    pub observations: Vec<SignedObservation>,
+}
+
+/// The verified observations of at least a majority of the replicas, one for each.
+struct Quorum<'a> {
+    observations: Vec<&'a SignedObservation>,
+    majority: usize,
+}
+
+impl Quorum<'_> {
+    fn compute_floor(&self, get_value: impl Fn(&Observation) -> u64) -> u64 {
+        let values = self.observations.iter().map(|signed| get_value(&signed.observation));
+        compute_majority_floor(values.collect(), self.majority).unwrap_or(0)
+    }
+}
+
+/// Returns the greatest value that `majority` of `values` reach. No minority can raise it.
+pub fn compute_majority_floor(mut values: Vec<u64>, majority: usize) -> Option<u64> {
+    let index = values.len().checked_sub(majority)?;
+    Some(*values.select_nth_unstable(index).1)
+}
+
+impl Registry {
+    /// Signs `observation` as the replica that has `keys` and this state.
+    pub fn sign_observation(&self, keys: &RelayKeys, observation: Observation) -> SignedObservation {
+        let signature = keys.sign_digest(&self.hash_observation(&self.ledger.genesis_digest, &observation));
+        SignedObservation { observation, replica_id: keys.relay_id().0, signature }
+    }
+
+    /// Returns the command to cut a checkpoint at `now`, or `None` unless a majority's `observations` are valid.
+    pub fn make_attested_cut(&self, now: Timestamp, observations: &[SignedObservation]) -> Option<AttestedCut> {
+        let quorum = self.verify_observations(&self.ledger.genesis_digest, observations)?;
+        let confirmed_height = quorum.compute_floor(|observation| observation.confirmed_height);
+        let signed_height = quorum.compute_floor(|observation| observation.signed_height);
+        let order = self.make_cut_order(now, confirmed_height, signed_height);
+        Some(AttestedCut { order, observations: quorum.observations.into_iter().cloned().collect() })
+    }
+
+    /// Appends a checkpoint. Fails if a majority started from another state than this one, which is then unusable.
+    ///
+    /// An order without a majority still makes a checkpoint, so that a log's height is its number of cuts, but one that
+    /// advances neither the time nor any withdrawal.
+    pub fn apply_attested_cut(&mut self, AttestedCut { order, observations }: &AttestedCut) -> io::Result<()> {
+        let Some(quorum) = self.verify_observations(&order.genesis_digest, observations) else {
+            return self.cut_checkpoint(&self.make_cut_order(Timestamp(0), 0, 0));
+        };
+        let max_time_ms =
+            quorum.compute_floor(|observation| observation.time_ms).saturating_add(MAX_OBSERVATION_AGE_MS);
+        let order = CutOrder {
+            time_ms: order.time_ms.min(max_time_ms),
+            confirmed_height: quorum.compute_floor(|observation| observation.confirmed_height),
+            signed_height: quorum.compute_floor(|observation| observation.signed_height),
+            genesis_digest: order.genesis_digest,
+        };
+        self.drop_dead_relay(&quorum, Timestamp(order.time_ms));
+        self.cut_checkpoint(&order)
+    }
+
+    /// Drops one relay with the first checkpoint of an epoch, so that stores can repair between changes.
+    fn drop_dead_relay(&mut self, quorum: &Quorum<'_>, time: Timestamp) {
+        if self.cuts.back().is_none_or(|cut| cut.checkpoint.time.epoch() >= time.epoch()) {
+            return;
+        }
+        let observations = quorum.observations.iter().map(|signed| &signed.observation);
+        let recent = observations.filter(|observation| Timestamp(observation.time_ms) >= time - EPOCH_DURATION);
+        for &relay_id in recent.clone().flat_map(|observation| &observation.dead_relay_ids) {
+            let reports = recent.clone().filter(|observation| observation.dead_relay_ids.contains(&relay_id));
+            if reports.count() >= quorum.majority && self.drop_relay(RelayId(relay_id)).is_ok() {
+                return tracing::warn!(relay_id = %RelayId(relay_id), "dropped a dead relay from the roster");
+            }
+        }
+    }
+
+    fn verify_observations<'a>(
+        &self,
+        genesis_digest: &Hash,
+        observations: &'a [SignedObservation],
+    ) -> Option<Quorum<'a>> {
+        let replicas = self.directory.replicas();
+        let by_id: BTreeMap<_, _> = observations.iter().map(|signed| (RelayId(signed.replica_id), signed)).collect();
+        let valid = replicas.keys().iter().filter_map(|key| {
+            by_id.get(&key.relay_id()).copied().filter(|SignedObservation { observation, signature, .. }| {
+                observation.dead_relay_ids.len() <= MAX_DEAD_RELAY_COUNT
+                    && key.has_signed(&self.hash_observation(genesis_digest, observation), signature)
+            })
+        });
+        let quorum = Quorum { observations: valid.collect(), majority: replicas.majority() };
+        (quorum.observations.len() >= quorum.majority).then_some(quorum)
+    }
+
+    fn hash_observation(&self, genesis_digest: &Hash, observation: &Observation) -> Hash {
+        let Observation { time_ms, confirmed_height, signed_height, dead_relay_ids } = observation;
+        let numbers = [time_ms, confirmed_height, signed_height].map(|number| number.to_le_bytes());
+        let ids: Vec<u8> = dead_relay_ids.iter().flat_map(|id| id.to_le_bytes()).collect();
+        hash_parts("selkie replica observation v1", &[&self.network.id.0, genesis_digest, numbers.as_flattened(), &ids])
+    }
+}
