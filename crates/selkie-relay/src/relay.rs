@@ -310,9 +310,8 @@ impl Relay {
 
     fn handle_request(&mut self, proxy: RelayId, open: wire::StreamOpen) {
         let (context, chain) = (&mut self.context, &mut self.chain);
-        let key = StreamKey { proxy, stream_id: open.stream_id };
-        let (kind, is_from_member, priority) = (open.kind(), open.is_from_member, Priority::from(&open));
-        let request = SealedRequest { key, kind, arrival_time: context.uptime, sealed: open.sealed, is_from_member };
+        let Some(request) = SealedRequest::from_wire(context, proxy, &open) else { return };
+        let priority = Priority::from(&open);
         match request.kind {
             RequestKind::Publish => self.coordinator.handle_request(context, request, priority),
             RequestKind::Subscribe => self.fanout.handle_request(context, request),

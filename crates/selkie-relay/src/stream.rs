@@ -5,9 +5,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{reply, stream_reply};
-use selkie_protocol::{EncodedReply, Rejection, RelayId, ReplySealer, RequestKind, open_request, wire};
+use selkie_protocol::{EncodedReply, Rejection, RejectionCode, RelayId, ReplySealer, RequestKind, open_request, wire};
+use selkie_transport::FrameLimits;
 
 use crate::context::Context;
+
+/// Above the largest Publish. Only lists of tags, prefixes and ids make a request larger.
+pub(crate) const MAX_REGULAR_REQUEST_BYTES: usize = 68 << 10;
+/// The refusals that a target may send unsealed.
+pub(crate) const OPEN_REFUSAL_CODES: [RejectionCode; 4] =
+    [RejectionCode::Overloaded, RejectionCode::NotReady, RejectionCode::Malformed, RejectionCode::BadProof];
 
 /// Identifies a request. It names the proxy, so it stays in this relay's memory and cannot be printed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -24,6 +31,7 @@ impl StreamKey {
 
     /// Ends the stream with a refusal that the proxy can read.
     fn refuse_openly(self, context: &mut Context, rejection: Rejection) {
+        debug_assert!(OPEN_REFUSAL_CODES.contains(&rejection.code), "a proxy does not pass on {rejection}");
         context.counters.count_rejection(rejection.code);
         self.send(context, stream_reply::Body::Refusal(rejection.into()), false);
     }
@@ -41,6 +49,23 @@ pub(crate) struct SealedRequest {
 }
 
 impl SealedRequest {
+    /// Takes the request that `proxy` has forwarded, or refuses it for its size and returns `None`.
+    pub fn from_wire(context: &mut Context, proxy: RelayId, open: &wire::StreamOpen) -> Option<Self> {
+        let (key, kind, length) = (StreamKey { proxy, stream_id: open.stream_id }, open.kind(), open.sealed.len());
+        let max_bytes = match kind {
+            RequestKind::Subscribe | RequestKind::Read => FrameLimits::MEMBER.max_inbound_frame_bytes,
+            _ => MAX_REGULAR_REQUEST_BYTES,
+        };
+        if length > max_bytes {
+            let detail = format!("the {kind:?} request has {length} bytes, of at most {max_bytes}");
+            key.refuse_openly(context, Rejection::malformed(detail));
+            return None;
+        }
+        // The copy lets go of the frame, which unknown fields can make larger than `sealed`.
+        let sealed = Bytes::copy_from_slice(&open.sealed);
+        Some(Self { key, kind, arrival_time: context.uptime, sealed, is_from_member: open.is_from_member })
+    }
+
     /// Refuses the request without opening it.
     pub fn refuse(self, context: &mut Context, rejection: Rejection) {
         self.key.refuse_openly(context, rejection);

@@ -5,12 +5,12 @@ use std::time::Duration;
 use prost::Message;
 use rand::RngExt;
 use selkie_protocol::wire::proxy_frame::Body;
-use selkie_protocol::{Hash, MembershipProof, Rejection, RejectionCode, Timestamp, hash_bytes, wire};
+use selkie_protocol::{Hash, MembershipProof, Rejection, RejectionCode, RelayId, Timestamp, hash_bytes, wire};
 use selkie_rln::{Nullifier, Proof, PublicInputs};
 
 use super::limits::{
-    ADMISSION_EXPIRY_SPREAD, ADMISSION_HOUR_SLACK, MAX_ADMISSION_BATCH, MAX_ADMISSION_BATCH_DELAY, MAX_MEMBER_RECORDS,
-    MAX_QUEUED_ADMISSIONS, MIN_FORGED_ADMISSION_BATCH, Quotas, create_quota_rejection,
+    ADMISSION_EXPIRY_SPREAD, ADMISSION_HOUR_SLACK, BAN_ACCUSER_COUNT, MAX_ADMISSION_BATCH, MAX_ADMISSION_BATCH_DELAY,
+    MAX_MEMBER_RECORDS, MAX_QUEUED_ADMISSIONS, MIN_FORGED_ADMISSION_BATCH, Quotas, create_quota_rejection,
 };
 use super::{ConnectionId, Proxy};
 use crate::Lane;
@@ -22,6 +22,8 @@ pub(super) struct Member {
     pub(super) quotas: Quotas,
     pub(super) connection: Option<ConnectionId>,
     is_banned: bool,
+    /// The coordinators that have reported an invalid proof. They get no further message of this admission.
+    pub(super) accusers: Vec<RelayId>,
     hour: u64,
     /// Hash of the last Admit that verified. The same bytes are admitted again without a verification.
     admit_hash: Hash,
@@ -136,8 +138,19 @@ impl Proxy {
         self.ban_member(context, nullifier);
     }
 
+    /// Notes that `coordinator` has reported an invalid proof. Only this relay's own report is certain.
+    pub(super) fn record_accusation(&mut self, context: &mut Context, nullifier: Nullifier, coordinator: RelayId) {
+        let Some(member) = self.members.get_mut(&nullifier) else { return };
+        if !member.accusers.contains(&coordinator) {
+            member.accusers.push(coordinator);
+        }
+        if coordinator == context.id || member.accusers.len() >= BAN_ACCUSER_COUNT {
+            self.ban_member(context, nullifier);
+        }
+    }
+
     /// Closes the nullifier's connection, and refuses the nullifier for as long as its hour is accepted.
-    pub(super) fn ban_member(&mut self, context: &mut Context, nullifier: Nullifier) {
+    fn ban_member(&mut self, context: &mut Context, nullifier: Nullifier) {
         let Some(member) = self.members.get_mut(&nullifier) else { return };
         member.is_banned = true;
         if let Some(id) = member.connection {
@@ -170,7 +183,14 @@ impl Proxy {
     /// Binds the verified claim's nullifier to its connection, and closes the connection that had it.
     fn admit_member(&mut self, context: &mut Context, claim: &Claim) -> Result<(), Rejection> {
         let &Claim { id, request_id, nullifier, hour, admit_hash } = claim;
-        let create_member = || Member { quotas: Quotas::new(), connection: None, is_banned: false, hour, admit_hash };
+        let create_member = || Member {
+            quotas: Quotas::new(),
+            connection: None,
+            is_banned: false,
+            accusers: Vec::new(),
+            hour,
+            admit_hash,
+        };
         let member = self.members.entry(nullifier).or_insert_with(create_member);
         member.admit_hash = admit_hash;
         if !member.quotas.admissions.try_take(context.uptime, 1.0) {

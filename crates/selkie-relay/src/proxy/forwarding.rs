@@ -12,11 +12,12 @@ use selkie_rln::Nullifier;
 
 use super::connection::{OpenRequest, Route};
 use super::limits::{
-    MAX_HELD_BYTES, MAX_HELD_REQUEST_BYTES, MAX_HOLD_DURATION, MAX_UNAUTHENTICATED_REQUESTS, create_quota_rejection,
-    get_request_limits,
+    MAX_HELD_BYTES, MAX_HELD_REQUEST_BYTES, MAX_HOLD_DURATION, MAX_UNAUTHENTICATED_REQUESTS, MIN_COUNTED_REPLY_BYTES,
+    create_quota_rejection, get_request_limits,
 };
 use super::{ConnectionId, Proxy};
 use crate::context::Context;
+use crate::stream::OPEN_REFUSAL_CODES;
 
 /// A request that its target has not ended.
 #[derive(Clone, Copy)]
@@ -26,6 +27,7 @@ pub(super) struct Stream {
     member: Option<Nullifier>,
     kind: RequestKind,
     deadline: Duration,
+    reply_bytes: usize,
     /// The phone is idle: replies that can wait do not wake it.
     defers_replies: bool,
 }
@@ -91,6 +93,11 @@ impl Proxy {
             check_reachable(context, RelayId(forward.relay_id))?;
         }
         if let Some(member) = self.get_member_mut(id) {
+            let target = RelayId(forward.relay_id);
+            if kind == RequestKind::Publish && member.accusers.contains(&target) {
+                let detail = format!("relay {target} has reported an invalid proof from this admission");
+                return Err(Rejection::new(RejectionCode::Unreachable, detail));
+            }
             member.quotas.take_request(context.uptime, kind, forward.sealed.len())?;
         }
         if is_held {
@@ -113,17 +120,25 @@ impl Proxy {
 
     pub fn handle_stream_reply(&mut self, context: &mut Context, peer: RelayId, reply: wire::StreamReply) {
         let key = (peer, reply.stream_id);
-        let Some(&stream) = self.streams.get(&key) else { return };
+        let Some(stream) = self.streams.get_mut(&key) else { return };
         match reply.body {
             Some(stream_reply::Body::Reply(reply)) => {
+                stream.reply_bytes += reply.ciphertext.len().max(MIN_COUNTED_REPLY_BYTES);
+                let (stream, max_bytes) = (*stream, get_request_limits(stream.kind).max_reply_bytes);
+                if stream.reply_bytes > max_bytes {
+                    let detail = format!("the replies of relay {peer} exceed {max_bytes} bytes");
+                    let rejection = Rejection::new(RejectionCode::Unreachable, detail);
+                    return self.end_streams(context, key..=key, |_| true, &rejection);
+                }
                 if reply.is_last {
                     self.streams.remove(&key);
                 }
                 self.deliver_reply(context, &stream, reply);
             }
             Some(stream_reply::Body::Refusal(refusal)) => {
+                let stream = *stream;
                 self.streams.remove(&key);
-                self.deliver_refusal(context, &stream, refusal);
+                self.deliver_refusal(context, peer, &stream, refusal.into());
             }
             None => {}
         }
@@ -209,6 +224,7 @@ impl Proxy {
             member: self.connections.get(&id).and_then(|connection| connection.member),
             kind,
             deadline: context.uptime + get_request_limits(kind).timeout,
+            reply_bytes: 0,
             defers_replies: forward.release_time_ms != 0,
         };
         self.streams.insert((target, stream_id), stream);
@@ -249,22 +265,29 @@ impl Proxy {
             connection.last_activity_time = context.uptime;
         }
         if stream.defers_replies && reply.is_deferrable {
+            // The copy lets go of the target's frame, which can be padded.
+            let reply = wire::SealedReply { ciphertext: Bytes::copy_from_slice(&reply.ciphertext), ..reply };
             connection.defer_frame(context, request_id, proxy_frame::Body::Reply(reply));
         } else {
             connection.send_frame(context, request_id, proxy_frame::Body::Reply(reply));
         }
     }
 
-    fn deliver_refusal(&mut self, context: &mut Context, stream: &Stream, refusal: wire::Refusal) {
-        let is_bad_proof = stream.kind == RequestKind::Publish && refusal.code() == RejectionCode::BadProof;
+    fn deliver_refusal(&mut self, context: &mut Context, target: RelayId, stream: &Stream, mut rejection: Rejection) {
+        let is_bad_proof = stream.kind == RequestKind::Publish && rejection.code == RejectionCode::BadProof;
+        // The phone would take any other code for the proxy's own.
+        if !OPEN_REFUSAL_CODES.contains(&rejection.code) {
+            let detail = format!("relay {target} has sent the unsealed refusal code {:?}", rejection.code);
+            rejection = Rejection::new(RejectionCode::Unreachable, detail);
+        }
         if let Some((id, request_id)) = stream.requester
             && let Some(connection) = self.connections.get_mut(&id)
         {
             connection.requests.remove(&request_id);
-            connection.send_frame(context, request_id, proxy_frame::Body::Refusal(refusal));
+            connection.send_frame(context, request_id, proxy_frame::Body::Refusal(rejection.into()));
         }
         if is_bad_proof && let Some(nullifier) = stream.member {
-            self.ban_member(context, nullifier);
+            self.record_accusation(context, nullifier, target);
         }
     }
 }

@@ -7,6 +7,8 @@ use selkie_protocol::{
 };
 use selkie_transport::FrameLimits;
 
+use crate::stream::MAX_REGULAR_REQUEST_BYTES;
+
 const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;
 
@@ -37,6 +39,10 @@ pub(super) const MAX_ADMISSION_BATCH_DELAY: Duration = Duration::from_millis(50)
 /// Admission nullifiers whose quotas and bans are remembered.
 pub(super) const MAX_MEMBER_RECORDS: usize = 65_536;
 
+/// An admission is banned once this many coordinators have reported an invalid message proof. The proxy cannot check a
+/// report, so fewer could be liars.
+pub(super) const BAN_ACCUSER_COUNT: usize = 3;
+
 /// How far ahead a subscription's release time may be.
 pub(super) const MAX_HOLD_DURATION: Duration = Duration::from_secs(3600);
 pub(super) const MAX_HELD_REQUEST_BYTES: usize = 64 * KIB;
@@ -44,6 +50,9 @@ pub(super) const MAX_HELD_REQUEST_BYTES: usize = 64 * KIB;
 pub(super) const MAX_HELD_BYTES: usize = 32 * MIB;
 /// A connection's deferred replies are sent once they exceed this size.
 pub(super) const MAX_DEFERRED_BYTES: usize = 8 * KIB;
+
+/// A reply counts as at least this size, which bounds the number of replies.
+pub(super) const MIN_COUNTED_REPLY_BYTES: usize = 256;
 
 const FRAME_RATE: Rate = Rate { per_second: 200.0, burst: 4000.0 };
 const ADMISSION_RATE: Rate = Rate { per_second: 0.2, burst: 30.0 };
@@ -57,6 +66,8 @@ pub(super) struct RequestLimits {
     /// From the moment that the request is forwarded.
     pub(super) timeout: Duration,
     pub(super) needs_admission: bool,
+    /// Of all the replies together.
+    pub(super) max_reply_bytes: usize,
     rate: Rate,
 }
 
@@ -75,6 +86,7 @@ pub(super) fn get_request_limits(kind: RequestKind) -> RequestLimits {
         max_open,
         timeout: Duration::from_secs(timeout_s),
         needs_admission,
+        max_reply_bytes: if kind == RequestKind::Subscribe { usize::MAX } else { MIB },
         rate: Rate { per_second, burst },
     }
 }
@@ -118,15 +130,12 @@ impl Quotas {
             )));
         }
         // Members can still publish and subscribe while their history downloads are over quota.
-        if kind == RequestKind::Read || kind == RequestKind::Tree || sealed_bytes > MAX_UNMETERED_REQUEST_BYTES {
+        if kind == RequestKind::Read || kind == RequestKind::Tree || sealed_bytes > MAX_REGULAR_REQUEST_BYTES {
             self.take_bytes(now, sealed_bytes)?;
         }
         Ok(())
     }
 }
-
-/// Above the largest Publish. The request rates alone bound the bandwidth of requests up to this size.
-const MAX_UNMETERED_REQUEST_BYTES: usize = 68 * KIB;
 
 pub(super) fn create_quota_rejection(detail: String) -> Rejection {
     Rejection::new(RejectionCode::QuotaExceeded, detail)

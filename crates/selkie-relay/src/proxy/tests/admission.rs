@@ -119,9 +119,32 @@ fn admission_queue_is_bounded_and_bad_proofs_fail_no_good_one() {
 }
 
 #[test]
-fn bad_message_proof_bans_the_member_even_after_it_disconnects() {
+fn coordinator_that_reports_every_proof_as_bad_loses_only_its_own_requests() {
     let mut harness = Harness::new();
     let member = harness.connect_member(1);
+    (0..5).for_each(|_| _ = harness.forward_request(member, RequestKind::Publish));
+    while !harness.opened_streams.is_empty() {
+        harness.refuse_stream(harness.get_target(), RejectionCode::BadProof);
+        assert_eq!(harness.take_outputs(member), [Refusal(RejectionCode::BadProof)]);
+        harness.opened_streams.pop();
+    }
+
+    let member = harness.connect_member(1);
+    assert_eq!(harness.forward_request(member, RequestKind::Publish), [Refusal(RejectionCode::Unreachable)]);
+    assert_eq!(harness.forward_request(member, RequestKind::Read), []);
+    harness.target_index = 2;
+    assert_eq!(harness.forward_request(member, RequestKind::Publish), []);
+}
+
+#[test]
+fn bad_message_proofs_at_three_coordinators_ban_the_member_even_after_it_disconnects() {
+    let mut harness = Harness::new();
+    let member = harness.connect_member(1);
+    for _ in 0..2 {
+        harness.forward_request(member, RequestKind::Publish);
+        harness.refuse_stream(harness.get_target(), RejectionCode::BadProof);
+        harness.target_index += 1;
+    }
     harness.forward_request(member, RequestKind::Publish);
     harness.disconnect_phone(member);
     let second_connection = harness.connect_member(1);

@@ -51,6 +51,30 @@ fn lost_or_silent_target_ends_its_streams_and_refuses_new_ones() {
 }
 
 #[test]
+fn target_cannot_refuse_in_the_name_of_the_proxy() {
+    let mut harness = Harness::new();
+    let member = harness.connect_member(1);
+    for code in [RejectionCode::Slashed, RejectionCode::Banned, RejectionCode::QuotaExceeded] {
+        harness.forward_request(member, RequestKind::Publish);
+        harness.refuse_stream(harness.get_target(), code);
+        assert_eq!(harness.take_outputs(member), [Refusal(RejectionCode::Unreachable)]);
+    }
+}
+
+#[test]
+fn endless_replies_end_their_stream_and_leave_the_member_its_byte_quota() {
+    let mut harness = Harness::new();
+    let member = harness.connect_member(1);
+    harness.forward_request(member, RequestKind::Read);
+    let reply = wire::SealedReply { ciphertext: vec![0; 800_000].into(), ..Default::default() };
+    for _ in 0..200 {
+        harness.answer_stream(harness.get_target(), stream_reply::Body::Reply(reply.clone()));
+    }
+    assert_eq!(harness.take_outputs(member), [Reply(harness.next_id), Refusal(RejectionCode::Unreachable)]);
+    assert_eq!(harness.forward_request(member, RequestKind::Read), []);
+}
+
+#[test]
 fn view_omits_the_directory_that_the_phone_holds() {
     let mut harness = Harness::new();
     let phone = harness.connect_phone();

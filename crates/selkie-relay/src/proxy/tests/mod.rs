@@ -46,6 +46,8 @@ struct Harness {
     services: Services,
     uptime: Duration,
     next_id: u64,
+    /// Selects the relay to which requests are forwarded.
+    target_index: usize,
     silent_peers: BTreeSet<RelayId>,
     outputs: BTreeMap<ConnectionId, Vec<Output>>,
     opened_streams: Vec<wire::StreamOpen>,
@@ -69,6 +71,7 @@ impl Harness {
             network,
             uptime: Duration::ZERO,
             next_id: 0,
+            target_index: 1,
             silent_peers: BTreeSet::new(),
             outputs: BTreeMap::new(),
             opened_streams: Vec::new(),
@@ -84,9 +87,8 @@ impl Harness {
         self.network.relay_keys[index].relay_id()
     }
 
-    /// The relay to which every request is forwarded.
     fn get_target(&self) -> RelayId {
-        self.get_relay_id(1)
+        self.get_relay_id(self.target_index)
     }
 
     fn install_checkpoint(&mut self, height: u64, slashed_secrets: &[IdentitySecret]) {
