@@ -68,11 +68,11 @@ impl Epochs {
         Ok(self.0.entry(epoch).or_default())
     }
 
-    /// Drops the epochs that have no subscription left, and abandons those that are overdue.
+    /// Drops the sealed epochs that have no subscription left, and abandons those that are overdue.
     pub fn remove_finished(&mut self, context: &mut Context) {
         let now = context.now;
         let is_finished = |epoch: &Epoch, state: &mut EpochState| {
-            (state.subscriptions.is_empty() && state.witness.is_empty())
+            (now >= epoch.seal_time() && state.subscriptions.is_empty() && state.witness.is_empty())
                 || now >= epoch.seal_time() + COMPLETION_TIMEOUT
         };
         for (epoch, state) in self.0.extract_if(.., is_finished) {

@@ -5,6 +5,7 @@
 mod backlog;
 mod epochs;
 mod registrar;
+mod shares;
 mod source;
 mod subscriptions;
 mod witness;
@@ -79,16 +80,17 @@ impl Fanout {
         }
         let validated = decode_subscribe(&request).and_then(|(tags, known_ids)| {
             let subscriptions = &mut self.epochs.open_epoch(context, epoch)?.subscriptions;
-            subscriptions.check_capacity(responder.key.proxy, &tags)?;
-            Ok((subscriptions, chain.get_roster(epoch)?, tags, known_ids))
+            let roster = chain.get_roster(epoch)?;
+            let reservation = subscriptions.reserve_capacity(context, roster, responder.key.proxy, tags)?;
+            Ok((subscriptions, roster, reservation, known_ids))
         });
-        let (subscriptions, roster, tags, known_ids) = match validated {
+        let (subscriptions, roster, reservation, known_ids) = match validated {
             Ok(validated) => validated,
             Err(rejection) => return responder.refuse(context, rejection),
         };
         responder.send(context, reply::Body::Subscribed(wire::Subscribed {}));
         let rank_stores = |prefix| Ranking::new(roster.get_stores(prefix), &context.peers);
-        subscriptions.insert(responder, tags, known_ids, rank_stores, |prefix, ranking, is_new| {
+        subscriptions.insert(responder, reservation, known_ids, rank_stores, |prefix, ranking, is_new| {
             // Registering again makes the stores replay what the earlier subscribers have received.
             if is_new || now >= epoch.open_time() - CLOCK_SLACK {
                 for store in roster.get_stores(prefix).ids() {
@@ -221,7 +223,7 @@ impl Role for Fanout {
         for (_, subscriptions) in self.epochs.list_subscriptions() {
             subscriptions.shed_largest(context);
         }
-        self.registrar.send_batches(context);
+        self.registrar.send_batches(context, &mut self.epochs);
     }
 
     /// The store may have restarted, or frames may be lost: registering again also replays what it holds.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use selkie_protocol::wire::{self, store_message};
 use selkie_protocol::{Epoch, RelayId, TagPrefix, Timestamp};
 
+use super::epochs::Epochs;
 use crate::context::Context;
 use crate::store::{Ranking, send_to_store};
 
@@ -34,20 +35,30 @@ impl Registrar {
         let send_time = (now + MAX_BATCH_DELAY).min(epoch.open_time() - MIN_LEAD_TIME);
         let batch = self.batches.entry((epoch, store)).or_insert(Batch { rankings: BTreeMap::new(), send_time });
         batch.rankings.insert(prefix, ranking);
+        if batch.rankings.len() >= MAX_FRAME_PREFIXES {
+            batch.send_time = now;
+        }
         self.next_send_time = self.next_send_time.min(batch.send_time);
     }
 
     /// Sends the batches that are due.
-    pub fn send_batches(&mut self, context: &mut Context) {
+    pub fn send_batches(&mut self, context: &mut Context, epochs: &mut Epochs) {
         let now = context.now;
         if now < self.next_send_time {
             return;
         }
-        for ((epoch, store), batch) in self.batches.extract_if(.., |_, batch| now >= batch.send_time) {
+        for ((epoch, store), mut batch) in self.batches.extract_if(.., |_, batch| now >= batch.send_time) {
+            let surplus = epochs.get_subscriptions(epoch).map(|state| state.take_surplus(store)).unwrap_or_default();
+            batch.rankings.retain(|prefix, _| !surplus.contains(prefix));
+            for frame in Vec::from_iter(surplus).chunks(MAX_FRAME_PREFIXES) {
+                let released_prefixes = TagPrefix::encode_list(frame.iter().copied());
+                let request = wire::RegisterPrefixes { epoch: epoch.0, released_prefixes, ..Default::default() };
+                send_to_store(context, store, store_message::Body::Register(request));
+            }
             for frame in Vec::from_iter(batch.rankings).chunks(MAX_FRAME_PREFIXES) {
                 let prefixes = TagPrefix::encode_list(frame.iter().map(|&(prefix, _)| prefix));
                 let rankings = frame.iter().map(|(_, ranking)| ranking.0).collect();
-                let request = wire::RegisterPrefixes { epoch: epoch.0, prefixes, rankings };
+                let request = wire::RegisterPrefixes { epoch: epoch.0, prefixes, rankings, ..Default::default() };
                 send_to_store(context, store, store_message::Body::Register(request));
             }
         }

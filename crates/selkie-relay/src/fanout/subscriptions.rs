@@ -1,12 +1,14 @@
 //! One epoch's subscriptions, and what each of them has received.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
 
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
-    COMPLETE_STORE_QUORUM, CertifiedMessage, MessageId, Rejection, RejectionCode, RelayId, Tag, TagPrefix,
+    COMPLETE_STORE_QUORUM, CertifiedMessage, MessageId, Rejection, RejectionCode, RelayId, Roster, Tag, TagPrefix,
 };
 
+use super::shares::{Demand, Shares, compute_demand};
 use crate::context::Context;
 use crate::store::Ranking;
 use crate::stream::{Responder, StreamKey};
@@ -27,6 +29,7 @@ struct Subscription {
     responder: Responder,
     /// Sorted and distinct.
     tags: Vec<Tag>,
+    demand: Demand,
     /// What the phone had when it subscribed.
     known_ids: HashSet<MessageId>,
     /// The known ids and the deliveries since.
@@ -56,6 +59,15 @@ pub(super) struct Subscriptions {
     proxy_tag_counts: BTreeMap<RelayId, usize>,
     tag_count: usize,
     delivered_id_count: usize,
+    /// Set by the first subscription.
+    roster: Option<Arc<Roster>>,
+    shares: Shares,
+}
+
+/// The tags of a subscription for which there is room.
+pub(super) struct Reservation {
+    tags: Vec<Tag>,
+    demand: Demand,
 }
 
 fn count_tags(tags: &[Tag]) -> usize {
@@ -90,7 +102,7 @@ impl Subscriptions {
     }
 
     /// Refuses `tags` if they would exceed the share of `proxy`.
-    pub fn check_capacity(&self, proxy: RelayId, tags: &[Tag]) -> Result<(), Rejection> {
+    fn check_capacity(&self, proxy: RelayId, tags: &[Tag]) -> Result<(), Rejection> {
         let proxy_tag_count = self.proxy_tag_counts.get(&proxy).copied().unwrap_or(0);
         if proxy_tag_count + count_tags(tags) > MAX_EPOCH_TAGS - self.tag_count {
             let detail = format!("the epoch has {} tags, of at most {MAX_EPOCH_TAGS}", self.tag_count);
@@ -99,21 +111,58 @@ impl Subscriptions {
         Ok(())
     }
 
+    /// Makes room for `tags` at each of their stores, by ending the subscriptions that have more prefixes there.
+    pub fn reserve_capacity(
+        &mut self,
+        context: &mut Context,
+        roster: &Arc<Roster>,
+        proxy: RelayId,
+        mut tags: Vec<Tag>,
+    ) -> Result<Reservation, Rejection> {
+        tags.sort_unstable();
+        tags.dedup();
+        self.check_capacity(proxy, &tags)?;
+        self.roster = Some(roster.clone());
+        let demand = compute_demand(roster, list_prefixes(&tags));
+        while let Some(store) = self.shares.find_full_store(roster, &demand) {
+            let detail = format!("the fanout has used its share of the registrations at store {store}");
+            let rejection = Rejection::new(RejectionCode::Overloaded, detail);
+            let larger = self.by_number.iter().filter(|(_, other)| other.demand.get(&store) > demand.get(&store));
+            let largest = larger.max_by_key(|&(number, other)| (other.demand.get(&store), number));
+            match largest.map(|(_, other)| other.responder.key).and_then(|key| self.remove(key)) {
+                Some(responder) => responder.refuse(context, rejection),
+                None => return Err(rejection),
+            }
+        }
+        Ok(Reservation { tags, demand })
+    }
+
+    /// Takes the prefixes that `store` must release before it has room for all the subscribed ones.
+    pub fn take_surplus(&mut self, store: RelayId) -> BTreeSet<TagPrefix> {
+        self.roster.as_ref().map(|roster| self.shares.take_surplus(roster, store)).unwrap_or_default()
+    }
+
+    fn set_used(&mut self, prefix: TagPrefix, is_used: bool) {
+        if let Some(roster) = &self.roster {
+            self.shares.set_used(roster, prefix, is_used);
+        }
+    }
+
     /// Adds a subscription. Calls `register` with each prefix, its ranking, and whether it is new at this fanout.
     pub fn insert(
         &mut self,
         responder: Responder,
-        mut tags: Vec<Tag>,
+        Reservation { tags, demand }: Reservation,
         known_ids: Vec<MessageId>,
         rank_stores: impl Fn(TagPrefix) -> Ranking,
         mut register: impl FnMut(TagPrefix, Ranking, bool),
     ) {
         let key = responder.key;
         self.remove(key);
-        tags.sort_unstable();
-        tags.dedup();
+        self.shares.add_demand(&demand);
         self.last_number += 1;
         for prefix in list_prefixes(&tags) {
+            self.set_used(prefix, true);
             let channel = self.by_prefix.entry(prefix).or_insert_with(|| Channel {
                 subscribers: Vec::new(),
                 deliveries: HashMap::new(),
@@ -129,19 +178,32 @@ impl Subscriptions {
         let (id_count, incomplete_count) = (known_ids.len(), list_prefixes(&tags).count());
         self.delivered_id_count += id_count;
         self.by_stream.insert(key, self.last_number);
-        let subscription =
-            Subscription { responder, tags, known_ids, id_count, incomplete_count, replay_allowance: REPLAY_ALLOWANCE };
+        let subscription = Subscription {
+            responder,
+            tags,
+            demand,
+            known_ids,
+            id_count,
+            incomplete_count,
+            replay_allowance: REPLAY_ALLOWANCE,
+        };
         self.by_number.insert(self.last_number, subscription);
     }
 
     pub fn remove(&mut self, key: StreamKey) -> Option<Responder> {
         let number = self.by_stream.remove(&key)?;
-        let Subscription { responder, tags, id_count, .. } = self.by_number.remove(&number)?;
+        let Subscription { responder, tags, demand, id_count, incomplete_count, .. } =
+            self.by_number.remove(&number)?;
+        self.shares.remove_demand(&demand);
         for prefix in list_prefixes(&tags) {
             let Some(channel) = self.by_prefix.get_mut(&prefix) else { continue };
             channel.subscribers.retain(|&subscriber| subscriber != number);
             if channel.subscribers.is_empty() {
                 self.by_prefix.remove(&prefix);
+                // A subscription completes after the seal, when nothing is registered any more.
+                if incomplete_count > 0 {
+                    self.set_used(prefix, false);
+                }
             }
         }
         *self.proxy_tag_counts.entry(key.proxy).or_default() -= count_tags(&tags);

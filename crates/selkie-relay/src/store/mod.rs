@@ -41,6 +41,7 @@ use self::log::Record;
 pub use self::log::scan_stored_messages;
 pub(crate) use self::lookup::MAX_LIST_PREFIXES;
 use self::lookup::{LogGeneration, Lookup, StoreView};
+pub(crate) use self::notifier::get_registration_share;
 use self::notifier::{Notice, Notifier};
 use self::peer_reads::{PeerRead, PeerReads, RequesterRole};
 use self::phone_reads::PhoneReads;
@@ -317,6 +318,7 @@ impl Role for Store {
     }
 
     fn handle_link_down(&mut self, _context: &mut Context, _chain: &Chain, peer: RelayId) {
+        self.notifier.remove_fanout(peer);
         self.peer_reads.remove_peer(peer);
         self.backfill.handle_link_down(peer);
         self.phone_reads.cancel_reads(peer, |_| true);

@@ -19,7 +19,7 @@ use crate::context::Context;
 
 /// Registrations in one epoch. Each relay of the roster gets an equal share.
 const MAX_EPOCH_REGISTRATIONS: usize = 1 << 20;
-/// Epochs with registrations: two open ones, three ahead, and slack for clocks.
+/// Epochs with registrations of one fanout: two open ones, three ahead, and slack for clocks.
 const MAX_REGISTERED_EPOCHS: usize = 8;
 /// The second nearest store announces at the next tick. The rest matter only if both fail, and batch for this long.
 const BACKUP_ANNOUNCE_DELAY: Duration = Duration::from_secs(1);
@@ -50,6 +50,27 @@ struct EpochRegistrations {
     /// Each prefix's fanouts, sorted by id. Most prefixes are padding or have two subscribers.
     fanouts: HashMap<TagPrefix, SmallVec<[(RelayId, Ranking); 2]>>,
     counts: BTreeMap<RelayId, usize>,
+}
+
+impl EpochRegistrations {
+    fn release_prefixes(&mut self, fanout: RelayId, prefixes: Vec<TagPrefix>) {
+        let Some(count) = self.counts.get_mut(&fanout) else { return };
+        for prefix in prefixes {
+            let Some(fanouts) = self.fanouts.get_mut(&prefix) else { continue };
+            if let Ok(index) = fanouts.binary_search_by_key(&fanout, |&(id, _)| id) {
+                fanouts.remove(index);
+                *count -= 1;
+            }
+            if fanouts.is_empty() {
+                self.fanouts.remove(&prefix);
+            }
+        }
+    }
+}
+
+/// How many prefixes one fanout may register at one store in an epoch whose roster has `relay_count` relays.
+pub(crate) fn get_registration_share(relay_count: usize) -> usize {
+    MAX_EPOCH_REGISTRATIONS / relay_count
 }
 
 #[derive(Default)]
@@ -121,12 +142,14 @@ impl Notifier {
     ) -> Result<(), Rejection> {
         let epoch = Epoch(request.epoch);
         let prefixes = TagPrefix::decode_list(&request.prefixes)?;
-        if !self.registrations.contains_key(&epoch) {
-            check_count("registered epochs", self.registrations.len() + 1, MAX_REGISTERED_EPOCHS)?;
-        }
+        let released_prefixes = TagPrefix::decode_list(&request.released_prefixes)?;
+        let others =
+            self.registrations.iter().filter(|&(&key, other)| key != epoch && other.counts.contains_key(&fanout));
+        check_count("registered epochs", others.count() + 1, MAX_REGISTERED_EPOCHS)?;
         let registrations = self.registrations.entry(epoch).or_default();
+        registrations.release_prefixes(fanout, released_prefixes);
         let count = registrations.counts.entry(fanout).or_default();
-        let max_count = MAX_EPOCH_REGISTRATIONS / relay_count;
+        let max_count = get_registration_share(relay_count);
         let mut replay = BTreeMap::new();
         for (prefix, ranking) in prefixes.into_iter().zip(request.rankings) {
             if *count >= max_count && !registrations.fanouts.contains_key(&prefix) {
@@ -220,6 +243,14 @@ impl Notifier {
             }
             !replay.is_empty() && indexes.contains_key(&key.0)
         });
+    }
+
+    /// Drops the registrations of `fanout`, which sends those that it still needs on its next link.
+    pub fn remove_fanout(&mut self, fanout: RelayId) {
+        for registrations in self.registrations.values_mut().filter(|epoch| epoch.counts.contains_key(&fanout)) {
+            registrations.release_prefixes(fanout, registrations.fanouts.keys().copied().collect());
+            registrations.counts.remove(&fanout);
+        }
     }
 
     /// Drops the registrations of the epochs for which `is_kept` does not hold.

@@ -7,6 +7,7 @@ mod measurements;
 mod model;
 mod phone;
 mod reads;
+mod registrations;
 mod repair;
 mod witness;
 mod writes;

@@ -1,0 +1,87 @@
+//! One member's subscriptions use up a fanout's share of the registrations at the stores of one group.
+
+use std::time::Duration;
+
+use selkie_protocol::{Epoch, MAX_SUBSCRIBE_TAGS, RejectionCode, RelayId, RequestKind, Tag, wire};
+
+use super::phone::Stream;
+use crate::test_cluster::{Cluster, EPOCH, TAG};
+
+const SUBSCRIBED_EPOCH: Epoch = Epoch(EPOCH.0 + 1);
+/// Subscriptions of the largest size. Among nine relays, the last one exceeds the share.
+const SUBSCRIPTION_COUNT: usize = 114;
+
+fn open_large_subscriptions(cluster: &mut Cluster, fanout: RelayId, is_cancelled: bool) -> Vec<Stream> {
+    let roster = cluster.network.roster().clone();
+    let get_position = |tag: &Tag| roster.get_stores(tag.prefix()).position();
+    let mut tags = (0_u128..).map(|number| Tag::from(number.to_le_bytes()));
+    let open_subscription = |_| {
+        let group_tags = tags.by_ref().filter(|tag| get_position(tag) == get_position(&TAG.into()));
+        let tags = Tag::encode_list(group_tags.take(MAX_SUBSCRIBE_TAGS));
+        let request = wire::Subscribe { epoch: SUBSCRIBED_EPOCH.0, tags, ..Default::default() };
+        let stream = Stream::open(cluster, fanout, RequestKind::Subscribe, &request);
+        cluster.run_for(Duration::from_millis(1));
+        if is_cancelled {
+            stream.cancel(cluster, fanout);
+        }
+        stream
+    };
+    let streams = (0..SUBSCRIPTION_COUNT).map(open_subscription).collect();
+    cluster.run_for(Duration::from_secs(15));
+    streams
+}
+
+fn assert_prompt_delivery(cluster: &mut Cluster, fanout: RelayId) {
+    let mut stream = cluster.subscribe(fanout, SUBSCRIBED_EPOCH);
+    cluster.run_until(SUBSCRIBED_EPOCH.start_time());
+    let message_id = cluster.store_message(&cluster.list_stores());
+    cluster.run_for(Duration::from_millis(200));
+    assert_eq!(stream.poll_replies(cluster).delivered_ids, [message_id]);
+}
+
+#[test]
+fn cancelled_subscriptions_delay_no_other_subscriber() {
+    let mut cluster = Cluster::start();
+    let (fanout, _) = cluster.select_fanout();
+    open_large_subscriptions(&mut cluster, fanout, true);
+    assert_prompt_delivery(&mut cluster, fanout);
+}
+
+#[test]
+fn full_share_refuses_the_largest_subscriptions() {
+    let mut cluster = Cluster::start();
+    let (fanout, _) = cluster.select_fanout();
+    let mut streams = open_large_subscriptions(&mut cluster, fanout, false);
+    let mut list_refusals = |cluster: &Cluster| {
+        Vec::from_iter(streams.iter_mut().filter_map(|stream| stream.poll_replies(cluster).refusal))
+    };
+    assert_eq!(list_refusals(&cluster), [RejectionCode::Overloaded]);
+
+    // The share has room for 796 more tags.
+    let mut small_streams: Vec<_> = (0..800).map(|_| open_single_tag(&mut cluster, fanout)).collect();
+    assert_prompt_delivery(&mut cluster, fanout);
+    assert_eq!(list_refusals(&cluster), [RejectionCode::Overloaded; 2]);
+    assert!(small_streams.iter_mut().all(|stream| stream.poll_replies(&cluster).delivered_ids.len() == 1));
+}
+
+fn open_single_tag(cluster: &mut Cluster, fanout: RelayId) -> Stream {
+    let request = wire::Subscribe { epoch: SUBSCRIBED_EPOCH.0, tags: TAG.to_vec().into(), ..Default::default() };
+    Stream::open(cluster, fanout, RequestKind::Subscribe, &request)
+}
+
+#[test]
+fn restarted_fanout_has_its_whole_share_again() {
+    let mut cluster = Cluster::start();
+    let (fanout, _) = cluster.select_fanout();
+    open_large_subscriptions(&mut cluster, fanout, false);
+    cluster.kill_relay(fanout);
+    cluster.start_relay(fanout);
+    cluster.run_for(Duration::from_secs(1));
+    let tags = Tag::encode_list((0..MAX_SUBSCRIBE_TAGS as u128 * 2).map(|number| Tag::from((!number).to_le_bytes())));
+    for tags in tags.chunks(MAX_SUBSCRIBE_TAGS * Tag::BYTES) {
+        let request = wire::Subscribe { epoch: SUBSCRIBED_EPOCH.0, tags: tags.to_vec().into(), ..Default::default() };
+        Stream::open(&mut cluster, fanout, RequestKind::Subscribe, &request);
+    }
+    cluster.run_for(Duration::from_secs(15));
+    assert_prompt_delivery(&mut cluster, fanout);
+}
