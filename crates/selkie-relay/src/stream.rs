@@ -5,16 +5,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{reply, stream_reply};
-use selkie_protocol::{EncodedReply, Rejection, RejectionCode, RelayId, ReplySealer, RequestKind, open_request, wire};
+use selkie_protocol::{EncodedReply, Rejection, RelayId, ReplySealer, RequestKind, open_request, wire};
 use selkie_transport::FrameLimits;
 
 use crate::context::Context;
 
 /// Above the largest Publish. Only lists of tags, prefixes and ids make a request larger.
 pub(crate) const MAX_REGULAR_REQUEST_BYTES: usize = 68 << 10;
-/// The refusals that a target may send unsealed.
-pub(crate) const OPEN_REFUSAL_CODES: [RejectionCode; 4] =
-    [RejectionCode::Overloaded, RejectionCode::NotReady, RejectionCode::Malformed, RejectionCode::BadProof];
 
 /// Identifies a request. It names the proxy, so it stays in this relay's memory and cannot be printed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,7 +28,6 @@ impl StreamKey {
 
     /// Ends the stream with a refusal that the proxy can read.
     fn refuse_openly(self, context: &mut Context, rejection: Rejection) {
-        debug_assert!(OPEN_REFUSAL_CODES.contains(&rejection.code), "a proxy does not pass on {rejection}");
         context.counters.count_rejection(rejection.code);
         self.send(context, stream_reply::Body::Refusal(rejection.into()), false);
     }

@@ -17,7 +17,10 @@ use super::limits::{
 };
 use super::{ConnectionId, Proxy};
 use crate::context::Context;
-use crate::stream::OPEN_REFUSAL_CODES;
+
+/// Unsealed, these concern the phone's admission, which a target knows nothing about.
+const ADMISSION_CODES: [RejectionCode; 4] =
+    [RejectionCode::NotAdmitted, RejectionCode::Banned, RejectionCode::Slashed, RejectionCode::QuotaExceeded];
 
 /// A request that its target has not ended.
 #[derive(Clone, Copy)]
@@ -275,8 +278,7 @@ impl Proxy {
 
     fn deliver_refusal(&mut self, context: &mut Context, target: RelayId, stream: &Stream, mut rejection: Rejection) {
         let is_bad_proof = stream.kind == RequestKind::Publish && rejection.code == RejectionCode::BadProof;
-        // The phone would take any other code for the proxy's own.
-        if !OPEN_REFUSAL_CODES.contains(&rejection.code) {
+        if ADMISSION_CODES.contains(&rejection.code) {
             let detail = format!("relay {target} has sent the unsealed refusal code {:?}", rejection.code);
             rejection = Rejection::new(RejectionCode::Unreachable, detail);
         }
