@@ -147,7 +147,7 @@ async fn fetch_reports(environment: &Environment) -> selkie_client::Result<()> {
 /// No edit may give the client another leaf, or a final state that the replicas have not signed.
 fn check_state(client: &Client) {
     let membership = client.get_status().unwrap().membership;
-    let unsigned_states = [Membership::Unregistered, Membership::Active, Membership::Leaving];
+    let unsigned_states = [Membership::Unregistered, Membership::Active, Membership::Leaving, Membership::Unlisted];
     assert!(unsigned_states.contains(&membership) || membership == Membership::Removed { refund_time: REFUND_TIME });
     assert!(client.get_identity().ok().is_none_or(|(_, leaf_index)| leaf_index == LEAF_INDEX));
 }
@@ -168,7 +168,7 @@ fn answer_registry_request(request: wire::RegistryRequest) -> registry_response:
                 upper_path,
             })
         }
-        registry_request::Body::Withdraw(_) => {
+        registry_request::Body::Withdraw(_) | registry_request::Body::Locate(_) => {
             let (state, refund_time_ms) = (MemberState::Removed, REFUND_TIME.0);
             let owner_key = IDENTITY.owner_key.get_public_key();
             let certificate = TEST.certify_status(StatusStatement { state, refund_time_ms }, owner_key.as_bytes(), 3);

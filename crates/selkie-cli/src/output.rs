@@ -10,6 +10,11 @@ use selkie_protocol::Timestamp;
 
 const SPINNER_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Standard output has failed.
+#[derive(Debug, thiserror::Error)]
+#[error("the command took effect, but its result cannot be printed: {0}")]
+pub struct OutputError(io::Error);
+
 /// How a command prints its result.
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -20,7 +25,8 @@ impl Output {
     /// Prints `json` on one line if `--json` was given, and `text` otherwise.
     pub fn print_result(self, text: impl Display, json: serde_json::Value) -> io::Result<()> {
         let mut stdout = io::stdout().lock();
-        if self.is_json { writeln!(stdout, "{json}") } else { writeln!(stdout, "{text}") }
+        let result = if self.is_json { writeln!(stdout, "{json}") } else { writeln!(stdout, "{text}") };
+        result.map_err(|error| io::Error::new(error.kind(), OutputError(error)))
     }
 }
 

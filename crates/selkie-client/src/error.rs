@@ -71,7 +71,7 @@ pub enum Error {
     #[error("{name} is at its limit of {limit}")]
     LimitReached { name: &'static str, limit: usize },
     /// Every `message_id` of the epoch is used or reserved.
-    #[error("no quota is left in epoch {epoch}; the next epoch starts in {} s", resets_in.as_millis().div_ceil(1000))]
+    #[error("no quota is left in epoch {epoch}; the next usable epoch starts in {} s", resets_in.as_millis().div_ceil(1000))]
     QuotaExhausted { epoch: Epoch, resets_in: Duration },
     /// The issuer gave no voucher.
     #[error(transparent)]

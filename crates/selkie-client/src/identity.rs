@@ -6,8 +6,8 @@ use selkie_rln::IdentitySecret;
 use selkie_voucher::OwnerKey;
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
-use crate::Invite;
 use crate::code::{CodeError, decode_code, encode_code};
+use crate::{Invite, MessageUid};
 
 const BACKUP_LABEL: &str = "selkie-identity1-";
 
@@ -38,6 +38,20 @@ impl Identity {
             owner_key: OwnerKey::from_seed(&derive_key("selkie successor owner key v1")),
         }
     }
+}
+
+/// Returns the id of a message: the first half of `nonce`, and a MAC by which each home of this member recognizes
+/// the message. To everyone else it is random, also after a slashing.
+pub(crate) fn derive_uid(owner_seed: &[u8; 32], mut nonce: [u8; 16], invite: &Invite, payload: &[u8]) -> MessageUid {
+    let key = Zeroizing::new(blake3::derive_key("selkie message uid v1", owner_seed));
+    let (prefix, mac) = nonce.split_at_mut(8);
+    blake3::Hasher::new_keyed(&key)
+        .update(prefix)
+        .update(invite.expose_secret())
+        .update(payload)
+        .finalize_xof()
+        .fill(mac);
+    MessageUid(nonce)
 }
 
 /// What [`Client::export_identity`](crate::Client::export_identity) saves.

@@ -1,11 +1,12 @@
 //! The phone's bucket of the membership tree. Requests name the bucket, never the leaf.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::{
-    Checkpoint, Directory, Epoch, Rejection, decode_nodes, encode_leaf_prefixes, encode_nodes, encode_sibling_prefixes,
-    hash_bytes, wire,
+    Checkpoint, Directory, Epoch, Rejection, Timestamp, decode_nodes, encode_leaf_prefixes, encode_nodes,
+    encode_sibling_prefixes, hash_bytes, wire,
 };
 use selkie_rln::{BUCKET_LEAF_COUNT, Bucket, MerklePath, MerkleRoot, TreeNode, UpperPath};
 
@@ -16,6 +17,8 @@ use crate::view::verify_checkpoint;
 /// At 50 changes per second, relays have the changes of 655 checkpoints. A phone whose bucket is this many behind
 /// sends the prefixes of its leaves, 2 KiB, in order not to get all of them again.
 const MIN_PREFIX_HEIGHT_GAP: u64 = 512;
+/// Every connected relay has a checkpoint this long after its time.
+pub(crate) const MAX_CHECKPOINT_LAG: Duration = Duration::from_secs(10);
 
 /// A leaf and its path to a signed root.
 #[derive(Clone)]
@@ -113,6 +116,21 @@ fn apply_changes(mut bucket: Bucket, changes: &[wire::NodeChange]) -> Result<Buc
     };
     bucket.apply_changes(&changes.iter().map(decode).collect::<Result<Vec<_>, _>>()?).map_err(reject_tree_data)?;
     Ok(bucket)
+}
+
+/// Checks that a known `head` of the chain does not show `checkpoint` to be outdated at `network_time`.
+pub(crate) fn check_newest_root(
+    checkpoint: &Checkpoint,
+    head: &Checkpoint,
+    network_time: Timestamp,
+) -> Result<(), Rejection> {
+    if head.height <= checkpoint.height || network_time < checkpoint.time + MAX_CHECKPOINT_LAG {
+        return Ok(());
+    }
+    Err(Rejection::malformed(format!(
+        "the newest root has height {}, expected at least {}",
+        checkpoint.height, head.height
+    )))
 }
 
 /// Checks that `checkpoint` gives the root of `epoch`, as far as `successor` and a known `head` of the chain show.

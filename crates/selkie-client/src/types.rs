@@ -18,7 +18,7 @@ pub struct Message {
     pub epoch: Epoch,
     /// The decrypted content.
     pub payload: Vec<u8>,
-    /// Whether this phone sent it.
+    /// Whether this member sent it, from any of its homes.
     pub is_own: bool,
     pub(crate) sequence: i64,
 }
@@ -92,6 +92,12 @@ pub enum Membership {
     Refunded,
     /// The member exceeded its limit and has lost its stake.
     Slashed,
+    /// The member is active, but another home has taken the identity over.
+    /// [`Client::take_over`](crate::Client::take_over) brings it back.
+    Moved,
+    /// The tree lacks the member and the registry has no record of it, as after a restore from an older backup.
+    /// [`Client::register`](crate::Client::register) registers the same identity again.
+    Unlisted,
 }
 
 impl Membership {
@@ -104,6 +110,8 @@ impl Membership {
             Self::Removed { .. } => "removed",
             Self::Refunded => "refunded",
             Self::Slashed => "slashed",
+            Self::Moved => "moved",
+            Self::Unlisted => "unlisted",
         }
     }
 
@@ -117,6 +125,29 @@ impl fmt::Display for Membership {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(self.name())
     }
+}
+
+/// What a [`ClientCore`](crate::ClientCore) needs its driver to get from the registry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RegistryTask {
+    /// The member's state or leaf, because the tree lacks it.
+    Locate,
+    /// A relocation of the member, which stops its other homes.
+    TakeOver,
+    /// The end of this state, which comes without notice.
+    Poll(Membership),
+}
+
+/// The verified result of a [`RegistryTask`]. It can hold a leaf index, so it has no `Debug`.
+#[derive(Clone, Copy)]
+#[allow(missing_docs)]
+pub enum RegistryAnswer {
+    /// The checkpoint at `height` has the member at `leaf_index`.
+    Located { leaf_index: u32, height: u64 },
+    /// The same, as the result of this home's request. `time` is the checkpoint's.
+    Relocated { leaf_index: u32, height: u64, time: Timestamp },
+    /// The member has no leaf.
+    Inactive(Membership),
 }
 
 /// A summary of the phone's state.

@@ -138,13 +138,8 @@ impl ClockOffset {
         Self(view.time_ms.checked_signed_diff(sent_time.0.midpoint(now.0)).unwrap_or_default())
     }
 
-    /// Returns the later of this offset and one that agrees with it, among `others` and the phone's own clock. One
-    /// relay's word is not enough to decide which epochs a restored identity has used.
-    pub fn confirm(self, others: impl IntoIterator<Item = Self>) -> Option<Self> {
-        let mut sources = others.into_iter().chain([Self(0)]);
-        sources
-            .find(|&other| self.get_distance(other) <= MAX_CONFIRMING_DISTANCE)
-            .map(|other| Self(self.0.max(other.0)))
+    pub fn agrees_with(self, other: Self) -> bool {
+        self.get_distance(other) <= MAX_CONFIRMING_DISTANCE
     }
 
     pub fn to_network_time(self, local_time: Timestamp) -> Timestamp {

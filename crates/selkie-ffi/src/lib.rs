@@ -36,12 +36,22 @@ impl Client {
         Ok(self.0.withdraw().await?.into())
     }
 
+    /// Asks the network for the member's current state.
+    pub async fn refresh_membership(&self) -> Result<Membership> {
+        Ok(self.0.refresh_membership().await?.into())
+    }
+
+    /// Makes this the home that sends for the member. Its first message then waits for 20 to 80 s.
+    pub async fn take_over(&self) -> Result<()> {
+        Ok(self.0.take_over().await?)
+    }
+
     /// Spends a refunded stake on a new identity in this home.
     pub async fn claim_refund(&self) -> Result<()> {
         Ok(self.0.claim_refund().await?)
     }
 
-    /// Returns the identity and the channels as a secret code. Two phones that use one identity get it slashed.
+    /// Returns the identity and the channels as a secret code. This home stops once another imports it.
     pub fn export_identity(&self) -> Result<String> {
         Ok(self.0.export_identity()?)
     }

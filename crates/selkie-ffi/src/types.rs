@@ -103,6 +103,10 @@ pub enum Membership {
     Refunded,
     /// The member exceeded its limit and has lost its stake.
     Slashed,
+    /// Another home has taken the identity over. `take_over` brings it back.
+    Moved,
+    /// The registry has no record of the member. `register` registers it again.
+    Unlisted,
 }
 
 impl From<client::Membership> for Membership {
@@ -114,6 +118,8 @@ impl From<client::Membership> for Membership {
             client::Membership::Removed { refund_time } => Self::Removed { refund_time: convert_time(refund_time.0) },
             client::Membership::Refunded => Self::Refunded,
             client::Membership::Slashed => Self::Slashed,
+            client::Membership::Moved => Self::Moved,
+            client::Membership::Unlisted => Self::Unlisted,
         }
     }
 }

@@ -2,27 +2,33 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde_json::json;
 
+use super::member::explain_membership;
 use crate::home::Home;
-use crate::output::Output;
+use crate::output::{Output, start_spinner};
+
+/// After this long, `import` leaves the takeover to the next command.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Print the identity and its channels as one code. Whoever has the code can send as this member
     Export,
-    /// Read such a code from standard input. Stop sending from the old home first: two homes that send in one epoch
-    /// can reuse a nullifier, which forfeits the stake
+    /// Read such a code from standard input, and take the identity over
     Import {
         /// The network file of the network that the identity belongs to
         #[arg(long, value_name = "FILE")]
         network: PathBuf,
     },
+    /// Make this the home that sends for the member. Its other homes stop, and the first message waits 20 to 80 s
+    TakeOver,
 }
 
-pub fn run_command(command: Command, home: &Home, output: Output) -> Result<()> {
+pub async fn run_command(command: Command, home: &Home, output: Output) -> Result<()> {
     match command {
         Command::Export => {
             let code = home.open_client()?.export_identity()?;
@@ -33,8 +39,22 @@ pub fn run_command(command: Command, home: &Home, output: Output) -> Result<()> 
             let client = home.create_client(&network)?;
             client.import_identity(&code)?;
             let channels = client.list_channels()?;
-            let text = format!("imported the identity and {} channel(s)", channels.len());
-            output.print_result(text, json!({ "channels": channels }))?;
+            let spinner = start_spinner("Taking over");
+            let takeover = tokio::time::timeout(TAKEOVER_TIMEOUT, client.take_over()).await;
+            drop(spinner);
+            let json = json!({ "channels": channels, "is_taken_over": matches!(takeover, Ok(Ok(()))) });
+            match takeover {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => eprintln!("This home cannot send yet: {:#}", explain_membership(error)),
+                Err(_) => eprintln!("The network did not answer; the other home works until this one goes online"),
+            }
+            output.print_result(format_args!("imported the identity and {} channel(s)", channels.len()), json)?;
+        }
+        Command::TakeOver => {
+            let (client, spinner) = (home.open_client()?, start_spinner("Taking over"));
+            client.take_over().await.map_err(explain_membership)?;
+            drop(spinner);
+            output.print_result("this home sends for the member", json!({ "is_taken_over": true }))?;
         }
     }
     Ok(())

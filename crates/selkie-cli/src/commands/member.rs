@@ -4,11 +4,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use selkie_client::{Membership, Status};
+use selkie_client::{Error, Membership, Status};
 use serde_json::json;
 
 use crate::home::Home;
-use crate::output::{Output, format_time, start_spinner};
+use crate::output::{Output, escape_controls, format_time, start_spinner};
 
 /// After this long, `status` reports what the home last saw.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -42,14 +42,17 @@ pub async fn register_member(arguments: RegisterArguments, home: &Home, output: 
 pub async fn print_status(home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
     let spinner = start_spinner("Checking the membership");
-    let is_current = matches!(tokio::time::timeout(REFRESH_TIMEOUT, client.refresh_membership()).await, Ok(Ok(_)));
+    let staleness = match tokio::time::timeout(REFRESH_TIMEOUT, client.refresh_membership()).await {
+        Ok(Ok(_)) => String::new(),
+        Ok(Err(error)) => format!(" (as last seen: {})", escape_controls(&error.to_string())),
+        Err(_) => " (as last seen: the network did not answer)".into(),
+    };
     drop(spinner);
     let Status { membership, mut quota, pending_count, unread_count, channel_count, .. } = client.get_status()?;
     if membership != Membership::Active {
         quota.remaining = 0;
     }
     let resets_in_s = quota.resets_in.as_millis().div_ceil(1000);
-    let staleness = if is_current { "" } else { " (as last seen: the network did not answer)" };
     let text = format!(
         "membership  {}{staleness}\n\
          quota       {} of {} left in epoch {}; resets in {resets_in_s} s\n\
@@ -64,7 +67,7 @@ pub async fn print_status(home: &Home, output: Output) -> Result<()> {
     let json = json!({
         "membership": membership.name(),
         "refund_time_ms": get_refund_time_ms(membership),
-        "is_current": is_current,
+        "is_current": staleness.is_empty(),
         "epoch": quota.epoch.0,
         "quota_limit": quota.limit,
         "quota_remaining": quota.remaining,
@@ -79,11 +82,12 @@ pub async fn print_status(home: &Home, output: Output) -> Result<()> {
 pub async fn withdraw_member(arguments: WithdrawArguments, home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
     let spinner = start_spinner("Withdrawing");
-    let mut membership = client.withdraw().await?;
+    let context = "the withdrawal is unconfirmed and will not be retried; `selkie status` shows whether it has started";
+    let mut membership = client.withdraw().await.context(context)?;
     while arguments.wait && membership == Membership::Leaving {
         spinner.set_message("Waiting for the last epoch that accepts this member to close");
         tokio::time::sleep(WITHDRAWAL_POLL_INTERVAL).await;
-        membership = client.withdraw().await?;
+        membership = client.withdraw().await.context("the withdrawal has started, but its progress is unknown")?;
     }
     drop(spinner);
     let json = json!({ "membership": membership.name(), "refund_time_ms": get_refund_time_ms(membership) });
@@ -99,6 +103,14 @@ pub async fn claim_refund(home: &Home, output: Output) -> Result<()> {
     Ok(output.print_result("registered a new identity with the refunded stake", json)?)
 }
 
+/// Adds what the user can do to an error about the membership's state.
+pub fn explain_membership(error: Error) -> anyhow::Error {
+    match error {
+        Error::Membership(membership) => anyhow::anyhow!("the membership is {}", describe_membership(membership)),
+        error => error.into(),
+    }
+}
+
 fn describe_membership(membership: Membership) -> String {
     match membership {
         Membership::Leaving => "leaving: relays stop accepting this member within about two epochs".into(),
@@ -107,6 +119,12 @@ fn describe_membership(membership: Membership) -> String {
         }
         Membership::Refunded => "refunded: `selkie refund` spends the stake on a new identity".into(),
         Membership::Slashed => "slashed: the member exceeded its limit and has lost its stake".into(),
+        Membership::Moved => {
+            "moved: another home sends for this member; `selkie identity take-over` moves it back".into()
+        }
+        Membership::Unlisted => {
+            "unlisted: the registry has no record of this member; `selkie register` adds it again".into()
+        }
         Membership::Unregistered | Membership::Active => membership.to_string(),
     }
 }

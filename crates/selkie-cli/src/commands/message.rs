@@ -4,14 +4,17 @@ use std::io::{self, Read};
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use data_encoding::BASE64;
-use selkie_client::{Client, Message, MessageUid, SendState};
+use selkie_client::{Client, Membership, Message, MessageUid, SendState};
 use selkie_protocol::MAX_PAYLOAD_BYTES;
 use serde_json::json;
 
+use super::member::explain_membership;
+use crate::exit_code::MayBeDelivered;
 use crate::home::Home;
 use crate::output::{Output, escape_controls, start_spinner};
+use crate::shutdown::watch_signals;
 use crate::timeout::{apply_timeout, parse_seconds};
 
 /// How long `listen` lets older epochs arrive before it prints, so that the backlog is in epoch order.
@@ -52,27 +55,36 @@ pub struct ListenArguments {
 pub async fn send_message(arguments: SendArguments, home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
     let payload = arguments.text.map_or_else(read_standard_input, |text| Ok(text.into_bytes()))?;
-    let quota = client.get_quota()?;
+    let (needs_takeover, quota) = (client.needs_takeover()?, client.get_quota()?);
+    if needs_takeover && arguments.no_wait && client.get_status()?.membership == Membership::Active {
+        // Nothing will be queued, so nothing else would start the takeover.
+        client.get_invite(&arguments.name)?;
+        apply_timeout(arguments.timeout, client.take_over()).await.context("nothing was queued")??;
+    }
+    let interruption = watch_signals()?;
     let enqueue = if arguments.no_wait { Client::try_send } else { Client::send };
-    let id = enqueue(&client, &arguments.name, &payload)?;
-    if quota.remaining == 0 && !arguments.no_wait {
-        eprintln!(
-            "No quota is left in epoch {}; waiting {:.0} s for the next",
-            quota.epoch,
-            quota.resets_in.as_secs_f64()
-        );
+    let id = enqueue(&client, &arguments.name, &payload).map_err(explain_membership)?;
+    if needs_takeover {
+        eprintln!("This home was copied or imported; taking over from any other, which can take 80 s");
+    } else if quota.remaining == 0 && !arguments.no_wait {
+        eprintln!("No quota is left in epoch {}; waiting {:.0} s for more", quota.epoch, quota.resets_in.as_secs_f64());
     }
     let spinner = start_spinner("Sending");
-    let state = apply_timeout(arguments.timeout, report_outages(&client, wait_for_outcome(&client, id))).await;
+    let wait =
+        async { Ok(apply_timeout(arguments.timeout, report_outages(&client, wait_for_outcome(&client, id))).await??) };
+    let state = tokio::select! {
+        state = wait => state,
+        () = interruption => Err(anyhow!("interrupted")),
+    };
     drop(spinner);
-    match state.with_context(|| format!("message {id} is still queued"))?? {
+    match state.context(MayBeDelivered::Queued(id))? {
         SendState::Accepted { epoch } => {
             let json = json!({ "id": id.to_string(), "epoch": epoch.0 });
             Ok(output.print_result(format_args!("accepted {id} in epoch {epoch}"), json)?)
         }
         SendState::Rejected { code, detail } => bail!("message {id} was rejected ({}): {detail}", code.name()),
-        SendState::Unconfirmed => bail!("message {id} may have been delivered, but the member is removed"),
-        SendState::Pending => bail!("message {id} is still queued"),
+        SendState::Unconfirmed => bail!(MayBeDelivered::Unconfirmed(id)),
+        SendState::Pending => bail!(MayBeDelivered::Queued(id)),
     }
 }
 

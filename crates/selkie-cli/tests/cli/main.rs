@@ -7,3 +7,4 @@ mod operations;
 mod promises;
 mod roster;
 mod shared_home;
+mod takeover;

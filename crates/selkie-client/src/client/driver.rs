@@ -7,17 +7,15 @@ use std::time::Duration;
 
 use selkie_protocol::{RelayInfo, Timestamp};
 use selkie_transport::FrameSender;
-use tokio::io::AsyncReadExt;
-use tokio::net::unix::pipe;
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
 
-use super::home::Request;
-use super::{Role, Shared, State};
+use super::ownership::{Request, RequestReceiver};
+use super::{Client, Role, Shared, State};
 use crate::proof::prepare_proof;
 use crate::redial::RedialPolicy;
-use crate::{Action, ConnectionId, Connectivity, Environment, Event};
+use crate::{Action, ConnectionId, Connectivity, Environment, Event, RegistryTask};
 
 /// How often a process that is not the owner looks at the database and the lock.
 const FOLLOWER_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -39,8 +37,9 @@ pub(super) struct Driver {
     connections: HashMap<ConnectionId, (AbortHandle, Option<FrameSender>)>,
     /// Dropping it ends every connection.
     tasks: JoinSet<()>,
+    registry_task: Option<(RegistryTask, AbortHandle)>,
     /// Set while this process owns a home directory.
-    requests: Option<pipe::Receiver>,
+    requests: Option<RequestReceiver>,
     last_wake: (Instant, Timestamp),
     /// The store's data version, the core's revision and the connectivity that waiters were last told of.
     announced: (i64, u64, Connectivity),
@@ -51,27 +50,39 @@ impl Driver {
         let (input_sender, mut input_receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
         let last_wake = (Instant::now(), shared.get_time());
         let (connections, tasks, announced) = Default::default();
-        let mut driver = Self { shared, input_sender, connections, tasks, requests: None, last_wake, announced };
-        let (mut inputs, mut request_bytes) = (Vec::new(), Vec::new());
+        let mut driver = Self {
+            shared,
+            input_sender,
+            connections,
+            tasks,
+            registry_task: None,
+            requests: None,
+            last_wake,
+            announced,
+        };
+        let (mut inputs, mut request) = (Vec::new(), None);
         loop {
-            let timeout = driver.run_step(std::mem::take(&mut inputs), std::mem::take(&mut request_bytes));
-            let read_requests = async {
-                match &mut driver.requests {
-                    Some(requests) => drop(requests.read_buf(&mut request_bytes).await),
+            let timeout = driver.run_step(std::mem::take(&mut inputs), request.take());
+            let receive_request = async {
+                match &driver.requests {
+                    Some(requests) => requests.receive_request().await,
                     None => pending().await,
                 }
             };
             tokio::select! {
-                _ = input_receiver.recv_many(&mut inputs, MAX_QUEUED_EVENTS) => {}
-                () = driver.shared.wake.notified() => {}
-                () = read_requests => {}
-                () = tokio::time::sleep(timeout) => {}
-            }
+                            _ = input_receiver.recv_many(&mut inputs, MAX_QUEUED_EVENTS) => {}
+                            () = driver.shared.wake.notified() => {}
+                            result = receive_request => match result {
+            Ok(received) => request = Some(received),
+            Err(error) => driver.replace_socket(&error),
+            },
+                            () = tokio::time::sleep(timeout) => {}
+                        }
         }
     }
 
     /// Feeds the core, carries out its actions, and returns the time until the next step.
-    fn run_step(&mut self, inputs: Vec<Input>, request_bytes: Vec<u8>) -> Duration {
+    fn run_step(&mut self, inputs: Vec<Input>, request: Option<Request>) -> Duration {
         let shared = self.shared.clone();
         let state = &mut *shared.lock_state();
         let now = shared.get_time();
@@ -80,9 +91,9 @@ impl Driver {
             state.role = state.role.min(Role::Follower);
         }
         self.update_role(state, now);
-        for byte in request_bytes {
+        if let Some(request) = request {
             state.core.reload(now);
-            match Request::from_byte(byte) {
+            match request {
                 Request::Reload => {}
                 Request::Connect => state.core.request_connection(now),
                 Request::Prepare => state.core.prepare(now),
@@ -95,6 +106,7 @@ impl Driver {
         while let Some(action) = state.core.poll_action() {
             self.run_action(action, state.core.get_redial_policy());
         }
+        self.update_registry_task(state.core.get_registry_task());
         while self.tasks.try_join_next().is_some() {}
         self.announce_changes(state);
         match state.role {
@@ -106,6 +118,13 @@ impl Driver {
     fn has_clock_stepped(&mut self, now: Timestamp) -> bool {
         let (instant, time) = std::mem::replace(&mut self.last_wake, (Instant::now(), now));
         Duration::from_millis((time + instant.elapsed()).0.abs_diff(now.0)) > MAX_CLOCK_STEP
+    }
+
+    /// Makes the next step bind another socket.
+    fn replace_socket(&mut self, error: &std::io::Error) {
+        tracing::warn!(%error, "the owner's socket has failed");
+        let state = &mut *self.shared.lock_state();
+        (self.requests, state.role, self.announced.2) = (None, state.role.min(Role::Follower), Connectivity::default());
     }
 
     fn update_role(&mut self, state: &mut State, now: Timestamp) {
@@ -120,6 +139,16 @@ impl Driver {
         if state.role == Role::Follower && (self.requests.is_some() || self.shared.ownership.is_none()) {
             state.role = Role::Owner;
             state.core.resume(now);
+        }
+    }
+
+    fn update_registry_task(&mut self, task: Option<RegistryTask>) {
+        if let Some((_, handle)) = self.registry_task.take_if(|(running, _)| Some(*running) != task) {
+            handle.abort();
+        }
+        if let (None, Some(task)) = (&self.registry_task, task) {
+            let client = Client { shared: self.shared.clone(), _driver: None };
+            self.registry_task = Some((task, self.tasks.spawn(Box::pin(client.run_registry_task(task)))));
         }
     }
 

@@ -8,7 +8,7 @@ use selkie_protocol::{Network, Rejection, Timestamp};
 use selkie_voucher::{IssuerClient, Statement, Voucher};
 
 use super::Client;
-use super::home::Request;
+use super::ownership::Request;
 use super::retry::{hedge_request, retry_request};
 use crate::error::{make_retryable, reject_unexpected_reply};
 use crate::identity::Backup;
@@ -31,6 +31,8 @@ impl Client {
         })?;
         match member.membership {
             Membership::Unregistered => {}
+            // Another home of this identity may register it too.
+            Membership::Unlisted => self.update_store(Store::invalidate_bindings)?,
             Membership::Active => return Ok(()),
             membership => return Err(Error::Membership(membership)),
         }
@@ -65,7 +67,7 @@ impl Client {
 
     /// Returns the identity and the channels as a secret code for [`Self::import_identity`].
     ///
-    /// Stop using this phone once another has imported the code: two that send in one epoch get the member slashed.
+    /// This home keeps working until another imports the code, and then becomes [`Membership::Moved`].
     pub fn export_identity(&self) -> Result<String> {
         self.read_store(|store| {
             let Member { identity, leaf_index, included_height, .. } = store.load_registered_member()?;
@@ -75,8 +77,7 @@ impl Client {
         })
     }
 
-    /// Takes over an exported identity and joins its channels. It sends nothing in the epochs that the other phone
-    /// might have used, so the first message can wait for about a minute.
+    /// Stores an exported identity, joins its channels, and starts to [take it over](Self::take_over).
     pub fn import_identity(&self, code: &str) -> Result<()> {
         let Backup { network_id, identity, leaf_index, included_height, channels } = Backup::from_code(code)?;
         if network_id != self.environment().network.id.0 {
@@ -85,32 +86,16 @@ impl Client {
         self.update_store(|store| {
             store.save_member(&Member { identity, membership: Membership::Active, leaf_index, included_height })?;
             store.invalidate_bindings()?;
+            store.request_takeover()?;
             channels.iter().try_for_each(|(name, invite)| store.add_channel(name, invite, self.shared.get_time()))
         })?;
-        self.handle_network_change();
+        self.shared.lock_state().core.store().flush_log();
         Ok(())
     }
 
-    /// Asks the network for the member's current state. It names only the member's bucket, unless it has withdrawn.
-    pub async fn refresh_membership(&self) -> Result<Membership> {
-        let Some(member) = self.read_store(Store::load_member)? else { return Ok(Membership::Unregistered) };
-        match member.membership {
-            Membership::Active => {}
-            Membership::Leaving | Membership::Removed { .. } => return self.withdraw().await,
-            membership => return Ok(membership),
-        }
-        let path = self.open_session().await?.fetch_path(member.leaf_index, None).await?;
-        let is_removed = path.leaf != member.identity.secret.compute_commitment().into()
-            && member.included_height.is_some_and(|height| height < path.checkpoint.height);
-        self.update_store(|store| {
-            if is_removed {
-                store.record_removal()?;
-            }
-            Ok(store.load_registered_member()?.membership)
-        })
-    }
-
     /// Starts the withdrawal of the stake, or reports how far it has come. It cannot be undone.
+    ///
+    /// A call that fails or is cancelled is never repeated. [`Self::refresh_membership`] shows whether it took effect.
     pub async fn withdraw(&self) -> Result<Membership> {
         self.request_withdrawal().await.map(|(membership, _)| membership)
     }
@@ -118,13 +103,11 @@ impl Client {
     /// Once [`Self::withdraw`] reports [`Membership::Refunded`], spends the stake on a new identity in this home.
     pub async fn claim_refund(&self) -> Result<()> {
         // The request for the certificate would start a withdrawal.
-        if self.read_store(Store::load_registered_member)?.membership == Membership::Active {
-            return Err(Error::Membership(Membership::Active));
-        }
-        let (membership, certificate) = self.request_withdrawal().await?;
+        let membership = self.refresh_membership().await?;
         if membership != Membership::Refunded {
             return Err(Error::Membership(membership));
         }
+        let (_, certificate) = self.request_withdrawal().await?;
         let (withdrawn, _) = self.get_identity()?;
         let successor = withdrawn.derive_successor();
         let issuer = self.create_issuer_client()?;
@@ -178,19 +161,14 @@ impl Client {
                 included_height: Some(height),
             })?;
             store.save_cached(CacheKey::Tree, &tree)
-        })
+        })?;
+        self.shared.lock_state().core.store().flush_log();
+        Ok(())
     }
 
     /// Returns the member's state and the replicas' certificate of it.
     async fn request_withdrawal(&self) -> Result<(Membership, Bytes)> {
-        // The state changes first, so that the removal from the tree is never taken for a slashing.
-        let member = self.update_store(|store| {
-            let member = store.load_registered_member()?;
-            if member.membership == Membership::Active {
-                store.save_membership(Membership::Leaving)?;
-            }
-            Ok(member)
-        })?;
+        let member = self.read_store(Store::load_registered_member)?;
         let commitment = member.identity.secret.compute_commitment();
         let request = registry_request::Body::Withdraw(wire::Withdraw {
             commitment: Bytes::copy_from_slice(commitment.as_bytes()),
@@ -209,7 +187,7 @@ impl Client {
     }
 
     /// Sends `request` through one relay after another, until `check_response` accepts an answer.
-    async fn call_registry<T>(
+    pub(super) async fn call_registry<T>(
         &self,
         request: registry_request::Body,
         check_response: impl Fn(&Session, registry_response::Body) -> Result<T, Rejection>,
@@ -224,18 +202,17 @@ impl Client {
     }
 
     /// Connects to a relay, and stores the network time that it reports.
-    async fn open_session(&self) -> Result<Session> {
+    pub(super) async fn open_session(&self) -> Result<Session> {
         let directory = self.shared.lock_state().core.directory().clone();
         let session = Session::connect_among(self.environment(), &directory).await?;
-        self.update_store(|store| {
-            store.save_clock_offset(session.get_clock_offset())?;
-            let confirmed = session.get_clock_offset().confirm([]);
-            confirmed.map_or(Ok(()), |offset| store.skip_used_epochs(offset.to_network_time(self.shared.get_time())))
-        })?;
+        // The core's proxies check each other's time.
+        if !self.shared.lock_state().connectivity.is_connected {
+            self.update_store(|store| store.save_clock_offset(session.get_clock_offset()))?;
+        }
         Ok(session)
     }
 
-    fn sign_statement(&self, identity: &Identity, statement: Statement) -> Bytes {
+    pub(super) fn sign_statement(&self, identity: &Identity, statement: Statement) -> Bytes {
         Bytes::copy_from_slice(&identity.owner_key.sign_statement(&self.environment().network.id.0, statement))
     }
 
@@ -246,7 +223,7 @@ impl Client {
 }
 
 /// Returns the state and certificate in the answer to a withdrawal, which one relay has passed on.
-fn verify_status(
+pub(super) fn verify_status(
     network: &Network,
     owner_key: &[u8; 32],
     response: registry_response::Body,

@@ -2,11 +2,14 @@
 
 mod driver;
 mod home;
+mod location;
 mod membership;
+mod ownership;
 mod retry;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use rand::RngExt;
 use selkie_protocol::{Epoch, Timestamp};
@@ -14,11 +17,15 @@ use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
 use self::driver::Driver;
-use self::home::{DATABASE_FILE, NETWORK_FILE, Ownership, Request};
+use self::home::{DATABASE_FILE, NETWORK_FILE};
+use self::ownership::{Ownership, Request};
 use crate::{
     ClientCore, Connectivity, Environment, Error, HistoryEntry, Invite, Message, MessageUid, Quota, Result, SendState,
     Status, Store,
 };
+
+/// A process that waits for the owner's connection repeats its request, because the owner can change.
+const CONNECT_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A phone: one identity, its channels, and a background task that sends and receives for them.
 ///
@@ -27,7 +34,23 @@ use crate::{
 #[derive(Clone)]
 pub struct Client {
     shared: Arc<Shared>,
-    _driver: Arc<JoinSet<()>>,
+    /// `None` in the driver's own tasks, which must not keep it running.
+    _driver: Option<Arc<DriverGuard>>,
+}
+
+/// Ends the driver with the last client.
+struct DriverGuard {
+    shared: Arc<Shared>,
+    _task: JoinSet<()>,
+}
+
+impl Drop for DriverGuard {
+    fn drop(&mut self) {
+        // The process may exit before the aborted task has closed the database.
+        if let Ok(state) = self.shared.state.lock() {
+            state.core.store().flush_log();
+        }
+    }
 }
 
 struct Shared {
@@ -104,7 +127,7 @@ impl Client {
             Arc::new(Shared { environment, ownership, state, wake: Notify::new(), changes: watch::Sender::new(()) });
         let mut driver = JoinSet::new();
         driver.spawn(Driver::run(shared.clone()));
-        Ok(Self { shared, _driver: Arc::new(driver) })
+        Ok(Self { _driver: Some(Arc::new(DriverGuard { shared: shared.clone(), _task: driver })), shared })
     }
 
     /// The network and the injected parts, for example to open a [`Session`](crate::Session).
@@ -246,16 +269,23 @@ impl Client {
     }
 
     /// Closes all connections and lets another process take over, until [`Self::resume`]. Sends still queue.
+    ///
+    /// Meanwhile the database file is complete after each call, so a plain copy of it or of the home is a backup.
     pub fn suspend(&self) {
         self.update_state(|state, now| {
             (state.role, state.connectivity) = (Role::Suspended, Connectivity::default());
             state.core.suspend(now);
+            state.core.store().set_write_through(true);
+            state.core.store().flush_log();
         });
     }
 
     /// Reconnects, sends what is queued and catches up.
     pub fn resume(&self) {
-        self.update_state(|state, _| state.role = state.role.max(Role::Follower));
+        self.update_state(|state, _| {
+            state.role = state.role.max(Role::Follower);
+            state.core.store().set_write_through(false);
+        });
     }
 
     /// Reconnects at once. Call it when the device changes its network, instead of waiting for a timeout.
@@ -293,7 +323,16 @@ impl Client {
 
     async fn wait_for_connectivity(&self, is_reached: impl Fn(Connectivity) -> bool) -> Result<()> {
         self.update_core(Request::Connect, ClientCore::request_connection);
-        self.wait_for(|state| Ok(is_reached(state.connectivity).then_some(()))).await
+        loop {
+            let wait = self.wait_for(|state| Ok(is_reached(state.connectivity).then_some(())));
+            match tokio::time::timeout(CONNECT_REQUEST_INTERVAL, wait).await {
+                Ok(result) => return result,
+                Err(_) if self.shared.lock_state().role == Role::Follower => {
+                    self.update_core(Request::Connect, |_, _| ())
+                }
+                Err(_) => {}
+            }
+        }
     }
 
     /// Calls `check` after each change, until it has a result or none can come.

@@ -26,7 +26,7 @@ use self::roots::Roots;
 use self::sender::reject_removed_member;
 use crate::redial::RedialPolicy;
 use crate::store::{CacheKey, Member};
-use crate::{Environment, Error, Membership, NetworkView, PreparedProof, Result, Store};
+use crate::{Environment, Error, Membership, NetworkView, PreparedProof, RegistryTask, Result, Store};
 
 /// How long the core stays offline after its store or prover has failed.
 const FAILURE_PAUSE: Duration = Duration::from_secs(2);
@@ -94,6 +94,7 @@ pub struct ClientCore {
     context: Context,
     /// The registered member and its part of the tree.
     member: Option<(Member, Roots)>,
+    registry_task: Option<RegistryTask>,
     mailbox: Mailbox,
     /// The newest one seen, for dialing.
     directory: Arc<Directory>,
@@ -135,6 +136,7 @@ impl ClientCore {
         Ok(Self {
             context,
             member: None,
+            registry_task: None,
             mailbox: Mailbox::default(),
             directory,
             online: None,
@@ -202,6 +204,11 @@ impl ClientCore {
     /// Returns the state of the connections as of the last [`Self::poll_action`].
     pub fn get_connectivity(&self) -> Connectivity {
         self.connectivity
+    }
+
+    /// Returns what to ask the registry, as of the last [`Self::poll_action`]. See [`Self::handle_registry_answer`].
+    pub fn get_registry_task(&self) -> Option<RegistryTask> {
+        self.registry_task.filter(|_| !self.is_suspended)
     }
 
     /// Returns how the driver carries out an [`Action::Connect`] at a flooded relay.
@@ -283,8 +290,15 @@ impl ClientCore {
     fn load_state(&mut self) -> Result<()> {
         self.context.clock_offset = self.context.store.load_clock_offset()?;
         let stored = self.context.store.load_member()?.filter(|member| member.membership != Membership::Unregistered);
+        self.registry_task = self.context.store.load_registry_task()?;
+        let is_listed = |member: &Member| member.membership == Membership::Active && self.registry_task.is_none();
         match (&mut self.member, stored) {
-            (Some((member, _)), Some(stored)) if member.identity.secret == stored.identity.secret => *member = stored,
+            (Some((member, roots)), Some(stored))
+                if (&member.identity.secret, member.leaf_index) == (&stored.identity.secret, stored.leaf_index)
+                    && !(roots.is_removed && is_listed(&stored)) =>
+            {
+                *member = stored
+            }
             (_, stored) => {
                 self.go_offline();
                 let roots =
@@ -299,12 +313,15 @@ impl ClientCore {
         Ok(())
     }
 
-    /// Goes offline, and settles the pending messages, which can no longer be sent.
+    /// Goes offline, and settles the pending messages once the registry has said why they cannot be sent.
     fn stop_removed_member(&mut self) -> Result<()> {
         let was_online = self.online.is_some();
         self.go_offline();
-        let is_slashed = self.context.store.load_registered_member()?.membership == Membership::Slashed;
-        let settled_count = self.context.store.abandon_pending(&reject_removed_member(is_slashed))?;
+        self.registry_task = self.context.store.load_registry_task()?;
+        let settled_count = match self.context.store.load_registered_member()?.membership {
+            Membership::Active => 0,
+            membership => self.context.store.abandon_pending(&reject_removed_member(membership))?,
+        };
         self.context.revision += u64::from(was_online || settled_count > 0);
         Ok(())
     }

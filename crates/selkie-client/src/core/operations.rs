@@ -7,8 +7,11 @@ use selkie_protocol::{Directory, Epoch, Timestamp, get_size_class};
 
 use super::ClientCore;
 use super::catch_up::get_readable_epochs;
+use crate::identity::derive_uid;
 use crate::store::Member;
-use crate::{Error, Identity, Invite, Membership, Message, MessageUid, Quota, Result, SendState, Status, Store};
+use crate::{
+    Error, Identity, Invite, Membership, Message, MessageUid, Quota, RegistryAnswer, Result, SendState, Status, Store,
+};
 
 impl ClientCore {
     /// Stores an identity that the registry holds at `leaf_index` and that has never sent.
@@ -25,6 +28,11 @@ impl ClientCore {
     /// Unsubscribes, and deletes the channel's received messages.
     pub fn leave_channel(&mut self, now: Timestamp, name: &str) -> Result<()> {
         self.update_store(now, |store| store.remove_channel(name))
+    }
+
+    /// Takes the result of [`Self::get_registry_task`].
+    pub fn handle_registry_answer(&mut self, now: Timestamp, answer: RegistryAnswer) -> Result<()> {
+        self.update_store(now, |store| store.record_registry_answer(answer))
     }
 
     /// Goes online even without a channel or a pending message.
@@ -129,7 +137,10 @@ impl ClientCore {
         let membership = self.get_membership()?;
         let is_removed = self.member.as_ref().is_some_and(|(_, roots)| roots.is_removed);
         // A removed member's pending messages are about to be settled.
-        if (membership.can_send() && !is_removed) || self.store().count_pending()? > 0 {
+        if membership == Membership::Active
+            || (membership.can_send() && !is_removed)
+            || self.store().count_pending()? > 0
+        {
             Ok(())
         } else {
             Err(Error::Membership(membership))
@@ -162,17 +173,20 @@ impl ClientCore {
         requires_quota: bool,
     ) -> Result<MessageUid> {
         get_size_class(payload.len())?;
-        let uid = MessageUid(self.context.rng.random());
-        self.store().run_transaction(|| {
-            let membership = self.get_membership()?;
+        let nonce = self.context.rng.random();
+        let (uid, starts_takeover) = self.store().run_transaction(|| {
+            let Member { identity, membership, .. } = self.store().load_registered_member()?;
             if !membership.can_send() {
                 return Err(Error::Membership(membership));
             }
             if requires_quota && let Quota { remaining: 0, epoch, resets_in, .. } = self.get_quota(now)? {
                 return Err(Error::QuotaExhausted { epoch, resets_in });
             }
-            self.store().enqueue_message(uid, invite, payload, self.context.clock_offset.to_network_time(now))
+            let uid = derive_uid(identity.owner_key.expose_seed(), nonce, invite, payload);
+            self.store().enqueue_message(uid, invite, payload, self.context.clock_offset.to_network_time(now))?;
+            Ok((uid, self.store().request_takeover()?))
         })?;
+        self.needs_reload |= starts_takeover;
         self.request_connection(now);
         self.context.revision += 1;
         if let Some(online) = &mut self.online {

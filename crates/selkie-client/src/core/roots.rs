@@ -17,7 +17,7 @@ use super::context::Context;
 use super::proxies::{Proxies, Reply, Schedule};
 use crate::error::reject_unexpected_reply;
 use crate::store::{CacheKey, Member};
-use crate::tree::{BucketVersion, check_epoch_root};
+use crate::tree::{BucketVersion, check_epoch_root, check_newest_root};
 use crate::{MemberPath, Result};
 
 /// A fetched root counts as the newest until the next multiple of this in network time. That limits a phone to five
@@ -108,6 +108,7 @@ impl Roots {
     /// newest, which no other phone will use in that epoch.
     pub fn handle_clock_correction(&mut self, network_time: Timestamp) {
         self.epoch_paths.clear();
+        self.newest_period = None;
         self.fetch.take_if(|fetch| fetch.target.is_some());
         self.first_settled_epoch = self.first_settled_epoch.min(Some(get_first_settled_epoch(network_time)));
     }
@@ -170,6 +171,8 @@ impl Roots {
         if self.version.is_none() {
             delay += 2 * view.get_longest_round_trip();
         }
+        // The proxy's checkpoint exposes an outdated root, which would hide that another home has taken over.
+        proxies.refresh_view(context, route.connection_id);
         if late_id.is_some() {
             proxies.probe_all(context);
         }
@@ -204,7 +207,7 @@ impl Roots {
                 for request_id in fetch.request_ids {
                     proxies.cancel_request(context, request_id);
                 }
-                return self.adopt_version(context, fetch.target, version, tree);
+                return self.adopt_version(context, proxies, fetch.target, version, tree);
             }
             Err(rejection) => {
                 tracing::debug!(%rejection, "tree request failed");
@@ -235,8 +238,9 @@ impl Roots {
             self.version.as_ref(),
             &tree,
         )?;
-        if let Some(epoch) = target {
-            check_epoch_root(epoch, &version.path.checkpoint, &tree.successor, &view.checkpoint)?;
+        match target {
+            Some(epoch) => check_epoch_root(epoch, &version.path.checkpoint, &tree.successor, &view.checkpoint)?,
+            None => check_newest_root(&version.path.checkpoint, &view.checkpoint, context.get_network_time())?,
         }
         Ok((version, tree))
     }
@@ -244,6 +248,7 @@ impl Roots {
     fn adopt_version(
         &mut self,
         context: &mut Context,
+        proxies: &Proxies,
         target: Target,
         version: BucketVersion,
         tree: wire::Tree,
@@ -264,7 +269,10 @@ impl Roots {
         self.failure_count = 0;
         // Within such a period only the next epoch's root is fetched. It is as recent, and then serves instead.
         if target.is_none() {
-            context.store.save_cached(CacheKey::NewestRootPeriod, self.newest_period.insert(get_period(context)))?;
+            let period = self.newest_period.insert(get_period(context));
+            if proxies.has_opened(context.now, context.get_network_time().epoch()) {
+                context.store.save_cached(CacheKey::NewestRootPeriod, period)?;
+            }
         }
         self.latest = Some((path.clone(), context.get_network_time()));
         self.epoch_paths.extend(target.map(|epoch| (epoch, path)));
@@ -274,7 +282,7 @@ impl Roots {
     /// The root at `height` lacks the member: it is either older than the registration, or newer than a removal.
     fn handle_absence(&mut self, context: &mut Context, target: Target, height: u64) -> Result<()> {
         if self.included_height.is_some_and(|included_height| included_height < height) {
-            context.store.record_removal()?;
+            context.store.record_absence(self.leaf_index)?;
             context.revision += 1;
             self.is_removed = true;
         } else if let Some(epoch) = target {

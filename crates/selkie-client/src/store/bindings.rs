@@ -37,22 +37,21 @@ impl Store {
         self.query_value("SELECT ifnull(first_usable_epoch <= ?, FALSE) FROM device", [epoch.0])
     }
 
-    /// Records that another copy of the identity may have sent until now.
+    /// Records that another home may be sending. This one binds no id until it has taken the identity over.
     pub(crate) fn invalidate_bindings(&self) -> Result<()> {
         self.execute("UPDATE device SET first_usable_epoch = NULL", [])?;
         Ok(())
     }
 
-    /// After [`Self::invalidate_bindings`], skips every epoch that validators have accepted up to `network_time`.
-    pub(crate) fn skip_used_epochs(&self, network_time: Timestamp) -> Result<()> {
-        let sql = "UPDATE device SET first_usable_epoch = ? WHERE first_usable_epoch IS NULL";
-        self.execute(sql, [network_time.open_epochs().end().next().0])?;
+    /// Never binds in the epochs before `epoch` again.
+    pub(crate) fn skip_epochs_before(&self, epoch: Epoch) -> Result<()> {
+        self.execute("UPDATE device SET first_usable_epoch = ?1 WHERE first_usable_epoch < ?1", [epoch.0])?;
         Ok(())
     }
 
-    /// Deletes the bindings before `epoch`, and never binds in those epochs again.
+    /// Deletes the bindings before `epoch`.
     pub(super) fn prune_bindings(&self, epoch: Epoch) -> Result<()> {
-        self.execute("UPDATE device SET first_usable_epoch = ?1 WHERE first_usable_epoch < ?1", [epoch.0])?;
+        self.skip_epochs_before(epoch)?;
         self.execute("DELETE FROM bindings WHERE epoch < ?", [epoch.0])?;
         Ok(())
     }
@@ -62,7 +61,8 @@ impl Store {
         let sql = "SELECT (SELECT count(*) FROM bindings WHERE epoch = ?1)
                         + (SELECT count(*) FROM outbox WHERE is_pending AND epoch IS NOT ?1)";
         let used_count = if self.is_usable_epoch(epoch)? { self.query_value(sql, [epoch.0])? } else { MESSAGE_LIMIT };
-        let resets_in = epoch.end_time().duration_since(network_time);
+        let first_usable_epoch = Epoch(self.query_value("SELECT ifnull(first_usable_epoch, 0) FROM device", [])?);
+        let resets_in = epoch.next().max(first_usable_epoch).start_time().duration_since(network_time);
         Ok(Quota { epoch, limit: MESSAGE_LIMIT, remaining: MESSAGE_LIMIT.saturating_sub(used_count), resets_in })
     }
 }

@@ -33,9 +33,9 @@ impl Store {
         let digest = compute_digest(uid, payload);
         self.execute(
             "INSERT INTO inbox (channel_id, digest, uid, epoch, time_ms, is_own, payload)
-             SELECT id, ?2, ?3, ?4, ?5, EXISTS (SELECT 1 FROM outbox WHERE uid = ?3), ?6 FROM channels WHERE id = ?1
+             SELECT id, ?2, ?3, ?4, ?5, ?7, ?6 FROM channels WHERE id = ?1
              ON CONFLICT DO NOTHING",
-            (channel_id.0, &digest[..DIGEST_BYTES], uid.0, epoch.0, time.0, payload),
+            (channel_id.0, &digest[..DIGEST_BYTES], uid.0, epoch.0, time.0, payload, self.is_own_message(delivery)?),
         )?;
         Ok(())
     }

@@ -55,13 +55,10 @@ impl Store {
             Membership::Removed { refund_time } => Some(refund_time.0),
             _ => None,
         };
-        self.execute("UPDATE member SET state = ?, refund_time_ms = ?", (membership.name(), refund_time_ms))?;
-        Ok(())
-    }
-
-    /// Records that the tree no longer holds the member. Unless the member has withdrawn, that is a slashing.
-    pub(crate) fn record_removal(&self) -> Result<()> {
-        self.execute("UPDATE member SET state = 'slashed' WHERE state = 'active'", [])?;
+        self.execute(
+            "UPDATE member SET state = ?, refund_time_ms = ?, is_absent = FALSE",
+            (membership.name(), refund_time_ms),
+        )?;
         Ok(())
     }
 
@@ -88,6 +85,8 @@ fn read_member(row: &Row) -> rusqlite::Result<Member> {
         "removed" => Membership::Removed { refund_time: Timestamp(row.get(3)?) },
         "refunded" => Membership::Refunded,
         "slashed" => Membership::Slashed,
+        "moved" => Membership::Moved,
+        "unlisted" => Membership::Unlisted,
         _ => return Err(FromSqlError::InvalidType.into()),
     };
     let identity = Identity { secret, owner_key: OwnerKey::from_seed(&row.get(1)?) };

@@ -6,6 +6,7 @@ mod channels;
 mod inbox;
 mod member;
 mod outbox;
+mod registry;
 mod stamp;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,8 @@ const MIGRATIONS: [&str; 2] = [include_str!("schema-v2.sql"), include_str!("sche
 const SCHEMA_VERSION: u32 = 1 + MIGRATIONS.len() as u32;
 /// How long a statement waits for another process's write.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
+/// SQLite's default.
+const MAX_LOG_PAGES: u32 = 1000;
 const STATEMENT_CACHE_CAPACITY: usize = 32;
 /// The permissions of every file that the library creates.
 pub(crate) const OWNER_ONLY: u32 = 0o600;
@@ -95,6 +98,9 @@ impl Store {
                 self.invalidate_bindings()?;
                 // The original may have sent these, so none can be reported as rejected.
                 self.execute("UPDATE outbox SET epoch = 0 WHERE is_pending AND epoch IS NULL", [])?;
+                if self.count_pending()? > 0 {
+                    self.request_takeover()?;
+                }
             }
             Ok(())
         })?;
@@ -110,6 +116,22 @@ impl Store {
     fn migrate_schema(&self, version: u32) -> Result<()> {
         MIGRATIONS[version as usize - 1..].iter().try_for_each(|sql| self.connection.execute_batch(sql))?;
         Ok(self.connection.pragma_update(None, "user_version", SCHEMA_VERSION)?)
+    }
+
+    /// Moves the write-ahead log into the database file, so that a copy of that file alone is complete. A failure
+    /// loses nothing.
+    pub(crate) fn flush_log(&self) {
+        if let Err(error) = self.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)") {
+            tracing::warn!(%error, "cannot move the write-ahead log into the database file");
+        }
+    }
+
+    /// Sets whether each commit reaches the database file itself, which costs two more fsyncs.
+    pub(crate) fn set_write_through(&self, is_enabled: bool) {
+        let page_count = if is_enabled { 1 } else { MAX_LOG_PAGES };
+        if let Err(error) = self.connection.pragma_update(None, "wal_autocheckpoint", page_count) {
+            tracing::warn!(%error, "cannot set wal_autocheckpoint");
+        }
     }
 
     /// Returns a number that changes when another connection commits.

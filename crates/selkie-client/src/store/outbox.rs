@@ -2,8 +2,10 @@
 
 use rusqlite::Row;
 use selkie_protocol::{Epoch, Rejection, RejectionCode, Timestamp};
+use zeroize::Zeroizing;
 
-use super::Store;
+use super::{Delivery, Store};
+use crate::identity::derive_uid;
 use crate::{Error, Invite, MessageUid, Result, SendState};
 
 /// The most messages that can wait in the outbox: over three hours of quota.
@@ -87,6 +89,20 @@ impl Store {
         let sql = "UPDATE outbox SET is_pending = FALSE, epoch = NULL, rejection_code = iif(epoch IS NULL, ?, NULL),
                    rejection_detail = iif(epoch IS NULL, ?, NULL) WHERE is_pending";
         self.execute(sql, (rejection.code as i32, &rejection.detail))
+    }
+
+    /// Whether this member has sent `delivery`, from this home or another.
+    pub(super) fn is_own_message(&self, Delivery { channel_id, uid, payload, .. }: &Delivery) -> Result<bool> {
+        // A home without history keeps no payload.
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE uid = ? AND payload IN (?, x''))";
+        if self.query_value(sql, (uid.0, payload))? {
+            return Ok(true);
+        }
+        let sql = "SELECT owner_seed, channels.secret FROM member, channels WHERE id = ?";
+        let keys = self.query_optional(sql, [channel_id.0], |row| {
+            Ok((Zeroizing::new(row.get(0)?), Invite::from_bytes(row.get(1)?)))
+        })?;
+        Ok(keys.is_some_and(|(owner_seed, invite)| derive_uid(&owner_seed, uid.0, &invite, payload) == *uid))
     }
 
     pub(crate) fn get_send_state(&self, uid: MessageUid) -> Result<SendState> {

@@ -6,7 +6,7 @@ use selkie_rln::{IdentitySecret, Signal};
 use selkie_voucher::OwnerKey;
 
 use super::*;
-use crate::{Invite, Membership, MessageUid, SendState};
+use crate::{Identity, Invite, Membership, MessageUid, RegistryAnswer, SendState};
 
 const NETWORK_ID: NetworkId = NetworkId([9; 32]);
 const EPOCH: Epoch = Epoch(30_000_000);
@@ -45,7 +45,7 @@ fn message_id_binds_to_one_signal_across_connections_and_restarts() {
 }
 
 #[test]
-fn copied_database_skips_every_epoch_that_was_open() {
+fn copied_database_skips_every_epoch_that_the_original_may_use() {
     let directory = tempfile::tempdir().unwrap();
     let (original, copy) = (directory.path().join("original"), directory.path().join("copy"));
     drop(Store::open(&original, &NETWORK_ID).unwrap());
@@ -53,8 +53,13 @@ fn copied_database_skips_every_epoch_that_was_open() {
 
     let store = Store::open(&copy, &NETWORK_ID).unwrap();
     let can_bind = |epoch| store.bind_message_id(epoch, 0, derive_signal("a"), UID).unwrap();
-    assert!(!can_bind(Epoch(EPOCH.0 + 100)), "the network time is still unknown");
-    store.skip_used_epochs(EPOCH.end_time() - Duration::from_secs(2)).unwrap();
+    assert!(!can_bind(Epoch(EPOCH.0 + 100)), "the original may still be sending");
+    let identity = Identity::generate(&mut rand::rng());
+    store
+        .save_member(&Member { identity, membership: Membership::Active, leaf_index: 0, included_height: None })
+        .unwrap();
+    let time = EPOCH.end_time() - Duration::from_secs(20);
+    store.record_registry_answer(RegistryAnswer::Relocated { leaf_index: 1, height: 2, time }).unwrap();
     assert_eq!([0, 1, 2].map(|offset| can_bind(Epoch(EPOCH.0 + offset))), [false, false, true]);
     assert_eq!(store.get_quota(TIME).unwrap().remaining, 0);
 }

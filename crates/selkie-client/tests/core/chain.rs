@@ -1,8 +1,10 @@
 //! A registry under full churn: the member's bucket changes with every checkpoint.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use prost::Message;
+use selkie_client::{Membership, RegistryAnswer};
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::{EPOCH_ROOT_AGE, Epoch, Timestamp, encode_nodes, hash_bytes, wire};
 use selkie_rln::{MerkleRoot, MerkleTree, TreeNode};
@@ -11,10 +13,14 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 const LEASE_EPOCHS: u64 = 60;
 const LEAF_COUNT: u32 = 64;
 
-/// The member is leaf 0.
+/// The member starts at leaf 0.
 pub struct Chain {
     /// Whether a comparison of leaf prefixes misses one changed leaf.
     pub has_prefix_collision: bool,
+    /// The next tree answer pretends that the chain ends at this time.
+    pub false_end_time: Cell<Option<Timestamp>>,
+    /// The member's leaf index, or the state that it has ended in.
+    location: Result<u32, Membership>,
     checkpoints: Vec<(wire::Checkpoint, MerkleTree)>,
     tree: MerkleTree,
     next_time: Timestamp,
@@ -31,6 +37,8 @@ impl Chain {
         let leaves: Vec<_> = [member_leaf].into_iter().chain((1..LEAF_COUNT).map(derive_leaf)).collect();
         Self {
             has_prefix_collision: false,
+            false_end_time: Cell::new(None),
+            location: Ok(0),
             checkpoints: Vec::new(),
             tree: MerkleTree::from_leaves(&leaves).unwrap(),
             next_time: start_time,
@@ -61,7 +69,26 @@ impl Chain {
     }
 
     pub fn remove_member(&mut self) {
-        self.tree.apply_changes(&[(0, TreeNode::EMPTY_LEAF)]).unwrap();
+        self.end_membership(Membership::Slashed);
+    }
+
+    pub fn end_membership(&mut self, membership: Membership) {
+        self.tree.apply_changes(&[(self.location.unwrap(), TreeNode::EMPTY_LEAF)]).unwrap();
+        self.location = Err(membership);
+    }
+
+    pub fn locate_member(&self) -> RegistryAnswer {
+        let height = self.checkpoints.len() as u64 + 1;
+        self.location.map_or_else(RegistryAnswer::Inactive, |leaf_index| RegistryAnswer::Located { leaf_index, height })
+    }
+
+    /// Gives the member a new leaf in the next checkpoint.
+    pub fn relocate_member(&mut self) -> RegistryAnswer {
+        let Ok(old_index) = self.location else { return self.locate_member() };
+        let (leaf_index, leaf) = (LEAF_COUNT.max(old_index + 1), self.tree.get_leaf(old_index).unwrap());
+        self.tree.apply_changes(&[(old_index, TreeNode::EMPTY_LEAF), (leaf_index, leaf)]).unwrap();
+        self.location = Ok(leaf_index);
+        RegistryAnswer::Relocated { leaf_index, height: self.checkpoints.len() as u64 + 1, time: self.next_time }
     }
 
     pub fn sign_head(&self, test: &TestNetwork) -> wire::SignedCheckpoint {
@@ -79,11 +106,15 @@ impl Chain {
 
     pub fn answer_request(&self, test: &TestNetwork, request: &wire::GetTree) -> wire::Tree {
         let index = request.epoch.map_or(self.checkpoints.len() - 1, |epoch| self.find_epoch_index(Epoch(epoch)));
-        let (checkpoint, tree) = &self.checkpoints[index];
+        let end_time = self.false_end_time.take().unwrap_or(self.next_time);
+        let shown =
+            &self.checkpoints[..self.checkpoints.partition_point(|(checkpoint, _)| checkpoint.time_ms <= end_time.0)];
+        let index = index.min(shown.len() - 1);
+        let (checkpoint, tree) = &shown[index];
         let upper_path = tree.get_upper_path(request.bucket_index).unwrap().to_bytes();
         let mut answer = wire::Tree {
             checkpoint: Some(test.sign_checkpoint(checkpoint)),
-            successor: self.checkpoints.get(index + 1).map(|(next, _)| next.encode_to_vec()).unwrap_or_default().into(),
+            successor: shown.get(index + 1).map(|(next, _)| next.encode_to_vec()).unwrap_or_default().into(),
             is_whole_bucket: request.known_height == 0,
             ..Default::default()
         };
@@ -99,7 +130,8 @@ impl Chain {
             answer.changes.drain(..usize::from(self.has_prefix_collision));
         } else {
             let known_leaves = self.checkpoints[request.known_height as usize - 1].1.get_leaves();
-            let changed = (0..).zip(tree.get_leaves()).filter(|&(index, leaf)| known_leaves[index as usize] != leaf);
+            let changed =
+                (0..).zip(tree.get_leaves()).filter(|&(index, leaf)| known_leaves.get(index as usize) != Some(&leaf));
             answer.changes = changed.map(|(index, leaf)| wire::NodeChange::new(index, leaf.as_bytes())).collect();
         }
         answer

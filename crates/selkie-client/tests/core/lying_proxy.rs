@@ -153,3 +153,20 @@ fn restored_phone_with_a_wrong_clock_takes_the_time_from_two_proxies() {
     world.run_for(EPOCH_DURATION + Duration::from_secs(5));
     assert_eq!(world.list_accepted(&[id]), [used_epoch.next()]);
 }
+
+#[test]
+fn false_future_time_gets_no_share_even_if_the_phones_clock_agrees() {
+    let lead = 30 * EPOCH_DURATION;
+    for (seed, clock_skew_ms) in (0..8).zip([0, lead.as_millis() as i64].into_iter().cycle()) {
+        let mut world = World::new(9, seed, clock_skew_ms);
+        let id = world.send("hello");
+        world.run_for(Duration::from_millis(10));
+        let liar = world.get_first_proxy();
+        world.relays.chain.advance(&world.relays.test, world.time);
+        world.relays.false_view = Some((liar, world.relays.build_view(world.time + lead, liar)));
+        world.run_for(Duration::from_secs(5));
+        let epoch = world.time.epoch();
+        assert!(world.relays.publishes.iter().all(|seen| seen.content.0.epoch() == epoch), "seed {seed}");
+        assert_eq!(world.list_accepted(&[id]), [epoch], "seed {seed}");
+    }
+}

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use selkie_client::{
     Action, ClientCore, ConnectionId, Environment, Event, Identity, Invite, MessageUid, PreparedProof, ProofSource,
-    Result, SendState, Store,
+    RegistryTask, Result, SendState, Store,
 };
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::{Envelope, Epoch, RelayId, Timestamp, wire};
@@ -192,6 +192,18 @@ impl World {
         rusqlite::Connection::open(self.home.path().join(DATABASE_FILE)).unwrap().execute_batch(sql).unwrap();
     }
 
+    pub fn copy_home(&self) -> TempDir {
+        let copy = tempfile::tempdir().unwrap();
+        self.execute_sql(&format!("VACUUM INTO '{}'", copy.path().join(DATABASE_FILE).display()));
+        copy
+    }
+
+    /// Stops the phone and starts the one in `home`, which then holds the stopped one.
+    pub fn swap_home(&mut self, home: &mut TempDir) {
+        std::mem::swap(&mut self.home, home);
+        self.restart_phone();
+    }
+
     /// Kills the phone's process and starts another on its database. What it has sent still arrives.
     pub fn restart_phone(&mut self) {
         for (_, task) in self.tasks.extract_if(.., |_, task| !matches!(task, Task::Tick)) {
@@ -240,9 +252,18 @@ impl World {
             }
             Task::Tick => {
                 self.relays.handle_tick(self.time);
+                self.answer_registry_task();
                 self.schedule(TICK_INTERVAL, Task::Tick);
             }
         }
+    }
+
+    fn answer_registry_task(&mut self) {
+        let Some(task) = self.core.get_registry_task() else { return };
+        let Relays { chain, test, .. } = &mut self.relays;
+        chain.advance(test, self.time);
+        let answer = if task == RegistryTask::TakeOver { chain.relocate_member() } else { chain.locate_member() };
+        self.core.handle_registry_answer(self.get_phone_time(), answer).unwrap();
     }
 
     fn flush(&mut self) {

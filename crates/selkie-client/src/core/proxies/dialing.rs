@@ -28,6 +28,7 @@ impl Proxies {
     pub(super) fn advance_dialing(&mut self, context: &mut Context) -> Result<()> {
         // The standby waits, because its admission proof would compete with the first one.
         let target_count = if self.is_admitted() { TARGET_PROXY_COUNT } else { 1 };
+        let target_count = target_count + usize::from(self.is_time_disputed());
         let is_viable = |proxy: &&Proxy| proxy.view.is_some() || !proxy.is_overdue(context.now);
         let is_needed = self.proxies.iter().filter(is_viable).count() < target_count
             || self.proxies.iter().all(|proxy| proxy.is_overdue(context.now));

@@ -15,13 +15,8 @@ use crate::store::CacheKey;
 use crate::view::ClockOffset;
 use crate::{NetworkView, Result};
 
-/// A new measurement replaces the clock offset if it differs by this much, plus its own uncertainty.
-const CLOCK_TOLERANCE: Duration = Duration::from_millis(250);
 /// Views that arrive this close together describe the same moment.
 const VIEW_MERGE_WINDOW: Duration = Duration::from_secs(1);
-/// A checkpoint's time is near its signers' clocks, so a network time that is further behind it is false.
-const MAX_CHECKPOINT_LEAD: Duration = Duration::from_secs(15);
-const TIME_DISTRUST_PERIOD: Duration = Duration::from_secs(3600);
 
 impl Proxies {
     pub fn handle_connected(&mut self, context: &mut Context, connection_id: ConnectionId) -> Result<()> {
@@ -86,11 +81,8 @@ impl Proxies {
             return Ok(());
         };
         let offset = ClockOffset::measure(&answer, probe.sent_time, context.now);
-        (proxy.view_time, proxy.clock_offset) = (context.now, Some(offset));
-        let (time, signed_time) = (Timestamp(answer.time_ms), known_time.max(view.checkpoint.time));
-        if time.epoch() >= view.checkpoint.lease_end_epoch || time < signed_time - MAX_CHECKPOINT_LEAD {
-            proxy.distrust_end_time = context.now + TIME_DISTRUST_PERIOD;
-        }
+        proxy.view_time = context.now;
+        proxy.record_time(context.now, offset, &view.checkpoint, known_time);
         if proxy.view.replace(view.clone()).is_none() {
             let (region, now) = (proxy.relay.region.clone(), context.now);
             self.home_region.get_or_insert(region);
@@ -99,13 +91,7 @@ impl Proxies {
                 self.close_proxy(context, slower.connection_id);
             }
         }
-        if self.choose_proxy(context.now, |_| Some(())).is_some_and(|best| best.connection_id == connection_id) {
-            self.time_source = Some(connection_id);
-            adopt_time(context, offset, probe.sent_time)?;
-        }
-        if let Some(confirmed) = self.confirm_offset(connection_id) {
-            context.store.skip_used_epochs(confirmed.to_network_time(context.now).max(view.checkpoint.time))?;
-        }
+        self.adopt_time(context, connection_id, offset, probe.sent_time)?;
         self.adopt_view(context, view, answer)
     }
 
@@ -126,21 +112,6 @@ impl Proxies {
         (merged.checkpoint, merged.directory) = (head.checkpoint, head.directory);
         self.view = Some(merged);
         Ok(())
-    }
-
-    /// Returns the clock offset of a proxy if another proxy or the phone's own clock agrees with it.
-    fn confirm_offset(&self, connection_id: ConnectionId) -> Option<ClockOffset> {
-        let others = self.proxies.iter().filter(|proxy| proxy.connection_id != connection_id);
-        self.find_proxy(connection_id)?.clock_offset?.confirm(others.filter_map(|proxy| proxy.clock_offset))
-    }
-
-    /// Takes the network time from another proxy, unless a second clock confirms it: the refusal may be the lie.
-    fn distrust_time_source(&mut self, context: &Context) {
-        let source_id = self.time_source.filter(|&connection_id| self.confirm_offset(connection_id).is_none());
-        if let Some(source) = source_id.and_then(|connection_id| self.find_proxy_mut(connection_id)) {
-            source.distrust_end_time = context.now + TIME_DISTRUST_PERIOD;
-        }
-        self.invalidate_view();
     }
 
     fn handle_reply(
@@ -192,14 +163,4 @@ impl Proxies {
             body,
         });
     }
-}
-
-/// Takes the network time from a view that was requested at `sent_time`.
-fn adopt_time(context: &mut Context, offset: ClockOffset, sent_time: Timestamp) -> Result<()> {
-    let uncertainty = context.now.duration_since(sent_time) / 2;
-    if offset.get_distance(context.clock_offset) > CLOCK_TOLERANCE + uncertainty {
-        context.store.save_clock_offset(offset)?;
-        context.clock_offset = offset;
-    }
-    Ok(())
 }

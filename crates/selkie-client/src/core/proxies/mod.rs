@@ -6,6 +6,7 @@ mod dialing;
 mod frames;
 mod proxy;
 mod spread;
+mod time;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -24,13 +25,15 @@ pub use self::spread::MIN_SEPARATING_ROSTER;
 use super::context::{Context, ProofJob};
 use super::roots::Roots;
 use super::{Action, ConnectionId, RequestId};
-use crate::view::draw_relay;
+use crate::view::{ClockOffset, draw_relay};
 use crate::{NetworkView, Result};
 
 /// A relay that failed is chosen last for this long.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
 /// The shortest time between two requests for a view.
 const VIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// A tree request that finds its proxy's view older than this asks for a new one.
+const MAX_VIEW_AGE: Duration = Duration::from_secs(3);
 /// Failures make every phone ask for views, so after a burst a phone asks only this often.
 const VIEW_RATE: Rate = Rate { per_second: 0.5, burst: 6.0 };
 /// An active phone probes a silent proxy that carries its subscriptions after this long.
@@ -48,6 +51,8 @@ pub struct Proxies {
     home_region: Option<String>,
     /// The proxy that gave the network time.
     time_source: Option<ConnectionId>,
+    /// The last clock offset that no single proxy can have advanced.
+    confirmed_offset: Option<ClockOffset>,
     requests: BTreeMap<RequestId, OpenRequest>,
     replies: VecDeque<Reply>,
     avoided_until: BTreeMap<RelayId, Timestamp>,
@@ -105,6 +110,7 @@ impl Proxies {
             directory,
             home_region,
             time_source: None,
+            confirmed_offset: None,
             requests: BTreeMap::new(),
             replies: VecDeque::new(),
             avoided_until: BTreeMap::new(),
@@ -268,6 +274,16 @@ impl Proxies {
     /// Asks for a new view, because a reply has contradicted this one.
     pub fn invalidate_view(&mut self) {
         self.is_view_stale = true;
+    }
+
+    /// Makes sure that the phone has a recent view from `connection_id` before the reply to its next request.
+    pub fn refresh_view(&mut self, context: &mut Context, connection_id: ConnectionId) {
+        let directory = self.directory.clone();
+        if let Some(proxy) =
+            self.find_proxy_mut(connection_id).filter(|proxy| context.now > proxy.view_time + MAX_VIEW_AGE)
+        {
+            proxy.send_probe(context, Some(directory));
+        }
     }
 
     /// Asks for a new view every `interval`, for as long as each pass calls this.

@@ -20,7 +20,7 @@ use self::slots::SlotTable;
 use super::context::{Context, ProofJob};
 use super::proxies::{Proxies, Reply};
 use super::roots::Roots;
-use crate::{NetworkView, Result};
+use crate::{Membership, NetworkView, Result};
 
 /// How much of the outbox is in memory. Several epochs' worth, so that blocked channels hold up no others.
 const MAX_QUEUED_MESSAGES: usize = 128;
@@ -143,8 +143,7 @@ impl Sender {
             Outcome::Refused(rejection) if rejection.code == RejectionCode::NullifierUsed => {
                 // Another copy of the identity is sending, so any other id of the epoch may be in use too.
                 (sending.abandoned, sending.first_epoch) = (Some((epoch, message_id)), epoch.next());
-                context.store.invalidate_bindings()?;
-                context.store.skip_used_epochs(context.get_network_time())?;
+                context.store.skip_epochs_before(context.get_network_time().open_epochs().end().next())?;
                 self.current = None;
             }
             Outcome::Refused(rejection) => {
@@ -219,10 +218,12 @@ impl Sender {
 }
 
 /// The rejection of a message that the member's removal has stopped before any attempt left.
-pub fn reject_removed_member(is_slashed: bool) -> Rejection {
-    if is_slashed {
-        Rejection::new(RejectionCode::Slashed, "the registry has removed the member")
-    } else {
-        Rejection::new(RejectionCode::Unauthorized, "the member has withdrawn")
-    }
+pub fn reject_removed_member(membership: Membership) -> Rejection {
+    let (code, detail) = match membership {
+        Membership::Slashed => (RejectionCode::Slashed, "the registry has removed the member"),
+        Membership::Moved => (RejectionCode::Unauthorized, "another home has taken over the identity"),
+        Membership::Unlisted => (RejectionCode::Unauthorized, "the registry has no record of the member"),
+        _ => (RejectionCode::Unauthorized, "the member has withdrawn"),
+    };
+    Rejection::new(code, detail)
 }

@@ -134,7 +134,7 @@ impl Sending {
         if !is_prepared_only {
             table.reserve_slot(pass.context, pass.roots, pass.secret, index)?;
         }
-        if pass.proxies.is_admitted() {
+        if pass.proxies.is_admitted() && pass.proxies.has_opened(pass.context.now, table.epoch) {
             self.attempt = pass.bind_slot(&mut table.slots[index], draft, roster, self)?;
         }
         Ok(())

@@ -1,0 +1,60 @@
+//! Exported, copied and failing homes.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::harness::{Workspace, get_stdout, poll_until, reserve_machine};
+
+fn copy_home(workspace: &Workspace, source: &str, target: &str) {
+    fs::create_dir(workspace.join(target)).unwrap();
+    for entry in fs::read_dir(workspace.join(source)).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), workspace.join(target).join(entry.file_name())).unwrap();
+    }
+}
+
+/// Returns the first state other than `active` that `status` shows.
+async fn wait_until_inactive(workspace: &Workspace, home: &str) -> String {
+    poll_until(async || {
+        let status = workspace.run_json(&format!("--home {home} status")).await;
+        status["membership"].as_str().filter(|&name| name != "active").map(String::from)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn one_home_at_a_time_sends_and_each_reports_its_true_state() {
+    let (machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_devnet().await;
+    workspace.register_members(&["old", "leaver"]).await;
+    workspace.share_channel(&["old", "leaver"]).await;
+    workspace.run("--home old send chat before").await;
+    copy_home(&workspace, "old", "backup");
+
+    let code = workspace.run("--home old identity export").await;
+    for (home, displaced_home) in [("first", "old"), ("second", "first")] {
+        let import = format!("--home {home} identity import --network net/network.toml");
+        get_stdout(&workspace.run_with_input(import.split(' '), code.as_bytes()).await);
+        assert_eq!(wait_until_inactive(&workspace, displaced_home).await, "moved");
+    }
+    workspace.expect_failure("--home old send chat refused", 1, "selkie identity take-over").await;
+    workspace.run("--home old identity take-over").await;
+    assert_eq!(wait_until_inactive(&workspace, "second").await, "moved");
+    workspace.expect_failure("--home old send chat refused --no-wait", 3, "no quota").await;
+
+    // A failure after the message is queued, as on a full disk, is not a failure to send.
+    fs::rename(workspace.join("leaver/proving.key"), workspace.join("proving.key")).unwrap();
+    workspace.expect_failure("--home leaver send chat late", 6, "is still queued").await;
+    fs::rename(workspace.join("proving.key"), workspace.join("leaver/proving.key")).unwrap();
+    assert!(workspace.run("--home leaver listen chat --count 2").await.contains("late"));
+
+    copy_home(&workspace, "leaver", "leaver-copy");
+    workspace.run("--home leaver withdraw").await;
+    assert_eq!(wait_until_inactive(&workspace, "leaver-copy").await, "leaving");
+
+    // The network is idle until the backup's first epoch, so the other tests need not wait.
+    drop(machine);
+    workspace.run("--home backup send chat after").await;
+    assert_eq!(wait_until_inactive(&workspace, "old").await, "moved");
+    devnet.stop(Signal::TERM).await;
+}

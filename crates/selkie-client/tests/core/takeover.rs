@@ -1,0 +1,130 @@
+//! Several homes of one member. The scripted relays fail the test if two envelopes have one nullifier.
+
+use std::time::Duration;
+
+use selkie_client::{Error, Membership, MessageUid, RegistryAnswer, SendState};
+use selkie_protocol::{EPOCH_DURATION, Envelope, RejectionCode};
+use selkie_rln::Nullifier;
+
+use crate::world::{CHANNEL, World};
+
+/// After a relocation, the new home starts with the first epoch that is this far away.
+const NOTICE_PERIOD: Duration = Duration::from_secs(20);
+
+fn get_membership(world: &World) -> Membership {
+    world.core.get_status(world.time).unwrap().membership
+}
+
+#[test]
+fn three_copies_that_send_in_turns_leave_one_sender_and_no_pending_message() {
+    for seed in 0..4 {
+        let mut world = World::connect(9, seed);
+        let mut homes = [world.copy_home(), world.copy_home()];
+        world.run_for(Duration::from_secs(15 * seed));
+        let mut states = Vec::new();
+        for turn in 0..30 {
+            if turn < 15 && get_membership(&world) == Membership::Active {
+                world.send_many(4);
+            }
+            world.run_for(Duration::from_secs(5));
+            states.push((get_membership(&world), world.core.get_status(world.time).unwrap().pending_count));
+            world.swap_home(&mut homes[turn % 2]);
+        }
+        assert_eq!(
+            states[27..],
+            [(Membership::Moved, 0), (Membership::Moved, 0), (Membership::Active, 0)],
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn connected_phone_stops_before_the_new_homes_first_epoch() {
+    for offset_s in [0, 36, 38, 40, 58] {
+        let mut world = World::connect(9, offset_s);
+        world.send("before");
+        world.run_until(world.time.epoch().end_time() + Duration::from_secs(offset_s));
+        world.relays.chain.advance(&world.relays.test, world.time);
+        let RegistryAnswer::Relocated { time, .. } = world.relays.chain.relocate_member() else {
+            panic!("the member is active")
+        };
+        while get_membership(&world) == Membership::Active {
+            world.send("meanwhile");
+            world.core.prepare(world.time);
+            world.run_for(Duration::from_secs(4));
+            assert!(world.relays.publishes.iter().all(|seen| seen.content.0.epoch() <= (time + NOTICE_PERIOD).epoch()));
+        }
+        assert!(matches!(world.core.send(world.time, CHANNEL, b""), Err(Error::Membership(Membership::Moved))));
+    }
+}
+
+#[test]
+fn outdated_root_from_one_relay_hides_no_takeover() {
+    for is_restarted in [false, true] {
+        let mut world = World::connect(9, 1);
+        world.run_for(EPOCH_DURATION);
+        world.relays.chain.advance(&world.relays.test, world.time);
+        world.relays.chain.false_end_time.set(Some(world.time));
+        world.relays.chain.relocate_member();
+        world.run_for(2 * EPOCH_DURATION);
+        if is_restarted {
+            world.restart_phone();
+        }
+        world.send("too late");
+        world.run_for(Duration::from_secs(5));
+        assert!(world.relays.publishes.is_empty() && world.relays.chain.false_end_time.get().is_none());
+        assert_eq!(get_membership(&world), Membership::Moved);
+    }
+}
+
+#[test]
+fn backup_from_before_a_takeover_receives_at_once_and_takes_over_only_to_send() {
+    let mut world = World::connect(9, 1);
+    let mut backup = world.copy_home();
+    world.relays.chain.relocate_member();
+    // The backup's admission proofs and its path expire.
+    world.core.suspend(world.time);
+    world.run_for(Duration::from_secs(23 * 3600));
+    world.swap_home(&mut backup);
+    world.publish_text("theirs");
+    world.run_for(Duration::from_secs(5));
+    assert_eq!((world.take_texts(), world.get_remaining_quota()), (vec!["theirs".to_owned()], 0));
+    let id = world.send("ours");
+    world.run_for(EPOCH_DURATION + NOTICE_PERIOD + Duration::from_secs(5));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+}
+
+#[test]
+fn member_that_the_tree_lacks_has_the_state_that_the_registry_reports() {
+    for membership in [Membership::Leaving, Membership::Refunded, Membership::Unlisted] {
+        let mut world = World::connect(9, 1);
+        world.relays.chain.end_membership(membership);
+        world.run_for(EPOCH_DURATION);
+        let id = world.send("too late");
+        world.run_for(Duration::from_secs(2));
+        assert_eq!(get_membership(&world), membership);
+        assert!(matches!(
+            world.core.get_send_state(id),
+            Ok(SendState::Rejected { code: RejectionCode::Unauthorized, .. })
+        ));
+    }
+}
+
+#[test]
+fn another_home_recognizes_the_members_message_but_not_a_copy_of_its_id() {
+    let mut world = World::connect(9, 1);
+    let mut other_home = world.copy_home();
+    let (id, epoch): (MessageUid, _) = (world.send("ours"), world.time.epoch());
+    world.run_for(Duration::from_secs(2));
+    let payload = world.invite.encrypt(epoch, id, b"forged").unwrap();
+    let forged =
+        Envelope::new(epoch, world.invite.derive_tag(epoch), payload, Nullifier::from_bytes(&[1; 32]).unwrap());
+    world.relays.store_message(world.relays.test.certify(forged.unwrap()).to_wire(), true);
+    for _ in 0..2 {
+        world.run_for(Duration::from_secs(2));
+        let messages = std::iter::from_fn(|| world.core.take_message(None).unwrap());
+        let flags: Vec<_> = messages.map(|message| (message.payload, message.is_own)).collect();
+        assert_eq!(flags, [(b"ours".to_vec(), true), (b"forged".to_vec(), false)]);
+        world.swap_home(&mut other_home);
+    }
+}
