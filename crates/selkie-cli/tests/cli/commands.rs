@@ -46,7 +46,8 @@ async fn a_member_chats_moves_its_identity_and_withdraws() {
     get_stdout(&workspace.run_with_input(import, code.as_bytes()).await);
     assert_eq!(workspace.run("--home copy channel invite chat").await, invite);
 
-    workspace.expect_failure("--home bob refund", 1, "the membership is active").await;
+    workspace.expect_failure("--home bob refund", 1, "the membership is moved").await;
+    workspace.expect_failure("--home copy refund", 1, "the membership is active").await;
     assert_eq!(workspace.run_json("--home alice withdraw").await["membership"], "leaving");
     assert_eq!(workspace.run_json("--home alice status").await["quota_remaining"], 0);
     workspace.expect_failure("--home alice send chat hi", 1, "withdrawn").await;
