@@ -1,5 +1,6 @@
 //! Runs a range of seeds, and prints each one that fails.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -24,6 +25,16 @@ struct Arguments {
     trace: bool,
 }
 
+/// Returns the first and the number of each group of violations that differ only in their numbers and ids.
+fn group_violations(violations: &[String]) -> impl Iterator<Item = (&String, usize)> {
+    let mut groups = BTreeMap::new();
+    for violation in violations {
+        let words: Vec<_> = violation.split(' ').filter(|word| !word.contains(char::is_numeric)).collect();
+        groups.entry(words).or_insert((violation, 0)).1 += 1;
+    }
+    groups.into_values()
+}
+
 fn main() -> ExitCode {
     let Arguments { seed, count, tamper, trace } = Arguments::parse();
     if trace {
@@ -39,8 +50,8 @@ fn main() -> ExitCode {
         let outcome = std::panic::catch_unwind(|| run_scenario(&generate_scenario(seed), trace));
         let (violations, totals) = outcome
             .map_or_else(|_| (vec!["panic".into()], Totals::default()), |outcome| (outcome.violations, outcome.totals));
-        if let Some(first) = violations.first() {
-            println!("seed {seed}: {first} ({} violations)", violations.len());
+        for (first, count) in group_violations(&violations) {
+            println!("seed {seed}: {first} ({count} such violations)");
         }
         (u64::from(!violations.is_empty()), totals)
     };

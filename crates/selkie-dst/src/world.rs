@@ -174,7 +174,10 @@ impl<'a> World<'a> {
         self.scheduler.schedule_after(MAINTENANCE_INTERVAL, Wakeup::Maintain);
         self.maintain_connections();
         let height = Some(self.registry.updates.len() as u64);
-        let mut initial_relays = self.relays[..self.scenario.initial_relay_count].iter().filter(|host| !host.has_left);
+        // A liar that drops its own requests for checkpoints stays behind.
+        let tamperer = self.scenario.liar.filter(|_| self.scenario.lie_mode == LieMode::General);
+        let initial_relays = (0..self.scenario.initial_relay_count).filter(|relay| Some(*relay) != tamperer);
+        let mut initial_relays = initial_relays.map(|relay| &self.relays[relay]).filter(|host| !host.has_left);
         if self.registry.is_published() && initial_relays.all(|host| host.get_height() == height) {
             self.oracle.removed_everywhere.clone_from(&self.registry.slashed);
         }

@@ -185,7 +185,10 @@ impl Tamperer {
             return None;
         }
         tracing::debug!(kind, lies = ?strategy.lies, "falsifying a frame");
-        strategy.lies.iter().for_each(|lie| *self.lie_counts.entry(lie.get_name()).or_default() += 1);
+        if strategy.lies.contains(&Lie::Drop) {
+            self.count_lie(Lie::Drop);
+            return Some(Vec::new());
+        }
         let recipients =
             if strategy.lies.contains(&Lie::Broadcast) { list_broadcast_recipients(self) } else { vec![recipient] };
         let (is_editable, numbers) =
@@ -195,7 +198,9 @@ impl Tamperer {
         budget.charge(self.uptime, -(message.encoded_len().max(MIN_COPY_BYTES) as f64));
         for delay in strategy.list_delays() {
             let mut edited = original.clone();
-            strategy.edit_message(&mut edited, &numbers, &mut self.rng);
+            for lie in strategy.edit_message(&mut edited, &numbers, &mut self.rng) {
+                self.count_lie(lie);
+            }
             let is_allowed = is_editable
                 && edited.encoded_len() <= MAX_FRAME_BYTES
                 && !has_rejection_code(&edited, self.excluded_codes);
@@ -212,6 +217,10 @@ impl Tamperer {
         }
         self.budgets.insert(kind, budget);
         Some(copies)
+    }
+
+    fn count_lie(&mut self, lie: Lie) {
+        *self.lie_counts.entry(lie.get_name()).or_default() += 1;
     }
 
     fn list_peers(&self) -> Vec<RelayId> {

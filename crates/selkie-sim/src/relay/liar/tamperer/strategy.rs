@@ -119,7 +119,6 @@ impl Strategy {
         let (mut copy_count, mut copy_interval, mut first_delay) = (1, Duration::ZERO, Duration::ZERO);
         for lie in &self.lies {
             match *lie {
-                Lie::Drop => return Vec::new(),
                 Lie::Repeat { count, interval } => (copy_count, copy_interval) = (count, interval),
                 Lie::Delay(delay) => first_delay = delay,
                 _ => {}
@@ -128,21 +127,20 @@ impl Strategy {
         (0..copy_count).map(|index| first_delay + copy_interval * index).collect()
     }
 
-    /// Applies the lies that change the content of `message`. `numbers` are those of [`Mutator`].
-    pub fn edit_message(&self, message: &mut DynamicMessage, numbers: &[u64], rng: &mut impl Rng) {
+    /// Applies the lies that change the content of `message`. `numbers` are those of [`Mutator`]. Returns all lies except
+    /// those for which `message` has no suitable field.
+    pub fn edit_message(&self, message: &mut DynamicMessage, numbers: &[u64], rng: &mut impl Rng) -> Vec<Lie> {
         let rng = &mut ChaCha8Rng::seed_from_u64(self.edit_seed.unwrap_or_else(|| rng.random()));
-        for lie in &self.lies {
-            match *lie {
-                Lie::Pad { byte_count } => _ = pad_message(message, byte_count, rng),
-                Lie::Refuse(code) => _ = insert_refusal(message, code),
-                Lie::Mutate => {
-                    let input: [u8; MUTATOR_INPUT_BYTES] = rng.random();
-                    let mut mutator = Mutator { input: Unstructured::new(&input), numbers: numbers.into() };
-                    mutator.edit_field(message).expect("numbers is not empty");
-                }
-                _ => {}
+        let apply_lie = |lie: &Lie| match *lie {
+            Lie::Pad { byte_count } => pad_message(message, byte_count, rng),
+            Lie::Refuse(code) => insert_refusal(message, code),
+            Lie::Mutate => {
+                let input: [u8; MUTATOR_INPUT_BYTES] = rng.random();
+                Mutator { input: Unstructured::new(&input), numbers: numbers.into() }.edit_field(message).is_ok()
             }
-        }
+            _ => true,
+        };
+        self.lies.iter().copied().filter(apply_lie).collect()
     }
 }
 
