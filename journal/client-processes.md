@@ -7,7 +7,7 @@ per member, so a network of nine relays has 18 slots, and a new connection close
 
 ## Options
 
-Only the last was built.
+Only the last two were built.
 
 | Option | Objection |
 |---|---|
@@ -15,7 +15,8 @@ Only the last was built.
 | A daemon | One more thing to start, upgrade and kill. Phones do not allow it. |
 | The holder of a file lock works for all, woken through a Unix socket | The socket's path is limited to 108 bytes. |
 | The same, with inotify | A user has 128 instances by default, and a few such tests at once would use them up. |
-| The same, with a FIFO | Chosen. The owner needs no timer. The others poll every 20 ms, which they must do for the lock anyway. |
+| The same, with a FIFO | Chosen first. The owner needs no timer. The others poll every 20 ms, which they must do for the lock anyway. But Python's `copytree` fails on a FIFO, so an ordinary backup of a home failed. |
+| The same, with a loopback datagram | Chosen. The port and a random token are in the lock file. It does not cross network namespaces, which the FIFO did. Removing the FIFO at `suspend` would have left it behind after each kill. |
 
 The lock is for efficiency only. Safety rests on the `bindings` table, whose insert fails for a second signal, so even
 two owners could not double-signal.
