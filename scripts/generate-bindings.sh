@@ -12,3 +12,41 @@ for language in kotlin swift python; do
     "$build_directory/uniffi-bindgen" generate "$library" --language "$language" --out-dir "target/bindings/$language" --no-format
     cp "$library" "target/bindings/$language"
 done
+
+# Only the foreign language sees a cancellation that comes after Rust has returned, so `receive` is written there. See
+# crates/selkie-ffi/src/pending_receive.rs. uniffi never cancels a call from Swift.
+sed -i.bak '/^class Client(/r /dev/stdin' target/bindings/python/selkie.py <<'END'
+    async def receive(self, channel: typing.Optional[str]) -> Message:
+        """Waits for the oldest unread message and marks it as read. Cancelling the call loses nothing."""
+        call = PendingReceive(self)
+        try:
+            return await call.take_message(channel)
+        except asyncio.CancelledError:
+            await call.cancel()
+            raise
+
+END
+sed -i.bak -e '/^open class Client:/{n;r /dev/stdin' -e '}' target/bindings/kotlin/selkie/selkie.kt <<'END'
+    /** Waits for the oldest unread message and marks it as read. Cancelling the call loses nothing. */
+    @Throws(SelkieException::class)
+    suspend fun receive(channel: String?): Message =
+        PendingReceive(this).use { call ->
+            try {
+                call.takeMessage(channel)
+            } catch (error: kotlinx.coroutines.CancellationException) {
+                withContext(kotlinx.coroutines.NonCancellable) { call.cancel() }
+                throw error
+            }
+        }
+END
+sed -i.bak '/^package /r /dev/stdin' target/bindings/kotlin/selkie/selkie.kt <<<'import kotlinx.coroutines.withContext'
+cat >>target/bindings/swift/Selkie.swift <<'END'
+
+extension Client {
+    /// Waits for the oldest unread message and marks it as read.
+    public func receive(channel: String?) async throws -> Message {
+        try await PendingReceive(client: self).takeMessage(channel: channel)
+    }
+}
+END
+find target/bindings -name '*.bak' -delete

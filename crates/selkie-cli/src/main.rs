@@ -16,7 +16,7 @@ use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
-    ceremony, channel, chat, demo, devnet, identity, issuer, member, message, network, relay, roster, verify,
+    ceremony, channel, chat, demo, devnet, identity, issuer, listen, member, message, network, relay, roster, verify,
 };
 use crate::home::Home;
 use crate::output::Output;
@@ -52,7 +52,7 @@ enum Command {
     /// Send a message, and wait until the network has accepted it
     Send(message::SendArguments),
     /// Print a channel's unread messages, then new ones as they arrive
-    Listen(message::ListenArguments),
+    Listen(listen::Arguments),
     /// Chat on a channel in the terminal
     Chat(chat::Arguments),
     /// Show the membership, the quota and the message counts
@@ -121,7 +121,7 @@ async fn run_command(cli: Cli) -> Result<()> {
         Command::Register(arguments) => member::register_member(arguments, home, output).await,
         Command::Channel(command) => channel::run_command(command, home, output),
         Command::Send(arguments) => message::send_message(arguments, home, output).await,
-        Command::Listen(arguments) => message::print_messages(arguments, home, output).await,
+        Command::Listen(arguments) => listen::print_messages(arguments, home, output).await,
         Command::Chat(arguments) => chat::run_chat(arguments, home).await,
         Command::Status => member::print_status(home, output).await,
         Command::Withdraw(arguments) => member::withdraw_member(arguments, home, output).await,

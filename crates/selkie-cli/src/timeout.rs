@@ -5,7 +5,7 @@ use std::time::Duration;
 /// The time that a command was given has passed.
 #[derive(Debug, thiserror::Error)]
 #[error("timed out after {} s", .0.as_secs_f64())]
-pub struct TimedOut(Duration);
+pub struct TimedOut(pub Duration);
 
 /// Parses a number of seconds, which may have a fraction.
 pub fn parse_seconds(text: &str) -> anyhow::Result<Duration> {

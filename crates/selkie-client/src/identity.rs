@@ -4,9 +4,10 @@ use prost::Message;
 use rand::CryptoRng;
 use selkie_rln::IdentitySecret;
 use selkie_voucher::OwnerKey;
-use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
+use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::code::{CodeError, decode_code, encode_code};
+use crate::store::ExportedChannel;
 use crate::{Invite, MessageUid};
 
 const BACKUP_LABEL: &str = "selkie-identity1-";
@@ -60,7 +61,7 @@ pub(crate) struct Backup {
     pub identity: Identity,
     pub leaf_index: u32,
     pub included_height: Option<u64>,
-    pub channels: Vec<(String, Invite)>,
+    pub channels: Zeroizing<Vec<ExportedChannel>>,
 }
 
 #[derive(Message, ZeroizeOnDrop)]
@@ -77,31 +78,18 @@ struct EncodedBackup {
     #[prost(uint64, optional, tag = "5")]
     included_height: Option<u64>,
     #[prost(message, repeated, tag = "6")]
-    channels: Vec<EncodedChannel>,
-}
-
-#[derive(Message, Zeroize)]
-#[prost(skip_debug)]
-struct EncodedChannel {
-    #[prost(string, tag = "1")]
-    name: String,
-    #[prost(bytes, tag = "2")]
-    secret: Vec<u8>,
+    channels: Vec<ExportedChannel>,
 }
 
 impl Backup {
     pub fn to_code(&self) -> String {
-        let encode_channel = |(name, invite): &(String, Invite)| EncodedChannel {
-            name: name.clone(),
-            secret: invite.expose_secret().to_vec(),
-        };
         let encoded = EncodedBackup {
             network_id: self.network_id.to_vec(),
             secret: self.identity.secret.expose_bytes().to_vec(),
             owner_seed: self.identity.owner_key.expose_seed().to_vec(),
             leaf_index: self.leaf_index,
             included_height: self.included_height,
-            channels: self.channels.iter().map(encode_channel).collect(),
+            channels: self.channels.to_vec(),
         };
         encode_code(BACKUP_LABEL, &Zeroizing::new(encoded.encode_to_vec()))
     }
@@ -110,8 +98,6 @@ impl Backup {
         let content = decode_code(BACKUP_LABEL, code)?;
         let encoded = EncodedBackup::decode(content.as_slice()).map_err(|_| CodeError::Malformed)?;
         let to_key = |bytes: &[u8]| <[u8; 32]>::try_from(bytes).map_err(|_| CodeError::Malformed);
-        let decode_channel =
-            |channel: &EncodedChannel| Ok((channel.name.clone(), Invite::from_bytes(to_key(&channel.secret)?)));
         Ok(Self {
             network_id: to_key(&encoded.network_id)?,
             identity: Identity {
@@ -120,7 +106,7 @@ impl Backup {
             },
             leaf_index: encoded.leaf_index,
             included_height: encoded.included_height,
-            channels: encoded.channels.iter().map(decode_channel).collect::<Result<_, CodeError>>()?,
+            channels: encoded.channels.clone().into(),
         })
     }
 }
@@ -136,7 +122,8 @@ mod tests {
         assert_eq!(backup.identity.secret.expose_bytes(), &[4; 32]);
         assert_eq!(backup.identity.owner_key.expose_seed(), &[5; 32]);
         assert_eq!((backup.network_id, backup.leaf_index, backup.included_height), ([9; 32], 1234, Some(56)));
-        assert_eq!(backup.channels, [("friends".into(), Invite::from_bytes([2; 32]))]);
+        let channels = Vec::from_iter(backup.channels.iter().map(|channel| (&channel.name[..], &channel.secret[..])));
+        assert_eq!(channels, [("friends", &[2; 32][..])]);
         assert_eq!(backup.to_code(), code.trim());
     }
 }

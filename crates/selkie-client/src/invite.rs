@@ -9,12 +9,14 @@ use chacha20poly1305::{KeyInit, XChaCha20Poly1305, XNonce};
 use data_encoding::HEXLOWER;
 use rand::{CryptoRng, RngExt};
 use selkie_protocol::{Epoch, PAYLOAD_OVERHEAD_BYTES, Tag, get_size_class, take_prefix};
-use zeroize::ZeroizeOnDrop;
+use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::Result;
 use crate::code::{CodeError, decode_code, encode_code};
 
-const INVITE_LABEL: &str = "selkie-invite1-";
+/// Version 1 holds the secret alone.
+const UNDATED_LABEL: &str = "selkie-invite1-";
+const DATED_LABEL: &str = "selkie-invite2-";
 const PLAINTEXT_VERSION: u8 = 1;
 const NONCE_BYTES: usize = 24;
 const AUTHENTICATOR_BYTES: usize = 16;
@@ -38,13 +40,33 @@ impl fmt::Debug for MessageUid {
     }
 }
 
-/// The secret of a channel. Whoever has it can read and write the channel. `Debug` does not print it.
-#[derive(Clone, PartialEq, Eq, ZeroizeOnDrop)]
+/// When an invite was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct InviteDate {
+    /// Where a subscriber starts to read. It comes from a verified time if possible, so that no clock makes it too late.
+    pub first_epoch: Epoch,
+    /// The epoch by the inviter's clock. Earlier ones are never reported as expired.
+    pub invite_epoch: Epoch,
+}
+
+/// The secret of a channel, and the time from which a new subscriber reads. Whoever has it can read and write the
+/// channel. Invites to the same channel are equal. `Debug` does not print it.
+#[derive(Clone, ZeroizeOnDrop)]
 pub struct Invite {
     secret: [u8; 32],
     routing_key: [u8; 32],
     encryption_key: [u8; 32],
+    #[zeroize(skip)]
+    pub(crate) date: Option<InviteDate>,
 }
+
+impl PartialEq for Invite {
+    fn eq(&self, other: &Self) -> bool {
+        self.secret == other.secret
+    }
+}
+
+impl Eq for Invite {}
 
 impl Invite {
     /// Draws the secret of a new channel.
@@ -58,12 +80,21 @@ impl Invite {
             secret,
             routing_key: blake3::derive_key("selkie channel routing key v1", &secret),
             encryption_key: blake3::derive_key("selkie channel encryption key v1", &secret),
+            date: None,
         }
+    }
+
+    pub(crate) fn with_date(mut self, date: InviteDate) -> Self {
+        self.date = Some(date);
+        self
     }
 
     /// Returns the text to give to a new subscriber, which [`str::parse`] reads.
     pub fn to_code(&self) -> String {
-        encode_code(INVITE_LABEL, &self.secret)
+        let Some(date) = self.date else { return encode_code(UNDATED_LABEL, &self.secret) };
+        let epochs =
+            [date.first_epoch, date.invite_epoch].map(|epoch| u32::try_from(epoch.0).unwrap_or(u32::MAX).to_le_bytes());
+        encode_code(DATED_LABEL, &Zeroizing::new([&self.secret, epochs.as_flattened()].concat()))
     }
 
     /// Returns the secret. Copies that the caller makes are not zeroized.
@@ -123,8 +154,15 @@ impl FromStr for Invite {
 
     /// Reads the result of [`Invite::to_code`], ignoring spaces, line breaks and letter case.
     fn from_str(code: &str) -> Result<Self, CodeError> {
-        let secret = decode_code(INVITE_LABEL, code)?;
-        secret.as_slice().try_into().map(Self::from_bytes).map_err(|_| CodeError::Malformed)
+        let decode_secret = |secret: &[u8]| secret.try_into().map(Self::from_bytes).map_err(|_| CodeError::Malformed);
+        let content = match decode_code(UNDATED_LABEL, code) {
+            Err(CodeError::WrongLabel { .. }) => decode_code(DATED_LABEL, code)?,
+            result => return decode_secret(&result?),
+        };
+        let (secret, epochs) = content.split_last_chunk::<8>().ok_or(CodeError::Malformed)?;
+        let [first_epoch, invite_epoch] =
+            [0, 1].map(|index| Epoch(u32::from_le_bytes(epochs.as_chunks().0[index]).into()));
+        Ok(decode_secret(secret)?.with_date(InviteDate { first_epoch, invite_epoch }))
     }
 }
 
@@ -176,6 +214,18 @@ mod tests {
         let [tag, ciphertext] =
             [&invite.derive_tag(EPOCH).as_bytes()[..], &ciphertext].map(|bytes| HEXLOWER.encode(bytes));
         assert_eq!(format!("{tag}\n{ciphertext}\n"), include_str!("../tests/fixtures/tag-and-ciphertext-v1.hex"));
+    }
+
+    #[test]
+    fn version_2_fixture_round_trips_with_its_date() {
+        let code = include_str!("../tests/fixtures/invite-v2.txt");
+        let date = InviteDate { first_epoch: EPOCH, invite_epoch: EPOCH.next() };
+        assert_eq!(Invite::from_bytes([2; 32]).with_date(date).to_code(), code.trim());
+        let invite: Invite = code.parse().unwrap();
+        assert_eq!((invite.expose_secret(), invite.date), (&[2; 32], Some(date)));
+        for content in [&[2; 32][..], &[2; 41]] {
+            assert_eq!(encode_code(DATED_LABEL, content).parse::<Invite>(), Err(CodeError::Malformed));
+        }
     }
 
     #[test]

@@ -51,5 +51,8 @@ pub use self::proof::{Groth16Source, PreparedProof, ProofSource};
 pub use self::session::{Replies, Session};
 pub use self::store::{HISTORY_RETENTION, MAX_CHANNEL_NAME_BYTES, MAX_CHANNELS, MAX_PENDING_MESSAGES, Store};
 pub use self::tree::MemberPath;
-pub use self::types::{HistoryEntry, Membership, Message, Quota, RegistryAnswer, RegistryTask, SendState, Status};
+pub use self::types::{
+    ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, Quota, RegistryAnswer, RegistryTask, SendState,
+    Status,
+};
 pub use self::view::NetworkView;

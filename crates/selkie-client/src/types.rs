@@ -1,6 +1,7 @@
 //! The values that the library reports.
 
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use selkie_protocol::{Epoch, RejectionCode, Timestamp};
@@ -20,7 +21,8 @@ pub struct Message {
     pub payload: Vec<u8>,
     /// Whether this member sent it, from any of its homes.
     pub is_own: bool,
-    pub(crate) sequence: i64,
+    /// Names the message in this home's inbox.
+    pub sequence: i64,
 }
 
 /// How far a sent message has come.
@@ -59,6 +61,27 @@ pub struct HistoryEntry {
     pub send_state: Option<SendState>,
     /// See [`Client::is_deferred`](crate::Client::is_deferred).
     pub is_deferred: bool,
+    /// For [`Client::list_history_before`](crate::Client::list_history_before).
+    pub cursor: HistoryCursor,
+}
+
+/// The position of an entry in its channel's history. It stays valid while messages are added and deleted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HistoryCursor {
+    /// The entry's time.
+    pub time_ms: i64,
+    /// Orders the entries of one time.
+    pub sequence: i64,
+}
+
+/// Epochs of a channel that the network deleted before this phone had read them completely. Nobody can tell whether they
+/// held messages.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ExpiredPeriod {
+    /// This phone's name for the channel.
+    pub channel: String,
+    /// Never empty.
+    pub epochs: Range<Epoch>,
 }
 
 /// How many more messages the member can send in the current epoch.
@@ -163,6 +186,8 @@ pub struct Status {
     pub is_subscribed: bool,
     /// Pairs of a channel and a sealed epoch that were not read from two complete stores yet.
     pub missing_epoch_count: u64,
+    /// The epochs of all [`ExpiredPeriod`]s, dismissed ones included.
+    pub expired_epoch_count: u64,
     /// Messages in the outbox that are neither accepted nor rejected.
     pub pending_count: u64,
     /// Received messages that are not marked as read.

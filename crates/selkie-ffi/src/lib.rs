@@ -1,12 +1,16 @@
-//! Kotlin, Swift and Python bindings of [`selkie_client::Client`]. They convert types and nothing else.
+//! Kotlin, Swift and Python bindings of [`selkie_client::Client`]. They convert types, and keep the work of
+//! asynchronous calls off the caller's thread.
 
 mod error;
+mod pending_receive;
 mod types;
 
 use std::path::Path;
 
 pub use error::SelkieError;
-pub use types::{HistoryEntry, Membership, Message, SendState, Status};
+pub use pending_receive::PendingReceive;
+use tokio::task::{JoinSet, spawn_blocking};
+pub use types::{ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, SendState, Status};
 
 uniffi::setup_scaffolding!("selkie");
 
@@ -17,38 +21,54 @@ type Result<T> = std::result::Result<T, SelkieError>;
 #[derive(uniffi::Object)]
 pub struct Client(selkie_client::Client);
 
+impl Client {
+    /// Runs `call` on the library's thread, and aborts it if the caller is cancelled. uniffi polls a future on the caller's
+    /// thread, where an fsync or a wait for the client's lock would block an event loop.
+    async fn run_in_background<T: Send + 'static, U: From<T>, F>(
+        &self,
+        call: impl FnOnce(selkie_client::Client) -> F,
+    ) -> Result<U>
+    where
+        F: Future<Output = selkie_client::Result<T>> + Send + 'static,
+    {
+        let mut task = JoinSet::from_iter([call(self.0.clone())]);
+        Ok(task.join_next().await.expect("the set has a task").expect("the client does not panic")?.into())
+    }
+}
+
 #[uniffi::export(async_runtime = "tokio")]
 impl Client {
     /// Opens the directory `home`, and first sets it up for the network in `network_file` if it is new.
     #[uniffi::constructor]
     pub async fn create(home: String, network_file: String) -> Result<Self> {
-        Ok(Self(selkie_client::Client::create(Path::new(&home), Path::new(&network_file))?))
+        let task = spawn_blocking(move || selkie_client::Client::create(Path::new(&home), Path::new(&network_file)));
+        Ok(Self(task.await.expect("the client does not panic")?))
     }
 
     /// Gets a voucher from the issuer with `credential`, such as an invitation code, and joins the network. Repeating
     /// the call continues the same registration.
     pub async fn register(&self, credential: Option<String>) -> Result<()> {
-        Ok(self.0.register(credential.as_deref()).await?)
+        self.run_in_background(async move |client| client.register(credential.as_deref()).await).await
     }
 
     /// Starts the withdrawal of the stake, or reports how far it has come. It cannot be undone.
     pub async fn withdraw(&self) -> Result<Membership> {
-        Ok(self.0.withdraw().await?.into())
+        self.run_in_background(async move |client| client.withdraw().await).await
     }
 
     /// Asks the network for the member's current state.
     pub async fn refresh_membership(&self) -> Result<Membership> {
-        Ok(self.0.refresh_membership().await?.into())
+        self.run_in_background(async move |client| client.refresh_membership().await).await
     }
 
     /// Makes this the home that sends for the member. Its first message then waits for 20 to 80 s.
     pub async fn take_over(&self) -> Result<()> {
-        Ok(self.0.take_over().await?)
+        self.run_in_background(async move |client| client.take_over().await).await
     }
 
     /// Spends a refunded stake on a new identity in this home.
     pub async fn claim_refund(&self) -> Result<()> {
-        Ok(self.0.claim_refund().await?)
+        self.run_in_background(async move |client| client.claim_refund().await).await
     }
 
     /// Returns the identity and the channels as a secret code. This home stops once another imports it.
@@ -66,12 +86,12 @@ impl Client {
         Ok(self.0.create_channel(&name)?.to_code())
     }
 
-    /// Joins the channel of `invite_code` under a local `name`.
+    /// Joins the channel of `invite_code` under a local `name`, and reads from the time when the invite was made.
     pub fn join_channel(&self, name: String, invite_code: String) -> Result<()> {
         Ok(self.0.join_channel(&name, &invite_code.parse()?)?)
     }
 
-    /// Leaves a channel and deletes its received messages.
+    /// Leaves a channel, and erases its secret and its messages, queued ones included.
     pub fn leave_channel(&self, name: String) -> Result<()> {
         Ok(self.0.leave_channel(&name)?)
     }
@@ -103,22 +123,44 @@ impl Client {
 
     /// Like `wait_until_settled`, but it returns `Pending` as soon as an overloaded network has deferred the message.
     pub async fn wait_until_answered(&self, id: Vec<u8>) -> Result<SendState> {
-        Ok(self.0.wait_until_answered(types::parse_id(&id)?).await?.into())
+        let id = types::parse_id(&id)?;
+        self.run_in_background(async move |client| client.wait_until_answered(id).await).await
     }
 
     /// Waits until the sent message `id` is accepted or rejected.
     pub async fn wait_until_settled(&self, id: Vec<u8>) -> Result<SendState> {
-        Ok(self.0.wait_until_settled(types::parse_id(&id)?).await?.into())
+        let id = types::parse_id(&id)?;
+        self.run_in_background(async move |client| client.wait_until_settled(id).await).await
     }
 
-    /// Waits for the oldest unread message of `channel`, or of any channel, and marks it as read.
-    pub async fn receive(&self, channel: Option<String>) -> Result<Message> {
-        Ok(self.0.receive(channel.as_deref()).await?.into())
+    /// Waits for the oldest unread message of `channel`, or of any channel. It stays unread until `mark_read`.
+    pub async fn peek(&self, channel: Option<String>) -> Result<Message> {
+        self.run_in_background(async move |client| client.peek(channel.as_deref()).await).await
+    }
+
+    /// Marks a message that `peek` returned as read.
+    pub fn mark_read(&self, message: Message) -> Result<()> {
+        Ok(self.0.mark_read(&message.try_into()?)?)
     }
 
     /// Returns the last `limit` sent and received messages of `channel`, oldest first.
     pub fn list_history(&self, channel: String, limit: u32) -> Result<Vec<HistoryEntry>> {
         Ok(self.0.list_history(&channel, limit as usize)?.into_iter().map(Into::into).collect())
+    }
+
+    /// Like `list_history`, for the messages before the entry that has `cursor`.
+    pub fn list_history_before(&self, channel: String, cursor: HistoryCursor, limit: u32) -> Result<Vec<HistoryEntry>> {
+        Ok(self.0.list_history_before(&channel, cursor, limit as usize)?.into_iter().map(Into::into).collect())
+    }
+
+    /// Returns the periods of `channel`, or of all channels, whose messages expired before this phone had read them.
+    pub fn list_expired(&self, channel: Option<String>) -> Result<Vec<ExpiredPeriod>> {
+        Ok(self.0.list_expired(channel.as_deref())?.into_iter().map(Into::into).collect())
+    }
+
+    /// Removes `period`, and its channel's earlier ones, from `list_expired`.
+    pub fn dismiss_expired(&self, period: ExpiredPeriod) -> Result<()> {
+        Ok(self.0.dismiss_expired(&period.into())?)
     }
 
     /// Returns the membership, the quota and the sizes of the outbox and inbox.

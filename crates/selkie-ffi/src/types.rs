@@ -3,8 +3,9 @@
 use std::time::{Duration, SystemTime};
 
 use selkie_client as client;
+use selkie_protocol::Epoch;
 
-use crate::Result;
+use crate::{Result, SelkieError};
 
 fn convert_time(unix_ms: u64) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms)
@@ -27,13 +28,56 @@ pub struct Message {
     pub payload: Vec<u8>,
     /// Whether this phone sent it.
     pub is_own: bool,
+    /// Names the message in this home's inbox.
+    #[uniffi(default = 0)]
+    pub sequence: i64,
 }
 
 impl From<client::Message> for Message {
     fn from(message: client::Message) -> Self {
-        let client::Message { id, channel, epoch, payload, is_own, .. } = message;
-        Self { id: id.0.into(), channel, epoch: epoch.0, payload, is_own }
+        let client::Message { id, channel, epoch, payload, is_own, sequence } = message;
+        Self { id: id.0.into(), channel, epoch: epoch.0, payload, is_own, sequence }
     }
+}
+
+impl TryFrom<Message> for client::Message {
+    type Error = SelkieError;
+
+    fn try_from(Message { id, channel, epoch, payload, is_own, sequence }: Message) -> Result<Self> {
+        Ok(Self { id: parse_id(&id)?, channel, epoch: Epoch(epoch), payload, is_own, sequence })
+    }
+}
+
+/// Epochs of a channel that the network deleted before this phone had read them. They may have held messages.
+#[derive(uniffi::Record)]
+pub struct ExpiredPeriod {
+    /// This phone's name for the channel.
+    pub channel: String,
+    /// The first minute, since 1970.
+    pub first_epoch: u64,
+    /// The minute after the last.
+    pub end_epoch: u64,
+}
+
+impl From<client::ExpiredPeriod> for ExpiredPeriod {
+    fn from(client::ExpiredPeriod { channel, epochs }: client::ExpiredPeriod) -> Self {
+        Self { channel, first_epoch: epochs.start.0, end_epoch: epochs.end.0 }
+    }
+}
+
+impl From<ExpiredPeriod> for client::ExpiredPeriod {
+    fn from(ExpiredPeriod { channel, first_epoch, end_epoch }: ExpiredPeriod) -> Self {
+        Self { channel, epochs: Epoch(first_epoch)..Epoch(end_epoch) }
+    }
+}
+
+/// The position of an entry in its channel's history.
+pub type HistoryCursor = client::HistoryCursor;
+
+#[uniffi::remote(Record)]
+pub struct HistoryCursor {
+    pub time_ms: i64,
+    pub sequence: i64,
 }
 
 /// How far a sent message has come.
@@ -74,16 +118,20 @@ pub struct HistoryEntry {
     /// Whether the message is pending because the network is overloaded.
     #[uniffi(default = false)]
     pub is_deferred: bool,
+    /// For `list_history_before`. The library always sets it.
+    #[uniffi(default = None)]
+    pub cursor: Option<HistoryCursor>,
 }
 
 impl From<client::HistoryEntry> for HistoryEntry {
-    fn from(client::HistoryEntry { id, payload, time, send_state, is_deferred }: client::HistoryEntry) -> Self {
+    fn from(client::HistoryEntry { id, payload, time, send_state, is_deferred, cursor }: client::HistoryEntry) -> Self {
         Self {
             id: id.0.into(),
             payload,
             time: convert_time(time.0),
             send_state: send_state.map(Into::into),
             is_deferred,
+            cursor: Some(cursor),
         }
     }
 }
@@ -139,6 +187,9 @@ pub struct Status {
     pub pending_count: u64,
     /// Messages that `receive` has not returned yet.
     pub unread_count: u64,
+    /// Minutes, summed over the channels, that the network deleted before this phone had read them.
+    #[uniffi(default = 0)]
+    pub expired_epoch_count: u64,
 }
 
 impl From<client::Status> for Status {
@@ -150,6 +201,7 @@ impl From<client::Status> for Status {
             is_connected: status.is_connected,
             pending_count: status.pending_count,
             unread_count: status.unread_count,
+            expired_epoch_count: status.expired_epoch_count,
         }
     }
 }

@@ -1,6 +1,10 @@
+import kotlinx.coroutines.cancelAndJoin
+import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
+import kotlinx.coroutines.yield
 import selkie.Client
 import selkie.Membership
+import selkie.Message
 import selkie.SelkieException
 import selkie.SendState
 
@@ -18,7 +22,15 @@ fun main(arguments: Array<String>) =
         sender.prepare()
         val id = sender.send("friends", "grüß dich".encodeToByteArray())
         check(sender.waitUntilSettled(id) is SendState.Accepted)
-        val message = receiver.receive("friends")
+        check(receiver.peek("friends").id.contentEquals(id))
+
+        // The call is cancelled after the library has taken the message, and before its coroutine can resume.
+        var earlyMessage: Message? = null
+        val job = launch { earlyMessage = receiver.receive("friends") }
+        yield()
+        while (receiver.getStatus().unreadCount > 0u) Thread.sleep(1)
+        job.cancelAndJoin()
+        val message = earlyMessage ?: receiver.receive("friends")
         check(message.id.contentEquals(id) && message.payload.decodeToString() == "grüß dich")
 
         val error = runCatching { sender.send("unknown", ByteArray(0)) }.exceptionOrNull()

@@ -1,7 +1,10 @@
 """Two members exchange messages on a live network. Arguments: a network file and a scratch directory."""
 
 import asyncio
+import contextlib
+import itertools
 import sys
+import time
 from collections.abc import Callable
 
 from selkie import Client, Membership, SelkieError, SendState
@@ -15,6 +18,45 @@ def expect_invalid(call: Callable[[], object], expected_text: str) -> None:
         assert expected_text in str(error), error
     else:
         raise AssertionError(f"expected an error that contains {expected_text!r}")
+
+
+async def check_cancelled_receives(sender: Client, receiver: Client) -> None:
+    """Cancel `receive` after each number of event loop iterations, and expect every message once."""
+    expected_ids = [sender.send("friends", bytes([index])) for index in range(4)]
+    await asyncio.gather(*map(sender.wait_until_settled, expected_ids))
+    while receiver.get_status().unread_count < len(expected_ids):
+        await asyncio.sleep(0.01)
+    first_message = await receiver.peek("friends")
+    assert (await receiver.peek(None)).id == first_message.id
+    receiver.mark_read(first_message)
+
+    received_ids = [first_message.id]
+    iteration_counts = itertools.count(1)
+    while receiver.get_status().unread_count > 0:
+        task = asyncio.create_task(receiver.receive("friends"))
+        for _ in range(next(iteration_counts)):
+            # The library's thread finishes its part while the event loop is blocked.
+            asyncio.get_running_loop().call_soon(time.sleep, 0.02)
+            await asyncio.sleep(0)
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            received_ids.append((await task).id)
+    assert sorted(received_ids) == sorted(expected_ids)
+
+
+async def check_event_loop_stays_free(sender: Client, receiver: Client, database_path: str) -> None:
+    """Make `receive` wait for a write lock that only the event loop can release."""
+    await sender.wait_until_settled(sender.send("friends", b"locked"))
+    await receiver.peek(None)
+    program = "import sqlite3, sys; db = sqlite3.connect(sys.argv[1]); db.execute('BEGIN IMMEDIATE'); input('\\n')"
+    pipe = asyncio.subprocess.PIPE
+    locker = await asyncio.create_subprocess_exec(sys.executable, "-c", program, database_path, stdin=pipe, stdout=pipe)
+    assert locker.stdout is not None and await locker.stdout.readline()
+    task = asyncio.create_task(receiver.receive(None))
+    await asyncio.sleep(0.05)
+    assert not task.done()
+    await locker.communicate(b"\n")
+    assert (await task).payload == b"locked"
 
 
 async def exchange_messages(network_file: str, directory: str) -> None:
@@ -35,7 +77,13 @@ async def exchange_messages(network_file: str, directory: str) -> None:
     await sender.wait_until_settled(sender.send("friends", bytes(65536)))
     receiver.go_online()
     assert (await receiver.receive("friends")).payload == bytes(65536)
-    assert len(receiver.list_history("friends", 10)) == 2
+    [_, newest_entry] = receiver.list_history("friends", 10)
+    assert newest_entry.cursor is not None
+    assert [entry.id for entry in receiver.list_history_before("friends", newest_entry.cursor, 10)] == [message_id]
+    assert receiver.list_expired(None) == []
+
+    await check_cancelled_receives(sender, receiver)
+    await check_event_loop_stays_free(sender, receiver, f"{directory}/receiver/client.sqlite")
 
     expect_invalid(lambda: sender.send("friends", bytes(65537)), "payload_too_large")
     expect_invalid(lambda: sender.join_channel("other", "selkie-invite1-abc"), "checksum")

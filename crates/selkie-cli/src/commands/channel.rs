@@ -14,7 +14,7 @@ pub enum Command {
         /// This home's own name for the channel
         name: String,
     },
-    /// Join a channel. Messages from the current epoch on are received
+    /// Join a channel. Messages since its invite was made are received
     Join {
         /// This home's own name for the channel
         name: String,
@@ -29,7 +29,7 @@ pub enum Command {
     },
     /// Print the names of the channels
     List,
-    /// Leave a channel and delete its messages
+    /// Leave a channel, and erase its secret and its messages, queued ones included
     Leave {
         /// The channel
         name: String,

@@ -48,7 +48,8 @@ pub async fn print_status(home: &Home, output: Output) -> Result<()> {
         Err(_) => " (as last seen: the network did not answer)".into(),
     };
     drop(spinner);
-    let Status { membership, mut quota, pending_count, unread_count, channel_count, .. } = client.get_status()?;
+    let Status { membership, mut quota, pending_count, unread_count, channel_count, expired_epoch_count, .. } =
+        client.get_status()?;
     if membership != Membership::Active {
         quota.remaining = 0;
     }
@@ -58,6 +59,7 @@ pub async fn print_status(home: &Home, output: Output) -> Result<()> {
          quota       {} of {} left in epoch {}; resets in {resets_in_s} s\n\
          channels    {channel_count}\n\
          unread      {unread_count}\n\
+         expired     {expired_epoch_count} unread epochs\n\
          pending     {pending_count}",
         describe_membership(membership),
         quota.remaining,
@@ -74,6 +76,7 @@ pub async fn print_status(home: &Home, output: Output) -> Result<()> {
         "quota_resets_in_s": resets_in_s,
         "channel_count": channel_count,
         "unread_count": unread_count,
+        "expired_epoch_count": expired_epoch_count,
         "pending_count": pending_count,
     });
     Ok(output.print_result(text, json)?)

@@ -1,24 +1,21 @@
-//! `selkie send` and `selkie listen`.
+//! `selkie send`.
 
 use std::io::{self, Read};
 use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use data_encoding::BASE64;
-use selkie_client::{Client, Membership, Message, MessageUid, SendState};
+use selkie_client::{Client, Membership, MessageUid, SendState};
 use selkie_protocol::MAX_PAYLOAD_BYTES;
 use serde_json::json;
 
 use super::member::explain_membership;
 use crate::exit_code::MayBeDelivered;
 use crate::home::Home;
-use crate::output::{Output, escape_controls, start_spinner};
+use crate::output::{Output, start_spinner};
 use crate::shutdown::watch_signals;
 use crate::timeout::{apply_timeout, parse_seconds};
 
-/// How long `listen` lets older epochs arrive before it prints, so that the backlog is in epoch order.
-const CATCH_UP_DELAY: Duration = Duration::from_secs(2);
 /// How long a command is without a relay before it says so.
 const OFFLINE_NOTICE_DELAY: Duration = Duration::from_secs(10);
 
@@ -36,18 +33,6 @@ pub struct SendArguments {
     #[arg(long)]
     no_wait: bool,
     /// Stop waiting after this long. The message stays queued, and the next `send` or `listen` retries it
-    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
-    timeout: Option<Duration>,
-}
-
-#[derive(clap::Args)]
-pub struct ListenArguments {
-    /// The channel
-    name: String,
-    /// Exit after this many messages
-    #[arg(long, value_name = "N")]
-    count: Option<u64>,
-    /// Exit after this long; with status 4 if --count was not reached
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
 }
@@ -97,7 +82,7 @@ async fn wait_for_outcome(client: &Client, id: MessageUid) -> selkie_client::Res
 }
 
 /// Awaits `work`, and says on standard error when the client has lost the network.
-async fn report_outages<T>(client: &Client, work: impl Future<Output = T>) -> T {
+pub async fn report_outages<T>(client: &Client, work: impl Future<Output = T>) -> T {
     let (mut work, mut was_connected) = (pin!(work), true);
     loop {
         if let Ok(result) = tokio::time::timeout(OFFLINE_NOTICE_DELAY, &mut work).await {
@@ -117,39 +102,4 @@ fn read_standard_input() -> Result<Vec<u8>> {
         bail!("payload_too_large: standard input has more than {MAX_PAYLOAD_BYTES} bytes");
     }
     Ok(payload)
-}
-
-pub async fn print_messages(arguments: ListenArguments, home: &Home, output: Output) -> Result<()> {
-    let client = home.open_client()?;
-    let mut printed_count = 0;
-    let catch_up_delay = arguments.timeout.map_or(CATCH_UP_DELAY, |timeout| CATCH_UP_DELAY.min(timeout / 2));
-    let print_all = async {
-        client.get_invite(&arguments.name)?;
-        // Messages that are already in the inbox are printed whatever the outcome.
-        _ = tokio::time::timeout(catch_up_delay, client.wait_until_caught_up()).await;
-        while arguments.count.is_none_or(|count| printed_count < count) {
-            // Marked only once printed, so that a closed pipe or a kill loses no message.
-            let message = client.peek(Some(&arguments.name)).await?;
-            print_message(&message, output)?;
-            client.mark_read(&message)?;
-            printed_count += 1;
-        }
-        Ok(())
-    };
-    match (apply_timeout(arguments.timeout, report_outages(&client, print_all)).await, arguments.count) {
-        (Ok(result), _) => result,
-        (Err(_), None) => Ok(()),
-        (Err(timed_out), Some(count)) => {
-            Err(timed_out).context(format!("received {printed_count} of {count} messages"))
-        }
-    }
-}
-
-fn print_message(message: &Message, output: Output) -> io::Result<()> {
-    let text = String::from_utf8_lossy(&message.payload);
-    let mut json = json!({ "id": message.id.to_string(), "epoch": message.epoch.0, "text": text });
-    if text.as_bytes() != message.payload {
-        json["base64"] = BASE64.encode(&message.payload).into();
-    }
-    output.print_result(escape_controls(&text), json)
 }

@@ -7,6 +7,7 @@ pub mod demo;
 pub mod devnet;
 pub mod identity;
 pub mod issuer;
+pub mod listen;
 pub mod member;
 pub mod message;
 pub mod network;

@@ -58,6 +58,7 @@ async fn a_member_chats_moves_its_identity_and_withdraws() {
     .await;
     devnet.stop(Signal::TERM).await;
     workspace.expect_failure("network status --network net/network.toml", 5, "no relay").await;
+    workspace.expect_failure("--home copy listen chat --timeout 0.2", 5, "no answer from the network").await;
     assert_eq!(workspace.run_json("--home bob status").await["is_current"], false);
 
     // Pending messages reserve the quota, in whichever epoch is current.

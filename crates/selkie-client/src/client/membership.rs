@@ -71,7 +71,7 @@ impl Client {
     pub fn export_identity(&self) -> Result<String> {
         self.read_store(|store| {
             let Member { identity, leaf_index, included_height, .. } = store.load_registered_member()?;
-            let channels = store.load_channels()?.into_iter().map(|channel| (channel.name, channel.invite)).collect();
+            let channels = store.export_channels()?.into();
             Ok(Backup { network_id: self.environment().network.id.0, identity, leaf_index, included_height, channels }
                 .to_code())
         })
@@ -87,7 +87,7 @@ impl Client {
             store.save_member(&Member { identity, membership: Membership::Active, leaf_index, included_height })?;
             store.invalidate_bindings()?;
             store.request_takeover()?;
-            channels.iter().try_for_each(|(name, invite)| store.add_channel(name, invite, self.shared.get_time()))
+            channels.iter().try_for_each(|channel| store.import_channel(channel, self.shared.get_time()))
         })?;
         self.shared.lock_state().core.store().flush_log();
         Ok(())
@@ -209,6 +209,7 @@ impl Client {
         if !self.shared.lock_state().connectivity.is_connected {
             self.update_store(|store| store.save_clock_offset(session.get_clock_offset()))?;
         }
+        self.update_store(|store| store.record_verified_time(session.get_view().checkpoint.time))?;
         Ok(session)
     }
 

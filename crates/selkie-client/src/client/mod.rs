@@ -2,6 +2,7 @@
 
 mod driver;
 mod home;
+mod inbox;
 mod location;
 mod membership;
 mod ownership;
@@ -12,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use rand::RngExt;
-use selkie_protocol::{Epoch, Timestamp};
+use selkie_protocol::Timestamp;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
@@ -20,8 +21,7 @@ use self::driver::Driver;
 use self::home::{DATABASE_FILE, NETWORK_FILE};
 use self::ownership::{Ownership, Request};
 use crate::{
-    ClientCore, Connectivity, Environment, Error, HistoryEntry, Invite, Message, MessageUid, Quota, Result, SendState,
-    Status, Store,
+    ClientCore, Connectivity, Environment, Error, Invite, MessageUid, Quota, Result, SendState, Status, Store,
 };
 
 /// A process that waits for the owner's connection repeats its request, because the owner can change.
@@ -137,16 +137,22 @@ impl Client {
 
     /// Creates and joins a channel, and returns the invite for its other subscribers.
     pub fn create_channel(&self, name: &str) -> Result<Invite> {
-        let invite = Invite::generate(&mut rand::rng());
-        self.join_channel(name, &invite).map(|()| invite)
+        self.join_channel(name, &Invite::generate(&mut rand::rng()))?;
+        self.get_invite(name)
     }
 
-    /// Subscribes to a channel under a local `name`. It delivers every message that is sent after this call.
+    /// Subscribes to a channel under a local `name`. It delivers every retained message since `invite` was made.
     pub fn join_channel(&self, name: &str, invite: &Invite) -> Result<()> {
-        self.update_core(Request::Reload, |core, now| core.join_channel(now, name, invite))
+        self.update_core(Request::Reload, |core, now| core.join_channel(now, name, invite))?;
+        // Otherwise `wait_until_caught_up` could return before the driver has seen the channel.
+        self.update_state(|state, _| {
+            (state.connectivity.is_subscribed, state.connectivity.is_caught_up) = (false, false)
+        });
+        Ok(())
     }
 
-    /// Unsubscribes from a channel and deletes its received messages.
+    /// Unsubscribes from a channel, and erases its secret and its messages from the home's files. Queued ones are not
+    /// sent. It rewrites the database, which takes time and free space in proportion to its size.
     pub fn leave_channel(&self, name: &str) -> Result<()> {
         self.update_core(Request::Reload, |core, now| core.leave_channel(now, name))
     }
@@ -156,7 +162,7 @@ impl Client {
         Ok(self.read_store(Store::load_channels)?.into_iter().map(|channel| channel.name).collect())
     }
 
-    /// Returns the invite of a joined channel.
+    /// Returns the invite of a joined channel again, with its original time.
     pub fn get_invite(&self, name: &str) -> Result<Invite> {
         Ok(self.read_store(|store| store.find_channel(name))?.invite)
     }
@@ -205,35 +211,6 @@ impl Client {
     pub async fn wait_until_settled(&self, id: MessageUid) -> Result<SendState> {
         self.wait_for(|state| Ok(Some(state.core.get_send_state(id)?).filter(|state| *state != SendState::Pending)))
             .await
-    }
-
-    /// Waits for the oldest unread message of `channel`, or of any channel, and marks it as read. The phone's own
-    /// messages arrive too. Cancelling the call loses nothing.
-    pub async fn receive(&self, channel: Option<&str>) -> Result<Message> {
-        self.wait_for(|state| state.core.take_message(channel)).await
-    }
-
-    /// Like [`Self::receive`], but the message stays unread until [`Self::mark_read`], and so survives a crash.
-    pub async fn peek(&self, channel: Option<&str>) -> Result<Message> {
-        self.wait_for(|state| state.core.peek_message(channel)).await
-    }
-
-    /// Marks a message that [`Self::peek`] returned as read.
-    pub fn mark_read(&self, message: &Message) -> Result<()> {
-        self.shared.lock_state().core.mark_read(message).map(drop)
-    }
-
-    /// Returns the last `limit` sent and received messages of `channel`, oldest first.
-    pub fn list_history(&self, channel: &str, limit: usize) -> Result<Vec<HistoryEntry>> {
-        self.read_store(|store| store.list_history(channel, limit))
-    }
-
-    /// Returns the oldest epoch that is not yet read completely in some channel, or `None` without a channel. Every
-    /// accepted message of the epochs before it has reached the inbox.
-    pub fn find_first_incomplete_epoch(&self) -> Result<Option<Epoch>> {
-        let channels = self.read_store(Store::load_channels)?;
-        let gaps = channels.iter().flat_map(|channel| channel.list_gaps(Epoch(0)..Epoch(u64::MAX)));
-        Ok(gaps.map(|gap| Epoch(gap.start)).min())
     }
 
     /// Returns what is left of the current epoch's quota.

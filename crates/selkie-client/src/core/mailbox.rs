@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use selkie_protocol::{CertifiedMessage, Epoch, MessageId};
+use selkie_protocol::{CertifiedMessage, Epoch, MessageId, Timestamp};
 
 use super::context::Context;
 use crate::Result;
@@ -27,11 +27,15 @@ pub struct Mailbox {
     known_ids: BTreeSet<(Epoch, ChannelId, MessageId)>,
     unsaved_deliveries: Vec<Delivery>,
     unsaved_cursors: BTreeSet<ChannelId>,
+    /// See [`Store::load_verified_time`](crate::Store::load_verified_time).
+    verified_time: Timestamp,
+    saved_verified_epoch: Epoch,
 }
 
 impl Mailbox {
-    /// Loads the channels, and returns whether they differ from those held.
+    /// Loads the channels, and returns whether they differ from those held. The network time must be known.
     pub fn reload(&mut self, context: &Context) -> Result<bool> {
+        context.store.correct_future_dates(context.get_network_time().max(self.verified_time).epoch())?;
         let channels: BTreeMap<_, _> =
             context.store.load_channels()?.into_iter().map(|channel| (channel.id, channel)).collect();
         let get_key = |channel: &Channel| (channel.id, channel.first_epoch);
@@ -42,6 +46,10 @@ impl Mailbox {
         (self.channels, self.is_stale) = (channels, false);
         self.has_new_holes |= has_changed;
         Ok(has_changed)
+    }
+
+    pub fn record_verified_time(&mut self, time: Timestamp) {
+        self.verified_time = self.verified_time.max(time);
     }
 
     /// Takes a message under one of the channel's tags, and returns whether it is new. Any member can publish under a
@@ -64,6 +72,7 @@ impl Mailbox {
         let Some(channel) = self.channels.get_mut(&channel_id) else { return };
         channel.complete_epochs.insert(epoch.0..epoch.next().0);
         self.unsaved_cursors.insert(channel_id);
+        self.record_verified_time(epoch.seal_time());
         self.known_ids.extract_if(select_ids(epoch, channel_id), |_| true).for_each(drop);
     }
 
@@ -83,11 +92,13 @@ impl Mailbox {
 
     /// Commits messages and cursors together, so that no cursor is ever ahead of the inbox.
     pub fn save(&mut self, context: &mut Context) -> Result<()> {
-        if self.unsaved_deliveries.is_empty() && self.unsaved_cursors.is_empty() {
+        let is_time_saved = self.verified_time.epoch() == self.saved_verified_epoch;
+        if self.unsaved_deliveries.is_empty() && self.unsaved_cursors.is_empty() && is_time_saved {
             return Ok(());
         }
         let (store, time) = (&context.store, context.get_network_time());
         store.run_transaction(|| {
+            store.record_verified_time(self.verified_time)?;
             self.unsaved_deliveries.iter().try_for_each(|delivery| store.insert_delivery(delivery, time))?;
             let mut channels = self.unsaved_cursors.iter().filter_map(|channel_id| self.channels.get(channel_id));
             channels.try_for_each(|channel| store.save_cursor(channel))
@@ -96,6 +107,7 @@ impl Mailbox {
             context.last_activity_time = context.now;
         }
         self.unsaved_cursors.clear();
+        self.saved_verified_epoch = self.verified_time.epoch();
         context.revision += 1;
         Ok(())
     }

@@ -308,6 +308,7 @@ impl ClientCore {
         }
         self.mailbox.is_stale = true;
         if let Some(online) = &mut self.online {
+            online.sender.drop_deleted_messages(&mut self.context, &mut online.proxies)?;
             online.sender.is_outbox_changed = true;
         }
         Ok(())

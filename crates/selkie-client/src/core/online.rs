@@ -71,6 +71,9 @@ impl Online {
 
     /// Runs each part once. A part looks at the whole state, does what is due, and notes its next deadline.
     pub fn advance(&mut self, context: &mut Context, roots: &mut Roots, mailbox: &mut Mailbox) -> Result<()> {
+        if let Some(view) = self.proxies.get_view() {
+            mailbox.record_verified_time(view.checkpoint.time);
+        }
         self.reload_channels(context, mailbox)?;
         loop {
             self.dispatch_replies(context, roots, mailbox)?;

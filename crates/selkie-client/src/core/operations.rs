@@ -20,14 +20,15 @@ impl ClientCore {
         self.update_store(now, |store| store.save_member(&member))
     }
 
-    /// Subscribes to a channel from the current epoch on.
+    /// Subscribes to a channel from the time when `invite` was made.
     pub fn join_channel(&mut self, now: Timestamp, name: &str, invite: &Invite) -> Result<()> {
         self.update_store(now, |store| store.add_channel(name, invite, now))
     }
 
-    /// Unsubscribes, and deletes the channel's received messages.
+    /// Unsubscribes, and erases the channel's secret and its received, sent and queued messages.
     pub fn leave_channel(&mut self, now: Timestamp, name: &str) -> Result<()> {
-        self.update_store(now, |store| store.remove_channel(name))
+        self.update_store(now, |store| store.remove_channel(name))?;
+        self.store().erase_deleted()
     }
 
     /// Takes the result of [`Self::get_registry_task`].
@@ -120,6 +121,7 @@ impl ClientCore {
             is_connected: self.connectivity.is_connected,
             is_subscribed: self.connectivity.is_subscribed,
             missing_epoch_count: missing_epochs.count() as u64,
+            expired_epoch_count: store.count_expired(&self.context.environment.network, &channels)?,
             pending_count: store.count_pending()?,
             unread_count: store.count_unread()?,
             channel_count: channels.len() as u64,

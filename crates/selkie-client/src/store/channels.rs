@@ -3,17 +3,22 @@
 use std::ops::Range;
 
 use rangemap::RangeSet;
-use rusqlite::Row;
+use rusqlite::Error::SqliteFailure;
+use rusqlite::{Row, ffi};
 use selkie_protocol::{Epoch, Timestamp};
+use zeroize::Zeroize;
 
 use super::Store;
+use crate::invite::InviteDate;
 use crate::view::ClockOffset;
-use crate::{Error, Invite, Result};
+use crate::{CodeError, Error, Invite, Result};
 
 /// The most channels that one phone can join.
 pub const MAX_CHANNELS: usize = 4096;
 /// The longest name of a channel.
 pub const MAX_CHANNEL_NAME_BYTES: usize = 256;
+const SELECT_CHANNELS: &str =
+    "SELECT id, name, secret, first_epoch, complete_epochs, invite_epoch, dismissed_end_epoch FROM channels";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ChannelId(pub i64);
@@ -23,8 +28,29 @@ pub(crate) struct Channel {
     pub name: String,
     pub invite: Invite,
     pub first_epoch: Epoch,
-    /// The epochs that were read from two complete stores.
+    /// The epochs of which two relays have confirmed that the phone has every message.
     pub complete_epochs: RangeSet<u64>,
+    /// See [`InviteDate::invite_epoch`].
+    pub invite_epoch: Epoch,
+    /// The user was told of the expired epochs before this one.
+    pub dismissed_end_epoch: Epoch,
+}
+
+/// A channel and its read position, as part of an identity code. The codes of 0.1.0 have only the first two fields.
+#[derive(prost::Message, Clone, Zeroize)]
+#[prost(skip_debug)]
+pub(crate) struct ExportedChannel {
+    #[prost(string, tag = "1")]
+    pub name: String,
+    #[prost(bytes, tag = "2")]
+    pub secret: Vec<u8>,
+    #[prost(uint64, tag = "3")]
+    first_epoch: u64,
+    #[prost(uint64, optional, tag = "4")]
+    invite_epoch: Option<u64>,
+    /// The complete epochs without an unread message, encoded as in the database.
+    #[prost(bytes, tag = "5")]
+    read_epochs: Vec<u8>,
 }
 
 impl Channel {
@@ -41,12 +67,12 @@ impl Channel {
 }
 
 /// A message that is sent after the join can still carry any epoch that validators accept at that time.
-fn get_first_epoch(joined_time: Timestamp, offset: ClockOffset) -> Epoch {
-    *offset.to_network_time(joined_time).open_epochs().start()
+fn get_first_epoch(joined_time: Timestamp) -> Epoch {
+    *joined_time.open_epochs().start()
 }
 
 impl Store {
-    /// Joins a channel at `now`, by the phone's clock. Joining it again under the same name changes nothing.
+    /// Joins a channel at `now`, by the phone's clock. Joining it again under the same name can only move its start back.
     pub(crate) fn add_channel(&self, name: &str, invite: &Invite, now: Timestamp) -> Result<()> {
         if !(1..=MAX_CHANNEL_NAME_BYTES).contains(&name.len()) || name.chars().any(char::is_control) {
             return Err(Error::InvalidChannelName);
@@ -54,7 +80,7 @@ impl Store {
         self.run_transaction(|| {
             let sql = "SELECT name, name = ?1 AND secret = ?2 FROM channels WHERE name = ?1 OR secret = ?2";
             match self.query_optional(sql, (name, invite.expose_secret()), |row| Ok((row.get(0)?, row.get(1)?)))? {
-                Some((_, true)) => return Ok(()),
+                Some((_, true)) => {}
                 Some((existing_name, false)) if existing_name == name => {
                     return Err(Error::ChannelExists(existing_name));
                 }
@@ -64,23 +90,41 @@ impl Store {
                 }
                 None => {}
             }
-            let first_epoch = get_first_epoch(now, self.load_clock_offset()?);
+            let date = self.get_invite_date(invite, now)?;
             self.execute(
-                "INSERT INTO channels (name, secret, joined_local_ms, first_epoch) VALUES (?, ?, ?, ?)",
-                (name, invite.expose_secret(), now.0, first_epoch.0),
+                "INSERT INTO channels (name, secret, joined_local_ms, first_epoch, invite_epoch) VALUES (?, ?, ?, ?4, ?5)
+                 ON CONFLICT DO UPDATE SET first_epoch = min(first_epoch, ?4), invite_epoch = min(invite_epoch, ?5)",
+                (name, invite.expose_secret(), now.0, date.first_epoch.0, date.invite_epoch.0),
             )?;
             Ok(())
         })
     }
 
-    /// Deletes a channel and its received messages.
+    /// Deletes a channel with its received, sent and queued messages. [`Self::erase_deleted`] must follow.
     pub(crate) fn remove_channel(&self, name: &str) -> Result<()> {
-        self.execute("DELETE FROM channels WHERE id = ?", [self.find_channel(name)?.id.0])?;
-        Ok(())
+        self.run_transaction(|| {
+            let channel = self.find_channel(name)?;
+            self.execute("DELETE FROM outbox WHERE channel_secret = ?", [channel.invite.expose_secret()])?;
+            self.execute("DELETE FROM channels WHERE id = ?", [channel.id.0])?;
+            self.execute("UPDATE device SET needs_vacuum = TRUE", []).map(drop)
+        })
+    }
+
+    /// Rewrites the database and empties its log if a channel was removed, so that no file holds the deleted rows.
+    pub(crate) fn erase_deleted(&self) -> Result<()> {
+        if !self.query_value::<bool>("SELECT needs_vacuum FROM device", [])? {
+            return Ok(());
+        }
+        self.connection.execute_batch("VACUUM")?;
+        if self.query_value("PRAGMA wal_checkpoint(TRUNCATE)", [])? {
+            let detail = "a reader keeps a deleted channel in the log; the next start erases it";
+            return Err(SqliteFailure(ffi::Error::new(ffi::SQLITE_BUSY), Some(detail.into())).into());
+        }
+        self.execute("UPDATE device SET needs_vacuum = FALSE", []).map(drop)
     }
 
     pub(crate) fn find_channel(&self, name: &str) -> Result<Channel> {
-        let sql = "SELECT id, name, secret, first_epoch, complete_epochs FROM channels WHERE name = ?";
+        let sql = &format!("{SELECT_CHANNELS} WHERE name = ?");
         self.query_optional(sql, [name], read_channel)?.ok_or_else(|| Error::UnknownChannel(name.into()))
     }
 
@@ -89,14 +133,64 @@ impl Store {
     }
 
     pub(crate) fn load_channels(&self) -> Result<Vec<Channel>> {
-        self.query_rows("SELECT id, name, secret, first_epoch, complete_epochs FROM channels", [], read_channel)
+        self.query_rows(SELECT_CHANNELS, [], read_channel)
     }
 
     pub(crate) fn save_cursor(&self, channel: &Channel) -> Result<()> {
-        let bounds = channel.complete_epochs.iter().flat_map(|range| [range.start, range.end]);
-        let encoded: Vec<u8> = bounds.flat_map(u64::to_le_bytes).collect();
+        let encoded = encode_epochs(&channel.complete_epochs);
         self.execute("UPDATE channels SET complete_epochs = ? WHERE id = ?", (encoded, channel.id.0))?;
         Ok(())
+    }
+
+    pub(crate) fn export_channels(&self) -> Result<Vec<ExportedChannel>> {
+        let export_channel = |mut channel: Channel| {
+            let sql = "SELECT DISTINCT epoch FROM inbox WHERE channel_id = ? AND NOT is_read";
+            for epoch in self.query_rows(sql, [channel.id.0], |row| row.get::<_, u64>(0))? {
+                channel.complete_epochs.remove(epoch..epoch + 1);
+            }
+            Ok(ExportedChannel {
+                name: channel.name,
+                secret: channel.invite.expose_secret().to_vec(),
+                first_epoch: channel.first_epoch.0,
+                invite_epoch: Some(channel.invite_epoch.0),
+                read_epochs: encode_epochs(&channel.complete_epochs),
+            })
+        };
+        self.load_channels()?.into_iter().map(export_channel).collect()
+    }
+
+    /// Joins a channel at its exported read position. Without one, it reads all that the network retains.
+    pub(crate) fn import_channel(&self, exported: &ExportedChannel, now: Timestamp) -> Result<()> {
+        let secret = exported.secret.as_slice().try_into().map_err(|_| CodeError::Malformed)?;
+        let invite_epoch = exported.invite_epoch.map_or(now.epoch(), Epoch);
+        let date = InviteDate { first_epoch: Epoch(exported.first_epoch), invite_epoch };
+        self.add_channel(&exported.name, &Invite::from_bytes(secret).with_date(date), now)?;
+        let mut channel = self.find_channel(&exported.name)?;
+        channel.complete_epochs.extend(decode_epochs(&exported.read_epochs));
+        self.save_cursor(&channel)
+    }
+
+    /// Returns the date of `invite`. One that has none counts as made at `now`, by the phone's clock.
+    fn get_invite_date(&self, invite: &Invite, now: Timestamp) -> Result<InviteDate> {
+        let verified_time = self.load_verified_time()?;
+        let network_time = self.load_clock_offset()?.to_network_time(now).max(verified_time.unwrap_or_default());
+        Ok(match invite.date {
+            // The inviter's clock or this phone's is wrong, so the invite can be of any age.
+            Some(date) if date.first_epoch > network_time.epoch() => InviteDate { first_epoch: Epoch(0), ..date },
+            Some(date) => date,
+            None => InviteDate {
+                first_epoch: get_first_epoch(verified_time.unwrap_or(network_time)),
+                invite_epoch: network_time.epoch(),
+            },
+        })
+    }
+
+    /// Corrects the channels that a fast clock has made start after `current_epoch`. Their true start is unknown, so they
+    /// read all that the network retains.
+    pub(crate) fn correct_future_dates(&self, current_epoch: Epoch) -> Result<()> {
+        let sql = "UPDATE channels SET first_epoch = iif(first_epoch > ?1, 0, first_epoch), invite_epoch = min(invite_epoch, ?1)
+                   WHERE max(first_epoch, invite_epoch) > ?1";
+        self.execute(sql, [current_epoch.0]).map(drop)
     }
 
     /// Moves each channel's start back to where `offset` puts the join, if that is earlier.
@@ -104,20 +198,31 @@ impl Store {
         let read_row = |row: &Row| Ok((row.get::<_, i64>(0)?, Timestamp(row.get(1)?)));
         for (id, joined_time) in self.query_rows("SELECT id, joined_local_ms FROM channels", [], read_row)? {
             let sql = "UPDATE channels SET first_epoch = ?1 WHERE id = ?2 AND first_epoch > ?1";
-            self.execute(sql, (get_first_epoch(joined_time, offset).0, id))?;
+            self.execute(sql, (get_first_epoch(offset.to_network_time(joined_time)).0, id))?;
         }
         Ok(())
     }
 }
 
 fn read_channel(row: &Row) -> rusqlite::Result<Channel> {
-    let (bounds, _) = row.get_ref(4)?.as_blob()?.as_chunks();
-    let ranges = bounds.as_chunks().0.iter().map(|&[start, end]| u64::from_le_bytes(start)..u64::from_le_bytes(end));
+    let (first_epoch, invite_epoch) = (Epoch(row.get(3)?), Epoch(row.get(5)?));
     Ok(Channel {
         id: ChannelId(row.get(0)?),
         name: row.get(1)?,
-        invite: Invite::from_bytes(row.get(2)?),
-        first_epoch: Epoch(row.get(3)?),
-        complete_epochs: ranges.filter(|range| !range.is_empty()).collect(),
+        invite: Invite::from_bytes(row.get(2)?).with_date(InviteDate { first_epoch, invite_epoch }),
+        first_epoch,
+        complete_epochs: decode_epochs(row.get_ref(4)?.as_blob()?),
+        invite_epoch,
+        dismissed_end_epoch: Epoch(row.get(6)?),
     })
+}
+
+fn encode_epochs(epochs: &RangeSet<u64>) -> Vec<u8> {
+    epochs.iter().flat_map(|range| [range.start, range.end]).flat_map(u64::to_le_bytes).collect()
+}
+
+fn decode_epochs(encoded: &[u8]) -> RangeSet<u64> {
+    let (bounds, _) = encoded.as_chunks();
+    let ranges = bounds.as_chunks().0.iter().map(|&[start, end]| u64::from_le_bytes(start)..u64::from_le_bytes(end));
+    ranges.filter(|range| !range.is_empty()).collect()
 }

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use selkie_protocol::{Epoch, Timestamp, hash_parts};
 
-use super::outbox::read_send_state;
 use super::{ChannelId, Store};
-use crate::{HistoryEntry, Message, MessageUid, Result};
+use crate::{Message, MessageUid, Result};
 
 /// Read and settled messages are deleted this long after the network stops retaining them.
 pub const HISTORY_RETENTION: Duration = Duration::from_secs(30 * 86_400);
@@ -42,13 +41,15 @@ impl Store {
 
     /// Returns the oldest unread message of `channel`, or of any channel.
     pub(crate) fn peek_unread(&self, channel: Option<&str>) -> Result<Option<Message>> {
-        if let Some(name) = channel {
-            self.find_channel(name)?;
-        }
-        let sql = "SELECT uid, name, epoch, payload, is_own, sequence
-                   FROM inbox INDEXED BY unread_inbox CROSS JOIN channels ON channels.id = channel_id
-                   WHERE NOT is_read AND (?1 IS NULL OR name = ?1) ORDER BY epoch, sequence LIMIT 1";
-        self.query_optional(sql, [channel], |row| {
+        let channel_id = channel.map(|name| self.find_channel(name)).transpose()?.map(|channel| channel.id.0);
+        let (index, condition) =
+            if channel.is_some() { ("unread_channel_inbox", "channel_id = ?") } else { ("unread_inbox", "? IS NULL") };
+        let sql = format!(
+            "SELECT uid, name, epoch, payload, is_own, sequence
+             FROM inbox INDEXED BY {index} CROSS JOIN channels ON channels.id = channel_id
+             WHERE NOT is_read AND {condition} ORDER BY epoch, sequence LIMIT 1"
+        );
+        self.query_optional(&sql, [channel_id], |row| {
             Ok(Message {
                 id: MessageUid(row.get(0)?),
                 channel: row.get(1)?,
@@ -67,39 +68,25 @@ impl Store {
         Ok(self.execute(sql, (keeps_payload, message.sequence, message.id.0))? == 1)
     }
 
-    pub(crate) fn count_unread(&self) -> Result<u64> {
-        self.query_value("SELECT count(*) FROM inbox WHERE NOT is_read", [])
+    /// Undoes [`Self::mark_read`], which may have dropped the payload.
+    pub(crate) fn mark_unread(&self, message: &Message) -> Result<()> {
+        let sql = "UPDATE inbox SET is_read = FALSE, payload = ? WHERE sequence = ? AND uid = ?";
+        self.execute(sql, (&message.payload, message.sequence, message.id.0)).map(drop)
     }
 
-    /// Returns the last `limit` sent and received messages of `channel`, oldest first.
-    pub(crate) fn list_history(&self, channel: &str, limit: usize) -> Result<Vec<HistoryEntry>> {
-        let channel = self.find_channel(channel)?;
-        let sql = "SELECT is_pending, epoch, rejection_code, rejection_detail, uid, payload, time_ms, sequence,
-                   is_pending AND is_deferred FROM outbox WHERE channel_secret = ?
-                   UNION ALL
-                   SELECT NULL, NULL, NULL, NULL, uid, payload, time_ms, sequence, FALSE
-                   FROM inbox WHERE channel_id = ? AND NOT is_own
-                   ORDER BY time_ms DESC, sequence DESC LIMIT ?";
-        let limit = i64::try_from(limit).unwrap_or(i64::MAX);
-        let mut entries = self.query_rows(sql, (channel.invite.expose_secret(), channel.id.0, limit), |row| {
-            Ok(HistoryEntry {
-                id: MessageUid(row.get(4)?),
-                payload: row.get(5)?,
-                time: Timestamp(row.get(6)?),
-                send_state: row.get::<_, Option<bool>>(0)?.map(|_| read_send_state(row)).transpose()?,
-                is_deferred: row.get(8)?,
-            })
-        })?;
-        entries.reverse();
-        Ok(entries)
+    pub(crate) fn count_unread(&self) -> Result<u64> {
+        self.query_value("SELECT count(*) FROM inbox WHERE NOT is_read", [])
     }
 
     /// Deletes what is no longer needed at `signed_time`, a checkpoint's time, which no single relay can advance.
     pub(crate) fn prune(&self, signed_time: Timestamp, network_retention: Duration) -> Result<()> {
         let cutoff_time = signed_time - network_retention - HISTORY_RETENTION;
         self.run_transaction(|| {
-            self.execute("DELETE FROM inbox WHERE is_read AND time_ms < ?", [cutoff_time.0])?;
-            self.execute("DELETE FROM outbox WHERE NOT is_pending AND time_ms < ?", [cutoff_time.0])?;
+            // These conditions let SQLite search the history's indexes, and not the tables with their payloads.
+            let sql = "DELETE FROM inbox WHERE channel_id IN (SELECT id FROM channels) AND time_ms < ? AND is_read";
+            self.execute(sql, [cutoff_time.0])?;
+            let sql = "DELETE FROM outbox WHERE sequence IN (SELECT sequence FROM outbox WHERE time_ms < ?) AND NOT is_pending";
+            self.execute(sql, [cutoff_time.0])?;
             self.execute("DELETE FROM admissions WHERE hour + 1 < ?", [signed_time.hour()])?;
             self.prune_bindings(signed_time.open_epochs().start().previous())
         })

@@ -3,7 +3,11 @@
 mod bindings;
 mod cache;
 mod channels;
+mod expiry;
+mod history;
 mod inbox;
+#[cfg(test)]
+mod inbox_tests;
 mod member;
 mod outbox;
 mod registry;
@@ -22,7 +26,8 @@ use rusqlite::{Connection, OptionalExtension, Params, Row, TransactionBehavior};
 use selkie_protocol::NetworkId;
 
 pub(crate) use cache::CacheKey;
-pub(crate) use channels::{Channel, ChannelId};
+pub(crate) use channels::{Channel, ChannelId, ExportedChannel};
+pub(crate) use expiry::get_oldest_retained_epoch;
 pub(crate) use inbox::Delivery;
 pub(crate) use member::Member;
 pub(crate) use outbox::Outgoing;
@@ -41,7 +46,7 @@ const SCHEMA_VERSION: u32 = 1 + MIGRATIONS.len() as u32;
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 /// SQLite's default.
 const MAX_LOG_PAGES: u32 = 1000;
-const STATEMENT_CACHE_CAPACITY: usize = 32;
+const STATEMENT_CACHE_CAPACITY: usize = 48;
 /// The permissions of every file that the library creates.
 pub(crate) const OWNER_ONLY: u32 = 0o600;
 
@@ -104,6 +109,9 @@ impl Store {
             }
             Ok(())
         })?;
+        if let Err(error) = self.erase_deleted() {
+            tracing::warn!(%error, "the files still hold a channel that was left");
+        }
         Ok(self)
     }
 

@@ -8,23 +8,23 @@ use selkie_voucher::OwnerKey;
 use super::*;
 use crate::{Identity, Invite, Membership, MessageUid, RegistryAnswer, SendState};
 
-const NETWORK_ID: NetworkId = NetworkId([9; 32]);
-const EPOCH: Epoch = Epoch(30_000_000);
-const TIME: Timestamp = Timestamp(EPOCH.0 * 60_000 + 30_000);
+pub(super) const NETWORK_ID: NetworkId = NetworkId([9; 32]);
+pub(super) const EPOCH: Epoch = Epoch(30_000_000);
+pub(super) const TIME: Timestamp = Timestamp(EPOCH.0 * 60_000 + 30_000);
 const UID: MessageUid = MessageUid([1; 16]);
 
 fn derive_signal(text: &str) -> Signal {
     Signal::derive("test", &[text.as_bytes()])
 }
 
-fn create_store_with_channel() -> (Store, Channel) {
+pub(super) fn create_store_with_channel() -> (Store, Channel) {
     let store = Store::open_in_memory(&NETWORK_ID).unwrap();
     store.add_channel("friends", &Invite::from_bytes([2; 32]), TIME).unwrap();
     let channel = store.find_channel("friends").unwrap();
     (store, channel)
 }
 
-fn create_delivery(channel: &Channel, epoch: Epoch, text: &str) -> Delivery {
+pub(super) fn create_delivery(channel: &Channel, epoch: Epoch, text: &str) -> Delivery {
     Delivery { channel_id: channel.id, uid: UID, epoch, payload: text.into() }
 }
 
@@ -106,7 +106,8 @@ fn pruning_keeps_unread_and_pending_messages() {
     store.mark_read(&store.peek_unread(None).unwrap().unwrap(), true).unwrap();
     store.enqueue_message(MessageUid([5; 16]), &channel.invite, b"pending", TIME + Duration::from_secs(1)).unwrap();
     store.prune(TIME + 2 * HISTORY_RETENTION, Duration::from_secs(120)).unwrap();
-    let payloads: Vec<_> = store.list_history("friends", 10).unwrap().into_iter().map(|entry| entry.payload).collect();
+    let payloads: Vec<_> =
+        store.list_history("friends", None, 10).unwrap().into_iter().map(|entry| entry.payload).collect();
     assert_eq!(payloads, [&b"unread"[..], b"pending"]);
 }
 
@@ -200,7 +201,7 @@ fn check_fixture(dump: &str, has_deferred_message: bool) {
     let gaps = store.find_channel("friends").unwrap().list_gaps(Epoch(0)..Epoch(EPOCH.0 + 10));
     assert_eq!(gaps, [EPOCH.0 + 2..EPOCH.0 + 3, EPOCH.0 + 4..EPOCH.0 + 10]);
 
-    let history = store.list_history("friends", 10).unwrap();
+    let history = store.list_history("friends", None, 10).unwrap();
     let entries: Vec<_> = history.iter().map(|entry| (&entry.payload[..], entry.send_state.clone())).collect();
     let rejected = SendState::Rejected { code: RejectionCode::Slashed, detail: "removed".into() };
     let expected = [

@@ -1,6 +1,7 @@
 //! The client's state machine against a scripted network, in virtual time.
 
 mod chain;
+mod channels;
 mod delivery;
 mod failover;
 mod lying_fanout;

@@ -105,6 +105,7 @@ mod tests {
 
     fn format_lines(payload: &[u8], send_state: Option<SendState>) -> Vec<String> {
         let entry = HistoryEntry {
+            cursor: Default::default(),
             id: MessageUid([0; 16]),
             payload: payload.into(),
             time: Timestamp(45_240_000),

@@ -13,6 +13,7 @@ use super::context::Context;
 use super::mailbox::Mailbox;
 use super::proxies::{Proxies, Reply};
 use super::subscriber::Subscriber;
+use crate::store::get_oldest_retained_epoch;
 
 const RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(10);
 const IDLE_RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(600);
@@ -32,8 +33,7 @@ pub struct CatchUp {
 
 /// Returns the epochs that are sealed and still retained.
 pub fn get_readable_epochs(network: &Network, network_time: Timestamp) -> Range<Epoch> {
-    let oldest_epoch = (network_time - network.parameters().retention()).epoch();
-    oldest_epoch.max(Epoch(network.file.first_epoch))..network_time.first_unsealed_epoch()
+    get_oldest_retained_epoch(network, network_time)..network_time.first_unsealed_epoch()
 }
 
 impl CatchUp {

@@ -161,6 +161,20 @@ impl Sender {
         Ok(())
     }
 
+    /// Stops sending the messages that are no longer in the outbox, because their channel was left.
+    pub fn drop_deleted_messages(&mut self, context: &mut Context, proxies: &mut Proxies) -> Result<()> {
+        for index in (0..self.queue.len()).rev() {
+            match context.store.get_send_state(self.queue[index].outgoing.uid) {
+                Err(crate::Error::UnknownMessage) => {
+                    self.queue[index].end_attempt(context, proxies);
+                    self.remove_message(context, index);
+                }
+                result => drop(result?),
+            }
+        }
+        Ok(())
+    }
+
     fn remove_message(&mut self, context: &mut Context, index: usize) {
         self.is_outbox_changed |= self.queue.len() == MAX_QUEUED_MESSAGES;
         self.queue.remove(index);

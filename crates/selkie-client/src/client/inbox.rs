@@ -1,0 +1,56 @@
+//! Reading received messages and the history, and learning of those that expired unread.
+
+use selkie_protocol::Epoch;
+
+use super::Client;
+use crate::{ExpiredPeriod, HistoryCursor, HistoryEntry, Message, Result};
+
+impl Client {
+    /// Waits for the oldest unread message of `channel`, or of any channel, and marks it as read. The phone's own
+    /// messages arrive too. Cancelling the call loses nothing.
+    pub async fn receive(&self, channel: Option<&str>) -> Result<Message> {
+        self.wait_for(|state| state.core.take_message(channel)).await
+    }
+
+    /// Like [`Self::receive`], but the message stays unread until [`Self::mark_read`], and so survives a crash.
+    pub async fn peek(&self, channel: Option<&str>) -> Result<Message> {
+        self.wait_for(|state| state.core.peek_message(channel)).await
+    }
+
+    /// Marks a message that [`Self::peek`] returned as read.
+    pub fn mark_read(&self, message: &Message) -> Result<()> {
+        self.shared.lock_state().core.mark_read(message).map(drop)
+    }
+
+    /// Puts a message that [`Self::receive`] returned back, so that the next call returns it again.
+    pub fn mark_unread(&self, message: &Message) -> Result<()> {
+        self.update_store(|store| store.mark_unread(message))
+    }
+
+    /// Returns the last `limit` sent and received messages of `channel`, oldest first.
+    pub fn list_history(&self, channel: &str, limit: usize) -> Result<Vec<HistoryEntry>> {
+        self.read_store(|store| store.list_history(channel, None, limit))
+    }
+
+    /// Like [`Self::list_history`], for the messages before the entry that has `cursor`.
+    pub fn list_history_before(&self, channel: &str, cursor: HistoryCursor, limit: usize) -> Result<Vec<HistoryEntry>> {
+        self.read_store(|store| store.list_history(channel, Some(cursor), limit))
+    }
+
+    /// Returns the oldest retained epoch that is not yet read completely in some channel, or `None` without a channel.
+    /// Every accepted message of the epochs before it has reached the inbox, unless it has [expired](Self::list_expired).
+    pub fn find_first_incomplete_epoch(&self) -> Result<Option<Epoch>> {
+        self.read_store(|store| store.find_first_incomplete_epoch(&self.environment().network))
+    }
+
+    /// Returns the periods of `channel`, or of all channels, whose messages the network deleted before this phone had read
+    /// them, as of the last contact with the network. Those of one channel are in order.
+    pub fn list_expired(&self, channel: Option<&str>) -> Result<Vec<ExpiredPeriod>> {
+        self.read_store(|store| store.list_expired(&self.environment().network, channel))
+    }
+
+    /// Removes `period`, and its channel's earlier ones, from [`Self::list_expired`]. Call it once the user was told.
+    pub fn dismiss_expired(&self, period: &ExpiredPeriod) -> Result<()> {
+        self.update_store(|store| store.dismiss_expired(period))
+    }
+}

@@ -1,0 +1,65 @@
+//! The epochs that the network has deleted before this phone read them.
+
+use selkie_protocol::{Epoch, Network, Timestamp};
+
+use super::{Channel, Store};
+use crate::{ExpiredPeriod, Result};
+
+/// Returns the oldest epoch that the stores hold at `time`.
+pub(crate) fn get_oldest_retained_epoch(network: &Network, time: Timestamp) -> Epoch {
+    (time - network.parameters().retention()).epoch().max(Epoch(network.file.first_epoch))
+}
+
+impl Store {
+    /// Returns a time that the network has certainly reached, whatever the phone's clock or one relay says.
+    pub(crate) fn load_verified_time(&self) -> Result<Option<Timestamp>> {
+        Ok(self.query_value::<Option<u64>>("SELECT verified_time_ms FROM device", [])?.map(Timestamp))
+    }
+
+    /// Takes the time of a checkpoint, or the seal time of an epoch that two relays have completed.
+    pub(crate) fn record_verified_time(&self, time: Timestamp) -> Result<()> {
+        self.execute("UPDATE device SET verified_time_ms = ?1 WHERE ifnull(verified_time_ms, 0) < ?1", [time.0])
+            .map(drop)
+    }
+
+    /// Returns the periods that are not dismissed, of `channel` or of all channels.
+    pub(crate) fn list_expired(&self, network: &Network, channel: Option<&str>) -> Result<Vec<ExpiredPeriod>> {
+        let channels = channel.map_or_else(|| self.load_channels(), |name| Ok(vec![self.find_channel(name)?]))?;
+        self.find_expired(network, &channels, |channel| channel.dismissed_end_epoch)
+    }
+
+    /// Counts the expired epochs of `channels`, dismissed or not.
+    pub(crate) fn count_expired(&self, network: &Network, channels: &[Channel]) -> Result<u64> {
+        let periods = self.find_expired(network, channels, |_| Epoch(0))?;
+        Ok(periods.iter().map(|period| period.epochs.end.0 - period.epochs.start.0).sum())
+    }
+
+    pub(crate) fn dismiss_expired(&self, period: &ExpiredPeriod) -> Result<()> {
+        let sql = "UPDATE channels SET dismissed_end_epoch = max(dismissed_end_epoch, ?) WHERE id = ?";
+        self.execute(sql, (period.epochs.end.0, self.find_channel(&period.channel)?.id.0)).map(drop)
+    }
+
+    pub(crate) fn find_first_incomplete_epoch(&self, network: &Network) -> Result<Option<Epoch>> {
+        let (epochs, channels) = (self.get_expiry_end(network)?..Epoch(u64::MAX), self.load_channels()?);
+        Ok(channels.iter().flat_map(|channel| channel.list_gaps(epochs.clone())).map(|gap| Epoch(gap.start)).min())
+    }
+
+    fn get_expiry_end(&self, network: &Network) -> Result<Epoch> {
+        Ok(get_oldest_retained_epoch(network, self.load_verified_time()?.unwrap_or_default()))
+    }
+
+    fn find_expired(
+        &self,
+        network: &Network,
+        channels: &[Channel],
+        get_min_epoch: impl Fn(&Channel) -> Epoch,
+    ) -> Result<Vec<ExpiredPeriod>> {
+        let end_epoch = self.get_expiry_end(network)?;
+        let periods = channels.iter().flat_map(|channel| {
+            let start_epoch = get_min_epoch(channel).max(channel.invite_epoch).max(Epoch(network.file.first_epoch));
+            (channel.list_gaps(start_epoch..end_epoch).into_iter())
+                .map(|gap| ExpiredPeriod { channel: channel.name.clone(), epochs: Epoch(gap.start)..Epoch(gap.end) })
+        });
+        Ok(periods.collect())
+    }
+}

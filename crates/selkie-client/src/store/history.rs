@@ -1,0 +1,76 @@
+//! A channel's sent and received messages, a page at a time.
+
+use rusqlite::Row;
+use selkie_protocol::{Epoch, Timestamp};
+
+use super::Store;
+use super::outbox::read_send_state;
+use crate::{HistoryCursor, HistoryEntry, MessageUid, Result, SendState};
+
+/// Added to the outbox's sequence numbers, so that they differ from the inbox's.
+const OUTBOX_SEQUENCE_OFFSET: i64 = 1 << 62;
+
+impl Store {
+    /// Returns the last `limit` messages of `channel` before `cursor`, oldest first. It reads about `3 * limit` rows.
+    pub(crate) fn list_history(
+        &self,
+        channel: &str,
+        cursor: Option<HistoryCursor>,
+        limit: usize,
+    ) -> Result<Vec<HistoryEntry>> {
+        let channel = self.find_channel(channel)?;
+        let (end_time_ms, end_sequence) = cursor.map_or((i64::MAX, 0), |cursor| (cursor.time_ms, cursor.sequence));
+        let row_limit = i64::try_from(limit).unwrap_or(i64::MAX);
+
+        let columns = "is_pending, epoch, rejection_code, rejection_detail, is_pending AND is_deferred AS is_deferred";
+        let outbox_sequence = end_sequence.saturating_sub(OUTBOX_SEQUENCE_OFFSET);
+        let mut entries = self.query_rows(
+            &build_page_query(columns, "outbox WHERE channel_secret = ?1"),
+            (channel.invite.expose_secret(), 0, end_time_ms, outbox_sequence, row_limit),
+            |row| {
+                let (send_state, is_deferred) = (Some(read_send_state(row)?), row.get("is_deferred")?);
+                Ok(HistoryEntry { send_state, is_deferred, ..read_entry(row, OUTBOX_SEQUENCE_OFFSET)? })
+            },
+        )?;
+
+        // Without this bound, the query would pass over every echo in a channel where only this phone writes.
+        let start_time_ms = entries.last().filter(|_| entries.len() == limit).map_or(0, |entry| entry.cursor.time_ms);
+        let source = "inbox WHERE channel_id = ?1
+                      AND NOT (is_own AND EXISTS (SELECT 1 FROM outbox WHERE outbox.uid = inbox.uid))";
+        entries.extend(self.query_rows(
+            &build_page_query("is_own, epoch", source),
+            (channel.id.0, start_time_ms, end_time_ms, end_sequence, row_limit),
+            |row| {
+                // The member sent it from another home.
+                let send_state = row.get::<_, bool>(0)?.then_some(SendState::Accepted { epoch: Epoch(row.get(1)?) });
+                Ok(HistoryEntry { send_state, ..read_entry(row, 0)? })
+            },
+        )?);
+        entries.sort_unstable_by_key(|entry| entry.cursor);
+        Ok(entries.split_off(entries.len().saturating_sub(limit)))
+    }
+}
+
+/// Selects the last `?5` rows from time `?2` to before time `?3` and sequence `?4`, newest first. One comparison of row
+/// values would scan all rows of time `?3`, which a catch-up can make many.
+fn build_page_query(columns: &str, source: &str) -> String {
+    let select = format!("SELECT {columns}, uid, payload, time_ms, sequence FROM {source}");
+    format!(
+        "{select} AND time_ms = ?3 AND sequence < ?4 UNION ALL {select} AND time_ms >= ?2 AND time_ms < ?3
+         ORDER BY time_ms DESC, sequence DESC LIMIT ?5"
+    )
+}
+
+fn read_entry(row: &Row, sequence_offset: i64) -> rusqlite::Result<HistoryEntry> {
+    Ok(HistoryEntry {
+        id: MessageUid(row.get("uid")?),
+        payload: row.get("payload")?,
+        time: Timestamp(row.get("time_ms")?),
+        send_state: None,
+        is_deferred: false,
+        cursor: HistoryCursor {
+            time_ms: row.get("time_ms")?,
+            sequence: sequence_offset + row.get::<_, i64>("sequence")?,
+        },
+    })
+}

@@ -1,0 +1,182 @@
+//! Tests of the channels, the inbox and the history.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use selkie_protocol::testing::TestNetwork;
+use selkie_protocol::{EPOCH_DURATION, Epoch, Timestamp};
+
+use super::tests::{EPOCH, NETWORK_ID, TIME, create_delivery, create_store_with_channel};
+use super::*;
+use crate::{ExpiredPeriod, Invite, MessageUid};
+
+const ALL_EPOCHS: std::ops::Range<Epoch> = Epoch(0)..Epoch(u64::MAX);
+
+fn add_channel(store: &Store, name: &str, secret: [u8; 32]) -> Channel {
+    store.add_channel(name, &Invite::from_bytes(secret), TIME).unwrap();
+    store.find_channel(name).unwrap()
+}
+
+/// Adds a received message, and if `is_own` the sent one that it echoes.
+fn add_message(store: &Store, channel: &Channel, text: &str, time: Timestamp, is_own: bool) {
+    let uid = MessageUid(selkie_protocol::take_prefix(&selkie_protocol::hash_bytes(text.as_bytes())));
+    if is_own {
+        store.enqueue_message(uid, &channel.invite, text.as_bytes(), time).unwrap();
+        store.accept_message(uid, EPOCH, true).unwrap();
+    }
+    store.insert_delivery(&Delivery { uid, ..create_delivery(channel, EPOCH, text) }, time).unwrap();
+}
+
+/// Counts the instructions of SQLite's virtual machine, which unlike time do not depend on the machine.
+fn count_instructions<T>(store: &mut Store, run_query: impl FnOnce(&Store) -> Result<T>) -> u64 {
+    let counter = Arc::new(AtomicU64::new(0));
+    let handler_counter = counter.clone();
+    store
+        .connection
+        .progress_handler(1, Some(move || handler_counter.fetch_add(1, Ordering::Relaxed) == u64::MAX))
+        .unwrap();
+    run_query(store).unwrap();
+    counter.load(Ordering::Relaxed)
+}
+
+#[test]
+fn leaving_erases_texts_and_secret_from_every_file() {
+    const SECRET: &[u8; 32] = b"the secret of the channel: left.";
+    for is_interrupted in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let open_store = || Store::open(&directory.path().join("client.sqlite"), &NETWORK_ID).unwrap();
+        let is_on_disk = |pattern: &[u8]| {
+            let mut files =
+                directory.path().read_dir().unwrap().map(|entry| std::fs::read(entry.unwrap().path()).unwrap());
+            files.any(|content| content.windows(pattern.len()).any(|window| window == pattern))
+        };
+        let (store, _other_process) = (open_store(), open_store());
+        let channels = [add_channel(&store, "left", *SECRET), add_channel(&store, "kept", [3; 32])];
+        for (index, channel) in channels.iter().cycle().take(60).enumerate() {
+            add_message(
+                &store,
+                channel,
+                &format!("{} text.", channel.name).repeat(1 + 9 * index),
+                TIME,
+                index % 3 == 0,
+            );
+        }
+        assert!(is_on_disk(SECRET) && is_on_disk(b"left text."));
+        store.remove_channel("left").unwrap();
+        if is_interrupted {
+            drop(open_store())
+        } else {
+            store.erase_deleted().unwrap()
+        }
+        assert!(!is_on_disk(SECRET) && !is_on_disk(b"left text."), "is_interrupted = {is_interrupted}");
+        assert_eq!(store.list_history("kept", None, 100).unwrap().len(), 30);
+    }
+}
+
+#[test]
+fn import_reads_every_epoch_that_the_exporting_app_has_not_read() {
+    let (store, mut channel) = create_store_with_channel();
+    channel.complete_epochs.insert(EPOCH.0..EPOCH.0 + 5);
+    store.save_cursor(&channel).unwrap();
+    for (epoch, text) in [(EPOCH, "read"), (EPOCH.next(), "unread")] {
+        store.insert_delivery(&create_delivery(&channel, epoch, text), TIME).unwrap();
+    }
+    store.mark_read(&store.peek_unread(None).unwrap().unwrap(), true).unwrap();
+    let list_imported_gaps = |exported: &ExportedChannel| {
+        let importer = Store::open_in_memory(&NETWORK_ID).unwrap();
+        importer.import_channel(exported, TIME + 100 * EPOCH_DURATION).unwrap();
+        importer.find_channel("friends").unwrap().list_gaps(ALL_EPOCHS)
+    };
+    let exported = store.export_channels().unwrap();
+    assert_eq!(list_imported_gaps(&exported[0]), [EPOCH.0 + 1..EPOCH.0 + 2, EPOCH.0 + 5..u64::MAX]);
+
+    let released = crate::identity::Backup::from_code(include_str!("../../tests/fixtures/identity-v1.txt")).unwrap();
+    assert_eq!(list_imported_gaps(&released.channels[0]).first(), Some(&(0..u64::MAX)));
+}
+
+#[test]
+fn expired_gaps_are_listed_until_dismissed_and_hold_no_cursor_back() {
+    let (store, network) = (Store::open_in_memory(&NETWORK_ID).unwrap(), TestNetwork::new(5).network);
+    // The channel reads from this time on, but nothing before its creation counts as expired.
+    store.record_verified_time(TIME - 50 * EPOCH_DURATION).unwrap();
+    let mut channel = add_channel(&store, "friends", [2; 32]);
+    channel.complete_epochs.insert(EPOCH.0 + 2..EPOCH.0 + 5);
+    store.save_cursor(&channel).unwrap();
+    store.record_verified_time(TIME + network.parameters().retention() + 9 * EPOCH_DURATION).unwrap();
+
+    let periods = [0..2, 5..9].map(|offsets| ExpiredPeriod {
+        channel: "friends".into(),
+        epochs: Epoch(EPOCH.0 + offsets.start)..Epoch(EPOCH.0 + offsets.end),
+    });
+    assert_eq!(store.list_expired(&network, None).unwrap(), periods);
+    assert_eq!(store.find_first_incomplete_epoch(&network).unwrap(), Some(Epoch(EPOCH.0 + 9)));
+    store.dismiss_expired(&periods[0]).unwrap();
+    assert_eq!(store.list_expired(&network, Some("friends")).unwrap(), periods[1..]);
+    assert_eq!(store.count_expired(&network, &store.load_channels().unwrap()).unwrap(), 6);
+}
+
+#[test]
+fn pages_of_any_size_make_up_the_history() {
+    let (store, channel) = create_store_with_channel();
+    for index in 0..40 {
+        add_message(&store, &channel, &index.to_string(), Timestamp(TIME.0 + index / 7), index % 3 == 0);
+    }
+    let history = store.list_history("friends", None, usize::MAX).unwrap();
+    assert!(history.len() == 40 && history.is_sorted_by_key(|entry| entry.time));
+    assert_eq!(store.list_history("friends", None, 0).unwrap(), []);
+    for limit in 1..10 {
+        let mut cursor = None;
+        for expected in history.rchunks(limit).chain([&[][..]]) {
+            assert_eq!(store.list_history("friends", cursor, limit).unwrap(), expected, "limit = {limit}");
+            cursor = expected.first().map(|entry| entry.cursor);
+        }
+    }
+}
+
+/// Returns a store in which the channel `theirs` and the channel `ours` have `message_count` messages each.
+fn fill_store(store: Store, message_count: u64) -> Store {
+    let [theirs, ours, _] =
+        [("theirs", 2), ("ours", 3), ("quiet", 4)].map(|(name, key)| add_channel(&store, name, [key; 32]));
+    let add_messages = |index| {
+        add_message(&store, &theirs, &format!("theirs {index:100}"), TIME, false);
+        add_message(&store, &ours, &format!("ours {index:100}"), Timestamp(TIME.0 + index), true);
+        Ok(())
+    };
+    store.run_transaction(|| (0..message_count).try_for_each(add_messages)).unwrap();
+    store
+}
+
+#[test]
+fn history_and_delivery_cost_the_same_in_an_inbox_of_any_size() {
+    let [small, large] = [300, 3000].map(|message_count| {
+        let mut store = fill_store(Store::open_in_memory(&NETWORK_ID).unwrap(), message_count);
+        ["theirs", "ours", "quiet"].map(|name| {
+            let cursor = store.list_history(name, None, usize::MAX).unwrap().get(100).map(|entry| entry.cursor);
+            [
+                count_instructions(&mut store, |store| store.list_history(name, None, 50)),
+                count_instructions(&mut store, |store| store.list_history(name, cursor, 50)),
+                count_instructions(&mut store, |store| store.peek_unread(Some(name))),
+            ]
+        })
+    });
+    assert!(small[0][0] > 50);
+    assert_eq!(small, large);
+}
+
+#[test]
+#[ignore = "a measurement for docs/client.md"]
+fn measure_a_million_messages() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = fill_store(Store::open(&directory.path().join("client.sqlite"), &NETWORK_ID).unwrap(), 500_000);
+    let print_duration = |name: &str, run_query: &dyn Fn() -> Result<()>| {
+        let start_time = std::time::Instant::now();
+        run_query().unwrap();
+        println!("{name}: {:?}", start_time.elapsed());
+    };
+    print_duration("history of received messages", &|| store.list_history("theirs", None, 50).map(drop));
+    print_duration("history of sent messages", &|| store.list_history("ours", None, 50).map(drop));
+    print_duration("peek in another channel", &|| store.peek_unread(Some("quiet")).map(drop));
+    print_duration("unread count", &|| store.count_unread().map(drop));
+    print_duration("pruning", &|| store.prune(TIME, EPOCH_DURATION));
+    print_duration("leaving", &|| store.remove_channel("quiet").and_then(|()| store.erase_deleted()));
+}

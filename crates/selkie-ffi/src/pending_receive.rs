@@ -1,0 +1,47 @@
+//! The part of `receive` that is the same in every language.
+//!
+//! A foreign task can be cancelled after its Rust future has finished. uniffi then drops the result and tells Rust
+//! nothing, so `scripts/generate-bindings.sh` adds a `receive` in each language that calls [`PendingReceive::cancel`].
+
+use std::sync::Arc;
+
+use tokio::sync::Mutex;
+
+use crate::{Client, Message, Result};
+
+/// One call of `receive`. Applications do not use it.
+#[derive(uniffi::Object)]
+pub struct PendingReceive {
+    client: Client,
+    /// Locked while the call waits.
+    message: Arc<Mutex<Option<selkie_client::Message>>>,
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl PendingReceive {
+    /// Prepares a call.
+    #[uniffi::constructor]
+    pub fn new(client: &Client) -> Self {
+        Self { client: Client(client.0.clone()), message: Arc::default() }
+    }
+
+    /// Waits for the oldest unread message and marks it as read.
+    pub async fn take_message(&self, channel: Option<String>) -> Result<Message> {
+        let mut message = self.message.clone().lock_owned().await;
+        (self.client)
+            .run_in_background(async move |client| {
+                Ok(message.insert(client.receive(channel.as_deref()).await?).clone())
+            })
+            .await
+    }
+
+    /// Marks the message as unread again, if `take_message` took one. It finishes even if it is cancelled itself.
+    pub async fn cancel(&self) -> Result<()> {
+        let (client, message) = (self.client.0.clone(), self.message.clone());
+        let task =
+            tokio::spawn(
+                async move { message.lock().await.take().map_or(Ok(()), |message| client.mark_unread(&message)) },
+            );
+        Ok(task.await.expect("the client does not panic")?)
+    }
+}
