@@ -10,7 +10,7 @@ use std::time::SystemTime;
 use quick_cache::sync::Cache;
 use selkie_protocol::{Checkpoint, Directory, Hash, Network, RelayId, RelayInfo, SignatureChecker, Timestamp};
 use selkie_rln::Bucket;
-use selkie_transport::{BoxedStream, ClientStream, Connection, FrameLimits, TransportError};
+use selkie_transport::{BoxedStream, ClientStream, Connection, FrameLimits, TransportError, connect_with_fallback};
 
 use crate::redial::RedialPolicy;
 use crate::{Groth16Source, ProofSource, Result};
@@ -68,11 +68,13 @@ impl Environment {
         relay: &RelayInfo,
         redial_policy: RedialPolicy,
     ) -> Result<Connection<ClientStream<BoxedStream>>, TransportError> {
-        let dial = || async {
-            let stream = self.dialer.dial(relay.id, &relay.address).await?;
+        let dial = |address| async move {
+            let stream = self.dialer.dial(relay.id, address).await?;
             selkie_transport::connect_as_phone(stream, relay.public_key.as_bytes()).await
         };
-        Ok(Connection::new(redial_policy.connect(dial).await?, FrameLimits::PHONE))
+        let connect = |address| redial_policy.connect(move || dial(address));
+        let stream = connect_with_fallback(&relay.address, self.network.genesis.get_address(relay.id), connect).await?;
+        Ok(Connection::new(stream, FrameLimits::PHONE))
     }
 }
 
@@ -115,7 +117,7 @@ pub type DialFuture = Pin<Box<dyn Future<Output = io::Result<BoxedStream>> + Sen
 
 /// Opens byte streams to relays. The library runs TLS on them.
 pub trait Dialer: Send + Sync {
-    /// Connects to the relay that the directory lists at `address`, which is `host:port`.
+    /// Connects to the relay that the directory or the network file lists at `address`, which is `host:port`.
     fn dial(&self, relay_id: RelayId, address: &str) -> DialFuture;
 }
 

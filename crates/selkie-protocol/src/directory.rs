@@ -148,6 +148,11 @@ impl Directory {
         self.relays.get(&relay_id)
     }
 
+    /// The address of the relay with `relay_id`.
+    pub fn get_address(&self, relay_id: RelayId) -> Option<&str> {
+        self.get_relay(relay_id).map(|relay| relay.address.as_str())
+    }
+
     /// The newest replica set.
     pub fn replicas(&self) -> &ReplicaSet {
         &self.replica_sets[self.replica_sets.len() - 1]

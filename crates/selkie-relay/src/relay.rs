@@ -80,6 +80,11 @@ impl Relay {
         })
     }
 
+    /// The network that the relay serves.
+    pub fn get_network(&self) -> &Network {
+        &self.context.network
+    }
+
     /// The network time at the last event.
     pub fn get_time(&self) -> Timestamp {
         self.context.now

@@ -17,10 +17,7 @@ use rustls::{
     sign::CertifiedKey,
     version::TLS13,
 };
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::{TcpStream, ToSocketAddrs},
-};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use crate::{
@@ -54,13 +51,6 @@ pub enum Remote {
     Phone,
     /// The holder of this key. The caller checks that it belongs to a relay of the network.
     Relay(PublicKey),
-}
-
-/// Opens a TCP connection with `TCP_NODELAY`.
-pub async fn connect_tcp(address: impl ToSocketAddrs) -> io::Result<TcpStream> {
-    let stream = TcpStream::connect(address).await?;
-    stream.set_nodelay(true)?;
-    Ok(stream)
 }
 
 /// Authenticates the relay with `relay_key`. The handshake carries nothing that links two connections of one phone.

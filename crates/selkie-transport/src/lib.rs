@@ -6,6 +6,7 @@
 //!   on one port and tells them apart by ALPN. Phones are anonymous and never resume a session.
 //! - Length-prefixed Protocol Buffers frames ([`Connection`]).
 
+mod address;
 mod connection;
 mod error;
 mod frame;
@@ -13,12 +14,11 @@ mod handshake;
 mod raw_key;
 mod send_queue;
 
+pub use address::{AddressError, PublicAddress, connect_tcp, connect_with_fallback};
 pub use connection::Connection;
 pub use error::TransportError;
 pub use frame::{FrameDecoder, FrameLimits, encode_frame};
-pub use handshake::{
-    ClientStream, Endpoint, PHONE_ALPN, RELAY_ALPN, Remote, ServerStream, connect_as_phone, connect_tcp,
-};
+pub use handshake::{ClientStream, Endpoint, PHONE_ALPN, RELAY_ALPN, Remote, ServerStream, connect_as_phone};
 pub use raw_key::PublicKey;
 pub use send_queue::{FrameClass, FrameSender, abort_slowest_connections};
 

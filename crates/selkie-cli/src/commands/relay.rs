@@ -1,13 +1,14 @@
 //! `selkie relay`: setting up and running one relay.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use selkie_protocol::{Network, RelayInfo, RelayKeys, RelaySection, parse_toml};
 use selkie_relay::{Config, SystemEnvironment, write_key_file};
+use selkie_transport::PublicAddress;
 use serde_json::json;
 
 use crate::output::Output;
@@ -43,7 +44,7 @@ struct InitArguments {
     /// A public label for the relay, without spaces
     #[arg(long)]
     name: String,
-    /// Where phones and other relays reach this relay over TCP
+    /// Where phones and other relays reach this relay over TCP. An IPv6 address goes in brackets
     #[arg(long, value_name = "HOST:PORT")]
     address: String,
     /// The operator's label for this part of the world, such as eu-west
@@ -52,7 +53,7 @@ struct InitArguments {
     /// The network file to copy into DIR. Omit it if the network does not exist yet
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
-    /// The socket to bind [default: 0.0.0.0 and the port of --address]
+    /// The socket to bind [default: the port of --address, on 0.0.0.0 for an IPv4 address, else on both IPv6 and IPv4]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// Serves /metrics, /health and /ready without authentication [default: 127.0.0.1:9740]
@@ -112,8 +113,8 @@ fn create_relay(arguments: &InitArguments, output: Output) -> Result<()> {
 }
 
 fn build_config(arguments: &InitArguments) -> Result<Config> {
-    let port = arguments.address.rsplit(':').next().unwrap_or_default().parse()?;
-    let listen_address = arguments.listen.unwrap_or((Ipv4Addr::UNSPECIFIED, port).into());
+    let address = arguments.address.parse()?;
+    let listen_address = arguments.listen.map_or_else(|| choose_listen_address(address), Ok)?;
     let defaults = Config::new(NETWORK_FILE, KEY_FILE, DATA_DIRECTORY, listen_address);
     Ok(Config {
         metrics_address: arguments.metrics.unwrap_or(defaults.metrics_address),
@@ -124,7 +125,19 @@ fn build_config(arguments: &InitArguments) -> Result<Config> {
     })
 }
 
+fn choose_listen_address(PublicAddress { ip, port }: PublicAddress) -> Result<SocketAddr> {
+    let wildcard: IpAddr = match (ip, UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0))) {
+        (Some(IpAddr::V4(_)), _) | (None, Err(_)) => Ipv4Addr::UNSPECIFIED.into(),
+        (Some(IpAddr::V6(_)), Err(cause)) => bail!("--address is an IPv6 address, but this host has no IPv6: {cause}"),
+        (_, Ok(_)) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    Ok((wildcard, port.get()).into())
+}
+
 /// Reads the `entry.toml` that `selkie relay init` has written.
 pub fn read_entry_file(path: &Path) -> Result<RelaySection> {
-    parse_toml(&fs_err::read_to_string(path)?).with_context(|| format!("{} is not a relay entry", path.display()))
+    let describe_error = || format!("{} is not a relay entry", path.display());
+    let entry: RelaySection = parse_toml(&fs_err::read_to_string(path)?).with_context(describe_error)?;
+    entry.address.parse::<PublicAddress>().with_context(describe_error)?;
+    Ok(entry)
 }

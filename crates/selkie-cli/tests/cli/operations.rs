@@ -87,6 +87,26 @@ async fn a_network_is_created_from_nothing_and_survives_a_rolling_restart() {
     assert_eq!(texts, NAMES);
 }
 
+fn read_setting(workspace: &Workspace, file: &str, key: &str) -> String {
+    let table: toml::Table = std::fs::read_to_string(workspace.join(file)).unwrap().parse().unwrap();
+    table[key].as_str().unwrap().into()
+}
+
+#[tokio::test]
+async fn relay_listens_on_the_family_of_its_address_and_refuses_one_that_nobody_can_dial() {
+    let workspace = Workspace::new();
+    let init = |name, address| format!("relay init --dir {name} --name {name} --region local --address {address}");
+    for (name, address, expected) in
+        [("a", "127.0.0.1:7400", "0.0.0.0:7400"), ("b", "[::1]:7400", "[::]:7400"), ("c", "localhost:1", "[::]:1")]
+    {
+        workspace.run(&init(name, address)).await;
+        assert_eq!(read_setting(&workspace, &format!("{name}/relay.toml"), "listen_address"), expected);
+    }
+    for address in ["0.0.0.0:7400", "::1:7400", "localhost:0"] {
+        workspace.expect_failure(&init("d", address), 1, address).await;
+    }
+}
+
 /// Takes up to four minutes: the member's last epoch must be sealed, and then the shortest unbonding period must pass.
 #[tokio::test]
 async fn a_withdrawn_stake_registers_a_new_identity_after_the_unbonding_period() {

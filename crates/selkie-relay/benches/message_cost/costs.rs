@@ -24,6 +24,7 @@ pub struct Costs {
 /// The row of a frame between relays.
 pub fn name_frame(frame: &wire::PeerFrame) -> &'static str {
     match &frame.body {
+        Some(Body::Ping(_) | Body::Pong(_)) => "ping or pong",
         Some(Body::StreamOpen(_)) => "sealed request",
         Some(Body::StreamReply(_)) => "sealed reply",
         Some(Body::Validation(message)) => match message.body {

@@ -48,7 +48,7 @@ impl Driver {
         bandwidth: Rate,
     ) -> Self {
         Self {
-            mesh: Mesh::new(shared.clone()),
+            mesh: Mesh::new(shared.clone(), relay.get_network().genesis.clone()),
             phones: PhoneTable::default(),
             bandwidth_budget: TokenBucket::new(bandwidth),
             status: RelayStatus::default(),

@@ -7,8 +7,10 @@
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use prost::Message;
-use selkie_protocol::{RelayId, RelayInfo, wire::PeerFrame};
-use selkie_transport::{BoxedStream, Connection, FrameLimits, PublicKey, ServerStream, TransportError, connect_tcp};
+use selkie_protocol::{Directory, RelayId, RelayInfo, wire::PeerFrame};
+use selkie_transport::{
+    BoxedStream, Connection, FrameLimits, PublicKey, ServerStream, TransportError, connect_tcp, connect_with_fallback,
+};
 use tokio::{net::TcpStream, time::timeout};
 use tracing::debug;
 
@@ -22,17 +24,18 @@ const MAX_UNSENT_SOCKET_BYTES: u32 = 64 * 1024;
 
 pub(super) const HELLO: PeerFrame = PeerFrame { body: None };
 
-pub(super) async fn dial_link(shared: Arc<Shared>, relay: Arc<RelayInfo>) {
-    let public_key = relay.public_key.as_bytes();
-    let connect = async {
-        let stream = connect_tcp(&relay.address).await?;
+/// `file_directory` is that of the network file.
+pub(super) async fn dial_link(shared: Arc<Shared>, relay: Arc<RelayInfo>, file_directory: Arc<Directory>) {
+    let (shared, public_key) = (&shared, relay.public_key.as_bytes());
+    let connect = |address| async move {
+        let stream = connect_tcp(address).await?;
         let address = prepare_socket(&stream)?;
         let stream = shared.endpoint.connect(stream, public_key).await?;
         shared.known_relays.write().record_address(public_key, address.ip());
         Ok(Box::new(stream))
     };
-    match run_with_timeout(Box::pin(connect)).await {
-        Ok(stream) => serve_link(&shared, relay.id, stream).await,
+    match run_with_timeout(connect_with_fallback(&relay.address, file_directory.get_address(relay.id), connect)).await {
+        Ok(stream) => serve_link(shared, relay.id, stream).await,
         Err(error) => debug!(relay = %relay.id, %error, "cannot dial the relay"),
     }
     _ = shared.inboxes.control.send(Input::DialEnded(relay.id)).await;

@@ -115,9 +115,13 @@ impl Drop for Slot {
 /// Resolves when a newer connection takes the slot.
 pub(super) type Eviction = oneshot::Receiver<()>;
 
+/// `[::]` accepts IPv4 too, whatever the system's default is.
 pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    if address.is_ipv6() {
+        SockRef::from(&socket).set_only_v6(false)?;
+    }
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
 }

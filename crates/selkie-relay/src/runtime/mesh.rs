@@ -1,12 +1,11 @@
 //! Keeps one link to every relay in the directory.
 
-use std::collections::{BTreeMap, HashMap};
-use std::net::{IpAddr, SocketAddr};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, wire};
-use selkie_transport::{FrameClass, FrameSender, PublicKey, abort_slowest_connections};
+use selkie_transport::{FrameClass, FrameSender, abort_slowest_connections};
 use tracing::{debug, warn};
 
 use super::Shared;
@@ -28,36 +27,6 @@ const DEPARTED_REDIAL_DELAY: Duration = Duration::from_secs(60);
 const MAX_DIALS_PER_MAINTENANCE: usize = 32;
 /// Unsent and partly received frames of all links together. Beyond it, the links that hold the most are closed.
 const MAX_TOTAL_BUFFERED_BYTES: usize = 64 << 20;
-
-/// The directory's keys, with the address from which each relay was last seen, for the connections' tasks.
-#[derive(Default)]
-pub(super) struct KnownRelays(HashMap<PublicKey, (RelayId, Option<IpAddr>)>);
-
-impl KnownRelays {
-    pub(super) fn list_addresses(&self) -> impl Iterator<Item = IpAddr> {
-        self.0.values().filter_map(|(_, address)| *address)
-    }
-
-    pub(super) fn has_address(&self, address: IpAddr) -> bool {
-        self.list_addresses().any(|known_address| known_address == address.to_canonical())
-    }
-
-    /// Notes where the holder of `public_key` is, and returns its id if it is in the directory.
-    pub(super) fn record_address(&mut self, public_key: &PublicKey, address: IpAddr) -> Option<RelayId> {
-        let (relay_id, known_address) = self.0.get_mut(public_key)?;
-        *known_address = Some(address.to_canonical());
-        Some(*relay_id)
-    }
-
-    fn follow_directory(&mut self, directory: &Directory) {
-        let describe_relay = |relay: &Arc<RelayInfo>| {
-            let public_key = *relay.public_key.as_bytes();
-            let listed_address = relay.address.parse::<SocketAddr>().ok().map(|address| address.ip());
-            (public_key, (relay.id, self.0.get(&public_key).and_then(|(_, address)| *address).or(listed_address)))
-        };
-        self.0 = directory.relays().map(describe_relay).collect();
-    }
-}
 
 struct Link {
     id: u64,
@@ -85,12 +54,14 @@ struct Peer {
 pub(super) struct Mesh {
     shared: Arc<Shared>,
     directory: Option<Arc<Directory>>,
+    /// That of the network file.
+    file_directory: Arc<Directory>,
     peers: BTreeMap<RelayId, Peer>,
 }
 
 impl Mesh {
-    pub(super) fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, directory: None, peers: BTreeMap::new() }
+    pub(super) fn new(shared: Arc<Shared>, file_directory: Arc<Directory>) -> Self {
+        Self { shared, directory: None, file_directory, peers: BTreeMap::new() }
     }
 
     pub(super) fn count_links(&self) -> usize {
@@ -175,7 +146,7 @@ impl Mesh {
                 && peer.next_dial_time.take_if(|time| *time <= uptime).is_some()
             {
                 dial_count += 1;
-                self.shared.spawn(dial_link(self.shared.clone(), peer.info.clone()));
+                self.shared.spawn(dial_link(self.shared.clone(), peer.info.clone(), self.file_directory.clone()));
             }
         }
         events
@@ -193,7 +164,7 @@ impl Mesh {
         if self.directory.replace(directory.clone()).is_some_and(|previous| previous.hash() == directory.hash()) {
             return Vec::new();
         }
-        self.shared.known_relays.write().follow_directory(directory);
+        self.shared.known_relays.write().follow_directory(directory, &self.file_directory);
         for info in directory.relays().filter(|info| info.id != self.shared.relay_id) {
             // The lower id dials first, which avoids most duplicates when both relays learn of each other at once.
             let first_dial_time = if self.shared.relay_id < info.id { uptime } else { uptime + MIN_REDIAL_DELAY };

@@ -11,6 +11,7 @@ mod event_loop;
 mod frame_class;
 mod gate;
 mod inbox;
+mod known_relays;
 mod lanes;
 mod link;
 mod listener;

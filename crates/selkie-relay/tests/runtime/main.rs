@@ -1,6 +1,7 @@
 //! The runtime on real sockets. The tests use many loopback addresses, which only Linux configures by default.
 #![cfg(target_os = "linux")]
 
+mod addresses;
 mod cluster;
 
 use std::fs::{self, File};
