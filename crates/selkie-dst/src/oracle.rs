@@ -10,7 +10,7 @@ use prost::Message;
 use selkie_client::MessageUid;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Ballot, CheckedVote, Envelope, MessageId, SignatureChecker, VoteSet, WRITE_QUORUM, wire};
+use selkie_protocol::{Ballot, Envelope, MessageId, SignatureChecker, VoteSet, WRITE_QUORUM, wire};
 use selkie_relay::scan_stored_messages;
 use selkie_rln::{Nullifier, PublicInputs, Signal};
 use selkie_sim::relay::{LieMode, sign_false_vote};
@@ -65,7 +65,7 @@ struct AttackMessage {
     /// It was made after every relay had learned of its sender's removal.
     is_after_removal: bool,
     /// Every vote that was sent for it, and the liar's.
-    votes: VoteSet,
+    votes: Option<VoteSet>,
     is_certified: bool,
 }
 
@@ -140,7 +140,7 @@ impl Oracle {
             member,
             uid,
             is_after_removal,
-            votes: VoteSet::default(),
+            votes: None,
             is_certified: false,
         };
         self.attacks.entry(envelope.id()).or_insert(attack);
@@ -212,7 +212,6 @@ impl World<'_> {
             }
             Body::Validation(wire::ValidationMessage { body: Some(Validation::Vote(cast)) }) => {
                 let message_id = Ballot::from_wire(cast.ballot.as_ref()).map(|ballot| ballot.compute_message_id());
-                let message_id = message_id.or_else(|_| MessageId::from_bytes(&cast.message_id));
                 self.observe_votes(message_id.expect("an honest vote names its message"), cast.vote.as_slice());
             }
             Body::Write(wire::Write { message: Some(message), .. }) => {
@@ -247,10 +246,11 @@ impl World<'_> {
             .scenario
             .liar
             .and_then(|liar| sign_false_vote(&self.relays[liar].keys, &oracle.checker, &roster, ballot));
+        let vote_set = attack.votes.get_or_insert_with(|| VoteSet::new(roster, *ballot));
         for vote in votes.iter().chain(&liar_vote) {
-            attack.votes.insert(CheckedVote::new(vote, ballot, &roster, &oracle.checker).expect("the vote is signed"));
+            vote_set.insert(vote, &oracle.checker).expect("the vote is signed");
         }
-        attack.is_certified = attack.votes.certify(&attack.envelope, &roster).is_some();
+        attack.is_certified = vote_set.certify(&attack.envelope).is_some();
         let (member, is_after_removal) = (attack.member, attack.is_after_removal);
         if attack.is_certified {
             oracle.totals.add("offenders' certificates", 1);

@@ -145,19 +145,30 @@ impl CheckedVote {
 }
 
 /// The votes for one ballot so far: the latest of each validator.
-#[derive(Clone, Default)]
-pub struct VoteSet(Vec<CheckedVote>);
+pub struct VoteSet(Vec<CheckedVote>, std::sync::Arc<Roster>, Ballot);
 
 impl VoteSet {
-    /// Adds a vote that was checked against this set's ballot.
-    pub fn insert(&mut self, vote: CheckedVote) {
-        self.0.retain(|known| known.signer_index != vote.signer_index);
-        self.0.push(vote);
+    /// `roster` is that of the ballot's epoch.
+    pub fn new(roster: std::sync::Arc<Roster>, ballot: Ballot) -> Self {
+        Self(Vec::new(), roster, ballot)
     }
 
-    /// The number of validators that have voted.
-    pub fn count_votes(&self) -> usize {
-        self.0.len()
+    /// What the votes are on.
+    pub fn ballot(&self) -> &Ballot {
+        &self.2
+    }
+
+    /// The validators of the ballot.
+    pub fn get_group(&self) -> crate::Group<'_> {
+        self.1.get_validators(&self.2.nullifier)
+    }
+
+    /// Adds `vote` if it is valid.
+    pub fn insert(&mut self, vote: &wire::Vote, checker: &SignatureChecker) -> Result<(), Rejection> {
+        let vote = CheckedVote::new(vote, &self.2, &self.1, checker)?;
+        self.0.retain(|known| known.signer_index != vote.signer_index);
+        self.0.push(vote);
+        Ok(())
     }
 
     /// Finds `quorum` votes of which none outdates another. It searches the subsets, at most 2^8, because a liar's vote
@@ -172,8 +183,9 @@ impl VoteSet {
     }
 
     /// Makes the certificate of `envelope`, the message of this set's ballot, if the votes suffice.
-    pub fn certify(&self, envelope: &Envelope, roster: &Roster) -> Option<CertifiedMessage> {
-        let votes = self.select_quorum(roster.get_validators(&envelope.ballot().nullifier).vote_quorum())?;
+    pub fn certify(&self, envelope: &Envelope) -> Option<CertifiedMessage> {
+        let votes =
+            self.select_quorum(self.get_group().vote_quorum()).filter(|_| envelope.ballot() == self.ballot())?;
         Some(CertifiedMessage { envelope: envelope.clone(), votes })
     }
 }

@@ -72,11 +72,16 @@ impl Roster {
         self.get_group(self.locate_key(take_prefix(nullifier.as_bytes())), VALIDATOR_GROUP_SIZE)
     }
 
+    /// The groups of validators that contain `relay_id`.
+    pub fn list_cells_of(&self, relay_id: RelayId) -> impl Iterator<Item = Group<'_>> {
+        self.list_groups_of(relay_id, VALIDATOR_GROUP_SIZE)
+    }
+
     /// The validators of `nullifier` in the order in which a phone tries them as coordinator. The nullifier draws the
     /// first, because a choice by distance would reveal the sender's region.
     pub fn list_coordinators(&self, nullifier: &Nullifier) -> impl Iterator<Item = &Arc<RelayInfo>> + use<'_> {
         let group = self.get_validators(nullifier);
-        group.members().cycle().skip(usize::from(nullifier.as_bytes()[8]) % group.size).take(group.size)
+        group.list_from(usize::from(nullifier.as_bytes()[8]) % group.size)
     }
 
     /// The stores of the tags that start with `prefix`.
@@ -134,6 +139,11 @@ impl<'a> Group<'a> {
     /// The members in group order.
     pub fn members(self) -> impl Iterator<Item = &'a Arc<RelayInfo>> + Clone {
         (0..self.size).filter_map(move |index| self.get_member(index))
+    }
+
+    /// The members, starting with the one at `index`.
+    pub fn list_from(self, index: usize) -> impl Iterator<Item = &'a Arc<RelayInfo>> {
+        self.members().cycle().skip(index).take(self.size)
     }
 
     /// The members' ids in group order.

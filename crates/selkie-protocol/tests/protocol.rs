@@ -130,13 +130,14 @@ fn a_certificate_needs_a_quorum_of_different_current_signers() {
 #[test]
 fn a_liar_that_outdates_every_vote_does_not_block_the_certificate() {
     let test = TestNetwork::new(9);
-    let (envelope, checker, mut votes) = (make_envelope(&test, 0), SignatureChecker::default(), VoteSet::default());
+    let (envelope, checker) = (make_envelope(&test, 0), SignatureChecker::default());
+    let mut votes = VoteSet::new(test.roster().clone(), *envelope.ballot());
     for signer_index in 0..6 {
-        assert!(votes.certify(&envelope, test.roster()).is_none());
+        assert!(votes.certify(&envelope).is_none());
         let vote = test.sign_vote(&envelope, signer_index, vec![if signer_index == 0 { u64::MAX } else { 1 }; 8]);
-        votes.insert(CheckedVote::new(&vote, envelope.ballot(), test.roster(), &checker).unwrap());
+        votes.insert(&vote, &checker).unwrap();
     }
-    let certificate = votes.certify(&envelope, test.roster()).unwrap().to_wire().votes;
+    let certificate = votes.certify(&envelope).unwrap().to_wire().votes;
     let signers = certificate.into_iter().map(|vote| wire::Vote::decode(vote).unwrap().signer_index);
     assert_eq!(signers.collect::<Vec<_>>(), [1, 2, 3, 4, 5]);
 }

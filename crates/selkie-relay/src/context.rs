@@ -1,11 +1,11 @@
 //! What all roles share: identity, time, randomness, peer health and the queue of actions.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
+use rand::{RngExt, SeedableRng};
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::{Network, RejectionCode, RelayId, RelayKeys, SignatureChecker, Timestamp, wire};
 
@@ -13,6 +13,9 @@ use crate::pacer::{BatchKind, Pacer};
 use crate::peers::Peers;
 use crate::task::RoleCompletion;
 use crate::{Action, ClientAction, Completion, Lane, Now, Services};
+
+/// One item in this many is checked although something else vouches for it, which exposes a relay that lies.
+const SPOT_CHECK_INTERVAL: u32 = 32;
 
 /// Totals since the relay started. They hold nothing about a single member, phone or channel.
 #[derive(Clone, Debug, Default)]
@@ -53,6 +56,10 @@ pub(crate) struct Context {
     pub actions: VecDeque<Action>,
     /// Frames from one role to another of the same relay.
     pub loopback: VecDeque<Body>,
+    /// The earliest uptime for which [`Self::is_due`] has been false during this flush.
+    pub timeout: Option<Duration>,
+    /// The relays that have passed off something invalid as valid.
+    liars: BTreeSet<RelayId>,
 }
 
 impl Context {
@@ -72,6 +79,8 @@ impl Context {
             counters: Counters::default(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
+            timeout: None,
+            liars: BTreeSet::new(),
         }
     }
 
@@ -85,8 +94,26 @@ impl Context {
     }
 
     /// Whether a batch of `kind` may start, if the previous one did at `previous_start_time`.
-    pub fn is_batch_due(&self, kind: BatchKind, previous_start_time: Duration) -> bool {
-        self.uptime >= previous_start_time + self.pacer.get_batch_interval(kind)
+    pub fn is_batch_due(&mut self, kind: BatchKind, previous_start_time: Duration) -> bool {
+        self.is_due(previous_start_time + self.pacer.get_batch_interval(kind))
+    }
+
+    /// Whether the uptime has reached `time`. If not, the relay is flushed again by then.
+    pub fn is_due(&mut self, time: Duration) -> bool {
+        if self.uptime < time {
+            self.timeout = Some(self.timeout.map_or(time, |timeout| timeout.min(time)));
+        }
+        self.uptime >= time
+    }
+
+    /// Whether to check an item from `sender` that another relay or a phone checks too.
+    pub fn needs_spot_check(&mut self, sender: RelayId) -> bool {
+        sender != self.id && (self.liars.contains(&sender) || self.rng.random_ratio(1, SPOT_CHECK_INTERVAL))
+    }
+
+    /// Has everything from `relay_id` checked from now on.
+    pub fn record_lie(&mut self, relay_id: RelayId) {
+        self.liars.insert(relay_id);
     }
 
     /// Acts on a phone's connection.

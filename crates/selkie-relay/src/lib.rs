@@ -1,6 +1,6 @@
 //! A Selkie relay. [`Relay`] is a state machine without sockets, threads or clocks, with one module for each role.
 
-mod assembly;
+mod attestations;
 mod chain;
 mod clock;
 mod config;

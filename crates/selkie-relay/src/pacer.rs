@@ -91,11 +91,6 @@ impl Pacer {
         self.write_rate.max(self.congestion_load)
     }
 
-    /// Whether the relay prefers the routes that cost less CPU time to the faster ones.
-    pub fn is_busy(&self) -> bool {
-        self.get_load() > BUSY_RATE
-    }
-
     /// The least time between the starts of two batches of `kind`.
     pub fn get_batch_interval(&self, kind: BatchKind) -> Duration {
         let (start_rate, end_rate, max_interval) = kind.get_ramp();
@@ -110,14 +105,12 @@ mod tests {
     #[test]
     fn congestion_paces_a_relay_with_few_writes_until_soon_after_its_end() {
         let mut pacer = Pacer::default();
-        for (congestion, duration_ms, expected_ms, is_busy) in [
-            (Congestion::Full, 250, 25, true),
-            (Congestion::Backlog, 4_000, 9, false),
-            (Congestion::None, 1_500, 0, false),
-        ] {
+        for (congestion, duration_ms, expected_ms) in
+            [(Congestion::Full, 250, 25), (Congestion::Backlog, 4_000, 9), (Congestion::None, 1_500, 0)]
+        {
             (0..duration_ms / TICK_INTERVAL.as_millis()).for_each(|_| pacer.record_congestion(congestion));
             let interval = pacer.get_batch_interval(BatchKind::Proofs);
-            assert_eq!((interval.as_millis(), pacer.is_busy()), (expected_ms, is_busy), "{congestion:?}");
+            assert_eq!(interval.as_millis(), expected_ms, "{congestion:?}");
         }
     }
 
@@ -125,15 +118,12 @@ mod tests {
     fn intervals_follow_the_write_rate() {
         let (mut pacer, mut write_count) = (Pacer::default(), 0);
         let kinds = [BatchKind::Events, BatchKind::Proofs, BatchKind::Records, BatchKind::Messages];
-        for (rate, expected_ms, is_busy) in
-            [(360, [1, 1, 0, 25], false), (20_000, [6, 25, 25, 25], true), (80, [0, 0, 0, 0], false)]
-        {
+        for (rate, expected_ms) in [(360, [1, 1, 0, 25]), (20_000, [6, 25, 25, 25]), (80, [0, 0, 0, 0])] {
             for _ in 0..400 {
                 write_count += rate * TICK_INTERVAL.as_millis() as u64 / 1_000;
                 pacer.handle_tick(write_count);
             }
             assert_eq!(kinds.map(|kind| pacer.get_batch_interval(kind).as_millis()), expected_ms, "{rate} writes/s");
-            assert_eq!(pacer.is_busy(), is_busy, "{rate} writes/s");
         }
     }
 }

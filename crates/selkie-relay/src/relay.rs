@@ -6,12 +6,10 @@ use std::time::Duration;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{
-    Ballot, CheckedVote, Directory, Epoch, MessageId, Network, Rejection, RelayId, RelayKeys, RequestKind, Timestamp,
-    require_field, wire,
+    Directory, Epoch, Network, Rejection, RelayId, RelayKeys, RequestKind, Timestamp, require_field, wire,
 };
 use selkie_storage::{Storage, StorageError};
 
-use crate::assembly::{Assembly, CertifiedWrite};
 use crate::chain::Chain;
 use crate::clock::{ChainHead, NetworkClock};
 use crate::context::Context;
@@ -50,7 +48,6 @@ pub struct Relay {
     proxy: Proxy,
     coordinator: Coordinator,
     validator: Validator,
-    assembly: Assembly,
     store: Store,
     fanout: Fanout,
 }
@@ -73,7 +70,6 @@ impl Relay {
             coordinator: Coordinator::new(),
             validator: Validator::load(&mut context, storage, setup.verifier_threads)?,
             store: Store::load(&mut context, storage)?,
-            assembly: Assembly::default(),
             fanout: Fanout::new(),
             chain,
             context,
@@ -120,6 +116,11 @@ impl Relay {
         self.context.pacer.get_batch_interval(BatchKind::Events)
     }
 
+    /// The uptime at which [`Relay::flush`] has work to do, even if no event comes before.
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        self.context.timeout
+    }
+
     /// Takes the next action.
     pub fn poll_action(&mut self) -> Option<Action> {
         let action = self.context.actions.pop_front();
@@ -163,12 +164,18 @@ impl Relay {
     pub fn flush(&mut self, now: Now) {
         self.set_time(now);
         loop {
+            self.context.timeout = None;
             while let Some(body) = self.context.loopback.pop_front() {
                 self.handle_frame(self.context.id, body);
             }
             self.route_validator_events();
             self.chain.flush(&mut self.context);
-            self.coordinator.start_attempts(&mut self.context, &self.chain, &mut self.validator);
+            let spare_capacity = self.validator.get_spare_capacity();
+            let is_new_share = |ballot: &_| self.validator.count_shares(ballot) == 0;
+            for request in self.coordinator.start_attempts(&mut self.context, &self.chain, spare_capacity, is_new_share)
+            {
+                self.validator.submit(&mut self.context, &self.chain, request);
+            }
             self.for_each_role(|role, context, chain| role.flush(context, chain));
             if self.context.loopback.is_empty() {
                 break;
@@ -214,7 +221,6 @@ impl Relay {
         }
         self.context.pacer.handle_tick(self.context.counters.stored_messages);
         self.chain.handle_tick(&mut self.context);
-        self.assembly.handle_tick(&self.context);
         for nullifier in self.chain.take_blocked_admissions() {
             self.proxy.handle_slashed_admission(&mut self.context, nullifier);
         }
@@ -248,7 +254,7 @@ impl Relay {
             }
             Body::StreamReply(reply) => self.proxy.handle_stream_reply(context, peer, reply),
             Body::Validation(message) => log_refused_frame(self.handle_validation(peer, message)),
-            Body::Write(write) => log_refused_frame(self.handle_write(peer, write)),
+            Body::Write(write) => log_refused_frame(self.store.handle_write(context, chain, peer, write)),
             Body::WriteResult(result) => log_refused_frame(self.coordinator.handle_write_result(context, peer, result)),
             Body::Store(message) => self.store.handle_message(context, chain, peer, message),
             Body::Fanout(message) => self.fanout.handle_message(context, chain, peer, message),
@@ -260,54 +266,20 @@ impl Relay {
 
     fn handle_validation(&mut self, peer: RelayId, message: wire::ValidationMessage) -> Result<(), Rejection> {
         match require_field("body", message.body)? {
-            Validation::Vote(cast) => self.handle_vote(peer, cast),
-            Validation::VoteRefusal(refusal) => self.coordinator.handle_vote_refusal(&mut self.context, peer, refusal),
-            body => self.validator.handle_message(&mut self.context, &self.chain, peer, body),
-        }
-    }
-
-    /// A vote is for this relay as the coordinator, as a store, or as both.
-    fn handle_vote(&mut self, voter: RelayId, cast: wire::CastVote) -> Result<(), Rejection> {
-        let vote = require_field("vote", cast.vote)?;
-        let ballot = cast.ballot.map(|ballot| Ballot::from_wire(Some(&ballot))).transpose()?;
-        let message_id = match ballot {
-            Some(ballot) => ballot.compute_message_id(),
-            None => MessageId::from_bytes(&cast.message_id)?,
-        };
-        if let Some(ballot) = ballot.filter(|_| self.coordinator.is_coordinating(message_id)) {
-            let roster = self.chain.get_roster(ballot.epoch)?;
-            let vote = CheckedVote::new(&vote, &ballot, roster, &self.context.checker)?;
-            self.coordinator.handle_vote(&mut self.context, voter, message_id, vote);
-            if !self.assembly.is_waiting_for(message_id) {
-                return Ok(());
+            Validation::Vote(wire::CastVote { ballot, vote }) => {
+                self.coordinator.handle_answer(&mut self.context, peer, ballot, require_field("vote", vote))
             }
-        }
-        if let Some(write) = self.assembly.handle_vote(&self.context, voter, message_id, vote) {
-            self.store_write(write);
-        }
-        Ok(())
-    }
-
-    fn handle_write(&mut self, coordinator: RelayId, write: wire::Write) -> Result<(), Rejection> {
-        if let Some(write) = self.assembly.handle_write(&self.context, &self.chain, coordinator, write)? {
-            self.store_write(write);
-        }
-        Ok(())
-    }
-
-    fn store_write(&mut self, CertifiedWrite { coordinator, message, stores }: CertifiedWrite) {
-        self.store.handle_write(&mut self.context, &self.chain, coordinator, message, &stores);
-        for message in self.store.local_pushes.drain(..) {
-            self.fanout.handle_local_push(&mut self.context, message);
+            Validation::VoteRefusal(wire::VoteRefusal { ballot, refusal }) => {
+                self.coordinator.handle_answer(&mut self.context, peer, ballot, Err(refusal.unwrap_or_default().into()))
+            }
+            body => self.validator.handle_message(&mut self.context, &self.chain, peer, body),
         }
     }
 
     fn route_validator_events(&mut self) {
         for event in self.validator.take_events() {
             match event {
-                ValidatorEvent::ProofVerified(ballot, proof) => {
-                    self.coordinator.handle_proof_verified(&mut self.context, &ballot, proof)
-                }
+                ValidatorEvent::ProofVerified(valid) => self.coordinator.handle_valid_proof(&mut self.context, valid),
                 ValidatorEvent::Offense(evidence) => self.chain.report_evidence(&mut self.context, evidence),
             }
         }

@@ -31,6 +31,9 @@ const SMOOTHING_FACTOR: f64 = 1.0 / 32.0;
 /// under overload, so that no refused message has to wait for its end.
 const RETRY_SHARE: f64 = 1.0 / 3.0;
 
+/// A hedge waits for the round trip, this long, and three times the recent processing delay of a vote.
+const MIN_HEDGE_SLACK: Duration = Duration::from_millis(60);
+
 /// The class of a publish request, in the order of service.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
@@ -81,6 +84,8 @@ pub struct Windows {
     period_end_time: Duration,
     /// The moving share of the votes that queue for more than [`CONGESTION_DELAY`].
     late_share: f64,
+    /// The moving average of how much longer than the round trip a vote takes.
+    processing_delay: Duration,
 }
 
 impl Windows {
@@ -92,11 +97,17 @@ impl Windows {
             min_latencies,
             period_end_time,
             late_share: 0.0,
+            processing_delay: Duration::ZERO,
         }
     }
 
     pub fn has_room(&self, priority: Priority) -> bool {
         f64::from(self.attempt_counts[priority as usize]) < self.get_size(priority)
+    }
+
+    /// How much later than its round trip an answer may be. It keeps hedges from adding to a load that slows every relay.
+    pub fn get_hedge_slack(&self) -> Duration {
+        MIN_HEDGE_SLACK + self.processing_delay * 3
     }
 
     pub fn get_congestion(&self) -> Congestion {
@@ -130,6 +141,7 @@ impl Windows {
     ///
     /// Each vote has the same bounded weight, so a minority of slow or lying validators cannot close a window.
     pub fn record_vote(&mut self, voter: RelayId, latency: Duration, round_trip: Duration) {
+        self.processing_delay = (self.processing_delay * 63 + latency.saturating_sub(round_trip)) / 64;
         let [current, previous] = &mut self.min_latencies;
         let current_min = *current.entry(voter).and_modify(|min| *min = latency.min(*min)).or_insert(latency);
         let baseline = previous.get(&voter).map_or(current_min, |&previous_min| previous_min.min(current_min));

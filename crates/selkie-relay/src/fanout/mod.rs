@@ -121,13 +121,6 @@ impl Fanout {
         }
     }
 
-    /// Delivers a message that this relay's store has checked.
-    pub fn handle_local_push(&mut self, context: &mut Context, message: CertifiedMessage) {
-        if let Some(subscriptions) = self.epochs.get_subscriptions(message.envelope().epoch()) {
-            subscriptions.deliver_message(context, message);
-        }
-    }
-
     fn handle_announce(&mut self, context: &Context, store: RelayId, announce: wire::Announce) {
         let epoch = Epoch(announce.epoch);
         let entries = Entry::decode_list(&announce.entries, MAX_PAGE_ENTRIES).unwrap_or_default();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use selkie_protocol::wire::{ClientFrame, PeerFrame, client_frame, peer_frame};
 use selkie_protocol::{Rate, RelayId, RequestKind, TokenBucket};
 use selkie_storage::Storage;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::event_loop::set_wake_interval;
 use super::inbox::{Input, Receivers};
@@ -67,10 +67,14 @@ impl Driver {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut buffer = Vec::new();
         loop {
+            let delay = self.relay.poll_timeout().map(|timeout| timeout.saturating_sub(self.shared.get_uptime()));
+            // A later timeout is seen again after the next tick.
+            let delay = delay.filter(|&delay| delay < TICK_INTERVAL);
             tokio::select! {
                 biased;
                 _ = ticks.tick() => self.handle_tick(),
                 mut burst = receivers.receive_burst(&mut buffer) => burst.try_for_each(|input| self.handle_input(input))?,
+                () = sleep(delay.unwrap_or_default()), if delay.is_some() => {}
             }
             self.relay.flush(self.shared.read_clocks());
             self.perform_queued_actions();
@@ -109,7 +113,7 @@ impl Driver {
                 self.handle_event(Event::Client(ClientEvent::Disconnected(id)));
             }
             Input::ReplicaFrame(relay_id, _) if !self.may_replica_reach(relay_id) => {}
-            Input::ReplicaFrame(relay_id, frame) => self.perform_action(Action::Send(relay_id, frame)),
+            Input::ReplicaFrame(relay_id, frame) => self.perform_intercepted_action(Action::Send(relay_id, frame)),
             Input::Completed(completion) => self.handle_event(Event::Completed(completion)),
             Input::TaskPanicked(lane) => return Err(RunError::TaskPanicked(lane)),
         }
@@ -162,9 +166,13 @@ impl Driver {
 
     fn perform_queued_actions(&mut self) {
         while let Some(action) = self.relay.poll_action() {
-            if let Some(action) = self.shared.environment.intercept_action(action) {
-                self.perform_action(action);
-            }
+            self.perform_intercepted_action(action);
+        }
+    }
+
+    fn perform_intercepted_action(&mut self, action: Action) {
+        if let Some(action) = self.shared.environment.intercept_action(action) {
+            self.perform_action(action);
         }
     }
 

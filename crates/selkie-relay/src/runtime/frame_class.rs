@@ -8,8 +8,6 @@ use selkie_transport::FrameClass;
 
 /// A link between two of 400 relays at the peak has a frame within this time in five cases of six.
 const ANNOUNCE_DEFERRAL: Duration = Duration::from_millis(200);
-/// The coordinator's own vote follows a body without votes after one fsync, and precedes the other validators'.
-const BODY_DEFERRAL: Duration = Duration::from_millis(10);
 
 /// Failure detection, the checkpoint chain and the registry are control traffic: their deadlines hold at any load, and
 /// their volume does not grow with it. That of the tree's buckets does, so they are data.
@@ -27,7 +25,6 @@ pub(super) fn classify_frame(frame: &PeerFrame) -> FrameClass {
 /// How long `frame` may wait for another frame to share its packet, if no delivery waits for it unless a relay fails.
 pub(super) fn get_max_deferral(frame: &PeerFrame, sender: RelayId) -> Option<Duration> {
     match frame.body.as_ref()? {
-        Body::Write(write) if write.message.as_ref()?.votes.is_empty() => Some(BODY_DEFERRAL),
         Body::Fanout(message) => match message.body.as_ref()? {
             // The sender names itself for a message that no store pushes.
             fanout_message::Body::Announce(announce) if !announce.pushers.contains(&sender.0) => {

@@ -82,8 +82,6 @@ pub(crate) struct Store {
     reconciler: Reconciler,
     backfill: Backfill,
     generation: LogGeneration,
-    /// Pushes for this relay's own fanout, which need no encoding and no second check.
-    pub local_pushes: Vec<CertifiedMessage>,
 }
 
 pub(crate) fn send_to_store(context: &mut Context, store: RelayId, body: store_message::Body) {
@@ -107,7 +105,6 @@ impl Store {
             reconciler: Reconciler::default(),
             backfill: Backfill::default(),
             generation: LogGeneration(context.rng.random()),
-            local_pushes: Vec::new(),
         })
     }
 
@@ -116,20 +113,24 @@ impl Store {
         self.sealing.check_open(context, context.now.epoch()).is_ok() && self.writer.check_capacity(true).is_ok()
     }
 
-    /// Answers `coordinator` with a `WriteResult`. `stores` is the coordinator's unchecked claim.
+    /// Answers `coordinator` with a `WriteResult`.
     pub fn handle_write(
         &mut self,
         context: &mut Context,
         chain: &Chain,
         coordinator: RelayId,
-        message: CertifiedMessage,
-        stores: &[RelayId],
-    ) {
+        write: wire::Write,
+    ) -> Result<(), Rejection> {
+        let (message, stores) =
+            (write.message.unwrap_or_default(), &Vec::from_iter(write.stores.into_iter().map(RelayId)));
+        let roster = chain.get_roster(message.epoch())?;
+        let message = CertifiedMessage::from_wire(message, roster, &context.checker)?;
         let id = message.envelope().id();
         if let Err(rejection) = self.queue_write(context, chain, message, Some((coordinator, stores))) {
             let refusal = write_result::Body::Refusal(rejection.into());
             writer::send_result(context, coordinator, id, refusal);
         }
+        Ok(())
     }
 
     /// `request` is the coordinator and the stores that it names, or `None` for a backfilled message.
@@ -153,9 +154,6 @@ impl Store {
             let notice = request.map_or(Notice::without_push(context.id), |(_, stores)| {
                 self.notifier.push_message(context, (epoch, prefix), &record, roster.get_stores(prefix), stores)
             });
-            if notice.is_pushed_to(context.id) {
-                self.local_pushes.push(message);
-            }
             (record, notice)
         });
         self.writer.check_capacity(first_copy.is_some())?;

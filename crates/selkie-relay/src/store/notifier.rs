@@ -175,8 +175,7 @@ impl Notifier {
         Ok(())
     }
 
-    /// Queues a push for each fanout to which this store is the nearest of `named_stores`. The caller serves this
-    /// relay's own fanout.
+    /// Queues a push for each fanout to which this store is the nearest of `named_stores`.
     pub fn push_message(
         &mut self,
         context: &mut Context,
@@ -191,7 +190,7 @@ impl Notifier {
         let is_pusher = |&(_, ranking): &(RelayId, Ranking)| ranking.select_nearest(&stores)[0] == Some(own_id);
         let pushed_fanouts: SmallVec<_> =
             list_fanouts(&self.registrations, epoch, prefix).filter(is_pusher).map(|(fanout, _)| fanout).collect();
-        for &fanout in pushed_fanouts.iter().filter(|&&fanout| fanout != own_id) {
+        for &fanout in &pushed_fanouts {
             let batch = self.pushes.entry(fanout).or_default();
             if batch.byte_count >= MAX_PAGE_BYTES {
                 send_push(context, fanout, std::mem::take(batch));

@@ -9,8 +9,8 @@ use selkie_protocol::{Epoch, RelayId, wire};
 
 use super::Completion;
 use super::epoch_records::EpochRecords;
-use super::intake::send_validation;
 use super::records::{MAX_PAGE_RECORDS, Record, RecordLog};
+use super::send_validation;
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
@@ -29,7 +29,7 @@ enum Records {
 }
 
 /// One epoch's uncertified shares.
-struct Backlog {
+struct UncertifiedShares {
     records: Records,
     /// For each peer that lacks some of `records`, the index of the first. `None` until the records have been seen.
     cursors: Option<BTreeMap<RelayId, usize>>,
@@ -46,7 +46,7 @@ struct Page {
 pub struct Handoff {
     /// Fresh records with the time at which they are due, oldest first.
     undecided: VecDeque<(Duration, Epoch, Record)>,
-    backlogs: BTreeMap<Epoch, Backlog>,
+    backlogs: BTreeMap<Epoch, UncertifiedShares>,
     /// The one unacknowledged page of each peer.
     pages: BTreeMap<RelayId, Page>,
     page_count: u64,
@@ -55,8 +55,9 @@ pub struct Handoff {
 impl Handoff {
     /// Resumes the backlogs that `epochs` have on disk.
     pub fn resume(&mut self, epochs: Vec<Epoch>) {
-        self.backlogs
-            .extend(epochs.into_iter().map(|epoch| (epoch, Backlog { records: Records::OnDisk, cursors: None })));
+        self.backlogs.extend(
+            epochs.into_iter().map(|epoch| (epoch, UncertifiedShares { records: Records::OnDisk, cursors: None })),
+        );
     }
 
     pub fn track_record(&mut self, context: &Context, epoch: Epoch, record: Record) {
@@ -79,14 +80,14 @@ impl Handoff {
     }
 
     fn add_records(&mut self, context: &mut Context, chain: &Chain, epoch: Epoch, new_records: Vec<Record>) {
-        let empty = || Backlog { records: Records::Loaded(Vec::new()), cursors: Some(BTreeMap::new()) };
+        let empty = || UncertifiedShares { records: Records::Loaded(Vec::new()), cursors: Some(BTreeMap::new()) };
         match self.backlogs.entry(epoch).or_insert_with(empty) {
-            Backlog { records: Records::Loaded(records), cursors: Some(cursors) } => {
+            UncertifiedShares { records: Records::Loaded(records), cursors: Some(cursors) } => {
                 add_cursors(cursors, context.id, chain, epoch, records.len(), &new_records);
                 records.extend(&new_records);
             }
             // Loads run on the lane of this write, so the next one sees it.
-            backlog => *backlog = Backlog { records: Records::OnDisk, cursors: None },
+            backlog => *backlog = UncertifiedShares { records: Records::OnDisk, cursors: None },
         }
         let time = context.now;
         context.spawn(Lane::Records, move |services| {
@@ -117,7 +118,10 @@ impl Handoff {
                 Records::OnDisk if is_needed && (!is_old || loaded_count < MAX_LOADED_BACKLOGS) => {
                     backlog.records = Records::Loading;
                     context.spawn(Lane::Records, move |services| {
-                        Completion::BacklogLoaded(epoch, RecordLog::UNCERTIFIED.read_records(&services.storage, epoch))
+                        Completion::UncertifiedLoaded(
+                            epoch,
+                            RecordLog::UNCERTIFIED.read_records(&services.storage, epoch),
+                        )
                     });
                 }
                 _ => {}
@@ -137,13 +141,15 @@ impl Handoff {
         let mut cursors = BTreeMap::new();
         add_cursors(&mut cursors, context.id, chain, epoch, 0, &records);
         cursors.retain(|peer, _| backlog.cursors.as_ref().is_none_or(|unfinished| unfinished.contains_key(peer)));
-        *backlog = Backlog { records: Records::Loaded(records), cursors: Some(cursors) };
+        *backlog = UncertifiedShares { records: Records::Loaded(records), cursors: Some(cursors) };
     }
 
     fn send_pages(&mut self, context: &mut Context, chain: &Chain) {
         fail::fail_point!("share_handoff", |_| ());
         for (&epoch, backlog) in self.backlogs.iter().rev() {
-            let Backlog { records: Records::Loaded(records), cursors: Some(cursors) } = backlog else { continue };
+            let UncertifiedShares { records: Records::Loaded(records), cursors: Some(cursors) } = backlog else {
+                continue;
+            };
             let Ok(roster) = chain.get_roster(epoch) else { continue };
             for (&peer, &cursor) in cursors {
                 if self.pages.contains_key(&peer) || !context.peers.is_reachable(peer) {
@@ -171,7 +177,7 @@ impl Handoff {
         let Some((_, page)) = self.pages.extract_if(peer..=peer, |_, page| page.handoff_id == handoff_id).next() else {
             return;
         };
-        if let Some(Backlog { records: Records::Loaded(records), cursors: Some(cursors) }) =
+        if let Some(UncertifiedShares { records: Records::Loaded(records), cursors: Some(cursors) }) =
             self.backlogs.get_mut(&page.epoch)
         {
             if page.end_index < records.len() {

@@ -1,17 +1,15 @@
 //! The way from a vote request to a verdict on its proof: cheap checks, then an attestation or a batch.
 
+use std::collections::BTreeMap;
+use std::ops::Deref;
 use std::time::Duration;
 
-use bytes::Bytes;
-use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{
-    Ballot, Hash, MembershipProof, Rejection, RejectionCode, RelayId, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, wire,
-};
+use selkie_protocol::{Hash, Rejection, RejectionCode, RelayId, wire};
 
-use super::Completion;
-use super::attestations::{Attestations, Decision};
+use super::{Completion, VoteRequest, send_validation};
 use crate::Lane;
+use crate::attestations::{Attestations, Decision};
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::fair_queue::FairQueue;
@@ -26,86 +24,32 @@ const MIN_PARALLEL_BATCH_PROOFS: usize = 48;
 const MAX_ROOT_DELAY: Duration = Duration::from_secs(1);
 const MAX_HELD_REQUESTS: usize = 1024;
 
-/// A coordinator's request for a vote.
-pub struct VoteRequest {
-    pub coordinator: RelayId,
-    pub ballot: Ballot,
-    /// Boxed, because a request moves through six queues.
-    pub proof: Box<MembershipProof>,
-    /// The stores that get the vote too. `None` asks only to keep the share, for a coordinator without a quorum.
-    pub stores: Option<Vec<RelayId>>,
-    /// The validator whose attestation can replace the verification.
-    pub attester: Option<RelayId>,
-    /// The validators that wait for this one's attestation.
-    pub attestation_recipients: Vec<RelayId>,
-    pub arrival_time: Duration,
-}
+/// A request whose proof this relay or two other validators have verified.
+pub struct VerifiedRequest(VoteRequest);
 
-impl VoteRequest {
-    /// A request of this relay's coordinator.
-    pub fn new(context: &Context, ballot: Ballot, proof: MembershipProof, stores: Option<Vec<RelayId>>) -> Self {
-        let (coordinator, proof, arrival_time) = (context.id, Box::new(proof), context.uptime);
-        Self { coordinator, ballot, proof, stores, attester: None, attestation_recipients: Vec::new(), arrival_time }
-    }
+impl Deref for VerifiedRequest {
+    type Target = VoteRequest;
 
-    pub fn from_wire(context: &Context, coordinator: RelayId, request: wire::VoteRequest) -> Result<Self, Rejection> {
-        let list_relays = |ids: Vec<u32>, max_count| ids.into_iter().take(max_count).map(RelayId).collect();
-        Ok(Self {
-            coordinator,
-            ballot: Ballot::from_wire(request.ballot.as_ref())?,
-            proof: MembershipProof::from_wire(request.proof.as_ref())?.into(),
-            stores: Some(list_relays(request.stores, STORE_GROUP_SIZE)),
-            attester: request.attester.map(RelayId),
-            attestation_recipients: list_relays(request.attestation_recipients, VALIDATOR_GROUP_SIZE),
-            arrival_time: context.uptime,
-        })
-    }
-
-    pub fn send_vote(self, context: &mut Context, vote: wire::Vote) {
-        let mut cast = wire::CastVote { vote: Some(vote), ..Default::default() };
-        if let Some(stores) = self.stores.filter(|stores| !stores.is_empty()) {
-            let message_id = Bytes::copy_from_slice(self.ballot.compute_message_id().as_bytes());
-            for store in stores.into_iter().filter(|&store| store != self.coordinator) {
-                let cast = wire::CastVote { message_id: message_id.clone(), ..cast.clone() };
-                send_validation(context, store, Validation::Vote(cast));
-            }
-        }
-        cast.ballot = Some(self.ballot.to_wire());
-        send_validation(context, self.coordinator, Validation::Vote(cast));
-    }
-
-    pub fn refuse(self, context: &mut Context, rejection: Rejection) {
-        send_refusal(context, self.coordinator, &self.ballot, rejection);
-    }
-
-    /// Everything that can be checked without the proof.
-    pub fn check(&self, context: &Context, chain: &Chain) -> Result<(), Rejection> {
-        let Ballot { epoch, nullifier, .. } = self.ballot;
-        let group = chain.get_roster(epoch)?.get_validators(&nullifier);
-        if !group.contains(context.id) || !group.contains(self.coordinator) {
-            return Err(Rejection::new(RejectionCode::WrongRelay, "the relay is not in the nullifier's group"));
-        }
-        let is_third_party = |id| {
-            fail::fail_point!("second_verifier", |_| id != context.id);
-            id != self.coordinator && id != context.id
-        };
-        if self.attester.is_some_and(|id| !is_third_party(id) || !group.contains(id)) {
-            return Err(Rejection::malformed("attester is not a third member of the nullifier's group"));
-        }
-        if chain.is_blocked(epoch, &nullifier) {
-            return Err(Rejection::new(RejectionCode::Slashed, "the nullifier belongs to a slashed member"));
-        }
-        chain.check_root(epoch, &self.proof.root)
+    fn deref(&self) -> &VoteRequest {
+        &self.0
     }
 }
 
-pub fn send_validation(context: &mut Context, relay_id: RelayId, body: Validation) {
-    context.send(relay_id, Body::Validation(wire::ValidationMessage { body: Some(body) }));
-}
+/// The verifier's result for each request of a batch.
+pub struct Verdicts(Vec<(VoteRequest, bool)>);
 
-pub fn send_refusal(context: &mut Context, coordinator: RelayId, ballot: &Ballot, rejection: Rejection) {
-    let refusal = wire::VoteRefusal { ballot: Some(ballot.to_wire()), refusal: Some(rejection.into()) };
-    send_validation(context, coordinator, Validation::VoteRefusal(refusal));
+/// Tells the recipients that `requests` name that their proofs are valid.
+fn send_attestations(context: &mut Context, requests: &[VerifiedRequest]) {
+    let mut digests = BTreeMap::<RelayId, Vec<u8>>::new();
+    for request in requests.iter().filter(|request| !request.attestation_recipients.is_empty()) {
+        let digest = request.proof.hash_statement(&request.ballot);
+        for &recipient in &request.attestation_recipients {
+            digests.entry(recipient).or_default().extend_from_slice(&digest);
+        }
+    }
+    for (recipient, digests) in digests {
+        send_validation(context, recipient, Validation::Attestation(wire::Attestation { digests: digests.into() }));
+    }
 }
 
 fn reject_overload() -> Rejection {
@@ -129,9 +73,9 @@ pub struct Intake {
     /// Requests whose root is unknown at `held_height`.
     held: FairQueue<RelayId, VoteRequest>,
     held_height: u64,
-    pub attestations: Attestations,
+    attestations: Attestations<VoteRequest>,
     /// Requests that need no verification, until the next flush.
-    pub attested: Vec<VoteRequest>,
+    attested: Vec<VoteRequest>,
     verifier_threads: usize,
     running_batches: usize,
     batch_start_time: Duration,
@@ -144,7 +88,7 @@ impl Intake {
             queue,
             held,
             held_height: 0,
-            attestations: Attestations::default(),
+            attestations: Attestations::new(),
             attested: Vec::new(),
             verifier_threads,
             running_batches: 0,
@@ -159,8 +103,8 @@ impl Intake {
 
     pub fn submit(&mut self, context: &mut Context, chain: &Chain, request: VoteRequest) {
         match request.check(context, chain) {
-            Ok(()) => match self.attestations.match_request(context, request) {
-                Decision::Verify(request) => queue_request(context, chain, &mut self.queue, request),
+            Ok(()) => match self.match_attestation(context, request) {
+                Decision::Check(request) => queue_request(context, chain, &mut self.queue, request),
                 Decision::Accept(request) => self.attested.push(request),
                 Decision::Wait => {}
             },
@@ -171,13 +115,24 @@ impl Intake {
         }
     }
 
+    fn match_attestation(&mut self, context: &mut Context, request: VoteRequest) -> Decision<VoteRequest> {
+        let Some(attester) = request.attester else { return Decision::Check(request) };
+        let digest = request.proof.hash_statement(&request.ballot);
+        self.attestations.match_item(context, request.coordinator, attester, digest, request)
+    }
+
+    pub fn take_attested(&mut self) -> Vec<VerifiedRequest> {
+        self.attested.drain(..).map(VerifiedRequest).collect()
+    }
+
     pub fn handle_attestation(&mut self, context: &Context, attester: RelayId, digests: &[Hash]) {
         self.attested.append(&mut self.attestations.match_digests(context, attester, digests));
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {
         for request in self.attestations.take_expired(context) {
-            queue_request(context, chain, &mut self.queue, request);
+            // The wait must not use up the request's time in the verifier's queue.
+            queue_request(context, chain, &mut self.queue, VoteRequest { arrival_time: context.uptime, ..request });
         }
         let uptime = context.uptime;
         for request in self.queue.take_expired(|request| uptime > request.arrival_time + MAX_QUEUE_DELAY) {
@@ -207,12 +162,25 @@ impl Intake {
                 let to_statement =
                     |request: &VoteRequest| request.proof.to_message_statement(&network_id, &request.ballot);
                 let verdicts = services.verifier.verify_proofs(&requests.iter().map(to_statement).collect::<Vec<_>>());
-                Completion::Verified(requests.into_iter().zip(verdicts).collect())
+                Completion::Verified(Verdicts(requests.into_iter().zip(verdicts).collect()))
             });
         }
     }
 
-    pub fn finish_batch(&mut self) {
+    /// Refuses the invalid proofs, attests the valid ones and returns them.
+    pub fn finish_batch(&mut self, context: &mut Context, Verdicts(verdicts): Verdicts) -> Vec<VerifiedRequest> {
         self.running_batches -= 1;
+        context.counters.verified_proofs += verdicts.len() as u64;
+        let mut verified = Vec::with_capacity(verdicts.len());
+        for (request, is_valid) in verdicts {
+            if is_valid {
+                verified.push(VerifiedRequest(request));
+            } else {
+                context.record_lie(request.coordinator);
+                request.refuse(context, Rejection::new(RejectionCode::BadProof, "the proof does not verify"));
+            }
+        }
+        send_attestations(context, &verified);
+        verified
     }
 }

@@ -1,16 +1,19 @@
 //! The records of the open epochs, and the group commit that makes them durable.
 
 use std::collections::BTreeMap;
+use std::ops::Deref;
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, RelayId, Timestamp};
+use selkie_protocol::{Epoch, RelayId, Timestamp, wire};
 use selkie_storage::{Storage, StorageError};
 
+use super::Completion;
 use super::epoch_records::EpochRecords;
 use super::handoff::HANDOFF_DELAY;
 use super::incarnations::Incarnations;
+use super::intake::VerifiedRequest;
 use super::records::{Record, RecordLog};
-use super::{Completion, Waiter};
+use super::recovery::Answer;
 use crate::Lane;
 use crate::context::Context;
 use crate::pacer::BatchKind;
@@ -60,14 +63,34 @@ fn get_first_kept_epoch(now: Timestamp) -> Epoch {
 pub struct Commit {
     record_counts: Vec<(Epoch, usize)>,
     has_incarnations: bool,
-    waiters: Vec<Waiter>,
+    waiters: Waiters,
+}
+
+/// Waiters whose records and incarnations are on disk.
+pub struct Durable<T>(T);
+
+impl<T> Deref for Durable<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+/// What follows a group commit.
+#[derive(Default)]
+pub struct Waiters {
+    pub votes: Vec<VerifiedRequest>,
+    pub page_requests: Vec<(RelayId, wire::MergeRequest)>,
+    pub merge_answers: Vec<Answer>,
 }
 
 pub struct Ledger {
     pub epochs: BTreeMap<Epoch, EpochRecords>,
     /// Earlier epochs have left memory. They stay closed even if the clock goes back.
     first_epoch: Epoch,
-    waiters: Vec<Waiter>,
+    /// They wait until all the records and incarnations known now are on disk.
+    pub waiters: Waiters,
     is_writing: bool,
     commit_start_time: Duration,
     /// Set after a failed write, until one succeeds.
@@ -81,7 +104,7 @@ impl Ledger {
         Self {
             epochs: stored.epochs,
             first_epoch,
-            waiters: Vec::new(),
+            waiters: Waiters::default(),
             is_writing: false,
             commit_start_time: Duration::ZERO,
             retry_time: None,
@@ -103,16 +126,6 @@ impl Ledger {
         epoch < self.first_epoch
     }
 
-    /// Makes `waiter` wait until all the records and incarnations known now are on disk.
-    pub fn wait_for_commit(&mut self, waiter: Waiter) {
-        self.waiters.push(waiter);
-    }
-
-    /// The merge requests of `peer` that wait for the next commit.
-    pub fn count_page_requests(&self, peer: RelayId) -> usize {
-        self.waiters.iter().filter(|waiter| matches!(waiter, Waiter::SendPage(id, _) if *id == peer)).count()
-    }
-
     /// Drops closed epochs from memory, and expired ones from the disk.
     pub fn expire_epochs(&mut self, context: &mut Context) {
         let first_epoch = get_first_kept_epoch(context.now);
@@ -128,9 +141,11 @@ impl Ledger {
 
     pub fn start_commit(&mut self, context: &mut Context, incarnations: &mut Incarnations) {
         let has_unwritten = |records: &EpochRecords| records.written_count < records.as_slice().len();
+        let Waiters { votes, page_requests, merge_answers } = &self.waiters;
+        let has_waiters = votes.len() + page_requests.len() + merge_answers.len() > 0;
         let is_due = match self.retry_time {
             Some(retry_time) => context.uptime >= retry_time,
-            None => !self.waiters.is_empty() || incarnations.is_dirty || self.epochs.values().any(has_unwritten),
+            None => has_waiters || incarnations.is_dirty || self.epochs.values().any(has_unwritten),
         };
         if self.is_writing || !is_due || !context.is_batch_due(BatchKind::Records, self.commit_start_time) {
             return;
@@ -157,14 +172,14 @@ impl Ledger {
         });
     }
 
-    /// Returns the waiters of `commit`.
+    /// Returns the waiters of `commit`, as an error if the write has failed.
     pub fn finish_commit(
         &mut self,
         context: &Context,
         incarnations: &mut Incarnations,
         commit: Commit,
         is_durable: bool,
-    ) -> Vec<Waiter> {
+    ) -> Result<Durable<Waiters>, Waiters> {
         self.is_writing = false;
         self.retry_time = (!is_durable).then(|| context.uptime + WRITE_RETRY_INTERVAL);
         incarnations.is_dirty |= commit.has_incarnations && !is_durable;
@@ -173,6 +188,6 @@ impl Ledger {
                 records.written_count = record_count;
             }
         }
-        commit.waiters
+        if is_durable { Ok(Durable(commit.waiters)) } else { Err(commit.waiters) }
     }
 }

@@ -1,6 +1,5 @@
 //! The validator: makes sure that a proof is valid, durably records its share, and votes for the first signal of each nullifier.
 
-mod attestations;
 mod epoch_records;
 mod handoff;
 mod incarnations;
@@ -9,27 +8,27 @@ mod ledger;
 mod peer_messages;
 mod records;
 mod recovery;
+mod request;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeSet;
 
 use selkie_protocol::{
-    Ballot, Epoch, Evidence, MembershipProof, Rejection, RejectionCode, RelayId, Timestamp, VALIDATOR_GROUP_SIZE,
-    VoteStatement, sign_votes, wire,
+    Ballot, Epoch, Evidence, Group, MembershipProof, Rejection, RejectionCode, RelayId, Timestamp, VoteStatement,
+    sign_votes,
 };
 use selkie_rln::Share;
 use selkie_storage::{Storage, StorageError};
 
-use self::attestations::send_attestations;
 use self::epoch_records::{Insertion, Origin};
 use self::handoff::Handoff;
 use self::incarnations::Incarnations;
-use self::intake::Intake;
-pub(crate) use self::intake::{VoteRequest, send_validation};
-use self::ledger::{Commit, Ledger, StoredState};
+use self::intake::{Intake, Verdicts, VerifiedRequest};
+use self::ledger::{Commit, Durable, Ledger, StoredState, Waiters};
 use self::records::Record;
-use self::recovery::{Answer, Recovery};
+use self::recovery::Recovery;
+pub(crate) use self::request::{VoteRequest, send_validation};
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
@@ -37,9 +36,9 @@ use crate::role::Role;
 
 pub(crate) enum Completion {
     Loaded(Timestamp, Result<StoredState, StorageError>),
-    Verified(Vec<(VoteRequest, bool)>),
+    Verified(Verdicts),
     Committed(Commit, Result<(), StorageError>),
-    BacklogLoaded(Epoch, Result<Vec<Record>, StorageError>),
+    UncertifiedLoaded(Epoch, Result<Vec<Record>, StorageError>),
     /// A peer's handoff has been matched against a closed epoch's segment.
     Matched {
         peer: RelayId,
@@ -50,18 +49,18 @@ pub(crate) enum Completion {
     Maintained(Result<(), StorageError>),
 }
 
-/// What follows a group commit.
-pub(crate) enum Waiter {
-    Vote(VoteRequest),
-    SendPage(RelayId, wire::MergeRequest),
-    CountAnswer(Answer),
+/// A proof from this relay's coordinator that is valid, and whose share exposes no offense.
+pub(crate) struct ValidProof {
+    pub ballot: Ballot,
+    pub proof: MembershipProof,
+    /// Whether this relay's vote is likely to follow, and not its refusal.
+    pub will_vote: bool,
 }
 
 /// What the validator tells the relay's other roles.
 #[allow(clippy::large_enum_variant)]
 pub(crate) enum ValidatorEvent {
-    /// The proof of this relay's own request is valid, and its share exposes no offense.
-    ProofVerified(Ballot, MembershipProof),
+    ProofVerified(ValidProof),
     Offense(Evidence),
 }
 
@@ -120,20 +119,20 @@ impl Validator {
         std::mem::take(&mut self.events)
     }
 
-    /// Whether any request in the current epoch could get a vote.
+    /// Whether any request in the current epoch could get a vote. A relay without a seat refuses none.
     pub fn is_voting(&self, context: &Context, chain: &Chain) -> bool {
         let epoch = context.now.epoch();
         chain.is_caught_up()
             && self.ledger.as_ref().is_some_and(|ledger| !ledger.is_disk_failing())
             && chain.get_roster(epoch).is_ok_and(|roster| {
-                roster
-                    .list_groups_of(context.id, VALIDATOR_GROUP_SIZE)
-                    .any(|group| self.recovery.may_vote(epoch, group))
+                let mut cells = roster.list_cells_of(context.id).peekable();
+                roster.get_position(context.id).is_some()
+                    && (cells.peek().is_none() || cells.any(|cell| self.recovery.may_vote(epoch, cell)))
             })
     }
 
     /// Refuses a vote on `ballot` for reasons that lie with this validator.
-    pub fn check_ready(&self, chain: &Chain, ballot: &Ballot) -> Result<(), Rejection> {
+    fn check_ready(&self, chain: &Chain, ballot: &Ballot) -> Result<(), Rejection> {
         if !self.recovery.may_vote(ballot.epoch, chain.get_roster(ballot.epoch)?.get_validators(&ballot.nullifier)) {
             return Err(reject_not_ready("the validator is recovering its records"));
         }
@@ -174,20 +173,14 @@ impl Validator {
                 }
             }
             Completion::Verified(verdicts) => {
-                self.intake.finish_batch();
-                context.counters.verified_proofs += verdicts.len() as u64;
-                send_attestations(
-                    context,
-                    verdicts.iter().filter(|(_, is_valid)| *is_valid).map(|(request, _)| request),
-                );
-                for (request, is_valid) in verdicts {
-                    self.handle_verdict(context, chain, request, is_valid);
+                for request in self.intake.finish_batch(context, verdicts) {
+                    self.handle_verified(context, chain, request);
                 }
             }
             Completion::Committed(commit, result) => {
                 self.finish_commit(context, chain, commit, log_failure(result).is_some())
             }
-            Completion::BacklogLoaded(epoch, records) => {
+            Completion::UncertifiedLoaded(epoch, records) => {
                 self.handoff.handle_backlog(context, chain, epoch, log_failure(records).unwrap_or_default());
             }
             Completion::Matched { peer, handoff_id, evidence } => {
@@ -209,25 +202,23 @@ impl Validator {
         self.ledger = Some(Ledger::new(stored, load_time));
     }
 
-    fn handle_verdict(&mut self, context: &mut Context, chain: &Chain, request: VoteRequest, is_valid: bool) {
-        if !is_valid {
-            self.intake.attestations.record_invalid_proof(request.coordinator);
-            return request.refuse(context, Rejection::new(RejectionCode::BadProof, "the proof does not verify"));
-        }
+    fn handle_verified(&mut self, context: &mut Context, chain: &Chain, request: VerifiedRequest) {
         if let Err(rejection) = self.record_share(context, &request).and_then(|()| request.check(context, chain)) {
             return request.refuse(context, rejection);
         }
         if request.coordinator == context.id {
-            self.events.push(ValidatorEvent::ProofVerified(request.ballot, (*request.proof).clone()));
+            let (ballot, proof) = (request.ballot, (*request.proof).clone());
+            let will_vote = self.check_ready(chain, &ballot).is_ok();
+            self.events.push(ValidatorEvent::ProofVerified(ValidProof { ballot, proof, will_vote }));
         }
         match self.ledger.as_mut().filter(|ledger| !ledger.is_disk_failing()) {
-            Some(ledger) => ledger.wait_for_commit(Waiter::Vote(request)),
+            Some(ledger) => ledger.waiters.votes.push(request),
             None => request.refuse(context, reject_disk_failure()),
         }
     }
 
-    /// Records a verified share, and refuses it if the member has used its nullifier twice.
-    fn record_share(&mut self, context: &Context, request: &VoteRequest) -> Result<(), Rejection> {
+    /// Records a share, and refuses it if the member has used its nullifier twice.
+    fn record_share(&mut self, context: &Context, request: &VerifiedRequest) -> Result<(), Rejection> {
         let Ballot { epoch, nullifier, x } = request.ballot;
         let records = self.ledger.as_mut().and_then(|ledger| ledger.get_records(context.now, epoch));
         let records =
@@ -246,25 +237,25 @@ impl Validator {
 
     fn finish_commit(&mut self, context: &mut Context, chain: &Chain, commit: Commit, is_durable: bool) {
         let Some(ledger) = &mut self.ledger else { return };
-        let mut votes = Vec::new();
-        for waiter in ledger.finish_commit(context, &mut self.recovery.incarnations, commit, is_durable) {
-            match (waiter, is_durable) {
-                (Waiter::Vote(request), true) => votes.push(request),
-                (Waiter::Vote(request), false) => request.refuse(context, reject_disk_failure()),
-                (Waiter::SendPage(peer, request), true) => self.send_page(context, chain, peer, request),
-                (Waiter::CountAnswer(answer), true) => self.recovery.count_answer(context.id, chain, answer),
-                // The merge asks again.
-                (Waiter::SendPage(..) | Waiter::CountAnswer(_), false) => {}
+        match ledger.finish_commit(context, &mut self.recovery.incarnations, commit, is_durable) {
+            Ok(waiters) => {
+                for (peer, request) in &waiters.page_requests {
+                    self.send_page(context, chain, *peer, request.clone());
+                }
+                for answer in &waiters.merge_answers {
+                    self.recovery.count_answer(context.id, chain, answer.clone());
+                }
+                self.cast_votes(context, chain, &waiters);
             }
+            // A merge asks again.
+            Err(waiters) => waiters.votes.iter().for_each(|request| request.refuse(context, reject_disk_failure())),
         }
-        self.cast_votes(context, chain, votes);
     }
 
-    /// Signs one batch for `requests`, whose shares are on disk.
-    fn cast_votes(&mut self, context: &mut Context, chain: &Chain, requests: Vec<VoteRequest>) {
+    fn cast_votes(&mut self, context: &mut Context, chain: &Chain, waiters: &Durable<Waiters>) {
         let (mut statements, mut granted) = (Vec::new(), Vec::new());
-        for request in requests {
-            match self.make_statement(context, chain, &request) {
+        for request in &waiters.votes {
+            match self.make_statement(context, chain, request) {
                 Ok(statement) => {
                     statements.push(statement);
                     granted.push(request);
@@ -284,9 +275,6 @@ impl Validator {
         request: &VoteRequest,
     ) -> Result<VoteStatement, Rejection> {
         let ballot = &request.ballot;
-        if request.stores.is_none() {
-            return Err(Rejection::new(RejectionCode::NoQuorum, "too few validators or stores are reachable"));
-        }
         self.check_ready(chain, ballot)?;
         // An earlier start may have voted for the other share, or a peer may have made it up.
         if self.count_shares(ballot) != 1 {
@@ -303,8 +291,8 @@ impl Validator {
         if std::mem::replace(&mut self.neighbors_version, (chain.get_height(), epoch)) != (chain.get_height(), epoch) {
             let rosters = epoch.previous().through(epoch.next()).filter_map(|epoch| chain.get_roster(epoch).ok());
             let neighbors: BTreeSet<_> =
-                rosters.flat_map(|roster| roster.list_neighbors(context.id, VALIDATOR_GROUP_SIZE)).collect();
-            self.neighbors = neighbors.into_iter().collect();
+                rosters.flat_map(|roster| roster.list_cells_of(context.id)).flat_map(Group::ids).collect();
+            self.neighbors = neighbors.into_iter().filter(|&id| id != context.id).collect();
         }
     }
 }
@@ -318,7 +306,7 @@ impl Role for Validator {
             self.handoff.handle_tick(context, chain, &ledger.epochs);
             self.recovery.send_requests(context, chain, &self.neighbors);
         } else if context.is_clock_checked
-            && !self.neighbors.is_empty()
+            && chain.get_roster(context.now.epoch()).is_ok()
             && !std::mem::replace(&mut self.is_loading, true)
         {
             let now = context.now;
@@ -330,8 +318,8 @@ impl Role for Validator {
 
     fn flush(&mut self, context: &mut Context, chain: &Chain) {
         self.intake.start_batches(context, chain);
-        for request in std::mem::take(&mut self.intake.attested) {
-            self.handle_verdict(context, chain, request, true);
+        for request in self.intake.take_attested() {
+            self.handle_verified(context, chain, request);
         }
         if let Some(ledger) = &mut self.ledger {
             ledger.start_commit(context, &mut self.recovery.incarnations);

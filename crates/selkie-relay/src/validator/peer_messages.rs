@@ -1,12 +1,12 @@
 //! What a validator does with each message from another relay.
 
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Epoch, Evidence, Rejection, RelayId, require_field, split_chunks, wire};
+use selkie_protocol::{Epoch, Evidence, Rejection, RelayId, require_field, split_chunks, to_array, wire};
 use selkie_rln::Nullifier;
 
 use super::epoch_records::{EpochRecords, Insertion, Origin};
 use super::records::{Record, RecordLog};
-use super::{Completion, Validator, ValidatorEvent, VoteRequest, Waiter, send_validation};
+use super::{Completion, Validator, ValidatorEvent, VoteRequest, send_validation};
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
@@ -121,11 +121,13 @@ impl Validator {
     ) -> Result<(), Rejection> {
         let claim =
             require_field("incarnation", request.incarnation.as_ref().filter(|claim| claim.relay_id == peer.0))?;
+        // The page echoes the request.
+        to_array::<64>("signature", &claim.signature)?;
         if let Some(ledger) = self.ledger.as_mut().filter(|ledger| !ledger.is_disk_failing())
-            && ledger.count_page_requests(peer) < MAX_PAGE_REQUESTS
+            && ledger.waiters.page_requests.iter().filter(|&&(id, _)| id == peer).count() < MAX_PAGE_REQUESTS
         {
             self.recovery.incarnations.merge_claim(context, chain.get_directory(), claim);
-            ledger.wait_for_commit(Waiter::SendPage(peer, request));
+            ledger.waiters.page_requests.push((peer, request));
         }
         Ok(())
     }
@@ -165,9 +167,7 @@ impl Validator {
                 self.events.push(ValidatorEvent::Offense(evidence));
             }
         }
-        if let Some(answer) = answer {
-            ledger.wait_for_commit(Waiter::CountAnswer(answer));
-        }
+        ledger.waiters.merge_answers.extend(answer);
         Ok(())
     }
 }

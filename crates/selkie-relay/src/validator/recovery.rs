@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Epoch, Group, RelayId, Roster, VALIDATOR_GROUP_SIZE, wire};
+use selkie_protocol::{Epoch, Group, RelayId, Roster, wire};
 
 use super::incarnations::{ClaimOutcome, Incarnations};
-use super::intake::send_validation;
 use super::records::{MAX_PAGE_RECORDS, Record};
+use super::send_validation;
 use crate::chain::Chain;
 use crate::context::Context;
 
@@ -24,6 +24,7 @@ const MAX_MERGE_PAGES: usize = 256;
 const END_CURSOR: u64 = u64::MAX;
 
 /// A peer's state when it sent its last page.
+#[derive(Clone)]
 pub struct Answer {
     peer: RelayId,
     epoch: Epoch,
@@ -50,7 +51,7 @@ pub struct Recovery {
     /// The last epoch in which an earlier start can have voted. `None` until the clock is checked.
     last_merge_epoch: Option<Epoch>,
     merges: BTreeMap<(Epoch, RelayId), Merge>,
-    /// Epochs up to `last_merge_epoch` and ring positions of the groups whose records are complete.
+    /// Epochs up to `last_merge_epoch` and positions of the groups whose records are complete.
     recovered: BTreeSet<(Epoch, usize)>,
     /// The peers that have recorded this incarnation.
     informed_peers: BTreeSet<RelayId>,
@@ -92,7 +93,7 @@ impl Recovery {
         self.merges.retain(|&(epoch, _), _| epoch >= first_open);
         for epoch in first_open.through(last_merge_epoch) {
             let Ok(roster) = chain.get_roster(epoch) else { continue };
-            let groups = roster.list_groups_of(context.id, VALIDATOR_GROUP_SIZE);
+            let groups = roster.list_cells_of(context.id);
             let peers: BTreeSet<_> =
                 groups.filter(|&group| !self.is_recovered(epoch, group)).flat_map(Group::ids).collect();
             for peer in peers {
@@ -140,7 +141,7 @@ impl Recovery {
         let unread = usize::try_from(request.cursor).ok().and_then(|cursor| records.get(cursor..)).unwrap_or_default();
         let page = &unread[..unread.len().min(MAX_PAGE_RECORDS)];
         let shared = page.iter().filter(|record| roster.get_validators(&record.nullifier).contains(peer));
-        let groups = roster.list_groups_of(own_id, VALIDATOR_GROUP_SIZE);
+        let groups = roster.list_cells_of(own_id);
         let recovered_groups = groups.filter(|&group| self.is_recovered(Epoch(request.epoch), group));
         wire::MergePage {
             records: Record::encode_list(shared),
@@ -193,7 +194,8 @@ impl Recovery {
             return Some(None);
         }
         merge.next_request_time = context.uptime + POLL_INTERVAL;
-        let recovered_groups = page.recovered_groups.iter().copied().take(VALIDATOR_GROUP_SIZE).collect();
+        let recovered_groups =
+            page.recovered_groups.iter().copied().take(chain.get_directory().relays().count()).collect();
         Some(Some(Answer { peer, epoch, own_number: own_claim.number, peer_number, recovered_groups }))
     }
 
@@ -204,7 +206,7 @@ impl Recovery {
             return;
         };
         merge.answer = Some(answer);
-        for group in roster.list_groups_of(own_id, VALIDATOR_GROUP_SIZE) {
+        for group in roster.list_cells_of(own_id) {
             let answers: Vec<&Answer> = (group.ids())
                 .filter_map(|peer| self.merges.get(&(epoch, peer))?.answer.as_ref())
                 .filter(|answer| answer.own_number == self.incarnations.get_number(own_id))

@@ -9,11 +9,10 @@ pub const TAG_FIELD: &str = "Envelope.tag";
 
 /// Fields that follow from the epoch, the placement or the signer's batch. Unrelated messages share their few values by
 /// chance, so the statistical test judges them instead.
-const SKIPPED_FIELDS: [&str; 9] = [
+const SKIPPED_FIELDS: [&str; 8] = [
     "Ballot.epoch",
     "Envelope.epoch",
     "Write.stores",
-    "VoteRequest.stores",
     "VoteRequest.attester",
     "VoteRequest.attestation_recipients",
     "CastVote.vote",

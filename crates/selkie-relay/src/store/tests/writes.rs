@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use prost::Message;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, write_result};
 use selkie_protocol::{Epoch, MAX_PAYLOAD_BYTES, RejectionCode};
@@ -175,28 +173,4 @@ fn disk_use_levels_off_at_the_retention_and_nothing_younger_is_lost() {
     }
     assert_eq!(used_bytes[9], used_bytes[6]);
     assert_eq!(cluster.read_tag(stores[0], EPOCH).ids, []);
-}
-
-#[test]
-fn a_store_assembles_a_certificate_from_votes_before_and_after_the_write_despite_forged_ones() {
-    let mut cluster = Cluster::start();
-    let (message, other, store) = (cluster.make_message(), cluster.make_message(), cluster.list_stores()[0]);
-    let (id, wire::CertifiedEnvelope { envelope, votes }) = (message.envelope().id(), message.to_wire());
-    let voters: Vec<_> = cluster.list_relays().into_iter().filter(|&relay_id| relay_id != store).collect();
-    let send_vote = |cluster: &mut Cluster, voter_index: usize, vote: &Bytes| {
-        let vote = Some(wire::Vote::decode(vote.clone()).unwrap());
-        let cast = wire::CastVote { ballot: None, vote, message_id: id.as_bytes().to_vec().into() };
-        let message = wire::ValidationMessage { body: Some(wire::validation_message::Body::Vote(cast)) };
-        cluster.send_frame(voters[voter_index], store, Body::Validation(message));
-        cluster.run_for(Duration::from_millis(100));
-    };
-    // One sender cannot use up the room for early votes.
-    other.to_wire().votes.iter().cycle().take(9).for_each(|forged| send_vote(&mut cluster, 7, forged));
-    (0..3).for_each(|index| send_vote(&mut cluster, index, &votes[index]));
-    cluster.send_write(wire::CertifiedEnvelope { envelope, votes: Vec::new() }, &[store], &[store]);
-    send_vote(&mut cluster, 3, &votes[3]);
-    send_vote(&mut cluster, 7, &other.to_wire().votes[4]);
-    assert_eq!(cluster.count_copies(id), 0);
-    send_vote(&mut cluster, 4, &votes[4]);
-    assert_eq!(cluster.list_durable_ids(store), [id]);
 }

@@ -151,12 +151,7 @@ impl Model {
             let publish = wire::Publish { envelope: Some(envelope.clone()), proof: Some(proof.clone()) };
             self.record_request(proxy as usize, coordinator, RequestKind::Publish, &publish);
         }
-        let request = wire::VoteRequest {
-            ballot: ballot.clone(),
-            proof: Some(proof),
-            stores: stores.clone(),
-            ..Default::default()
-        };
+        let request = wire::VoteRequest { ballot: ballot.clone(), proof: Some(proof), ..Default::default() };
         self.record_frame(coordinator, time_ms, wrap_validation(validation_message::Body::VoteRequest(request)));
         let message = Some(wire::CertifiedEnvelope { envelope: Some(envelope), votes: Vec::new() });
         self.record_frame(coordinator, time_ms, peer_frame::Body::Write(wire::Write { message, stores }));

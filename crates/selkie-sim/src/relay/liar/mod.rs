@@ -161,14 +161,9 @@ impl Liar {
     fn forge_vote(&self, coordinator: RelayId, request: &wire::VoteRequest) -> Option<Vec<(RelayId, Body)>> {
         let ballot = Ballot::from_wire(request.ballot.as_ref()).ok()?;
         let vote = Some(sign_false_vote(&self.keys, &self.checker, self.directory.get_roster(ballot.epoch)?, &ballot)?);
-        let vote = validation_message::Body::Vote(wire::CastVote {
-            ballot: request.ballot.clone(),
-            vote,
-            ..Default::default()
-        });
+        let vote = validation_message::Body::Vote(wire::CastVote { ballot: request.ballot.clone(), vote });
         let body = Body::Validation(wire::ValidationMessage { body: Some(vote) });
-        let targets = request.stores.iter().copied().map(RelayId).chain([coordinator]);
-        Some(targets.map(|target| (target, body.clone())).collect())
+        Some(vec![(coordinator, body)])
     }
 
     /// Signs a receipt without storing, and pushes the message to its fanouts without any vote.

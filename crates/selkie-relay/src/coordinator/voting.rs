@@ -1,0 +1,120 @@
+//! Collects the votes of one certificate.
+
+use std::time::Duration;
+
+use selkie_protocol::wire::validation_message::Body as Validation;
+use selkie_protocol::{Group, MembershipProof, Rejection, RejectionCode, RelayId, VoteSet, wire};
+
+use crate::context::Context;
+use crate::validator::send_validation;
+
+/// Each step along the group counts as this much round-trip time. Equally near validators are then always asked in the
+/// same order, which fills their batches.
+const SEAT_DISTANCE: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum VoterState {
+    Unasked,
+    Asked { time: Duration },
+    Voted,
+    Refused(RejectionCode),
+}
+
+pub struct Voting {
+    pub votes: VoteSet,
+    proof: MembershipProof,
+    /// The validators that seemed able to vote, nearest first.
+    voters: Vec<(RelayId, VoterState)>,
+    /// When to ask the remaining validators.
+    pub hedge_time: Option<Duration>,
+}
+
+/// The other validators of `group` that say they vote, nearest first.
+fn list_voters(context: &Context, group: Group) -> impl Iterator<Item = RelayId> + use<> {
+    let peers = &context.peers;
+    let others = group.list_from(group.get_index(context.id).unwrap_or(0)).skip(1).map(|relay| relay.id);
+    let able = (0..).zip(others).filter(|&(_, id)| peers.get_heartbeat(id).is_some_and(|state| state.is_voting));
+    let mut voters: Vec<_> = able.map(|(step, id)| (peers.get_round_trip(id) + SEAT_DISTANCE * step, id)).collect();
+    voters.sort_unstable();
+    voters.into_iter().map(|(_, id)| id)
+}
+
+impl Voting {
+    /// Plans the vote on a verified `proof`, or returns `None` if too few validators can vote. `has_own_vote` says whether
+    /// this relay's validator is about to.
+    pub fn new(context: &Context, votes: VoteSet, proof: MembershipProof, has_own_vote: bool) -> Option<Self> {
+        let own_vote = has_own_vote.then_some((context.id, VoterState::Asked { time: context.uptime }));
+        let others = list_voters(context, votes.get_group()).map(|id| (id, VoterState::Unasked));
+        let voters: Vec<_> = own_vote.into_iter().chain(others).collect();
+        (voters.len() >= votes.get_group().vote_quorum()).then_some(Self { votes, proof, voters, hedge_time: None })
+    }
+
+    pub fn list_asked_voters(&self) -> Vec<RelayId> {
+        self.voters.iter().filter(|(_, state)| *state != VoterState::Unasked).map(|&(id, _)| id).collect()
+    }
+
+    /// Counts the answer of a `voter` that has been asked. For a vote, returns how long after its request it came.
+    pub fn handle_answer(
+        &mut self,
+        context: &mut Context,
+        voter: RelayId,
+        answer: Result<wire::Vote, Rejection>,
+    ) -> Option<Duration> {
+        let (_, state) = self.voters.iter_mut().find(|(id, _)| *id == voter)?;
+        let VoterState::Asked { time } = *state else { return None };
+        let result = answer.and_then(|vote| self.votes.insert(&vote, &context.checker));
+        *state = result.map_or_else(|rejection| VoterState::Refused(rejection.code), |()| VoterState::Voted);
+        (*state == VoterState::Voted).then(|| context.uptime - time)
+    }
+
+    /// Asks as many validators as a certificate still needs, or all that are left once a vote is `hedge_slack` later
+    /// than its round trip. Fails if too few remain.
+    pub fn ask_voters(&mut self, context: &mut Context, hedge_slack: Duration) -> Result<(), Rejection> {
+        let is_hedge_due = self.hedge_time.take_if(|time| *time <= context.uptime).is_some();
+        // With a quorum of votes and no certificate, one of them is outdated.
+        let needed_count =
+            self.votes.get_group().vote_quorum().saturating_sub(self.count_voters(VoterState::Voted)).max(1);
+        let is_pending = |&&(id, state): &&(RelayId, VoterState)| {
+            matches!(state, VoterState::Asked { .. }) && context.peers.is_reachable(id)
+        };
+        let pending_count = self.voters.iter().filter(is_pending).count();
+        let mut asked = Vec::new();
+        for (voter, state) in self.voters.iter_mut().filter(|(_, state)| *state == VoterState::Unasked) {
+            if (pending_count + asked.len() < needed_count || is_hedge_due) && context.peers.is_reachable(*voter) {
+                asked.push(*voter);
+                *state = VoterState::Asked { time: context.uptime };
+                self.hedge_time =
+                    self.hedge_time.max(Some(context.uptime + context.peers.get_round_trip(*voter) + hedge_slack));
+            }
+        }
+        self.send_requests(context, &asked, !is_hedge_due);
+        if pending_count + asked.len() >= needed_count { Ok(()) } else { Err(self.describe_failure()) }
+    }
+
+    /// With `has_attester`, the nearest of `voters` verifies the proof for the others.
+    fn send_requests(&self, context: &mut Context, voters: &[RelayId], has_attester: bool) {
+        let Some((&nearest, others)) = voters.split_first() else { return };
+        let (ballot, proof) = (Some(self.votes.ballot().to_wire()), Some(self.proof.to_wire()));
+        let request = wire::VoteRequest { ballot, proof, ..Default::default() };
+        let attestation_recipients = others.iter().filter(|_| has_attester).map(|voter| voter.0).collect();
+        let to_nearest = wire::VoteRequest { attestation_recipients, ..request.clone() };
+        send_validation(context, nearest, Validation::VoteRequest(to_nearest));
+        let to_others = wire::VoteRequest { attester: has_attester.then_some(nearest.0), ..request };
+        for &voter in others {
+            send_validation(context, voter, Validation::VoteRequest(to_others.clone()));
+        }
+    }
+
+    fn count_voters(&self, expected: VoterState) -> usize {
+        self.voters.iter().filter(|(_, state)| *state == expected).count()
+    }
+
+    /// Votes may exist by now, so the message may still be stored, unless two validators (one may lie) say otherwise.
+    pub fn describe_failure(&self) -> Rejection {
+        let permanent_codes =
+            [RejectionCode::Slashed, RejectionCode::NullifierUsed, RejectionCode::BadEpoch, RejectionCode::StaleRoot];
+        let code = permanent_codes.into_iter().find(|&code| self.count_voters(VoterState::Refused(code)) >= 2);
+        let detail = format!("the attempt ended with {} votes", self.count_voters(VoterState::Voted));
+        Rejection::new(code.unwrap_or(RejectionCode::Timeout), detail)
+    }
+}
