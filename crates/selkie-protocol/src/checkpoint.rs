@@ -74,6 +74,23 @@ fn hash_handover(network_id: &NetworkId, next_version: u32, next_keys: &[Bytes])
     hash_parts("selkie replica handover v1", &[&network_id.0, &next_version.to_le_bytes(), &next_keys.concat()])
 }
 
+fn hash_restore(previous: &ReplicaSet, next_keys: &[Bytes], restore_time_ms: u64) -> Hash {
+    let handover = hash_handover(&previous.network_id, previous.version + 1, next_keys);
+    hash_parts("selkie registry restore v1", &[&handover, &restore_time_ms.to_le_bytes()])
+}
+
+/// The operator's handover from `previous`, which has lost its majority, to the replicas with `public_keys`.
+pub fn sign_restore(
+    operator_keys: &RelayKeys,
+    previous: &ReplicaSet,
+    public_keys: Vec<Bytes>,
+    restore_time: Timestamp,
+) -> wire::ReplicaHandover {
+    let signature = operator_keys.sign_digest(&hash_restore(previous, &public_keys, restore_time.0));
+    let signatures = vec![wire::ReplicaSignature { signer_index: 0, signature }];
+    wire::ReplicaHandover { public_keys, signatures, restore_time_ms: restore_time.0 }
+}
+
 /// One replica's signature on an encoded checkpoint.
 pub fn sign_checkpoint(keys: &RelayKeys, network_id: &NetworkId, encoded: &[u8]) -> Bytes {
     keys.sign_digest(&hash_checkpoint(network_id, encoded))
@@ -88,17 +105,28 @@ pub fn sign_handover(keys: &RelayKeys, network_id: &NetworkId, next_version: u32
 #[derive(Clone, Debug)]
 pub struct ReplicaSet {
     network_id: NetworkId,
+    operator_key: PublicKey,
     version: u32,
+    restore_time: Timestamp,
     keys: Vec<PublicKey>,
 }
 
 impl ReplicaSet {
-    /// Refuses an empty set, and one that repeats a key.
-    pub fn new(network_id: NetworkId, version: u32, keys: Vec<PublicKey>) -> Result<Self, Rejection> {
-        if keys.is_empty() || keys.iter().map(PublicKey::relay_id).collect::<BTreeSet<_>>().len() != keys.len() {
-            return Err(Rejection::malformed(format!("replica set {version} is empty or repeats a relay")));
+    /// The set of a network file. Refuses an empty set, and one that repeats a key.
+    pub fn new(network_id: NetworkId, operator_key: PublicKey, keys: Vec<PublicKey>) -> Result<Self, Rejection> {
+        Self { network_id, operator_key, version: 0, restore_time: Timestamp(0), keys }.check_keys()
+    }
+
+    fn check_keys(self) -> Result<Self, Rejection> {
+        if self.keys.is_empty() || self.ids().collect::<BTreeSet<_>>().len() != self.keys.len() {
+            return Err(Rejection::malformed(format!("replica set {} is empty or repeats a relay", self.version)));
         }
-        Ok(Self { network_id, version, keys })
+        Ok(self)
+    }
+
+    /// When the operator last restored the registry, or 0. Of two chains, the one with the later restore is valid.
+    pub fn restore_time(&self) -> Timestamp {
+        self.restore_time
     }
 
     /// The number of handovers before this set.
@@ -139,13 +167,31 @@ impl ReplicaSet {
     /// Verifies `handover`, and returns the set that it installs.
     pub fn apply_handover(&self, handover: &wire::ReplicaHandover) -> Result<Self, Rejection> {
         let keys = handover.public_keys.iter().map(|key| PublicKey::from_bytes(key)).collect::<Result<_, _>>()?;
-        let digest = hash_handover(&self.network_id, self.version + 1, &handover.public_keys);
-        self.verify_majority("replica handover", &digest, &handover.signatures)?;
-        Self::new(self.network_id, self.version + 1, keys)
+        let wire::ReplicaHandover { public_keys, signatures, restore_time_ms } = handover;
+        if *restore_time_ms == 0 {
+            let digest = hash_handover(&self.network_id, self.version + 1, public_keys);
+            self.verify_majority("replica handover", &digest, signatures)?;
+        } else if *restore_time_ms <= self.restore_time.0
+            || !self.is_signed_by_operator(&hash_restore(self, public_keys, *restore_time_ms), signatures)
+        {
+            let detail = "the restore is not signed by the network's operator_key, or precedes an earlier restore";
+            return Err(Rejection::new(RejectionCode::BadCertificate, detail));
+        }
+        let restore_time = self.restore_time.max(Timestamp(*restore_time_ms));
+        Self { version: self.version + 1, restore_time, keys, ..*self }.check_keys()
     }
 
+    /// The operator signs the first checkpoint after a restore, because relays link only with replicas that they know.
     pub(crate) fn verify_checkpoint(&self, signed: &wire::SignedCheckpoint) -> Result<(), Rejection> {
-        self.verify_majority("checkpoint", &hash_checkpoint(&self.network_id, &signed.checkpoint), &signed.signatures)
+        let digest = hash_checkpoint(&self.network_id, &signed.checkpoint);
+        if self.restore_time.0 > 0 && self.is_signed_by_operator(&digest, &signed.signatures) {
+            return Ok(());
+        }
+        self.verify_majority("checkpoint", &digest, &signed.signatures)
+    }
+
+    fn is_signed_by_operator(&self, digest: &Hash, signatures: &[wire::ReplicaSignature]) -> bool {
+        matches!(signatures, [only] if self.operator_key.has_signed(digest, &only.signature))
     }
 
     /// Whether `signature` is a replica's signature on `digest`.
@@ -153,7 +199,8 @@ impl ReplicaSet {
         self.keys.get(signature.signer_index as usize).is_some_and(|key| key.has_signed(digest, &signature.signature))
     }
 
-    /// Checks that a majority has signed `digest`. `name` says what it is the digest of.
+    /// Checks that a majority has signed `digest`, and that `signatures` holds nothing else, since the receiver keeps
+    /// it and passes it on. `name` says what it is the digest of.
     pub fn verify_majority(
         &self,
         name: &str,
@@ -161,15 +208,17 @@ impl ReplicaSet {
         signatures: &[wire::ReplicaSignature],
     ) -> Result<(), Rejection> {
         let mut signers = BTreeSet::new();
-        for signature in
-            signatures.iter().take(self.keys.len()).filter(|signature| self.is_signature(digest, signature))
-        {
-            signers.insert(signature.signer_index);
-            if signers.len() == self.majority() {
-                return Ok(());
-            }
-        }
-        let detail = format!("{name} has {} valid signatures, expected {}", signers.len(), self.majority());
+        let is_valid = |signature: &wire::ReplicaSignature| {
+            signers.insert(signature.signer_index) && self.is_signature(digest, signature)
+        };
+        let (count, expected) = (signatures.len(), self.majority()..=self.keys.len());
+        let detail = if !expected.contains(&count) {
+            format!("{name} has {count} signatures, expected {expected:?}")
+        } else if !signatures.iter().all(is_valid) {
+            format!("{name} has an invalid or repeated signature")
+        } else {
+            return Ok(());
+        };
         Err(Rejection::new(RejectionCode::BadCertificate, detail))
     }
 }

@@ -187,7 +187,7 @@ impl Directory {
     /// Authenticates a checkpoint and, by its `directory_hash`, this directory.
     pub fn verify_head(&self, signed: &wire::SignedCheckpoint) -> Result<Checkpoint, Rejection> {
         let checkpoint = self.verify_checkpoint(signed)?;
-        if checkpoint.directory_hash != self.hash {
+        if checkpoint.directory_hash != self.hash || checkpoint.replica_set_version != self.replicas().version() {
             let detail = format!("the checkpoint at height {} names another directory", checkpoint.height);
             return Err(Rejection::new(RejectionCode::BadCertificate, detail));
         }

@@ -40,7 +40,7 @@ pub const WIRE_DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/de
 
 pub use batch_signature::SignatureChecker;
 pub use certificate::{CertifiedMessage, CheckedVote, VoteSet, VoteStatement, sign_votes};
-pub use checkpoint::{Checkpoint, EPOCH_ROOT_AGE, ReplicaSet, sign_checkpoint, sign_handover};
+pub use checkpoint::{Checkpoint, EPOCH_ROOT_AGE, ReplicaSet, sign_checkpoint, sign_handover, sign_restore};
 pub use directory::{Directory, RelayInfo};
 pub use envelope::{
     Ballot, Envelope, MAX_PAYLOAD_BYTES, MessageId, PAYLOAD_OVERHEAD_BYTES, SIZE_CLASSES, Tag, TagPrefix,

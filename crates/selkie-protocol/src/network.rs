@@ -255,7 +255,7 @@ impl Network {
             ],
         ));
         let encoded = wire::Directory { relays, handovers: Vec::new() }.encode_to_vec().into();
-        let genesis = Directory::decode_from_genesis(id, ReplicaSet::new(id, 0, replica_keys)?, encoded)?;
+        let genesis = Directory::decode_from_genesis(id, ReplicaSet::new(id, operator_key, replica_keys)?, encoded)?;
         Ok(Self { id, file, verifying_key, proving_key_hash, operator_key, genesis: Arc::new(genesis) })
     }
 

@@ -265,8 +265,11 @@ fn a_checkpoint_needs_a_majority_of_the_replica_set_that_the_handovers_install()
             signer_index,
             signature: sign_handover(&test.relay_keys[signer_index as usize], &network.id, 1, &new_keys),
         };
-        let handover =
-            wire::ReplicaHandover { public_keys: new_keys.clone(), signatures: (0..signer_count).map(sign).collect() };
+        let handover = wire::ReplicaHandover {
+            public_keys: new_keys.clone(),
+            signatures: (0..signer_count).map(sign).collect(),
+            restore_time_ms: 0,
+        };
         let relays = network.genesis.relays().map(|relay| relay.to_wire()).collect();
         Directory::decode(network, wire::Directory { relays, handovers: vec![handover] }.encode_to_vec().into())
     };

@@ -10,6 +10,7 @@ mod raft;
 mod replica;
 mod request;
 mod request_verifier;
+mod restore;
 mod state;
 #[cfg(test)]
 mod testing;
@@ -17,6 +18,8 @@ mod testing;
 pub use bulk_load::write_bulk_load_file;
 pub use replica::{Clock, Outbound, Replica, ReplicaConfig};
 pub use request::{Request, sign_command, verify_request};
+pub use restore::{RestoreOrder, Restored, restore_backup};
+pub use state::PublishedChain;
 
 /// Runs hashing or disk work on tokio's blocking pool.
 async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

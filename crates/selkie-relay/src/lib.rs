@@ -23,7 +23,7 @@ mod task;
 mod test_cluster;
 mod validator;
 
-pub use chain::list_stored_checkpoints;
+pub use chain::{list_stored_checkpoints, restore_registry};
 pub use config::{Config, ConfigError};
 pub use context::Counters;
 pub use event::{Action, Event, Now, TICK_INTERVAL};

@@ -5,6 +5,7 @@ mod commands;
 mod harness;
 mod operations;
 mod promises;
+mod restore;
 mod roster;
 mod shared_home;
 mod takeover;

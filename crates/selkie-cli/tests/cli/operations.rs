@@ -10,7 +10,7 @@ use selkie_devnet::PortReservations;
 use crate::harness::{Process, Workspace, get_stdout, poll_until, reserve_machine};
 
 const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
-const REPLICAS: &str = "--replicas a/entry.toml b/entry.toml c/entry.toml d/entry.toml e/entry.toml";
+pub const REPLICAS: &str = "--replicas a/entry.toml b/entry.toml c/entry.toml d/entry.toml e/entry.toml";
 
 async fn wait_until_healthy(workspace: &Workspace) {
     let check = || workspace.run_with_input("network status --network net/network.toml --check".split(' '), b"");
@@ -19,15 +19,17 @@ async fn wait_until_healthy(workspace: &Workspace) {
 
 async fn init_relays(workspace: &Workspace, ports: &mut PortReservations) {
     for name in NAMES {
-        let [address, metrics_address] = [(); 2].map(|()| ports.reserve_any().unwrap());
-        let sockets = format!("--address {address} --listen {address} --metrics {metrics_address}");
-        workspace
-            .run(&format!("relay init --dir {name} --name {name} --region local {sockets} --allow-test-key"))
-            .await;
+        init_relay(workspace, ports, name).await;
     }
 }
 
-fn start_relay(workspace: &Workspace, name: &str) -> Process {
+pub async fn init_relay(workspace: &Workspace, ports: &mut PortReservations, name: &str) {
+    let [address, metrics_address] = [(); 2].map(|()| ports.reserve_any().unwrap());
+    let sockets = format!("--address {address} --listen {address} --metrics {metrics_address}");
+    workspace.run(&format!("relay init --dir {name} --name {name} --region local {sockets} --allow-test-key")).await;
+}
+
+pub fn start_relay(workspace: &Workspace, name: &str) -> Process {
     std::fs::copy(workspace.join("net/network.toml"), workspace.join(name).join("network.toml")).unwrap();
     workspace.spawn(&format!("relay --config {name}/relay.toml"))
 }

@@ -1,6 +1,7 @@
 //! Applies committed entries to the [`Registry`], off the async threads, and shares the result with readers.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use futures_util::{Stream, StreamExt};
@@ -12,6 +13,7 @@ use tokio::sync::watch;
 
 use super::snapshot_store::{Descriptor, SnapshotStore};
 use super::{Command, Entry, LogId, MAX_ENTRIES_PER_MESSAGE, SnapshotMeta, StoredMembership, Types};
+use crate::bulk_load::read_bulk_load_file;
 use crate::request_verifier::RequestVerifier;
 use crate::run_blocking;
 use crate::state::{Outcome, Registry};
@@ -36,6 +38,19 @@ pub struct StateMachine {
 }
 
 impl StateMachine {
+    /// Loads the newest snapshot, or else the initial state. Blocks.
+    pub fn open(network: Arc<Network>, snapshots: SnapshotStore, bulk_load_file: Option<&Path>) -> io::Result<Self> {
+        let verifier = Arc::new(RequestVerifier::new(network.clone())?);
+        let snapshot = snapshots.get_current();
+        let registry = match (&snapshot, bulk_load_file) {
+            (Some(descriptor), _) => snapshots.load_registry(network.clone(), descriptor)?,
+            (None, Some(path)) => read_bulk_load_file(network.clone(), path)?,
+            (None, None) => Registry::new(network.clone()),
+        };
+        let applied = watch::Sender::new(Applied { registry, meta: snapshot.unwrap_or_default().meta });
+        Ok(Self { network, verifier, snapshots, applied })
+    }
+
     /// Applies one entry. An error means that this replica's state differs from the leader's.
     pub fn apply_entry(&self, Entry { log_id, payload }: Entry) -> io::Result<Result<Outcome, Rejection>> {
         let command = match payload {

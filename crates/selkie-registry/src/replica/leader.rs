@@ -101,7 +101,7 @@ impl Node {
         let attestation = Attestation::Handover { version: replicas.version() + 1, public_keys: public_keys.clone() };
         let is_valid = |signature: &_| replicas.is_handover_signature(&public_keys, signature);
         let signatures = self.collect_attestations(replicas, &attestation, is_valid).await?;
-        Some(wire::ReplicaHandover { public_keys, signatures })
+        Some(wire::ReplicaHandover { public_keys, signatures, restore_time_ms: 0 })
     }
 
     /// Makes the newest replica set the voters, once each new replica has the log and has applied it.

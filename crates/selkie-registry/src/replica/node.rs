@@ -21,13 +21,11 @@ use super::raft_network::RaftNetwork;
 use super::recovery::Recovery;
 use super::signer::{Head, Signer};
 use super::single_flight::SingleFlight;
-use crate::bulk_load::read_bulk_load_file;
 use crate::codec;
 use crate::raft::log_store::LogStore;
 use crate::raft::snapshot_store::SnapshotStore;
 use crate::raft::state_machine::{Applied, StateMachine};
 use crate::raft::{self, Membership, Raft};
-use crate::request_verifier::RequestVerifier;
 use crate::state::{MAX_DEAD_RELAY_COUNT, Observation, Outcome, Registry, SignedObservation, compute_majority_floor};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -58,21 +56,13 @@ impl Node {
     pub fn open(host: Arc<Host>) -> io::Result<Self> {
         let config = &host.config;
         let network = config.network.clone();
-        let verifier = Arc::new(RequestVerifier::new(network.clone())?);
         let log = LogStore::open(config.storage.clone())?;
         let snapshots = SnapshotStore::open(config.storage.clone())?;
-        let snapshot = snapshots.get_current();
-        let registry = match (&snapshot, &config.bulk_load_file) {
-            (Some(descriptor), _) => snapshots.load_registry(network.clone(), descriptor)?,
-            (None, Some(path)) => read_bulk_load_file(network.clone(), path)?,
-            (None, None) => Registry::new(network.clone()),
-        };
-        let applied = watch::Sender::new(Applied { registry, meta: snapshot.unwrap_or_default().meta });
         Ok(Self {
             peers: Arc::new(Peers::new(host.id, host.outbound.clone())),
             log,
             signer: Mutex::new(Signer::new(config.keys.clone(), network.id)),
-            machine: StateMachine { network, verifier, snapshots, applied },
+            machine: StateMachine::open(network, snapshots, config.bulk_load_file.as_deref())?,
             raft: watch::Sender::new(None),
             recovery: Recovery::new(),
             head: watch::Sender::new(None),

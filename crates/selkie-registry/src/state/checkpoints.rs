@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::{Checkpoint, Directory, EPOCH_DURATION, Epoch, Hash, Timestamp, hash_bytes, wire};
-use selkie_rln::{BUCKET_LEAF_COUNT, MerkleTree, TreeError, TreeNode};
+use selkie_rln::{BUCKET_LEAF_COUNT, Bucket, MerkleTree, TreeError, TreeNode};
 use serde::{Deserialize, Serialize};
 
 use super::{AttestedCut, Registry};
@@ -73,7 +73,7 @@ impl Registry {
         if self.requires_attestation() {
             return self.apply_attested_cut(&AttestedCut { order, observations: Vec::new() });
         }
-        self.append_checkpoint(&order, 0)
+        self.append_checkpoint(&order, 0, None)
     }
 
     /// Returns whether the entries of a version 1 log have ended.
@@ -84,10 +84,20 @@ impl Registry {
 
     /// Appends the checkpoint of a trusted `order`. Fails if this state has another `genesis_digest`.
     pub(super) fn cut_checkpoint(&mut self, order: &CutOrder) -> io::Result<()> {
-        self.append_checkpoint(order, CHECKPOINT_VERSION)
+        self.append_checkpoint(order, CHECKPOINT_VERSION, None)
     }
 
-    fn append_checkpoint(&mut self, order: &CutOrder, version: u32) -> io::Result<()> {
+    /// The same, if the relays do not have this state's tree but one with `published_roots` as its bucket roots.
+    pub(super) fn cut_checkpoint_over(&mut self, order: &CutOrder, published_roots: &[TreeNode]) -> io::Result<()> {
+        self.append_checkpoint(order, CHECKPOINT_VERSION, Some(published_roots))
+    }
+
+    fn append_checkpoint(
+        &mut self,
+        order: &CutOrder,
+        version: u32,
+        published_roots: Option<&[TreeNode]>,
+    ) -> io::Result<()> {
         if order.genesis_digest != self.ledger.genesis_digest {
             return Err(to_invalid_data("bulk_load_file is not the one that the registry started with"));
         }
@@ -103,7 +113,12 @@ impl Registry {
         }
 
         let pending = std::mem::take(&mut self.ledger.pending);
-        let delta = self.update_tree(&pending.leaves).map_err(to_invalid_data)?.encode_to_vec();
+        let mut delta = self.update_tree(&pending.leaves).map_err(to_invalid_data)?;
+        // No request precedes the first checkpoint, so its leaves are those of the bulk load.
+        if let Some(published_roots) = published_roots.or(previous.is_none().then_some(&[])) {
+            delta = self.compare_buckets(published_roots);
+        }
+        let delta = delta.encode_to_vec();
         let encoded = wire::Checkpoint {
             height: self.get_height() + 1,
             time_ms: time.0,
@@ -153,16 +168,22 @@ impl Registry {
         }
         self.tree.apply_changes(&changes)?;
 
-        let mut bucket_indices: BTreeSet<u32> = changes.iter().map(|(index, _)| index / BUCKET_LEAF_COUNT).collect();
-        if self.cuts.is_empty() {
-            // No request precedes the first checkpoint, so its leaves are those of the bulk load.
-            bucket_indices.extend(0..self.tree.get_bucket_roots().len() as u32);
-            delta.leaves_omitted = !bucket_indices.is_empty();
-        }
+        let bucket_indices: BTreeSet<u32> = changes.iter().map(|(index, _)| index / BUCKET_LEAF_COUNT).collect();
         for index in bucket_indices {
             let value = to_bytes(self.tree.get_bucket_root(index)?);
             delta.bucket_roots.push(wire::NodeChange { index, value, previous: Bytes::new() });
         }
         Ok(delta)
+    }
+
+    /// Returns a delta without leaves from the tree whose bucket roots are `published_roots`.
+    fn compare_buckets(&self, published_roots: &[TreeNode]) -> wire::TreeDelta {
+        let (roots, empty_root) = (self.tree.get_bucket_roots(), Bucket::new().get_root());
+        let describe_change = |index: usize| {
+            let [root, published] = [&roots[..], published_roots].map(|roots| roots.get(index).unwrap_or(&empty_root));
+            (root != published).then(|| wire::NodeChange::new(index as u32, root.as_bytes()))
+        };
+        let bucket_roots: Vec<_> = (0..roots.len().max(published_roots.len())).filter_map(describe_change).collect();
+        wire::TreeDelta { leaves: Vec::new(), leaves_omitted: !bucket_roots.is_empty(), bucket_roots }
     }
 }

@@ -270,7 +270,7 @@ impl Registry {
     }
 
     /// Sets the member's status, and empties its leaf if it still has one.
-    fn deactivate_member(&mut self, member: Member, status: Status) {
+    pub(super) fn deactivate_member(&mut self, member: Member, status: Status) {
         if let Status::Active { leaf_index } = member.get_status() {
             self.ledger.pending.leaves.insert(leaf_index, *TreeNode::EMPTY_LEAF.as_bytes());
             self.ledger.leaves.release_leaf(leaf_index);

@@ -74,6 +74,11 @@ impl BucketCache {
         Some(encode_nodes(&bucket.leaves))
     }
 
+    /// Forgets the buckets, which may be those of a chain that a restore has replaced.
+    pub fn clear_buckets(&mut self) {
+        self.buckets.clear();
+    }
+
     pub fn is_fetching(&self, bucket_index: u32) -> bool {
         self.fetches.contains_key(&bucket_index)
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use prost::Message;
 use rand::seq::{IteratorRandom, SliceRandom};
 use selkie_protocol::wire::{chain_message::Body, registry_message};
-use selkie_protocol::{Checkpoint, Directory, Hash, Network, Rejection, RelayId, require_field, wire};
+use selkie_protocol::{Checkpoint, Directory, Hash, Network, Rejection, RelayId, Timestamp, require_field, wire};
 use selkie_storage::{SegmentId, Storage, StorageError};
 
 use super::broadcast::list_recipients;
@@ -98,8 +98,8 @@ impl Follower {
     /// Handles an update that a replica or a peer has pushed.
     pub fn handle_update(&mut self, context: &mut Context, peer: RelayId, update: wire::ChainUpdate) {
         let own_height = self.get_height();
-        match read_height(update.checkpoint.as_ref()) {
-            Ok(height) if height > own_height + 1 => self.request_updates(context, peer),
+        match read_checkpoint(update.checkpoint.as_ref()) {
+            Ok(claimed) if claimed.height > own_height + 1 => self.request_updates(context, peer),
             _ => self.handle_page(context, peer, wire::ChainPage { snapshot: None, updates: vec![update] }),
         }
     }
@@ -111,9 +111,14 @@ impl Follower {
     }
 
     pub fn handle_page(&mut self, context: &mut Context, peer: RelayId, page: wire::ChainPage) {
-        let previous_height = self.get_height();
+        let (previous_height, has_snapshot) = (self.get_height(), page.snapshot.is_some());
         if let Err(error) = self.apply_page(context, peer, page) {
             tracing::debug!(%peer, %error, "refused chain data");
+            // The peer's snapshot shows whether a restore has replaced this relay's chain.
+            if !has_snapshot && peer != context.id {
+                self.ask_times.insert(peer, context.uptime);
+                send_chain_message(context, peer, Body::GetUpdatesAfter(0));
+            }
         }
         let height = self.get_height();
         if height == previous_height {
@@ -134,25 +139,44 @@ impl Follower {
             self.writer.request_rewrite();
             self.history_fetch_time = context.uptime;
         }
-        for update in page.updates {
-            if read_height(update.checkpoint.as_ref())? == self.get_height() + 1 {
+        for mut update in page.updates {
+            let claimed = read_checkpoint(update.checkpoint.as_ref())?;
+            if claimed.height == self.get_height() + 1 {
+                // No signature covers the presence of a directory that has not changed.
+                if update.directory == self.get_directory().encoded() && claimed.height > 1 {
+                    update.directory.clear();
+                }
                 self.apply_and_store(&context.network, Body::Update(update.clone()))?;
                 self.forward_update(context, peer, &update);
+            } else if claimed.height <= self.get_height()
+                && claimed.replica_set_version > self.get_directory().replicas().version()
+            {
+                return Err(Rejection::malformed(format!("height {} belongs to another chain", claimed.height)));
             }
         }
         Ok(())
     }
 
+    /// A chain with a later restore replaces this one at any height, and one with an earlier restore never does.
     fn needs_snapshot(
         &self,
         context: &Context,
         peer: RelayId,
         snapshot: &wire::ChainSnapshot,
     ) -> Result<bool, Rejection> {
-        let checkpoint = Checkpoint::decode(&require_field("checkpoint", snapshot.checkpoint.as_ref())?.checkpoint)?;
         let was_asked = self.ask_times.get(&peer).is_some_and(|&time| context.uptime < time + SNAPSHOT_TIMEOUT);
-        let is_old_enough = self.ledger.is_none() || checkpoint.time + MIN_SNAPSHOT_AGE <= context.now;
-        Ok(checkpoint.height > self.get_height() && (peer == context.id || was_asked && is_old_enough))
+        if !was_asked && peer != context.id {
+            return Ok(false);
+        }
+        let claimed = read_checkpoint(snapshot.checkpoint.as_ref())?;
+        let directory = Directory::decode(&context.network, snapshot.directory.clone())?;
+        let (replicas, own_replicas) = (directory.replicas(), self.get_directory().replicas());
+        if replicas.restore_time() != own_replicas.restore_time() {
+            return Ok(replicas.restore_time() > own_replicas.restore_time());
+        }
+        let is_old_enough = self.ledger.is_none() || Timestamp(claimed.time_ms) <= context.now - MIN_SNAPSHOT_AGE;
+        let is_later = claimed.height > self.get_height() && replicas.version() >= own_replicas.version();
+        Ok(is_later && (peer == context.id || is_old_enough))
     }
 
     pub fn handle_history(&mut self, context: &mut Context, history: wire::ChainHistory) {
@@ -188,6 +212,10 @@ impl Follower {
                         self.slashings.push(Arc::new(checkpoint));
                     }
                 }
+                return Ok(());
+            }
+            (Body::PastDelta(delta), Some(ledger)) => {
+                ledger.retain_past_delta(delta);
                 return Ok(());
             }
             _ => return Err(Rejection::malformed("the record is no snapshot, update or history")),
@@ -298,13 +326,13 @@ impl Follower {
 
     pub fn start_write(&mut self, context: &mut Context) {
         let (ledger, height) = (self.ledger.as_ref(), self.get_height());
-        let export_state = || ledger.map(export_records).unwrap_or_default();
+        let export_state = || ledger.map(Ledger::export_records).unwrap_or_default();
         self.writer.start_write(context, export_state, move |is_written| Completion::ChainWrite { height, is_written });
     }
 
     pub fn finish_write(&mut self, context: &mut Context, height: u64, is_written: bool) {
         self.writer.finish_write(context, is_written);
-        if is_written && height > self.durable_height {
+        if is_written && height != self.durable_height {
             self.durable_height = height;
             self.report_height(context);
         }
@@ -320,17 +348,7 @@ pub fn list_peers_above(context: &Context, height: u64) -> impl Iterator<Item = 
     context.peers.list_heartbeats().filter(move |(_, heartbeat)| heartbeat.chain_height > height).map(|(peer, _)| peer)
 }
 
-/// The height that an unverified checkpoint claims.
-fn read_height(signed: Option<&wire::SignedCheckpoint>) -> Result<u64, Rejection> {
-    Ok(wire::Checkpoint::decode(require_field("checkpoint", signed)?.checkpoint.clone())?.height)
-}
-
-/// The records that rebuild `ledger`: its oldest state, the history before that, and the updates after it.
-fn export_records(ledger: &Ledger) -> Vec<wire::ChainMessage> {
-    let (snapshot, updates) = ledger.export_after(0);
-    let mut checkpoints = ledger.history.list_before(ledger.base_height()).cloned().peekable();
-    let pages = std::iter::from_fn(|| Some(take_page(&mut checkpoints, 0)).filter(|page| !page.is_empty()));
-    let history = pages.map(|checkpoints| Body::History(wire::ChainHistory { checkpoints }));
-    let bodies = snapshot.map(Body::Snapshot).into_iter().chain(history).chain(updates.cloned().map(Body::Update));
-    bodies.map(|body| wire::ChainMessage { body: Some(body) }).collect()
+/// Decodes a checkpoint without verifying it.
+fn read_checkpoint(signed: Option<&wire::SignedCheckpoint>) -> Result<wire::Checkpoint, Rejection> {
+    Ok(wire::Checkpoint::decode(require_field("checkpoint", signed)?.checkpoint.clone())?)
 }

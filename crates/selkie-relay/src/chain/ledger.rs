@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
+use selkie_protocol::wire::chain_message::Body;
 use selkie_protocol::{
     Checkpoint, Directory, EPOCH_ROOT_AGE, Epoch, Network, Rejection, RejectionCode, decode_nodes, encode_nodes,
     hash_bytes, require_field, wire,
@@ -14,9 +15,12 @@ use selkie_rln::{BUCKET_COUNT, TreeNode, UpperTree};
 
 use super::history::History;
 use super::leaf_log::{LeafChange, LeafLog};
+use super::paging::take_page;
 
 /// The roots of the previous, the current and the next epoch.
 const MAX_EPOCH_ROOT_COUNT: usize = 3;
+/// About 70,000 leaf changes.
+const MAX_PAST_DELTA_BYTES: usize = 8 << 20;
 
 /// The chain's state at one checkpoint.
 #[derive(Clone)]
@@ -39,6 +43,9 @@ pub struct Ledger {
     /// Where `updates` start: the oldest epoch root, or the snapshot.
     base: Version,
     updates: VecDeque<wire::ChainUpdate>,
+    /// The encoded deltas before `updates`, oldest first. A restore of the registry takes the removals from them.
+    past_deltas: VecDeque<Bytes>,
+    past_delta_bytes: usize,
     pub history: History,
     pub leaf_log: LeafLog,
 }
@@ -75,6 +82,8 @@ impl Ledger {
             unhashed_bucket_roots: Vec::new(),
             epoch_roots: VecDeque::new(),
             updates: VecDeque::new(),
+            past_deltas: VecDeque::new(),
+            past_delta_bytes: 0,
         }
     }
 
@@ -108,9 +117,23 @@ impl Ledger {
         if self.epoch_roots.len() > MAX_EPOCH_ROOT_COUNT {
             self.epoch_roots.pop_front();
             let base = self.epoch_roots[0].clone();
-            self.updates.drain(..(base.checkpoint.height - self.base.checkpoint.height) as usize);
+            let retained = self.updates.split_off((base.checkpoint.height - self.base.checkpoint.height) as usize);
+            mem::replace(&mut self.updates, retained).iter().for_each(|update| self.retain_past_delta(&update.delta));
             self.base = base;
         }
+    }
+
+    pub fn retain_past_delta(&mut self, delta: &[u8]) {
+        self.past_deltas.extend((!delta.is_empty()).then(|| Bytes::copy_from_slice(delta)));
+        self.past_delta_bytes += delta.len();
+        while let Some(oldest) = self.past_deltas.pop_front_if(|_| self.past_delta_bytes > MAX_PAST_DELTA_BYTES) {
+            self.past_delta_bytes -= oldest.len();
+        }
+    }
+
+    /// Every encoded delta that is still held.
+    pub fn list_deltas(&self) -> impl Iterator<Item = &Bytes> {
+        self.past_deltas.iter().chain(self.updates.iter().map(|update| &update.delta))
     }
 
     /// The newest checkpoint.
@@ -154,9 +177,16 @@ impl Ledger {
         (snapshot, self.updates.iter().skip(height.saturating_sub(base_height).try_into().unwrap_or(usize::MAX)))
     }
 
-    /// The height of the snapshot that [`Ledger::export_after`] returns.
-    pub fn base_height(&self) -> u64 {
-        self.base.checkpoint.height
+    /// The records that rebuild this ledger: its oldest state, what precedes that, and the updates after it.
+    pub fn export_records(&self) -> Vec<wire::ChainMessage> {
+        let (snapshot, updates) = self.export_after(0);
+        let mut checkpoints = self.history.list_before(self.base.checkpoint.height).cloned().peekable();
+        let pages = std::iter::from_fn(|| Some(take_page(&mut checkpoints, 0)).filter(|page| !page.is_empty()));
+        let bodies = (snapshot.map(Body::Snapshot).into_iter())
+            .chain(pages.map(|checkpoints| Body::History(wire::ChainHistory { checkpoints })))
+            .chain(self.past_deltas.iter().cloned().map(Body::PastDelta))
+            .chain(updates.cloned().map(Body::Update));
+        bodies.map(|body| wire::ChainMessage { body: Some(body) }).collect()
     }
 }
 

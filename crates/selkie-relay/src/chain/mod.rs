@@ -13,6 +13,7 @@ mod ledger;
 mod log_writer;
 mod paging;
 mod request_queue;
+mod restore;
 mod scan;
 #[cfg(test)]
 mod tests;
@@ -33,6 +34,7 @@ use self::evidence_pool::EvidencePool;
 use self::follower::{Follower, list_peers_above};
 use self::gateway::Gateway;
 use self::ledger::Ledger;
+pub use self::restore::restore_registry;
 pub use self::scan::list_stored_checkpoints;
 use self::tree_service::TreeService;
 use crate::Lane;
@@ -165,8 +167,12 @@ impl Chain {
     }
 
     pub fn handle_message(&mut self, context: &mut Context, peer: RelayId, message: wire::ChainMessage) {
+        let restore_time = self.get_directory().replicas().restore_time();
         if let Some(Err(error)) = message.body.map(|body| self.dispatch_message(context, peer, body)) {
             tracing::debug!(%peer, %error, "refused chain message");
+        }
+        if restore_time != self.get_directory().replicas().restore_time() {
+            self.trees.cache.clear_buckets();
         }
         for checkpoint in self.follower.take_slashings() {
             for secret in &checkpoint.slashed_secrets {
@@ -197,6 +203,7 @@ impl Chain {
                 self.evidence.handle_reports(context, self.follower.get_directory(), &mut self.blocklist, &reports)?;
             }
             Body::GetEvidence(request) => self.evidence.serve_pull(context, peer, &request)?,
+            Body::PastDelta(_) => return Err(Rejection::malformed("past_delta is not sent between relays")),
         }
         Ok(())
     }

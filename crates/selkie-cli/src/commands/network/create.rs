@@ -112,8 +112,7 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
 }
 
 fn read_relays(arguments: &Arguments) -> Result<Vec<RelaySection>> {
-    let replica_count = arguments.replicas.len();
-    ensure!(replica_count == REPLICA_COUNT, "--replicas has {replica_count} entries, expected {REPLICA_COUNT}");
+    check_replica_count(&arguments.replicas)?;
     let paths = arguments.replicas.iter().chain(&arguments.relays).enumerate();
     paths
         .map(|(index, path)| Ok(RelaySection { is_replica: index < REPLICA_COUNT, ..read_entry_file(path)? }))
@@ -138,4 +137,10 @@ fn obtain_proof_keys(arguments: &Arguments) -> Result<(Vec<u8>, VerifyingKey)> {
 fn check_key_pair(proving_key: ProvingKey, verifying_key: &VerifyingKey) -> Result<()> {
     let (inputs, proof) = ceremony::prove_sample(&Prover::new(proving_key), &mut rand::rng());
     Ok(RlnVerifier::new(verifying_key).verify(&inputs, &proof)?)
+}
+
+pub fn check_replica_count(entry_files: &[PathBuf]) -> Result<()> {
+    let replica_count = entry_files.len();
+    ensure!(replica_count == REPLICA_COUNT, "--replicas has {replica_count} entries, expected {REPLICA_COUNT}");
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! `selkie network`: the operator's commands.
 
 mod create;
+mod restore;
 mod status;
 
 use anyhow::Result;
@@ -11,6 +12,8 @@ use crate::output::Output;
 pub enum Command {
     /// Create the network file, the operator's key and the issuer's key
     Create(create::Arguments),
+    /// Rebuild the registry from a backup, after the loss of three or more replicas' disks or keys
+    Restore(restore::Arguments),
     /// Show the registry, the newest root, and each relay's state, rates and rejections
     Status(status::Arguments),
 }
@@ -18,6 +21,7 @@ pub enum Command {
 pub async fn run_command(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Create(arguments) => create::create_network(&arguments, output),
+        Command::Restore(arguments) => restore::restore_registry(&arguments, output).await,
         Command::Status(arguments) => status::print_status(&arguments, output).await,
     }
 }

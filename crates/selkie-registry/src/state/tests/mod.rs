@@ -1,6 +1,7 @@
 mod checkpoints;
 mod members;
 mod relocation;
+mod restore;
 mod roster;
 
 use std::sync::Arc;

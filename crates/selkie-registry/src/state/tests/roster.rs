@@ -104,8 +104,11 @@ fn handover_needs_the_operator_and_a_majority() {
         signature: sign_handover(keys, &fixture.network.id, 1, &public_keys),
     };
     let signatures: Vec<_> = (0..3).zip(&fixture.keys.relay_keys).map(sign).collect();
-    let make_handover =
-        |count| wire::ReplicaHandover { public_keys: public_keys.clone(), signatures: signatures[..count].to_vec() };
+    let make_handover = |count| wire::ReplicaHandover {
+        public_keys: public_keys.clone(),
+        signatures: signatures[..count].to_vec(),
+        restore_time_ms: 0,
+    };
     assert!(fixture.registry.apply_handover(make_handover(3)).is_err());
 
     let old_public_key = encode_public_key(&fixture.keys.relay_keys[0]);

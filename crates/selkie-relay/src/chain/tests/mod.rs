@@ -6,4 +6,5 @@ mod gateway;
 mod offenders;
 mod registry;
 mod roots;
+mod signatures;
 mod trees;

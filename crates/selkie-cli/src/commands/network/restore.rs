@@ -1,0 +1,115 @@
+//! `selkie network restore`: the files from which a registry that has lost its majority starts again.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use fs_err::File;
+use futures_util::future::join_all;
+use selkie_client::{Environment, Session};
+use selkie_registry::{PublishedChain, RestoreOrder, Restored};
+use selkie_relay::read_key_file;
+use selkie_storage::Storage;
+use serde_json::json;
+
+use super::create::check_replica_count;
+use crate::commands::relay::read_entry_file;
+use crate::output::{Output, start_spinner};
+use crate::timeout::apply_timeout;
+
+const CONNECT_TIMEOUT: Option<Duration> = Some(Duration::from_secs(5));
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The network file
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// The operator.key that `selkie network create` has written
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The newest copy of a stopped replica's data directory, or of its registry-* files
+    #[arg(long, value_name = "DIR")]
+    backup: PathBuf,
+    /// The current data directory of any relay, or a directory with a copy of its chain-0.seg
+    #[arg(long, value_name = "DIR")]
+    chain: PathBuf,
+    /// The entry.toml files of the five relays that take over the registry: former replicas, other relays or new ones
+    #[arg(long, value_name = "ENTRY", num_args = 1.., required = true)]
+    replicas: Vec<PathBuf>,
+    /// Is created, with the files for those relays' data directories
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+}
+
+pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<()> {
+    let output_directory = arguments.dir.display();
+    ensure!(!arguments.dir.exists(), "{output_directory} already exists");
+    check_replica_count(&arguments.replicas)?;
+    let environment = Environment::load(&arguments.network)?;
+    let order = RestoreOrder {
+        network: environment.network.clone(),
+        operator_keys: read_key_file(&arguments.key)?,
+        replicas: arguments.replicas.iter().map(|path| Ok(read_entry_file(path)?.to_wire()?)).collect::<Result<_>>()?,
+        now: environment.clock.get_time(),
+    };
+
+    let spinner = start_spinner("Restoring the registry");
+    // The inputs stay untouched, and a failure leaves no files that could be installed by mistake.
+    let parent_directory = arguments.dir.parent().unwrap_or(&arguments.dir);
+    fs_err::create_dir_all(parent_directory)?;
+    let staging_directory = tempfile::tempdir_in(parent_directory)?;
+    copy_files(&arguments.backup, "registry-", staging_directory.path()).context("cannot read --backup")?;
+    copy_files(&arguments.chain, "chain-", staging_directory.path()).context("cannot read --chain")?;
+    let (chain, restored) = selkie_relay::restore_registry(&order, &Storage::open(staging_directory.path())?).await?;
+    let relay_count = check_head(&environment, &chain).await?;
+    fs_err::rename(staging_directory.path(), &arguments.dir)?;
+    drop(spinner);
+
+    let Restored { backup_height, member_count, unknown_checkpoint_count, .. } = restored;
+    let height = chain.head.height;
+    let text = format!(
+        "The backup is at height {backup_height} and the chain at {height}; {relay_count} relay(s) answered, and none is \
+         ahead.\nRestored {member_count} member(s). The removals of {unknown_checkpoint_count} checkpoint(s) are unknown.\n\
+         Stop the five replicas, delete their data/registry-* files, copy {output_directory}/*.seg into each data/, and \
+         start them."
+    );
+    let json = json!({
+        "backup_height": backup_height,
+        "height": height,
+        "relay_count": relay_count,
+        "member_count": member_count,
+        "unknown_checkpoint_count": unknown_checkpoint_count,
+    });
+    Ok(output.print_result(text, json)?)
+}
+
+/// Copies the files whose names start with `prefix`, and fails if there is none.
+fn copy_files(source_directory: &Path, prefix: &str, target_directory: &Path) -> Result<()> {
+    let mut entries = fs_err::read_dir(source_directory)?.collect::<Result<Vec<_>, _>>()?;
+    entries.retain(|entry| entry.file_name().to_string_lossy().starts_with(prefix));
+    ensure!(!entries.is_empty(), "{} has no file {prefix}*", source_directory.display());
+    for entry in entries {
+        // Unlike `fs::copy`, this does not inherit the permissions of a read-only backup.
+        let mut target = File::create(target_directory.join(entry.file_name()))?;
+        std::io::copy(&mut File::open(entry.path())?, &mut target)?;
+    }
+    Ok(())
+}
+
+/// Fails if a relay holds a later checkpoint, which the restore would discard. Returns how many relays have answered.
+async fn check_head(environment: &Environment, chain: &PublishedChain) -> Result<usize> {
+    let queries = chain.directory.relays().map(async |relay| {
+        let session = apply_timeout(CONNECT_TIMEOUT, Session::connect(environment, relay.clone())).await.ok()?.ok()?;
+        Some((session.get_view().checkpoint.height, &relay.name))
+    });
+    let answers: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
+    match answers.iter().max() {
+        Some((height, name)) if *height > chain.head.height => {
+            bail!(
+                "--chain ends at height {}, but relay {name} holds height {height}: copy its chain",
+                chain.head.height
+            )
+        }
+        _ => Ok(answers.len()),
+    }
+}

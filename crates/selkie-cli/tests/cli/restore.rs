@@ -1,0 +1,120 @@
+//! `selkie network restore`, as `docs/operations.md` describes it.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use rustix::process::Signal;
+use selkie_devnet::PortReservations;
+use serde_json::Value;
+
+use crate::harness::{Process, Workspace, poll_until, reserve_machine};
+use crate::operations::{REPLICAS, init_relay, start_relay};
+
+const RESTORE: &str = "network restore --network net/network.toml --key net/operator.key --dir restored";
+
+struct Deployment {
+    workspace: Workspace,
+    relays: BTreeMap<&'static str, Process>,
+}
+
+impl Deployment {
+    fn start_relays(&mut self, names: &[&'static str]) {
+        self.relays.extend(names.iter().map(|&name| (name, start_relay(&self.workspace, name))));
+    }
+
+    async fn stop_relays(&mut self, names: &[&str]) {
+        for name in names {
+            self.relays.remove(*name).unwrap().stop(Signal::TERM).await;
+        }
+    }
+
+    fn copy_segments(&self, source: &str, target: &str) {
+        fs::create_dir_all(self.workspace.join(target)).unwrap();
+        let entries = fs::read_dir(self.workspace.join(source)).unwrap().map(Result::unwrap);
+        for entry in entries.filter(|entry| entry.path().extension().is_some_and(|extension| extension == "seg")) {
+            fs::copy(entry.path(), self.workspace.join(target).join(entry.file_name())).unwrap();
+        }
+    }
+
+    /// Gives the stopped relays `names` the restored files, and starts them.
+    fn install_files(&mut self, names: &[&'static str]) {
+        for name in names {
+            let entries = fs::read_dir(self.workspace.join(name).join("data")).into_iter().flatten().flatten();
+            for entry in entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("registry-")) {
+                fs::remove_file(entry.path()).unwrap();
+            }
+            self.copy_segments("restored", &format!("{name}/data"));
+        }
+        fs::remove_dir_all(self.workspace.join("restored")).unwrap();
+        self.start_relays(names);
+    }
+
+    async fn wait_for_member_count(&self, member_count: u64) {
+        let has_count = async || {
+            let output =
+                self.workspace.run_with_input("--json network status --network net/network.toml".split(' '), b"");
+            let status: Value = serde_json::from_slice(&output.await.stdout).ok()?;
+            (status["leader"].is_string() && status["member_count"] == member_count).then_some(())
+        };
+        poll_until(has_count).await;
+    }
+}
+
+#[tokio::test]
+async fn registry_is_restored_after_the_loss_of_five_disks_and_then_of_three_keys() {
+    let (machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment { workspace: Workspace::new(), relays: BTreeMap::new() };
+    let (replicas, others) = (["a", "b", "c", "d", "e"], ["f", "g", "h"]);
+    for name in replicas.iter().chain(&others).chain(&["new"]) {
+        init_relay(&deployment.workspace, &mut ports, name).await;
+    }
+    let issuer_address = ports.reserve_any().unwrap();
+    let create = format!("network create --dir net --name test --issuer-url http://{issuer_address} --test-key");
+    deployment.workspace.run(&format!("{create} {REPLICAS} --relays f/entry.toml g/entry.toml h/entry.toml")).await;
+    deployment.start_relays(&[&replicas[..], &others].concat());
+    let issuer = "issuer run --network net/network.toml --key net/issuer.pem --data ledger --open";
+    let _issuer = deployment.workspace.spawn(&format!("{issuer} --listen {issuer_address}"));
+    deployment.wait_for_member_count(0).await;
+    deployment.workspace.register_members(&["alice", "bob", "leaver"]).await;
+    deployment.workspace.share_channel(&["alice", "bob"]).await;
+    deployment.workspace.run("--home alice send chat before").await;
+
+    deployment.stop_relays(&["a"]).await;
+    deployment.copy_segments("a/data", "backup");
+    deployment.workspace.run("--home leaver withdraw").await;
+    deployment.workspace.register_members(&["late"]).await;
+    deployment.stop_relays(&replicas[1..]).await;
+    replicas.iter().for_each(|name| fs::remove_dir_all(deployment.workspace.join(name).join("data")).unwrap());
+
+    for (inputs, expected) in [
+        ("--backup backup --chain backup", "copy its chain"),
+        ("--backup f/data --chain f/data", "has no file registry-*"),
+        ("--backup backup --chain net", "has no file chain-*"),
+    ] {
+        deployment.workspace.expect_failure(&format!("{RESTORE} {inputs} {REPLICAS}"), 1, expected).await;
+    }
+    let restore = format!("{RESTORE} --backup backup --chain f/data {REPLICAS}");
+    deployment.workspace.expect_failure(&restore.replace("net/operator", "a/relay"), 1, "operator_key").await;
+    assert_eq!(deployment.workspace.run_json(&restore).await["unknown_checkpoint_count"], 0);
+    deployment.install_files(&replicas);
+    deployment.wait_for_member_count(2).await;
+    deployment.workspace.register_members(&["carol"]).await;
+
+    // The disk of a surviving replica is the newest backup.
+    deployment.stop_relays(&replicas).await;
+    let next_replicas = "--replicas a/entry.toml b/entry.toml f/entry.toml g/entry.toml new/entry.toml";
+    deployment.workspace.run(&format!("{RESTORE} --backup a/data --chain h/data {next_replicas}")).await;
+    deployment.stop_relays(&["f", "g"]).await;
+    deployment.install_files(&["a", "b", "f", "g", "new"]);
+    deployment.wait_for_member_count(3).await;
+    deployment.workspace.register_members(&["dave"]).await;
+    deployment.workspace.run("roster remove c --network net/network.toml --key net/operator.key").await;
+
+    // The restarted validators abstain until the next epoch, so the other tests need not wait.
+    drop(machine);
+    deployment.workspace.run("--home alice send chat after --timeout 170").await;
+    let output = deployment.workspace.run("--home bob listen chat --count 2").await;
+    let mut texts: Vec<_> = output.lines().collect();
+    texts.sort_unstable();
+    assert_eq!(texts, ["after", "before"]);
+}

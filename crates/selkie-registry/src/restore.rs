@@ -1,0 +1,109 @@
+//! Builds, from one replica's backup and one relay's chain, the files from which five replicas start again.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use openraft::EntryPayload;
+use selkie_protocol::{Network, RelayKeys, ReplicaSet, Timestamp, sign_checkpoint, wire};
+use selkie_storage::Storage;
+
+use crate::codec::to_invalid_data;
+use crate::raft::log_store::{Log, LogStore};
+use crate::raft::snapshot_store::SnapshotStore;
+use crate::raft::state_machine::StateMachine;
+use crate::raft::{Command, LogId, Membership, SnapshotMeta, StoredMembership, Vote};
+use crate::state::{PublishedChain, Registry};
+
+/// The operator's part of a restore.
+pub struct RestoreOrder {
+    /// The network file.
+    pub network: Arc<Network>,
+    /// The keys of its `operator_key`.
+    pub operator_keys: RelayKeys,
+    /// The next replicas. Those that the directory lacks are admitted from the end of the lease.
+    pub replicas: Vec<wire::RelayEntry>,
+    /// The operator's clock, which only orders this restore after earlier ones.
+    pub now: Timestamp,
+}
+
+/// The result of [`restore_backup`].
+pub struct Restored {
+    /// The successor of the chain's head, signed by the operator.
+    pub update: wire::ChainUpdate,
+    /// The height of the backup's last checkpoint.
+    pub backup_height: u64,
+    /// The members that are active after the restore.
+    pub member_count: u64,
+    /// The checkpoints since the backup whose removals the chain no longer has.
+    pub unknown_checkpoint_count: u64,
+}
+
+/// Replaces the copy of a backup in `storage` with the state from which `order.replicas` continue `chain`. Blocks.
+pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storage: &Storage) -> io::Result<Restored> {
+    let RestoreOrder { network, operator_keys, replicas, now } = order;
+    if operator_keys.public_key() != network.operator_key {
+        return Err(to_invalid_data("the key is not the network's operator_key"));
+    }
+    let log = LogStore::open(storage.clone())?;
+    let machine = StateMachine::open(network.clone(), SnapshotStore::open(storage.clone())?, None)?;
+    let mut registry = replay_log(&log.read_log(), &machine, chain.head.height)?;
+    let backup_height = registry.get_height();
+    let Some(missed_count) = chain.head.height.checked_sub(backup_height) else {
+        let detail = format!("the chain ends at height {}, below the backup's {backup_height}", chain.head.height);
+        return Err(to_invalid_data(detail));
+    };
+    let known = chain.history.iter().filter(|(checkpoint, delta)| checkpoint.height > backup_height && delta.is_some());
+    let unknown_checkpoint_count = missed_count - known.count() as u64;
+
+    let restore_time = Timestamp(chain.directory.replicas().restore_time().max(chain.head.time).max(*now).0 + 1);
+    registry.replay_chain(chain)?;
+    let cut = registry.continue_chain(chain, operator_keys, replicas, restore_time)?;
+    let member_count = registry.get_member_count();
+    let meta = make_meta(cut.directory.replicas(), restore_time);
+    let (vote, purged) = (Some(Vote::new(restore_time.0, 0)), meta.last_log_id);
+    machine.snapshots.save_snapshot(registry, meta).await?;
+    log.rewrite_log(move |log| *log = Log { vote, purged, ..Log::default() }).await?;
+
+    let signature = sign_checkpoint(operator_keys, &network.id, &cut.encoded);
+    let signatures = vec![wire::ReplicaSignature { signer_index: 0, signature }];
+    let update = wire::ChainUpdate {
+        checkpoint: Some(wire::SignedCheckpoint { checkpoint: cut.encoded.clone(), signatures }),
+        delta: cut.delta.clone(),
+        directory: cut.directory.encoded().clone(),
+    };
+    Ok(Restored { update, backup_height, member_count, unknown_checkpoint_count })
+}
+
+/// Applies every entry, committed or not, except the cuts above `max_height`, which no relay has seen.
+fn replay_log(log: &Log, machine: &StateMachine, max_height: u64) -> io::Result<Registry> {
+    let snapshot_end = machine.snapshots.get_current_end();
+    let entries = log.list_entries_after(snapshot_end);
+    if snapshot_end.is_none() {
+        // A snapshot names its network. A whole log starts with the network file's replicas.
+        let genesis_ids = collect_ids(machine.network.genesis.replicas());
+        match log.entries.front().filter(|_| entries.is_some()).map(|entry| &entry.payload) {
+            Some(EntryPayload::Membership(first)) if first.voter_ids().eq(genesis_ids) => {}
+            Some(_) => return Err(to_invalid_data("the backup belongs to another network")),
+            None => return Err(to_invalid_data("the backup has neither a registry snapshot nor a whole registry log")),
+        }
+    }
+    for entry in entries.into_iter().flatten() {
+        let is_cut = matches!(entry.payload, EntryPayload::Normal(Command::Cut(_) | Command::AttestedCut(_)));
+        if !is_cut || machine.applied.borrow().registry.get_height() < max_height {
+            machine.apply_entry(entry.clone())?.ok();
+        }
+    }
+    Ok(machine.applied.borrow().registry.clone())
+}
+
+/// The term and the index are the time in milliseconds, and so above those of any log that may still turn up.
+fn make_meta(replicas: &ReplicaSet, restore_time: Timestamp) -> SnapshotMeta {
+    let last_log_id = Some(LogId::new(Vote::new(restore_time.0, 0).leader_id, restore_time.0));
+    let membership = Membership::new_with_defaults(vec![collect_ids(replicas)], []);
+    SnapshotMeta { last_log_id, last_membership: StoredMembership::new(last_log_id, membership) }
+}
+
+fn collect_ids(replicas: &ReplicaSet) -> BTreeSet<u32> {
+    replicas.ids().map(|id| id.0).collect()
+}

@@ -1,0 +1,116 @@
+use std::time::Duration;
+
+use prost::Message;
+use rand::rngs::ChaCha20Rng;
+use rand::{RngExt, SeedableRng};
+use selkie_protocol::wire::operator_command::Action;
+use selkie_protocol::{RejectionCode, wire};
+use selkie_rln::TreeNode;
+
+use super::Fixture;
+use crate::state::members::Status;
+use crate::state::{Outcome, PublishedChain, Registry};
+use crate::testing::{START_EPOCH, TestMember, encode_public_key, make_new_relay};
+use crate::{Request, sign_command};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+impl Fixture {
+    fn describe_chain(&self) -> PublishedChain {
+        let cuts = self.registry.get_cuts().iter();
+        let history: Vec<_> =
+            cuts.map(|cut| (cut.checkpoint.clone(), wire::TreeDelta::decode(cut.delta.clone()).ok())).collect();
+        let (head, directory) = (history.last().unwrap().0.clone(), self.registry.directory.clone());
+        PublishedChain { head, directory, bucket_roots: self.registry.tree.get_bucket_roots(), history }
+    }
+
+    /// Restores `backup` onto four of the replicas and a new relay.
+    fn restore_backup(&mut self, backup: Registry, chain: &PublishedChain) {
+        let known = chain.directory.replicas().ids().skip(1).map(|id| chain.directory.get_relay(id).unwrap().to_wire());
+        let replicas: Vec<_> = known.chain([make_new_relay(9).1]).collect();
+        self.registry = backup;
+        self.registry.replay_chain(chain).unwrap();
+        let cut = self.registry.continue_chain(chain, &self.keys.operator_keys, &replicas, self.now).unwrap();
+        assert_eq!(cut.checkpoint.previous_hash, chain.head.hash);
+        self.reload_snapshot();
+    }
+}
+
+fn get_status(registry: &Registry, member: &TestMember) -> Option<Status> {
+    registry.members.get(&member.get_commitment()).map(|member| member.get_status())
+}
+
+/// Registers `member`, or else relocates, withdraws or slashes it.
+fn change_member(registry: &mut Registry, member: &TestMember, rng: &mut ChaCha20Rng) {
+    let (commitment, owner_key) = (member.get_commitment(), member.owner_key.get_public_key());
+    let request = match (get_status(registry, member), rng.random_range(0..4)) {
+        (None, _) => Request::Register { commitment, owner_key },
+        (Some(Status::Active { leaf_index }), 0 | 1) => {
+            Request::Locate { commitment, owner_key, vacated_leaf_index: Some(leaf_index), nonce: 0 }
+        }
+        (_, 2) => Request::Slash { commitment, secret: member.secret.clone() },
+        _ => Request::Withdraw { commitment, owner_key },
+    };
+    registry.apply_request(&request).ok();
+}
+
+#[test]
+fn every_member_of_a_backup_gets_the_status_that_the_chain_gave_it() {
+    let members: Vec<_> = (0..60).map(TestMember::new).collect();
+    for seed in 0..10 {
+        let (rng, mut fixture, mut backup) = (&mut ChaCha20Rng::seed_from_u64(seed), Fixture::new(9), None);
+        for step in 0..160 {
+            change_member(&mut fixture.registry, &members[rng.random_range(0..members.len())], rng);
+            if step % 4 == 3 {
+                fixture.cut_after(SECOND);
+                // Vacated leaves are then reused at once.
+                fixture.registry.rebuild_allocator();
+            }
+            backup = backup.or_else(|| (step == 50 + seed).then(|| fixture.registry.clone()));
+        }
+        let (backup, lost) = (backup.unwrap(), fixture.registry.clone());
+        fixture.restore_backup(backup.clone(), &fixture.describe_chain());
+
+        for member in &members {
+            match [&backup, &lost, &fixture.registry].map(|registry| get_status(registry, member)) {
+                [Some(_), Some(Status::Active { leaf_index }), restored] => {
+                    assert!(restored == Some(Status::Active { leaf_index }), "seed {seed}");
+                    assert_eq!(fixture.registry.tree.get_leaf(leaf_index), Ok(member.get_commitment().into()));
+                }
+                [Some(_), Some(Status::Withdrawn { .. }), restored] => {
+                    assert!(matches!(restored, Some(Status::Withdrawn { .. })), "seed {seed}");
+                }
+                [_, Some(Status::Slashed), restored] => assert!(restored == Some(Status::Slashed), "seed {seed}"),
+                _ => {
+                    let outcome = fixture.apply_request(&member.make_registration(&fixture.network));
+                    assert!(matches!(outcome, Ok(Outcome::Registered { .. })), "seed {seed}");
+                }
+            }
+        }
+        let leaves = fixture.cut_after(SECOND).tree.as_ref().unwrap().get_bucket(0).unwrap().get_leaves();
+        let leaf_count = leaves.iter().filter(|&&leaf| leaf != TreeNode::EMPTY_LEAF).count();
+        assert_eq!(fixture.registry.get_member_count(), leaf_count as u64, "seed {seed}");
+    }
+}
+
+#[test]
+fn restore_keeps_the_leased_rosters_and_no_later_command_can_be_replayed() {
+    let mut fixture = Fixture::new(9);
+    let backup = fixture.registry.clone();
+    let removal = Action::RemoveRelay(encode_public_key(&fixture.keys.relay_keys[8]));
+    let commands = [(1, Action::AdmitRelay(make_new_relay(1).1)), (2, removal)]
+        .map(|(sequence, action)| sign_command(&fixture.network, &fixture.keys.operator_keys, sequence, action));
+    for command in &commands {
+        fixture.expect_outcome(command, Outcome::Done);
+        fixture.cut_after(600 * SECOND);
+    }
+    let chain = fixture.describe_chain();
+    fixture.restore_backup(backup, &chain);
+
+    for epoch in START_EPOCH.through(chain.head.lease_end_epoch) {
+        let [old, new] =
+            [&chain.directory, fixture.registry.get_directory()].map(|directory| directory.get_roster(epoch));
+        assert_eq!(old.unwrap().hash() == new.unwrap().hash(), epoch < chain.head.lease_end_epoch, "epoch {epoch}");
+    }
+    fixture.expect_refusal(&commands[0], RejectionCode::Conflict);
+}

@@ -1,0 +1,92 @@
+//! Which signatures a relay accepts, keeps and follows.
+
+use bytes::Bytes;
+use prost::Message;
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::wire::{self, chain_message};
+use selkie_protocol::{RelayKeys, hash_bytes, sign_checkpoint, sign_restore};
+
+use super::cluster::{Cluster, SECOND, START_EPOCH};
+use crate::chain::log_writer::MAX_APPENDED_COUNT;
+use crate::chain::restore::describe_chain;
+
+#[test]
+fn surplus_data_in_an_update_is_neither_kept_nor_passed_on() {
+    let paddings: [fn(&mut Vec<wire::ReplicaSignature>); 4] = [
+        |signatures| signatures.resize(1000, wire::ReplicaSignature::default()),
+        |signatures| signatures[4].signature = vec![0; 520 << 10].into(),
+        |signatures| signatures[4] = signatures[0].clone(),
+        |_| {},
+    ];
+    for pad_signatures in paddings {
+        let mut cluster = Cluster::start(20);
+        let directory = cluster.network.network.genesis.encoded().clone();
+        cluster.filter = Box::new(move |from, _, mut body| {
+            if let (0, Body::Chain(wire::ChainMessage { body: Some(chain_message::Body::Update(update)) })) =
+                (from, &mut body)
+            {
+                pad_signatures(&mut update.checkpoint.as_mut()?.signatures);
+                update.directory = directory.clone();
+            }
+            Some(body)
+        });
+        cluster.add_member(1);
+        cluster.run_until_all(SECOND, |_, chain| chain.get_height() == 2);
+        for node in &cluster.nodes {
+            assert!(node.chain.follower.ledger().unwrap().export_after(1).1.eq(&cluster.registry.updates[1..]));
+        }
+    }
+}
+
+/// Returns the registry's head as the checkpoint of a restore onto relays 4 to 8, which `keys` signs.
+fn make_restored_snapshot(cluster: &Cluster, keys: &RelayKeys) -> wire::ChainSnapshot {
+    let (network, snapshot) = (&cluster.network.network, cluster.registry.make_snapshot());
+    let public_keys = cluster.network.relay_keys[4..].iter().map(|keys| keys.public_key().as_bytes().to_vec().into());
+    let mut directory = wire::Directory::decode(snapshot.directory).unwrap();
+    directory.handovers.push(sign_restore(keys, network.genesis.replicas(), public_keys.collect(), cluster.get_time()));
+    let directory = Bytes::from(directory.encode_to_vec());
+    let head = wire::Checkpoint::decode(snapshot.checkpoint.unwrap().checkpoint).unwrap();
+    let directory_hash = hash_bytes(&directory).to_vec().into();
+    let checkpoint = wire::Checkpoint { directory_hash, replica_set_version: 1, ..head }.encode_to_vec();
+    let signatures =
+        vec![wire::ReplicaSignature { signer_index: 0, signature: sign_checkpoint(keys, &network.id, &checkpoint) }];
+    let checkpoint = Some(wire::SignedCheckpoint { checkpoint: checkpoint.into(), signatures });
+    wire::ChainSnapshot { checkpoint, directory, bucket_roots: snapshot.bucket_roots }
+}
+
+#[test]
+fn restored_chain_replaces_the_former_replicas_chain_only_with_the_operators_signature() {
+    let mut cluster = Cluster::start(9);
+    cluster.add_member(1);
+    let restored = make_restored_snapshot(&cluster, &cluster.network.operator_keys);
+    let forged = make_restored_snapshot(&cluster, &cluster.network.relay_keys[0]);
+    cluster.add_member(2);
+    cluster.run_for(SECOND);
+    cluster.deliver_chain_message(8, 8, chain_message::Body::Snapshot(forged));
+    assert_eq!(cluster.nodes[8].chain.get_height(), 3);
+
+    cluster.deliver_chain_message(8, 8, chain_message::Body::Snapshot(restored.clone()));
+    let update = wire::ChainUpdate { checkpoint: restored.checkpoint.clone(), ..wire::ChainUpdate::default() };
+    (1..8).for_each(|index| cluster.deliver_chain_message(8, index, chain_message::Body::Update(update.clone())));
+    // Relay 0 keeps offering the longer chain.
+    cluster.run_for(15 * SECOND);
+    cluster.deliver_chain_message(1, 1, chain_message::Body::Snapshot(cluster.registry.make_snapshot()));
+    cluster.restart_node(2);
+    assert!(cluster.nodes[1..].iter().all(|node| node.chain.get_signed_head() == restored.checkpoint.as_ref()));
+}
+
+#[test]
+fn deltas_for_a_restore_outlive_the_rewrite_of_the_stored_chain() {
+    let mut cluster = Cluster::start(5);
+    for number in 1..6 {
+        cluster.skip_to(START_EPOCH.start_time() + number * 60 * SECOND);
+        cluster.add_member(number);
+    }
+    for _ in 0..MAX_APPENDED_COUNT {
+        cluster.publish_checkpoint(false);
+    }
+    cluster.run_for(SECOND);
+    cluster.restart_node(0);
+    let history = describe_chain(cluster.nodes[0].chain.follower.ledger_mut().unwrap()).unwrap().history;
+    assert_eq!(history[1..].iter().map(|(_, delta)| delta.as_ref().unwrap().leaves.len()).sum::<usize>(), 5);
+}
