@@ -85,6 +85,14 @@ pub enum KeyError {
     /// The key has no input base, or too many.
     #[error("a verifying key has 1 to {max} input bases (IC), but this one has {0}", max = MAX_PUBLIC_INPUTS + 1)]
     InputBaseCount(usize),
+    /// Two points have a relation that a setup with secret contributions never gives them.
+    #[error("verifying key point {name} equals {other_name} or its negation, so anyone may be able to forge proofs")]
+    Degenerate {
+        /// `alpha`, `beta`, `delta` or `IC[index]`.
+        name: String,
+        /// Another point of the key, or a public one.
+        other_name: String,
+    },
     /// A point of the key is not a valid group element.
     #[error("verifying key point {name} {reason}")]
     InvalidPoint {

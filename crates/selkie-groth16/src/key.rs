@@ -1,6 +1,9 @@
 //! The verifying key and its stored format.
 
+use std::collections::HashMap;
+
 use blstrs::{G1Affine, G2Affine};
+use group::CurveAffine;
 
 use crate::encoding::{decode_g1, decode_g2};
 use crate::{G1Bytes, G2Bytes, KeyError, PointError};
@@ -78,8 +81,32 @@ impl VerifyingKey {
         bytes
     }
 
+    /// Refuses a key whose points show that its trapdoor is public, as when a phase of its setup had no contribution,
+    /// or that a proof does not bind every public input. Only the setup's transcript shows that a key is sound.
+    pub fn check_setup(&self) -> Result<(), KeyError> {
+        // snarkjs always uses the generator as gamma, which is sound.
+        let public_points = [("the generator", G2Affine::generator()), ("gamma", self.gamma)];
+        check_independence(public_points, [("delta".into(), self.delta), ("beta".into(), self.beta)])?;
+        let public_points = [("the generator", G1Affine::generator()), ("the identity", G1Affine::identity())];
+        let bases = self.input_bases.iter().enumerate().map(|(index, &base)| (format!("IC[{index}]"), base));
+        check_independence(public_points, [("alpha".into(), self.alpha)].into_iter().chain(bases))
+    }
+
     /// The number of public inputs that a statement has under this key.
     pub fn public_input_count(&self) -> usize {
         self.input_bases.len() - 1
     }
+}
+
+/// Checks that, up to the sign, each of `random_points` differs from the others and from `public_points`.
+fn check_independence<P: CurveAffine>(
+    public_points: [(&str, P); 2],
+    random_points: impl IntoIterator<Item = (String, P)>,
+) -> Result<(), KeyError> {
+    let encode_unsigned = |point: P| point.to_bytes().as_ref().min((-point).to_bytes().as_ref()).to_vec();
+    let mut names = HashMap::from(public_points.map(|(name, point)| (encode_unsigned(point), name.to_owned())));
+    random_points.into_iter().try_for_each(|(name, point)| match names.insert(encode_unsigned(point), name.clone()) {
+        Some(other_name) => Err(KeyError::Degenerate { name, other_name }),
+        None => Ok(()),
+    })
 }

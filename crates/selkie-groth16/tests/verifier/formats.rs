@@ -1,5 +1,7 @@
 //! The binary formats and the snarkjs files.
 
+use blstrs::{G1Affine, G2Affine, Scalar};
+use group::CurveAffine;
 use selkie_groth16::snarkjs::{read_key, read_proof, read_public_inputs, write_key, write_proof, write_public_inputs};
 use selkie_groth16::{KeyError, PROOF_BYTES, PointError, Proof, ProofLengthError, VerifyingKey};
 use serde_json::{Value, json};
@@ -14,6 +16,30 @@ fn get_proof_error(proof: &Value) -> String {
 fn proof_length_is_exact() {
     for length in [0, PROOF_BYTES - 1, PROOF_BYTES + 1] {
         assert_eq!(Proof::from_bytes(&vec![0; length]), Err(ProofLengthError(length)));
+    }
+}
+
+#[test]
+fn degenerate_key_is_refused_with_the_names_of_its_points() {
+    assert_eq!(load_key().check_setup(), Ok(()));
+    // The discrete logarithms of alpha, beta, gamma, delta, IC[0] and IC[1].
+    for (logarithms, expected) in [
+        ([2, 3, 1, 1, 6, 7], "delta equals gamma"),
+        ([2, 3, 4, -4, 6, 7], "delta equals gamma"),
+        ([2, 3, 4, 1, 6, 7], "delta equals the generator"),
+        ([2, -1, 4, 5, 6, 7], "beta equals the generator"),
+        ([2, 4, 4, 5, 6, 7], "beta equals gamma"),
+        ([2, 5, 1, 5, 6, 7], "beta equals delta"),
+        ([1, 3, 1, 5, 6, 7], "alpha equals the generator"),
+        ([2, 3, 1, 5, 6, 0], "IC[1] equals the identity"),
+        ([2, 3, 1, 5, 6, -6], "IC[1] equals IC[0]"),
+    ] {
+        let scalars = logarithms.map(|logarithm: i64| Scalar::from((logarithm + 10) as u64) - Scalar::from(10));
+        let g1 = scalars.map(|scalar| G1Affine::from(G1Affine::generator() * scalar).to_uncompressed());
+        let g2 = scalars.map(|scalar| G2Affine::from(G2Affine::generator() * scalar).to_uncompressed());
+        let key = VerifyingKey::from_points(&g1[0], &g2[1], &g2[2], &g2[3], &g1[4..]).unwrap();
+        let message = key.check_setup().unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
     }
 }
 

@@ -39,7 +39,7 @@ pub enum ImportError {
     /// A point is off the curve or outside the subgroup.
     #[error("{name} has a point that is not in the prime-order subgroup")]
     InvalidPoint { name: &'static str },
-    /// A point of the verifying key is the identity.
+    /// A point of the verifying key is the identity, or shows that the trapdoor is public.
     #[error(transparent)]
     VerifyingKey(#[from] KeyError),
     /// The key has the right sizes, but other constraints or inconsistent points.
@@ -90,6 +90,7 @@ pub fn export_r1cs() -> Vec<u8> {
 /// circuit, the powers of tau and the listed contributions.
 pub fn import_zkey(bytes: &[u8], rng: &mut impl CryptoRng) -> Result<ImportedKeys, ImportError> {
     let keys = zkey::read_zkey(bytes)?;
+    keys.verifying_key.check_setup()?;
     let (inputs, proof) = prove_sample(&Prover::new(keys.proving_key.clone()), rng);
     RlnVerifier::new(&keys.verifying_key).verify(&inputs, &proof).map_err(|_| ImportError::SampleProofRejected)?;
     Ok(keys)

@@ -93,6 +93,13 @@ fn a_malformed_container_is_refused() {
 }
 
 #[test]
+fn a_key_without_a_phase_1_contribution_is_refused() {
+    let sections = build_sections(&ProvingKey { alpha: G1Affine::generator(), ..KEYS.0.clone() });
+    let message = get_import_error(&encode_container(b"zkey", &sections)).to_string();
+    assert!(message.contains("alpha equals the generator"), "{message}");
+}
+
+#[test]
 fn a_key_with_other_parameters_or_no_contribution_is_refused() {
     let cases = [
         (1, 0, ImportError::WrongProofSystem),
