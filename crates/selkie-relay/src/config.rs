@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 const DEFAULT_METRICS_PORT: u16 = 9740;
 /// Holds a week of one relay's share, among 400, of a third of 20,000 messages/s.
-pub(crate) const DEFAULT_DISK_BUDGET_MB: NonZeroU32 = NonZeroU32::new(160_000).unwrap();
+pub const DEFAULT_DISK_BUDGET_MB: NonZeroU32 = NonZeroU32::new(160_000).unwrap();
 const DEFAULT_BANDWIDTH_BUDGET_MBIT_S: NonZeroU32 = NonZeroU32::new(100).unwrap();
 const DEFAULT_MAX_MEMBER_CONNECTIONS: usize = 4096;
 

@@ -24,7 +24,7 @@ mod test_cluster;
 mod validator;
 
 pub use chain::{list_stored_checkpoints, restore_registry};
-pub use config::{Config, ConfigError};
+pub use config::{Config, ConfigError, DEFAULT_DISK_BUDGET_MB};
 pub use context::Counters;
 pub use event::{Action, Event, Now, TICK_INTERVAL};
 pub use key_file::{KeyFileError, create_secret_file, read_key_file, write_key_file};

@@ -1,16 +1,19 @@
 //! `selkie relay`: setting up and running one relay.
 
+mod disk_report;
+
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use selkie_protocol::{Network, RelayInfo, RelayKeys, RelaySection, parse_toml};
+use selkie_protocol::{Network, Parameters, RelayInfo, RelayKeys, RelaySection, parse_toml};
 use selkie_relay::{Config, SystemEnvironment, write_key_file};
 use selkie_transport::PublicAddress;
 use serde_json::json;
 
+use self::disk_report::DiskReport;
 use crate::output::Output;
 use crate::shutdown::watch_signals;
 
@@ -59,7 +62,7 @@ struct InitArguments {
     /// Serves /metrics, /health and /ready without authentication [default: 127.0.0.1:9740]
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
-    /// The most disk space to use [default: 20000]
+    /// The most disk space to use. It limits the average rate of messages [default: 160000]
     #[arg(long, value_name = "MB")]
     disk_budget_mb: Option<NonZeroU32>,
     /// The sending rate above which the relay refuses requests for history [default: 100]
@@ -98,17 +101,19 @@ fn create_relay(arguments: &InitArguments, output: Output) -> Result<()> {
     write_key_file(&key_file, &keys)?;
     fs_err::write(&config_file, config.to_toml())?;
     fs_err::write(&entry_file, toml::to_string(&entry)?)?;
+    let retention = network.as_ref().map_or(Parameters::default(), |network| *network.parameters()).retention();
+    let disk = DiskReport::measure(&arguments.dir, &config, retention)?;
     let next_step = match network {
         Some(network) => fs_err::write(&network_file, network.to_toml()).map(|()| "Then".into())?,
         None => format!("Save the network file as {}, then", network_file.display()),
     };
     let text = format!(
-        "Created relay {}. Send {} to the network's operator.\n{next_step} run: selkie relay --config {}",
+        "Created relay {}. Send {} to the network's operator.\n{disk}{next_step} run: selkie relay --config {}",
         keys.relay_id(),
         entry_file.display(),
         config_file.display()
     );
-    let json = json!({ "id": keys.relay_id().to_string(), "entry_file": entry_file, "config_file": config_file });
+    let json = json!({ "id": keys.relay_id().to_string(), "entry_file": entry_file, "config_file": config_file, "disk": disk });
     Ok(output.print_result(text, json)?)
 }
 
