@@ -9,6 +9,7 @@ WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY .cargo .cargo
 COPY crates crates
+COPY fuzz fuzz
 RUN cargo build --release --locked --package selkie-cli
 
 FROM gcr.io/distroless/cc-debian12:nonroot

@@ -74,7 +74,7 @@ impl Devnet {
             program: program.into(),
             relays: configs.iter().map(|_| None).collect(),
             metrics_addresses: configs.iter().map(|config| config.metrics_address).collect(),
-            http: reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(2)).build()?,
+            http: selkie_voucher::configure_http_client().no_proxy().timeout(Duration::from_secs(2)).build()?,
             _ports: ports,
         };
         (0..count).try_for_each(|index| devnet.restart_relay(index))?;

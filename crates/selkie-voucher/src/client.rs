@@ -6,7 +6,9 @@ use reqwest::StatusCode;
 use serde::Serialize;
 
 use crate::api::{ErrorResponse, IssueRequest, IssueResponse, REFUNDS_PATH, RefundRequest, VOUCHERS_PATH};
-use crate::{BlindedVoucher, IssuerPublicKey, NetworkId, OwnerKey, Statement, Voucher, VoucherError};
+use crate::{
+    BlindedVoucher, IssuerPublicKey, NetworkId, OwnerKey, Statement, Voucher, VoucherError, configure_http_client,
+};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -48,7 +50,7 @@ impl IssuerClient {
     /// Creates a client of the issuer that the network file describes with `url` and `issuer_key`.
     pub fn new(url: &str, issuer_key: &str, network_id: &NetworkId) -> Result<Self, IssuerError> {
         Ok(Self {
-            http: reqwest::Client::builder().timeout(REQUEST_TIMEOUT).build()?,
+            http: configure_http_client().timeout(REQUEST_TIMEOUT).build()?,
             url: url.trim_end_matches('/').to_owned(),
             issuer_key: issuer_key.parse()?,
             network_id: *network_id,

@@ -69,7 +69,16 @@ impl IssuerSecretKey {
         IssuerPublicKey(self.0.public_key().expect("the parameters were checked on construction"))
     }
 
+    /// Checks that [`Self::sign_blinded`] accepts `blinded_message`. It uses only the public modulus.
+    pub fn check_blinded(&self, blinded_message: &[u8]) -> Result<(), VoucherError> {
+        let modulus: Vec<u8> = self.0.components().n().into_iter().skip_while(|&byte| byte == 0).collect();
+        let is_valid = blinded_message.len() == modulus.len() && blinded_message < &modulus[..];
+        if is_valid { Ok(()) } else { Err(VoucherError::InvalidBlindedMessage) }
+    }
+
     /// Signs a blinded message. The result is the same on every call.
+    ///
+    /// Its duration may reveal the result (RUSTSEC-2023-0071), so call it only for a requester who gets that anyway.
     pub fn sign_blinded(&self, blinded_message: &[u8]) -> Result<Vec<u8>, VoucherError> {
         self.0.blind_sign(blinded_message).map(|signature| signature.0).map_err(|_| VoucherError::InvalidBlindedMessage)
     }

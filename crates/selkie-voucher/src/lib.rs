@@ -5,11 +5,13 @@
 
 pub mod api;
 mod client;
+mod http;
 mod issuer_key;
 mod owner;
 mod voucher;
 
 pub use client::{IssuerClient, IssuerError};
+pub use http::configure_http_client;
 pub use issuer_key::{IssuerPublicKey, IssuerSecretKey};
 pub use owner::{OwnerKey, OwnerPublicKey, Statement};
 pub use voucher::{BlindedVoucher, Voucher};

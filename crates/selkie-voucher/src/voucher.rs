@@ -108,5 +108,9 @@ mod tests {
         assert_ne!(blind().finalize(&blind_signature).unwrap().signature, blind_signature);
         assert_eq!(blind().finalize(&[1; 256]).err(), Some(VoucherError::BadVoucherSignature));
         assert_eq!(secret_key.sign_blinded(&[0xff; 256]), Err(VoucherError::InvalidBlindedMessage));
+        let modulus = secret_key.get_public_key().0.components().n();
+        for message in [blind().get_message(), &modulus, &[0xff; 256], &[0; 256], &[1; 255], &[0; 257], &[]] {
+            assert_eq!(secret_key.check_blinded(message), secret_key.sign_blinded(message).map(drop));
+        }
     }
 }

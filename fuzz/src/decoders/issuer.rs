@@ -24,7 +24,7 @@ static SERVER: LazyLock<Server> = LazyLock::new(|| {
     let listener = runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, 0))).unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     runtime.spawn(open_issuer(&[]).unwrap().serve(listener, std::future::pending()));
-    Server { runtime, client: reqwest::Client::builder().no_proxy().build().unwrap(), url }
+    Server { runtime, client: selkie_voucher::configure_http_client().no_proxy().build().unwrap(), url }
 });
 
 static BLINDED: LazyLock<BlindedVoucher> =

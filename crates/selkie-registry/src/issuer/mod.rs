@@ -18,7 +18,7 @@ use axum::{Json, Router};
 use selkie_protocol::{Hash, Network, StatusStatement, hash_bytes, hash_parts};
 use selkie_storage::{Storage, StorageError};
 use selkie_voucher::api::{ErrorResponse, IssueRequest, IssueResponse, REFUNDS_PATH, RefundRequest, VOUCHERS_PATH};
-use selkie_voucher::{IssuerPublicKey, IssuerSecretKey, OwnerPublicKey, Statement};
+use selkie_voucher::{IssuerPublicKey, IssuerSecretKey, OwnerPublicKey, Statement, VoucherError};
 use serde::Serialize;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -115,8 +115,9 @@ impl Issuer {
             Policy::Open => Check::Open,
             Policy::Invitations => Check::Invitations,
             Policy::Hook { url } => {
-                let client =
-                    reqwest::Client::builder().timeout(HOOK_TIMEOUT).redirect(reqwest::redirect::Policy::none());
+                let client = selkie_voucher::configure_http_client()
+                    .timeout(HOOK_TIMEOUT)
+                    .redirect(reqwest::redirect::Policy::none());
                 Check::Hook { url, client: client.build().map_err(OpenError::Hook)? }
             }
         };
@@ -167,14 +168,20 @@ impl Issuer {
         }
     }
 
-    /// Signs first, so that an invalid message spends nothing, and answers only after the claim is durably spent.
+    /// Uses the private key only after `claim` is durably spent on `blinded_message`. Otherwise the holder of a spent
+    /// claim could time any number of signatures that it does not get.
     fn sign_message(&self, claim: Option<Hash>, blinded_message: &[u8]) -> Result<Json<IssueResponse>, Failure> {
-        let blind_signature = self
-            .key
-            .sign_blinded(blinded_message)
-            .map_err(|error| Failure(StatusCode::BAD_REQUEST, error.to_string()))?;
+        let reject_message = |error: VoucherError| Failure(StatusCode::BAD_REQUEST, error.to_string());
+        self.key.check_blinded(blinded_message).map_err(reject_message)?;
+        self.spend_claim(claim, blinded_message)?;
+        #[cfg(test)]
+        tests::SIGNATURE_COUNT.with(|count| count.update(|count| count + 1));
+        Ok(Json(IssueResponse { blind_signature: self.key.sign_blinded(blinded_message).map_err(reject_message)? }))
+    }
+
+    fn spend_claim(&self, claim: Option<Hash>, blinded_message: &[u8]) -> Result<(), Failure> {
         match claim.map_or(Ok(true), |claim| self.ledger.spend_claim(&claim, &hash_bytes(blinded_message))) {
-            Ok(true) => Ok(Json(IssueResponse { blind_signature })),
+            Ok(true) => Ok(()),
             Ok(false) => Err(Failure(StatusCode::CONFLICT, "the credential or refund is already used".into())),
             Err(error) => {
                 tracing::error!(%error, "cannot write the issuer's ledger");

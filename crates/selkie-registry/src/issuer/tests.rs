@@ -1,3 +1,4 @@
+use std::cell::Cell;
 use std::sync::Arc;
 
 use axum::http::StatusCode;
@@ -11,6 +12,11 @@ use tokio::net::TcpListener;
 
 use super::{InvitationKey, Issuer, OpenError, Policy, repair_ledger};
 use crate::testing::{ISSUER_KEY, load_disk, make_network, save_disk};
+
+thread_local! {
+    /// The private-key operations of this thread.
+    pub static SIGNATURE_COUNT: Cell<usize> = const { Cell::new(0) };
+}
 
 async fn bind_loopback() -> (TcpListener, String) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -97,6 +103,19 @@ async fn damaged_ledger_is_refused_by_name_and_its_repair_revives_only_the_lost_
             revived_count += usize::from(client.request_voucher(&make_key(2), Some(code)).await.is_ok());
         }
         assert_eq!(revived_count, lost_count);
+    }
+}
+
+#[test]
+fn private_key_is_used_only_for_a_signature_that_the_caller_gets() {
+    let disk = Arc::new(MemoryDisk::new());
+    let storage = Storage::new(disk.clone()).unwrap();
+    let issuer = Issuer::open(make_network(5).network, ISSUER_KEY.clone(), storage, Policy::Invitations).unwrap();
+    for (byte, fault, status) in [(0xff, None, 400), (3, Some(DiskFault::Full), 503), (1, None, 200), (2, None, 409)] {
+        disk.set_fault(fault);
+        let result = issuer.sign_message(Some([7; 32]), &[byte; 256]);
+        assert_eq!(result.map_or_else(|failure| failure.0.as_u16(), |_| 200), status);
+        assert_eq!(SIGNATURE_COUNT.take(), usize::from(status == 200), "status {status}");
     }
 }
 

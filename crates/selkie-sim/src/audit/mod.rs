@@ -68,7 +68,7 @@ pub fn start_audit(run: &Run) -> Audit {
 impl Audit {
     /// Fetches the metrics page of each local relay, in order. A relay that is down or paused has none.
     pub async fn fetch_metrics(&self) -> Result<Vec<Option<String>>> {
-        let client = reqwest::Client::builder().no_proxy().timeout(METRICS_TIMEOUT).build()?;
+        let client = selkie_voucher::configure_http_client().no_proxy().timeout(METRICS_TIMEOUT).build()?;
         let fetch_page = async |relay: RelayIndex| {
             let log = fs_err::read_to_string(self.testbed.layout.get_relay(relay as usize).log_file).ok()?;
             let address = log.rsplit_once("metrics_address=")?.1.split_whitespace().next()?;
