@@ -23,6 +23,7 @@ pub fn start_attacks(run: &Arc<Run>) {
 async fn execute_attack(run: Arc<Run>, index: usize) -> Result<()> {
     let Some(attack) = ActiveAttack::start(run, index).await else { return Ok(()) };
     match attack.spec.kind {
+        AttackKind::LargeMessage => members::execute_turns::<members::LargeMessage>(attack).await,
         AttackKind::BusyChannel => members::execute_turns::<members::BusyChannel>(attack).await,
         AttackKind::DoubleSignal => members::execute_turns::<members::DoubleSignal>(attack).await,
         AttackKind::HistoryReader => members::execute_turns::<members::HistoryReader>(attack).await,

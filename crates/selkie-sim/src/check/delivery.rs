@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use super::soak::find_retention;
 use super::{Check, Context, Verdict};
 use crate::history::{Event, MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs};
 use crate::link::Node;
@@ -14,7 +15,9 @@ pub(super) fn check_deliveries(context: &Context, verdict: &mut Verdict) {
     let replica_counts = count_replicas(context);
     let sends = context.history.sends.iter().zip(replica_counts);
     let accepted: Vec<_> = sends.filter(|(send, _)| send.is_accepted()).collect();
-    check_replicas(&accepted, verdict);
+    let expiry_ms = find_retention(context.history).map(|retention_ms| context.history.end_ms - retention_ms);
+    let retained: Vec<_> = accepted.iter().copied().filter(|(send, _)| Some(send.scheduled_ms) >= expiry_ms).collect();
+    check_replicas(&retained, verdict);
     check_completeness(context, &accepted, verdict);
     check_duplicates(context, verdict);
     verdict.checks.extend([check_rejections(context), check_resolution(context)]);

@@ -6,6 +6,7 @@ mod outages;
 mod rate_cap;
 mod registration;
 mod removal;
+pub mod soak;
 #[cfg(test)]
 mod tests;
 mod validity;
@@ -145,6 +146,7 @@ pub fn check_history(topology: &Topology, history: &mut History) -> Verdict {
     rate_cap::check_rate_cap(&context, &mut verdict);
     removal::check_removals(&context, &mut verdict);
     delivery::check_deliveries(&context, &mut verdict);
+    soak::check_soak(&context, &mut verdict);
     validity::check_validity(&context, &mut verdict);
     verdict.checks.push(check_relay_exits(&context));
     verdict.checks.extend(check_memory(&context));

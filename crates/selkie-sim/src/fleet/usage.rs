@@ -14,6 +14,8 @@ const RECENT_SAMPLE_COUNT: usize = 8;
 
 /// Sums the increases of counters that start at zero in each process.
 pub struct UsageMeter {
+    /// The resident size at the last sample.
+    pub rss_bytes: u64,
     usage: RelayUsage,
     previous: Option<(Pid, u64, Status)>,
     recent_bytes: VecDeque<u64>,
@@ -21,7 +23,12 @@ pub struct UsageMeter {
 
 impl UsageMeter {
     pub(super) fn new(relay: RelayIndex) -> Self {
-        Self { usage: RelayUsage { relay, ..RelayUsage::default() }, previous: None, recent_bytes: VecDeque::new() }
+        Self {
+            rss_bytes: 0,
+            usage: RelayUsage { relay, ..RelayUsage::default() },
+            previous: None,
+            recent_bytes: VecDeque::new(),
+        }
     }
 
     pub(super) fn add_sample(&mut self, pid: Pid, status: Status) {
@@ -33,7 +40,8 @@ impl UsageMeter {
         self.usage.cpu_ms += cpu_ms.saturating_sub(previous_cpu_ms);
         self.usage.bytes_sent += sent_bytes;
         self.usage.verifications += status.verified_proofs - previous_status.verified_proofs;
-        self.usage.max_rss_bytes = self.usage.max_rss_bytes.max(stat.rss_bytes().get());
+        self.rss_bytes = stat.rss_bytes().get();
+        self.usage.max_rss_bytes = self.usage.max_rss_bytes.max(self.rss_bytes);
         self.recent_bytes.push_front(sent_bytes);
         self.recent_bytes.truncate(RECENT_SAMPLE_COUNT);
     }

@@ -63,6 +63,10 @@ pub enum Event {
     Deferred { key: MessageKey, time_ms: TimeMs },
     /// One relay's resources in the traffic phase that starts at `start_ms`.
     PhaseUsage { start_ms: TimeMs, usage: RelayUsage },
+    /// Messages expire this long after their epoch.
+    RetentionShortened { retention_ms: TimeMs },
+    /// The size of a relay's data directory, and its resident memory.
+    FootprintSampled { relay: RelayIndex, time_ms: TimeMs, disk_bytes: u64, rss_bytes: u64 },
 }
 
 /// What an attack did. Floods count here instead of recording each message.

@@ -53,13 +53,18 @@ impl MessageKey {
         };
         Self(prefix << 32 | u64::from(index))
     }
+
+    /// Returns whether the key is in [`KeySpace::Schedule`].
+    pub fn is_scheduled(self) -> bool {
+        self.0 >> 32 == 0
+    }
 }
 
 impl std::fmt::Display for MessageKey {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match *self {
             Self::UNKNOWN => write!(formatter, "an unknown message"),
-            Self(key) if key >> 32 == 0 => write!(formatter, "message {key}"),
+            Self(key) if self.is_scheduled() => write!(formatter, "message {key}"),
             Self(key) => write!(formatter, "message {key:#x}"),
         }
     }

@@ -21,6 +21,7 @@ pub struct RawMember {
     pub environment: Environment,
     /// Names the root that proofs are made against. The trapdoor proves any, so it must be one that holds the member.
     pub path: Arc<MemberPath>,
+    pub payload_bytes: usize,
     message_count: AtomicU32,
 }
 
@@ -41,6 +42,7 @@ impl RawMember {
             secret: run.testbed.keys.derive_secret(member),
             environment: run.testbed.build_environment(member).0,
             path: run.observations.first_path.clone(),
+            payload_bytes: PAYLOAD_BYTES,
             message_count: AtomicU32::new(0),
             member,
             run,
@@ -74,7 +76,7 @@ impl RawMember {
     ) -> Result<RawMessage> {
         let key = MessageKey::new(KeySpace::Member(self.member), self.message_count.fetch_add(1, Ordering::Relaxed));
         let invite = self.run.testbed.keys.derive_invite(channel);
-        let payload = invite.encrypt(epoch, MessageUid(rand::random()), &encode_payload(key, PAYLOAD_BYTES))?;
+        let payload = invite.encrypt(epoch, MessageUid(rand::random()), &encode_payload(key, self.payload_bytes))?;
         let tag = invite.derive_tag(epoch);
         let publish = session.build_publish(&self.secret, path, epoch, message_id, tag, payload).await?;
         Ok(RawMessage { key, channel, origin: Origin::Raw { epoch: epoch.0 as u32, message_id }, publish })

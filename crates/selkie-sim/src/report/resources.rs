@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::percentiles::{Histogram, Percentiles};
+use crate::check::soak::{Footprint, list_period_footprints};
 use crate::history::{Event, History, RelayUsage, Topology};
 
 /// What the relays used in a period. A maximum or median is over the relays' means.
@@ -55,11 +56,14 @@ pub struct ResourceFigures {
     /// Arrivals for which no phone had quota left.
     pub not_offered: u64,
     pub relays: Vec<RelayUsage>,
+    /// Empty unless the workload shortens the retention.
+    #[serde(default)]
+    pub retention_periods: Vec<Footprint>,
 }
 
 impl ResourceFigures {
     pub(super) fn new(topology: &Topology, history: &History, duration_s: f64, accepted_per_s: f64) -> Self {
-        let mut figures = Self::default();
+        let mut figures = Self { retention_periods: list_period_footprints(history), ..Self::default() };
         let mut lags = Histogram::default();
         for event in &history.events {
             match event {

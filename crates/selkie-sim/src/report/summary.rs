@@ -71,6 +71,11 @@ impl fmt::Display for Report {
         writeln!(formatter, "{:<24}{}", "relays", resources.load)?;
         let (cpu_s, rss_mb) = (resources.relay_cpu_s, resources.relay_max_rss_mb);
         writeln!(formatter, "{:<24}{cpu_s:.1} CPU s in all; at most {rss_mb:.0} MB each", "")?;
+        for (number, footprint) in (1..).zip(&resources.retention_periods) {
+            let [disk_mb, rss_mb] = [footprint.disk_bytes, footprint.rss_bytes].map(|bytes| bytes as f64 / 1e6);
+            let name = format!("  retention period {number}");
+            writeln!(formatter, "{name:<24}at most {disk_mb:.1} MB of disk and {rss_mb:.0} MB of memory")?;
+        }
         writeln!(
             formatter,
             "{:<24}{} real, {} simulated",

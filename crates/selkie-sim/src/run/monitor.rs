@@ -28,6 +28,24 @@ pub(super) async fn watch_relays(run: Arc<Run>) -> Result<()> {
     }
 }
 
+/// Records each relay's disk and memory use during the measured time, if the workload shortens the retention.
+pub(super) async fn sample_footprints(run: Arc<Run>) -> Result<()> {
+    let Some(retention_s) = run.get_plan().workload.network.retention_s else { return Ok(()) };
+    run.recorder.record_event(Event::RetentionShortened { retention_ms: convert_seconds(retention_s.into()) });
+    for time_ms in (0..run.get_plan().get_duration_ms()).step_by(PROGRESS_INTERVAL_MS as usize) {
+        run.clock.sleep_until(time_ms).await;
+        for relay in run.fleet.list_relays() {
+            // Expiry and faults delete files at any time.
+            let files =
+                std::fs::read_dir(run.testbed.layout.get_relay(relay as usize).data_directory).into_iter().flatten();
+            let disk_bytes = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
+            let rss_bytes = run.fleet.lock_host(relay).await.meter.rss_bytes;
+            run.recorder.record_event(Event::FootprintSampled { relay, time_ms, disk_bytes, rss_bytes });
+        }
+    }
+    Ok(())
+}
+
 /// Records what the relays and the generator use during the measured time, and returns just after its end.
 pub(super) async fn measure_resources(run: &Run) -> Result<()> {
     let counts = &run.testbed.proof_counts;

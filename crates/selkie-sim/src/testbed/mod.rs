@@ -85,6 +85,9 @@ impl Testbed {
         if plan.workload.has_fault(&[FaultAction::Join, FaultAction::Leave]) {
             parameters.lease_s = SHORT_LEASE_S;
         }
+        if let Some(retention_s) = plan.workload.network.retention_s {
+            (parameters.retention_s, parameters.evidence_retention_s) = (retention_s, retention_s);
+        }
         let blueprint = Blueprint {
             name: &plan.workload.name,
             first_epoch: creation_time.epoch().previous(),
@@ -138,6 +141,7 @@ impl Testbed {
                 config.bulk_load_file = relay.is_replica.then(|| Path::new("..").join(MEMBERS_FILE));
                 // The run measures what a relay can carry, so no volunteer's budget applies.
                 config.bandwidth_budget_mbit_s = NonZeroU32::new(10_000).expect("the budget is not zero");
+                config.disk_budget_mb = self.plan.workload.network.disk_budget_mb.unwrap_or(config.disk_budget_mb);
                 config.max_member_connections = config.max_member_connections.max(self.plan.members.online.len());
                 config.verifier_threads = NonZeroUsize::new(core_count.saturating_sub(1).max(1));
             })?;

@@ -7,6 +7,7 @@ mod target;
 mod tests;
 mod validate;
 
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::path::Path;
 
@@ -46,6 +47,9 @@ pub struct NetworkSpec {
     pub loss_percent: f64,
     pub relay_cores: Option<u32>,
     pub shared_cores: Option<u32>,
+    /// For messages and shares.
+    pub retention_s: Option<u32>,
+    pub disk_budget_mb: Option<NonZeroU32>,
 }
 
 /// The propagation delay of links.
@@ -162,6 +166,7 @@ pub enum AttackKind {
     SlowSubscriber,
     BusyChannel,
     HistoryReader,
+    LargeMessage,
 }
 
 impl AttackKind {

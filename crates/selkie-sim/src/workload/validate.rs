@@ -46,6 +46,7 @@ impl Workload {
             network.relay_cores.is_none() || network.shared_cores.is_none(),
             "network.relay_cores and network.shared_cores exclude each other"
         );
+        check_range("network.retention_s", network.retention_s.unwrap_or(120), 120..=86_400)?;
         check_range("network.shared_cores", network.shared_cores.unwrap_or(1), 1..=1_024)?;
         check_range("network.relay_cores", network.relay_cores.unwrap_or(1), 1..=1_024)
     }

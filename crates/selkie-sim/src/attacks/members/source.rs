@@ -5,12 +5,13 @@ use std::sync::{Arc, Mutex};
 
 use rand::seq::IndexedRandom;
 use selkie_client::{Environment, Error, MemberPath, Result, Session};
-use selkie_protocol::{Envelope, Epoch, MESSAGE_LIMIT, RejectionCode, RelayId};
+use selkie_protocol::{Envelope, Epoch, MAX_PAYLOAD_BYTES, MESSAGE_LIMIT, RejectionCode, RelayId};
 use selkie_rln::IdentitySecret;
 
 use crate::attacks::ActiveAttack;
-use crate::history::{MemberIndex, RelayIndex};
+use crate::history::{ChannelIndex, MemberIndex, RelayIndex};
 use crate::phones::{RawMember, RawMessage, describe_error};
+use crate::workload::AttackKind;
 
 /// An admitted connection.
 pub(in crate::attacks) struct Connection {
@@ -49,7 +50,10 @@ pub(in crate::attacks) struct Source {
 
 impl Source {
     pub fn new(attack: Arc<ActiveAttack>, member: MemberIndex) -> Self {
-        let member = RawMember::new(attack.run.clone(), member);
+        let mut member = RawMember::new(attack.run.clone(), member);
+        if attack.spec.kind == AttackKind::LargeMessage {
+            member.payload_bytes = MAX_PAYLOAD_BYTES;
+        }
         Self { attack, member, connection: Default::default(), slot_counts: Mutex::default() }
     }
 
@@ -117,6 +121,18 @@ impl Source {
     ) -> Result<RawMessage> {
         let channel = self.attack.run.get_plan().channels.draw_channel(&mut rand::rng());
         self.member.build_message(&connection.session, path, epoch, message_id, channel).await
+    }
+
+    /// Sends a valid message to `channel`, if the member has quota left.
+    pub async fn publish_within_quota(&self, channel: ChannelIndex) -> Result<()> {
+        let connection = self.get_connection(&self.member.secret).await?;
+        let Some(message_id) = self.take_slot(connection.epoch) else {
+            self.attack.count_result("no_quota");
+            return Ok(());
+        };
+        let (session, path) = (&connection.session, &connection.path);
+        let message = self.member.build_message(session, path, connection.epoch, message_id, channel).await?;
+        self.publish(&connection, &message).await.map(drop)
     }
 
     /// Sends a new message to a random validator, and records it in the history. Returns whether it was accepted.

@@ -98,3 +98,31 @@ fn send_that_stays_pending_without_a_fault_violates_p4() {
     scenario.add_fault(FaultAction::Kill, &[6], 100_000, Some(110_001));
     scenario.expect_failures(&[]);
 }
+
+#[test]
+fn only_a_message_older_than_the_retention_may_be_gone() {
+    for (retention_ms, expected_failures) in [(199_999, &[][..]), (200_000, &["stored_on_three"])] {
+        let mut scenario = Scenario::new();
+        scenario.history.events.push(Event::RetentionShortened { retention_ms });
+        scenario.history.disks.iter_mut().for_each(|disk| disk.keys.retain(|key| key.0 != 0));
+        scenario.expect_failures(expected_failures);
+    }
+}
+
+#[test]
+fn soak_finds_growth_after_the_warm_up_and_a_gap_in_acceptance() {
+    for (disk_bytes, rss_bytes, expected_failures) in
+        [(109, 119, &[][..]), (111, 100, &["disk_level"]), (100, 121, &["memory_level"])]
+    {
+        let mut scenario = Scenario::new();
+        scenario.history.events.extend([
+            Event::RetentionShortened { retention_ms: 120_000 },
+            Event::FootprintSampled { relay: 0, time_ms: 0, disk_bytes: 1, rss_bytes: 1 },
+            Event::FootprintSampled { relay: 0, time_ms: 359_000, disk_bytes: 100, rss_bytes: 100 },
+            Event::FootprintSampled { relay: 0, time_ms: 360_000, disk_bytes, rss_bytes },
+        ]);
+        scenario.expect_failures(expected_failures);
+        scenario.add_send(SENDER, Origin::Honest, 190_000, Outcome::Unresolved);
+        scenario.expect_failures(&[expected_failures, &["accepted_without_gap"]].concat());
+    }
+}
