@@ -230,7 +230,7 @@ impl Network {
     /// Validates `file`.
     pub fn new(file: NetworkFile) -> Result<Self, NetworkError> {
         file.check_values().map_err(NetworkError::Invalid)?;
-        let verifying_key = decode_verifying_key(&file.proof.verifying_key)
+        let verifying_key = decode_verifying_key(&file.proof)
             .map_err(|cause| NetworkError::Invalid(format!("proof.verifying_key: {cause}")))?;
         let proving_key_hash = decode_hex("proof.proving_key_hash", &file.proof.proving_key_hash)?;
         let operator_key = PublicKey::from_bytes(&decode_hex("operator_key", &file.operator_key)?)?;
@@ -276,8 +276,11 @@ impl std::fmt::Debug for Network {
     }
 }
 
-fn decode_verifying_key(text: &str) -> Result<VerifyingKey, Box<dyn std::error::Error>> {
-    let key = VerifyingKey::from_bytes(&BASE64.decode(text.trim().as_bytes())?)?;
+fn decode_verifying_key(proof: &ProofSection) -> Result<VerifyingKey, Box<dyn std::error::Error>> {
+    let key = VerifyingKey::from_bytes(&BASE64.decode(proof.verifying_key.trim().as_bytes())?)?;
+    if !proof.is_test_key {
+        key.check_setup()?;
+    }
     match key.public_input_count() {
         PublicInputs::COUNT => Ok(key),
         count => Err(format!("the key has {count} public inputs, expected {}", PublicInputs::COUNT).into()),

@@ -305,7 +305,9 @@ fn a_checkpoint_needs_a_majority_of_the_replica_set_that_the_handovers_install()
 
 #[test]
 fn the_network_id_survives_edits_to_addresses_and_the_way_editors_save() {
-    let network = TestNetwork::new(5).network;
+    let (_, key) = selkie_rln::generate_keys(&mut ChaCha12Rng::seed_from_u64(1));
+    let proof = ProofSection::new(&key, &[], "proving.key".as_ref(), true);
+    let network = TestNetwork::with_edit(5, |file| file.proof = proof).network;
     let text = network.to_toml();
     for variant in
         [text.replace("relay-0.invalid", "moved.invalid"), text.replace('\n', "\r\n"), format!("\u{feff}{text}")]
@@ -320,6 +322,7 @@ fn a_bad_network_file_is_refused_by_name() {
     let text = TestNetwork::new(5).network.to_toml();
     for (original, replacement, expected) in [
         ("version = 1", "version = 2", "version 2 is not supported"),
+        ("is_test_key = true", "is_test_key = false", "proof.verifying_key: verifying key point delta equals gamma"),
         ("lease_s", "leese_s", "unknown field `leese_s`"),
         ("unbonding_s = 172800", "unbonding_s = 60", "unbonding_s 60 must exceed"),
         ("relay-1.invalid:7400", "relay-1.invalid", "is not host:port"),
