@@ -27,3 +27,12 @@ If the issuer asked the registry for a member's state and then paid, a slashing 
 first commits the release, after which evidence is refused, and three replicas sign a certificate of it. The issuer checks
 that against the network file and needs no connection to any relay. It pays with a new blind voucher, so it does not learn
 which member the old one becomes.
+
+## Timing of the private key
+
+The `rsa` crate has an open advisory, RUSTSEC-2023-0071: the duration of a private-key operation on chosen input can reveal
+its result. That looks harmless for a blind signer, which hands the result out. But the issuer signed first and checked its
+ledger second, so the holder of one spent code could time any number of signatures that it did not get. It now spends the
+claim first. For the key itself, the source of 0.10.0-rc.18 multiplies the input by a fresh random factor before anything
+that depends on the key, and exponentiates with `crypto-bigint`. That is read, not measured. AWS-LC's raw RSA would
+have needed `unsafe` bindings of our own.
