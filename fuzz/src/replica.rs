@@ -23,7 +23,7 @@ use crate::fixture::{FIRST_EPOCH, ISSUER, MEMBERS, create_paused_runtime};
 const MAX_STEPS: usize = 24;
 /// Replicas whose files are damaged may never elect a leader.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(8);
-/// A snapshot and a log, which the other replicas download from the first.
+/// A snapshot and a log, which the other replicas download from the first two.
 const STORED_FILES: [(&str, &[u8]); 2] = [
     ("registry-log-0.seg", include_bytes!("../../crates/selkie-registry/fixtures/replica-v1/registry-log-0.seg")),
     (
@@ -71,7 +71,10 @@ pub fn run_script(input: &[u8]) {
             let config = ReplicaConfig {
                 network: TEST.network.clone(),
                 keys: Arc::new(TEST.relay_keys[index].clone()),
-                storage: Storage::new(first_disk.clone().filter(|_| index == 0).unwrap_or_default()).unwrap(),
+                storage: Storage::new(Arc::new(
+                    first_disk.as_deref().filter(|_| index < 2).cloned().unwrap_or_default(),
+                ))
+                .unwrap(),
                 clock: Arc::new(move || FIRST_EPOCH.end_time() + start.elapsed()),
                 bulk_load_file: first_disk.is_none().then(|| member_file.path().into()),
             };
@@ -91,7 +94,7 @@ pub fn run_script(input: &[u8]) {
     });
 }
 
-/// Returns the first replica's disk, or writes the `member_file` that all start from. Either may be damaged.
+/// Returns the first two replicas' disk, or writes the `member_file` that all start from. Either may be damaged.
 fn prepare_files(mutator: &mut Mutator, member_file: &Path) -> Result<Option<Arc<MemoryDisk>>> {
     let variant = mutator.input.int_in_range(0..=7)?;
     if variant == 7 {
@@ -113,7 +116,10 @@ impl Script<'_> {
     async fn deliver_frames(&self, mut receiver: mpsc::UnboundedReceiver<Frame>) {
         while let Some((sender, relay_id, frame)) = receiver.recv().await {
             if let (Some(target), Some(peer_frame::Body::Registry(mut message))) = (find_relay(relay_id), frame.body) {
-                if let Some(registry_message::Body::Replication(encoded)) = &mut message.body {
+                if let Some(
+                    registry_message::Body::Replication(encoded) | registry_message::Body::BulkReplication(encoded),
+                ) = &mut message.body
+                {
                     _ = self.edit_replication(encoded);
                 }
                 self.replicas[target].handle_message(get_relay_id(sender), message);

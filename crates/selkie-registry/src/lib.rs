@@ -3,6 +3,7 @@
 //! `state` is the deterministic state machine, `raft` replicates its commands with openraft, and [`Replica`] runs both
 //! inside a relay, over the relay's links and storage. [`issuer`] is the separate service that hands out stake.
 
+mod blocks;
 mod bulk_load;
 mod codec;
 pub mod issuer;

@@ -10,9 +10,8 @@ use selkie_storage::Storage;
 
 use crate::codec::to_invalid_data;
 use crate::raft::log_store::{Log, LogStore};
-use crate::raft::snapshot_store::SnapshotStore;
-use crate::raft::state_machine::StateMachine;
-use crate::raft::{Command, LogId, Membership, SnapshotMeta, StoredMembership, Vote};
+use crate::raft::state_machine::{Applied, StateMachine};
+use crate::raft::{Command, Entry, LogId, Membership, SnapshotMeta, StoredMembership, Vote};
 use crate::state::{PublishedChain, Registry};
 
 /// The operator's part of a restore.
@@ -46,7 +45,7 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
         return Err(to_invalid_data("the key is not the network's operator_key"));
     }
     let log = LogStore::open(storage.clone())?;
-    let machine = StateMachine::open(network.clone(), SnapshotStore::open(storage.clone())?, None)?;
+    let machine = StateMachine::open(network.clone(), storage.clone(), None)?;
     let mut registry = replay_log(&log.read_log(), &machine, chain.head.height)?;
     let backup_height = registry.get_height();
     let Some(missed_count) = chain.head.height.checked_sub(backup_height) else {
@@ -62,7 +61,14 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
     let member_count = registry.get_member_count();
     let meta = make_meta(cut.directory.replicas(), restore_time);
     let (vote, purged) = (Some(Vote::new(restore_time.0, 0)), meta.last_log_id);
-    machine.snapshots.save_snapshot(registry, meta).await?;
+    let snapshots = &machine.snapshots;
+    snapshots.promote_snapshot(snapshots.write_snapshot(&mut Applied {
+        registry,
+        meta,
+        next_snapshot_index: None,
+    })?)?;
+    snapshots.release_snapshots(&BTreeSet::new());
+    snapshots.remove_unused_files()?;
     log.rewrite_log(move |log| *log = Log { vote, purged, ..Log::default() }).await?;
 
     let signature = sign_checkpoint(operator_keys, &network.id, &cut.encoded);
@@ -90,9 +96,9 @@ fn replay_log(log: &Log, machine: &StateMachine, max_height: u64) -> io::Result<
     }
     for entry in entries.into_iter().flatten() {
         let is_cut = matches!(entry.payload, EntryPayload::Normal(Command::Cut(_) | Command::AttestedCut(_)));
-        if !is_cut || machine.applied.borrow().registry.get_height() < max_height {
-            machine.apply_entry(entry.clone())?.ok();
-        }
+        let is_unseen = is_cut && machine.applied.borrow().registry.get_height() >= max_height;
+        let payload = if is_unseen { EntryPayload::Blank } else { entry.payload.clone() };
+        machine.apply_entry(Entry { log_id: entry.log_id, payload })?.ok();
     }
     Ok(machine.applied.borrow().registry.clone())
 }

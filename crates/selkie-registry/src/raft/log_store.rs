@@ -12,7 +12,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use selkie_storage::{SegmentId, Storage};
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Entry, LogId, MAX_ENTRIES_PER_MESSAGE, Membership, Types, Vote};
+use super::{Command, Entry, LogId, MAX_ENTRIES_PER_MESSAGE, Membership, Types, Vote, select_higher_vote};
 use crate::{codec, run_blocking};
 
 const SEGMENT: SegmentId = SegmentId { kind: "registry-log", number: 0 };
@@ -131,9 +131,12 @@ impl LogStore {
     /// Damage can leave a log without the snapshot before it, which is then no more use than an old disk.
     pub async fn align_with_snapshot(&self, snapshot_end: Option<LogId>) -> io::Result<()> {
         if self.read_log().list_entries_after(snapshot_end).is_none() {
-            return self
-                .rewrite_log(move |log| *log = Log { vote: log.vote, purged: snapshot_end, entries: VecDeque::new() })
-                .await;
+            let restart_log = move |log: &mut Log| {
+                let snapshot_vote = snapshot_end.map(|id| Vote::new(id.leader_id.term, id.leader_id.node_id));
+                let vote = select_higher_vote(log.vote, snapshot_vote);
+                *log = Log { vote, purged: snapshot_end, entries: VecDeque::new() };
+            };
+            return self.rewrite_log(restart_log).await;
         }
         let last_log_id = self.read_log().get_last_log_id();
         self.write_records(vec![Record::TruncateAfter(last_log_id)]).await

@@ -2,6 +2,7 @@
 
 pub mod log_store;
 pub mod snapshot_store;
+mod snapshot_v1;
 pub mod state_machine;
 
 use std::fmt;
@@ -28,8 +29,10 @@ pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 
 /// At most about 150 KB, so that a page of the log does not delay votes on the same link.
 pub const MAX_ENTRIES_PER_MESSAGE: usize = 300;
-/// Entries kept behind the snapshot: ten minutes at peak, for a replica that restarts or downloads a snapshot.
-const RETAINED_ENTRY_COUNT: u64 = 30_000;
+/// Entries kept behind the snapshot: ten minutes at peak.
+pub const MIN_RETAINED_ENTRY_COUNT: u64 = 30_000;
+/// The same, for a replica that has or is downloading an older snapshot.
+pub const MAX_RETAINED_ENTRY_COUNT: u64 = 200_000;
 
 /// A log entry's payload.
 #[derive(Clone, Serialize, Deserialize)]
@@ -79,6 +82,11 @@ impl From<Refusal> for Rejection {
     }
 }
 
+/// Returns the higher of two votes.
+pub fn select_higher_vote(first: Option<Vote>, second: Option<Vote>) -> Option<Vote> {
+    if second > first { second } else { first }
+}
+
 /// Returns the Raft settings, with which the registry takes writes at round trips of up to 2 s.
 pub fn make_config() -> openraft::Config {
     openraft::Config {
@@ -94,7 +102,8 @@ pub fn make_config() -> openraft::Config {
         max_payload_entries: MAX_ENTRIES_PER_MESSAGE as u64,
         // A failure inside openraft's snapshot builder stops the node, so the replica saves snapshots itself.
         snapshot_policy: openraft::SnapshotPolicy::Never,
-        max_in_snapshot_log_to_keep: RETAINED_ENTRY_COUNT,
+        // It also purges the log itself.
+        max_in_snapshot_log_to_keep: u64::MAX,
         ..Default::default()
     }
 }

@@ -1,280 +1,210 @@
-//! Snapshots on disk. Each is one segment: the state's bytes in chunks, then a descriptor that marks it complete.
+//! Snapshots on disk. A descriptor names a manifest, which names the other blocks, so it fixes the whole state.
+//! Successive snapshots share most blocks of the member tables.
 
-use std::collections::BTreeMap;
-use std::io::{self, Read, Write};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::{Buf, Bytes};
-use futures_util::{Stream, TryStreamExt};
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use selkie_protocol::Network;
-use selkie_storage::{Location, SegmentId, Storage, StorageError};
+use selkie_storage::{SegmentId, Storage};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
-use super::{LogId, SnapshotMeta};
-use crate::state::Registry;
-use crate::{codec, run_blocking};
+use super::state_machine::Applied;
+use super::{LogId, SnapshotMeta, snapshot_v1};
+use crate::blocks::{BlockRef, BlockStore, BlockWriter};
+use crate::codec;
+use crate::state::{MemberBlocks, Registry};
 
-const SEGMENT_KIND: &str = "registry-snapshot";
-const CHUNK_BYTES: usize = 128 * 1024;
-const CHUNKS_PER_WRITE: usize = 16;
-/// A superseded snapshot is kept if a peer has read from it this recently.
-const TRANSFER_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Holds the descriptor of the current snapshot.
+const SEGMENT: SegmentId = SegmentId { kind: "registry-state", number: 0 };
 
-/// Describes a complete snapshot.
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// Describes a snapshot. Replicas that have applied the same log have equal descriptors.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Descriptor {
     pub meta: SnapshotMeta,
     /// The height of its last checkpoint.
     pub height: u64,
-    pub chunk_count: usize,
+    pub next_snapshot_index: Option<u64>,
+    pub manifest: BlockRef,
 }
 
 impl Descriptor {
-    /// Returns the number of log entries that the snapshot covers, which names it on every replica.
+    /// Returns the index after the snapshot's last log entry, which names it on every replica.
     pub fn get_number(&self) -> u64 {
         self.meta.last_log_id.next_index()
     }
 }
 
+/// The blocks of one snapshot.
 #[derive(Serialize, Deserialize)]
-enum Record {
-    Chunk(Bytes),
-    End(Descriptor),
+pub struct Manifest {
+    /// The output of [`Registry::write_snapshot`].
+    stream: Vec<BlockRef>,
+    members: MemberBlocks,
+}
+
+impl Manifest {
+    /// Ends the stream of `writer`, and writes the manifest.
+    pub fn write(writer: &mut BlockWriter, members: MemberBlocks) -> io::Result<BlockRef> {
+        let manifest = Self { stream: writer.finish_stream()?, members };
+        writer.write_block(&codec::encode(&manifest))
+    }
+}
+
+struct Listing {
+    descriptor: Descriptor,
+    /// By id.
+    blocks: BTreeMap<u64, BlockRef>,
 }
 
 #[derive(Default)]
 struct Catalog {
-    /// The snapshot that the state machine has reached and that the log continues.
-    current: Option<Descriptor>,
-    /// By number.
-    complete: BTreeMap<u64, Stored>,
-}
-
-struct Stored {
-    chunks: Vec<Location>,
-    last_read_time: Option<Instant>,
+    /// By number. The last is the current snapshot, which the log continues. The others are kept for peers.
+    complete: BTreeMap<u64, Listing>,
+    /// The snapshot that is being downloaded.
+    target: Option<Listing>,
 }
 
 /// The snapshots of one replica. Clones share their state.
+///
+/// Methods that return [`io::Result`] block. Those that write or remove blocks must not run concurrently.
 #[derive(Clone)]
 pub struct SnapshotStore {
+    pub blocks: BlockStore,
     storage: Storage,
     catalog: Arc<Mutex<Catalog>>,
-    /// One snapshot is written at a time.
-    writer_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl SnapshotStore {
-    /// Finds the newest complete snapshot, and removes the others. Blocks.
-    pub fn open(storage: Storage) -> io::Result<Self> {
-        let mut catalog = Catalog::default();
-        for number in storage.list(SEGMENT_KIND).map_err(io::Error::other)?.into_iter().rev() {
-            if catalog.current.is_none()
-                && let Some((descriptor, chunks)) = scan_snapshot(&storage, number)?
-            {
-                catalog.complete.insert(number, Stored { chunks, last_read_time: None });
-                catalog.current = Some(descriptor);
-            } else {
-                remove_snapshot(&storage, number);
+    /// Returns the store and the state in its snapshot. A damaged snapshot counts as none, like an empty disk.
+    pub fn open(storage: Storage, network: Arc<Network>) -> io::Result<(Self, Option<Applied>)> {
+        let store = Self { blocks: BlockStore::new(storage.clone()), storage, catalog: Arc::default() };
+        let descriptor = match store.storage.scan_prefix(SEGMENT).map_err(io::Error::other)?.pop() {
+            Some((_, record)) => codec::decode(&record)?,
+            None => match snapshot_v1::convert_snapshot(&store.storage, &store.blocks)? {
+                Some(descriptor) => store.write_descriptor(&descriptor).map(|()| descriptor)?,
+                None => return Ok((store, None)),
+            },
+        };
+        match store.load_state(network, &descriptor) {
+            Ok(applied) => {
+                store.add_complete(store.read_listing(descriptor)?);
+                Ok((store, Some(applied)))
             }
+            Err(error) if store.blocks.has_unreadable_block() => {
+                tracing::warn!(%error, "ignoring the damaged registry snapshot");
+                Ok((store, None))
+            }
+            Err(error) => Err(error),
         }
-        Ok(Self { storage, catalog: Arc::new(Mutex::new(catalog)), writer_lock: Arc::default() })
     }
 
     /// Returns the current snapshot.
     pub fn get_current(&self) -> Option<Descriptor> {
-        self.catalog.lock().current.clone()
+        self.catalog.lock().complete.values().next_back().map(|listing| listing.descriptor.clone())
     }
 
     /// Returns the last entry that the current snapshot covers.
     pub fn get_current_end(&self) -> Option<LogId> {
-        self.catalog.lock().current.as_ref()?.meta.last_log_id
+        self.get_current()?.meta.last_log_id
     }
 
-    /// Makes a stored snapshot current unless a newer one is, and removes older ones that no peer is reading.
-    pub async fn promote_snapshot(&self, descriptor: Descriptor) {
-        let this = self.clone();
-        let now = Instant::now();
-        run_blocking(move || {
-            let mut catalog = this.catalog.lock();
-            let current = catalog.current.take().into_iter().chain([descriptor]).max_by_key(Descriptor::get_number);
-            let current_number = current.as_ref().map_or(0, Descriptor::get_number);
-            catalog.current = current;
-            let is_idle = |_: &u64, stored: &mut Stored| {
-                stored.last_read_time.is_none_or(|time| now.saturating_duration_since(time) > TRANSFER_IDLE_TIMEOUT)
-            };
-            let obsolete: Vec<_> = catalog.complete.extract_if(..current_number, is_idle).collect();
-            drop(catalog);
-            for (number, _) in obsolete {
-                remove_snapshot(&this.storage, number);
-            }
-        })
-        .await;
+    /// Returns the snapshot that is being downloaded, or else the current one.
+    pub fn get_target_or_current(&self) -> Option<Descriptor> {
+        let target = self.catalog.lock().target.as_ref().map(|listing| listing.descriptor.clone());
+        target.or_else(|| self.get_current())
     }
 
-    /// Stores `registry`, the state after `meta.last_log_id`, and makes it current.
-    pub async fn save_snapshot(&self, registry: Registry, meta: SnapshotMeta) -> io::Result<()> {
-        let _guard = self.writer_lock.lock().await;
-        let descriptor = Descriptor { meta, height: registry.get_height(), chunk_count: 0 };
-        if self.catalog.lock().complete.contains_key(&descriptor.get_number()) {
-            return Ok(());
+    /// Returns the snapshots that peers can download.
+    pub fn list_complete(&self) -> Vec<Descriptor> {
+        self.catalog.lock().complete.values().map(|listing| listing.descriptor.clone()).collect()
+    }
+
+    /// Returns the block `id` of a complete snapshot.
+    pub fn find_block(&self, id: u64) -> Option<BlockRef> {
+        self.catalog.lock().complete.values().find_map(|listing| listing.blocks.get(&id).copied())
+    }
+
+    /// Returns the blocks of the current snapshot.
+    pub fn list_current_blocks(&self) -> Vec<BlockRef> {
+        let catalog = self.catalog.lock();
+        catalog.complete.values().next_back().iter().flat_map(|listing| listing.blocks.values()).copied().collect()
+    }
+
+    /// Returns whether a block of the current snapshot has failed a read.
+    pub fn is_damaged(&self) -> bool {
+        self.list_current_blocks().iter().any(|block| self.blocks.is_unreadable(block))
+    }
+
+    /// Compacts the member tables of `applied`, and writes its blocks. The snapshot counts once it is promoted.
+    pub fn write_snapshot(&self, applied: &mut Applied) -> io::Result<Descriptor> {
+        let Applied { registry, meta, next_snapshot_index } = applied;
+        let mut writer = BlockWriter::new(self.blocks.clone(), meta.last_log_id.next_index());
+        let members = registry.compact_members(&mut writer)?;
+        registry.write_snapshot(&mut writer)?;
+        let (manifest, height) = (Manifest::write(&mut writer, members)?, registry.get_height());
+        Ok(Descriptor { meta: meta.clone(), height, next_snapshot_index: *next_snapshot_index, manifest })
+    }
+
+    /// Reads the state in a snapshot whose blocks are stored.
+    pub fn load_state(&self, network: Arc<Network>, descriptor: &Descriptor) -> io::Result<Applied> {
+        let manifest = self.read_manifest(descriptor)?;
+        let mut registry = Registry::read_snapshot(network, &mut self.blocks.open_reader(&manifest.stream))?;
+        registry.attach_member_blocks(&self.blocks, &manifest.members);
+        Ok(Applied { registry, meta: descriptor.meta.clone(), next_snapshot_index: descriptor.next_snapshot_index })
+    }
+
+    /// Durably makes a snapshot whose blocks are stored the current one, unless a newer one is.
+    pub fn promote_snapshot(&self, descriptor: Descriptor) -> io::Result<()> {
+        if descriptor.get_number() >= self.get_current_end().next_index() {
+            let listing = self.read_listing(descriptor)?;
+            self.write_descriptor(&listing.descriptor)?;
+            self.add_complete(listing);
         }
-        let mut writer = SnapshotWriter::new(self.clone(), descriptor);
-        let descriptor =
-            run_blocking(move || registry.write_snapshot(&mut writer).and_then(|()| writer.finish())).await?;
-        self.promote_snapshot(descriptor).await;
         Ok(())
     }
 
-    /// Stores a peer's snapshot from `chunks`, unless it is stored already. Fails at once during another write.
-    pub async fn download_snapshot(
-        &self,
-        descriptor: &Descriptor,
-        chunks: impl Stream<Item = io::Result<Bytes>>,
-    ) -> io::Result<()> {
-        let _guard = self.writer_lock.try_lock().map_err(|_| io::Error::from(io::ErrorKind::ResourceBusy))?;
-        if self.catalog.lock().complete.contains_key(&descriptor.get_number()) {
-            return Ok(());
-        }
-        let write_chunk =
-            |mut writer: SnapshotWriter, chunk: Bytes| run_blocking(move || writer.write_all(&chunk).map(|()| writer));
-        let writer = chunks.try_fold(SnapshotWriter::new(self.clone(), descriptor.clone()), write_chunk).await?;
-        run_blocking(move || writer.finish()).await.map(drop)
+    /// Makes a snapshot whose manifest is stored the download target, so that its blocks are kept. Returns them.
+    pub fn set_target(&self, descriptor: Descriptor) -> io::Result<Vec<BlockRef>> {
+        let listing = self.read_listing(descriptor)?;
+        Ok(self.catalog.lock().target.insert(listing).blocks.values().copied().collect())
     }
 
-    /// Reads one chunk for a peer.
-    pub async fn serve_chunk(&self, number: u64, index: usize) -> io::Result<Bytes> {
-        if let Some(stored) = self.catalog.lock().complete.get_mut(&number) {
-            stored.last_read_time = Some(Instant::now());
-        }
-        let this = self.clone();
-        run_blocking(move || this.read_chunk(number, index)).await
+    /// Forgets the superseded snapshots that are not in `pinned_numbers`. Returns whether there were any.
+    pub fn release_snapshots(&self, pinned_numbers: &BTreeSet<u64>) -> bool {
+        let superseded = ..self.get_current_end().next_index();
+        self.catalog.lock().complete.extract_if(superseded, |number, _| !pinned_numbers.contains(number)).count() > 0
     }
 
-    /// Reads the state in a stored snapshot. Blocks.
-    pub fn load_registry(&self, network: Arc<Network>, descriptor: &Descriptor) -> io::Result<Registry> {
-        let chunks = (0..descriptor.chunk_count).map(|index| self.read_chunk(descriptor.get_number(), index));
-        Registry::read_snapshot(network, &mut ChunkReader { chunks, chunk: Bytes::new() })
+    /// Removes the files that neither a complete snapshot nor the download target uses.
+    pub fn remove_unused_files(&self) -> io::Result<()> {
+        let catalog = self.catalog.lock();
+        let listings = catalog.complete.values().chain(&catalog.target);
+        let used_ids = listings.flat_map(|listing| listing.blocks.keys().copied()).collect();
+        drop(catalog);
+        self.blocks.retain_blocks(&used_ids)?;
+        snapshot_v1::remove_snapshots(&self.storage)
     }
 
-    fn read_chunk(&self, number: u64, index: usize) -> io::Result<Bytes> {
-        let make_error = || io::Error::new(io::ErrorKind::NotFound, format!("snapshot {number} has no chunk {index}"));
-        let location = self.catalog.lock().complete.get(&number).and_then(|stored| stored.chunks.get(index).copied());
-        let record =
-            self.storage.read(get_segment(number), location.ok_or_else(make_error)?).map_err(io::Error::other)?;
-        match codec::decode(&record)? {
-            Record::Chunk(chunk) => Ok(chunk),
-            Record::End(_) => Err(make_error()),
-        }
-    }
-}
-
-fn get_segment(number: u64) -> SegmentId {
-    SegmentId { kind: SEGMENT_KIND, number }
-}
-
-/// Returns the snapshot's descriptor and chunks, or `None` if it is incomplete or damaged.
-fn scan_snapshot(storage: &Storage, number: u64) -> io::Result<Option<(Descriptor, Vec<Location>)>> {
-    let (mut chunks, mut last_record) = (Vec::new(), None);
-    let visit_record = |location, record| {
-        chunks.push(location);
-        last_record = Some(record);
-    };
-    match storage.scan_with(get_segment(number), visit_record) {
-        Err(StorageError::Corrupt { .. }) => return Ok(None),
-        result => result.map_err(io::Error::other)?,
-    }
-    chunks.pop();
-    Ok(match last_record.as_deref().map(codec::decode).transpose()? {
-        Some(Record::End(descriptor)) => Some((descriptor, chunks)),
-        _ => None,
-    })
-}
-
-/// A leftover only wastes space until the next start.
-fn remove_snapshot(storage: &Storage, number: u64) {
-    if let Err(error) = storage.remove(get_segment(number)) {
-        tracing::warn!(%error, "cannot remove a registry snapshot");
-    }
-}
-
-/// Writes one snapshot's segment, and removes it if dropped before [`Self::finish`].
-struct SnapshotWriter {
-    store: SnapshotStore,
-    descriptor: Descriptor,
-    buffer: Vec<u8>,
-    chunks: Vec<Location>,
-    is_finished: bool,
-}
-
-impl SnapshotWriter {
-    fn new(store: SnapshotStore, descriptor: Descriptor) -> Self {
-        Self { store, descriptor, buffer: Vec::new(), chunks: Vec::new(), is_finished: false }
+    fn add_complete(&self, listing: Listing) {
+        let (mut catalog, number) = (self.catalog.lock(), listing.descriptor.get_number());
+        catalog.target.take_if(|target| target.descriptor.get_number() <= number);
+        catalog.complete.insert(number, listing);
     }
 
-    fn finish(mut self) -> io::Result<Descriptor> {
-        self.flush()?;
-        self.descriptor.chunk_count = self.chunks.len();
-        self.append_records([Record::End(self.descriptor.clone())])?;
-        let stored = Stored { chunks: std::mem::take(&mut self.chunks), last_read_time: None };
-        self.store.catalog.lock().complete.insert(self.descriptor.get_number(), stored);
-        self.is_finished = true;
-        Ok(self.descriptor.clone())
+    fn write_descriptor(&self, descriptor: &Descriptor) -> io::Result<()> {
+        self.storage.replace(SEGMENT, [codec::encode(descriptor)]).map(drop).map_err(io::Error::other)
     }
 
-    fn append_records(&self, records: impl IntoIterator<Item = Record>) -> io::Result<Vec<Location>> {
-        let segment = get_segment(self.descriptor.get_number());
-        let records = records.into_iter().map(|record| codec::encode(&record));
-        // The first write replaces whatever a failed attempt could not remove.
-        let storage = &self.store.storage;
-        let result =
-            if self.chunks.is_empty() { storage.replace(segment, records) } else { storage.append(segment, records) };
-        result.map_err(io::Error::other)
-    }
-}
-
-impl Write for SnapshotWriter {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        const CAPACITY: usize = CHUNK_BYTES * CHUNKS_PER_WRITE;
-        if self.buffer.len() == CAPACITY {
-            self.flush()?;
-        }
-        let length = bytes.len().min(CAPACITY - self.buffer.len());
-        self.buffer.extend(&bytes[..length]);
-        Ok(length)
+    fn read_manifest(&self, descriptor: &Descriptor) -> io::Result<Manifest> {
+        codec::decode(&self.blocks.read_block(&descriptor.manifest)?)
     }
 
-    fn flush(&mut self) -> io::Result<()> {
-        let records = self.buffer.chunks(CHUNK_BYTES).map(|chunk| Record::Chunk(Bytes::copy_from_slice(chunk)));
-        let locations = self.append_records(records)?;
-        self.chunks.extend(locations);
-        self.buffer.clear();
-        Ok(())
-    }
-}
-
-impl Drop for SnapshotWriter {
-    fn drop(&mut self) {
-        if !self.is_finished {
-            remove_snapshot(&self.store.storage, self.descriptor.get_number());
-        }
-    }
-}
-
-struct ChunkReader<I> {
-    chunks: I,
-    chunk: Bytes,
-}
-
-impl<I: Iterator<Item = io::Result<Bytes>>> Read for ChunkReader<I> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.chunk.is_empty() {
-            self.chunk = self.chunks.next().transpose()?.unwrap_or_default();
-        }
-        (&mut self.chunk).reader().read(buffer)
+    fn read_listing(&self, descriptor: Descriptor) -> io::Result<Listing> {
+        let Manifest { stream, members } = self.read_manifest(&descriptor)?;
+        let blocks = members.list_blocks().chain(stream).chain([descriptor.manifest]);
+        Ok(Listing { blocks: blocks.map(|block| (block.id, block)).collect(), descriptor })
     }
 }

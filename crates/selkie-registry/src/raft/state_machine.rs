@@ -1,14 +1,17 @@
 //! Applies committed entries to the [`Registry`], off the async threads, and shares the result with readers.
 
+use std::cmp::Ordering;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use futures_util::{Stream, StreamExt};
-use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::type_config::alias;
-use selkie_protocol::{Network, Rejection, RelayId};
+use openraft::{EntryPayload, LogIdOptionExt};
+use parking_lot::Mutex;
+use selkie_protocol::{Network, Rejection, RejectionCode, RelayId};
+use selkie_storage::Storage;
 use tokio::sync::watch;
 
 use super::snapshot_store::{Descriptor, SnapshotStore};
@@ -20,11 +23,19 @@ use crate::state::{Outcome, Registry};
 
 pub type Snapshot = alias::SnapshotOf<Types, Descriptor>;
 
+/// Snapshots are at least this many entries apart: 200 s of peak churn.
+const MIN_ENTRIES_PER_SNAPSHOT: usize = 10_000;
+/// A large state is saved less often, so that it costs this much for each entry: 9 GB a day at peak.
+const SNAPSHOT_BYTES_PER_ENTRY: usize = 2000;
+
 /// The state after one log entry.
 #[derive(Clone)]
 pub struct Applied {
     pub registry: Registry,
     pub meta: SnapshotMeta,
+    /// The entry after which every replica takes its next snapshot. `None` until the first attested cut, which is the
+    /// first entry that all replicas apply after an upgrade from version 1.
+    pub next_snapshot_index: Option<u64>,
 }
 
 /// The state and its snapshots. Clones share both, and both outlive a restart of Raft.
@@ -35,24 +46,119 @@ pub struct StateMachine {
     pub snapshots: SnapshotStore,
     /// Signatures are checked and the tree is hashed outside this lock, so readers never wait long.
     pub applied: watch::Sender<Applied>,
+    /// The state that is due to be saved as a snapshot.
+    pub frozen: watch::Sender<Option<Applied>>,
+    /// Held while blocks are written or removed, and taken before `apply_lock`.
+    writer_lock: Arc<Mutex<()>>,
+    /// Held by whoever changes `applied`.
+    apply_lock: Arc<Mutex<()>>,
 }
 
 impl StateMachine {
-    /// Loads the newest snapshot, or else the initial state. Blocks.
-    pub fn open(network: Arc<Network>, snapshots: SnapshotStore, bulk_load_file: Option<&Path>) -> io::Result<Self> {
-        let verifier = Arc::new(RequestVerifier::new(network.clone())?);
-        let snapshot = snapshots.get_current();
-        let registry = match (&snapshot, bulk_load_file) {
-            (Some(descriptor), _) => snapshots.load_registry(network.clone(), descriptor)?,
-            (None, Some(path)) => read_bulk_load_file(network.clone(), path)?,
-            (None, None) => Registry::new(network.clone()),
+    /// Loads the snapshot in `storage`, or else the initial state. Blocks.
+    pub fn open(network: Arc<Network>, storage: Storage, bulk_load_file: Option<&Path>) -> io::Result<Self> {
+        let (snapshots, applied) = SnapshotStore::open(storage, network.clone())?;
+        let start_from = |registry| Applied { registry, meta: SnapshotMeta::default(), next_snapshot_index: None };
+        let applied = match (applied, bulk_load_file) {
+            (Some(applied), _) => applied,
+            (None, Some(path)) => start_from(read_bulk_load_file(network.clone(), path)?),
+            (None, None) => start_from(Registry::new(network.clone())),
         };
-        let applied = watch::Sender::new(Applied { registry, meta: snapshot.unwrap_or_default().meta });
-        Ok(Self { network, verifier, snapshots, applied })
+        Ok(Self {
+            verifier: Arc::new(RequestVerifier::new(network.clone())?),
+            network,
+            snapshots,
+            applied: watch::Sender::new(applied),
+            frozen: watch::Sender::new(None),
+            writer_lock: Arc::default(),
+            apply_lock: Arc::default(),
+        })
     }
 
-    /// Applies one entry. An error means that this replica's state differs from the leader's.
-    pub fn apply_entry(&self, Entry { log_id, payload }: Entry) -> io::Result<Result<Outcome, Rejection>> {
+    /// Applies one entry. An error means that the disk fails, or that this replica's state differs from the leader's.
+    pub fn apply_entry(&self, entry: Entry) -> io::Result<Result<Outcome, Rejection>> {
+        let index = entry.log_id.index;
+        let is_attested_cut = matches!(entry.payload, EntryPayload::Normal(Command::AttestedCut(_)));
+        let is_snapshot_due = || {
+            let applied = self.applied.borrow();
+            applied
+                .next_snapshot_index
+                .map_or(is_attested_cut && applied.registry.get_height() > 0, |next| index >= next)
+        };
+        // Each snapshot builds on the one before it.
+        if is_snapshot_due() {
+            self.save_frozen_state()?;
+        }
+        let _guard = self.apply_lock.lock();
+        let next_index = self.applied.borrow().meta.last_log_id.next_index();
+        match index.cmp(&next_index) {
+            // After a restart of Raft, the old worker may still finish its batch.
+            Ordering::Less => return Ok(Ok(Outcome::Done)),
+            Ordering::Equal => {}
+            Ordering::Greater => {
+                return Err(io::Error::other(format!("entry {index} is not the next one, {next_index}")));
+            }
+        }
+        let result = self.execute_entry(entry)?;
+        if let Some(rejection) = find_disk_failure(&result) {
+            return Err(io::Error::other(rejection.to_string()));
+        }
+        if is_snapshot_due() {
+            self.freeze_state();
+        }
+        Ok(result)
+    }
+
+    /// Sets the applied state aside for [`Self::save_frozen_state`], and schedules the next snapshot.
+    pub fn freeze_state(&self) {
+        self.applied.send_modify(|applied| {
+            let (registry, meta) = (applied.registry.freeze_members(), applied.meta.clone());
+            let entry_count =
+                MIN_ENTRIES_PER_SNAPSHOT.max(registry.estimate_snapshot_bytes() / SNAPSHOT_BYTES_PER_ENTRY);
+            applied.next_snapshot_index = Some(meta.last_log_id.next_index() + entry_count as u64);
+            self.frozen.send_replace(Some(Applied {
+                registry,
+                meta,
+                next_snapshot_index: applied.next_snapshot_index,
+            }));
+        });
+    }
+
+    /// Saves the frozen state, if there is one, as the current snapshot. Entries are applied meanwhile. Blocks.
+    pub fn save_frozen_state(&self) -> io::Result<()> {
+        let _writer_guard = self.writer_lock.lock();
+        let Some(mut frozen) = self.frozen.borrow().clone() else { return Ok(()) };
+        self.snapshots.promote_snapshot(self.snapshots.write_snapshot(&mut frozen)?)?;
+        let _apply_guard = self.apply_lock.lock();
+        self.applied.send_modify(|applied| applied.registry.adopt_compaction(&frozen.registry));
+        self.frozen.send_replace(None);
+        Ok(())
+    }
+
+    /// Makes a downloaded snapshot the current one, and its state the applied one.
+    pub async fn replace_state(&self, descriptor: Descriptor) -> io::Result<()> {
+        self.run_exclusively(|this| {
+            let applied = this.snapshots.load_state(this.network.clone(), &descriptor)?;
+            this.snapshots.promote_snapshot(descriptor)?;
+            let _guard = this.apply_lock.lock();
+            this.applied.send_replace(applied);
+            this.frozen.send_replace(None);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Runs `work` off the async threads, while no snapshot is being saved or installed.
+    pub async fn run_exclusively<T: Send + 'static>(&self, work: impl FnOnce(&Self) -> T + Send + 'static) -> T {
+        let this = self.clone();
+        run_blocking(move || {
+            let _guard = this.writer_lock.lock();
+            work(&this)
+        })
+        .await
+    }
+
+    fn execute_entry(&self, Entry { log_id, payload }: Entry) -> io::Result<Result<Outcome, Rejection>> {
         let command = match payload {
             EntryPayload::Normal(command) => command,
             EntryPayload::Blank => return Ok(self.modify_state(log_id, |_| Ok(Outcome::Done))),
@@ -93,7 +199,7 @@ impl StateMachine {
         }))
     }
 
-    /// Skips an entry that is applied already: after a restart of Raft, the old worker may still finish its batch.
+    /// Runs `modify`, and counts the entry `log_id` as applied unless it could not read the member tables.
     fn modify_state(
         &self,
         log_id: LogId,
@@ -101,12 +207,12 @@ impl StateMachine {
     ) -> Result<Outcome, Rejection> {
         let mut result = Ok(Outcome::Done);
         self.applied.send_if_modified(|applied| {
-            let is_new = applied.meta.last_log_id < Some(log_id);
-            if is_new {
-                result = modify(applied);
+            result = modify(applied);
+            let is_applied = find_disk_failure(&result).is_none();
+            if is_applied {
                 applied.meta.last_log_id = Some(log_id);
             }
-            is_new
+            is_applied
         });
         result
     }
@@ -114,6 +220,10 @@ impl StateMachine {
     fn get_snapshot(&self) -> Option<Snapshot> {
         self.snapshots.get_current().map(|descriptor| Snapshot { meta: descriptor.meta.clone(), snapshot: descriptor })
     }
+}
+
+fn find_disk_failure(result: &Result<Outcome, Rejection>) -> Option<&Rejection> {
+    result.as_ref().err().filter(|rejection| rejection.code == RejectionCode::DiskFailure)
 }
 
 impl RaftStateMachine<Types> for StateMachine {
@@ -150,16 +260,7 @@ impl RaftStateMachine<Types> for StateMachine {
     }
 
     async fn install_snapshot(&mut self, _: &SnapshotMeta, descriptor: Descriptor) -> io::Result<()> {
-        let this = self.clone();
-        let installed = descriptor.clone();
-        run_blocking(move || {
-            let registry = this.snapshots.load_registry(this.network.clone(), &installed)?;
-            this.applied.send_replace(Applied { registry, meta: installed.meta });
-            io::Result::Ok(())
-        })
-        .await?;
-        self.snapshots.promote_snapshot(descriptor).await;
-        Ok(())
+        self.replace_state(descriptor).await
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, StreamAppendError, VoteRequest, VoteResponse};
-use selkie_protocol::wire;
+use selkie_protocol::{Hash, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
@@ -23,17 +23,21 @@ pub enum PeerRequest {
     Append(AppendEntriesRequest<Types>),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
-    /// The receiver downloads the snapshot before it answers.
-    InstallSnapshot {
+    /// The leader's log starts after `purged`. The receiver gets there with snapshots of its own choice, and then answers.
+    CatchUp {
         vote: Vote,
-        descriptor: Descriptor,
+        purged: Option<LogId>,
     },
     GetSnapshotChunk {
-        number: u64,
-        index: usize,
+        block_id: u64,
+        index: u32,
     },
     GetReport,
     GetEntries {
+        previous: Option<LogId>,
+    },
+    /// Asks for the hash of each entry that `GetEntries` would return.
+    GetEntryHashes {
         previous: Option<LogId>,
     },
     /// A relay's request: for the leader, or for every replica if it forces a recovery.
@@ -47,11 +51,12 @@ pub enum PeerResponse {
     Unavailable,
     Append(Result<Option<LogId>, StreamAppendError<Types>>),
     Vote(VoteResponse<Types>),
-    SnapshotInstalled(Vote),
+    CaughtUp,
     SnapshotChunk(Bytes),
     Report(Report),
     /// `None` if the log does not have `previous`.
     Entries(Option<Vec<Entry>>),
+    EntryHashes(Vec<Hash>),
     Outcome(Result<Outcome, Refusal>),
     Signature(Bytes),
 }
@@ -71,7 +76,8 @@ pub struct Report {
     pub last_log_id: Option<LogId>,
     /// The last one in the log, committed or not.
     pub membership: Option<Membership>,
-    pub snapshot: Option<Descriptor>,
+    /// Oldest first.
+    pub snapshots: Vec<Descriptor>,
 }
 
 /// Sent by every replica to every other, whether or not Raft runs.
@@ -79,8 +85,11 @@ pub struct Report {
 pub struct Heartbeat {
     /// The sender's network time.
     pub time_ms: u64,
-    /// Absent while Raft runs.
+    /// Absent while Raft runs and the replica has recovered.
     pub recovery_id: Option<u64>,
+    pub vote: Option<Vote>,
+    /// The snapshot that the sender is downloading, or else has. The others keep it, and the log after it.
+    pub snapshot_number: Option<u64>,
     pub signed_height: u64,
     /// The first checkpoint for which the sender lacks signatures.
     pub unsigned_height: Option<u64>,

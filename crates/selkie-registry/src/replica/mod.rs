@@ -5,17 +5,21 @@ mod calls;
 mod confirmations;
 mod election;
 mod leader;
+mod log_copy;
 mod messages;
 mod node;
 mod peer_requests;
 mod peers;
+mod raft_checks;
 mod raft_network;
 mod recovery;
 mod signer;
 mod single_flight;
+mod snapshots;
 mod submission;
 #[cfg(test)]
 mod tests;
+mod transfer;
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -113,7 +117,9 @@ impl Replica {
                 let detail = "this relay is not a registry replica, or is loading its state";
                 self.host.send_reply(from, call.call_id, Err(Rejection::new(RejectionCode::NotReady, detail)));
             }
-            (Body::Replication(encoded), Some(node)) => node.handle_replication(from, &encoded),
+            (Body::Replication(encoded) | Body::BulkReplication(encoded), Some(node)) => {
+                node.handle_replication(from, &encoded)
+            }
             (Body::ConfirmedHeight(height), Some(node)) => node.record_confirmation(from, height),
             (Body::GetUpdatesAfter(height), Some(node)) if is_from_own_relay => node.send_updates_after(height),
             _ => {}

@@ -6,9 +6,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
-use selkie_protocol::{Rejection, RelayId, Timestamp};
+use selkie_protocol::{Directory, Rejection, RelayId, Timestamp};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -17,23 +16,20 @@ use super::call_limiter::CallLimiter;
 use super::confirmations::Confirmations;
 use super::messages::{Heartbeat, Message};
 use super::peers::Peers;
+use super::raft_checks::InterruptionLimits;
 use super::raft_network::RaftNetwork;
 use super::recovery::Recovery;
 use super::signer::{Head, Signer};
 use super::single_flight::SingleFlight;
 use crate::codec;
 use crate::raft::log_store::LogStore;
-use crate::raft::snapshot_store::SnapshotStore;
-use crate::raft::state_machine::{Applied, StateMachine};
+use crate::raft::state_machine::StateMachine;
 use crate::raft::{self, Membership, Raft};
 use crate::state::{MAX_DEAD_RELAY_COUNT, Observation, Outcome, Registry, SignedObservation, compute_majority_floor};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// The wait before Raft starts again after a storage error.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
-/// A restart replays at most this many entries: 200 s of peak churn.
-const ENTRIES_PER_SNAPSHOT: u64 = 10_000;
-const MIN_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A replica whose state is loaded.
 pub struct Node {
@@ -44,6 +40,9 @@ pub struct Node {
     /// `None` during recovery and after a storage error: the replica then neither votes nor acknowledges.
     pub raft: watch::Sender<Option<Raft>>,
     pub recovery: Recovery,
+    pub interruption_limits: InterruptionLimits,
+    /// One snapshot is downloaded at a time.
+    pub download_lock: tokio::sync::Mutex<()>,
     pub signer: Mutex<Signer>,
     pub head: watch::Sender<Option<Head>>,
     pub confirmations: Mutex<Confirmations>,
@@ -56,15 +55,18 @@ impl Node {
     pub fn open(host: Arc<Host>) -> io::Result<Self> {
         let config = &host.config;
         let network = config.network.clone();
-        let log = LogStore::open(config.storage.clone())?;
-        let snapshots = SnapshotStore::open(config.storage.clone())?;
+        // The registry's files count against the relay's disk budget, but it is the messages that must give way.
+        let storage = config.storage.clone().with_budget(u64::MAX);
+        let log = LogStore::open(storage.clone())?;
         Ok(Self {
             peers: Arc::new(Peers::new(host.id, host.outbound.clone())),
             log,
             signer: Mutex::new(Signer::new(config.keys.clone(), network.id)),
-            machine: StateMachine::open(network, snapshots, config.bulk_load_file.as_deref())?,
+            machine: StateMachine::open(network, storage, config.bulk_load_file.as_deref())?,
             raft: watch::Sender::new(None),
             recovery: Recovery::new(),
+            interruption_limits: InterruptionLimits::new(),
+            download_lock: tokio::sync::Mutex::default(),
             head: watch::Sender::new(None),
             confirmations: Mutex::default(),
             call_limiter: CallLimiter::default(),
@@ -75,7 +77,9 @@ impl Node {
 
     /// Runs until the replica is shut down.
     pub async fn run(self: Arc<Self>) {
-        let loops = async { tokio::join!(self.send_heartbeats(), self.sign_checkpoints(), self.supervise_raft()) };
+        let loops = async {
+            tokio::join!(self.send_heartbeats(), self.sign_checkpoints(), self.save_snapshots(), self.supervise_raft())
+        };
         self.host.shutdown.run_until_cancelled(loops).await;
         self.stop_raft().await;
     }
@@ -142,7 +146,7 @@ impl Node {
             return;
         }
         match codec::decode(encoded) {
-            Ok(Message::Request { id, request }) => self.handle_peer_request(from, id, request),
+            Ok(Message::Request { id, request }) => self.handle_peer_request(from, id, request, encoded.len()),
             Ok(Message::Response { id, response }) => self.peers.handle_response(from, id, response),
             Ok(Message::Heartbeat(heartbeat)) if heartbeat.observation.replica_id != from.0 => {}
             Ok(Message::Heartbeat(heartbeat)) => {
@@ -160,32 +164,43 @@ impl Node {
         }
     }
 
+    /// Tells the other replicas this one's state.
+    pub fn send_heartbeat(&self) {
+        let vote = self.log.read_log().vote;
+        let heartbeat = Heartbeat {
+            time_ms: self.host.get_time().0,
+            recovery_id: (!self.has_recovered()).then_some(self.recovery.id),
+            vote,
+            snapshot_number: self.machine.snapshots.get_target_or_current().map(|snapshot| snapshot.get_number()),
+            signed_height: self.get_signed_height(),
+            unsigned_height: self.signer.lock().get_unsigned_height(),
+            observation: self.sign_observation(),
+            stalled_leader_id: None,
+        };
+        self.peers.record_heartbeat(self.host.id, heartbeat.clone());
+        self.peers.broadcast_message(&Message::Heartbeat(heartbeat));
+    }
+
+    /// Returns the relay's directory or the applied one, whichever has the newer replica set.
+    pub fn get_newest_directory(&self) -> Arc<Directory> {
+        let applied = self.read_registry(|registry| registry.get_directory().clone());
+        std::cmp::max_by_key(self.host.directory.borrow().clone(), applied, |directory| directory.replicas().version())
+    }
+
     async fn send_heartbeats(&self) -> Infallible {
         loop {
             self.peers.set_trusted(self.list_replica_ids());
             self.advance_signer();
-            let heartbeat = Heartbeat {
-                time_ms: self.host.get_time().0,
-                recovery_id: self.raft.borrow().is_none().then_some(self.recovery.id),
-                signed_height: self.get_signed_height(),
-                unsigned_height: self.signer.lock().get_unsigned_height(),
-                observation: self.sign_observation(),
-                stalled_leader_id: None,
-            };
-            self.peers.record_heartbeat(self.host.id, heartbeat.clone());
-            self.peers.broadcast_message(&Message::Heartbeat(heartbeat));
+            self.send_heartbeat();
             sleep(HEARTBEAT_INTERVAL).await;
         }
     }
 
     /// During a replacement the newest replica set and the Raft membership differ, and both take part.
     fn list_replica_ids(&self) -> BTreeSet<RelayId> {
-        let directories =
-            [self.host.directory.borrow().clone(), self.read_registry(|registry| registry.get_directory().clone())];
-        let newest = directories.iter().map(|directory| directory.replicas()).max_by_key(|replicas| replicas.version());
         let memberships = [self.find_membership(), self.recovery.get_reported_membership()];
         let nodes = memberships.iter().flatten().flat_map(Membership::nodes).map(|(&id, ())| RelayId(id));
-        newest.into_iter().flat_map(|replicas| replicas.ids()).chain(nodes).collect()
+        self.get_newest_directory().replicas().ids().chain(nodes).collect()
     }
 
     fn sign_observation(&self) -> SignedObservation {
@@ -239,7 +254,7 @@ impl Node {
 
     /// Recovers once for each process. After a storage error the log in memory is still what this replica has
     /// acknowledged, so Raft starts again from it as soon as the disk takes writes.
-    async fn supervise_raft(&self) -> Infallible {
+    async fn supervise_raft(self: &Arc<Self>) -> Infallible {
         self.recover_log().await;
         let mut last_error = None;
         loop {
@@ -250,14 +265,19 @@ impl Node {
                 tracing::error!(error, "the registry replica has stopped and will retry");
             }
             last_error = error;
+            if self.machine.snapshots.is_damaged()
+                && let Err(error) = self.repair_snapshot().await
+            {
+                tracing::warn!(%error, "cannot repair the registry snapshot yet");
+            }
             sleep(RESTART_DELAY).await;
         }
     }
 
-    async fn run_raft(&self) -> io::Result<Infallible> {
+    async fn run_raft(self: &Arc<Self>) -> io::Result<Infallible> {
         self.log.align_with_snapshot(self.machine.snapshots.get_current_end()).await?;
         let is_new = self.log.read_log().get_last_log_id().is_none();
-        let (config, network) = (Arc::new(raft::make_config()), RaftNetwork(self.peers.clone()));
+        let (config, network) = (Arc::new(raft::make_config()), RaftNetwork(self.clone()));
         let raft = Raft::new(self.host.id.0, config, network, self.log.clone(), self.machine.clone())
             .await
             .map_err(io::Error::other)?;
@@ -273,7 +293,7 @@ impl Node {
             _ = wait.metrics(|metrics| metrics.running_state.is_err(), "stopped") => {}
             never = self.lead_when_elected(&raft) => match never {},
             never = self.campaign_when_leaderless(&raft) => match never {},
-            never = self.save_snapshots(&raft) => match never {},
+            error = self.maintain_storage(&raft) => return Err(error),
         }
         Err(raft.is_initialized().await.map_or_else(io::Error::other, |_| io::Error::other("Raft has stopped")))
     }
@@ -285,27 +305,5 @@ impl Node {
             tracing::error!(%error, "Raft did not stop cleanly");
         }
         true
-    }
-
-    async fn save_snapshots(&self, raft: &Raft) -> Infallible {
-        let mut states = self.machine.applied.subscribe();
-        loop {
-            let due = states.wait_for(|applied| self.is_snapshot_due(applied)).await.map(|applied| applied.clone());
-            let Applied { registry, meta } = due.expect("the node holds the sender");
-            match self.machine.snapshots.save_snapshot(registry, meta).await {
-                Ok(()) => drop(raft.trigger().snapshot().await),
-                Err(error) => tracing::error!(%error, "cannot save a registry snapshot"),
-            }
-            sleep(MIN_SNAPSHOT_INTERVAL).await;
-        }
-    }
-
-    fn is_snapshot_due(&self, applied: &Applied) -> bool {
-        let snapshot_end = self.machine.snapshots.get_current_end();
-        let entry_count = applied.meta.last_log_id.next_index().saturating_sub(snapshot_end.next_index());
-        // Bulk-loaded members are not in the log, so a new replica gets them only from a snapshot.
-        let is_bulk_load_unsaved =
-            snapshot_end.is_none() && self.host.config.bulk_load_file.is_some() && applied.registry.get_height() > 0;
-        entry_count >= ENTRIES_PER_SNAPSHOT || is_bulk_load_unsaved
     }
 }

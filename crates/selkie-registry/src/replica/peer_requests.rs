@@ -6,29 +6,54 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use openraft::raft::StreamAppendError;
 use selkie_protocol::{RelayId, ReplicaSet, sign_handover, wire};
 use selkie_rln::Commitment;
 use selkie_voucher::OwnerPublicKey;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::calls::CALL_TIMEOUT;
+use super::log_copy::hash_entry;
 use super::messages::{Attestation, Message, PeerRequest, PeerResponse};
 use super::node::Node;
-use crate::raft::Raft;
-use crate::raft::state_machine::Snapshot;
+use super::peers::MAX_REQUEST_BYTES_PER_PEER;
+use super::transfer::CHUNK_BYTES;
+use crate::raft::{Entry, MAX_ENTRIES_PER_MESSAGE, Raft, Vote};
 use crate::state::Registry;
 
 /// How long a request waits for Raft to start or for an entry to be applied. Replicas do both at nearly the same time.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(500);
 const ATTESTATION_TIMEOUT: Duration = Duration::from_secs(2);
+const ELECTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// What a request's task and a small answer count for.
+const REQUEST_OVERHEAD_BYTES: usize = 4096;
+const ENTRY_BYTES: usize = 1024;
+/// A request counts for this long after its answer, which bounds the rate of answers too.
+const ANSWER_HOLD_TIME: Duration = Duration::from_millis(250);
 
 impl Node {
-    /// Answers `request` in a task. The sender bounds how many it has outstanding.
-    pub fn handle_peer_request(self: &Arc<Self>, from: RelayId, id: u64, request: PeerRequest) {
+    /// Answers `request`, which arrived in `encoded_bytes`, in a task. Drops it if the sender has too many in progress.
+    pub fn handle_peer_request(self: &Arc<Self>, from: RelayId, id: u64, request: PeerRequest, encoded_bytes: usize) {
+        let content_bytes = match &request {
+            PeerRequest::Append(append) => append.entries.len() * size_of::<Entry>(),
+            PeerRequest::GetEntries { .. } | PeerRequest::GetEntryHashes { .. } => {
+                MAX_ENTRIES_PER_MESSAGE * ENTRY_BYTES
+            }
+            PeerRequest::GetSnapshotChunk { .. } => CHUNK_BYTES,
+            _ => 0,
+        };
+        let byte_count = REQUEST_OVERHEAD_BYTES + encoded_bytes + content_bytes;
+        let Some(permit) = self.peers.reserve_request_bytes(from, byte_count) else { return };
         let node = self.clone();
         self.host.spawn_task(async move {
+            // A sender that has used half of its budget is slowed down, so that a fast link loses no request.
+            if permit.semaphore().available_permits() < MAX_REQUEST_BYTES_PER_PEER / 2 {
+                sleep(ANSWER_HOLD_TIME).await;
+            }
             let response = node.answer_peer_request(from, request).await.unwrap_or(PeerResponse::Unavailable);
             node.peers.send_message(from, &Message::Response { id, response });
+            sleep(ANSWER_HOLD_TIME).await;
+            drop(permit);
         });
     }
 
@@ -64,22 +89,36 @@ impl Node {
 
     async fn answer_peer_request(self: &Arc<Self>, from: RelayId, request: PeerRequest) -> Option<PeerResponse> {
         Some(match request {
-            PeerRequest::Append(request) => PeerResponse::Append(
-                self.wait_for_raft().await?.append_entries(request).await.ok()?.map_err(Into::into),
-            ),
+            PeerRequest::Append(request) => {
+                if let Some(vote) = self.log.read_log().vote.filter(|&vote| vote > request.vote) {
+                    return Some(PeerResponse::Append(Err(StreamAppendError::HigherVote(vote))));
+                }
+                let raft = self.wait_for_leader(from, request.vote).await.filter(|_| self.is_valid_append(&request))?;
+                PeerResponse::Append(raft.append_entries(request).await.ok()?.map_err(Into::into))
+            }
             PeerRequest::PreVote(request) => {
-                PeerResponse::Vote(self.wait_for_raft().await?.pre_vote(request).await.ok()?)
+                let raft = self.wait_for_raft().await.filter(|_| self.is_valid_candidate(from, &request))?;
+                PeerResponse::Vote(raft.pre_vote(request).await.ok()?)
             }
-            PeerRequest::Vote(request) => PeerResponse::Vote(self.wait_for_raft().await?.vote(request).await.ok()?),
-            PeerRequest::InstallSnapshot { vote, descriptor } => {
-                let raft = self.get_raft()?;
-                let chunks = self.peers.fetch_chunks(from, &descriptor);
-                self.machine.snapshots.download_snapshot(&descriptor, chunks).await.ok()?;
-                let snapshot = Snapshot { meta: descriptor.meta.clone(), snapshot: descriptor };
-                PeerResponse::SnapshotInstalled(raft.install_full_snapshot(vote, snapshot).await.ok()?.vote)
+            PeerRequest::Vote(request) => {
+                let is_admitted = |_: &Raft| self.is_valid_candidate(from, &request) && self.admit_campaign(from);
+                let response = self.wait_for_raft().await.filter(is_admitted)?.vote(request).await.ok()?;
+                // The other followers need to know of this vote when the winner's first append reaches them.
+                self.send_heartbeat();
+                PeerResponse::Vote(response)
             }
-            PeerRequest::GetSnapshotChunk { number, index } => {
-                PeerResponse::SnapshotChunk(self.machine.snapshots.serve_chunk(number, index).await.ok()?)
+            PeerRequest::CatchUp { vote, purged } => {
+                self.wait_for_leader(from, vote).await?;
+                let result = self.catch_up_with_log(vote, purged).await;
+                result.inspect_err(|error| tracing::debug!(%error, "cannot install a registry snapshot yet")).ok()?;
+                PeerResponse::CaughtUp
+            }
+            PeerRequest::GetSnapshotChunk { block_id, index } => {
+                PeerResponse::SnapshotChunk(self.serve_chunk(block_id, index).await?)
+            }
+            PeerRequest::GetEntryHashes { previous } => {
+                let entries = self.log.read_log().get_page_after(previous)?;
+                PeerResponse::EntryHashes(entries.iter().map(hash_entry).collect())
             }
             PeerRequest::GetReport => PeerResponse::Report(self.make_report()),
             PeerRequest::GetEntries { previous } => PeerResponse::Entries(self.log.read_log().get_page_after(previous)),
@@ -93,6 +132,17 @@ impl Node {
 
     async fn wait_for_raft(&self) -> Option<Raft> {
         timeout(CATCH_UP_TIMEOUT, self.raft.subscribe().wait_for(Option::is_some)).await.ok()?.ok()?.clone()
+    }
+
+    /// Returns Raft once `sender` is known to be elected with `vote`.
+    async fn wait_for_leader(&self, sender: RelayId, vote: Vote) -> Option<Raft> {
+        let raft = self.wait_for_raft().await?;
+        let wait_for_votes = async {
+            while !self.is_elected_leader(sender, vote) {
+                sleep(ELECTION_POLL_INTERVAL).await;
+            }
+        };
+        timeout(CATCH_UP_TIMEOUT, wait_for_votes).await.ok().map(|()| raft)
     }
 
     async fn sign_attestation(&self, attestation: &Attestation) -> Option<Bytes> {

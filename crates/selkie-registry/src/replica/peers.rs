@@ -1,27 +1,27 @@
 //! The other replicas: remote calls over the relay's links, and the last heartbeat of each.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use selkie_protocol::wire::{self, peer_frame, registry_message};
 use selkie_protocol::{RelayId, Timestamp};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::Outbound;
 use super::messages::{Heartbeat, Message, PeerRequest, PeerResponse};
 use crate::codec;
-use crate::raft::snapshot_store::Descriptor;
+use crate::raft::Vote;
 
 /// A replica that has sent no heartbeat for this long is unreachable.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_CHUNKS_IN_FLIGHT: usize = 4;
+/// A replica that has been silent for this long no longer keeps the others from removing its snapshot.
+const PIN_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The requests of one replica that are in progress, with their answers.
+pub const MAX_REQUEST_BYTES_PER_PEER: usize = 16 << 20;
 
 /// The links to the other replicas.
 pub struct Peers {
@@ -34,6 +34,7 @@ pub struct Peers {
     trusted_ids: Mutex<BTreeSet<RelayId>>,
     /// With the time of arrival. Has this replica's own too.
     heartbeats: Mutex<BTreeMap<RelayId, (Instant, Heartbeat)>>,
+    request_budgets: Mutex<HashMap<RelayId, Arc<Semaphore>>>,
 }
 
 impl Peers {
@@ -46,12 +47,18 @@ impl Peers {
             calls: Mutex::default(),
             trusted_ids: Mutex::default(),
             heartbeats: Mutex::default(),
+            request_budgets: Mutex::default(),
         }
     }
 
     /// Returns whether `relay_id` is a replica.
     pub fn is_trusted(&self, relay_id: RelayId) -> bool {
         self.trusted_ids.lock().contains(&relay_id)
+    }
+
+    /// Returns the other replicas.
+    pub fn list_other_ids(&self) -> Vec<RelayId> {
+        self.trusted_ids.lock().iter().copied().filter(|&id| id != self.own_id).collect()
     }
 
     /// Replaces the set of replicas.
@@ -62,7 +69,13 @@ impl Peers {
 
     /// Sends `message` to `target`, unless the link is down.
     pub fn send_message(&self, target: RelayId, message: &Message) {
-        let body = Some(registry_message::Body::Replication(codec::encode(message).into()));
+        let encoded = codec::encode(message).into();
+        let body = Some(match message {
+            Message::Response { response: PeerResponse::SnapshotChunk(_), .. } => {
+                registry_message::Body::BulkReplication(encoded)
+            }
+            _ => registry_message::Body::Replication(encoded),
+        });
         (self.outbound)(
             target,
             wire::PeerFrame { body: Some(peer_frame::Body::Registry(wire::RegistryMessage { body })) },
@@ -71,8 +84,7 @@ impl Peers {
 
     /// Sends `message` to every other replica.
     pub fn broadcast_message(&self, message: &Message) {
-        let targets = self.trusted_ids.lock().clone();
-        for target in targets.into_iter().filter(|&target| target != self.own_id) {
+        for target in self.list_other_ids() {
             self.send_message(target, message);
         }
     }
@@ -99,20 +111,28 @@ impl Peers {
         }
     }
 
-    /// Pulls the chunks of a snapshot from `source`, in order.
-    pub fn fetch_chunks(
-        &self,
-        source: RelayId,
-        descriptor: &Descriptor,
-    ) -> impl Stream<Item = io::Result<Bytes>> + use<'_> {
-        let number = descriptor.get_number();
-        let fetch_chunk = move |index| async move {
-            match self.call_peer(source, PeerRequest::GetSnapshotChunk { number, index }, CHUNK_TIMEOUT).await {
-                PeerResponse::SnapshotChunk(chunk) => Ok(chunk),
-                _ => Err(io::Error::other(format!("replica {source} did not send chunk {index} of snapshot {number}"))),
-            }
-        };
-        stream::iter(0..descriptor.chunk_count).map(fetch_chunk).buffered(MAX_CHUNKS_IN_FLIGHT)
+    /// Reserves memory for a request of `from`, or returns `None` if its other requests leave too little.
+    pub fn reserve_request_bytes(&self, from: RelayId, byte_count: usize) -> Option<OwnedSemaphorePermit> {
+        let mut budgets = self.request_budgets.lock();
+        let budget = budgets.entry(from).or_insert_with(|| Arc::new(Semaphore::new(MAX_REQUEST_BYTES_PER_PEER)));
+        budget.clone().try_acquire_many_owned(byte_count.try_into().ok()?).ok()
+    }
+
+    /// Returns the vote in each other replica's last heartbeat, however old.
+    pub fn list_votes(&self) -> BTreeMap<RelayId, Option<Vote>> {
+        let heartbeats = self.heartbeats.lock();
+        heartbeats
+            .iter()
+            .filter(|&(&id, _)| id != self.own_id)
+            .map(|(&id, (_, heartbeat))| (id, heartbeat.vote))
+            .collect()
+    }
+
+    /// Returns the numbers of the snapshots that replicas have or are downloading.
+    pub fn list_pinned_snapshots(&self) -> BTreeSet<u64> {
+        let heartbeats = self.heartbeats.lock();
+        let recent = heartbeats.values().filter(|(time, _)| time.elapsed() < PIN_TIMEOUT);
+        recent.filter_map(|(_, heartbeat)| heartbeat.snapshot_number).collect()
     }
 
     /// Records a replica's heartbeat.

@@ -1,4 +1,4 @@
-//! openraft's RPCs, as calls between replicas.
+//! openraft's RPCs, as calls between replicas. An answer that fails a check counts as none.
 
 use std::io;
 use std::sync::Arc;
@@ -6,27 +6,36 @@ use std::time::Duration;
 
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
-use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, VoteRequest, VoteResponse,
+};
 use selkie_protocol::RelayId;
 
 use super::messages::{PeerRequest, PeerResponse};
-use super::peers::Peers;
+use super::node::Node;
 use crate::raft::snapshot_store::Descriptor;
 use crate::raft::state_machine::Snapshot;
-use crate::raft::{Types, Vote};
+use crate::raft::{MAX_ENTRIES_PER_MESSAGE, Types, Vote};
 
 /// A vote that takes longer does not count. Recovery relies on this bound.
 pub const VOTE_TIMEOUT: Duration = Duration::from_secs(1);
-const APPEND_TIMEOUT: Duration = Duration::from_secs(2);
+const EMPTY_PAGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Enough for a link of 100 kbit/s.
+const TIMEOUT_PER_ENTRY: Duration = Duration::from_millis(40);
 /// The receiver's download outlasts this, and openraft asks again until it is done.
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Returns the timeout of a call that carries `entry_count` log entries, or as many of them as fit in a message.
+pub fn compute_page_timeout(entry_count: usize) -> Duration {
+    EMPTY_PAGE_TIMEOUT + TIMEOUT_PER_ENTRY * entry_count.min(MAX_ENTRIES_PER_MESSAGE) as u32
+}
+
 /// Creates a [`RaftLink`] for each replica.
-pub struct RaftNetwork(pub Arc<Peers>);
+pub struct RaftNetwork(pub Arc<Node>);
 
 /// The RPCs to one replica.
 pub struct RaftLink {
-    peers: Arc<Peers>,
+    node: Arc<Node>,
     target: RelayId,
 }
 
@@ -34,16 +43,50 @@ impl RaftNetworkFactory<Types> for RaftNetwork {
     type Network = RaftLink;
 
     async fn new_client(&mut self, target: u32, _: &()) -> RaftLink {
-        RaftLink { peers: self.0.clone(), target: RelayId(target) }
+        RaftLink { node: self.0.clone(), target: RelayId(target) }
     }
 }
 
 impl RaftLink {
-    async fn request_vote(&self, request: PeerRequest) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        match self.peers.call_peer(self.target, request, VOTE_TIMEOUT).await {
-            PeerResponse::Vote(response) => Ok(response),
-            _ => Err(self.make_error().into()),
+    async fn request_vote(
+        &self,
+        request: VoteRequest<Types>,
+        wrap_request: fn(VoteRequest<Types>) -> PeerRequest,
+    ) -> Option<VoteResponse<Types>> {
+        let (node, vote) = (&self.node, request.vote);
+        if !node.recovery.is_log_electable(request.last_log_id) {
+            return None;
         }
+        let PeerResponse::Vote(response) = node.peers.call_peer(self.target, wrap_request(request), VOTE_TIMEOUT).await
+        else {
+            return None;
+        };
+        if response.vote_granted {
+            return Some(VoteResponse { vote, ..response });
+        }
+        if Some(response.vote) <= node.log.read_log().vote {
+            return Some(response);
+        }
+        Some(VoteResponse { vote: node.admit_higher_vote(self.target, response.vote)?, ..response })
+    }
+
+    async fn request_append(&self, request: AppendEntriesRequest<Types>) -> Option<AppendResult<Types>> {
+        let (vote, prev_log_id, last_log_id) = (request.vote, request.prev_log_id, request.last_log_id());
+        let timeout = compute_page_timeout(request.entries.len());
+        let PeerResponse::Append(result) =
+            self.node.peers.call_peer(self.target, PeerRequest::Append(request), timeout).await
+        else {
+            return None;
+        };
+        let error = match result {
+            Ok(_) => return Some(Ok(last_log_id)),
+            Err(StreamAppendError::Conflict(_)) => StreamAppendError::Conflict(prev_log_id?),
+            Err(StreamAppendError::HigherVote(higher)) if higher > vote => {
+                StreamAppendError::HigherVote(self.node.admit_higher_vote(self.target, higher)?)
+            }
+            Err(StreamAppendError::HigherVote(_)) => return None,
+        };
+        Some(Err(error.into()))
     }
 
     fn make_error(&self) -> Unreachable<Types> {
@@ -59,10 +102,7 @@ impl RaftNetworkV2<Types> for RaftLink {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        match self.peers.call_peer(self.target, PeerRequest::Append(request), APPEND_TIMEOUT).await {
-            PeerResponse::Append(result) => Ok(result.map_err(Into::into)),
-            _ => Err(self.make_error().into()),
-        }
+        self.request_append(request).await.ok_or_else(|| self.make_error().into())
     }
 
     async fn vote(
@@ -70,7 +110,7 @@ impl RaftNetworkV2<Types> for RaftLink {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.request_vote(PeerRequest::Vote(request)).await
+        self.request_vote(request, PeerRequest::Vote).await.ok_or_else(|| self.make_error().into())
     }
 
     async fn pre_vote(
@@ -78,21 +118,21 @@ impl RaftNetworkV2<Types> for RaftLink {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.request_vote(PeerRequest::PreVote(request)).await
+        self.request_vote(request, PeerRequest::PreVote).await.ok_or_else(|| self.make_error().into())
     }
 
     async fn full_snapshot(
         &mut self,
         vote: Vote,
-        snapshot: Snapshot,
+        _: Snapshot,
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let request = PeerRequest::InstallSnapshot { vote, descriptor: snapshot.snapshot };
+        let request = PeerRequest::CatchUp { vote, purged: self.node.log.read_log().purged };
         tokio::select! {
             closed = cancel => Err(closed.into()),
-            response = self.peers.call_peer(self.target, request, INSTALL_TIMEOUT) => match response {
-                PeerResponse::SnapshotInstalled(vote) => Ok(SnapshotResponse::new(vote)),
+            response = self.node.peers.call_peer(self.target, request, INSTALL_TIMEOUT) => match response {
+                PeerResponse::CaughtUp => Ok(SnapshotResponse::new(vote)),
                 _ => Err(self.make_error().into()),
             },
         }

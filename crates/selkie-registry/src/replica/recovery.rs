@@ -1,7 +1,8 @@
 //! What a replica does before it starts Raft, because it cannot tell an old disk from a current one.
 //!
 //! It asks its peers what they hold. Once enough have answered to include one holder of every acknowledged entry and
-//! vote, it adopts the highest vote and the most up-to-date log among them. `docs/registry.md` gives the argument.
+//! vote, it adopts the highest vote, and the snapshot and entries that need no trust in one follower. For the entries
+//! that it cannot adopt, it votes as if it had them. `docs/registry.md` gives the argument.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -9,20 +10,22 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use selkie_protocol::RelayId;
 use tokio::time::{Instant, sleep};
 
 use super::messages::{PeerRequest, PeerResponse, Report};
 use super::node::Node;
+use super::raft_checks::is_log_continuation;
 use super::raft_network::VOTE_TIMEOUT;
-use crate::raft::log_store::Log;
-use crate::raft::{Entry, LogId, Membership, Vote};
+use crate::raft::{LogId, Membership, Vote, select_higher_vote};
 
 /// After this long, peers that are themselves recovering count if their disks are not empty.
 const FALLBACK_DELAY: Duration = Duration::from_secs(3);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
-const ENTRIES_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time that a replica whose log is longer than all others' gets to win an election. Its claim may be a lie.
+const UNCONFIRMED_LOG_TIMEOUT: Duration = Duration::from_secs(10);
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -31,18 +34,46 @@ pub struct Recovery {
     /// Random, so that a command that forces this recovery forces no later one.
     pub id: u64,
     is_forced: AtomicBool,
+    has_ended: AtomicBool,
     /// The membership of the best log seen so far, which can name replicas that this disk does not know.
     reported_membership: Mutex<Option<Membership>>,
+    floor: Mutex<LogFloor>,
+}
+
+/// The ends of the peers' logs, which may hold entries that this replica has acknowledged and lost.
+#[derive(Default)]
+struct LogFloor {
+    /// An honest replica has reached it.
+    confirmed: Option<LogId>,
+    /// The highest claim, and when it expires.
+    unconfirmed: Option<(LogId, Instant)>,
 }
 
 impl Recovery {
     pub fn new() -> Self {
-        Self { id: rand::random(), is_forced: AtomicBool::new(false), reported_membership: Mutex::default() }
+        Self {
+            id: rand::random(),
+            is_forced: AtomicBool::new(false),
+            has_ended: AtomicBool::new(false),
+            reported_membership: Mutex::default(),
+            floor: Mutex::default(),
+        }
     }
 
-    /// Obeys the operator's command to go on with whichever peers answer, if `recovery_ids` names this recovery.
+    /// Obeys the operator's command to believe whichever peers answer, if `recovery_ids` names this recovery.
     pub fn force_if_named(&self, recovery_ids: &[u64]) {
         self.is_forced.fetch_or(recovery_ids.contains(&self.id), Ordering::Relaxed);
+    }
+
+    fn is_forced(&self) -> bool {
+        self.is_forced.load(Ordering::Relaxed) && !self.has_ended.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether this replica may vote for a candidate, itself included, whose log ends at `last_log_id`.
+    pub fn is_log_electable(&self, last_log_id: Option<LogId>) -> bool {
+        let floor = self.floor.lock();
+        let unconfirmed = floor.unconfirmed.filter(|&(_, deadline)| Instant::now() < deadline);
+        last_log_id >= floor.confirmed.max(unconfirmed.map(|(log_id, _)| log_id))
     }
 
     /// Returns the membership that the peers report, until the recovery ends.
@@ -62,6 +93,13 @@ struct Round {
 impl Round {
     fn find_highest_vote(&self) -> Option<Vote> {
         self.reports.values().map(|report| report.vote).fold(None, select_higher_vote)
+    }
+
+    /// Returns the reports from the most up-to-date log down.
+    fn rank_reports(&self) -> Vec<&Report> {
+        let mut reports = Vec::from_iter(self.reports.values());
+        reports.sort_by_key(|report| std::cmp::Reverse(report.last_log_id));
+        reports
     }
 
     /// Returns whether the answers of `voter_ids`, one Raft configuration, cover all that this replica may have lost.
@@ -86,20 +124,27 @@ impl Round {
     }
 }
 
-fn select_higher_vote(first: Option<Vote>, second: Option<Vote>) -> Option<Vote> {
-    if second > first { second } else { first }
-}
-
 impl Node {
     /// Returns what this replica holds.
     pub fn make_report(&self) -> Report {
-        let (is_running, membership) = (self.raft.borrow().is_some(), self.find_membership());
-        let log = self.log.read_log();
-        let snapshot = self.machine.snapshots.get_current();
-        Report { is_running, vote: log.vote, last_log_id: log.get_last_log_id(), membership, snapshot }
+        let (is_running, membership) = (self.has_recovered(), self.find_membership());
+        let (snapshots, log) = (self.machine.snapshots.list_complete(), self.log.read_log());
+        Report { is_running, vote: log.vote, last_log_id: log.get_last_log_id(), membership, snapshots }
     }
 
-    /// Returns once the log has every entry and vote that this replica may have acknowledged.
+    /// Returns whether Raft runs, with a log that has reached what the recovery found on honest peers.
+    pub fn has_recovered(&self) -> bool {
+        let floor = self.recovery.floor.lock().confirmed;
+        self.raft.borrow().is_some() && self.log.read_log().get_last_log_id() >= floor
+    }
+
+    /// Returns how many peers must hold a snapshot or entry before this replica adopts it.
+    pub fn count_required_holders(&self) -> usize {
+        let majority = self.host.directory.borrow().replicas().majority();
+        if self.recovery.is_forced() { 1 } else { majority.min(2) }
+    }
+
+    /// Returns once this replica can vote without contradicting an entry or vote that it may have acknowledged.
     pub async fn recover_log(&self) {
         let start_time = Instant::now();
         let mut warning_time = start_time + WARNING_INTERVAL;
@@ -111,6 +156,7 @@ impl Node {
             sleep(ROUND_INTERVAL).await;
         }
         *self.recovery.reported_membership.lock() = None;
+        self.recovery.has_ended.store(true, Ordering::Relaxed);
     }
 
     async fn run_recovery_round(&self, elapsed: Duration) -> io::Result<()> {
@@ -119,97 +165,99 @@ impl Node {
             self.log.align_with_snapshot(snapshot_end).await?;
         }
         let published_height = self.host.get_chain_height();
-        let round = Round { own_id: self.host.id, elapsed, reports: self.collect_reports().await };
-        let own_report = self.make_report();
-        let source = (round.reports.iter().max_by_key(|(_, report)| report.last_log_id))
-            .filter(|(_, report)| report.last_log_id > own_report.last_log_id);
-        let membership = source.map_or(&own_report, |(_, report)| report).membership.clone();
-        self.recovery.reported_membership.lock().clone_from(&membership);
+        let round = Round { own_id: self.host.id, elapsed, reports: self.collect_reports(REPORT_TIMEOUT).await };
+        self.check_answers(&round)?;
 
-        let configurations: Vec<Vec<RelayId>> = match membership {
-            Some(membership) => {
-                membership.get_joint_config().iter().map(|ids| ids.iter().copied().map(RelayId).collect()).collect()
-            }
-            None => vec![self.host.directory.borrow().replicas().ids().collect()],
-        };
-        let is_sufficient = configurations.iter().all(|voter_ids| round.is_sufficient(voter_ids));
-        if !is_sufficient && !self.recovery.is_forced.load(Ordering::Relaxed) {
-            let silent_ids: BTreeSet<_> = configurations
-                .iter()
-                .flatten()
-                .filter(|&id| *id != round.own_id && !round.reports.contains_key(id))
-                .collect();
-            return Err(io::Error::other(format!("waiting for an answer from the replicas {silent_ids:?}")));
+        // The log starts from the network file as it was then, and perhaps a bulk load. A snapshot has both.
+        if snapshot_end.is_none() && self.host.config.bulk_load_file.is_none() {
+            self.install_snapshot_after(&round, None).await?;
         }
-
-        let mut log = match source {
-            Some((&source_id, report)) => self.copy_log(source_id, report).await?,
-            None => self.log.read_log().clone(),
-        };
+        let own_report = self.make_report();
+        let mut log = self.copy_log(&round.reports).await;
+        let last_log_id = log.get_last_log_id();
         // A leader of a term before the last entry's must not be followed, even if the answers were older than it.
-        let entry_vote = log.get_last_log_id().map(|id| Vote::new(id.leader_id.term, id.leader_id.node_id));
-        log.vote = [own_report.vote, entry_vote].into_iter().fold(round.find_highest_vote(), select_higher_vote);
-        let snapshot = self.machine.snapshots.get_current().unwrap_or_default();
-        let height = snapshot.height + log.count_cuts_after(snapshot.meta.last_log_id);
-        if source.is_some() || log.vote != own_report.vote {
+        let leader_ids = [last_log_id.map(|id| id.leader_id), round.find_highest_vote().map(|vote| vote.leader_id)];
+        // Uncommitted, because a committed vote tells the other replicas that this one has checked the election.
+        let votes = leader_ids.map(|leader_id| leader_id.map(|id| Vote::new(id.term, id.node_id)));
+        log.vote = votes.into_iter().fold(own_report.vote, select_higher_vote);
+        let snapshot_height = self.machine.snapshots.get_current().map_or(0, |snapshot| snapshot.height);
+        let height = snapshot_height + log.count_cuts_after(snapshot_end);
+        if (last_log_id, log.vote) != (own_report.last_log_id, own_report.vote) {
             self.log.rewrite_log(|stored| *stored = log).await?;
         }
-        if height < published_height {
+        self.install_snapshot_after(&round, last_log_id).await?;
+
+        // Each replica writes an entry of term 0 for itself at the first boot.
+        let mut claims = round.rank_reports();
+        claims.retain(|report| report.last_log_id.filter(|id| id.leader_id.term > 0) > last_log_id);
+        if last_log_id.is_none() && !claims.is_empty() {
+            return Err(io::Error::other("no second replica confirms the registry's state"));
+        }
+        // Raft can still deliver the published checkpoints if a running replica has them.
+        let is_behind_chain = height < published_height;
+        let confirmed =
+            if is_behind_chain { claims.iter().take(2).rfind(|report| report.is_running) } else { claims.get(1) };
+        if is_behind_chain && confirmed.is_none() {
             let detail = format!("the best log ends at height {height}, but relays hold height {published_height}");
             return Err(io::Error::other(detail));
         }
+        let deadline = Instant::now() + UNCONFIRMED_LOG_TIMEOUT;
+        *self.recovery.floor.lock() = LogFloor {
+            confirmed: confirmed.and_then(|report| report.last_log_id),
+            unconfirmed: claims.first().and_then(|report| Some((report.last_log_id?, deadline))),
+        };
         Ok(())
     }
 
-    async fn collect_reports(&self) -> BTreeMap<RelayId, Report> {
+    /// Fails unless enough voters have answered, or the recovery is forced.
+    fn check_answers(&self, round: &Round) -> io::Result<()> {
+        let (own_report, newest_set) = (self.make_report(), self.list_replica_sets().pop().unwrap_or_default());
+        let is_credible = |membership: &Membership| {
+            let holders = round.reports.values().filter(|report| report.membership.as_ref() == Some(membership));
+            holders.count() >= self.count_required_holders()
+                || (membership.get_joint_config().contains(&newest_set) && self.is_valid_membership(membership))
+        };
+        let newer_reports =
+            round.rank_reports().into_iter().filter(|report| report.last_log_id > own_report.last_log_id);
+        let membership =
+            newer_reports.filter_map(|report| report.membership.clone()).find(is_credible).or(own_report.membership);
+        self.recovery.reported_membership.lock().clone_from(&membership);
+
+        let configurations = self.list_configurations(membership);
+        if configurations.iter().all(|voter_ids| round.is_sufficient(voter_ids)) || self.recovery.is_forced() {
+            return Ok(());
+        }
+        let is_silent = |id: &&RelayId| **id != round.own_id && !round.reports.contains_key(id);
+        let silent_ids = BTreeSet::from_iter(configurations.iter().flatten().filter(is_silent));
+        Err(io::Error::other(format!("waiting for an answer from the replicas {silent_ids:?}")))
+    }
+
+    /// Installs the peers' snapshot if it is past `last_log_id`, and then fails, because `round` is out of date.
+    async fn install_snapshot_after(&self, round: &Round, last_log_id: Option<LogId>) -> io::Result<()> {
+        let min_number = self.machine.snapshots.get_current_end().next_index() + 1;
+        let selected = self.select_snapshot(&round.reports, min_number);
+        let Some(descriptor) = selected.filter(|descriptor| descriptor.meta.last_log_id > last_log_id) else {
+            return Ok(());
+        };
+        self.download_snapshot(&descriptor).await?;
+        self.machine.replace_state(descriptor).await?;
+        Err(io::Error::other("it has installed a snapshot, and still needs the log after it"))
+    }
+
+    /// Returns the self-consistent reports of the reachable replicas.
+    pub async fn collect_reports(&self, timeout: Duration) -> BTreeMap<RelayId, Report> {
+        let is_consistent = |report: &Report| match report.vote {
+            Some(vote) => self.is_plausible_vote(vote) && is_log_continuation(report.last_log_id, &[], vote),
+            None => report.last_log_id.is_none_or(|log_id| log_id.index == 0 && log_id.leader_id.term == 0),
+        };
         let request_report = |peer_id| async move {
-            match self.peers.call_peer(peer_id, PeerRequest::GetReport, REPORT_TIMEOUT).await {
-                PeerResponse::Report(report) => Some((peer_id, report)),
+            match self.peers.call_peer(peer_id, PeerRequest::GetReport, timeout).await {
+                PeerResponse::Report(report) if is_consistent(&report) => Some((peer_id, report)),
                 _ => None,
             }
         };
         let peer_ids = self.peers.list_reachable().into_keys().filter(|&id| id != self.host.id);
         join_all(peer_ids.map(request_report)).await.into_iter().flatten().collect()
-    }
-
-    /// Returns the log of `source` as far as `report` describes it, reusing what this replica has.
-    async fn copy_log(&self, source: RelayId, report: &Report) -> io::Result<Log> {
-        let snapshots = &self.machine.snapshots;
-        let own_log = self.log.read_log().clone();
-        // The log may start from a bulk load, which a replica without the file gets from the snapshot.
-        let has_initial_state = snapshots.get_current().is_some() || self.host.config.bulk_load_file.is_some();
-        if has_initial_state || report.snapshot.is_none() {
-            for log in [own_log, Log { purged: snapshots.get_current_end(), ..Log::default() }] {
-                if let Some(log) = self.extend_log(log, source, report.last_log_id).await? {
-                    return Ok(log);
-                }
-            }
-        }
-        let make_error = || io::Error::other(format!("the log of replica {source} changed while it was copied"));
-        let descriptor = report.snapshot.clone().ok_or_else(make_error)?;
-        tracing::info!(%source, chunk_count = descriptor.chunk_count, "downloading a registry snapshot");
-        snapshots.download_snapshot(&descriptor, self.peers.fetch_chunks(source, &descriptor)).await?;
-        snapshots.promote_snapshot(descriptor).await;
-        let log = Log { purged: snapshots.get_current_end(), ..Log::default() };
-        self.extend_log(log, source, report.last_log_id).await?.ok_or_else(make_error)
-    }
-
-    /// Appends the entries of `source` up to `target`. Returns `None` if its log does not continue `log` that far.
-    async fn extend_log(&self, mut log: Log, source: RelayId, target: Option<LogId>) -> io::Result<Option<Log>> {
-        while log.get_last_log_id() < target {
-            match self.fetch_entries(source, log.get_last_log_id()).await? {
-                Some(entries) if !entries.is_empty() => log.entries.extend(entries),
-                _ => return Ok(None),
-            }
-        }
-        Ok(Some(log))
-    }
-
-    async fn fetch_entries(&self, source: RelayId, previous: Option<LogId>) -> io::Result<Option<Vec<Entry>>> {
-        match self.peers.call_peer(source, PeerRequest::GetEntries { previous }, ENTRIES_TIMEOUT).await {
-            PeerResponse::Entries(entries) => Ok(entries),
-            _ => Err(io::Error::other(format!("replica {source} did not send its log"))),
-        }
     }
 }
 

@@ -1,18 +1,22 @@
-//! Every commitment and voucher that was ever registered, in 40 bytes each.
+//! Every commitment and voucher that was ever registered, in 40 bytes each, most of them on disk.
 
 use std::io::{self, Read, Write};
 
-use selkie_protocol::hash_parts;
+use selkie_protocol::{Rejection, RejectionCode, hash_parts};
 use selkie_rln::Commitment;
 use selkie_voucher::OwnerPublicKey;
+use serde::{Deserialize, Serialize};
 
+use super::Registry;
 use super::table::{Table, TableBuilder};
+use super::tiered_table::{DISK_TO_MEMORY_RATIO, TableBlock, TieredTable};
+use crate::blocks::{BlockRef, BlockStore, BlockWriter};
 
 // A record is a hash of the commitment, a hash that binds its owner key, and its packed status.
 const KEY_BYTES: usize = 16;
 const OWNER_BYTES: usize = 12;
 const RECORD_BYTES: usize = KEY_BYTES + OWNER_BYTES + size_of::<u32>();
-/// A collision only makes a voucher look spent, about once in 10^12 registrations at 10 million members.
+/// A collision only makes a voucher look spent, about once in 10^11 registrations after 100 million.
 const VOUCHER_BYTES: usize = 8;
 const STATUS_VALUE_BITS: u32 = 30;
 
@@ -88,19 +92,23 @@ impl Member {
 /// The members by commitment, and the spent vouchers. Nothing is ever removed.
 #[derive(Clone)]
 pub struct Members {
-    records: Table<KEY_BYTES, RECORD_BYTES>,
-    spent_vouchers: Table<VOUCHER_BYTES, VOUCHER_BYTES>,
+    records: TieredTable<KEY_BYTES, RECORD_BYTES>,
+    spent_vouchers: TieredTable<VOUCHER_BYTES, VOUCHER_BYTES>,
 }
 
 impl Members {
     /// Returns the empty tables.
     pub fn new() -> Self {
-        Self { records: Table::new(), spent_vouchers: Table::new() }
+        Self::with_records(Table::new())
+    }
+
+    fn with_records(records: Table<KEY_BYTES, RECORD_BYTES>) -> Self {
+        Self { records: TieredTable::new(records), spent_vouchers: TieredTable::new(Table::new()) }
     }
 
     /// Returns the member that registered `commitment`.
-    pub fn get(&self, commitment: &Commitment) -> Option<Member> {
-        self.records.get(&hash_commitment(commitment)).copied().map(Member)
+    pub fn get(&self, commitment: &Commitment) -> Result<Option<Member>, Rejection> {
+        Ok(self.records.get(&hash_commitment(commitment)).map_err(to_disk_failure)?.map(Member))
     }
 
     /// Adds or updates a member.
@@ -109,8 +117,8 @@ impl Members {
     }
 
     /// Returns whether the voucher of `owner_key` has registered a commitment.
-    pub fn is_voucher_spent(&self, owner_key: &OwnerPublicKey) -> bool {
-        self.spent_vouchers.get(&hash_voucher(owner_key)).is_some()
+    pub fn is_voucher_spent(&self, owner_key: &OwnerPublicKey) -> Result<bool, Rejection> {
+        Ok(self.spent_vouchers.get(&hash_voucher(owner_key)).map_err(to_disk_failure)?.is_some())
     }
 
     /// Records that the voucher of `owner_key` has registered a commitment.
@@ -118,7 +126,12 @@ impl Members {
         self.spent_vouchers.insert(hash_voucher(owner_key));
     }
 
-    /// Appends the tables to a snapshot.
+    /// Returns the most that [`Self::write_to`] writes after a compaction.
+    pub fn estimate_snapshot_bytes(&self) -> usize {
+        (self.records.count_bytes() + self.spent_vouchers.count_bytes()) / DISK_TO_MEMORY_RATIO
+    }
+
+    /// Appends the records that are in no block to a snapshot.
     pub fn write_to(&self, output: &mut impl Write) -> io::Result<()> {
         self.records.write_to(output)?;
         self.spent_vouchers.write_to(output)
@@ -126,7 +139,57 @@ impl Members {
 
     /// Reads what [`Self::write_to`] wrote.
     pub fn read_from(input: &mut impl Read) -> io::Result<Self> {
-        Ok(Self { records: Table::read_from(input)?, spent_vouchers: Table::read_from(input)? })
+        Ok(Self { records: TieredTable::read_from(input)?, spent_vouchers: TieredTable::read_from(input)? })
+    }
+}
+
+/// The blocks of both tables.
+#[derive(Default, Serialize, Deserialize)]
+pub struct MemberBlocks {
+    records: Vec<TableBlock>,
+    spent_vouchers: Vec<TableBlock>,
+}
+
+impl MemberBlocks {
+    /// Returns all blocks.
+    pub fn list_blocks(&self) -> impl Iterator<Item = BlockRef> {
+        self.records.iter().chain(&self.spent_vouchers).map(|entry| entry.block)
+    }
+}
+
+impl Registry {
+    /// Adds a refunded member and its voucher, whose hashes are parts of `hashes`.
+    #[cfg(test)]
+    pub fn insert_former_member(&mut self, hashes: [u8; RECORD_BYTES]) {
+        self.members.insert(Member(hashes).with_status(Status::Refunded));
+        self.members.spent_vouchers.insert(*hashes.last_chunk().unwrap());
+    }
+
+    /// Returns the copy of the state that is saved as a snapshot while this one goes on changing.
+    pub fn freeze_members(&mut self) -> Self {
+        self.members.records.freeze_changes();
+        self.members.spent_vouchers.freeze_changes();
+        self.clone()
+    }
+
+    /// Moves most records of a frozen copy from memory to blocks, and returns all blocks of the tables.
+    pub fn compact_members(&mut self, writer: &mut BlockWriter) -> io::Result<MemberBlocks> {
+        let Members { records, spent_vouchers } = &mut self.members;
+        records.compact_records(writer)?;
+        spent_vouchers.compact_records(writer)?;
+        Ok(MemberBlocks { records: records.list_blocks(), spent_vouchers: spent_vouchers.list_blocks() })
+    }
+
+    /// Switches to the blocks of `compacted`, the copy that was frozen last.
+    pub fn adopt_compaction(&mut self, compacted: &Self) {
+        self.members.records.adopt_compaction(&compacted.members.records);
+        self.members.spent_vouchers.adopt_compaction(&compacted.members.spent_vouchers);
+    }
+
+    /// Completes the result of [`Self::read_snapshot`] with the blocks that [`Self::compact_members`] returned.
+    pub fn attach_member_blocks(&mut self, store: &BlockStore, blocks: &MemberBlocks) {
+        self.members.records.attach_blocks(store, &blocks.records);
+        self.members.spent_vouchers.attach_blocks(store, &blocks.spent_vouchers);
     }
 }
 
@@ -146,8 +209,12 @@ impl MembersBuilder {
 
     /// Returns the tables, or `None` if a commitment occurs twice.
     pub fn build(self) -> Option<Members> {
-        Some(Members { records: self.0.build()?, spent_vouchers: Table::new() })
+        self.0.build().map(Members::with_records)
     }
+}
+
+fn to_disk_failure(error: io::Error) -> Rejection {
+    Rejection::new(RejectionCode::DiskFailure, error.to_string())
 }
 
 fn hash_commitment(commitment: &Commitment) -> [u8; KEY_BYTES] {

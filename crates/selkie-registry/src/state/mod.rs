@@ -1,4 +1,4 @@
-//! The replicated state machine. It has no clock, randomness or I/O: time comes in with each [`CutOrder`].
+//! The replicated state machine. It has no clock or randomness: time comes in with each [`CutOrder`].
 
 mod checkpoints;
 mod leaves;
@@ -11,6 +11,7 @@ mod snapshot;
 mod table;
 #[cfg(test)]
 mod tests;
+mod tiered_table;
 mod withdrawals;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub use checkpoints::{Cut, CutOrder};
 use leaves::LeafAllocator;
+pub use members::MemberBlocks;
 use members::{Member, Members, MembersBuilder};
 pub use observations::{AttestedCut, MAX_DEAD_RELAY_COUNT, Observation, SignedObservation, compute_majority_floor};
 pub use requests::{Outcome, Preview};

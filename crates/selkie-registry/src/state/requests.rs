@@ -90,6 +90,8 @@ impl Registry {
     }
 
     /// Applies a committed request. Applying it again changes nothing.
+    ///
+    /// [`RejectionCode::DiskFailure`] is this replica's alone: the request is then still to be applied.
     pub fn apply_request(&mut self, request: &Request) -> Result<Outcome, Rejection> {
         match self.plan_request(request)? {
             Plan::Settled(result) => result,
@@ -131,7 +133,7 @@ impl Registry {
         commitment: &'a Commitment,
         owner_key: &'a OwnerPublicKey,
     ) -> Result<Plan<'a>, Rejection> {
-        if let Some(member) = self.members.get(commitment) {
+        if let Some(member) = self.members.get(commitment)? {
             return Ok(Plan::Settled(match member.get_status() {
                 Status::Active { leaf_index } if member.is_owned_by(owner_key) => {
                     Ok(Outcome::Registered { leaf_index })
@@ -139,7 +141,7 @@ impl Registry {
                 _ => Err(Rejection::new(RejectionCode::CommitmentUsed, "commitment has been registered before")),
             }));
         }
-        if self.members.is_voucher_spent(owner_key) {
+        if self.members.is_voucher_spent(owner_key)? {
             let detail = "voucher has registered another commitment";
             return Ok(Plan::Settled(Err(Rejection::new(RejectionCode::VoucherSpent, detail))));
         }
@@ -150,7 +152,7 @@ impl Registry {
     }
 
     fn plan_withdrawal<'a>(&self, commitment: &Commitment, owner_key: &OwnerPublicKey) -> Result<Plan<'a>, Rejection> {
-        let member = self.members.get(commitment).filter(|member| member.is_owned_by(owner_key));
+        let member = self.members.get(commitment)?.filter(|member| member.is_owned_by(owner_key));
         let member = member.ok_or_else(|| to_conflict("owner_key has not registered this commitment"))?;
         let outcome = match member.get_status() {
             Status::Active { .. } => return Ok(Plan::Change(Change::Withdraw(member))),
@@ -193,7 +195,7 @@ impl Registry {
     }
 
     fn plan_slashing<'a>(&self, commitment: &Commitment, secret: &'a IdentitySecret) -> Result<Plan<'a>, Rejection> {
-        let member = self.members.get(commitment).ok_or_else(|| to_conflict("evidence yields no member's secret"))?;
+        let member = self.members.get(commitment)?.ok_or_else(|| to_conflict("evidence yields no member's secret"))?;
         Ok(match member.get_status() {
             Status::Active { .. } | Status::Withdrawn { .. } => Plan::Change(Change::Slash(member, secret)),
             Status::Slashed => Plan::Settled(Ok(Outcome::Slashed)),

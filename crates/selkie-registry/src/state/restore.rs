@@ -72,14 +72,17 @@ impl Registry {
         // The operator's key stands in for the unknown owner of a commitment that registered after the backup.
         let owner_key = OwnerPublicKey::from_bytes(self.network.operator_key.as_bytes()).map_err(to_invalid_data)?;
         let unknown = Member::new(&commitment, &owner_key, 0).with_status(Status::Slashed);
-        self.deactivate_member(self.members.get(&commitment).unwrap_or(unknown), Status::Slashed);
+        self.deactivate_member(
+            self.members.get(&commitment).map_err(io::Error::other)?.unwrap_or(unknown),
+            Status::Slashed,
+        );
         Ok(())
     }
 
     fn replay_delta(&mut self, delta: &wire::TreeDelta, withdrawn: Status) -> io::Result<()> {
         let mut vacated = HashMap::new();
         for change in &delta.leaves {
-            vacated.extend(self.withdraw_leaf(&change.previous, withdrawn).map(|member| (&change.previous, member)));
+            vacated.extend(self.withdraw_leaf(&change.previous, withdrawn)?.map(|member| (&change.previous, member)));
         }
         for change in &delta.leaves {
             // A member that is still in the leaf has left it in a checkpoint whose delta is lost.
@@ -87,7 +90,7 @@ impl Registry {
             let occupant = self.ledger.pending.leaves.get(&change.index).copied().unwrap_or(hashed);
             let is_applied = occupant == change.value[..];
             if !is_applied {
-                self.withdraw_leaf(&occupant, withdrawn);
+                self.withdraw_leaf(&occupant, withdrawn)?;
             }
             if let Some(member) = vacated.get(&change.value) {
                 self.members.insert(member.with_status(Status::Active { leaf_index: change.index }));
@@ -99,12 +102,15 @@ impl Registry {
     }
 
     /// Gives the status `withdrawn` to the active member whose commitment is `leaf`, and returns that member.
-    fn withdraw_leaf(&mut self, leaf: &[u8], withdrawn: Status) -> Option<Member> {
-        let member = self.members.get(&Commitment::from_bytes(leaf).ok()?);
-        let member = member.filter(|member| matches!(member.get_status(), Status::Active { .. }))?;
+    fn withdraw_leaf(&mut self, leaf: &[u8], withdrawn: Status) -> io::Result<Option<Member>> {
+        let Ok(commitment) = Commitment::from_bytes(leaf) else { return Ok(None) };
+        let member = self.members.get(&commitment).map_err(io::Error::other)?;
+        let Some(member) = member.filter(|member| matches!(member.get_status(), Status::Active { .. })) else {
+            return Ok(None);
+        };
         self.deactivate_member(member, withdrawn);
         self.ledger.pending.has_withdrawals = true;
-        Some(member)
+        Ok(Some(member))
     }
 
     /// A replayed relocation takes its leaf without the allocator.

@@ -6,12 +6,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use selkie_protocol::{Checkpoint, Directory, Network};
-use selkie_rln::{Bucket, MerkleTree};
+use selkie_rln::{BUCKET_LEAF_COUNT, Bucket, MerkleTree};
 use serde::{Deserialize, Serialize};
 
 use super::members::Members;
 use super::{Cut, Registry};
 use crate::codec::{read_item, to_invalid_data, write_item};
+
+/// A leaf and its share of the stored inner nodes.
+const BYTES_PER_LEAF: usize = 37;
 
 #[derive(Serialize, Deserialize)]
 struct StoredCut {
@@ -23,7 +26,13 @@ struct StoredCut {
 }
 
 impl Registry {
-    /// Writes the state. Equal states give equal bytes.
+    /// Returns about how much [`Self::write_snapshot`] writes once the member tables are compacted.
+    pub fn estimate_snapshot_bytes(&self) -> usize {
+        let leaf_count = self.tree.get_bucket_roots().len() * BUCKET_LEAF_COUNT as usize;
+        leaf_count * BYTES_PER_LEAF + self.members.estimate_snapshot_bytes()
+    }
+
+    /// Writes the state except for the blocks of the member tables. Equal states give equal bytes.
     pub fn write_snapshot(&self, output: &mut impl Write) -> io::Result<()> {
         write_item(output, &(self.network.id.0, &self.ledger, self.directory.encoded()))?;
         let bucket_count = self.tree.get_bucket_roots().len() as u32;

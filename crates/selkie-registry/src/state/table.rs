@@ -31,6 +31,16 @@ impl<const KEY: usize, const RECORD: usize> Table<KEY, RECORD> {
         shard.binary_search_by(|record| record[..KEY].cmp(key)).ok().map(|index| &shard[index])
     }
 
+    /// Returns the number of records.
+    pub fn len(&self) -> usize {
+        self.shards.iter().map(|shard| shard.len()).sum()
+    }
+
+    /// Returns the records in the order of their keys.
+    pub fn iter(&self) -> impl Iterator<Item = &[u8; RECORD]> {
+        self.shards.iter().flat_map(|shard| shard.iter())
+    }
+
     /// Adds `record`, or replaces the one with its key.
     pub fn insert(&mut self, record: [u8; RECORD]) {
         let shard = Arc::make_mut(&mut self.shards[get_shard_index(&record)]);

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::operator_command::Action;
+use selkie_protocol::wire::registry_message::Body::{BulkReplication, Replication};
 use selkie_protocol::wire::{self, chain_message, peer_frame, registry_message, registry_request, registry_response};
 use selkie_protocol::{
     Checkpoint, Directory, Network, Rejection, RejectionCode, RelayId, RelayKeys, RetryClass, Timestamp, hash_bytes,
@@ -18,9 +19,10 @@ use selkie_storage::{MemoryDisk, Storage};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::replica::messages;
 use crate::replica::node::Node;
 use crate::testing::{START_EPOCH, TestMember, make_network, make_request};
-use crate::{Replica, ReplicaConfig, sign_command};
+use crate::{Replica, ReplicaConfig, codec, sign_command};
 
 /// Half of the longest round trip between two regions.
 pub const LINK_DELAY: Duration = Duration::from_millis(155);
@@ -31,6 +33,7 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(3);
 
 type Response = Result<registry_response::Body, Rejection>;
+type MessageEditor = Arc<dyn Fn(&mut messages::Message) + Send + Sync>;
 
 struct Relay {
     keys: RelayKeys,
@@ -44,6 +47,12 @@ struct State {
     /// These relays reach each other and none of the rest.
     isolated: BTreeSet<usize>,
     link_delay: Duration,
+    link_bytes_per_second: Option<u32>,
+    /// When each link, from one relay to another, has sent its last frame.
+    link_idle_times: HashMap<(RelayId, RelayId), Instant>,
+    disk_budget_bytes: u64,
+    /// By sender.
+    editors: HashMap<RelayId, MessageEditor>,
     clock_offset: Duration,
     bulk_load_file: Option<PathBuf>,
     /// The one chain that all replicas have published.
@@ -79,6 +88,10 @@ impl Cluster {
             relays: relay_keys.into_iter().map(make_relay).collect(),
             isolated: BTreeSet::new(),
             link_delay: LINK_DELAY,
+            link_bytes_per_second: None,
+            link_idle_times: HashMap::new(),
+            disk_budget_bytes: u64::MAX,
+            editors: HashMap::new(),
             clock_offset: Duration::ZERO,
             bulk_load_file,
             chain: BTreeMap::new(),
@@ -107,10 +120,11 @@ impl Cluster {
     pub fn start_relay(&self, index: usize) {
         let (keys, disk) = self.with_relay(index, |relay| (Arc::new(relay.keys.clone()), relay.disk.clone()));
         let (own_id, cluster) = (keys.relay_id(), self.clone());
+        let storage = Storage::new(disk.clone()).unwrap().with_budget(self.state.lock().disk_budget_bytes);
         let config = ReplicaConfig {
             network: self.network.clone(),
             keys,
-            storage: Storage::new(disk.clone()).unwrap(),
+            storage,
             clock: Arc::new(move || cluster.get_time() + cluster.with_relay(index, |relay| relay.clock_skew)),
             bulk_load_file: self.state.lock().bulk_load_file.clone(),
         };
@@ -167,6 +181,12 @@ impl Cluster {
         self.get_replica(index).unwrap().node.get().unwrap().clone()
     }
 
+    /// Applies `edit` to each replication message of the relay as it arrives.
+    pub fn edit_messages(&self, index: usize, edit: impl Fn(&mut messages::Message) + Send + Sync + 'static) {
+        let relay_id = self.get_keys(index).relay_id();
+        self.state.lock().editors.insert(relay_id, Arc::new(edit));
+    }
+
     /// Replaces the partition. An empty `indices` heals it.
     pub fn isolate_relays(&self, indices: impl IntoIterator<Item = usize>) {
         self.state.lock().isolated = indices.into_iter().collect();
@@ -175,6 +195,16 @@ impl Cluster {
     /// Sets the one-way delay of the frames that are sent from now on.
     pub fn set_link_delay(&self, delay: Duration) {
         self.state.lock().link_delay = delay;
+    }
+
+    /// Limits each direction of each link from now on.
+    pub fn set_link_rate(&self, bytes_per_second: u32) {
+        self.state.lock().link_bytes_per_second = Some(bytes_per_second);
+    }
+
+    /// Sets the budget of the relays that start from now on.
+    pub fn set_disk_budget(&self, budget_bytes: u64) {
+        self.state.lock().disk_budget_bytes = budget_bytes;
     }
 
     pub fn skew_clock(&self, index: usize, skew: Duration) {
@@ -313,10 +343,23 @@ impl Cluster {
     }
 
     fn send_frame(&self, from: RelayId, to: RelayId, frame: wire::PeerFrame) {
-        match frame.body {
-            Some(peer_frame::Body::Chain(message)) => self.handle_chain_message(message.body.unwrap()),
-            _ => drop(self.frames.send((Instant::now() + self.state.lock().link_delay, from, to, frame))),
+        if let Some(peer_frame::Body::Chain(message)) = frame.body {
+            return self.handle_chain_message(message.body.unwrap());
         }
+        let mut state = self.state.lock();
+        let delay = state.link_delay;
+        let Some(rate) = state.link_bytes_per_second else {
+            return drop(self.frames.send((Instant::now() + delay, from, to, frame)));
+        };
+        let idle_time = state.link_idle_times.entry((from, to)).or_insert_with(Instant::now);
+        // Timers have a resolution of 1 ms, which must keep the frames in order.
+        let transmission_ms = (frame.encoded_len() as u64 * 1000).div_ceil(rate.into());
+        *idle_time = Instant::now().max(*idle_time) + Duration::from_millis(transmission_ms);
+        let (cluster, arrival_time) = (self.clone(), *idle_time + delay);
+        tokio::spawn(async move {
+            sleep_until(arrival_time).await;
+            cluster.deliver_frame(from, to, frame);
+        });
     }
 
     fn deliver_frame(&self, from: RelayId, to: RelayId, frame: wire::PeerFrame) {
@@ -325,8 +368,14 @@ impl Cluster {
             [from, to].map(|id| state.relays.iter().position(|relay| relay.keys.relay_id() == id).unwrap());
         let is_connected = state.isolated.contains(&from_index) == state.isolated.contains(&to_index);
         let replica = state.relays[to_index].replica.clone().filter(|_| is_connected);
+        let editor = state.editors.get(&from).cloned();
         drop(state);
-        if let (Some(replica), Some(peer_frame::Body::Registry(message))) = (replica, frame.body) {
+        if let (Some(replica), Some(peer_frame::Body::Registry(mut message))) = (replica, frame.body) {
+            if let (Some(edit), Some(Replication(encoded) | BulkReplication(encoded))) = (editor, &mut message.body) {
+                let mut decoded = codec::decode(encoded).unwrap();
+                edit(&mut decoded);
+                *encoded = codec::encode(&decoded).into();
+            }
             replica.handle_message(from, message);
         }
     }

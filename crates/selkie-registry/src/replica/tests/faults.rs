@@ -18,9 +18,9 @@ const SETTLE_TIME: Duration = Duration::from_secs(15);
 pub async fn compact_logs(cluster: &Cluster, indices: &[usize]) {
     for &index in indices {
         let node = cluster.get_replica(index).unwrap().node.get().unwrap().clone();
-        let (applied, raft) = (node.machine.applied.borrow().clone(), node.get_raft().unwrap());
-        let last_log_id = applied.meta.last_log_id;
-        node.machine.snapshots.save_snapshot(applied.registry, applied.meta).await.unwrap();
+        let (last_log_id, raft) = (node.machine.applied.borrow().meta.last_log_id, node.get_raft().unwrap());
+        node.machine.freeze_state();
+        node.machine.save_frozen_state().unwrap();
         raft.trigger().snapshot().await.unwrap();
         raft.wait(None).metrics(|metrics| metrics.snapshot == last_log_id, "snapshot").await.unwrap();
         raft.trigger().purge_log(last_log_id.unwrap().index).await.unwrap();

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use selkie_protocol::RejectionCode;
-use selkie_protocol::wire::{MemberState, operator_command::Action};
+use selkie_protocol::wire::{ForceRecovery, MemberState, operator_command::Action};
+use tokio::time::sleep;
 
 use super::cluster::Cluster;
 use super::faults::compact_logs;
@@ -29,12 +30,34 @@ async fn write_fixture() {
     save_disk(FIXTURE, &cluster.copy_disk(leader));
 }
 
-#[tokio::test(start_paused = true)]
-async fn registry_resumes_from_a_version_1_snapshot_and_log() {
+/// Starts the replicas, of which `holder_count` have the fixture and the others nothing.
+fn start_from_fixture(holder_count: usize) -> Cluster {
     let cluster = Cluster::new(None);
     cluster.advance_clock(Duration::from_secs(30));
-    cluster.replace_disk(0, load_disk(FIXTURE));
+    (0..holder_count).for_each(|index| cluster.replace_disk(index, load_disk(FIXTURE)));
     (0..5).for_each(|index| cluster.start_relay(index));
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn registry_resumes_from_a_version_1_snapshot_and_log() {
+    for holder_count in [2, 5] {
+        expect_fixture_state(&start_from_fixture(holder_count)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_of_a_single_replica_are_adopted_only_on_the_operators_command() {
+    let cluster = start_from_fixture(1);
+    sleep(Duration::from_secs(20)).await;
+    assert!((1..5).all(|index| !cluster.is_running(index)));
+    cluster.expect_member_count(1..5, 0).await;
+    let recovery_ids = cluster.get_status(0).await.replicas.iter().map(|replica| replica.recovery_id).collect();
+    cluster.run_command(0, Action::ForceRecovery(ForceRecovery { recovery_ids })).await.unwrap();
+    expect_fixture_state(&cluster).await;
+}
+
+async fn expect_fixture_state(cluster: &Cluster) {
     cluster.expect_member_count(0..5, 2).await;
 
     cluster.register_member(&TestMember::new(1)).await;

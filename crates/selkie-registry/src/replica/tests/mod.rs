@@ -4,5 +4,7 @@ mod cluster;
 mod faults;
 mod formats;
 mod leader;
+mod lying_follower;
 mod membership;
 mod operator;
+mod snapshots;

@@ -37,7 +37,7 @@ impl Fixture {
 }
 
 fn get_status(registry: &Registry, member: &TestMember) -> Option<Status> {
-    registry.members.get(&member.get_commitment()).map(|member| member.get_status())
+    registry.members.get(&member.get_commitment()).unwrap().map(|member| member.get_status())
 }
 
 /// Registers `member`, or else relocates, withdraws or slashes it.
