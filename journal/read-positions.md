@@ -1,0 +1,44 @@
+# Where a phone starts to read, and what it keeps
+
+## The start of a channel
+
+A channel started at the join, by the phone's clock. A message between the invite and the join never arrived, an import skipped
+everything since the export, and a fast clock put the start into the future. Nothing reported these gaps.
+
+| Option | Verdict |
+|---|---|
+| Always read the whole retention | No new format, but about 380 KB per join (from 2.7 MB for 72,000 channel epochs) |
+| The inviter's clock in the invite | A fast clock at the inviter then hides messages from everyone |
+| Correct a start that lies in the future at the next connection | Misses a clock that is a day fast, if that connection comes two days later. Kept for phones that have never seen a checkpoint. |
+| **The last verified time** | A checkpoint's time, or the seal of an epoch that two relays completed. It is never too late. |
+
+A verified time can be days old, and a report of expired messages from before a channel existed would be false. So the invite has
+two epochs: the verified one to read from, and the clock's to report from. Expiry also rests on the verified time alone.
+
+`get_invite` repeats the original time, because `channel invite` is documented to print the code again. A late invitee therefore gets
+the retained history, which its secret could always read. A fresh time would have lost a greeting sent before the code was copied.
+
+## Cancelling `receive` in the bindings
+
+uniffi finishes the Rust future, and the foreign task collects the result one turn of its event loop later. A cancellation in
+between drops the result without telling Rust.
+
+| Option | Verdict |
+|---|---|
+| Reserve the message, and commit when the foreign code converts it | Nothing releases a dropped reservation but a timeout, during which the inbox looks empty |
+| `peek`, then a synchronous `mark_read`, in each language | An fsync on the event loop |
+| Mark as read in the background after returning | A script that exits at once gets the message again |
+| **Mark first, and undo on cancellation** | Eight lines per language. A timeout shorter than one commit never gets a message, and loses none. |
+
+Only the last was built.
+
+## Leaving
+
+`secure_delete` would not reach what earlier releases left in free pages, so leaving runs `VACUUM` and truncates the log. A flag that
+commits with the deletion repeats this after a crash or a full disk.
+
+## History
+
+Both tables have an index by channel and time. An index alone is not enough for a channel in which only this phone writes, since
+every inbox row there is an echo to be skipped; the outbox's page bounds that scan. The test counts SQLite's instructions at two sizes,
+and expects equal numbers.
