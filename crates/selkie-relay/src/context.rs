@@ -46,6 +46,10 @@ pub(crate) struct Context {
     pub now: Timestamp,
     /// False until `now` rests on a majority of the roster's clocks. Seal and delete nothing before that.
     pub is_clock_checked: bool,
+    /// Set once a peer has shown a start of this relay that its disk does not know of.
+    pub has_lost_disk: bool,
+    /// The store's [`crate::Relay::get_repair_backlog`] at the last tick.
+    pub repair_backlog_epochs: u64,
     /// Monotonic time, for timeouts.
     pub uptime: Duration,
     pub rng: ChaCha12Rng,
@@ -71,6 +75,8 @@ impl Context {
             network,
             now: now.wall_time,
             is_clock_checked: false,
+            has_lost_disk: false,
+            repair_backlog_epochs: 1,
             uptime: now.uptime,
             rng: ChaCha12Rng::from_seed(random_seed),
             peers: Peers::new(id),

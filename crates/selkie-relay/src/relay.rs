@@ -106,6 +106,12 @@ impl Relay {
         &self.context.peers.own_heartbeat
     }
 
+    /// The number of epochs, sealed or open, for which the store lacks messages or cannot tell yet. It is zero only if
+    /// the relay counts as a full copy, so that another one can be taken down.
+    pub fn get_repair_backlog(&self) -> u64 {
+        self.context.repair_backlog_epochs
+    }
+
     /// Totals since the start.
     pub fn get_counters(&self) -> &Counters {
         &self.context.counters

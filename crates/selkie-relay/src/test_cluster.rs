@@ -44,6 +44,31 @@ enum Input {
     Task(Task),
 }
 
+/// The bottleneck at which all frames to one relay queue.
+#[derive(Default)]
+pub struct Downlink {
+    bits_per_second: u64,
+    /// When the queue will be empty, in microseconds of the simulated clock.
+    idle_time_us: u64,
+    pub received_bytes: u64,
+    pub max_delay: Duration,
+}
+
+impl Downlink {
+    pub fn new(bits_per_second: u64) -> Self {
+        Self { bits_per_second, ..Self::default() }
+    }
+
+    /// Returns the delay of a frame of `frame_bytes` that is sent at `now`.
+    fn queue_frame(&mut self, now: Timestamp, frame_bytes: u64) -> Duration {
+        self.idle_time_us = self.idle_time_us.max(now.0 * 1000) + frame_bytes * 8_000_000 / self.bits_per_second;
+        let delay = Duration::from_millis(self.idle_time_us.div_ceil(1000) - now.0);
+        self.received_bytes += frame_bytes;
+        self.max_delay = self.max_delay.max(delay);
+        delay
+    }
+}
+
 pub struct Cluster {
     pub network: TestNetwork,
     pub directory: Directory,
@@ -52,6 +77,8 @@ pub struct Cluster {
     /// How far relays' wall clocks are ahead.
     pub clock_skews: BTreeMap<RelayId, Duration>,
     pub filter: FrameFilter,
+    /// Relays that are missing here receive at any rate.
+    pub downlinks: BTreeMap<RelayId, Downlink>,
     /// What the relays have sent to the tester, with the sender and the time.
     pub received: Vec<(RelayId, Timestamp, Body)>,
     running: BTreeMap<RelayId, (Relay, Services)>,
@@ -101,6 +128,7 @@ impl Cluster {
             disk_budget_bytes: u64::MAX,
             clock_skews: BTreeMap::new(),
             filter: Box::new(|_, _, _| true),
+            downlinks: BTreeMap::new(),
             received: Vec::new(),
             running: BTreeMap::new(),
             partitioned: BTreeSet::new(),
@@ -214,7 +242,9 @@ impl Cluster {
         } else if from != TESTER && self.partitioned.contains(&from) != self.partitioned.contains(&to) {
             self.held_frames.push((from, to, Box::new(body)));
         } else {
-            self.queue_input(to, self.get_latency(from, to), Input::Frame(from, Box::new(body)));
+            let downlink = self.downlinks.get_mut(&to);
+            let delay = downlink.map_or(Duration::ZERO, |link| link.queue_frame(self.now, body.encoded_len() as u64));
+            self.queue_input(to, self.get_latency(from, to) + delay, Input::Frame(from, Box::new(body)));
         }
     }
 
@@ -337,6 +367,10 @@ impl Cluster {
     /// The total over the running relays.
     pub fn count_verified_proofs(&self) -> u64 {
         self.running.values().map(|(relay, _)| relay.get_counters().verified_proofs).sum()
+    }
+
+    pub fn get_repair_backlog(&self, relay_id: RelayId) -> u64 {
+        self.running[&relay_id].0.get_repair_backlog()
     }
 
     pub fn is_storing(&self, relay_id: RelayId) -> bool {

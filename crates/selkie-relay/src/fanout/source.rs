@@ -176,7 +176,7 @@ impl Source {
         let Some((epoch, body, request)) = next_request else { return };
         let request_id = context.rng.random();
         self.request = Some((request_id, request));
-        let request = wire::StoreRequest { request_id, epoch: epoch.0, body: Some(body) };
+        let request = wire::StoreRequest { request_id, epoch: epoch.0, max_bytes: None, body: Some(body) };
         send_to_store(context, self.store, store_message::Body::FanoutRequest(request));
     }
 

@@ -34,6 +34,7 @@ impl EpochTotals {
             version: env!("CARGO_PKG_VERSION").into(),
             is_ready: heartbeat.is_voting && heartbeat.is_storing,
             chain_height: heartbeat.chain_height,
+            repair_backlog_epochs: context.repair_backlog_epochs,
             accepted_messages: current.accepted_messages - previous.accepted_messages,
             deliveries: current.deliveries - previous.deliveries,
             rejections: rejections.filter(|rejection| rejection.count > 0).collect(),

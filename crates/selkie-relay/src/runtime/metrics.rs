@@ -52,6 +52,7 @@ define_metrics! {
     linked_peers: Gauge = "Relays to which there is a link",
     member_connections: Gauge = "Admitted phone connections",
     unauthenticated_connections: Gauge = "Phone connections that are not admitted",
+    repair_backlog_epochs: Gauge = "Epochs for which the store lacks messages, or cannot tell yet",
     disk_used_bytes: Gauge = "Size of the data directory",
     disk_budget_bytes: Gauge = "Configured maximum size of the data directory",
     disk_shortfall_bytes: Gauge = "By how much the file system is too small for the disk budget",

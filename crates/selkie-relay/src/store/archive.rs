@@ -5,15 +5,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use selkie_protocol::wire::Coverage;
-use selkie_protocol::{Directory, Epoch, MessageId, RelayId, Roster, STORE_GROUP_SIZE, SignatureChecker};
+use selkie_protocol::{Directory, Epoch, MessageId, RelayId, Roster, STORE_GROUP_SIZE};
 use selkie_storage::{SegmentId, Storage, StorageError};
 
-use super::entry::{Entry, verify_messages};
+use super::entry::Entry;
 use super::index::{INDEX_KIND, IndexBuilder, IndexHeader, get_index_segment, read_index};
-use super::log::{self, LOG_KIND, Record};
+use super::log::{self, LOG_KIND};
 
 /// Earlier releases kept a list of entries for absent stores in these segments. Nothing reads them.
 const OBSOLETE_KIND: &str = "backfill";
+/// The name of such a segment says that the epochs up to its number were lost with the disk. It has no content.
+pub(super) const LOSS_KIND: &str = "lost";
 
 /// A sealed epoch, as one store sees it at one time.
 #[derive(Clone)]
@@ -31,6 +33,8 @@ pub(super) enum LogHistory {
     /// This process has run since before the epoch opened.
     Uninterrupted,
     Unknown,
+    /// The data directory was wiped or rolled back since the epoch opened.
+    Lost,
     /// A read has found damage, so the index cannot be trusted either.
     Damaged,
 }
@@ -38,22 +42,20 @@ pub(super) enum LogHistory {
 /// The groups of an epoch that the store has yet to complete.
 #[derive(Default)]
 pub(crate) struct Backlog {
-    pub(super) groups: Vec<IncompleteGroup>,
+    /// By ring position.
+    pub(super) groups: BTreeMap<u32, IncompleteGroup>,
     pub(super) stored_ids: HashSet<MessageId>,
 }
 
 pub(super) struct IncompleteGroup {
-    pub position: u32,
+    pub members: Vec<RelayId>,
+    pub custodians: Vec<RelayId>,
     pub coverage: Coverage,
     pub digest: Bytes,
 }
 
 impl SealedEpoch {
-    pub fn list_members(&self, position: u32) -> impl Iterator<Item = RelayId> + Clone {
-        self.roster.get_group(position as usize, STORE_GROUP_SIZE).ids()
-    }
-
-    pub fn list_custodians(&self, position: u32) -> Vec<RelayId> {
+    fn list_custodians(&self, position: u32) -> Vec<RelayId> {
         let group = self.roster.get_group(position as usize, STORE_GROUP_SIZE);
         let custodians = self.directory.get_group_custodians(self.epoch, group, self.current_epoch);
         custodians.into_iter().map(|relay| relay.id).collect()
@@ -68,7 +70,11 @@ impl SealedEpoch {
         let header = read_index(storage, self.epoch, |index| Ok(index.header.clone()))?;
         let mut coverages = header.as_ref().map(list_coverages).unwrap_or_default();
         if header.is_none() {
-            let coverage = if history == LogHistory::Uninterrupted { Coverage::Intact } else { Coverage::Unknown };
+            let coverage = match history {
+                LogHistory::Uninterrupted => Coverage::Intact,
+                LogHistory::Unknown | LogHistory::Damaged => Coverage::Unknown,
+                LogHistory::Lost => Coverage::Lost,
+            };
             let own_groups = self.roster.list_groups_of(self.store_id, STORE_GROUP_SIZE);
             coverages.extend(own_groups.map(|group| (group.position() as u32, coverage)));
         }
@@ -85,12 +91,14 @@ impl SealedEpoch {
 
         let mut stored_ids = HashSet::new();
         let header = self.update_index(storage, &coverages, |entry| stored_ids.extend([entry.id]))?;
-        let describe_group = |position| IncompleteGroup {
-            position,
+        let describe_group = |position: u32| IncompleteGroup {
+            members: self.roster.get_group(position as usize, STORE_GROUP_SIZE).ids().collect(),
+            custodians: self.list_custodians(position),
             coverage: coverages[&position],
             digest: header.groups[&position].digest.clone(),
         };
-        Ok(Backlog { groups: incomplete_positions.into_iter().map(describe_group).collect(), stored_ids })
+        let groups = incomplete_positions.into_iter().map(|position| (position, describe_group(position))).collect();
+        Ok(Backlog { groups, stored_ids })
     }
 
     /// Indexes the copied messages, and marks the groups at `positions` complete.
@@ -115,23 +123,6 @@ impl SealedEpoch {
             builder.write(storage, self.epoch)?;
         }
         Ok(builder.header)
-    }
-
-    /// Appends the leading `messages` that have a valid certificate and match `entries`, and returns their count.
-    pub fn copy_messages(
-        &self,
-        storage: &Storage,
-        checker: &SignatureChecker,
-        entries: &[Entry],
-        messages: Vec<Bytes>,
-    ) -> Result<usize, StorageError> {
-        let records: Vec<Record> = verify_messages(self.epoch, &self.roster, checker, entries, messages)
-            .map(|message| Record::new(&message))
-            .collect();
-        if !records.is_empty() {
-            log::append_records(storage, self.epoch, &records)?;
-        }
-        Ok(records.len())
     }
 }
 
@@ -163,7 +154,9 @@ fn list_coverages(header: &IndexHeader) -> BTreeMap<u32, Coverage> {
 /// never outlives it.
 pub(super) fn remove_expired(storage: &Storage, first_retained_epoch: Epoch) -> Result<(), StorageError> {
     let first_number = first_retained_epoch.0;
-    for (kind, end_number) in [(INDEX_KIND, first_number), (LOG_KIND, first_number), (OBSOLETE_KIND, u64::MAX)] {
+    for (kind, end_number) in
+        [(INDEX_KIND, first_number), (LOG_KIND, first_number), (LOSS_KIND, first_number), (OBSOLETE_KIND, u64::MAX)]
+    {
         let expired_numbers = storage.list(kind)?.into_iter().take_while(|&number| number < end_number);
         for number in expired_numbers {
             storage.remove(SegmentId { kind, number })?;

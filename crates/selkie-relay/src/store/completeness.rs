@@ -16,23 +16,28 @@ pub(super) struct Tally {
     pub complete_count: usize,
     /// Current custodians, with any coverage.
     pub custodian_count: usize,
+    /// Members that are not known to have lost their disk.
+    pub surviving_count: usize,
 }
 
 impl Tally {
     /// Counts a merged store. A member was in the group during the epoch; a custodian is responsible for it now.
     pub fn add_store(&mut self, coverage: Coverage, is_member: bool, is_custodian: bool) {
-        self.intact_count += usize::from(is_member && coverage != Coverage::Unknown);
+        self.intact_count += usize::from(is_member && coverage >= Coverage::Intact);
         self.complete_count += usize::from(coverage == Coverage::Complete);
         self.custodian_count += usize::from(is_custodian);
+        self.surviving_count += usize::from(is_member && coverage != Coverage::Lost);
     }
 
-    /// Returns whether the merged stores must include a copy of every accepted message.
-    ///
-    /// The first two clauses hold however many disks were lost. The last needs one of the three honest copies to have
-    /// survived; if none did, waiting would not bring it back.
+    /// Returns whether the merged stores include a copy of every accepted message, however many disks were lost.
+    pub fn has_quorum(&self, member_count: usize) -> bool {
+        self.intact_count + MIN_HONEST_COPIES > member_count || self.complete_count >= COMPLETE_STORE_QUORUM
+    }
+
+    /// Without a quorum, all custodians together have every copy that has survived. That proves nothing if all four
+    /// stores that signed for a message may have lost their disks before any store was complete.
     pub fn is_complete(&self, member_count: usize, custodian_count: usize) -> bool {
-        self.intact_count + MIN_HONEST_COPIES > member_count
-            || self.complete_count >= COMPLETE_STORE_QUORUM
-            || self.custodian_count >= custodian_count
+        let has_surviving_copy = self.surviving_count + WRITE_QUORUM > member_count || self.complete_count > 0;
+        self.has_quorum(member_count) || (self.custodian_count >= custodian_count && has_surviving_copy)
     }
 }

@@ -5,7 +5,7 @@ use prost::Message;
 use selkie_protocol::{CertifiedMessage, Envelope, Epoch, MessageId, TagPrefix, wire};
 use selkie_storage::{Location, SegmentId, Storage, StorageError};
 
-use super::entry::{Entry, MAX_PAGE_BYTES};
+use super::entry::Entry;
 
 pub(super) const LOG_KIND: &str = "messages";
 const RECORD_VERSION: u8 = 1;
@@ -95,14 +95,19 @@ pub(super) fn read_message(storage: &Storage, epoch: Epoch, entry: &Entry) -> Re
     }
 }
 
-/// Returns the messages of the first `entries`, up to one page.
-pub(super) fn read_page(storage: &Storage, epoch: Epoch, entries: &[Entry]) -> Result<Vec<Bytes>, StorageError> {
+/// Returns the messages of the first `entries`, up to the one that reaches `max_bytes`.
+pub(super) fn read_page(
+    storage: &Storage,
+    epoch: Epoch,
+    entries: &[Entry],
+    max_bytes: usize,
+) -> Result<Vec<Bytes>, StorageError> {
     let (mut messages, mut page_bytes) = (Vec::new(), 0);
     for entry in entries {
         let message = read_message(storage, epoch, entry)?;
         page_bytes += message.len();
         messages.push(message);
-        if page_bytes >= MAX_PAGE_BYTES {
+        if page_bytes >= max_bytes {
             break;
         }
     }

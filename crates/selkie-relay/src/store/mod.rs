@@ -7,11 +7,12 @@ mod backfill;
 mod capacity;
 mod completeness;
 mod entry;
+mod fetcher;
+mod holdings;
 mod import;
 mod index;
 mod log;
 mod lookup;
-mod merge;
 mod notifier;
 mod open_index;
 mod peer_reads;
@@ -19,10 +20,13 @@ mod phone_reads;
 mod ranking;
 mod reconciler;
 mod schedule;
+mod scrubber;
 mod sealing;
 #[cfg(test)]
 mod tests;
 mod writer;
+
+use std::time::Duration;
 
 use rand::RngExt;
 use selkie_protocol::wire::peer_frame::Body;
@@ -30,12 +34,14 @@ use selkie_protocol::wire::{self, store_message, write_result};
 use selkie_protocol::{CertifiedMessage, Epoch, MIN_RELAY_COUNT, ReceiptStatement, Rejection, RejectionCode, RelayId};
 use selkie_storage::{Storage, StorageError};
 
-use self::archive::Backlog;
-use self::backfill::{Backfill, LogKey};
+use self::archive::{Backlog, LogHistory};
+use self::backfill::Backfill;
 use self::capacity::Capacity;
 pub use self::capacity::compute_sustained_rate;
 pub(crate) use self::capacity::{MAX_PRESSURE, check_room, find_limited_class};
 pub(crate) use self::entry::{Entry, MAX_PAGE_ENTRIES, check_count};
+use self::fetcher::{Fetched, Fetcher, Listing};
+use self::holdings::Holdings;
 pub use self::import::import_complete_epoch;
 use self::log::Record;
 pub use self::log::scan_stored_messages;
@@ -47,6 +53,7 @@ use self::peer_reads::{PeerRead, PeerReads, RequesterRole};
 use self::phone_reads::PhoneReads;
 pub(crate) use self::ranking::Ranking;
 use self::reconciler::Reconciler;
+use self::scrubber::Scrubber;
 pub(crate) use self::sealing::CLOCK_SLACK;
 use self::sealing::{Sealing, SealingStep};
 use self::writer::{BatchResult, Write, Writer};
@@ -58,6 +65,8 @@ use crate::stream::{SealedRequest, StreamKey};
 
 /// A phone can subscribe this many epochs ahead.
 pub(crate) const MAX_FUTURE_EPOCHS: u64 = 3;
+/// An intact store's reconciliation of an epoch counts as repair only from this long after the seal.
+const ROUTINE_MERGE_TIME: Duration = Duration::from_secs(10);
 
 pub(crate) enum Completion {
     BatchWritten(BatchResult),
@@ -66,10 +75,12 @@ pub(crate) enum Completion {
     PhoneSliceRead(Box<Lookup>, Option<(Epoch, StorageError)>),
     PeerSliceRead(PeerRead, Option<(Epoch, StorageError)>),
     BacklogPrepared { epoch: Epoch, was_damaged: bool, result: Result<Backlog, StorageError> },
-    MessagesCopied { epoch: Epoch, position: u32, result: Result<usize, StorageError> },
+    MessagesCopied { epoch: Epoch, result: Result<usize, StorageError> },
     ProgressRecorded { epoch: Epoch, result: Result<(), StorageError> },
     EpochsExpired(Result<(), StorageError>),
-    BackfillVerified { key: LogKey, messages: Vec<CertifiedMessage> },
+    LossRecorded(Result<(), StorageError>),
+    Fetched(Fetched),
+    EpochScrubbed { epoch: Epoch, log_bytes: u64, error: Option<StorageError> },
 }
 
 pub(crate) struct Store {
@@ -81,6 +92,8 @@ pub(crate) struct Store {
     peer_reads: PeerReads,
     reconciler: Reconciler,
     backfill: Backfill,
+    fetcher: Fetcher,
+    scrubber: Scrubber,
     generation: LogGeneration,
 }
 
@@ -97,13 +110,15 @@ impl Store {
         open_epochs.clone().try_for_each(|epoch| storage.discard_damage(log::get_log_segment(epoch)))?;
         Ok(Self {
             capacity: Capacity::load(context, storage)?,
-            sealing: Sealing::new(context, indexed_numbers.last().copied().map(Epoch)),
+            sealing: Sealing::load(context, storage, indexed_numbers.last().copied().map(Epoch))?,
             writer: Writer::load(storage, open_epochs)?,
             notifier: Notifier::default(),
             phone_reads: PhoneReads::new(),
             peer_reads: PeerReads::new(),
             reconciler: Reconciler::default(),
             backfill: Backfill::default(),
+            fetcher: Fetcher::default(),
+            scrubber: Scrubber::default(),
             generation: LogGeneration(context.rng.random()),
         })
     }
@@ -170,14 +185,11 @@ impl Store {
         let (role, request) = match message.body {
             Some(store_message::Body::FanoutRequest(request)) => (RequesterRole::Fanout, request),
             Some(store_message::Body::StoreRequest(request)) => (RequesterRole::Store, request),
-            Some(store_message::Body::BackfillRequest(request)) => (RequesterRole::Backfill, request),
-            Some(store_message::Body::BackfillResponse(response)) => {
-                return self.backfill.handle_response(context, chain, &self.writer, peer, response);
-            }
             Some(store_message::Body::Register(request)) => return self.handle_register(context, chain, peer, request),
             Some(store_message::Body::Response(response)) => {
-                self.reconciler.handle_response(context, peer, response);
-                return self.reconciler.advance_jobs(context);
+                let holdings =
+                    Holdings { store_id: context.id, chain, writer: &self.writer, reconciler: &self.reconciler };
+                return self.fetcher.handle_response(context, chain, peer, response, &holdings);
             }
             None => return,
         };
@@ -213,11 +225,13 @@ impl Store {
                     self.notifier.announce_message(context, epoch, entry, &notice);
                 }
             }
-            Completion::BackfillVerified { key, messages } => {
-                let queued =
-                    messages.into_iter().filter_map(|message| self.queue_write(context, chain, message, None).ok());
-                let has_succeeded = queued.count() > 0;
-                self.backfill.finish_fetch(context, key, has_succeeded);
+            Completion::Fetched(fetched) => self.store_fetched(context, chain, fetched),
+            Completion::EpochScrubbed { epoch, log_bytes, error } => {
+                self.scrubber.finish_check(context.uptime, log_bytes);
+                if let Some(error) = error {
+                    tracing::warn!(%epoch, %error, "the scrub cannot read the epoch");
+                    self.handle_disk_error(context, epoch, &error);
+                }
             }
             Completion::CapacityMeasured(Ok(capacity_bytes)) => self.capacity.capacity_bytes = capacity_bytes,
             Completion::CapacityMeasured(Err(error)) => tracing::warn!(%error, "the store keeps its last capacity"),
@@ -229,7 +243,8 @@ impl Store {
                 }
             }
             Completion::PeerSliceRead(read, failure) => {
-                self.peer_reads.finish_slice(context, read);
+                self.scrubber.suspect_epoch =
+                    self.peer_reads.finish_slice(context, read).or(self.scrubber.suspect_epoch);
                 if let Some((epoch, error)) = failure {
                     self.handle_disk_error(context, epoch, &error);
                 }
@@ -239,10 +254,12 @@ impl Store {
                 self.reconciler.handle_backlog(context, epoch, was_damaged, backlog);
                 self.reconcile_epochs(context, chain);
             }
-            Completion::MessagesCopied { epoch, position, result } => {
-                let count = result.inspect_err(|error| self.handle_disk_error(context, epoch, error)).unwrap_or(0);
-                self.reconciler.handle_copied(context, epoch, position, count);
-                self.reconcile_epochs(context, chain);
+            Completion::MessagesCopied { epoch, result } => {
+                self.reconciler.finish_append(epoch, result.is_ok());
+                match result {
+                    Ok(count) => context.counters.stored_messages += count as u64,
+                    Err(error) => self.handle_disk_error(context, epoch, &error),
+                }
             }
             Completion::ProgressRecorded { epoch, result: Ok(()) } => {
                 self.reconciler.finish_job(context, epoch, true);
@@ -253,9 +270,40 @@ impl Store {
                 self.handle_disk_error(context, epoch, &error);
                 self.reconciler.finish_job(context, epoch, false);
             }
-            Completion::EpochsExpired(Ok(())) => {}
+            Completion::EpochsExpired(Ok(())) | Completion::LossRecorded(Ok(())) => {}
+            Completion::LossRecorded(Err(error)) => tracing::warn!(%error, "cannot record the loss of the disk"),
             Completion::EpochsExpired(Err(error)) => tracing::warn!(%error, "cannot remove expired epochs"),
         }
+    }
+
+    fn store_fetched(&mut self, context: &mut Context, chain: &Chain, fetched: Fetched) {
+        let Fetched { request, messages, is_sufficient } = fetched;
+        let mut taken_count = messages.len();
+        if request.listing.epoch < self.sealing.get_first_open_epoch() {
+            self.reconciler.append_messages(context, request.listing.epoch, messages);
+        } else {
+            let queue_write = |message| self.queue_write(context, chain, message, None).ok();
+            taken_count = messages.into_iter().filter_map(queue_write).count();
+        }
+        self.fetcher.finish_request(context.uptime, &request, is_sufficient && taken_count > 0);
+    }
+
+    /// See [`crate::Relay::get_repair_backlog`]. An epoch that was open at the start counts until it is complete: only
+    /// the merge after the seal shows what an earlier process signed for, and it needs five stores that did not restart.
+    fn count_backlog_epochs(&self, context: &Context) -> u64 {
+        let is_intact =
+            |epoch| self.reconciler.get_log_history(context, &self.sealing, epoch) == Some(LogHistory::Uninterrupted);
+        // One source that is ahead may be lying.
+        let is_behind = |epoch| self.fetcher.count_sources_ahead(Listing { epoch, position: None }) > 1;
+        let open_epochs = context.now.first_unsealed_epoch().through(context.now.epoch().next());
+        let open_count = open_epochs.filter(|&epoch| !is_intact(epoch) || is_behind(epoch)).count();
+        let last_epoch = self.sealing.get_first_open_epoch().previous();
+        let is_routine = self.reconciler.is_pending(last_epoch)
+            && is_intact(last_epoch)
+            && context.now < last_epoch.seal_time() + ROUTINE_MERGE_TIME;
+        let epoch_count = open_count + self.reconciler.count_pending_epochs() - usize::from(is_routine);
+        // A store without a checked clock or a lease has not examined its sealed epochs yet.
+        epoch_count.max(usize::from(self.sealing.get_retained_epochs().is_empty())) as u64
     }
 
     fn handle_disk_error(&mut self, context: &mut Context, epoch: Epoch, error: &StorageError) {
@@ -265,7 +313,6 @@ impl Store {
     }
 
     fn reconcile_epochs(&mut self, context: &mut Context, chain: &Chain) {
-        self.reconciler.advance_jobs(context);
         self.reconciler.start_jobs(context, chain, &self.sealing, |epoch| self.writer.is_writing(epoch));
     }
 
@@ -293,6 +340,7 @@ fn can_register(context: &Context, epoch: Epoch) -> bool {
 
 impl Role for Store {
     fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {
+        self.sealing.record_loss(context);
         if let Some(step) = self.sealing.advance(context, chain) {
             self.apply_sealing_step(context, step);
         }
@@ -300,30 +348,32 @@ impl Role for Store {
         self.writer.start_probe(context);
         self.notifier.retain_epochs(|epoch| can_register(context, epoch));
         self.notifier.handle_tick(context, &self.writer.indexes);
-        self.backfill.handle_tick(context, chain, &self.sealing, &self.writer);
+        self.backfill.handle_tick(context, chain, &self.sealing, &mut self.fetcher);
         self.reconciler.schedule.handle_tick(context);
-        self.reconciler.expire_requests(context.uptime, None);
+        self.reconciler.advance_jobs(context, &mut self.fetcher);
         self.reconcile_epochs(context, chain);
+        let holdings = Holdings { store_id: context.id, chain, writer: &self.writer, reconciler: &self.reconciler };
+        self.fetcher.handle_tick(context, &holdings);
+        self.scrubber.start_check(context, self.sealing.get_retained_epochs());
+        context.repair_backlog_epochs = self.count_backlog_epochs(context);
     }
 
     fn flush(&mut self, context: &mut Context, chain: &Chain) {
         self.notifier.send_pushes(context);
         self.writer.start_batch(context);
+        let holdings = Holdings { store_id: context.id, chain, writer: &self.writer, reconciler: &self.reconciler };
+        self.fetcher.send_requests(context, &holdings);
         let get_view =
             || StoreView { directory: chain.get_directory().clone(), open_indexes: self.writer.indexes.clone() };
         self.peer_reads.start_slice(context, get_view);
         self.phone_reads.start_slice(context, self.generation, get_view);
     }
 
-    fn handle_link_down(&mut self, _context: &mut Context, _chain: &Chain, peer: RelayId) {
+    fn handle_link_down(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {
         self.notifier.remove_fanout(peer);
         self.peer_reads.remove_peer(peer);
-        self.backfill.handle_link_down(peer);
+        self.fetcher.handle_link_down(context.uptime, peer);
         self.phone_reads.cancel_reads(peer, |_| true);
-    }
-
-    fn handle_unreachable(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {
-        self.reconciler.expire_requests(context.uptime, Some(peer));
     }
 
     fn handle_cancel(&mut self, _context: &mut Context, stream: StreamKey) {

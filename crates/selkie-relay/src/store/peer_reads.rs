@@ -3,12 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use selkie_protocol::wire::{self, fanout_message, store_message, store_request, store_response};
-use selkie_protocol::{Epoch, Rejection, RejectionCode, RelayId, Roster, STORE_GROUP_SIZE};
+use selkie_protocol::{Epoch, Hash, Rejection, RejectionCode, RelayId, Roster, STORE_GROUP_SIZE};
 use selkie_storage::{Location, Storage, StorageError};
 
-use super::entry::{Entry, MAX_FETCH_ENTRIES, MAX_PAGE_ENTRIES};
+use super::entry::{Entry, MAX_FETCH_ENTRIES, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES};
 use super::index::{IndexReader, read_index};
 use super::lookup::{LogGeneration, Lookup, StoreView};
 use super::notifier::send_to_fanout;
@@ -18,7 +17,7 @@ use crate::chain::Chain;
 use crate::context::Context;
 use crate::fair_queue::FairQueue;
 
-/// An honest relay has at most four requests outstanding: as fanout, as store, and to backfill two epochs.
+/// An honest relay has at most 64 requests outstanding as a store, and one as a fanout.
 const MAX_QUEUED_REQUESTS: usize = 1024;
 /// A `ListLog` leaves out younger messages, whose writes may still be on the way to the requester.
 const MIN_LISTED_AGE: Duration = Duration::from_secs(2);
@@ -28,12 +27,12 @@ const MIN_LISTED_AGE: Duration = Duration::from_secs(2);
 pub(super) enum RequesterRole {
     Fanout,
     Store,
-    Backfill,
 }
 
 pub(crate) struct PeerRead {
     requester: Requester,
     epoch: Epoch,
+    max_bytes: usize,
     operation: Operation,
 }
 
@@ -45,10 +44,16 @@ struct Requester {
 }
 
 enum Operation {
-    ListGroup { position: u32, first: Entry, digest: Bytes },
+    ListGroup {
+        position: u32,
+        first: Entry,
+        digest: Option<Hash>,
+    },
     ListPrefixes(Box<Lookup>),
     ListLog(LogListing),
     Fetch(Vec<Entry>),
+    /// The disk is damaged, or the requester has named a false location.
+    RefuseFetch,
     Respond(store_response::Body),
 }
 
@@ -74,9 +79,6 @@ impl Requester {
         match self.role {
             RequesterRole::Fanout => send_to_fanout(context, self.relay_id, fanout_message::Body::Response(response)),
             RequesterRole::Store => send_to_store(context, self.relay_id, store_message::Body::Response(response)),
-            RequesterRole::Backfill => {
-                send_to_store(context, self.relay_id, store_message::Body::BackfillResponse(response))
-            }
         }
     }
 }
@@ -100,8 +102,10 @@ impl PeerReads {
     ) {
         let requester = Requester { relay_id, role, request_id: request.request_id };
         let epoch = Epoch(request.epoch);
+        let max_bytes =
+            request.max_bytes.map_or(MAX_PAGE_BYTES, |bytes| (bytes as usize).clamp(Entry::BYTES, MAX_PAGE_BYTES));
         match validate_request(context, chain, relay_id, request, generation) {
-            Ok(operation) => self.queue_read(context, PeerRead { requester, epoch, operation }),
+            Ok(operation) => self.queue_read(context, PeerRead { requester, epoch, max_bytes, operation }),
             Err(rejection) => requester.respond(context, store_response::Body::Refusal(rejection.into())),
         }
     }
@@ -121,18 +125,25 @@ impl PeerReads {
             self.is_running = true;
             let view = get_view();
             context.spawn(Lane::Reads, move |services| {
-                let (operation, error) = read.operation.run_slice(&services.storage, &view, read.epoch);
+                let (operation, error) = read.operation.run_slice(&services.storage, &view, read.epoch, read.max_bytes);
                 Completion::PeerSliceRead(PeerRead { operation, ..read }, error.map(|error| (read.epoch, error)))
             });
         }
     }
 
-    pub fn finish_slice(&mut self, context: &mut Context, read: PeerRead) {
+    /// Returns the epoch of a fetch that has failed.
+    pub fn finish_slice(&mut self, context: &mut Context, read: PeerRead) -> Option<Epoch> {
         self.is_running = false;
         match read.operation {
             Operation::Respond(body) => read.requester.respond(context, body),
+            Operation::RefuseFetch => {
+                let detail = format!("epoch {} lacks a requested entry", read.epoch);
+                read.requester.respond(context, make_refusal(RejectionCode::DiskFailure, detail));
+                return Some(read.epoch);
+            }
             _ => self.queue_read(context, read),
         }
+        None
     }
 
     pub fn remove_peer(&mut self, peer: RelayId) {
@@ -157,7 +168,7 @@ fn validate_request(
                 return Err(Rejection::new(RejectionCode::WrongRelay, detail));
             }
             let first = Entry::decode_list(&first_entry, 1)?.pop().unwrap_or(Entry::decode(&[0; Entry::BYTES]));
-            Operation::ListGroup { position, first, digest }
+            Operation::ListGroup { position, first, digest: digest[..].try_into().ok() }
         }
         store_request::Body::ListPrefixes(list) => {
             Operation::ListPrefixes(Box::new(Lookup::from_list(epoch, list, generation)?))
@@ -176,11 +187,17 @@ fn validate_request(
 
 impl Operation {
     /// Returns what remains of the operation, and any error that shows a fault of this store's disk.
-    fn run_slice(self, storage: &Storage, view: &StoreView, epoch: Epoch) -> (Self, Option<StorageError>) {
+    fn run_slice(
+        self,
+        storage: &Storage,
+        view: &StoreView,
+        epoch: Epoch,
+        max_bytes: usize,
+    ) -> (Self, Option<StorageError>) {
         let refuse = |code, problem| Self::Respond(make_refusal(code, format!("epoch {epoch} {problem}")));
         match self {
             Self::ListGroup { position, first, digest } => {
-                match read_index(storage, epoch, |index| list_group(index, position, first, &digest)) {
+                match read_index(storage, epoch, |index| list_group(index, position, first, digest, max_bytes)) {
                     Ok(Some(Some(page))) => (Self::Respond(store_response::Body::GroupPage(page)), None),
                     Ok(_) => (refuse(RejectionCode::NotReady, "is not sealed"), None),
                     Err(error) => (refuse(RejectionCode::DiskFailure, "is unreadable"), Some(error)),
@@ -195,27 +212,27 @@ impl Operation {
                 }
             }
             Self::ListLog(listing) => {
-                (Self::Respond(store_response::Body::LogPage(listing.list_page(view, epoch))), None)
+                (Self::Respond(store_response::Body::LogPage(listing.list_page(view, epoch, max_bytes))), None)
             }
-            // The locations come from the requester, so a failed read says nothing about the disk.
-            Self::Fetch(entries) => match log::read_page(storage, epoch, &entries) {
+            Self::Fetch(entries) => match log::read_page(storage, epoch, &entries, max_bytes) {
                 Ok(messages) => (Self::Respond(store_response::Body::Messages(wire::Push { messages })), None),
-                Err(_) => (refuse(RejectionCode::DiskFailure, "lacks a requested entry"), None),
+                Err(_) => (Self::RefuseFetch, None),
             },
-            Self::Respond(_) => (self, None),
+            Self::Respond(_) | Self::RefuseFetch => (self, None),
         }
     }
 }
 
 impl LogListing {
-    fn list_page(&self, view: &StoreView, epoch: Epoch) -> wire::LogPage {
+    fn list_page(&self, view: &StoreView, epoch: Epoch, max_bytes: usize) -> wire::LogPage {
+        let item_bytes = if self.needs_entries { Entry::BYTES } else { size_of::<u64>() };
+        let max_count = (max_bytes / item_bytes).min(MAX_PAGE_ENTRIES);
         let index = view.open_indexes.get(&epoch);
-        let entries =
-            index.map_or_else(Vec::new, |index| index.list_log(self.previous, self.end_time, MAX_PAGE_ENTRIES));
+        let entries = index.map_or_else(Vec::new, |index| index.list_log(self.previous, self.end_time, max_count));
         let last_location = entries.last().map(|entry| entry.location).or(self.previous);
         let mut page = wire::LogPage {
             cursor: last_location.map(|location| self.generation.encode_cursor(location)).unwrap_or_default(),
-            is_truncated: entries.len() == MAX_PAGE_ENTRIES,
+            is_truncated: entries.len() == max_count,
             ..Default::default()
         };
         let shared = entries.iter().filter(|entry| self.roster.get_stores(entry.prefix).contains(self.requester));
@@ -233,15 +250,16 @@ fn list_group(
     index: &mut IndexReader,
     position: u32,
     first: Entry,
-    digest: &[u8],
+    digest: Option<Hash>,
+    max_bytes: usize,
 ) -> Result<Option<wire::GroupPage>, StorageError> {
     let Some(group) = index.header.groups.get(&position) else { return Ok(None) };
-    let coverage = group.coverage().into();
-    let entries = if group.digest == digest {
+    let (coverage, max_count) = (group.coverage().into(), max_bytes / Entry::BYTES);
+    let entries = if digest.is_some_and(|digest| group.digest == digest[..]) {
         Vec::new()
     } else {
-        index.list_entries(position, first, MAX_PAGE_ENTRIES + 1, |_| true)?
+        index.list_entries(position, first, max_count + 1, |_| true)?
     };
-    let (page, next) = entries.split_at(entries.len().min(MAX_PAGE_ENTRIES));
+    let (page, next) = entries.split_at(entries.len().min(max_count));
     Ok(Some(wire::GroupPage { coverage, entries: Entry::encode_list(page), next_entry: Entry::encode_list(next) }))
 }

@@ -1,73 +1,117 @@
 //! Makes the store complete for sealed epochs. Reconciliation after a seal, catching up after downtime, repair of a
 //! lost disk and taking over from a departed relay are all the same job.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use selkie_protocol::wire::{self, store_message, store_response};
-use selkie_protocol::{Epoch, MessageId, RelayId, SignatureChecker};
+use selkie_protocol::{CertifiedMessage, Epoch, RelayId};
 use selkie_storage::StorageError;
 
-use super::archive::{Backlog, LogHistory, SealedEpoch};
-use super::merge::GroupMerge;
+use super::Completion;
+use super::archive::{Backlog, IncompleteGroup, LogHistory, SealedEpoch};
+use super::completeness::Tally;
+use super::fetcher::{Fetcher, Listing, TransferState};
+use super::log::{self, Record};
 use super::schedule::Schedule;
 use super::sealing::Sealing;
-use super::{Completion, send_to_store};
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
 
-/// Epochs that are reconciled at once, besides the one sealed last.
-const MAX_JOBS: usize = 3;
+/// Epochs that are reconciled at once, besides the one sealed last. Retries get half of them, so that epochs which wait
+/// for a silent store hold up no others.
+const MAX_JOBS: usize = 32;
 /// Merging starts this long after the seal, by when the other stores have written their indexes.
 const MERGE_DELAY: Duration = Duration::from_secs(1);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// A job stops using a store whose responses have taken this long in total, so that a liar cannot stall it. What the
-/// store has supplied stays, and a later attempt continues from there.
-const MAX_SOURCE_TIME: Duration = Duration::from_secs(10);
+/// Retry delays double, so an incomplete epoch is logged once, when its delay reaches this.
+const STALL_WARNING_DELAY: Duration = Duration::from_secs(30);
 
+/// One attempt to complete an epoch.
 struct Job {
     sealed: SealedEpoch,
-    /// By group position. Empty while the index is being written.
-    merges: BTreeMap<u32, GroupMerge>,
-    stored_ids: HashSet<MessageId>,
+    /// The groups that are being merged. `None` while the index is being written, before and after that.
+    backlog: Option<Backlog>,
+    complete_positions: Vec<u32>,
+    /// The stores that an incomplete group needs.
+    failed_sources: Vec<RelayId>,
+    running_append_count: usize,
     has_copied: bool,
-    /// How long each store's responses have taken.
-    source_times: BTreeMap<RelayId, Duration>,
-    /// What the merges have left undone, once they have ended.
-    outcome: Outcome,
+    has_disk_failed: bool,
+    /// The delay that preceded this attempt.
+    last_delay: Duration,
 }
 
-#[derive(Default)]
-struct Outcome {
-    needs_retry: bool,
-    failed_sources: BTreeSet<RelayId>,
-}
-
-struct Request {
-    request_id: u64,
-    epoch: Epoch,
-    position: u32,
-    send_time: Duration,
+enum MergeResult {
+    Complete,
+    /// Every custodian is merged, but too many disks were lost to vouch for the result.
+    Unrecoverable,
+    /// These stores could not be merged.
+    Failed(Vec<RelayId>),
 }
 
 #[derive(Default)]
 pub(super) struct Reconciler {
     pub schedule: Schedule,
     jobs: BTreeMap<Epoch, Job>,
-    /// At most one for each peer, so that bulk transfers never queue ahead of votes.
-    requests: BTreeMap<RelayId, Request>,
-    request_count: u64,
-    /// The uptime at which each store last used up its time in a job. Later jobs try those stores last.
-    slow_times: BTreeMap<RelayId, Duration>,
     /// Epochs whose index must be rebuilt. Each stays here until that has succeeded.
     damaged_epochs: BTreeSet<Epoch>,
-    /// Separate from the relay's, whose recent signatures old messages would evict.
-    checker: Arc<SignatureChecker>,
+}
+
+/// Merges all of the group's other stores at once, and returns the result as soon as it is known.
+fn poll_merge(
+    context: &Context,
+    fetcher: &mut Fetcher,
+    listing: Listing,
+    group: &IncompleteGroup,
+) -> Option<MergeResult> {
+    let IncompleteGroup { members, custodians, .. } = group;
+    let (mut tally, mut failed_sources, mut is_running) = (Tally::default(), Vec::new(), false);
+    for id in members.iter().chain(custodians.iter().filter(|id| !members.contains(id))) {
+        let own_state = (*id == context.id).then_some(TransferState::Finished(group.coverage));
+        match own_state.unwrap_or_else(|| fetcher.poll_transfer(context, *id, listing)) {
+            TransferState::Finished(coverage) => {
+                tally.add_store(coverage, members.contains(id), custodians.contains(id))
+            }
+            TransferState::Failed => failed_sources.push(*id),
+            TransferState::Running => is_running = true,
+        }
+    }
+    if tally.has_quorum(members.len()) {
+        Some(MergeResult::Complete)
+    } else if is_running {
+        // A departed member that still answers is merged before the custodians alone decide.
+        None
+    } else if tally.is_complete(members.len(), custodians.len()) {
+        Some(MergeResult::Complete)
+    } else if tally.custodian_count == custodians.len() {
+        Some(MergeResult::Unrecoverable)
+    } else {
+        Some(MergeResult::Failed(failed_sources))
+    }
 }
 
 impl Reconciler {
+    pub fn get_backlog(&self, epoch: Epoch) -> Option<&Backlog> {
+        self.jobs.get(&epoch)?.backlog.as_ref()
+    }
+
+    /// Counts the sealed epochs that are incomplete, or have not been examined yet.
+    pub fn count_pending_epochs(&self) -> usize {
+        self.schedule.len() + self.jobs.keys().filter(|&&epoch| !self.schedule.contains(epoch)).count()
+    }
+
+    pub fn is_pending(&self, epoch: Epoch) -> bool {
+        self.schedule.contains(epoch) || self.jobs.contains_key(&epoch)
+    }
+
+    pub fn get_log_history(&self, context: &Context, sealing: &Sealing, epoch: Epoch) -> Option<LogHistory> {
+        if self.damaged_epochs.contains(&epoch) {
+            Some(LogHistory::Damaged)
+        } else {
+            sealing.get_log_history(context, epoch)
+        }
+    }
+
     /// Starts the jobs that are due. An epoch for which `is_writing` holds has to wait.
     pub fn start_jobs(
         &mut self,
@@ -77,10 +121,19 @@ impl Reconciler {
         is_writing: impl Fn(Epoch) -> bool,
     ) {
         loop {
-            let oldest_epoch =
-                if self.jobs.len() < MAX_JOBS { Epoch(0) } else { sealing.get_first_open_epoch().previous() };
+            let get_oldest_epoch =
+                |has_room| if has_room { Epoch(0) } else { sealing.get_first_open_epoch().previous() };
+            let retry_count = self.jobs.values().filter(|job| !job.last_delay.is_zero()).count();
+            let [oldest_epoch, oldest_retried_epoch] =
+                [self.jobs.len() < MAX_JOBS, retry_count < MAX_JOBS / 2].map(get_oldest_epoch);
             let can_start = |epoch| !self.jobs.contains_key(&epoch) && !is_writing(epoch);
-            let Some(epoch) = self.schedule.take_newest(oldest_epoch, can_start) else { return };
+            let Some((epoch, last_delay)) = self.schedule.take_newest(oldest_epoch, oldest_retried_epoch, can_start)
+            else {
+                return;
+            };
+            let Some(history) = self.get_log_history(context, sealing, epoch) else {
+                return self.schedule.add_epochs([epoch]);
+            };
             let Ok(roster) = chain.get_roster(epoch) else { continue };
             let sealed = SealedEpoch {
                 store_id: context.id,
@@ -89,18 +142,15 @@ impl Reconciler {
                 directory: chain.get_directory().clone(),
                 current_epoch: context.now.epoch(),
             };
-            let history = if self.damaged_epochs.contains(&epoch) {
-                LogHistory::Damaged
-            } else {
-                sealing.get_log_history(context, epoch)
-            };
             let job = Job {
                 sealed: sealed.clone(),
-                merges: BTreeMap::new(),
-                stored_ids: HashSet::new(),
+                backlog: None,
+                complete_positions: Vec::new(),
+                failed_sources: Vec::new(),
+                running_append_count: 0,
                 has_copied: false,
-                source_times: BTreeMap::new(),
-                outcome: Outcome::default(),
+                has_disk_failed: false,
+                last_delay,
             };
             self.jobs.insert(epoch, job);
             context.spawn(Lane::Archive, move |services| {
@@ -110,97 +160,69 @@ impl Reconciler {
         }
     }
 
-    pub fn handle_backlog(&mut self, context: &mut Context, epoch: Epoch, was_damaged: bool, backlog: Backlog) {
+    pub fn handle_backlog(&mut self, context: &Context, epoch: Epoch, was_damaged: bool, backlog: Backlog) {
         if was_damaged {
             self.damaged_epochs.remove(&epoch);
         }
-        let Some(job) = self.jobs.get_mut(&epoch).filter(|_| !backlog.groups.is_empty()) else {
-            return self.finish_job(context, epoch, true);
-        };
-        // Departed members come first: if one still answers, it is merged before the custodians alone can decide.
-        let rank_source = |id, is_custodian| (self.slow_times.get(&id), is_custodian, context.peers.get_round_trip(id));
-        let groups = backlog.groups.into_iter();
-        job.merges = groups.map(|group| (group.position, GroupMerge::new(&job.sealed, group, rank_source))).collect();
-        job.stored_ids = backlog.stored_ids;
+        match self.jobs.get_mut(&epoch) {
+            Some(job) if !backlog.groups.is_empty() => job.backlog = Some(backlog),
+            _ => self.finish_job(context, epoch, true),
+        }
     }
 
-    /// Sends each merge's next request, and records the result of the jobs whose merges have all ended.
-    pub fn advance_jobs(&mut self, context: &mut Context) {
+    /// Collects the merges that have ended, and records the result of the jobs that have none left.
+    pub fn advance_jobs(&mut self, context: &mut Context, fetcher: &mut Fetcher) {
         let mut idle_epochs = Vec::new();
-        for (&epoch, job) in self.jobs.iter_mut().rev() {
-            if job.merges.is_empty() || context.now < epoch.seal_time() + MERGE_DELAY {
-                continue;
-            }
-            for (&position, merge) in &mut job.merges {
-                let has_time = |peer| job.source_times.get(&peer).is_none_or(|&time| time < MAX_SOURCE_TIME);
-                let is_usable = |peer| context.peers.is_reachable(peer) && has_time(peer);
-                let is_busy = |peer| self.requests.contains_key(&peer);
-                let Some((peer, body)) = merge.poll_request(is_usable, is_busy) else { continue };
-                self.request_count += 1;
-                let request_id = self.request_count;
-                self.requests.insert(peer, Request { request_id, epoch, position, send_time: context.uptime });
-                let request = wire::StoreRequest { request_id, epoch: epoch.0, body: Some(body) };
-                send_to_store(context, peer, store_message::Body::StoreRequest(request));
-            }
-            if job.merges.values().all(GroupMerge::is_finished) && !job.record_progress(context) {
+        for (&epoch, job) in &mut self.jobs {
+            if context.now >= epoch.seal_time() + MERGE_DELAY
+                && job.poll_merges(context, fetcher)
+                && !job.record_progress(context)
+            {
                 idle_epochs.push(epoch);
             }
         }
+        fetcher.retain_listings(|Listing { epoch, position }| {
+            position.is_none_or(|position| {
+                self.get_backlog(epoch).is_some_and(|backlog| backlog.groups.contains_key(&position))
+            })
+        });
         for epoch in idle_epochs {
             self.finish_job(context, epoch, true);
         }
     }
 
-    pub fn handle_response(&mut self, context: &mut Context, peer: RelayId, response: wire::StoreResponse) {
-        let is_answered = |_: &RelayId, request: &mut Request| request.request_id == response.request_id;
-        let Some((_, request)) = self.requests.extract_if(peer..=peer, is_answered).next() else { return };
-        let Request { epoch, position, send_time, .. } = request;
-        self.charge_source(context.uptime, epoch, peer, context.uptime - send_time);
-        let Some(job) = self.jobs.get_mut(&epoch) else { return };
-        let Some(merge) = job.merges.get_mut(&position) else { return };
-        match response.body {
-            Some(store_response::Body::GroupPage(page)) => merge.handle_page(&job.sealed, page, &job.stored_ids),
-            Some(store_response::Body::Messages(wire::Push { messages })) => {
-                let (sealed, checker, entries) =
-                    (job.sealed.clone(), self.checker.clone(), merge.list_fetched_entries());
-                context.spawn(Lane::Archive, move |services| {
-                    let result = sealed.copy_messages(&services.storage, &checker, &entries, messages);
-                    Completion::MessagesCopied { epoch, position, result }
-                });
-            }
-            _ => merge.abandon_source(),
+    /// Starts to append those of the fetched `messages` that the epoch's job lacks, whichever request they answer.
+    pub fn append_messages(&mut self, context: &mut Context, epoch: Epoch, mut messages: Vec<CertifiedMessage>) {
+        let Some(Job { backlog: Some(backlog), running_append_count, .. }) = self.jobs.get_mut(&epoch) else { return };
+        messages.retain(|message| backlog.stored_ids.insert(message.envelope().id()));
+        if !messages.is_empty() {
+            *running_append_count += 1;
+            context.spawn(Lane::Archive, move |services| {
+                let records: Vec<_> = messages.iter().map(Record::new).collect();
+                let result = log::append_records(&services.storage, epoch, &records).map(|_| records.len());
+                Completion::MessagesCopied { epoch, result }
+            });
         }
     }
 
-    fn charge_source(&mut self, uptime: Duration, epoch: Epoch, source: RelayId, duration: Duration) {
-        let Some(job) = self.jobs.get_mut(&epoch) else { return };
-        let source_time = job.source_times.entry(source).or_default();
-        *source_time += duration;
-        if *source_time >= MAX_SOURCE_TIME {
-            self.slow_times.insert(source, uptime);
+    pub fn finish_append(&mut self, epoch: Epoch, has_succeeded: bool) {
+        if let Some(job) = self.jobs.get_mut(&epoch) {
+            job.running_append_count -= 1;
+            job.has_copied |= has_succeeded;
+            job.has_disk_failed |= !has_succeeded;
         }
     }
 
-    /// `count` is 0 if the source sent nothing valid or the disk failed.
-    pub fn handle_copied(&mut self, context: &mut Context, epoch: Epoch, position: u32, count: usize) {
-        context.counters.stored_messages += count as u64;
-        if let Some(job) = self.jobs.get_mut(&epoch)
-            && let Some(merge) = job.merges.get_mut(&position)
-        {
-            merge.handle_copied(count, &mut job.stored_ids);
-            job.has_copied |= count > 0;
-        }
-    }
-
-    /// Ends the epoch's job, and schedules a retry unless every group is complete on disk.
+    /// Ends the epoch's job, and schedules a retry if one can add anything.
     pub fn finish_job(&mut self, context: &Context, epoch: Epoch, has_succeeded: bool) {
-        let Some(Job { outcome, has_copied, .. }) = self.jobs.remove(&epoch) else { return };
-        let needs_retry = outcome.needs_retry || !has_succeeded;
-        if has_copied || !needs_retry {
-            self.schedule.reset_delay(epoch);
-        }
-        if needs_retry {
-            self.schedule.delay_epoch(context, epoch, outcome.failed_sources);
+        let Some(job) = self.jobs.remove(&epoch) else { return };
+        if !has_succeeded || job.has_disk_failed || !job.failed_sources.is_empty() {
+            if (STALL_WARNING_DELAY..2 * STALL_WARNING_DELAY).contains(&job.last_delay) {
+                let failed_sources: BTreeSet<_> = job.failed_sources.iter().map(RelayId::to_string).collect();
+                tracing::warn!(%epoch, ?failed_sources, "the epoch is still incomplete");
+            }
+            let last_delay = if job.has_copied { Duration::ZERO } else { job.last_delay };
+            self.schedule.delay_epoch(context, epoch, last_delay, job.failed_sources);
         }
     }
 
@@ -217,39 +239,38 @@ impl Reconciler {
         }
         is_damage
     }
-
-    /// Abandons the requests that have timed out or whose recipient is `unreachable_peer`.
-    pub fn expire_requests(&mut self, uptime: Duration, unreachable_peer: Option<RelayId>) {
-        let is_expired = |&peer: &RelayId, request: &mut Request| {
-            Some(peer) == unreachable_peer || uptime >= request.send_time + REQUEST_TIMEOUT
-        };
-        for (peer, request) in self.requests.extract_if(.., is_expired).collect::<Vec<_>>() {
-            self.charge_source(uptime, request.epoch, peer, MAX_SOURCE_TIME);
-            let merge = self.jobs.get_mut(&request.epoch).and_then(|job| job.merges.get_mut(&request.position));
-            if let Some(merge) = merge {
-                merge.abandon_source();
-            }
-        }
-    }
 }
 
 impl Job {
-    /// Ends the merges and starts to write their result to the index. Returns false if there is nothing to write.
-    fn record_progress(&mut self, context: &mut Context) -> bool {
-        let mut complete_positions = Vec::new();
-        for (position, merge) in std::mem::take(&mut self.merges) {
-            if merge.is_complete() {
-                complete_positions.push(position);
-            } else {
-                self.outcome.needs_retry = true;
-                self.outcome.failed_sources.extend(merge.failed_sources);
-            }
+    /// Returns true once, when all merges and appends have ended.
+    fn poll_merges(&mut self, context: &Context, fetcher: &mut Fetcher) -> bool {
+        let (Some(backlog), epoch) = (&mut self.backlog, self.sealed.epoch) else { return false };
+        if self.has_disk_failed {
+            // The merges have counted the messages of the failed append as stored.
+            backlog.groups.clear();
+            self.complete_positions.clear();
         }
-        let has_progress = self.has_copied || !complete_positions.is_empty();
+        backlog.groups.retain(|&position, group| {
+            match poll_merge(context, fetcher, Listing { epoch, position: Some(position) }, group) {
+                Some(MergeResult::Complete) => self.complete_positions.push(position),
+                Some(MergeResult::Failed(sources)) => self.failed_sources.extend(sources),
+                Some(MergeResult::Unrecoverable) => {
+                    tracing::warn!(%epoch, position, "the group stays incomplete: too many of its stores have lost their disks");
+                }
+                None => return true,
+            }
+            false
+        });
+        self.backlog.take_if(|backlog| backlog.groups.is_empty() && self.running_append_count == 0).is_some()
+    }
+
+    /// Starts to write the result of the merges to the index. Returns false if there is nothing to write.
+    fn record_progress(&mut self, context: &mut Context) -> bool {
+        let has_progress = self.has_copied || !self.complete_positions.is_empty();
         if has_progress {
-            let sealed = self.sealed.clone();
+            let (sealed, positions) = (self.sealed.clone(), std::mem::take(&mut self.complete_positions));
             context.spawn(Lane::Archive, move |services| {
-                let result = sealed.record_progress(&services.storage, &complete_positions);
+                let result = sealed.record_progress(&services.storage, &positions);
                 Completion::ProgressRecorded { epoch: sealed.epoch, result }
             });
         }

@@ -11,62 +11,79 @@ use crate::context::Context;
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 
+/// Each epoch of `retries` is in exactly one of the three sets.
 #[derive(Default)]
 pub(super) struct Schedule {
-    ready: BTreeSet<Epoch>,
-    /// By the uptime of the retry.
+    /// Each waiting epoch's delay, which is zero before its first attempt, and the uptime at which that ends.
+    retries: BTreeMap<Epoch, (Duration, Duration)>,
+    untried: BTreeSet<Epoch>,
     delayed: BTreeSet<(Duration, Epoch)>,
-    /// The last delay of each epoch that is being retried.
-    retry_delays: BTreeMap<Epoch, Duration>,
+    due: BTreeSet<Epoch>,
     /// Unreachable relays that a delayed epoch needs. The return of one ends every delay.
     awaited_peers: BTreeSet<RelayId>,
 }
 
 impl Schedule {
+    pub fn len(&self) -> usize {
+        self.retries.len()
+    }
+
+    pub fn contains(&self, epoch: Epoch) -> bool {
+        self.retries.contains_key(&epoch)
+    }
+
     pub fn add_epochs(&mut self, epochs: impl IntoIterator<Item = Epoch>) {
         for epoch in epochs {
-            self.reset_delay(epoch);
-            self.ready.insert(epoch);
+            self.remove_epoch(epoch);
+            self.retries.insert(epoch, Default::default());
+            self.untried.insert(epoch);
         }
     }
 
-    /// Makes the epoch's next delay the shortest.
-    pub fn reset_delay(&mut self, epoch: Epoch) {
-        self.retry_delays.remove(&epoch);
-    }
-
-    /// Schedules another attempt for `epoch`, which could not merge `failed_sources`.
-    pub fn delay_epoch(&mut self, context: &Context, epoch: Epoch, failed_sources: impl IntoIterator<Item = RelayId>) {
-        let delay = self.retry_delays.entry(epoch).or_default();
-        *delay = (*delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        self.delayed.retain(|&(_, other_epoch)| other_epoch != epoch);
-        self.delayed.insert((context.uptime + *delay, epoch));
+    /// Schedules another attempt for `epoch`, which could not merge `failed_sources` after a delay of `last_delay`.
+    pub fn delay_epoch(&mut self, context: &Context, epoch: Epoch, last_delay: Duration, failed_sources: Vec<RelayId>) {
         self.awaited_peers.extend(failed_sources.into_iter().filter(|&peer| !context.peers.is_reachable(peer)));
+        if !self.contains(epoch) {
+            let delay = (last_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+            self.retries.insert(epoch, (delay, context.uptime + delay));
+            self.delayed.insert((context.uptime + delay, epoch));
+        }
     }
 
     /// Ends the delays that are over.
     pub fn handle_tick(&mut self, context: &Context) {
-        let has_peer_returned = self.awaited_peers.extract_if(.., |&peer| context.peers.is_reachable(peer)).count() > 0;
-        if has_peer_returned {
-            self.retry_delays.clear();
+        if self.awaited_peers.extract_if(.., |&peer| context.peers.is_reachable(peer)).count() > 0 {
+            self.add_epochs(self.retries.keys().copied().collect::<Vec<_>>());
         }
-        while let Some(&(retry_time, epoch)) = self.delayed.first()
-            && (has_peer_returned || context.uptime >= retry_time)
-        {
-            self.delayed.pop_first();
-            self.ready.insert(epoch);
-        }
+        let ended = self.delayed.extract_if(..=(context.uptime, Epoch(u64::MAX)), |_| true);
+        self.due.extend(ended.map(|(_, epoch)| epoch));
     }
 
-    /// Takes the newest ready epoch from `oldest_epoch` on for which `can_start` holds.
-    pub fn take_newest(&mut self, oldest_epoch: Epoch, can_start: impl Fn(Epoch) -> bool) -> Option<Epoch> {
-        let epoch = *self.ready.range(oldest_epoch..).rev().find(|&&epoch| can_start(epoch))?;
-        self.ready.take(&epoch)
+    /// Takes the newest epoch from `oldest_epoch` on for which `can_start` holds, and returns it with its last delay.
+    /// An epoch that has been tried before must also be at least `oldest_retried_epoch`.
+    pub fn take_newest(
+        &mut self,
+        oldest_epoch: Epoch,
+        oldest_retried_epoch: Epoch,
+        can_start: impl Fn(Epoch) -> bool,
+    ) -> Option<(Epoch, Duration)> {
+        let candidates = [self.untried.range(oldest_epoch..), self.due.range(oldest_epoch.max(oldest_retried_epoch)..)];
+        let epoch = *candidates.into_iter().filter_map(|mut epochs| epochs.rfind(|&&epoch| can_start(epoch))).max()?;
+        Some((epoch, self.remove_epoch(epoch)?))
     }
 
     pub fn remove_expired(&mut self, first_retained_epoch: Epoch) {
-        self.ready = self.ready.split_off(&first_retained_epoch);
-        self.retry_delays = self.retry_delays.split_off(&first_retained_epoch);
-        self.delayed.retain(|&(_, epoch)| epoch >= first_retained_epoch);
+        while let Some((&epoch, _)) = self.retries.range(..first_retained_epoch).next() {
+            self.remove_epoch(epoch);
+        }
+    }
+
+    /// Returns the epoch's delay.
+    fn remove_epoch(&mut self, epoch: Epoch) -> Option<Duration> {
+        let (delay, retry_time) = self.retries.remove(&epoch)?;
+        self.untried.remove(&epoch);
+        self.delayed.remove(&(retry_time, epoch));
+        self.due.remove(&epoch);
+        Some(delay)
     }
 }

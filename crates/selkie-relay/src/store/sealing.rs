@@ -4,16 +4,28 @@ use std::ops::Range;
 use std::time::Duration;
 
 use selkie_protocol::{Epoch, Rejection, RejectionCode};
+use selkie_storage::{SegmentId, Storage, StorageError};
 
-use super::archive::LogHistory;
+use super::Completion;
+use super::archive::{LOSS_KIND, LogHistory};
+use super::log::LOG_KIND;
+use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
 
 /// A store takes writes from this long before validators open the epoch, because their clocks may be ahead of its own.
 pub(crate) const CLOCK_SLACK: Duration = Duration::from_secs(5);
+/// By this long after the clock check, peers have told a relay with an empty disk whether it has run before.
+const FIRST_START_DELAY: Duration = Duration::from_secs(5);
 
 pub(super) struct Sealing {
     start_uptime: Duration,
+    /// The uptime of the first tick with a checked clock.
+    check_uptime: Option<Duration>,
+    was_disk_empty: bool,
+    /// The last epoch that was open when the disk was wiped or rolled back.
+    last_lost_epoch: Option<Epoch>,
+    has_recorded_loss: bool,
     /// The epoch after the newest one with an index on disk at the start.
     first_unindexed_epoch: Epoch,
     /// The epochs that have been sealed by the clock and have not expired. `None` until the clock has been checked.
@@ -30,12 +42,32 @@ pub(super) struct SealingStep {
 }
 
 impl Sealing {
-    pub fn new(context: &Context, newest_indexed_epoch: Option<Epoch>) -> Self {
-        Self {
+    pub fn load(
+        context: &Context,
+        storage: &Storage,
+        newest_indexed_epoch: Option<Epoch>,
+    ) -> Result<Self, StorageError> {
+        Ok(Self {
             start_uptime: context.uptime,
+            check_uptime: None,
+            was_disk_empty: newest_indexed_epoch.is_none() && storage.list(LOG_KIND)?.is_empty(),
+            last_lost_epoch: storage.list(LOSS_KIND)?.pop().map(Epoch),
+            has_recorded_loss: false,
             first_unindexed_epoch: newest_indexed_epoch.map_or(Epoch(0), Epoch::next),
             retained_epochs: None,
             last_departure: None,
+        })
+    }
+
+    /// Notes a loss of the disk once peers have shown it, on the disk too, so that a restart does not hide it.
+    pub fn record_loss(&mut self, context: &mut Context) {
+        if context.has_lost_disk && context.is_clock_checked && !std::mem::replace(&mut self.has_recorded_loss, true) {
+            let epoch = *self.last_lost_epoch.insert(*(context.now + CLOCK_SLACK).open_epochs().end());
+            context.spawn(Lane::Archive, move |services| {
+                Completion::LossRecorded(
+                    services.storage.replace(SegmentId { kind: LOSS_KIND, number: epoch.0 }, [[]]).map(drop),
+                )
+            });
         }
     }
 
@@ -53,10 +85,23 @@ impl Sealing {
         epoch.check_within(&(first_epoch..=*(context.now + CLOCK_SLACK).open_epochs().end()))
     }
 
-    /// Whether an earlier process can have written to the epoch's log.
-    pub fn get_log_history(&self, context: &Context, epoch: Epoch) -> LogHistory {
+    /// The epochs that this store has sealed and that have not expired.
+    pub fn get_retained_epochs(&self) -> Range<Epoch> {
+        self.retained_epochs.clone().unwrap_or_default()
+    }
+
+    /// Whether an earlier process can have written to the epoch's log, and whether that log may be lost. `None` while
+    /// the store cannot tell its first start from a wiped disk.
+    pub fn get_log_history(&self, context: &Context, epoch: Epoch) -> Option<LogHistory> {
         let start_time = context.now - (context.uptime - self.start_uptime);
-        if start_time + CLOCK_SLACK < epoch.open_time() { LogHistory::Uninterrupted } else { LogHistory::Unknown }
+        if start_time + CLOCK_SLACK < epoch.open_time() {
+            Some(LogHistory::Uninterrupted)
+        } else if Some(epoch) <= self.last_lost_epoch {
+            Some(LogHistory::Lost)
+        } else {
+            let has_waited = self.check_uptime.is_some_and(|uptime| context.uptime >= uptime + FIRST_START_DELAY);
+            (has_waited || !self.was_disk_empty).then_some(LogHistory::Unknown)
+        }
     }
 
     /// Seals the epochs whose time has come. Only a leased epoch is sealed, which bounds the harm of a wrong clock.
@@ -64,6 +109,7 @@ impl Sealing {
         if !context.is_clock_checked {
             return None;
         }
+        self.check_uptime.get_or_insert(context.uptime);
         let retention = context.network.parameters().retention();
         let network_start = Epoch(context.network.file.first_epoch);
         let first_epoch = match &self.retained_epochs {

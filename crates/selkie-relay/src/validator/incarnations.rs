@@ -96,6 +96,7 @@ impl Incarnations {
             return ClaimOutcome::NumberKept;
         }
         if is_own {
+            context.has_lost_disk = true;
             self.claim_number(context, claim.number + 1);
             return ClaimOutcome::Renumbered;
         }

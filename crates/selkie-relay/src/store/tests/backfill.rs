@@ -10,6 +10,7 @@ use selkie_protocol::wire::{self, store_message, store_request, store_response};
 use selkie_protocol::{MessageId, RelayId};
 use selkie_storage::{DiskFault, MemoryDisk, SegmentId};
 
+use super::repair::get_store_response;
 use crate::store::{Entry, MAX_PAGE_ENTRIES};
 use crate::test_cluster::{Cluster, EPOCH, TESTER};
 
@@ -21,22 +22,13 @@ fn start_cluster() -> (Cluster, Vec<RelayId>) {
     (cluster, stores)
 }
 
-fn get_backfill_response(body: &mut Body) -> Option<&mut store_response::Body> {
-    match body {
-        Body::Store(wire::StoreMessage { body: Some(store_message::Body::BackfillResponse(response)) }) => {
-            response.body.as_mut()
-        }
-        _ => None,
-    }
-}
-
 /// Counts the short ids, entries and messages in backfill responses from now on.
 fn count_transfers(cluster: &mut Cluster) -> Rc<Cell<[usize; 3]>> {
     let counts = Rc::new(Cell::new([0; 3]));
     let shared_counts = counts.clone();
     cluster.filter = Box::new(move |_, _, body| {
         let [short_ids, entries, messages] = shared_counts.get();
-        shared_counts.set(match get_backfill_response(body) {
+        shared_counts.set(match get_store_response(body) {
             Some(store_response::Body::LogPage(page)) => {
                 [short_ids + page.short_ids.len(), entries + page.entries.len() / Entry::BYTES, messages]
             }
@@ -167,7 +159,7 @@ fn source_that_forges_or_withholds_messages_cannot_stall_backfill() {
     for is_silent in [false, true] {
         let (mut cluster, stores) = start_cluster();
         let (liar, other_votes) = (stores[0], cluster.make_message().to_wire().votes);
-        cluster.filter = Box::new(move |from, _, body| match get_backfill_response(body).filter(|_| from == liar) {
+        cluster.filter = Box::new(move |from, _, body| match get_store_response(body).filter(|_| from == liar) {
             Some(store_response::Body::Messages(push)) => {
                 for message in &mut push.messages {
                     let envelope = wire::CertifiedEnvelope::decode(message.clone()).unwrap().envelope;
@@ -194,9 +186,10 @@ fn relay_outside_the_group_is_listed_nothing() {
     cluster.store_message(&stores);
     cluster.run_for(5 * SECOND);
     let body = Some(store_request::Body::ListLog(wire::ListLog { needs_entries: true, ..Default::default() }));
-    let request = store_message::Body::BackfillRequest(wire::StoreRequest { request_id: 1, epoch: EPOCH.0, body });
+    let request =
+        store_message::Body::StoreRequest(wire::StoreRequest { request_id: 1, epoch: EPOCH.0, max_bytes: None, body });
     cluster.send_frame(TESTER, stores[0], Body::Store(wire::StoreMessage { body: Some(request) }));
     cluster.run_for(SECOND);
-    let response = cluster.received.iter_mut().find_map(|(_, _, body)| get_backfill_response(body)).unwrap();
+    let response = cluster.received.iter_mut().find_map(|(_, _, body)| get_store_response(body)).unwrap();
     assert!(matches!(response, store_response::Body::LogPage(page) if page.entries.is_empty()));
 }

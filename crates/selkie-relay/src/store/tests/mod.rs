@@ -1,6 +1,7 @@
 //! Tests of the store and fanout roles, on whole relays with in-memory disks and links.
 
 mod backfill;
+mod backlog;
 mod delivery;
 mod formats;
 mod measurements;
@@ -9,5 +10,6 @@ mod phone;
 mod reads;
 mod registrations;
 mod repair;
+mod slow_links;
 mod witness;
 mod writes;

@@ -55,6 +55,9 @@ struct Rules {
     trusts_restarted_store: bool,
     merges_unsealed_store: bool,
     reopens_epoch_after_lost_disk: bool,
+    /// False for a rollback that no peer can show to the store.
+    detects_lost_disk: bool,
+    has_liar: bool,
 }
 
 const PRODUCTION: Rules = Rules {
@@ -65,6 +68,8 @@ const PRODUCTION: Rules = Rules {
     trusts_restarted_store: false,
     merges_unsealed_store: false,
     reopens_epoch_after_lost_disk: false,
+    detects_lost_disk: false,
+    has_liar: true,
 };
 
 impl GroupState {
@@ -82,10 +87,13 @@ impl GroupState {
             self.end_merge();
         }
         let store = &mut self.stores[index];
-        if has_lost_disk || !store.is_sealed {
+        if (has_lost_disk || !store.is_sealed) && store.coverage != Coverage::Lost {
             store.coverage = if rules.trusts_restarted_store { Coverage::Intact } else { Coverage::Unknown };
         }
         if has_lost_disk {
+            if rules.detects_lost_disk {
+                store.coverage = Coverage::Lost;
+            }
             store.has_message = false;
             store.is_sealed &= !rules.reopens_epoch_after_lost_disk;
             self.lost_disk_count += 1;
@@ -113,8 +121,9 @@ impl Model for Rules {
             is_merging: false,
             is_merged: false,
         };
-        let stores = vec![store; self.member_count - 1];
-        vec![GroupState { stores, tally: Tally::default(), receipt_count: 1, lost_disk_count: 0 }]
+        let liar_count = usize::from(self.has_liar);
+        let stores = vec![store; self.member_count - liar_count];
+        vec![GroupState { stores, tally: Tally::default(), receipt_count: liar_count, lost_disk_count: 0 }]
     }
 
     fn actions(&self, state: &GroupState, steps: &mut Vec<Step>) {
@@ -134,7 +143,12 @@ impl Model for Rules {
                 steps.extend([Step::Write(index), Step::Seal(index)]);
             } else if !is_merging && store.coverage != Coverage::Complete {
                 let reports = [None, Some(Coverage::Unknown), Some(Coverage::Intact), Some(Coverage::Complete)];
-                steps.extend(reports.map(|liar_report| Step::StartMerge(index, liar_report)));
+                steps.extend(
+                    reports
+                        .into_iter()
+                        .filter(|report| self.has_liar || report.is_none())
+                        .map(|liar_report| Step::StartMerge(index, liar_report)),
+                );
             }
             if is_merging && !store.is_merged && (store.is_sealed || self.merges_unsealed_store) {
                 steps.push(Step::MergeStore(index));
@@ -204,6 +218,13 @@ fn production_rule_is_safe_with_a_liar_restarts_and_two_lost_disks() {
     for member_count in [5, 6, 7] {
         assert_safe(Rules { member_count, ..PRODUCTION });
     }
+}
+
+#[test]
+fn production_rule_is_safe_with_detected_losses_of_two_disks_and_a_liar_or_of_all_disks() {
+    let rules = Rules { member_count: 5, detects_lost_disk: true, ..PRODUCTION };
+    assert_safe(rules);
+    assert_safe(Rules { has_liar: false, max_lost_disks: 5, ..rules });
 }
 
 #[test]

@@ -15,7 +15,7 @@ use crate::test_cluster::{Cluster, ClusterPlan, EPOCH, TAG, TESTER};
 
 const SECOND: Duration = Duration::from_secs(1);
 
-fn get_store_response(body: &mut Body) -> Option<&mut store_response::Body> {
+pub fn get_store_response(body: &mut Body) -> Option<&mut store_response::Body> {
     match body {
         Body::Store(wire::StoreMessage { body: Some(store_message::Body::Response(response)) }) => {
             response.body.as_mut()
@@ -57,7 +57,11 @@ fn stores_with_the_same_messages_exchange_no_entries() {
     let ids = cluster.store_messages(10, &stores);
     cluster.filter = Box::new(|_, _, body| {
         if let Some(response) = get_store_response(body) {
-            assert!(matches!(response, store_response::Body::GroupPage(page) if page.entries.is_empty()));
+            assert!(matches!(
+                response,
+                store_response::Body::GroupPage(wire::GroupPage { entries, .. })
+                | store_response::Body::LogPage(wire::LogPage { entries, .. }) if entries.is_empty()
+            ));
         }
         true
     });
@@ -291,10 +295,63 @@ fn only_a_custodian_can_list_a_group() {
     cluster.run_past_seal(EPOCH);
     let position = cluster.network.roster().get_stores(Tag::from(TAG).prefix()).position() as u32;
     let body = store_request::Body::ListGroup(wire::ListGroup { position, ..Default::default() });
-    let request =
-        store_message::Body::StoreRequest(wire::StoreRequest { request_id: 1, epoch: EPOCH.0, body: Some(body) });
+    let request = store_message::Body::StoreRequest(wire::StoreRequest {
+        request_id: 1,
+        epoch: EPOCH.0,
+        max_bytes: None,
+        body: Some(body),
+    });
     cluster.send_frame(TESTER, cluster.list_stores()[0], Body::Store(wire::StoreMessage { body: Some(request) }));
     cluster.run_for(SECOND);
     let response = cluster.received.iter_mut().find_map(|(_, _, body)| get_store_response(body)).unwrap();
     assert!(matches!(response, store_response::Body::Refusal(refusal) if refusal.code() == RejectionCode::WrongRelay));
+}
+
+#[test]
+fn epoch_whose_copies_were_all_wiped_is_never_reported_complete() {
+    for (is_sealed, is_restarted) in [(false, false), (true, false), (true, true)] {
+        let mut cluster = Cluster::start();
+        let stores = cluster.list_stores();
+        cluster.store_message(&stores);
+        if is_sealed {
+            cluster.run_past_seal(EPOCH);
+        }
+        // Each store is wiped once the previous one is ready, and no repair has got through by then.
+        cluster.filter = Box::new(|_, _, body| !matches!(body, Body::Store(_)));
+        for &store in &stores {
+            cluster.replace_disk(store, MemoryDisk::new());
+            cluster.run_for(3 * SECOND);
+            if is_restarted {
+                cluster.kill_relay(store);
+                cluster.start_relay(store);
+            }
+        }
+        cluster.filter = Box::new(|_, _, _| true);
+        cluster.run_for(240 * SECOND);
+        for &store in &stores {
+            assert_eq!(cluster.read_tag(store, EPOCH), ReadResult::default(), "is_sealed = {is_sealed}");
+            assert_eq!(cluster.get_repair_backlog(store), 0);
+        }
+    }
+}
+
+#[test]
+fn scrub_finds_damage_that_nobody_reads_and_fetches_only_the_damaged_message() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    let ids = cluster.store_messages(9, &stores);
+    cluster.run_past_seal(EPOCH.next());
+    let (disk, name) = (&cluster.disks[&stores[0]], format!("messages-{EPOCH}.seg"));
+    disk.flip_bit(&name, 8 * 1200);
+    let fetched_count = Rc::new(RefCell::new(0));
+    let counted = fetched_count.clone();
+    cluster.filter = Box::new(move |_, _, body| {
+        if let Some(store_response::Body::Messages(push)) = get_store_response(body) {
+            *counted.borrow_mut() += push.messages.len();
+        }
+        true
+    });
+    cluster.run_for(60 * SECOND);
+    assert_eq!(*fetched_count.borrow(), 1);
+    cluster.assert_complete(&stores[..1], EPOCH, &ids);
 }

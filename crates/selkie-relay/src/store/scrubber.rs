@@ -1,0 +1,55 @@
+//! Reads all sealed epochs in a slow cycle, so that damage is repaired before the other copies have any.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::RngExt;
+use selkie_protocol::Epoch;
+
+use super::Completion;
+use super::index::{get_index_segment, read_index};
+use super::log::get_log_segment;
+use crate::Lane;
+use crate::context::Context;
+
+/// A cycle over a week takes a day, or 28 hours for 100 GB.
+const MIN_INTERVAL: Duration = Duration::from_secs(8);
+const BYTES_PER_SECOND: u64 = 1_000_000;
+
+#[derive(Default)]
+pub(super) struct Scrubber {
+    /// The cycle starts at a random epoch, so frequent restarts leave none out.
+    next_epoch: Option<Epoch>,
+    /// An epoch in which a peer's fetch has failed. The peer may have lied, so such epochs get every other turn.
+    pub suspect_epoch: Option<Epoch>,
+    is_suspect_turn: bool,
+    /// The uptime of the next check; [`Duration::MAX`] while one runs.
+    due_time: Duration,
+}
+
+impl Scrubber {
+    /// Starts to check the next of `sealed_epochs`, if it is time to.
+    pub fn start_check(&mut self, context: &mut Context, sealed_epochs: Range<Epoch>) {
+        if context.uptime < self.due_time || sealed_epochs.is_empty() {
+            return;
+        }
+        (self.due_time, self.is_suspect_turn) = (Duration::MAX, !self.is_suspect_turn);
+        let epoch = self.suspect_epoch.take_if(|_| self.is_suspect_turn).unwrap_or_else(|| {
+            let Range { start, end } = sealed_epochs;
+            let epoch = self.next_epoch.unwrap_or_else(|| Epoch(context.rng.random_range(start.0..end.0)));
+            let epoch = if sealed_epochs.contains(&epoch) { epoch } else { start };
+            self.next_epoch = Some(epoch.next());
+            epoch
+        });
+        context.spawn(Lane::Archive, move |services| {
+            let (storage, segments) = (&services.storage, [get_log_segment(epoch), get_index_segment(epoch)]);
+            let checked = segments.into_iter().try_for_each(|segment| storage.check_segment(segment).map(drop));
+            let error = checked.and_then(|()| read_index(storage, epoch, |_| Ok(()))).err();
+            Completion::EpochScrubbed { epoch, log_bytes: storage.get_length(segments[0]), error }
+        });
+    }
+
+    pub fn finish_check(&mut self, uptime: Duration, log_bytes: u64) {
+        self.due_time = uptime + Duration::from_secs(log_bytes / BYTES_PER_SECOND).max(MIN_INTERVAL);
+    }
+}
