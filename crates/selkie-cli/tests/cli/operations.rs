@@ -11,9 +11,21 @@ use crate::harness::{Process, Workspace, get_stdout, poll_until, reserve_machine
 
 const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 pub const REPLICAS: &str = "--replicas a/entry.toml b/entry.toml c/entry.toml d/entry.toml e/entry.toml";
+const CHECK: &str = "network status --network net/network.toml --check";
 
+/// Waits until the registry has a leader and every relay is ready, which is over a minute before `--check` passes.
 async fn wait_until_healthy(workspace: &Workspace) {
-    let check = || workspace.run_with_input("network status --network net/network.toml --check".split(' '), b"");
+    poll_until(async || {
+        let output = workspace.run_with_input("--json network status --network net/network.toml".split(' '), b"").await;
+        let status: serde_json::Value = serde_json::from_slice(&output.stdout).ok()?;
+        let is_ready = status["relays"].as_array()?.iter().all(|relay| relay["state"] == "ready");
+        (is_ready && status["leader"].is_string()).then_some(())
+    })
+    .await;
+}
+
+async fn wait_until_check_passes(workspace: &Workspace) {
+    let check = || workspace.run_with_input(CHECK.split(' '), b"");
     poll_until(async || check().await.status.success().then_some(())).await;
 }
 
@@ -49,7 +61,7 @@ async fn register_invited_member(workspace: &Workspace) {
 
 #[tokio::test]
 async fn a_network_is_created_from_nothing_and_survives_a_rolling_restart() {
-    let (_machine, workspace, mut ports) = (reserve_machine().await, Workspace::new(), PortReservations::default());
+    let (machine, workspace, mut ports) = (reserve_machine().await, Workspace::new(), PortReservations::default());
     init_relays(&workspace, &mut ports).await;
     workspace.expect_failure("relay init --dir a --name a --region local --address a:1", 1, "a/relay.key").await;
     workspace.expect_failure("relay init --dir x --name x --region local --address x", 1, "host:port").await;
@@ -87,6 +99,17 @@ async fn a_network_is_created_from_nothing_and_survives_a_rolling_restart() {
     let mut texts: Vec<_> = output.lines().collect();
     texts.sort_unstable();
     assert_eq!(texts, NAMES);
+
+    // A wiped volunteer fails the check from its start on, and an absent one does not.
+    drop(machine);
+    wait_until_check_passes(&workspace).await;
+    restarted_relays.pop().unwrap().stop(Signal::TERM).await;
+    workspace.run(CHECK).await;
+    std::fs::remove_dir_all(workspace.join("f/data")).unwrap();
+    let _wiped_relay = start_relay(&workspace, "f");
+    workspace.expect_failure(CHECK, 1, "it is not safe to take a relay down: f ").await;
+    wait_until_healthy(&workspace).await;
+    workspace.expect_failure(CHECK, 1, "epoch(s) to repair").await;
 }
 
 fn read_setting(workspace: &Workspace, file: &str, key: &str) -> String {

@@ -1,5 +1,6 @@
 //! `selkie network`: the operator's commands.
 
+mod check;
 mod create;
 mod restore;
 mod status;

@@ -3,20 +3,24 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use comfy_table::{Table, presets};
 use data_encoding::HEXLOWER;
 use futures_util::{StreamExt, stream};
-use selkie_client::{Environment, NetworkView, Session};
+use selkie_client::{Environment, Error, NetworkView, Session};
 use selkie_protocol::{EPOCH_DURATION, Epoch, RelayId, RelayInfo, wire};
 use serde::Serialize;
 
+use super::check::check_relays;
 use crate::output::{Output, format_time, start_spinner};
 use crate::timeout::apply_timeout;
 
 const QUERY_TIMEOUT: Option<Duration> = Some(Duration::from_secs(5));
+/// `--check` redials a relay for this long, so that one which has just been started does not count as absent.
+const START_TIMEOUT: Duration = Duration::from_secs(5);
+const REDIAL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_CONCURRENT_QUERIES: usize = 64;
 
 #[derive(clap::Args)]
@@ -24,9 +28,12 @@ pub struct Arguments {
     /// The network file
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
-    /// Exit with status 1 unless the registry has a leader and every relay of the roster is ready
+    /// Exit with status 1 unless it is safe to take one more relay down
     #[arg(long)]
     check: bool,
+    /// Count this relay as the one that may be absent, whatever it reports
+    #[arg(long, value_name = "NAME", requires = "check")]
+    ignore: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -48,17 +55,19 @@ struct Report {
 }
 
 #[derive(Default, Serialize)]
-struct RelayReport {
-    name: String,
+pub(super) struct RelayReport {
+    pub name: String,
     id: String,
     address: String,
     region: String,
     /// `active`, `joining` or `leaving`.
-    roster: &'static str,
+    pub roster: &'static str,
     /// `leader`, `running`, `recovering`, `unreachable` or `unknown`, for a replica.
-    replica: Option<String>,
+    pub replica: Option<String>,
     /// `ready`, `not_ready` or `unreachable`.
-    state: &'static str,
+    pub state: &'static str,
+    /// The epochs for which the relay lacks messages, or cannot tell yet.
+    pub repair_backlog_epochs: Option<u64>,
     version: Option<String>,
     height: Option<u64>,
     /// The smallest size class, in bytes, for which the relay's disk lacks room.
@@ -72,19 +81,14 @@ struct RelayReport {
 
 pub async fn print_status(arguments: &Arguments, output: Output) -> Result<()> {
     let spinner = start_spinner("Querying the relays");
-    let report = build_report(&Environment::load(&arguments.network)?).await?;
+    let redial_deadline = Instant::now() + if arguments.check { START_TIMEOUT } else { Duration::ZERO };
+    let report = build_report(&Environment::load(&arguments.network)?, redial_deadline).await?;
     drop(spinner);
     output.print_result(render_report(&report), serde_json::to_value(&report)?)?;
-    let unready_count =
-        report.relays.iter().filter(|relay| relay.roster != "joining" && relay.state != "ready").count();
-    match (arguments.check, &report.leader, unready_count) {
-        (true, None, _) => bail!("the registry has no leader"),
-        (true, _, 1..) => bail!("{unready_count} relay(s) are not ready"),
-        _ => Ok(()),
-    }
+    if arguments.check { check_relays(&report.relays, arguments.ignore.as_deref()) } else { Ok(()) }
 }
 
-async fn build_report(environment: &Environment) -> Result<Report> {
+async fn build_report(environment: &Environment, redial_deadline: Instant) -> Result<Report> {
     let session = Session::connect_any(environment).await.context("no relay of the network file answers")?;
     let (NetworkView { checkpoint, directory, .. }, epoch) = (session.get_view(), session.get_time().epoch());
     let registry = apply_timeout(QUERY_TIMEOUT, session.fetch_registry_status()).await.ok().and_then(Result::ok);
@@ -93,7 +97,7 @@ async fn build_report(environment: &Environment) -> Result<Report> {
     let queries = entries.into_iter().map(async |relay| {
         let is_replica = directory.replicas().contains(relay.id);
         let replica = is_replica.then(|| describe_replica(registry.as_ref(), relay.id));
-        RelayReport { replica, ..query_relay(environment, relay, epoch).await }
+        RelayReport { replica, ..query_relay(environment, relay, epoch, redial_deadline).await }
     });
     let relays: Vec<_> = stream::iter(queries).buffered(MAX_CONCURRENT_QUERIES).collect().await;
 
@@ -128,7 +132,12 @@ fn describe_replica(registry: Option<&wire::RegistryStatus>, relay_id: RelayId) 
     }
 }
 
-async fn query_relay(environment: &Environment, relay: &Arc<RelayInfo>, epoch: Epoch) -> RelayReport {
+async fn query_relay(
+    environment: &Environment,
+    relay: &Arc<RelayInfo>,
+    epoch: Epoch,
+    redial_deadline: Instant,
+) -> RelayReport {
     let RelayInfo { name, address, region, .. } = RelayInfo::clone(relay);
     let roster = match relay.end_epoch {
         _ if epoch < relay.first_epoch => "joining",
@@ -136,12 +145,19 @@ async fn query_relay(environment: &Environment, relay: &Arc<RelayInfo>, epoch: E
         None => "active",
     };
     let report = RelayReport { name, id: relay.id.to_string(), address, region, roster, ..RelayReport::default() };
-    let query = async { Session::connect(environment, relay.clone()).await?.fetch_statistics().await };
-    let Ok(Ok(statistics)) = apply_timeout(QUERY_TIMEOUT, query).await else {
-        return RelayReport { state: "unreachable", ..report };
+    let statistics = loop {
+        let query = async { Session::connect(environment, relay.clone()).await?.fetch_statistics().await };
+        match apply_timeout(QUERY_TIMEOUT, query).await {
+            Ok(Ok(statistics)) => break statistics,
+            // A relay refuses until it has a checkpoint, as after the loss of its disk.
+            Ok(Err(Error::Refused(_))) => return RelayReport { state: "not_ready", ..report },
+            _ if Instant::now() < redial_deadline => tokio::time::sleep(REDIAL_INTERVAL).await,
+            _ => return RelayReport { state: "unreachable", ..report },
+        }
     };
     RelayReport {
         state: if statistics.is_ready { "ready" } else { "not_ready" },
+        repair_backlog_epochs: Some(statistics.repair_backlog_epochs),
         version: Some(statistics.version.chars().filter(char::is_ascii_graphic).take(32).collect()),
         height: Some(statistics.chain_height),
         limited_size_class: statistics.limited_size_class,
@@ -193,6 +209,7 @@ fn render_relays(relays: &[RelayReport]) -> String {
         "REGION",
         "ROSTER",
         "STATE",
+        "REPAIR",
         "REPLICA",
         "VERSION",
         "HEIGHT",
@@ -208,6 +225,7 @@ fn render_relays(relays: &[RelayReport]) -> String {
             &relay.region,
             relay.roster,
             relay.state,
+            &relay.repair_backlog_epochs.map_or("-".into(), |epoch_count| epoch_count.to_string()),
             relay.replica.as_deref().unwrap_or("-"),
             relay.version.as_deref().unwrap_or("-"),
             &relay.height.map_or("-".into(), |height| height.to_string()),
