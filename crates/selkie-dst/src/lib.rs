@@ -2,6 +2,7 @@
 //!
 //! One seed decides the topology, the traffic, the faults and every delay, so a failing seed replays exactly. Two parts
 //! are stand-ins: proofs are hashes of their public inputs, and the registry is one model instead of five replicas.
+//! [`run_replicas`] runs the real replicas by themselves.
 
 mod attacker;
 mod faults;
@@ -12,6 +13,7 @@ mod progress;
 mod proofs;
 mod registry;
 mod relay_host;
+mod replicas;
 mod resources;
 mod scenario;
 mod scheduler;
@@ -19,6 +21,7 @@ mod world;
 
 pub use oracle::{Outcome, Totals};
 pub use registry::Registry;
+pub use replicas::run_replicas;
 pub use scenario::Scenario;
 
 /// Runs `scenario` to its end. With `is_traced`, each fault, send and frame is printed to standard error.

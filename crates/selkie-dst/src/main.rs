@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rayon::prelude::*;
-use selkie_dst::{Scenario, Totals, run_scenario};
+use selkie_dst::{Scenario, Totals, run_replicas, run_scenario};
 
 /// Deterministic simulation of Selkie's relays and clients under seeded faults. Exits with 1 if a seed fails.
 #[derive(Parser)]
@@ -20,6 +20,9 @@ struct Arguments {
     /// Give every seed a liar that also drops, repeats, delays, pads and mutates frames.
     #[arg(long)]
     tamper: bool,
+    /// Run five real registry replicas instead, one of which tampers. Their timers are not seeded, so a replay may differ.
+    #[arg(long, conflicts_with = "tamper")]
+    replicas: bool,
     /// Print each fault, send, lie and frame to standard error.
     #[arg(long)]
     trace: bool,
@@ -36,7 +39,7 @@ fn group_violations(violations: &[String]) -> impl Iterator<Item = (&String, usi
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, tamper, trace } = Arguments::parse();
+    let Arguments { seed, count, tamper, replicas, trace } = Arguments::parse();
     if trace {
         tracing_subscriber::fmt()
             .with_env_filter("selkie=debug")
@@ -47,7 +50,9 @@ fn main() -> ExitCode {
     }
     let generate_scenario = if tamper { Scenario::generate_with_tampering } else { Scenario::generate };
     let run_seed = |seed| {
-        let outcome = std::panic::catch_unwind(|| run_scenario(&generate_scenario(seed), trace));
+        let outcome = std::panic::catch_unwind(|| {
+            if replicas { run_replicas(seed) } else { run_scenario(&generate_scenario(seed), trace) }
+        });
         let (violations, totals) = outcome
             .map_or_else(|_| (vec!["panic".into()], Totals::default()), |outcome| (outcome.violations, outcome.totals));
         for (first, count) in group_violations(&violations) {

@@ -7,8 +7,8 @@ use selkie_storage::Disk;
 use crate::world::{World, describe_frame};
 
 const MAX_MEMORY_BYTES: u64 = 2 << 20;
-const MAX_DISK_BYTES: u64 = 512 << 10;
-const MAX_FRAME_BYTES: usize = 256 << 10;
+pub const MAX_DISK_BYTES: u64 = 512 << 10;
+pub const MAX_FRAME_BYTES: usize = 256 << 10;
 
 impl World<'_> {
     /// Checks the disk of an honest `relay`, and the `memory_bytes` of its state machine.

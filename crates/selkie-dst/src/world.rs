@@ -24,7 +24,7 @@ use crate::scenario::{CHANNEL_COUNT, Crash, PHONE_COUNT, REPLICA_COUNT, Step};
 use crate::scheduler::Scheduler;
 use crate::{Outcome, Scenario};
 
-const FIRST_EPOCH: Epoch = Epoch(30_000_000);
+pub const FIRST_EPOCH: Epoch = Epoch(30_000_000);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// P3's deadline, from the last step.

@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
+use data_encoding::HEXLOWER;
 pub(crate) use padding::pad_message;
 use prost::Message;
 use prost_reflect::{DescriptorPool, DynamicMessage, Kind, ReflectMessage, Value};
@@ -41,6 +42,10 @@ pub fn get_frame_kind(mut message: &DynamicMessage) -> String {
         message.fields().find(|(field, _)| field.containing_oneof().is_some_and(|oneof| !oneof.is_synthetic()))
     {
         kind.extend([".", field.name()]);
+        if let Some(encoded) = value.as_bytes() {
+            // Postcard starts with a format version and a variant.
+            kind.extend([".", &HEXLOWER.encode(&encoded[..encoded.len().min(2)])]);
+        }
         let Some(part) = value.as_message() else { break };
         message = part;
     }
@@ -124,16 +129,22 @@ impl Mutator<'_> {
         })
     }
 
-    /// Overwrites, truncates, repeats or replaces `original`.
+    /// Overwrites, truncates, repeats or replaces `original`, or edits one of its bytes as a varint.
     pub fn edit_bytes(&mut self, original: &[u8]) -> Result<Bytes> {
         let (mut bytes, offset) = (original.to_vec(), self.input.choose_index(original.len() + 1)?);
-        match self.input.int_in_range(0..=4)? {
+        match self.input.int_in_range(0..=5)? {
             0 => {
                 bytes.iter_mut().skip(offset).zip(self.edit_number(0)?.to_le_bytes()).for_each(|(old, new)| *old = new)
             }
             1 => bytes.iter_mut().skip(offset).zip([self.input.arbitrary()?]).for_each(|(old, new)| *old = new),
             2 => bytes.truncate(offset),
             3 => bytes.extend(original),
+            4 => {
+                let mut varint = Vec::new();
+                let (head, tail) = (&original[..offset], original[offset..].split_first().unwrap_or((&0, &[])));
+                prost::encoding::encode_varint(self.edit_number((*tail.0).into())?, &mut varint);
+                bytes = [head, &varint, tail.1].concat();
+            }
             _ => {
                 bytes = vec![self.input.arbitrary()?; self.input.choose(&ITEM_SIZES)? * self.input.int_in_range(1..=3)?]
             }

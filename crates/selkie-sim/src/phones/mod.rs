@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-pub use raw::{RawMember, RawMessage, describe_error};
+pub use raw::{RawMember, RawMessage, build_registration, describe_error};
 use selkie_client::{Client, Error, MessageUid, SendState};
 pub use subscribers::{Subscribers, record_cursors};
 

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use selkie_client::{Environment, Error, MemberPath, MessageUid, Result, Session};
-use selkie_protocol::{Epoch, RelayId, wire};
+use selkie_protocol::{Epoch, NetworkId, RelayId, wire};
 use selkie_rln::IdentitySecret;
+use selkie_voucher::{OwnerKey, Statement, Voucher};
 
 use crate::history::{ChannelIndex, KeySpace, MemberIndex, MessageKey, Origin, Outcome, RelayIndex, SentMessage};
 use crate::payload::encode_payload;
@@ -91,6 +92,24 @@ impl RawMember {
         recorder.resolve_send(handle, Outcome::new(clock.get_time_ms(), result.as_ref().err().map(describe_error)));
         result
     }
+}
+
+/// Returns the request with which `owner_key` registers `commitment`. It is valid if `voucher` is that key's.
+pub fn build_registration(
+    network_id: &NetworkId,
+    owner_key: &OwnerKey,
+    voucher: &Voucher,
+    commitment: &[u8; 32],
+) -> wire::RegistryRequest {
+    let register = wire::Register {
+        voucher: Some(wire::Voucher {
+            owner_key: owner_key.get_public_key().as_bytes().to_vec().into(),
+            signature: voucher.signature.clone().into(),
+        }),
+        commitment: commitment.to_vec().into(),
+        signature: owner_key.sign_statement(&network_id.0, Statement::Register { commitment }).to_vec().into(),
+    };
+    wire::RegistryRequest { body: Some(wire::registry_request::Body::Register(register)) }
 }
 
 /// Returns the rejection code in `error`, or `no_answer`.

@@ -7,13 +7,14 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use prost::Message;
 use rand::seq::IndexedRandom;
-use selkie_protocol::wire::{self, client_frame, registry_request};
+use selkie_protocol::wire::{self, client_frame};
 use selkie_protocol::{Envelope, Epoch, RelayInfo, RequestKind, Timestamp, get_size_class, seal_request};
 use selkie_rln::{BUCKET_LEAF_COUNT, Proof};
-use selkie_voucher::{OwnerKey, Statement, Voucher};
+use selkie_voucher::{OwnerKey, Voucher};
 
 use super::bot::{Bot, GRANTED, Request};
 use crate::history::RelayIndex;
+use crate::phones::build_registration;
 use crate::phones::retry_until_success;
 use crate::run::Run;
 
@@ -101,20 +102,8 @@ impl RequestFactory {
     }
 
     fn build_register(&self, owner_key: &OwnerKey, commitment: &[u8; 32]) -> Result<Request> {
-        let signature = owner_key.sign_statement(&self.run.testbed.network.id.0, Statement::Register { commitment });
-        let voucher = wire::Voucher {
-            owner_key: owner_key.get_public_key().as_bytes().to_vec().into(),
-            signature: self.voucher.signature.clone().into(),
-        };
-        let register = wire::Register {
-            voucher: Some(voucher),
-            commitment: commitment.to_vec().into(),
-            signature: signature.to_vec().into(),
-        };
-        self.seal(
-            RequestKind::Registry,
-            &wire::RegistryRequest { body: Some(registry_request::Body::Register(register)) },
-        )
+        let request = build_registration(&self.run.testbed.network.id, owner_key, &self.voucher, commitment);
+        self.seal(RequestKind::Registry, &request)
     }
 
     fn seal(&self, kind: RequestKind, request: &impl Message) -> Result<Request> {

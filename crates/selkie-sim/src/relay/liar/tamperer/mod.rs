@@ -192,7 +192,7 @@ impl Tamperer {
         let recipients =
             if strategy.lies.contains(&Lie::Broadcast) { list_broadcast_recipients(self) } else { vec![recipient] };
         let (is_editable, numbers) =
-            (!(self.is_registry_leader && kind.ends_with(".replication")), self.list_numbers());
+            (!(self.is_registry_leader && kind.contains(".replication.")), self.list_numbers());
 
         let mut copies = Vec::new();
         budget.charge(self.uptime, -(message.encoded_len().max(MIN_COPY_BYTES) as f64));
