@@ -20,6 +20,9 @@ pub type MemberIndex = u32;
 /// A channel's position in the plan.
 pub type ChannelIndex = u32;
 
+/// The deliveries of an accepted message are observed for at least this long, even after the end of the history.
+pub const MAX_TRANSIT_MS: TimeMs = 5_000;
+
 /// Converts a workload's seconds.
 pub fn convert_seconds(seconds: f64) -> TimeMs {
     (seconds * 1e3).round() as TimeMs
@@ -170,6 +173,17 @@ impl History {
         self.disks.extend(other.disks);
         self.events.extend(other.events);
         self
+    }
+
+    /// Adds those of `later_deliveries` that came within [`MAX_TRANSIT_MS`] of an acceptance in this history. Without
+    /// them, a message that is accepted in the last moments would count as undelivered.
+    pub fn add_deliveries_in_transit(&mut self, mut later_deliveries: Vec<Delivery>) {
+        self.sends.sort_unstable_by_key(|send| send.key);
+        later_deliveries.retain(|delivery| {
+            let outcome = self.find_send(delivery.key).map(|index| &self.sends[index].outcome);
+            matches!(outcome, Some(Outcome::Accepted { time_ms }) if delivery.time_ms <= time_ms + MAX_TRANSIT_MS)
+        });
+        self.deliveries.append(&mut later_deliveries);
     }
 
     /// Orders sends, deliveries and disk contents by key, as the lookups below need.

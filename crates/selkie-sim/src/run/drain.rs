@@ -7,9 +7,9 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::{Run, RunOptions};
-use crate::check;
-use crate::history::{TimeMs, convert_seconds};
+use crate::history::{History, MAX_TRANSIT_MS, TimeMs, convert_seconds};
 use crate::plan::Plan;
+use crate::{check, phones};
 
 /// The history is first examined this long after the last planned event, so that late duplicates are in it.
 const MIN_DRAIN_MS: TimeMs = 3_000;
@@ -22,7 +22,19 @@ fn get_last_event_ms(plan: &Plan) -> TimeMs {
     fault_ends.chain(returns).fold(plan.get_duration_ms(), TimeMs::max)
 }
 
-pub(super) async fn wait_until_drained(run: &Arc<Run>, options: &RunOptions) -> Result<()> {
+/// Waits for the end of the drain, and returns the history up to then.
+pub(super) async fn drain_run(run: &Arc<Run>, options: &RunOptions) -> Result<History> {
+    wait_until_drained(run, options).await?;
+    phones::record_cursors(run)?;
+    let mut history = run.recorder.take_snapshot(run.clock.get_time_ms());
+    if options.split.is_some() || !is_drained(run).await? {
+        run.clock.sleep_until(history.end_ms + MAX_TRANSIT_MS).await;
+    }
+    history.add_deliveries_in_transit(run.recorder.list_deliveries_from(history.deliveries.len()));
+    Ok(history)
+}
+
+async fn wait_until_drained(run: &Arc<Run>, options: &RunOptions) -> Result<()> {
     let last_event_ms = get_last_event_ms(run.get_plan());
     let end_ms = last_event_ms + options.drain.as_millis() as TimeMs;
     if options.split.is_some() {

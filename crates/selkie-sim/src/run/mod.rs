@@ -93,14 +93,8 @@ async fn drive_run(run: &Arc<Run>, options: &RunOptions) -> Result<History> {
     run.spawn_task(monitor::print_progress(run.clone()));
     monitor::measure_resources(run).await?;
 
-    drain::wait_until_drained(run, options).await?;
-    phones::record_cursors(run)?;
+    let mut history = drain::drain_run(run, options).await?;
     run.cancellation.cancel();
-    let mut history = run.recorder.take_snapshot(run.clock.get_time_ms());
-    if options.split.is_some() {
-        // Other machines' clocks may be slightly behind.
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
     run.subscribers.suspend_all();
     // With its phones running, an overloaded generator would time out, and every registration would count as lost.
     history.events.extend(probes::check_leaves(run).await);
