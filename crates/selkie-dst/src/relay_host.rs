@@ -51,6 +51,8 @@ pub struct RelayHost {
     pub disk: Arc<MemoryDisk>,
     pub backup: MemoryDisk,
     pub has_left: bool,
+    /// The size of the liar's frames whose content the relay may keep.
+    pub retained_frame_bytes: u64,
     /// Tells this process's work from that of earlier ones.
     start_count: u64,
     process: Option<Process>,
@@ -63,6 +65,7 @@ impl RelayHost {
             disk: Arc::default(),
             backup: MemoryDisk::new(),
             has_left: false,
+            retained_frame_bytes: 0,
             start_count: 0,
             process: None,
         }
@@ -242,7 +245,7 @@ impl World<'_> {
             body => {
                 if let Some(&number) = process.links.get(&receiver) {
                     self.observe_frame(sender, receiver, &body);
-                    self.check_frame_size(sender, &body);
+                    self.check_frame_size(sender, receiver, &body);
                     self.send_packet(number, Node::Relay(sender), Packet::Peer(wire::PeerFrame { body: Some(body) }));
                 }
             }

@@ -230,8 +230,10 @@ impl<'a> World<'a> {
     }
 }
 
-/// Returns the kind and the size of a frame.
+pub fn get_body_kind(body: &Body) -> String {
+    get_frame_kind(&reflect_message(&wire::PeerFrame { body: Some(body.clone()) }))
+}
+
 pub fn describe_frame(body: &Body) -> String {
-    let kind = get_frame_kind(&reflect_message(&wire::PeerFrame { body: Some(body.clone()) }));
-    format!("{kind} of {} bytes", body.encoded_len())
+    format!("{} of {} bytes", get_body_kind(body), body.encoded_len())
 }
