@@ -79,7 +79,7 @@ impl Context {
             repair_backlog_epochs: 1,
             uptime: now.uptime,
             rng: ChaCha12Rng::from_seed(random_seed),
-            peers: Peers::new(id),
+            peers: Peers::new(id, ChaCha12Rng::from_seed(selkie_protocol::hash_bytes(&random_seed))),
             pacer: Pacer::default(),
             checker: Arc::new(SignatureChecker::with_tree_cache()),
             counters: Counters::default(),
@@ -94,7 +94,7 @@ impl Context {
     pub fn send(&mut self, relay_id: RelayId, body: Body) {
         if relay_id == self.id && !matches!(body, Body::Registry(_)) {
             self.loopback.push_back(body);
-        } else if relay_id == self.id || self.peers.record_send(relay_id, self.uptime) {
+        } else if relay_id == self.id || self.peers.record_send(relay_id, &body, self.uptime) {
             self.actions.push_back(Action::Send(relay_id, wire::PeerFrame { body: Some(body) }));
         }
     }

@@ -190,6 +190,9 @@ impl Relay {
         for (peer, sequence) in self.context.peers.take_due_pings() {
             self.context.send(peer, Body::Ping(self.make_heartbeat(sequence)));
         }
+        for (peer, report) in self.context.peers.take_due_reports() {
+            self.context.send(peer, report);
+        }
     }
 
     fn set_time(&mut self, now: Now) {
@@ -249,6 +252,7 @@ impl Relay {
                 context.peers.handle_ping(peer, heartbeat);
                 self.context.send(peer, Body::Pong(self.make_heartbeat(heartbeat.sequence)));
             }
+            Body::FailureReport(report) => context.peers.handle_report(peer, &report),
             Body::Pong(heartbeat) => {
                 context.peers.handle_pong(peer, heartbeat, context.uptime);
             }

@@ -88,7 +88,7 @@ impl Driver {
     fn handle_input(&mut self, input: Input) -> Result<(), RunError> {
         match input {
             Input::PeerFrame { relay_id, link_id, frame } => {
-                if self.mesh.record_frame(relay_id, link_id) {
+                if self.mesh.record_frame(relay_id, link_id, &frame) {
                     self.route_inbound_frame(relay_id, frame);
                 }
             }

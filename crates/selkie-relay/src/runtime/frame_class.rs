@@ -13,7 +13,7 @@ const ANNOUNCE_DEFERRAL: Duration = Duration::from_millis(200);
 /// their volume does not grow with it. That of the tree's buckets does, so they are data.
 pub(super) fn classify_frame(frame: &PeerFrame) -> FrameClass {
     let is_control = match &frame.body {
-        Some(Body::Ping(_) | Body::Pong(_) | Body::Registry(_)) => true,
+        Some(Body::Ping(_) | Body::Pong(_) | Body::FailureReport(_) | Body::Registry(_)) => true,
         Some(Body::Chain(message)) => !message.body.as_ref().is_some_and(is_bucket_transfer),
         Some(Body::StreamOpen(open)) => open.kind() == RequestKind::Registry,
         Some(Body::StreamReply(reply)) => reply.is_from_registry,

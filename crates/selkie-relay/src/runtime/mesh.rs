@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, wire};
 use selkie_transport::{FrameClass, FrameSender, abort_slowest_connections};
 use tracing::{debug, warn};
@@ -15,7 +16,7 @@ use crate::Event;
 
 /// How often the driver calls [`Mesh::maintain_links`].
 pub(super) const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
-/// An idle link carries a ping every 5 s.
+/// A link closes after this long without a frame while a ping is unanswered.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A link that has been silent for less than this is kept when the same relay connects again.
 const DUPLICATE_WINDOW: Duration = Duration::from_secs(2);
@@ -33,6 +34,8 @@ struct Link {
     sender: FrameSender,
     /// Counted in maintenance intervals, so that a stall of this relay closes no link.
     silence: Duration,
+    /// Counted in the same way, while a ping is unanswered.
+    ping_age: Option<Duration>,
     /// The uptime by which the deferred frames must leave, if any are queued.
     deferral_deadline: Option<Duration>,
 }
@@ -71,6 +74,9 @@ impl Mesh {
     /// Returns the frame's size, or 0 if it was dropped. A full send queue closes the link.
     pub(super) fn send_frame(&mut self, relay_id: RelayId, frame: &wire::PeerFrame) -> usize {
         let Some(link) = self.peers.get_mut(&relay_id).and_then(|peer| peer.link.as_mut()) else { return 0 };
+        if matches!(frame.body, Some(Body::Ping(_))) {
+            link.ping_age = Some(Duration::ZERO);
+        }
         let deadline = get_max_deferral(frame, self.shared.relay_id).map(|delay| self.shared.get_uptime() + delay);
         link.deferral_deadline = deadline.map(|deadline| deadline.min(link.deferral_deadline.unwrap_or(deadline)));
         let class = if deadline.is_some() { FrameClass::Deferred } else { classify_frame(frame) };
@@ -93,14 +99,17 @@ impl Mesh {
     }
 
     /// Notes a frame on `link_id`, and returns whether that is the relay's current link.
-    pub(super) fn record_frame(&mut self, relay_id: RelayId, link_id: u64) -> bool {
+    pub(super) fn record_frame(&mut self, relay_id: RelayId, link_id: u64, frame: &wire::PeerFrame) -> bool {
         let link = self.peers.get_mut(&relay_id).and_then(|peer| peer.link.as_mut());
-        link.filter(|link| link.id == link_id).map(|link| link.silence = Duration::ZERO).is_some()
+        let Some(link) = link.filter(|link| link.id == link_id) else { return false };
+        link.silence = Duration::ZERO;
+        link.ping_age.take_if(|_| matches!(frame.body, Some(Body::Pong(_))));
+        true
     }
 
     /// Takes or refuses a new link, and returns the events for the core.
     pub(super) fn handle_link_opened(&mut self, relay_id: RelayId, link_id: u64, sender: FrameSender) -> Vec<Event> {
-        let link = Link { id: link_id, sender, silence: Duration::ZERO, deferral_deadline: None };
+        let link = Link { id: link_id, sender, silence: Duration::ZERO, ping_age: None, deferral_deadline: None };
         let Some(peer) = self.peers.get_mut(&relay_id) else { return Vec::new() };
         if self.shared.relay_id < relay_id {
             let is_duplicate = peer.link.as_ref().is_some_and(|link| link.silence < DUPLICATE_WINDOW);
@@ -137,7 +146,8 @@ impl Mesh {
         for (&relay_id, peer) in &mut self.peers {
             if let Some(link) = &mut peer.link {
                 link.silence += MAINTENANCE_INTERVAL;
-                if link.silence > SILENCE_TIMEOUT {
+                link.ping_age = link.ping_age.map(|age| age + MAINTENANCE_INTERVAL);
+                if link.ping_age.is_some_and(|age| age.min(link.silence) > SILENCE_TIMEOUT) {
                     debug!(relay = %relay_id, "closing the silent link");
                     peer.link = None;
                     events.push(Event::LinkDown(relay_id));

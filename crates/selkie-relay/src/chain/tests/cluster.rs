@@ -187,11 +187,15 @@ impl Cluster {
         let mut neighbors: Vec<_> = next_ids.take(14).map(|(&relay_id, _)| relay_id).collect();
         neighbors.sort();
         let Node { context, chain, .. } = &mut self.nodes[index];
+        context.peers.own_heartbeat = make_heartbeat(context, chain, 0);
         context.peers.handle_tick(self.uptime, &neighbors);
         chain.handle_tick(context);
         chain.flush(context);
         for (peer, sequence) in context.peers.take_due_pings() {
-            context.send(peer, Body::Ping(make_heartbeat(chain, sequence)));
+            context.send(peer, Body::Ping(make_heartbeat(context, chain, sequence)));
+        }
+        for (peer, report) in context.peers.take_due_reports() {
+            context.send(peer, report);
         }
         self.run_actions(index);
     }
@@ -224,8 +228,9 @@ impl Cluster {
         match body {
             Body::Ping(heartbeat) => {
                 context.peers.handle_ping(peer, heartbeat);
-                context.send(peer, Body::Pong(make_heartbeat(chain, heartbeat.sequence)));
+                context.send(peer, Body::Pong(make_heartbeat(context, chain, heartbeat.sequence)));
             }
+            Body::FailureReport(report) => context.peers.handle_report(peer, &report),
             Body::Pong(heartbeat) => context.peers.handle_pong(peer, heartbeat, self.uptime),
             Body::Chain(message) => chain.handle_message(context, peer, message),
             Body::StreamReply(reply) => _ = self.replies.insert(reply.stream_id, reply.body.unwrap()),
@@ -295,6 +300,12 @@ impl Cluster {
     }
 }
 
-fn make_heartbeat(chain: &Chain, sequence: u64) -> wire::Heartbeat {
-    wire::Heartbeat { sequence, chain_height: chain.get_height(), ..wire::Heartbeat::default() }
+fn make_heartbeat(context: &Context, chain: &Chain, sequence: u64) -> wire::Heartbeat {
+    wire::Heartbeat {
+        sequence,
+        time_ms: context.now.0,
+        is_clock_checked: true,
+        chain_height: chain.get_height(),
+        ..wire::Heartbeat::default()
+    }
 }

@@ -1,0 +1,143 @@
+//! One linked relay: when it is pinged, and when it counts as unreachable.
+
+use std::time::Duration;
+
+use selkie_protocol::{Rate, RelayId, TokenBucket, wire};
+
+use crate::clock::{ClockSample, MAX_DISAGREEMENT_MS};
+use crate::store::find_limited_class;
+
+/// For monitored peers, and for neighbors, whose state this relay needs before it has traffic for them.
+pub(super) const MONITOR_INTERVAL: Duration = Duration::from_millis(500);
+/// The least time between pings that a request, a report or a state change causes.
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The same for pings that only renew the peer's height and clock sample.
+pub(super) const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// A frame shows for this long that its sender runs.
+const RECENT_FRAME_AGE: Duration = Duration::from_millis(500);
+/// A peer is unreachable after a ping has waited for twice its round trip and recent queue delay, plus this.
+pub(super) const PONG_SLACK: Duration = Duration::from_millis(300);
+/// A peer whose other frames still arrive is busy, or cannot hear this relay. Its pong gets this long.
+const BUSY_PONG_TIMEOUT: Duration = Duration::from_secs(2);
+/// A slower round trip measures a pause, not the path or the peer's clock.
+const MAX_SAMPLE_ROUND_TRIP: Duration = Duration::from_secs(1);
+pub(super) const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(300);
+/// Relays that one peer's reports can have probed.
+const REPORT_RATE: Rate = Rate { per_second: 5.0, burst: 1024.0 };
+
+/// The part of a heartbeat by which other relays choose among validators and stores.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Capabilities {
+    is_clock_checked: bool,
+    is_voting: bool,
+    is_storing: bool,
+    limited_size_class: Option<usize>,
+}
+
+impl From<&wire::Heartbeat> for Capabilities {
+    fn from(&wire::Heartbeat { is_clock_checked, is_voting, is_storing, disk_pressure, .. }: &wire::Heartbeat) -> Self {
+        Self { is_clock_checked, is_voting, is_storing, limited_size_class: find_limited_class(disk_pressure) }
+    }
+}
+
+struct Ping {
+    sequence: u64,
+    send_time: Duration,
+    waited: Duration,
+    /// The part of `waited` since the peer's last frame.
+    silence: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Peer {
+    pub is_reachable: bool,
+    pub round_trip: Option<Duration>,
+    /// The recent peak of a pong's delay beyond `round_trip`. Declaring a congested peer unreachable ends its streams,
+    /// and their retries add to the congestion.
+    queue_delay: Duration,
+    pub clock_sample: Option<ClockSample>,
+    pub heartbeat: wire::Heartbeat,
+    /// What the peer was last told about this relay.
+    pub sent_capabilities: Capabilities,
+    /// A request has been sent since the peer's last frame.
+    pub owes_answer: bool,
+    /// Shortens the interval before the next ping.
+    requested_interval: Option<Duration>,
+    report_budget: Option<TokenBucket>,
+    ping: Option<Ping>,
+    last_ping_time: Duration,
+    last_frame_time: Duration,
+}
+
+impl Peer {
+    pub fn is_ping_due(&self, uptime: Duration, interval: Duration) -> bool {
+        let is_overdue = self.owes_answer && uptime >= self.last_frame_time + RECENT_FRAME_AGE;
+        let lacks_sample = !self.clock_sample.is_some_and(|sample| sample.is_checked);
+        let intervals =
+            [self.requested_interval, is_overdue.then_some(PROBE_INTERVAL), lacks_sample.then_some(REFRESH_INTERVAL)];
+        self.ping.is_none()
+            && uptime >= self.last_ping_time + intervals.into_iter().flatten().fold(interval, Duration::min)
+    }
+
+    /// Has the peer pinged as soon as its last ping is `interval` old.
+    pub fn request_ping(&mut self, interval: Duration) {
+        self.requested_interval = Some(self.requested_interval.unwrap_or(interval).min(interval));
+    }
+
+    pub fn start_ping(&mut self, sequence: u64, uptime: Duration) {
+        self.ping = Some(Ping { sequence, send_time: uptime, waited: Duration::ZERO, silence: Duration::ZERO });
+        (self.last_ping_time, self.requested_interval) = (uptime, None);
+    }
+
+    pub fn record_frame(&mut self, uptime: Duration) {
+        (self.last_frame_time, self.owes_answer) = (uptime, false);
+        if let Some(ping) = &mut self.ping {
+            ping.silence = Duration::ZERO;
+        }
+    }
+
+    /// Returns whether the peer may report another `relay_count` relays.
+    pub fn take_report_budget(&mut self, uptime: Duration, relay_count: usize) -> bool {
+        self.report_budget.get_or_insert_with(|| TokenBucket::new(REPORT_RATE)).try_take(uptime, relay_count as f64)
+    }
+
+    /// Returns whether the network time has jumped against this relay's monotonic clock, according to the peer.
+    pub fn handle_pong(&mut self, relay_id: RelayId, heartbeat: wire::Heartbeat, uptime: Duration) -> bool {
+        let Some(ping) = self.ping.take_if(|ping| ping.sequence == heartbeat.sequence) else { return false };
+        (self.is_reachable, self.heartbeat) = (true, heartbeat);
+        let sample = uptime - ping.send_time;
+        let delay = sample.saturating_sub(self.round_trip.unwrap_or(sample));
+        self.queue_delay = delay.min(MAX_SAMPLE_ROUND_TRIP).max(self.queue_delay / 2);
+        if sample > MAX_SAMPLE_ROUND_TRIP {
+            self.request_ping(PROBE_INTERVAL);
+            return false;
+        }
+        // Queueing only ever adds to a sample, so the estimate falls at once and rises slowly.
+        self.round_trip = Some(self.round_trip.map_or(sample, |estimate| sample.min((estimate * 7 + sample) / 8)));
+        let midpoint_ms = (ping.send_time + sample / 2).as_millis() as i64;
+        let clock_sample = i64::try_from(heartbeat.time_ms).ok().map(|time_ms| ClockSample {
+            relay_id,
+            offset_ms: time_ms - midpoint_ms,
+            is_checked: heartbeat.is_clock_checked,
+            chain_height: heartbeat.chain_height,
+        });
+        let samples = std::mem::replace(&mut self.clock_sample, clock_sample).zip(clock_sample);
+        samples.is_some_and(|(old, new)| old.is_checked && old.offset_ms.abs_diff(new.offset_ms) > MAX_DISAGREEMENT_MS)
+    }
+
+    /// Counts `elapsed` against the open ping, and returns whether the peer has just become unreachable.
+    pub fn advance_ping(&mut self, elapsed: Duration) -> bool {
+        let Some(ping) = &mut self.ping else {
+            // Each pong halves a past delay, which would otherwise slow the detection of a failure for minutes.
+            if self.queue_delay > PONG_SLACK / 4 {
+                self.request_ping(REFRESH_INTERVAL);
+            }
+            return false;
+        };
+        ping.waited += elapsed;
+        ping.silence += elapsed;
+        let timeout = (self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + self.queue_delay) * 2 + PONG_SLACK;
+        let is_late = ping.silence > timeout || ping.waited > BUSY_PONG_TIMEOUT + 2 * self.queue_delay;
+        is_late && std::mem::take(&mut self.is_reachable)
+    }
+}

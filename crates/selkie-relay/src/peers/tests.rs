@@ -1,0 +1,180 @@
+//! Failure detectors on links of one tick's latency.
+
+use std::collections::BTreeSet;
+
+use rand::SeedableRng;
+
+use super::peer::PONG_SLACK;
+use super::*;
+use crate::TICK_INTERVAL;
+
+const SECOND: Duration = Duration::from_secs(1);
+const ROUND_TRIP: Duration = TICK_INTERVAL.saturating_mul(2);
+/// How long a ping waits for its pong, rounded up to a tick.
+const PING_TIMEOUT: Duration = ROUND_TRIP.saturating_mul(2).saturating_add(PONG_SLACK).saturating_add(TICK_INTERVAL);
+
+#[derive(Default)]
+struct Network {
+    /// By relay id.
+    relays: Vec<Peers>,
+    uptime: Duration,
+    frames: Vec<(u32, u32, Body)>,
+    /// Frames between these relays and the others are lost.
+    isolated_ids: BTreeSet<u32>,
+    /// The first relay sends the second a request at every tick.
+    traffic: Option<(u32, u32)>,
+    ping_count: usize,
+}
+
+impl Network {
+    fn start(relay_count: u32) -> Self {
+        let create_relay = |id| {
+            let mut peers = Peers::new(RelayId(id), ChaCha12Rng::seed_from_u64(id.into()));
+            peers.own_heartbeat.is_clock_checked = true;
+            (0..relay_count)
+                .filter(|&other| other != id)
+                .for_each(|other| peers.handle_link_up(RelayId(other), SECOND));
+            peers
+        };
+        let mut network =
+            Self { relays: (0..relay_count).map(create_relay).collect(), uptime: SECOND, ..Self::default() };
+        network.run_for(2 * SECOND);
+        network
+    }
+
+    fn run_tick(&mut self) {
+        self.uptime += TICK_INTERVAL;
+        for peers in &mut self.relays {
+            peers.handle_tick(self.uptime, &[]);
+        }
+        for (from, to, body) in std::mem::take(&mut self.frames) {
+            if self.isolated_ids.contains(&from) == self.isolated_ids.contains(&to) {
+                let answer = self.deliver_frame(RelayId(from), to, body);
+                self.frames.extend(answer.map(|body| (to, from, body)));
+            }
+        }
+        if let Some((from, to)) = self.traffic {
+            let request = Body::StreamOpen(Default::default());
+            self.relays[from as usize].record_send(RelayId(to), &request, self.uptime);
+            self.frames.push((from, to, request));
+        }
+        for (id, peers) in (0..).zip(&mut self.relays) {
+            for (peer, sequence) in peers.take_due_pings() {
+                self.ping_count += 1;
+                self.frames.push((id, peer.0, Body::Ping(wire::Heartbeat { sequence, ..peers.own_heartbeat })));
+            }
+            self.frames.extend(peers.take_due_reports().into_iter().map(|(peer, body)| (id, peer.0, body)));
+        }
+    }
+
+    fn deliver_frame(&mut self, from: RelayId, to: u32, body: Body) -> Option<Body> {
+        let (peers, time_ms) = (&mut self.relays[to as usize], self.uptime.as_millis() as u64);
+        peers.record_frame(from);
+        match body {
+            Body::Ping(ping) => {
+                peers.handle_ping(from, ping);
+                return Some(Body::Pong(wire::Heartbeat { sequence: ping.sequence, time_ms, ..peers.own_heartbeat }));
+            }
+            Body::StreamOpen(_) => return Some(Body::StreamReply(Default::default())),
+            Body::Pong(pong) => peers.handle_pong(from, pong, self.uptime),
+            Body::FailureReport(report) => peers.handle_report(from, &report),
+            _ => {}
+        }
+        None
+    }
+
+    /// Returns the pings per relay and second.
+    fn run_for(&mut self, duration: Duration) -> f64 {
+        let (end_time, first_count) = (self.uptime + duration, self.ping_count);
+        while self.uptime < end_time {
+            self.run_tick();
+        }
+        (self.ping_count - first_count) as f64 / self.relays.len() as f64 / duration.as_secs_f64()
+    }
+
+    /// Whether every relay takes exactly those on its own side for reachable.
+    fn is_partition_detected(&self) -> bool {
+        let is_isolated = |id| self.isolated_ids.contains(&id);
+        (0..).zip(&self.relays).all(|(id, peers)| {
+            (0..self.relays.len() as u32)
+                .all(|other| peers.is_reachable(RelayId(other)) == (is_isolated(id) == is_isolated(other)))
+        })
+    }
+}
+
+#[test]
+fn pings_per_relay_do_not_grow_with_the_roster() {
+    let [small_rate, large_rate] = [50, 150].map(|relay_count| Network::start(relay_count).run_for(15 * SECOND));
+    assert!(large_rate < 1.1 * small_rate && large_rate < 17.0, "{small_rate} and {large_rate} pings per second");
+}
+
+#[test]
+fn answered_requests_cause_no_pings() {
+    let [idle_rate, busy_rate] = [None, Some((0, 10))].map(|traffic| {
+        let mut network = Network { traffic, ..Network::start(20) };
+        network.run_for(SECOND);
+        network.run_for(10 * SECOND)
+    });
+    assert_eq!(busy_rate, idle_rate);
+}
+
+#[test]
+fn peer_that_owes_an_answer_is_detected_without_a_report() {
+    for tick_count in (1..160).step_by(7) {
+        let mut network = Network { traffic: Some((0, 10)), ..Network::start(20) };
+        network.run_for(SECOND + TICK_INTERVAL * tick_count);
+        network.isolated_ids.insert(10);
+        network.run_for(MONITOR_INTERVAL + PING_TIMEOUT);
+        assert!(!network.relays[0].is_reachable(RelayId(10)), "{tick_count}");
+    }
+}
+
+#[test]
+fn idle_relays_detect_a_silent_relay_or_a_partition_on_both_sides() {
+    let sides = [vec![7], Vec::from_iter(20..30), Vec::from_iter(0..50), Vec::from_iter((0..100).step_by(3))];
+    for (side, max_delay) in sides.into_iter().zip([3 * SECOND / 2, 3 * SECOND, 3 * SECOND, 3 * SECOND]) {
+        let mut network = Network::start(100);
+        network.isolated_ids.extend(&side);
+        network.run_for(max_delay);
+        assert!(network.is_partition_detected(), "{side:?}");
+    }
+}
+
+#[test]
+fn state_change_reaches_every_peer_at_once() {
+    let mut network = Network::start(100);
+    network.relays[0].own_heartbeat.is_voting = true;
+    network.run_for(MONITOR_INTERVAL + ROUND_TRIP);
+    assert!(network.relays.iter().all(|peers| peers.get_heartbeat(RelayId(0)).unwrap().is_voting));
+}
+
+#[test]
+fn lagging_relay_renews_every_height() {
+    let mut network = Network::start(100);
+    network.relays[1..].iter_mut().for_each(|peers| peers.own_heartbeat.chain_height = 10);
+    network.run_for(REFRESH_INTERVAL);
+    assert!(network.relays[0].list_heartbeats().all(|(_, heartbeat)| heartbeat.chain_height == 10));
+}
+
+#[test]
+fn false_reports_cost_few_pings_and_no_reachability() {
+    let mut network = Network::start(20);
+    let idle_count = network.run_for(20 * SECOND) * 20.0 * 20.0;
+    let (first_count, report) = (network.ping_count, wire::FailureReport { relay_ids: (0..20).collect() });
+    for _ in 0..800 {
+        network.relays[0].handle_report(RelayId(1), &report);
+        network.run_tick();
+        assert!(network.is_partition_detected());
+    }
+    assert!(((network.ping_count - first_count) as f64) < idle_count + 150.0);
+}
+
+#[test]
+fn pong_that_guesses_its_sequence_is_ignored() {
+    let mut peers = Peers::new(RelayId(0), ChaCha12Rng::seed_from_u64(0));
+    peers.handle_link_up(RelayId(1), SECOND);
+    for sequence in 0..1000 {
+        peers.handle_pong(RelayId(1), wire::Heartbeat { sequence, ..Default::default() }, SECOND);
+    }
+    assert!(!peers.is_reachable(RelayId(1)));
+}
