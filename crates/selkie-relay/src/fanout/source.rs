@@ -291,8 +291,9 @@ impl Source {
         let listed_prefixes = listing.prefixes.drain(..listed_count).enumerate();
         let prefixes = listed_prefixes.filter(|&(index, _)| is_complete(index)).map(|(_, prefix)| prefix).collect();
         self.confirmation = Some(Confirmation { epoch, entries, prefixes });
-        if !listing.prefixes.is_empty() {
-            self.listings.insert(epoch, Listing { cursor: page.cursor, ..listing });
+        // No honest cursor is longer than an entry. The copy frees the frame's buffer.
+        if !listing.prefixes.is_empty() && page.cursor.len() <= Entry::BYTES {
+            self.listings.insert(epoch, Listing { cursor: Bytes::copy_from_slice(&page.cursor), ..listing });
         }
     }
 }
