@@ -20,9 +20,6 @@ pub type MemberIndex = u32;
 /// A channel's position in the plan.
 pub type ChannelIndex = u32;
 
-/// The deliveries of an accepted message are observed for at least this long, even after the end of the history.
-pub const MAX_TRANSIT_MS: TimeMs = 5_000;
-
 /// Converts a workload's seconds.
 pub fn convert_seconds(seconds: f64) -> TimeMs {
     (seconds * 1e3).round() as TimeMs
@@ -175,15 +172,12 @@ impl History {
         self
     }
 
-    /// Adds those of `later_deliveries` that came within [`MAX_TRANSIT_MS`] of an acceptance in this history. Without
-    /// them, a message that is accepted in the last moments would count as undelivered.
-    pub fn add_deliveries_in_transit(&mut self, mut later_deliveries: Vec<Delivery>) {
-        self.sends.sort_unstable_by_key(|send| send.key);
-        later_deliveries.retain(|delivery| {
-            let outcome = self.find_send(delivery.key).map(|index| &self.sends[index].outcome);
-            matches!(outcome, Some(Outcome::Accepted { time_ms }) if delivery.time_ms <= time_ms + MAX_TRANSIT_MS)
-        });
-        self.deliveries.append(&mut later_deliveries);
+    /// Takes the deliveries of a `later` snapshot of the same recorder, but none of its acceptances. Otherwise a message
+    /// that is accepted in the last moments would count as undelivered.
+    pub fn add_deliveries_in_transit(&mut self, later: Self) {
+        let later_sends = later.sends.into_iter().skip(self.sends.len());
+        self.sends.extend(later_sends.map(|send| SentMessage { outcome: Outcome::Unresolved, ..send }));
+        self.deliveries = later.deliveries;
     }
 
     /// Orders sends, deliveries and disk contents by key, as the lookups below need.

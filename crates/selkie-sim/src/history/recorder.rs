@@ -61,11 +61,6 @@ impl Recorder {
         History { end_ms, ..self.lock_history().clone() }
     }
 
-    /// Returns the deliveries from position `start_index` on, in the order of their recording.
-    pub fn list_deliveries_from(&self, start_index: usize) -> Vec<Delivery> {
-        self.lock_history().deliveries[start_index..].to_vec()
-    }
-
     fn lock_history(&self) -> MutexGuard<'_, History> {
         self.0.lock().expect("no task panics while it records")
     }

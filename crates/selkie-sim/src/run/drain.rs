@@ -7,12 +7,14 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::{Run, RunOptions};
-use crate::history::{History, MAX_TRANSIT_MS, TimeMs, convert_seconds};
+use crate::history::{History, TimeMs, convert_seconds};
 use crate::plan::Plan;
 use crate::{check, phones};
 
 /// The history is first examined this long after the last planned event, so that late duplicates are in it.
 const MIN_DRAIN_MS: TimeMs = 3_000;
+/// Deliveries are observed for this long after the last acceptance that counts.
+const MAX_TRANSIT_MS: TimeMs = 3_000;
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Returns when the last phone returns and the last fault is undone, or the measured time ends if that is later.
@@ -29,8 +31,8 @@ pub(super) async fn drain_run(run: &Arc<Run>, options: &RunOptions) -> Result<Hi
     let mut history = run.recorder.take_snapshot(run.clock.get_time_ms());
     if options.split.is_some() || !is_drained(run).await? {
         run.clock.sleep_until(history.end_ms + MAX_TRANSIT_MS).await;
+        history.add_deliveries_in_transit(run.recorder.take_snapshot(run.clock.get_time_ms()));
     }
-    history.add_deliveries_in_transit(run.recorder.list_deliveries_from(history.deliveries.len()));
     Ok(history)
 }
 

@@ -1,7 +1,6 @@
 //! Planted faults in the cap, storage and delivery.
 
 use super::*;
-use crate::history::MAX_TRANSIT_MS;
 
 #[test]
 fn twenty_first_message_violates_p2_even_if_no_subscriber_saw_all() {
@@ -129,15 +128,17 @@ fn soak_finds_growth_after_the_warm_up_and_a_gap_in_acceptance() {
 }
 
 #[test]
-fn message_accepted_in_the_last_moment_gets_its_transit_time_and_no_more() {
-    for (transit_ms, expected_failures) in [(MAX_TRANSIT_MS, &[][..]), (MAX_TRANSIT_MS + 1, &["delivered_to_all"])] {
-        let mut scenario = Scenario::new();
-        let accepted_ms = scenario.history.end_ms - 1;
-        scenario.add_accepted(JOINER, Origin::Honest, accepted_ms);
-        let delivery = Delivery { time_ms: accepted_ms + transit_ms, ..scenario.history.deliveries.pop().unwrap() };
-        scenario.expect_failures(&["delivered_to_all"]);
-        let of_later_send = Delivery { key: MessageKey(1_000), ..delivery };
-        scenario.history.add_deliveries_in_transit(vec![delivery, of_later_send]);
-        scenario.expect_failures(expected_failures);
-    }
+fn message_accepted_in_the_last_moment_is_due_after_its_transit() {
+    let mut scenario = Scenario::new();
+    scenario.add_accepted(JOINER, Origin::Honest, scenario.history.end_ms - 1);
+    let mut later = Scenario { topology: Topology::default(), history: scenario.history.clone() };
+    scenario.history.deliveries.pop();
+    scenario.history.add_deliveries_in_transit(scenario.history.clone());
+    scenario.expect_failures(&["delivered_to_all"]);
+
+    // By then the next message is in transit.
+    later.add_accepted(JOINER, Origin::Honest, scenario.history.end_ms + 1);
+    later.history.deliveries.pop();
+    scenario.history.add_deliveries_in_transit(later.history);
+    scenario.expect_failures(&[]);
 }
