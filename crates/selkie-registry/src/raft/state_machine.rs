@@ -25,8 +25,8 @@ pub type Snapshot = alias::SnapshotOf<Types, Descriptor>;
 
 /// Snapshots are at least this many entries apart: 200 s of peak churn.
 const MIN_ENTRIES_PER_SNAPSHOT: usize = 10_000;
-/// A large state is saved less often, so that it costs this much for each entry: 9 GB a day at peak.
-const SNAPSHOT_BYTES_PER_ENTRY: usize = 2000;
+/// A large state is saved less often, so that it costs this much for each entry: 7 GB a day at peak.
+const SNAPSHOT_BYTES_PER_ENTRY: usize = 1500;
 
 /// The state after one log entry.
 #[derive(Clone)]

@@ -49,6 +49,7 @@ pub enum PeerRequest {
 pub enum PeerResponse {
     /// The replica cannot answer now.
     Unavailable,
+    /// After a success, the end of the follower's log, which can be past the request's entries.
     Append(Result<Option<LogId>, StreamAppendError<Types>>),
     Vote(VoteResponse<Types>),
     CaughtUp,

@@ -94,7 +94,10 @@ impl Node {
                     return Some(PeerResponse::Append(Err(StreamAppendError::HigherVote(vote))));
                 }
                 let raft = self.wait_for_leader(from, request.vote).await.filter(|_| self.is_valid_append(&request))?;
-                PeerResponse::Append(raft.append_entries(request).await.ok()?.map_err(Into::into))
+                let (vote, result) = (request.vote, raft.append_entries(request).await.ok()?);
+                let log = self.log.read_log();
+                let log_end = log.get_last_log_id().filter(|_| log.vote == Some(vote));
+                PeerResponse::Append(result.map(|_| log_end).map_err(Into::into))
             }
             PeerRequest::PreVote(request) => {
                 let raft = self.wait_for_raft().await.filter(|_| self.is_valid_candidate(from, &request))?;

@@ -15,7 +15,7 @@ use super::messages::{PeerRequest, PeerResponse};
 use super::node::Node;
 use crate::raft::snapshot_store::Descriptor;
 use crate::raft::state_machine::Snapshot;
-use crate::raft::{MAX_ENTRIES_PER_MESSAGE, Types, Vote};
+use crate::raft::{LogId, MAX_ENTRIES_PER_MESSAGE, Types, Vote};
 
 /// A vote that takes longer does not count. Recovery relies on this bound.
 pub const VOTE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -37,13 +37,15 @@ pub struct RaftNetwork(pub Arc<Node>);
 pub struct RaftLink {
     node: Arc<Node>,
     target: RelayId,
+    /// From the target's last answer to an append. A link lasts for one term at most.
+    target_log_end: Option<LogId>,
 }
 
 impl RaftNetworkFactory<Types> for RaftNetwork {
     type Network = RaftLink;
 
     async fn new_client(&mut self, target: u32, _: &()) -> RaftLink {
-        RaftLink { node: self.0.clone(), target: RelayId(target) }
+        RaftLink { node: self.0.clone(), target: RelayId(target), target_log_end: None }
     }
 }
 
@@ -70,8 +72,16 @@ impl RaftLink {
         Some(VoteResponse { vote: node.admit_higher_vote(self.target, response.vote)?, ..response })
     }
 
-    async fn request_append(&self, request: AppendEntriesRequest<Types>) -> Option<AppendResult<Types>> {
+    async fn request_append(&mut self, request: AppendEntriesRequest<Types>) -> Option<AppendResult<Types>> {
         let (vote, prev_log_id, last_log_id) = (request.vote, request.prev_log_id, request.last_log_id());
+        // openraft would send again all that the target has copied in a recovery.
+        if !request.entries.is_empty()
+            && last_log_id < self.target_log_end
+            && self.node.log.read_log().list_entries_after(self.target_log_end).is_some()
+        {
+            return Some(Ok(last_log_id));
+        }
+        self.target_log_end = None;
         let timeout = compute_page_timeout(request.entries.len());
         let PeerResponse::Append(result) =
             self.node.peers.call_peer(self.target, PeerRequest::Append(request), timeout).await
@@ -79,7 +89,10 @@ impl RaftLink {
             return None;
         };
         let error = match result {
-            Ok(_) => return Some(Ok(last_log_id)),
+            Ok(log_end) => {
+                self.target_log_end = log_end;
+                return Some(Ok(last_log_id));
+            }
             Err(StreamAppendError::Conflict(_)) => StreamAppendError::Conflict(prev_log_id?),
             Err(StreamAppendError::HigherVote(higher)) if higher > vote => {
                 StreamAppendError::HigherVote(self.node.admit_higher_vote(self.target, higher)?)

@@ -187,3 +187,48 @@ fn to_number(key: &[u8]) -> u128 {
     bytes[..key.len()].copy_from_slice(key);
     u128::from_be_bytes(bytes)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::rngs::ChaCha20Rng;
+    use rand::{RngExt, SeedableRng};
+    use selkie_storage::{MemoryDisk, Storage};
+
+    use super::*;
+
+    /// Repeats keys, includes the extreme ones, and puts half of them in a narrow range, which misleads interpolation.
+    fn generate_key(rng: &mut ChaCha20Rng) -> [u8; 8] {
+        let number = rng.random_range(0..40_000);
+        if rng.random() { number } else { u64::MAX - number * (u64::MAX / 40_000) }.to_be_bytes()
+    }
+
+    #[test]
+    fn table_matches_a_map_through_compactions_that_overlap_changes() {
+        let store = BlockStore::new(Storage::new(Arc::new(MemoryDisk::new())).unwrap());
+        let (mut table, mut expected) = (TieredTable::<8, 32>::new(Table::new()), BTreeMap::new());
+        let (rng, mut compacted) = (&mut ChaCha20Rng::seed_from_u64(1), table.clone());
+        for (number, change_count) in (1..).zip([1, 0, 30_000, 20_000, 400, 400, 400, 400]) {
+            for _ in 0..change_count {
+                let (key, mut record) = (generate_key(rng), rng.random::<[u8; 32]>());
+                record[..8].copy_from_slice(&key);
+                table.insert(record);
+                expected.insert(key, record);
+            }
+            table.adopt_compaction(&compacted);
+            store.retain_blocks(&table.blocks.iter().map(|entry| entry.block.id).collect()).unwrap();
+            for key in (0..1000).map(|_| generate_key(rng)).chain([[0; 8], [u8::MAX; 8]]) {
+                assert_eq!(table.get(&key).unwrap(), expected.get(&key).copied());
+            }
+            table.freeze_changes();
+            compacted = table.clone();
+            compacted.compact_records(&mut BlockWriter::new(store.clone(), number)).unwrap();
+            assert!(compacted.frozen.len() <= expected.len() / DISK_TO_MEMORY_RATIO);
+            assert!(compacted.blocks.iter().all(|entry| entry.block.length <= BLOCK_BYTES));
+        }
+        assert!(expected.iter().all(|(key, record)| compacted.get(key).unwrap() == Some(*record)));
+        let is_shared = |entry: &&TableBlock| table.blocks.iter().any(|old| old.block == entry.block);
+        assert!(compacted.blocks.iter().filter(is_shared).count() >= table.blocks.len() / 2);
+    }
+}

@@ -300,3 +300,24 @@ async fn registry_takes_writes_when_queues_make_a_round_trip_last_a_second() {
         assert!(start_time.elapsed() < Duration::from_secs(8), "took {:?}", start_time.elapsed());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn entry_that_two_wipes_leave_on_one_follower_is_not_lost() {
+    for is_published in [false, true] {
+        let cluster = Cluster::start().await;
+        cluster.register_member(&TestMember::new(1)).await;
+        let (leader, followers) = cluster.find_leader().await;
+        cluster.isolate_relays(followers[2..].to_vec());
+        cluster.call_replica(leader, &TestMember::new(1).make_withdrawal(&cluster.network)).await.unwrap();
+        sleep(Duration::from_secs(if is_published { 3 } else { 0 })).await;
+        (0..5).for_each(|index| cluster.kill_relay(index));
+        [leader, followers[0]].into_iter().for_each(|index| cluster.replace_disk(index, MemoryDisk::new()));
+        cluster.isolate_relays([]);
+        (0..5).for_each(|index| cluster.start_relay(index));
+
+        cluster.register_member(&TestMember::new(2)).await;
+        sleep(SETTLE_TIME).await;
+        cluster.expect_member_count(0..5, 1).await;
+        cluster.get_chain();
+    }
+}

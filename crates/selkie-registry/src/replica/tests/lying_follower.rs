@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use openraft::raft::{AppendEntriesRequest, StreamAppendError, VoteRequest, VoteResponse};
@@ -147,4 +148,18 @@ async fn recovery_adopts_no_entry_or_term_from_one_follower() {
     assert_eq!(recovered.log.read_log().get_last_log_id(), last_log_id);
     assert_eq!(get_vote(&recovered), get_vote(&cluster.get_node(followers[1])));
     expect_progress(&cluster, followers).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_of_requests_for_the_log_gets_a_bounded_number_of_answers() {
+    let (cluster, leader, liar, followers) = start_cluster().await;
+    let answer_count = Arc::new(AtomicUsize::new(0));
+    let counter = answer_count.clone();
+    cluster.edit_messages(leader, move |message| {
+        let is_answer = matches!(message, Message::Response { response: PeerResponse::Entries(_), .. });
+        counter.fetch_add(is_answer.into(), Ordering::Relaxed);
+    });
+    (0..1000).for_each(|_| broadcast_request(&cluster.get_node(liar), PeerRequest::GetEntries { previous: None }));
+    expect_progress(&cluster, followers).await;
+    assert!((1..100).contains(&answer_count.load(Ordering::Relaxed)), "got {answer_count:?} answers");
 }

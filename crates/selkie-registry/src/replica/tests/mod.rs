@@ -6,5 +6,6 @@ mod formats;
 mod leader;
 mod lying_follower;
 mod membership;
+mod old_registry;
 mod operator;
 mod snapshots;

@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures_util::future::join_all;
+use openraft::LogIdOptionExt;
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 use selkie_protocol::RejectionCode;
@@ -14,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::cluster::Cluster;
 use super::faults::compact_logs;
 use crate::Request;
-use crate::raft::LogId;
+use crate::raft::{Command, LogId};
 use crate::replica::messages::{Message, PeerRequest, PeerResponse};
 use crate::testing::TestMember;
 
@@ -28,15 +30,20 @@ async fn start_old_registry() -> Cluster {
     cluster.register_member(&TestMember::new(0)).await;
     cluster.get_member_status(&TestMember::new(0).make_slashing(&cluster.network)).await;
     cluster.register_member(&TestMember::new(1)).await;
+    add_former_members(&cluster, &[0, 1, 2, 3, 4]).await;
+    cluster
+}
+
+/// Gives the replicas the same former members, in a snapshot.
+async fn add_former_members(cluster: &Cluster, indices: &[usize]) {
     sleep(Duration::from_secs(2)).await;
-    for index in 0..5 {
+    for &index in indices {
         let rng = &mut ChaCha20Rng::seed_from_u64(0);
         cluster.get_node(index).machine.applied.send_modify(|applied| {
             (0..FORMER_MEMBER_COUNT).for_each(|_| applied.registry.insert_former_member(rng.random()));
         });
     }
-    compact_logs(&cluster, &[0, 1, 2, 3, 4]).await;
-    cluster
+    compact_logs(cluster, indices).await;
 }
 
 /// Checks that the replica's own tables refuse the commitment and the voucher of member 0.
@@ -170,6 +177,32 @@ async fn download_finishes_although_every_few_seconds_bring_a_new_snapshot() {
         let block_count = cluster.get_node(index).machine.snapshots.list_current_blocks().len();
         assert_eq!(files.len(), block_count + 2, "replica {index} has unused files: {files:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sources_keep_their_logs_for_a_slow_download_and_purge_them_afterwards() {
+    let cluster = Cluster::start().await;
+    let (leader, followers) = cluster.find_leader().await;
+    let (wiped, lagging, node) = (followers[0], followers[1], cluster.get_node(leader));
+    cluster.isolate_relays([lagging]);
+    cluster.register_member(&TestMember::new(1)).await;
+    add_former_members(&cluster, &[leader, followers[2], followers[3]]).await;
+    let (purged, raft) = (node.log.read_log().purged, node.get_raft().unwrap());
+    cluster.set_link_rate(25_000);
+    cluster.isolate_relays([]);
+    wipe_replica(&cluster, wiped);
+
+    for _ in 0..45 {
+        join_all((0..1000).map(|_| raft.client_write(Command::Request(Default::default())))).await;
+    }
+    sleep(Duration::from_secs(15)).await;
+    assert!(node.machine.snapshots.get_current_end().next_index() > 40_000 && !cluster.is_running(wiped));
+    assert_eq!(node.log.read_log().purged, purged);
+
+    cluster.expect_member_count(0..5, 1).await;
+    cluster.register_member(&TestMember::new(2)).await;
+    cluster.expect_member_count(0..5, 2).await;
+    cluster.wait_until("the log is purged", || node.log.read_log().purged.next_index() > 10_000).await;
 }
 
 #[tokio::test(start_paused = true)]
