@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use prost::Message;
 use rand::{Rng, RngExt};
 use selkie_protocol::{
     CertifiedMessage, Checkpoint, Directory, Epoch, Group, Rejection, RejectionCode, RelayId, RelayInfo, Roster,
@@ -101,7 +102,7 @@ pub(crate) fn verify_checkpoint(
 ) -> Result<Arc<Checkpoint>, Rejection> {
     let signed = require_field("checkpoint", signed)?;
     let verify = || directory.verify_checkpoint(signed).map(Arc::new);
-    environment.cache.checkpoints.get_or_insert_with(&hash_bytes(&signed.checkpoint), verify)
+    environment.cache.checkpoints.get_or_insert_with(&hash_bytes(&signed.encode_to_vec()), verify)
 }
 
 /// Checks a delivered message's certificate.

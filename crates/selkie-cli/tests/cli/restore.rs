@@ -98,7 +98,8 @@ async fn registry_is_restored_after_the_loss_of_five_disks_and_then_of_three_key
     assert_eq!(deployment.workspace.run_json(&restore).await["unknown_checkpoint_count"], 0);
     deployment.install_files(&replicas);
     deployment.wait_for_member_count(2).await;
-    deployment.workspace.register_members(&["carol"]).await;
+    assert_eq!(deployment.workspace.run_json("--home late status").await["membership"], "unlisted");
+    deployment.workspace.register_members(&["late"]).await;
 
     // The disk of a surviving replica is the newest backup.
     deployment.stop_relays(&replicas).await;

@@ -87,6 +87,9 @@ pub struct LogStore {
     /// Held from a write until `log` has the change.
     storage: Arc<Mutex<Storage>>,
     log: Arc<RwLock<Log>>,
+    /// Stalls the writes while a test holds it. A disk that blocks would also stop tokio's paused clock.
+    #[cfg(test)]
+    pub write_gate: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl LogStore {
@@ -101,7 +104,12 @@ impl LogStore {
         for (_, record) in storage.scan_prefix(SEGMENT).map_err(io::Error::other)? {
             log.apply_record(codec::decode(&record)?);
         }
-        Ok(Self { storage: Arc::new(Mutex::new(storage)), log: Arc::new(RwLock::new(log)) })
+        Ok(Self {
+            storage: Arc::new(Mutex::new(storage)),
+            log: Arc::new(RwLock::new(log)),
+            #[cfg(test)]
+            write_gate: Arc::default(),
+        })
     }
 
     /// Borrows the log.
@@ -143,6 +151,8 @@ impl LogStore {
     }
 
     async fn write_records(&self, records: Vec<Record>) -> io::Result<()> {
+        #[cfg(test)]
+        drop(self.write_gate.lock().await);
         let this = self.clone();
         run_blocking(move || {
             let storage = this.storage.lock();

@@ -24,6 +24,8 @@ use crate::state::{Outcome, decode_directory};
 
 /// Long enough for an election and the next checkpoint.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(6);
+/// Checked before a call waits in memory. The longest valid request is an operator command.
+const MAX_REQUEST_BYTES: usize = 2048;
 /// A replica that is further behind the others takes no requests from phones. Slashings make five checkpoints a second.
 const MAX_LAG_HEIGHT: u64 = 5;
 
@@ -33,6 +35,10 @@ impl Node {
         let body = request.as_ref().and_then(|request| request.body.as_ref());
         let is_for_phone =
             !matches!(body, Some(registry_request::Body::Slash(_) | registry_request::Body::GetBucket(_)));
+        if let Some(length) = request.as_ref().map(Message::encoded_len).filter(|&length| length > MAX_REQUEST_BYTES) {
+            let detail = format!("request has {length} bytes, expected at most {MAX_REQUEST_BYTES}");
+            return self.host.send_reply(from, call_id, Err(Rejection::malformed(detail)));
+        }
         let permit = match self.call_limiter.admit_call(Caller { relay_id: from, is_for_phone }) {
             Ok(permit) => permit,
             Err(rejection) => return self.host.send_reply(from, call_id, Err(rejection)),

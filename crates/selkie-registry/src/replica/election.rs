@@ -1,4 +1,4 @@
-//! Starts an election when the leader falls silent.
+//! Starts an election when the leader falls silent or is deposed.
 //!
 //! openraft has one setting for two purposes. Its lease is how long followers wait for a silent leader, and a leader
 //! also refuses writes unless a majority has acknowledged a message that it sent within the lease. A lease that is short
@@ -45,7 +45,11 @@ impl Node {
     }
 
     async fn repeat_campaigns(&self, raft: &Raft, vote: Vote, leader_id: Option<u32>) -> Infallible {
-        let has_leader = || leader_id.is_some_and(|id| self.peers.has_run_within(RelayId(id), LEADER_TIMEOUT));
+        let has_leader = || {
+            leader_id
+                .map(RelayId)
+                .is_some_and(|id| self.peers.has_run_within(id, LEADER_TIMEOUT) && !self.is_deposed(id))
+        };
         loop {
             sleep_randomly(CAMPAIGN_TIMEOUT_MS).await;
             while has_leader() {

@@ -10,6 +10,7 @@ mod messages;
 mod node;
 mod peer_requests;
 mod peers;
+mod progress;
 mod raft_checks;
 mod raft_network;
 mod recovery;

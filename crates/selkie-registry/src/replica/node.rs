@@ -14,8 +14,9 @@ use tokio::time::{Instant, sleep};
 use super::Host;
 use super::call_limiter::CallLimiter;
 use super::confirmations::Confirmations;
-use super::messages::{Heartbeat, Message};
+use super::messages::{Heartbeat, Message, PeerRequest};
 use super::peers::Peers;
+use super::progress::Progress;
 use super::raft_checks::InterruptionLimits;
 use super::raft_network::RaftNetwork;
 use super::recovery::Recovery;
@@ -46,6 +47,7 @@ pub struct Node {
     pub signer: Mutex<Signer>,
     pub head: watch::Sender<Option<Head>>,
     pub confirmations: Mutex<Confirmations>,
+    pub progress: Mutex<Progress>,
     pub call_limiter: CallLimiter,
     pub submissions: SingleFlight<Result<Outcome, Rejection>>,
 }
@@ -61,7 +63,7 @@ impl Node {
         Ok(Self {
             peers: Arc::new(Peers::new(host.id, host.outbound.clone())),
             log,
-            signer: Mutex::new(Signer::new(config.keys.clone(), network.id)),
+            signer: Mutex::new(Signer::new(config.keys.clone(), &network)),
             machine: StateMachine::open(network, storage, config.bulk_load_file.as_deref())?,
             raft: watch::Sender::new(None),
             recovery: Recovery::new(),
@@ -69,6 +71,7 @@ impl Node {
             download_lock: tokio::sync::Mutex::default(),
             head: watch::Sender::new(None),
             confirmations: Mutex::default(),
+            progress: Mutex::default(),
             call_limiter: CallLimiter::default(),
             submissions: SingleFlight::new(),
             host,
@@ -146,6 +149,11 @@ impl Node {
             return;
         }
         match codec::decode(encoded) {
+            Ok(Message::Request {
+                request:
+                    PeerRequest::Append(_) | PeerRequest::CatchUp { .. } | PeerRequest::PreVote(_) | PeerRequest::Vote(_),
+                ..
+            }) if self.is_deposed(from) => {}
             Ok(Message::Request { id, request }) => self.handle_peer_request(from, id, request, encoded.len()),
             Ok(Message::Response { id, response }) => self.peers.handle_response(from, id, response),
             Ok(Message::Heartbeat(heartbeat)) if heartbeat.observation.replica_id != from.0 => {}
@@ -175,7 +183,7 @@ impl Node {
             signed_height: self.get_signed_height(),
             unsigned_height: self.signer.lock().get_unsigned_height(),
             observation: self.sign_observation(),
-            stalled_leader_id: None,
+            stalled_leader_id: self.get_stalled_leader_id().map(|id| id.0),
         };
         self.peers.record_heartbeat(self.host.id, heartbeat.clone());
         self.peers.broadcast_message(&Message::Heartbeat(heartbeat));
@@ -292,6 +300,7 @@ impl Node {
         tokio::select! {
             _ = wait.metrics(|metrics| metrics.running_state.is_err(), "stopped") => {}
             never = self.lead_when_elected(&raft) => match never {},
+            never = self.monitor_progress(&raft) => match never {},
             never = self.campaign_when_leaderless(&raft) => match never {},
             error = self.maintain_storage(&raft) => return Err(error),
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::wire::{self, chain_message};
-use selkie_protocol::{NetworkId, RelayId, RelayKeys, Timestamp, encode_nodes, sign_checkpoint};
+use selkie_protocol::{Network, NetworkId, RelayId, RelayKeys, Timestamp, encode_nodes, sign_checkpoint};
 use selkie_rln::MerkleTree;
 
 use super::messages::CheckpointSignatures;
@@ -16,6 +16,7 @@ use crate::state::Cut;
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 /// Signatures are kept, and sent on request, for this many heights past the first unsigned one.
 const HEIGHT_WINDOW: u64 = 64;
+const SIGNATURE_BYTES: usize = 64;
 
 /// A checkpoint with a majority's signatures.
 #[derive(Clone)]
@@ -72,6 +73,7 @@ pub struct Progress {
 pub struct Signer {
     keys: Arc<RelayKeys>,
     network_id: NetworkId,
+    replica_count: usize,
     /// The state's retained checkpoints.
     cuts: VecDeque<Arc<Cut>>,
     /// This replica signs the checkpoints up to this height.
@@ -86,11 +88,12 @@ pub struct Signer {
 }
 
 impl Signer {
-    pub fn new(keys: Arc<RelayKeys>, network_id: NetworkId) -> Self {
+    pub fn new(keys: Arc<RelayKeys>, network: &Network) -> Self {
         let (verified, unverified, signed) = Default::default();
         Self {
             keys,
-            network_id,
+            network_id: network.id,
+            replica_count: network.genesis.replicas().keys().len(),
             cuts: VecDeque::new(),
             endorsed_height: 0,
             next_height: 1,
@@ -108,7 +111,10 @@ impl Signer {
     /// Keeps a replica's signatures for the next [`Self::advance`].
     pub fn add_signatures(&mut self, from: RelayId, batch: Vec<CheckpointSignatures>) {
         let window = self.next_height..self.next_height + HEIGHT_WINDOW;
-        let batch = batch.into_iter().filter(|item| window.contains(&item.height));
+        let is_well_formed = |signatures: &[(u32, Bytes)]| {
+            signatures.len() <= self.replica_count && signatures.iter().all(|(_, bytes)| bytes.len() == SIGNATURE_BYTES)
+        };
+        let batch = batch.into_iter().filter(|item| window.contains(&item.height) && is_well_formed(&item.signatures));
         self.unverified.extend(batch.map(|item| ((item.height, from), item.signatures)));
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use openraft::ReadPolicy;
 use openraft::rt::WatchReceiver;
 use selkie_protocol::{Rejection, RejectionCode, RelayId, wire};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::messages::{PeerRequest, PeerResponse};
 use super::node::Node;
@@ -15,6 +15,8 @@ use crate::raft::{Command, Raft};
 use crate::state::{Outcome, Preview};
 
 pub const FORWARD_TIMEOUT: Duration = Duration::from_secs(2);
+/// Ends a submission that overlapping repeats would keep alive. It is below the timeout of a single call.
+const SUBMISSION_TIMEOUT: Duration = Duration::from_millis(5500);
 /// The wait before the same leader is asked again. A new leader is asked at once, so an election costs no polling,
 /// which thousands of waiting calls would do on the thread that runs the election.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -28,7 +30,15 @@ impl Node {
         request: Arc<Request>,
     ) -> Result<Outcome, Rejection> {
         let (node, key) = (self.clone(), request.compute_key());
-        self.submissions.run_or_join(key, async move { node.execute_request(&encoded, &request).await }).await
+        let submission = async move {
+            let leader_id = node.get_leader_id();
+            timeout(SUBMISSION_TIMEOUT, node.execute_request(&encoded, &request)).await.unwrap_or_else(|_| {
+                node.report_stalled_leader(leader_id);
+                let detail = format!("the registry did not commit the request within {SUBMISSION_TIMEOUT:?}");
+                Err(Rejection::new(RejectionCode::Timeout, detail))
+            })
+        };
+        self.submissions.run_or_join(key, submission).await
     }
 
     /// Follows changes of leader until the request is settled. Every request is idempotent.
@@ -72,9 +82,39 @@ impl Node {
             return self.execute_as_leader(raft, encoded, request).await;
         }
         match self.peers.call_peer(leader_id?, PeerRequest::Forward(encoded.clone()), FORWARD_TIMEOUT).await {
-            PeerResponse::Outcome(result) => Some(result.map_err(Into::into)),
+            PeerResponse::Outcome(result) => self.confirm_result(request, result.map_err(Into::into)).await,
             _ => None,
         }
+    }
+
+    /// Waits until this replica's own state settles `request`, or refuses it as the leader has. Otherwise a lying
+    /// leader could answer through every replica without committing anything.
+    async fn confirm_result(
+        &self,
+        request: &Request,
+        claimed: Result<Outcome, Rejection>,
+    ) -> Option<Result<Outcome, Rejection>> {
+        let mut applied = self.machine.applied.subscribe();
+        let wait_for_result = async {
+            loop {
+                match (self.read_registry(|registry| registry.preview_request(request)), &claimed) {
+                    // Only the leader knows which of two requests has moved the member.
+                    (Preview::Settled(Ok(Outcome::Registered { leaf_index })), &Ok(outcome))
+                        if outcome == (Outcome::Relocated { leaf_index }) =>
+                    {
+                        return Ok(outcome);
+                    }
+                    (Preview::Settled(_), Ok(Outcome::Relocated { .. })) => {}
+                    (Preview::Settled(result), _) => return result,
+                    (Preview::Refused(own), Err(rejection)) if own.code == rejection.code => return Err(own),
+                    // A replica that cannot read its state has nothing to compare with.
+                    (Preview::Refused(own), _) if own.code == RejectionCode::DiskFailure => return claimed.clone(),
+                    _ => {}
+                }
+                applied.changed().await.ok();
+            }
+        };
+        timeout(if claimed.is_ok() { FORWARD_TIMEOUT } else { RETRY_DELAY }, wait_for_result).await.ok()
     }
 
     /// Writes to the log only what changes the state, so that requests without a stake cannot fill it.

@@ -14,6 +14,8 @@ use crate::context::Context;
 /// A call goes to the next target too after this long. A registration takes up to about 2 s to be signed.
 const HEDGE_DELAY: Duration = Duration::from_secs(3);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A response is passed on to a phone. It holds a bucket of 32 KiB, or 380 bytes for each replica handover.
+const MAX_RESPONSE_BYTES: usize = 128 << 10;
 /// Replicas whose round trips differ by less than this share the calls.
 const ROUND_TRIP_RESOLUTION: Duration = Duration::from_millis(30);
 
@@ -114,6 +116,9 @@ impl<C> Calls<C> {
         {
             Ok(registry_response::Body::Refusal(refusal)) if refusal.code().retry_class() == RetryClass::Same => {
                 refusal.into()
+            }
+            Ok(body) if body.encoded_len() > MAX_RESPONSE_BYTES => {
+                Rejection::new(RejectionCode::NotReady, format!("the response exceeds {MAX_RESPONSE_BYTES} bytes"))
             }
             Ok(body) => return self.finished.push_back((call.caller, Ok((peer, body)))),
             Err(rejection) => Rejection { code: RejectionCode::NotReady, ..rejection },

@@ -179,24 +179,21 @@ impl Follower {
         Ok(is_later && (peer == context.id || is_old_enough))
     }
 
-    pub fn handle_history(&mut self, context: &mut Context, history: wire::ChainHistory) {
-        if !history.checkpoints.is_empty()
-            && self.get_gap_height().is_some()
-            && self.apply_and_store(&context.network, Body::History(history)).is_ok()
-        {
+    /// Takes the checkpoints that continue the history backward, whoever sends them, for as long as it has a gap.
+    pub fn handle_history(&mut self, context: &mut Context, mut history: wire::ChainHistory) {
+        let Some(gap_height) = self.get_gap_height() else { return };
+        self.apply_record(&context.network, &Body::History(history.clone())).ok();
+        history.checkpoints.truncate(self.ledger().map_or(0, |ledger| ledger.history.list_before(gap_height).count()));
+        if !history.checkpoints.is_empty() {
+            self.writer.append_record(wire::ChainMessage { body: Some(Body::History(history)) });
             self.history_fetch_time = context.uptime;
         }
     }
 
     fn apply_and_store(&mut self, network: &Network, body: Body) -> Result<(), Rejection> {
-        let gap_height = self.get_gap_height();
-        let result = self.apply_record(network, &body);
-        if result.is_ok() {
-            self.writer.append_record(wire::ChainMessage { body: Some(body) });
-        } else if gap_height != self.get_gap_height() {
-            self.writer.request_rewrite();
-        }
-        result
+        self.apply_record(network, &body)?;
+        self.writer.append_record(wire::ChainMessage { body: Some(body) });
+        Ok(())
     }
 
     /// Verifies and applies a snapshot, an update or a page of history. Of a page, a valid prefix is applied.
@@ -287,6 +284,7 @@ impl Follower {
         let is_far_behind = self.ledger.is_none() || list_peers_above(context, self.get_height() + 1).next().is_some();
         let first_delay = if is_far_behind { Duration::ZERO } else { FETCH_INTERVAL };
         if context.uptime >= *self.fetch_time.get_or_insert(context.uptime + first_delay) {
+            self.fetch_time = None;
             claimants.shuffle(&mut context.rng);
             if let Some(peer) = claimants.into_iter().min_by_key(|peer| self.ask_times.get(peer)) {
                 self.request_updates(context, peer);
@@ -300,7 +298,8 @@ impl Follower {
             send_registry_message(context, peer, registry_message::Body::GetUpdatesAfter(height));
         } else {
             self.ask_times.insert(peer, context.uptime);
-            self.fetch_time = Some(context.uptime + FETCH_INTERVAL);
+            // A peer that keeps announcing what it does not deliver must not postpone the request to another.
+            self.fetch_time.get_or_insert(context.uptime + FETCH_INTERVAL);
             send_chain_message(context, peer, Body::GetUpdatesAfter(height));
         }
     }

@@ -19,8 +19,9 @@ const CREDIT_PER_TICK: i64 = 24;
 const CALL_COST: usize = 4;
 const MAX_CALL_COUNT: usize = 512;
 const MAX_USED_VOUCHER_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
-/// After a final answer, a voucher does not reach the replicas through this relay for this long. A successful
-/// registration can be replayed, and each answer to it carries a whole bucket.
+/// A successful registration can be replayed, and each answer to it carries a whole bucket. A phone whose answer is
+/// lost must get another, so a voucher gets this many answers through this relay in each [`USED_VOUCHER_LIFETIME`].
+const MAX_ANSWERS_PER_VOUCHER: u32 = 3;
 const USED_VOUCHER_LIFETIME: Duration = Duration::from_secs(10);
 
 struct Caller {
@@ -29,13 +30,20 @@ struct Caller {
     owner_key: Option<[u8; 32]>,
 }
 
+struct VoucherUse {
+    expiry: Duration,
+    answer_count: u32,
+    /// How a repeated registration is refused until `expiry`.
+    rejection: Option<Rejection>,
+}
+
 pub struct Gateway {
     queue: RequestQueue,
     calls: Calls<Caller>,
     /// `None` if the network file's key is invalid, which the replicas report.
     issuer_key: Option<IssuerPublicKey>,
-    /// By owner key: until when, and how, a repeated registration is refused.
-    used_vouchers: LruCache<[u8; 32], (Duration, Rejection)>,
+    /// By owner key.
+    used_vouchers: LruCache<[u8; 32], VoucherUse>,
 }
 
 impl Gateway {
@@ -95,7 +103,9 @@ impl Gateway {
             return Ok(None);
         };
         match self.used_vouchers.get(owner_key.as_bytes()) {
-            Some((expiry, rejection)) if context.uptime < *expiry => Err(rejection.clone()),
+            Some(VoucherUse { expiry, rejection: Some(rejection), .. }) if context.uptime < *expiry => {
+                Err(rejection.clone())
+            }
             _ => Ok(Some(*owner_key.as_bytes())),
         }
     }
@@ -106,13 +116,18 @@ impl Gateway {
             Err(rejection) => return responder.refuse(context, rejection),
         };
         if let Some(owner_key) = owner_key {
-            let answer_to_repeats = match &body {
+            let previous = self.used_vouchers.pop(&owner_key).filter(|used| context.uptime < used.expiry);
+            let (expiry, answer_count) = previous
+                .map_or((context.uptime + USED_VOUCHER_LIFETIME, 1), |used| (used.expiry, used.answer_count + 1));
+            let rejection = match &body {
                 registry_response::Body::Refusal(refusal) if refusal.code() == RejectionCode::VoucherSpent => {
-                    refusal.clone().into()
+                    Some(refusal.clone().into())
                 }
-                _ => Rejection::new(RejectionCode::Overloaded, "this relay has just answered for the same voucher"),
+                _ => (answer_count >= MAX_ANSWERS_PER_VOUCHER).then(|| {
+                    Rejection::new(RejectionCode::Overloaded, "this relay has just answered for the same voucher")
+                }),
             };
-            self.used_vouchers.put(owner_key, (context.uptime + USED_VOUCHER_LIFETIME, answer_to_repeats));
+            self.used_vouchers.put(owner_key, VoucherUse { expiry, answer_count, rejection });
         }
         match body {
             registry_response::Body::Refusal(refusal) => responder.refuse(context, refusal.into()),

@@ -12,6 +12,7 @@ mod leaf_log;
 mod ledger;
 mod log_writer;
 mod paging;
+mod peer_budget;
 mod request_queue;
 mod restore;
 mod scan;
@@ -34,6 +35,7 @@ use self::evidence_pool::EvidencePool;
 use self::follower::{Follower, list_peers_above};
 use self::gateway::Gateway;
 use self::ledger::Ledger;
+use self::peer_budget::PeerBudgets;
 pub use self::restore::restore_registry;
 pub use self::scan::list_stored_checkpoints;
 use self::tree_service::TreeService;
@@ -60,6 +62,7 @@ pub(crate) struct Chain {
     evidence: EvidencePool,
     trees: TreeService,
     gateway: Gateway,
+    budgets: PeerBudgets,
     is_caught_up: bool,
     blocked_admissions: Vec<Nullifier>,
 }
@@ -79,6 +82,7 @@ impl Chain {
             blocklist,
             trees: TreeService::new(),
             gateway: Gateway::new(&context.network),
+            budgets: PeerBudgets::default(),
             is_caught_up: false,
             blocked_admissions: Vec::new(),
         })
@@ -183,6 +187,9 @@ impl Chain {
     }
 
     fn dispatch_message(&mut self, context: &mut Context, peer: RelayId, body: Body) -> Result<(), Rejection> {
+        if peer != context.id && !self.budgets.admit_message(peer, &body, context.uptime) {
+            return Err(Rejection::new(RejectionCode::Overloaded, "the peer is over its budget of chain messages"));
+        }
         match body {
             Body::Update(update) => self.follower.handle_update(context, peer, update),
             Body::Snapshot(snapshot) => {

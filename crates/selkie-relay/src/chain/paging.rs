@@ -4,7 +4,7 @@ use std::iter::Peekable;
 
 use prost::Message;
 
-const MAX_PAGE_BYTES: usize = 256 * 1024;
+pub const MAX_PAGE_BYTES: usize = 256 * 1024;
 
 /// Takes the items that fit beside `used_bytes` in one page. An item of any size fits an empty page.
 pub fn take_page<M: Message>(items: &mut Peekable<impl Iterator<Item = M>>, mut used_bytes: usize) -> Vec<M> {

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use selkie_protocol::wire::MemberState;
-use tokio::time::sleep;
+use selkie_protocol::{Rejection, RejectionCode, wire};
+use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
 use crate::raft::Command;
-use crate::state::{AttestedCut, CutOrder, Observation};
+use crate::replica::messages::{Message, PeerRequest, PeerResponse};
+use crate::state::{AttestedCut, CutOrder, Observation, Outcome};
 use crate::testing::TestMember;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -80,4 +82,95 @@ async fn two_fast_clocks_among_three_running_replicas_date_no_checkpoint() {
     cluster.isolate_relays([]);
     cluster.register_member(&TestMember::new(1)).await;
     assert_no_future_checkpoint(&cluster, leader);
+}
+
+/// The bound is that of a registration through the leader's crash.
+#[tokio::test(start_paused = true)]
+async fn registration_passes_a_leader_whose_disk_stalls() {
+    let cluster = Cluster::start().await;
+    let (leader, followers) = cluster.find_leader().await;
+    sleep(5 * SECOND).await;
+    let _stall = cluster.get_node(leader).log.write_gate.clone().lock_owned().await;
+    let (start_time, registration) = (Instant::now(), TestMember::new(1).make_registration(&cluster.network));
+    while cluster.call_replica(followers[0], &registration).await.is_err() && start_time.elapsed() < 60 * SECOND {
+        sleep(SECOND / 50).await;
+    }
+    assert!(start_time.elapsed() < 5 * SECOND, "the registration took {:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_stays_if_every_disk_stalls() {
+    let cluster = Cluster::start().await;
+    let (leader, _) = cluster.find_leader().await;
+    let stall_disks = async |indices: &[usize]| {
+        let gates: Vec<_> = indices.iter().map(|&index| cluster.get_node(index).log.write_gate.clone()).collect();
+        let _stalls: Vec<_> = gates.iter().map(|gate| gate.try_lock().unwrap()).collect();
+        sleep(2 * SECOND).await;
+    };
+    let (followers, members) = (cluster.find_leader().await.1, [1, 2].map(TestMember::new));
+    tokio::join!(stall_disks(&followers), cluster.register_member(&members[0]));
+    tokio::join!(stall_disks(&[0, 1, 2, 3, 4]), cluster.register_member(&members[1]));
+    assert_eq!(cluster.find_leader().await.0, leader);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_that_answers_without_committing_is_not_believed_and_is_replaced() {
+    for false_result in [Ok(Outcome::Slashed), Err(Rejection::new(RejectionCode::Conflict, "false").into())] {
+        let (cluster, member) = (Cluster::start().await, TestMember::new(1));
+        cluster.register_member(&member).await;
+        let (leader, followers) = cluster.find_leader().await;
+        // The leader receives every forwarded request empty, and answers it with `false_result`.
+        for &index in &followers {
+            let (node, leader_id) = (cluster.get_node(index), cluster.get_keys(leader).relay_id());
+            cluster.edit_messages(index, move |message| {
+                if let Message::Request { request: PeerRequest::Forward(request), .. } = message
+                    && node.get_leader_id() == Some(leader_id)
+                {
+                    *request = wire::RegistryRequest::default();
+                }
+            });
+        }
+        cluster.edit_messages(leader, move |message| {
+            if let Message::Response { response: PeerResponse::Outcome(result), .. } = message {
+                result.clone_from(&false_result);
+            }
+        });
+        let slashing = member.make_slashing(&cluster.network);
+        for &index in followers.iter().cycle().take(8) {
+            cluster.call_replica(index, &slashing).await.ok();
+        }
+        sleep(2 * SECOND).await;
+        assert!(cluster.get_chain().iter().any(|checkpoint| !checkpoint.slashed_secrets.is_empty()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_that_cuts_no_checkpoint_is_replaced() {
+    let cluster = Cluster::start().await;
+    let (leader, followers) = cluster.find_leader().await;
+    // The leader cannot verify the altered observations.
+    for index in followers {
+        let (node, leader_id) = (cluster.get_node(index), cluster.get_keys(leader).relay_id());
+        cluster.edit_messages(index, move |message| {
+            if let Message::Heartbeat(heartbeat) = message {
+                heartbeat.observation.observation.time_ms += u64::from(node.get_leader_id() == Some(leader_id));
+            }
+        });
+    }
+    sleep(80 * SECOND).await;
+    assert_eq!(cluster.get_chain().last().unwrap().time.epoch(), cluster.get_time().epoch());
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_followers_complaint_deposes_no_leader() {
+    let cluster = Cluster::start().await;
+    let (leader, followers) = cluster.find_leader().await;
+    let (leader_id, vote) = (cluster.get_keys(leader).relay_id(), cluster.get_node(leader).make_report().vote);
+    cluster.edit_messages(followers[0], move |message| {
+        if let Message::Heartbeat(heartbeat) = message {
+            heartbeat.stalled_leader_id = Some(leader_id.0);
+        }
+    });
+    sleep(150 * SECOND).await;
+    assert_eq!(cluster.get_node(leader).make_report().vote, vote);
 }

@@ -44,9 +44,12 @@ fn forged_spent_and_replayed_vouchers_do_not_reach_a_replica() {
     for member_number in 1..4 {
         assert_eq!(call_registry(&mut cluster, make_request(1, 1, member_number)), Err(RejectionCode::VoucherSpent));
     }
-    assert_eq!(call_registry(&mut cluster, make_request(2, 2, 0)), Ok(()));
+    // The first two answers may be lost on their way to the phone.
+    for _ in 0..3 {
+        assert_eq!(call_registry(&mut cluster, make_request(2, 2, 0)), Ok(()));
+    }
     assert_eq!(call_registry(&mut cluster, make_request(2, 2, 0)), Err(RejectionCode::Overloaded));
-    assert_eq!(cluster.calls.len(), 2);
+    assert_eq!(cluster.calls.len(), 4);
     cluster.run_for(10 * SECOND);
     assert_eq!(call_registry(&mut cluster, make_request(2, 2, 0)), Ok(()));
 }

@@ -3,6 +3,7 @@
 mod cluster;
 mod following;
 mod gateway;
+mod lying_peer;
 mod offenders;
 mod registry;
 mod roots;

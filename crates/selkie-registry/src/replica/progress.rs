@@ -1,0 +1,127 @@
+//! Finds a leader that still sends heartbeats but makes no progress.
+//!
+//! A replica names such a leader in its heartbeats. Two followers' word deposes it, because one may lie, and so does
+//! its own. Every replica then ignores its appends and campaigns for a while, and `election.rs` elects another.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use openraft::rt::WatchReceiver;
+use selkie_protocol::RelayId;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::node::Node;
+use crate::raft::Raft;
+
+/// Raft handles no message while it writes to the disk. It is stalled once it has handled none for this long.
+const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// A replica that has stalled this recently is no better than a stalled leader. It writes at least once in an epoch.
+const STALL_MEMORY: Duration = Duration::from_secs(120);
+/// How long a checkpoint or a handover may be due. It exceeds an election and a commit at round trips of 2 s.
+const DUTY_TIMEOUT: Duration = Duration::from_secs(8);
+/// A complaint lasts until the next replica that the relay asks, 3 s later, has the same cause.
+const COMPLAINT_LIFETIME: Duration = Duration::from_secs(8);
+/// Long enough for an election, and short because a majority may need the deposed replica.
+const DEPOSITION_LIFETIME: Duration = Duration::from_secs(6);
+/// An overload delays every leader, and must not be prolonged by one election after another.
+const MIN_DEPOSITION_INTERVAL: Duration = Duration::from_secs(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// One replica's judgement of its leaders.
+#[derive(Default)]
+pub struct Progress {
+    /// The leader that this replica has last found stalled, and until when it says so.
+    complaint: Option<(RelayId, Instant)>,
+    /// The last deposed leader, and since when.
+    deposition: Option<(RelayId, Instant)>,
+    last_stall_time: Option<Instant>,
+}
+
+impl Node {
+    /// Returns the leader that Raft follows, which may be this replica.
+    pub fn get_leader_id(&self) -> Option<RelayId> {
+        self.get_raft()?.server_metrics().borrow_watched().current_leader.map(RelayId)
+    }
+
+    /// Returns the leader that this replica complains about.
+    pub fn get_stalled_leader_id(&self) -> Option<RelayId> {
+        self.progress
+            .lock()
+            .complaint
+            .filter(|&(_, end_time)| Instant::now() < end_time)
+            .map(|(leader_id, _)| leader_id)
+    }
+
+    /// Returns whether `relay_id` may neither lead nor campaign now.
+    pub fn is_deposed(&self, relay_id: RelayId) -> bool {
+        self.progress.lock().deposition.is_some_and(|(id, time)| id == relay_id && time.elapsed() < DEPOSITION_LIFETIME)
+    }
+
+    /// Complains that `leader_id` has left work undone for too long, if it is still this follower's leader.
+    pub fn report_stalled_leader(&self, leader_id: Option<RelayId>) {
+        if let Some(leader_id) = leader_id.filter(|&id| id != self.host.id && Some(id) == self.get_leader_id()) {
+            self.progress.lock().complaint = Some((leader_id, Instant::now() + COMPLAINT_LIFETIME));
+        }
+    }
+
+    /// Watches this replica's Raft, the leader's duties and the other replicas' complaints.
+    pub async fn monitor_progress(&self, raft: &Raft) -> Infallible {
+        let find_due_cut = || self.is_cut_due(Duration::MAX, false).then(|| self.get_signed_height());
+        let find_due_handover =
+            || self.read_registry(|registry| registry.get_next_replicas().map(|_| registry.get_command_sequence()));
+        tokio::select! {
+            never = self.monitor_raft(raft) => never,
+            never = self.monitor_duty(find_due_cut) => never,
+            never = self.monitor_duty(find_due_handover) => never,
+            never = self.monitor_complaints() => never,
+        }
+    }
+
+    async fn monitor_raft(&self, raft: &Raft) -> Infallible {
+        loop {
+            let mut probe = std::pin::pin!(raft.is_initialized());
+            while timeout(STALL_TIMEOUT, &mut probe).await.is_err() {
+                self.progress.lock().last_stall_time = Some(Instant::now());
+                if self.is_leader() {
+                    self.progress.lock().complaint = Some((self.host.id, Instant::now() + STALL_TIMEOUT));
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// `find_due_work` returns a number that changes whenever the leader finishes some of that work.
+    async fn monitor_duty(&self, find_due_work: impl Fn() -> Option<u64>) -> Infallible {
+        const CHECK_COUNT: u32 = 16;
+        let (mut last_state, mut repeat_count) = (None, 0);
+        loop {
+            let state = self.get_leader_id().zip(find_due_work());
+            repeat_count = if std::mem::replace(&mut last_state, state) == state { repeat_count + 1 } else { 0 };
+            if repeat_count >= CHECK_COUNT {
+                self.report_stalled_leader(state.map(|(leader_id, _)| leader_id));
+            }
+            sleep(DUTY_TIMEOUT / CHECK_COUNT).await;
+        }
+    }
+
+    async fn monitor_complaints(&self) -> Infallible {
+        loop {
+            if let Some(leader_id) = self.get_leader_id().filter(|&id| id != self.host.id && self.is_deposition_due(id))
+            {
+                tracing::warn!(%leader_id, "the registry's leader makes no progress; electing another");
+                self.progress.lock().deposition = Some((leader_id, Instant::now()));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    fn is_deposition_due(&self, leader_id: RelayId) -> bool {
+        let mut complaints = self.peers.list_reachable();
+        complaints.retain(|_, heartbeat| heartbeat.stalled_leader_id == Some(leader_id.0));
+        let progress = self.progress.lock();
+        let is_healthy = progress.last_stall_time.is_none_or(|time| time.elapsed() >= STALL_MEMORY);
+        let has_admitted_stall = complaints.remove(&leader_id).is_some();
+        (complaints.len() >= 2 || has_admitted_stall && is_healthy)
+            && progress.deposition.is_none_or(|(_, time)| time.elapsed() >= MIN_DEPOSITION_INTERVAL)
+    }
+}
