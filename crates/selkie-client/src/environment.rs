@@ -10,8 +10,9 @@ use std::time::SystemTime;
 use quick_cache::sync::Cache;
 use selkie_protocol::{Checkpoint, Directory, Hash, Network, RelayId, RelayInfo, SignatureChecker, Timestamp};
 use selkie_rln::Bucket;
-use selkie_transport::{BoxedStream, ClientStream, Connection, FrameLimits, TransportError, connect_with_fallback};
+use selkie_transport::{BoxedStream, Connection, FrameLimits, TransportError, connect_with_fallback};
 
+use crate::progress::{ProxyConnection, ReadFlag};
 use crate::redial::RedialPolicy;
 use crate::{Groth16Source, ProofSource, Result};
 
@@ -67,14 +68,15 @@ impl Environment {
         &self,
         relay: &RelayInfo,
         redial_policy: RedialPolicy,
-    ) -> Result<Connection<ClientStream<BoxedStream>>, TransportError> {
+    ) -> Result<ProxyConnection, TransportError> {
+        let read_flag = &ReadFlag::default();
         let dial = |address| async move {
-            let stream = self.dialer.dial(relay.id, address).await?;
+            let stream = read_flag.watch_stream(self.dialer.dial(relay.id, address).await?);
             selkie_transport::connect_as_phone(stream, relay.public_key.as_bytes()).await
         };
         let connect = |address| redial_policy.connect(move || dial(address));
         let stream = connect_with_fallback(&relay.address, self.network.genesis.get_address(relay.id), connect).await?;
-        Ok(Connection::new(stream, FrameLimits::PHONE))
+        Ok(ProxyConnection { frames: Connection::new(stream, FrameLimits::PHONE), read_flag: read_flag.clone() })
     }
 }
 

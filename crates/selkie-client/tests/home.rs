@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use selkie_client::{Client, DialFuture, Dialer, Environment, Identity, Membership};
-use selkie_protocol::RelayId;
+use selkie_client::{BoxedStream, Client, Clock, DialFuture, Dialer, Environment, Identity, Membership, SystemClock};
 use selkie_protocol::testing::TestNetwork;
+use selkie_protocol::{RelayId, Timestamp};
 use tempfile::{TempDir, tempdir};
+use tokio::io::{AsyncReadExt, DuplexStream};
+use tokio::sync::{mpsc, watch};
 
 struct OfflineDialer;
 
@@ -60,4 +62,40 @@ async fn withdrawal_that_is_cancelled_or_fails_offline_changes_nothing() {
     assert!(tokio::time::timeout(Duration::from_secs(1), client.withdraw()).await.is_err());
     assert!(client.withdraw().await.unwrap_err().is_retryable());
     assert_eq!(client.get_status().unwrap().membership, Membership::Active);
+}
+
+/// Hands the remote end of each connection to the test.
+struct PipeDialer(mpsc::UnboundedSender<DuplexStream>);
+
+impl Dialer for PipeDialer {
+    fn dial(&self, _: RelayId, _: &str) -> DialFuture {
+        let (local_end, remote_end) = tokio::io::duplex(4096);
+        _ = self.0.send(remote_end);
+        Box::pin(async { Ok(Box::new(local_end) as BoxedStream) })
+    }
+}
+
+/// The system clock, plus the time that the device has slept.
+struct SleepingClock(watch::Receiver<Duration>);
+
+impl Clock for SleepingClock {
+    fn get_time(&self) -> Timestamp {
+        SystemClock.get_time() + *self.0.borrow()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn device_sleep_closes_no_connection() {
+    let ((pipe_sender, mut pipes), (sleep_time, clock)) = (mpsc::unbounded_channel(), watch::channel(Duration::ZERO));
+    let (dialer, clock) = (Arc::new(PipeDialer(pipe_sender)), Arc::new(SleepingClock(clock)));
+    let client =
+        Client::open_with(None, Environment { dialer, clock, ..Environment::new(TestNetwork::new(5).network) })
+            .unwrap();
+    client.adopt_identity(Identity::generate(&mut rand::rng()), 0).unwrap();
+    client.prepare();
+    let mut pipe = pipes.recv().await.unwrap();
+    sleep_time.send_replace(Duration::from_secs(300));
+    client.prepare();
+    let end = tokio::time::timeout(Duration::from_secs(1), pipe.read_to_end(&mut Vec::new())).await;
+    assert!(end.is_err(), "the client has closed the connection");
 }

@@ -53,12 +53,17 @@ pub enum Remote {
     Relay(PublicKey),
 }
 
+/// One packet, so that a probe does not wait for 16 KiB of a slow upload that shares its TLS record.
+const MAX_PHONE_RECORD_BYTES: usize = 1400;
+
 /// Authenticates the relay with `relay_key`. The handshake carries nothing that links two connections of one phone.
 pub async fn connect_as_phone<S: AsyncRead + AsyncWrite + Unpin>(
     stream: S,
     relay_key: &PublicKey,
 ) -> Result<ClientStream<S>, TransportError> {
-    run_client_handshake(stream, create_client_config(relay_key, PHONE_ALPN)).await
+    let mut config = create_client_config(relay_key, PHONE_ALPN);
+    config.max_fragment_size = Some(MAX_PHONE_RECORD_BYTES);
+    run_client_handshake(stream, config).await
 }
 
 /// A relay's TLS identity, with which it accepts connections and dials other relays.

@@ -86,10 +86,7 @@ impl Driver {
         let shared = self.shared.clone();
         let state = &mut *shared.lock_state();
         let now = shared.get_time();
-        if self.has_clock_stepped(now) {
-            state.core.suspend(now);
-            state.role = state.role.min(Role::Follower);
-        }
+        self.handle_clock_step(state, now);
         self.update_role(state, now);
         if let Some(request) = request {
             state.core.reload(now);
@@ -115,9 +112,16 @@ impl Driver {
         }
     }
 
-    fn has_clock_stepped(&mut self, now: Timestamp) -> bool {
+    fn handle_clock_step(&mut self, state: &mut State, now: Timestamp) {
         let (instant, time) = std::mem::replace(&mut self.last_wake, (Instant::now(), now));
-        Duration::from_millis((time + instant.elapsed()).0.abs_diff(now.0)) > MAX_CLOCK_STEP
+        let expected_time = time + instant.elapsed();
+        if now > expected_time + MAX_CLOCK_STEP {
+            state.core.handle_event(now, Event::Woken);
+        } else if now < expected_time - MAX_CLOCK_STEP {
+            // Every deadline of the core would be late by the step.
+            state.core.suspend(now);
+            state.role = state.role.min(Role::Follower);
+        }
     }
 
     /// Makes the next step bind another socket.
@@ -222,8 +226,9 @@ async fn run_connection(
 ) {
     // The driver outlives its tasks, so a send cannot fail.
     if let Ok(mut connection) = Box::pin(environment.connect(&relay, redial_policy)).await {
-        let _ = inputs.send(Input::Connected(connection_id, connection.sender().clone())).await;
-        while let Ok(Some(frame)) = connection.receive_frame().await {
+        let _ = inputs.send(Input::Connected(connection_id, connection.frames.sender().clone())).await;
+        let report_progress = || _ = inputs.try_send(Input::Event(Event::Progress(connection_id)));
+        while let Some(frame) = connection.receive_frame(report_progress).await {
             let _ = inputs.send(Input::Event(Event::Frame(connection_id, frame))).await;
         }
     }

@@ -13,6 +13,7 @@ use super::Client;
 use super::membership::verify_status;
 use super::retry::retry_request;
 use crate::error::make_retryable;
+use crate::progress::Downloads;
 use crate::store::Member;
 use crate::tree::check_newest_root;
 use crate::{Error, MemberPath, Membership, RegistryAnswer, RegistryTask, Result, Store};
@@ -152,7 +153,7 @@ impl Client {
 
     /// Returns the path to the newest root, if that has `member` at `leaf_index`.
     async fn fetch_own_path(&self, member: &Member, leaf_index: u32) -> Result<Option<MemberPath>> {
-        let session = self.open_session().await?;
+        let session = self.open_session(&Downloads::default()).await?;
         let path = session.fetch_path(leaf_index, None).await?;
         check_newest_root(&path.checkpoint, &session.get_view().checkpoint, session.get_time())
             .map_err(make_retryable)?;

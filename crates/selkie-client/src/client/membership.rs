@@ -12,6 +12,7 @@ use super::ownership::Request;
 use super::retry::{hedge_request, retry_request};
 use crate::error::{make_retryable, reject_unexpected_reply};
 use crate::identity::Backup;
+use crate::progress::Downloads;
 use crate::store::{CacheKey, Member};
 use crate::tree::BucketVersion;
 use crate::{Error, Identity, Membership, Result, Session, Store};
@@ -193,8 +194,10 @@ impl Client {
         check_response: impl Fn(&Session, registry_response::Body) -> Result<T, Rejection>,
     ) -> Result<T> {
         let (request, check_response) = (&wire::RegistryRequest { body: Some(request) }, &check_response);
+        let downloads = &Downloads::default();
         hedge_request(HEDGE_DELAY, || async move {
-            let session = self.open_session().await?;
+            downloads.wait_until_idle().await;
+            let session = self.open_session(downloads).await?;
             let response = session.call_registry(request.clone()).await?.body.ok_or_else(reject_unexpected_reply);
             Ok(response.and_then(|response| check_response(&session, response)).map_err(make_retryable)?)
         })
@@ -202,9 +205,9 @@ impl Client {
     }
 
     /// Connects to a relay, and stores the network time that it reports.
-    pub(super) async fn open_session(&self) -> Result<Session> {
+    pub(super) async fn open_session(&self, downloads: &Downloads) -> Result<Session> {
         let directory = self.shared.lock_state().core.directory().clone();
-        let session = Session::connect_among(self.environment(), &directory).await?;
+        let session = Session::connect_among(self.environment(), &directory, downloads).await?;
         // The core's proxies check each other's time.
         if !self.shared.lock_state().connectivity.is_connected {
             self.update_store(|store| store.save_clock_offset(session.get_clock_offset()))?;

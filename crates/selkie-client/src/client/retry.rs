@@ -1,16 +1,17 @@
 //! Retries and hedging for idempotent requests to the registry and the issuer.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Result;
+use crate::timing::compute_backoff;
 
 /// No attempt starts after a failure that comes this long after the first attempt.
 const RETRY_PERIOD: Duration = Duration::from_secs(30);
-const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+const RETRY_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(1);
 
 /// Repeats `operation` while its error is retryable, one attempt at a time.
 pub(super) async fn retry_request<T, F: Future<Output = Result<T>>>(operation: impl Fn() -> F) -> Result<T> {
@@ -24,7 +25,7 @@ pub(super) async fn hedge_request<T, F: Future<Output = Result<T>>>(
     operation: impl Fn() -> F,
 ) -> Result<T> {
     let mut attempts = FuturesUnordered::new();
-    let (mut start_time, mut retry_delay) = (Instant::now(), FIRST_RETRY_DELAY);
+    let (mut start_time, mut failure_count) = (Instant::now(), 0);
     let deadline = start_time + RETRY_PERIOD;
     loop {
         tokio::select! {
@@ -35,8 +36,8 @@ pub(super) async fn hedge_request<T, F: Future<Output = Result<T>>>(
             Some(result) = attempts.next() => match result {
                 Err(error) if error.is_retryable() && (Instant::now() < deadline || !attempts.is_empty()) => {
                     tracing::debug!(%error, "retrying");
-                    start_time = start_time.min(Instant::now() + retry_delay);
-                    retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY);
+                    start_time = start_time.min(Instant::now() + compute_backoff(failure_count, RETRY_DELAYS));
+                    failure_count += 1;
                 }
                 result => return result,
             },

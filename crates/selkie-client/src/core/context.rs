@@ -11,6 +11,7 @@ use selkie_rln::IdentitySecret;
 
 use super::{Action, ProofId};
 use crate::proof::Claim;
+use crate::timing::{MAX_TIMEOUT_EXTENSION, compute_backoff};
 use crate::view::ClockOffset;
 use crate::{Environment, MemberPath, PreparedProof, Result, Store};
 
@@ -22,6 +23,16 @@ const OVERLOAD_MEMORY: Duration = Duration::from_secs(10);
 pub const SLOW_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each running proof takes a core and some tens of MB.
 const MAX_RUNNING_PROOFS: usize = 3;
+
+/// Until this time a large frame occupies the phone's link, and explains late answers on every connection.
+#[derive(Clone, Copy, Default)]
+pub struct BusyPeriod(pub Timestamp);
+
+impl BusyPeriod {
+    pub fn extend_deadline(self, deadline: Timestamp) -> Timestamp {
+        self.0.clamp(deadline, deadline + MAX_TIMEOUT_EXTENSION)
+    }
+}
 
 pub struct Context {
     pub environment: Environment,
@@ -36,6 +47,7 @@ pub struct Context {
     pub last_activity_time: Timestamp,
     /// When a relay last refused a message as overload.
     pub overload_time: Timestamp,
+    pub busy_period: BusyPeriod,
     /// Counts the changes that a waiting caller can observe.
     pub revision: u64,
     pub running_proof_count: usize,
@@ -53,6 +65,11 @@ impl Context {
             self.wake_at(time);
         }
         self.now >= time
+    }
+
+    /// Like [`Self::is_due`], for the `deadline` of an answer.
+    pub fn is_timed_out(&mut self, deadline: Timestamp) -> bool {
+        self.is_due(self.busy_period.extend_deadline(deadline))
     }
 
     /// Like [`Self::is_due`], for a network time.
@@ -87,7 +104,7 @@ impl Context {
     /// delay that doubles through `delays`.
     pub fn get_retry_time(&mut self, failure_count: u32, delays: Range<Duration>) -> Timestamp {
         let Some(exponent) = failure_count.checked_sub(2) else { return self.now };
-        let delay = delays.start.saturating_mul(1 << exponent.min(20)).min(delays.end);
+        let delay = compute_backoff(exponent, delays);
         self.now + self.draw_duration(delay / 2..delay)
     }
 

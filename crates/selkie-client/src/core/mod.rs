@@ -54,12 +54,16 @@ pub enum Event {
     Connected(ConnectionId),
     /// A frame has arrived.
     Frame(ConnectionId, wire::ProxyFrame),
+    /// A part of a frame has arrived.
+    Progress(ConnectionId),
     /// The connection has failed or ended.
     Disconnected(ConnectionId),
     /// The proof source has returned.
     ProofPrepared(ProofId, Result<Box<dyn PreparedProof>>),
     /// [`ClientCore::get_deadline`] has passed.
     Timeout,
+    /// The phone's clock has jumped ahead, because the device slept or the clock was set. Report it before the others.
+    Woken,
 }
 
 /// An output of [`ClientCore`].
@@ -129,6 +133,7 @@ impl ClientCore {
             deadline: None,
             last_activity_time: now,
             overload_time: Timestamp(0),
+            busy_period: Default::default(),
             revision: 0,
             running_proof_count: 0,
             last_id: 0,

@@ -64,6 +64,8 @@ impl Online {
                     job.prepared = Some(result?);
                 }
             }
+            Event::Progress(connection_id) => self.proxies.handle_progress(context.now, connection_id),
+            Event::Woken => self.proxies.handle_wake(context),
             Event::Timeout => {}
         }
         Ok(())
@@ -76,6 +78,7 @@ impl Online {
         }
         self.reload_channels(context, mailbox)?;
         loop {
+            self.proxies.update_busy_period(context);
             self.dispatch_replies(context, roots, mailbox)?;
             self.proxies.advance_admissions(context, roots, &self.secret)?;
             self.sender.advance(context, &mut self.proxies, roots)?;

@@ -153,9 +153,7 @@ impl Roots {
         }
         let Some(fetch) = &mut self.fetch else { return };
         let late_id = fetch.request_ids.last().copied();
-        if !late_id.is_some_and(|request_id| proxies.is_stalled(context.now, request_id))
-            && !context.is_due(fetch.hedge_time)
-        {
+        if !proxies.is_request_due(context, late_id, fetch.hedge_time) {
             return;
         }
         let late_proxy =
@@ -167,7 +165,7 @@ impl Roots {
         };
         let is_late = |relay_id| proxies.has_open_request(RequestKind::Tree, relay_id);
         let Some(route) = proxies.draw_route(context, proxy, is_late) else { return };
-        let mut delay = proxy.round_trip + view.get_round_trip(&route.target.region) + HEDGE_MARGIN;
+        let mut delay = proxy.round_trip.get_mean() + view.get_round_trip(&route.target.region) + HEDGE_MARGIN;
         if self.version.is_none() {
             delay += 2 * view.get_longest_round_trip();
         }

@@ -8,13 +8,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use selkie_protocol::wire::{self, client_frame, proxy_frame, reply};
 use selkie_protocol::{Directory, Rejection, ReplyOpener};
-use selkie_transport::{BoxedStream, ClientStream, Connection, FrameSender, TransportError};
+use selkie_transport::{FrameSender, TransportError};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::error::reject_unexpected_reply;
+use crate::progress::{Downloads, ProxyConnection};
 use crate::view::ClockOffset;
-use crate::{Environment, Error, NetworkView, Result};
+use crate::{Environment, NetworkView, Result};
 
 /// How long a connection attempt, or a request with one reply, may take.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -46,6 +47,7 @@ impl Replies {
 /// Routes the proxy's frames to the requests that wait for them.
 pub(super) struct Link {
     sender: FrameSender,
+    downloads: Downloads,
     request_count: AtomicU64,
     /// `None` once the connection has ended.
     waiters: Mutex<Option<Waiters>>,
@@ -55,12 +57,17 @@ type Waiters = HashMap<u64, mpsc::Sender<proxy_frame::Body>>;
 
 impl Link {
     /// Starts to read `connection`. Dropping the returned task ends it.
-    pub fn start(mut connection: Connection<ClientStream<BoxedStream>>) -> (Arc<Self>, JoinSet<()>) {
+    pub fn start(mut connection: ProxyConnection, downloads: Downloads) -> (Arc<Self>, JoinSet<()>) {
         let waiters = Mutex::new(Some(HashMap::new()));
-        let link = Arc::new(Self { sender: connection.sender().clone(), request_count: AtomicU64::new(0), waiters });
+        let link = Arc::new(Self {
+            sender: connection.frames.sender().clone(),
+            downloads,
+            request_count: AtomicU64::new(0),
+            waiters,
+        });
         let reader_link = link.clone();
         let read_frames = async move {
-            while let Ok(Some(frame)) = connection.receive_frame().await {
+            while let Some(frame) = reader_link.downloads.receive_frame(&mut connection).await {
                 reader_link.dispatch_frame(frame).await;
             }
             reader_link.lock_waiters().take();
@@ -83,6 +90,10 @@ impl Link {
         Ok(request)
     }
 
+    pub async fn apply_timeout<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        self.downloads.apply_timeout(REQUEST_TIMEOUT, request).await?
+    }
+
     async fn dispatch_frame(&self, frame: wire::ProxyFrame) {
         let waiter = self.lock_waiters().as_ref().and_then(|waiters| waiters.get(&frame.request_id).cloned());
         if let Some((waiter, body)) = waiter.zip(frame.body) {
@@ -98,7 +109,7 @@ impl Link {
     ) -> Result<(NetworkView, ClockOffset)> {
         let sent_time = environment.clock.get_time();
         let request = wire::GetView { directory_hash: Bytes::copy_from_slice(held_directory.hash()) };
-        let body = apply_timeout(self.start_request(client_frame::Body::GetView(request))?.receive_body()).await?;
+        let body = self.apply_timeout(self.start_request(client_frame::Body::GetView(request))?.receive_body()).await?;
         let proxy_frame::Body::View(view) = body else { return Err(reject_unexpected_reply().into()) };
         let offset = ClockOffset::measure(&view, sent_time, environment.clock.get_time());
         Ok((NetworkView::verify(environment, &view, held_directory)?, offset))
@@ -136,8 +147,4 @@ impl Drop for OpenRequest {
             let _ = self.link.sender.send_frame(&wire::ClientFrame { request_id: self.request_id, body });
         }
     }
-}
-
-pub(super) async fn apply_timeout<T>(operation: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::time::timeout(REQUEST_TIMEOUT, operation).await.map_err(|_| Error::Timeout(REQUEST_TIMEOUT))?
 }

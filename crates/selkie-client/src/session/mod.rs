@@ -15,8 +15,9 @@ use selkie_rln::{Bucket, IdentitySecret, Nullifier, Signal};
 use tokio::task::JoinSet;
 
 pub use self::link::Replies;
-use self::link::{Link, REQUEST_TIMEOUT, apply_timeout};
+use self::link::{Link, REQUEST_TIMEOUT};
 use crate::error::reject_unexpected_reply;
+use crate::progress::Downloads;
 use crate::proof::{Claim, build_admit, prepare_proof};
 use crate::redial::RedialPolicy;
 use crate::tree::BucketVersion;
@@ -43,8 +44,13 @@ pub struct Session {
 impl Session {
     /// Connects to `relay` and fetches its view.
     pub async fn connect(environment: &Environment, relay: Arc<RelayInfo>) -> Result<Self> {
-        let connect = async { Ok(environment.connect(&relay, RedialPolicy::ARRIVAL).await?) };
-        let (link, reader) = Link::start(apply_timeout(connect).await?);
+        Self::connect_with(environment, relay, Downloads::default()).await
+    }
+
+    async fn connect_with(environment: &Environment, relay: Arc<RelayInfo>, downloads: Downloads) -> Result<Self> {
+        let connection =
+            downloads.apply_timeout(REQUEST_TIMEOUT, environment.connect(&relay, RedialPolicy::ARRIVAL)).await??;
+        let (link, reader) = Link::start(connection, downloads);
         let view = Mutex::new(link.fetch_view(environment, &environment.network.genesis).await?);
         Ok(Self { environment: environment.clone(), proxy: relay, link, view, _reader: reader })
     }
@@ -57,10 +63,14 @@ impl Session {
 
     /// Connects to whichever relay of the network file answers, trying those of the environment's region first.
     pub async fn connect_any(environment: &Environment) -> Result<Self> {
-        Self::connect_among(environment, &environment.network.genesis).await
+        Self::connect_among(environment, &environment.network.genesis, &Downloads::default()).await
     }
 
-    pub(crate) async fn connect_among(environment: &Environment, directory: &Directory) -> Result<Self> {
+    pub(crate) async fn connect_among(
+        environment: &Environment,
+        directory: &Directory,
+        downloads: &Downloads,
+    ) -> Result<Self> {
         let epoch = environment.clock.get_time().epoch();
         let (mut attempts, mut tried_ids) = (JoinSet::new(), Vec::new());
         let mut last_error = Error::Timeout(REQUEST_TIMEOUT);
@@ -71,10 +81,10 @@ impl Session {
             };
             if let Some(relay) = draw_relay(directory, epoch, &mut rand::rng(), rank) {
                 tried_ids.push(relay.id);
-                let environment = environment.clone();
-                attempts.spawn(async move { Self::connect(&environment, relay).await });
+                let (environment, downloads) = (environment.clone(), downloads.clone());
+                attempts.spawn(async move { Self::connect_with(&environment, relay, downloads).await });
             }
-            match tokio::time::timeout(CONNECT_HEDGE_DELAY, attempts.join_next()).await {
+            match downloads.apply_timeout(CONNECT_HEDGE_DELAY, attempts.join_next()).await {
                 Ok(Some(attempt)) => match attempt.expect("a connection attempt does not panic") {
                     Ok(session) => return Ok(session),
                     Err(error) => last_error = error,
@@ -105,7 +115,7 @@ impl Session {
     /// Fetches what the proxy says about itself. Nothing in it is verified.
     pub async fn fetch_statistics(&self) -> Result<wire::Statistics> {
         let request = client_frame::Body::GetStatistics(wire::GetStatistics {});
-        match apply_timeout(self.link.start_request(request)?.receive_body()).await? {
+        match self.link.apply_timeout(self.link.start_request(request)?.receive_body()).await? {
             proxy_frame::Body::Statistics(statistics) => Ok(statistics),
             _ => Err(reject_unexpected_reply().into()),
         }
@@ -145,7 +155,8 @@ impl Session {
         let scope = self.environment.network.id.derive_admission_scope(self.proxy.id, hour);
         let admit =
             build_admit(hour, self.prove(secret, path, Claim::for_admission(path, &scope, slot), scope.x).await?);
-        match apply_timeout(self.link.start_request(client_frame::Body::Admit(admit))?.receive_body()).await? {
+        match self.link.apply_timeout(self.link.start_request(client_frame::Body::Admit(admit))?.receive_body()).await?
+        {
             proxy_frame::Body::Admitted(_) => Ok(()),
             _ => Err(reject_unexpected_reply().into()),
         }
@@ -217,7 +228,7 @@ impl Session {
     }
 
     async fn call(&self, target: RelayId, kind: RequestKind, plaintext: &impl prost::Message) -> Result<reply::Body> {
-        let reply = apply_timeout(self.request(target, kind, plaintext)?.next()).await?;
+        let reply = self.link.apply_timeout(self.request(target, kind, plaintext)?.next()).await?;
         Ok(require_field("reply", reply.and_then(|reply| reply.body))?)
     }
 

@@ -170,3 +170,24 @@ fn false_future_time_gets_no_share_even_if_the_phones_clock_agrees() {
         assert_eq!(world.list_accepted(&[id]), [epoch], "seed {seed}");
     }
 }
+
+#[test]
+fn proxy_that_refuses_everything_is_replaced_although_the_standby_is_suspected() {
+    let mut world = World::connect(9, 1);
+    let (liar, standby) = (world.get_first_proxy(), *world.relays.proxies.values().last().unwrap());
+    world.relays.false_view = Some((standby, world.relays.build_view(world.time - EPOCH_DURATION, standby)));
+    // The blocked message makes the phone poll both views, and no third proxy can connect.
+    world.relays.dead = world.relays.test.roster().relays().iter().map(|relay| relay.id).collect();
+    world.relays.dead.retain(|relay_id| ![liar, standby].contains(relay_id));
+    world.send("ours");
+    world.run_for(Duration::from_secs(3));
+    world.relays.false_view = None;
+    world.run_for(Duration::from_secs(5));
+
+    world.relays.dead.clear();
+    world.relays.withholding_proxy = Some((liar, Some(RejectionCode::Overloaded)));
+    world.run_for(2 * EPOCH_DURATION);
+    world.publish_text("theirs");
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.take_texts(), ["ours", "theirs"]);
+}

@@ -11,5 +11,7 @@ mod overload;
 mod privacy;
 mod quota;
 mod relays;
+mod slow_link;
+mod takeover;
 mod tree_data;
 mod world;

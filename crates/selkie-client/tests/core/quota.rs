@@ -1,8 +1,5 @@
 //! The scripted relays fail every test in which two different envelopes have one nullifier.
 
-#[path = "takeover.rs"]
-mod takeover;
-
 use std::collections::BTreeSet;
 use std::time::Duration;
 

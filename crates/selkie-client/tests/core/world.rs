@@ -18,6 +18,7 @@ use tempfile::TempDir;
 
 use crate::chain::Chain;
 use crate::relays::Relays;
+use crate::slow_link::Link;
 
 pub const CHANNEL: &str = "friends";
 /// Between the phone and any proxy, in each direction.
@@ -71,7 +72,8 @@ pub struct World {
     pub costs: Costs,
     /// Added to each frame that the phone receives.
     pub queue_delay: Duration,
-    clock_skew_ms: i64,
+    pub link: Link,
+    pub clock_skew_ms: i64,
     environment: Environment,
     home: TempDir,
     tasks: BTreeMap<(Timestamp, u64), Task>,
@@ -105,6 +107,7 @@ impl World {
             rng,
             costs,
             queue_delay: Duration::ZERO,
+            link: Link::default(),
             clock_skew_ms,
             environment,
             home,
@@ -272,7 +275,11 @@ impl World {
         }
         for (connection_id, frame) in std::mem::take(&mut self.relays.output) {
             self.costs.frame_bytes += frame.encoded_len();
-            self.schedule(ONE_WAY_DELAY + self.queue_delay, Task::Phone(Event::Frame(connection_id, frame)));
+            let delays = self.link.queue_frame(self.time, false, connection_id, frame.encoded_len());
+            for delay in self.link.list_packet_delays(delays.clone()) {
+                self.schedule(delay, Task::Phone(Event::Progress(connection_id)));
+            }
+            self.schedule(delays.end + self.queue_delay, Task::Phone(Event::Frame(connection_id, frame)));
         }
     }
 
@@ -287,11 +294,12 @@ impl World {
                 let expiry_time =
                     Timestamp::from_hour(self.time.hour() + 2) - Duration::from_secs(self.rng.random_range(0..1800));
                 self.schedule(expiry_time.duration_since(self.time), Task::Expiry(id));
-                self.schedule(4 * ONE_WAY_DELAY, Task::Phone(Event::Connected(id)));
+                self.schedule(4 * self.link.one_way_delay, Task::Phone(Event::Connected(id)));
             }
             Action::Send(id, frame) => {
                 self.costs.frame_bytes += frame.encoded_len();
-                self.schedule(ONE_WAY_DELAY, Task::Relay(id, frame));
+                let delays = self.link.queue_frame(self.time, true, id, frame.encoded_len());
+                self.schedule(delays.end, Task::Relay(id, frame));
             }
             Action::Close(id) => self.relays.close_connection(id),
             Action::PrepareProof(id, witness) => {

@@ -160,7 +160,7 @@ impl Round {
         view: &NetworkView,
     ) -> bool {
         self.open.retain(|&request_id, batch| {
-            let is_expired = context.is_due(batch.progress_time + READ_TIMEOUT);
+            let is_expired = context.is_timed_out(batch.progress_time + READ_TIMEOUT);
             if is_expired {
                 proxies.expire_request(context, request_id);
             }
@@ -168,7 +168,7 @@ impl Round {
         });
         while self.queued.is_empty() && self.wave_count <= NARROW_WAVE_COUNT {
             if let Some(&late_id) = self.open.keys().next() {
-                if !context.is_due(self.wave_deadline + 2 * view.get_longest_round_trip()) {
+                if !context.is_timed_out(self.wave_deadline + 2 * view.get_longest_round_trip()) {
                     return true;
                 }
                 proxies.probe_request_proxy(context, late_id);
@@ -280,7 +280,7 @@ impl Round {
         if batch.cursor.is_empty() && batch.preview.is_none() {
             batch.progress_time = context.now;
         }
-        self.wave_deadline = self.wave_deadline.max(batch.progress_time + proxy.round_trip + WAVE_MARGIN);
+        self.wave_deadline = self.wave_deadline.max(batch.progress_time + proxy.round_trip.get_mean() + WAVE_MARGIN);
         context.wake_at(batch.progress_time + READ_TIMEOUT);
         self.open
             .insert(proxies.send_request(context, &route, RequestKind::Read, &request, Schedule::Immediate), batch);

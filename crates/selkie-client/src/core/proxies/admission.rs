@@ -13,6 +13,7 @@ use crate::core::RequestId;
 use crate::core::context::{Context, ProofJob};
 use crate::core::roots::Roots;
 use crate::proof::{Claim, build_admit};
+use crate::timing::DelayEstimator;
 
 /// One process at a time connects for a home, so the other slot stays free for tools.
 const ADMISSION_SLOT: u16 = 0;
@@ -35,7 +36,7 @@ pub struct Admission {
 
 struct AdmitRequest {
     id: RequestId,
-    deadline: Timestamp,
+    sent_time: Timestamp,
 }
 
 impl Admission {
@@ -44,9 +45,15 @@ impl Admission {
     }
 
     /// Whether the proxy refuses this phone or gives no verdict.
-    pub fn has_failed(&self, context: &mut Context) -> bool {
+    pub fn has_failed(&self, context: &mut Context, round_trip: DelayEstimator) -> bool {
         self.refusal_count >= MAX_REFUSALS
-            || self.request.as_ref().is_some_and(|request| context.is_due(request.deadline))
+            || self.request.as_ref().is_some_and(|request| {
+                context.is_timed_out(request.sent_time + round_trip.get_mean() + VERDICT_TIMEOUT)
+            })
+    }
+
+    pub fn restart_timeout(&mut self, now: Timestamp) {
+        self.request.iter_mut().for_each(|request| request.sent_time = now);
     }
 }
 
@@ -120,6 +127,6 @@ impl Proxy {
 
     fn send_admit(&mut self, context: &mut Context, admit: wire::Admit) {
         let id = self.start_request(context, client_frame::Body::Admit(admit));
-        self.admission.request = Some(AdmitRequest { id, deadline: context.now + VERDICT_TIMEOUT });
+        self.admission.request = Some(AdmitRequest { id, sent_time: context.now });
     }
 }

@@ -10,6 +10,7 @@ use selkie_protocol::{Group, RelayId, RelayInfo, STORE_GROUP_SIZE, Timestamp};
 use super::{Proxies, Proxy};
 use crate::Result;
 use crate::core::context::Context;
+use crate::timing::compute_backoff;
 use crate::view::draw_relay;
 
 /// One proxy in use and one on standby.
@@ -20,6 +21,8 @@ pub(super) const MAX_PROXIES: usize = 6;
 const MAX_RACING_DIALS: usize = 8;
 /// A phone counts as arriving for this long after it has gone online or changed its network.
 const ARRIVAL_PERIOD: Duration = Duration::from_secs(10);
+/// It doubles once `MAX_PROXIES` dials have failed and no connection shows how long the round trip is.
+const CONNECT_TIMEOUTS: Range<Duration> = Duration::from_secs(6)..Duration::from_secs(12);
 const REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(4);
 const IDLE_REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(30);
 
@@ -117,8 +120,11 @@ impl Proxies {
             })
         };
         if let Some(relay) = draw_relay(&self.directory, network_time.epoch(), &mut context.rng, rank) {
-            let round_trip = self.estimate_round_trip(&relay);
-            self.proxies.push(Proxy::dial(context, relay, round_trip));
+            let connected = self.proxies.iter().filter(|proxy| proxy.view.is_some());
+            let link_round_trip = connected.map(|proxy| proxy.round_trip.get_mean()).min();
+            let round_trip = self.estimate_round_trip(&relay).max(link_round_trip.unwrap_or_default());
+            let round_count = if link_round_trip.is_some() { 0 } else { self.failed_dial_count / MAX_PROXIES as u32 };
+            self.proxies.push(Proxy::dial(context, relay, round_trip, compute_backoff(round_count, CONNECT_TIMEOUTS)));
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, proxy_frame, reply};
-use selkie_protocol::{RejectionCode, Timestamp};
+use selkie_protocol::{RejectionCode, RequestKind, Timestamp};
 
 use super::proxy::Probe;
 use super::{Proxies, Proxy, Reply};
@@ -12,7 +12,7 @@ use crate::core::roots::Roots;
 use crate::core::{ConnectionId, RequestId};
 use crate::error::{make_retryable, reject_unexpected_reply};
 use crate::store::CacheKey;
-use crate::view::ClockOffset;
+use crate::timing::DelayEstimator;
 use crate::{NetworkView, Result};
 
 /// Views that arrive this close together describe the same moment.
@@ -22,6 +22,7 @@ impl Proxies {
     pub fn handle_connected(&mut self, context: &mut Context, connection_id: ConnectionId) -> Result<()> {
         let directory = self.directory.clone();
         let Some(proxy) = self.find_proxy_mut(connection_id) else { return Ok(()) };
+        proxy.handle_connected(context.now);
         proxy.send_probe(context, Some(directory));
         proxy.send_stored_admission(context).map(drop)
     }
@@ -36,9 +37,15 @@ impl Proxies {
         let request_id = RequestId(frame.request_id);
         let Some((proxy, body)) = self.find_proxy_mut(connection_id).zip(frame.body) else { return Ok(()) };
         (proxy.last_frame_time, proxy.unanswered_bytes) = (context.now, 0);
+        proxy.finish_transfers(context.now, request_id);
         if let Some(probe) = proxy.probe.take_if(|probe| probe.request_id == request_id) {
             let sample = context.now.duration_since(probe.sent_time);
-            proxy.round_trip = if proxy.view.is_none() { sample } else { (proxy.round_trip + sample) / 2 };
+            // A probe that has waited behind a transfer says nothing about the path.
+            match (context.now < context.busy_period.0, &proxy.view) {
+                (true, _) => {}
+                (false, None) => proxy.round_trip = DelayEstimator::new(sample),
+                (false, Some(_)) => proxy.round_trip.record_sample(sample),
+            }
             proxy.flush_time = probe.sent_time;
             return self.handle_probe_answer(context, connection_id, probe, body);
         }
@@ -80,7 +87,7 @@ impl Proxies {
             self.fail_proxy(context, connection_id);
             return Ok(());
         };
-        let offset = ClockOffset::measure(&answer, probe.sent_time, context.now);
+        let offset = proxy.measure_offset(&answer, probe.sent_time, context.now);
         proxy.view_time = context.now;
         proxy.record_time(context.now, offset, &view.checkpoint, known_time);
         if proxy.view.replace(view.clone()).is_none() {
@@ -133,6 +140,10 @@ impl Proxies {
             proxy_frame::Body::Refusal(refusal) => (Err(refusal.into()), true),
             _ => (Err(make_retryable(reject_unexpected_reply())), false),
         };
+        if let Some(proxy) = self.find_proxy_mut(connection_id) {
+            proxy.unsealed_refusal_count =
+                if opened.is_ok() { 0 } else { proxy.unsealed_refusal_count + u32::from(kind != RequestKind::Read) };
+        }
         let forwarder = self.find_proxy_mut(connection_id).filter(|_| opened.is_err()).map(|proxy| {
             proxy.request_failure_time = Some(context.now);
             proxy.relay.id

@@ -7,6 +7,7 @@ mod frames;
 mod proxy;
 mod spread;
 mod time;
+mod transfers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -30,6 +31,8 @@ use crate::{NetworkView, Result};
 
 /// A relay that failed is chosen last for this long.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
+/// A proxy that answers probes, but refuses this many requests in a row, is replaced.
+const MAX_UNSEALED_REFUSALS: u32 = 32;
 /// The shortest time between two requests for a view.
 const VIEW_INTERVAL: Duration = Duration::from_millis(250);
 /// A tree request that finds its proxy's view older than this asks for a new one.
@@ -123,9 +126,9 @@ impl Proxies {
         }
     }
 
-    /// Returns the view while a proxy is connected. Until then the network time is unknown.
+    /// Returns the view once a connected proxy has reported the network time.
     pub fn get_view(&self) -> Option<NetworkView> {
-        self.view.clone().filter(|_| self.proxies.iter().any(|proxy| proxy.view.is_some()))
+        self.view.clone().filter(|_| self.proxies.iter().any(|proxy| proxy.clock_offset.is_some()))
     }
 
     pub fn directory(&self) -> &Arc<Directory> {
@@ -210,7 +213,7 @@ impl Proxies {
                     is_low_priority: matches!(schedule, Schedule::Retry | Schedule::Hedge),
                     is_retry: schedule == Schedule::Retry,
                 };
-                proxy.send_frame(context, request_id, client_frame::Body::Forward(forward));
+                proxy.send_forward(context, request_id, forward);
                 self.requests
                     .insert(request_id, OpenRequest { connection_id: route.connection_id, target, kind, opener });
             }
@@ -251,9 +254,19 @@ impl Proxies {
         let overdue = self.find_request_proxy(request_id).filter(|proxy| proxy.is_overdue(now));
         overdue.and_then(Proxy::get_silence_start).is_some_and(|silence_start| {
             self.proxies.iter().any(|other| {
-                other.is_admitted() && other.flush_time >= silence_start && now >= silence_start + 2 * other.round_trip
+                other.is_admitted()
+                    && other.flush_time >= silence_start
+                    && now >= silence_start + other.round_trip.get_timeout()
             })
         })
+    }
+
+    /// Whether a request that is planned for `time` should leave. It is a hedge if the request `open_id` is unanswered.
+    pub fn is_request_due(&self, context: &mut Context, open_id: Option<RequestId>, time: Timestamp) -> bool {
+        match open_id {
+            Some(request_id) => self.is_stalled(context.now, request_id) || context.is_timed_out(time),
+            None => context.is_due(time),
+        }
     }
 
     /// Checks that the proxy of a late request still answers, which also makes it send the replies that it holds back.
@@ -326,6 +339,9 @@ impl Proxies {
 
     /// Probes, gives up on and replaces connections. It runs last in a pass, after the requests that it watches.
     pub fn advance_connections(&mut self, context: &mut Context) -> Result<()> {
+        // After a wake only one proxy was asked for the time.
+        self.is_view_stale |= self.proxies.iter().all(|proxy| proxy.clock_offset.is_none())
+            && self.proxies.iter().any(|proxy| proxy.view.is_some() && proxy.is_overdue(context.now));
         self.request_view(context);
         let overdue = self.proxies.iter().filter(|proxy| proxy.is_overdue(context.now));
         let silence_start = overdue.filter_map(Proxy::get_silence_start).max().unwrap_or_default();
@@ -345,7 +361,9 @@ impl Proxies {
             context.is_due(time);
         }
         while let Some(failed) = self.proxies.iter().find(|proxy| {
-            proxy.get_failure_time().is_some_and(|time| context.is_due(time)) || proxy.admission.has_failed(context)
+            proxy.get_failure_time().is_some_and(|time| context.is_due(time))
+                || proxy.unsealed_refusal_count >= MAX_UNSEALED_REFUSALS
+                || proxy.admission.has_failed(context, proxy.round_trip)
         }) {
             self.fail_proxy(context, failed.connection_id);
         }

@@ -9,18 +9,18 @@ use selkie_protocol::wire::{self, client_frame};
 use selkie_protocol::{Directory, RelayInfo, Timestamp};
 
 use super::admission::Admission;
+use super::transfers::Transfers;
 use crate::NetworkView;
-use crate::core::context::Context;
+use crate::core::context::{BusyPeriod, Context};
 use crate::core::{Action, ConnectionId, RequestId};
+use crate::timing::DelayEstimator;
 use crate::view::ClockOffset;
 
-/// From the dial to the first view.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
 /// A dial gets a competitor after its round trips and `SUSPICION_MARGIN`, but no sooner than this.
 const MIN_DIAL_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// TCP, TLS and the first view.
 const DIAL_ROUND_TRIP_COUNT: u32 = 3;
-/// A proxy that stays silent this long after a probe is given up.
+/// A proxy that stays silent this long after a probe is given up, unless the round trip is long.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A proxy that is silent for two round trips and this margin after a probe is used last.
 const SUSPICION_MARGIN: Duration = Duration::from_millis(200);
@@ -34,9 +34,14 @@ pub struct Proxy {
     pub relay: Arc<RelayInfo>,
     pub view: Option<NetworkView>,
     pub admission: Admission,
-    /// A moving average over the probes. Before the first, the estimate that the dial was given.
-    pub round_trip: Duration,
-    /// Before the first frame, when the dial started.
+    /// Over the probes. Before the first, that of the handshake or the estimate that the dial was given.
+    pub round_trip: DelayEstimator,
+    /// For the handshake, and again for the first view, unless the round trip is long.
+    connect_timeout: Duration,
+    pub transfers: Transfers,
+    /// A copy of the context's.
+    pub busy_period: BusyPeriod,
+    /// Before the first frame, when the dial started or its handshake ended.
     pub last_frame_time: Timestamp,
     /// When the last answered probe left. The proxy sent every reply that it held back before that answer.
     pub flush_time: Timestamp,
@@ -50,6 +55,8 @@ pub struct Proxy {
     pub clock_offset: Option<ClockOffset>,
     /// When a request last ended without a sealed answer from its target.
     pub request_failure_time: Option<Timestamp>,
+    /// Requests that it has ended without a sealed answer since its last sealed one, except reads, which fail in bulk.
+    pub unsealed_refusal_count: u32,
     pub probe: Option<Probe>,
     /// Bytes sent since the last frame arrived.
     pub unanswered_bytes: u64,
@@ -65,7 +72,7 @@ pub struct Probe {
 
 impl Proxy {
     /// `round_trip` is an estimate, which delays the dial's hedge.
-    pub fn dial(context: &mut Context, relay: Arc<RelayInfo>, round_trip: Duration) -> Self {
+    pub fn dial(context: &mut Context, relay: Arc<RelayInfo>, round_trip: Duration, connect_timeout: Duration) -> Self {
         let connection_id = ConnectionId(context.allocate_id());
         context.actions.push_back(Action::Connect(connection_id, relay.clone()));
         Self {
@@ -73,7 +80,10 @@ impl Proxy {
             relay,
             view: None,
             admission: Admission::default(),
-            round_trip,
+            round_trip: DelayEstimator::new(round_trip),
+            connect_timeout,
+            transfers: Transfers::default(),
+            busy_period: context.busy_period,
             last_frame_time: context.now,
             flush_time: context.now,
             view_request_time: context.now,
@@ -81,6 +91,7 @@ impl Proxy {
             distrust_end_time: context.now,
             clock_offset: None,
             request_failure_time: None,
+            unsealed_refusal_count: 0,
             probe: None,
             unanswered_bytes: 0,
         }
@@ -116,22 +127,27 @@ impl Proxy {
 
     /// Returns when the connection counts as dead, if it is waiting for an answer.
     pub fn get_failure_time(&self) -> Option<Timestamp> {
-        if self.view.is_none() {
-            return Some(self.last_frame_time + CONNECT_TIMEOUT);
-        }
+        let min_timeout = 2 * self.round_trip.get_timeout();
         let upload_time = Duration::from_millis(self.unanswered_bytes / SLOW_UPLINK_BYTES_PER_MS);
-        self.get_silence_start().map(|time| time + PROBE_TIMEOUT + upload_time)
+        Some(self.busy_period.extend_deadline(match self.view {
+            None => self.last_frame_time + self.connect_timeout.max(min_timeout),
+            Some(_) => self.get_silence_start()? + PROBE_TIMEOUT.max(min_timeout) + upload_time,
+        }))
     }
 
     /// Returns when the dial or the open probe is overdue.
     pub fn get_overdue_time(&self) -> Option<Timestamp> {
-        match self.view {
-            None => {
-                let dial_time = DIAL_ROUND_TRIP_COUNT * self.round_trip + SUSPICION_MARGIN;
-                Some(self.last_frame_time + dial_time.max(MIN_DIAL_HEDGE_DELAY))
-            }
-            Some(_) => self.get_silence_start().map(|time| time + 2 * self.round_trip + SUSPICION_MARGIN),
-        }
+        let dial_time = DIAL_ROUND_TRIP_COUNT * self.round_trip.get_mean() + SUSPICION_MARGIN;
+        Some(self.busy_period.extend_deadline(match self.view {
+            None => self.last_frame_time + dial_time.max(MIN_DIAL_HEDGE_DELAY),
+            Some(_) => self.get_silence_start()? + self.round_trip.get_timeout() + SUSPICION_MARGIN,
+        }))
+    }
+
+    /// Takes the handshake as the first measurement of the path.
+    pub fn handle_connected(&mut self, now: Timestamp) {
+        let dial_time = std::mem::replace(&mut self.last_frame_time, now);
+        self.round_trip = DelayEstimator::new(now.duration_since(dial_time) / (DIAL_ROUND_TRIP_COUNT - 1));
     }
 
     pub fn is_overdue(&self, now: Timestamp) -> bool {

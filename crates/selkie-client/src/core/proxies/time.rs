@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selkie_protocol::{Checkpoint, Epoch, Timestamp};
+use selkie_protocol::{Checkpoint, Epoch, Timestamp, wire};
 
 use super::{Proxies, Proxy};
 use crate::Result;
@@ -14,9 +14,17 @@ use crate::view::ClockOffset;
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(250);
 /// A checkpoint's time is near its signers' clocks, so a network time that is further behind it is false.
 const MAX_CHECKPOINT_LEAD: Duration = Duration::from_secs(15);
+/// A view that has taken longer has waited in a queue, and replaces no earlier measurement.
+const MAX_MEASUREMENT_TIME: Duration = Duration::from_secs(5);
 const TIME_DISTRUST_PERIOD: Duration = Duration::from_secs(3600);
 
 impl Proxy {
+    /// Returns the clock offset after `view`, which was requested at `sent_time`.
+    pub(super) fn measure_offset(&self, view: &wire::View, sent_time: Timestamp, now: Timestamp) -> ClockOffset {
+        let earlier_offset = self.clock_offset.filter(|_| now > sent_time + MAX_MEASUREMENT_TIME);
+        earlier_offset.unwrap_or_else(|| ClockOffset::measure(view, sent_time, now))
+    }
+
     /// Notes the `offset` of a view with `checkpoint`. `known_time` is that of the newest checkpoint before it.
     pub(super) fn record_time(
         &mut self,
@@ -39,6 +47,22 @@ impl Proxies {
     pub fn has_opened(&self, now: Timestamp, epoch: Epoch) -> bool {
         let signed_time = self.view.as_ref().map(|view| view.checkpoint.time);
         signed_time.max(self.confirmed_offset.map(|offset| offset.to_network_time(now))) >= Some(epoch.open_time())
+    }
+
+    /// Keeps the connections after the phone's clock has jumped ahead. Their silence meanwhile does not count, and the
+    /// network time is measured again, because a sleep and a change of the clock look the same.
+    pub fn handle_wake(&mut self, context: &mut Context) {
+        self.confirmed_offset = None;
+        let source_id = self.choose_proxy(context.now, |_| Some(())).map(|proxy| proxy.connection_id);
+        for proxy in &mut self.proxies {
+            (proxy.last_frame_time, proxy.clock_offset) = (context.now, None);
+            proxy.admission.restart_timeout(context.now);
+            let awaits_view = proxy.probe.take().is_some_and(|probe| probe.held_directory.is_some());
+            if awaits_view || proxy.view.is_some() {
+                let needs_view = awaits_view || Some(proxy.connection_id) == source_id;
+                proxy.send_probe(context, needs_view.then(|| self.directory.clone()));
+            }
+        }
     }
 
     /// Whether two proxies disagree about the time, so that a third has to decide.

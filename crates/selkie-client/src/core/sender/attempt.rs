@@ -114,6 +114,10 @@ impl Attempt {
         Groups::new(&self.roster, validators, self.roster.get_stores(self.envelope.tag().prefix()))
     }
 
+    pub fn has_open_request(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
     /// Removes and returns the request `request_id`, if this attempt has it open.
     pub fn take_request(&mut self, request_id: RequestId) -> Option<Request> {
         self.requests.extract_if(.., |request| request.id == request_id).next()
@@ -127,9 +131,10 @@ impl Attempt {
         backlog: &Backlog,
         is_in_backlog: bool,
     ) -> Option<Turn> {
-        let is_stalled = self.requests.last().is_some_and(|request| proxies.is_stalled(context.now, request.id));
         let turn = backlog.get_turn(is_in_backlog, self.request_count, self.requests.len());
-        let is_due = is_stalled || context.is_due(self.next_send_time);
+        let is_due =
+            proxies.is_request_due(context, self.requests.last().map(|request| request.id), self.next_send_time)
+                && proxies.has_upload_capacity(context.now, self.envelope.payload().len());
         (is_due && (turn != Turn::Paced || backlog.is_send_due(context))).then_some(turn)
     }
 
@@ -154,7 +159,8 @@ impl Attempt {
         let Some(proxy) = self.choose_proxy(context, proxies, get_coordinator(self.coordinator_index).id)? else {
             return Ok(false);
         };
-        let (proxy_id, connection_id, proxy_round_trip) = (proxy.relay.id, proxy.connection_id, proxy.round_trip);
+        let (proxy_id, connection_id, proxy_round_trip) =
+            (proxy.relay.id, proxy.connection_id, proxy.round_trip.get_mean());
         let index = (self.coordinator_index..self.coordinator_index + coordinators.len())
             .min_by_key(|&index| {
                 let relay_id = get_coordinator(index).id;
@@ -173,7 +179,7 @@ impl Attempt {
         // A paced request's hedge would displace another phone's retry.
         let min_delay = if turn == Turn::Paced { SLOW_ANSWER_TIMEOUT } else { context.get_min_hedge_delay() };
         let hedge_delay = (path_time + HEDGE_MARGIN).max(usual_latency).max(min_delay) * self.requests.len() as u32;
-        self.next_send_time = context.now + hedge_delay.min(MAX_HEDGE_DELAY);
+        self.next_send_time = context.now + hedge_delay.min(MAX_HEDGE_DELAY.max(2 * path_time));
         context.wake_at(self.next_send_time);
         Ok(true)
     }

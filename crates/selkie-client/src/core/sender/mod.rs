@@ -20,6 +20,7 @@ use self::slots::SlotTable;
 use super::context::{Context, ProofJob};
 use super::proxies::{Proxies, Reply};
 use super::roots::Roots;
+use crate::timing::DelayEstimator;
 use crate::{Membership, NetworkView, Result};
 
 /// How much of the outbox is in memory. Several epochs' worth, so that blocked channels hold up no others.
@@ -46,8 +47,8 @@ pub struct Sender {
     prepare_expiry_times: VecDeque<Timestamp>,
     last_use_time: Option<Timestamp>,
     root_prefetch_lead: Duration,
-    /// A moving average of the time from a request to its acceptance.
-    average_latency: Duration,
+    /// From a request to its acceptance.
+    latency: DelayEstimator,
 }
 
 impl Sender {
@@ -63,7 +64,7 @@ impl Sender {
             prepare_expiry_times: VecDeque::new(),
             last_use_time: None,
             root_prefetch_lead: ROOT_PREFETCH_LEAD.start,
-            average_latency: Duration::ZERO,
+            latency: DelayEstimator::default(),
         }
     }
 
@@ -103,7 +104,7 @@ impl Sender {
             let mut queue: Vec<_> = self.queue.iter_mut().collect();
             queue.sort_by_key(|sending| sending.attempt.as_ref().map(|attempt| attempt.next_send_time));
             for sending in queue {
-                pass.advance_attempt(sending, 2 * self.average_latency)?;
+                pass.advance_attempt(sending, self.latency.get_timeout())?;
             }
             (0..self.prepare_expiry_times.len()).try_for_each(|_| pass.prepare_spare_proof(current))?;
             current.release_slots();
@@ -136,7 +137,7 @@ impl Sender {
             Outcome::Deferred => sending.defer_message(context)?,
             Outcome::Accepted(latency) => {
                 context.store.accept_message(sending.outgoing.uid, epoch, context.environment.keeps_history)?;
-                self.average_latency = (self.average_latency * 3 + latency) / 4;
+                self.latency.record_sample(latency);
                 self.remove_message(context, index);
             }
             Outcome::StaleRoot => roots.discard_paths(),

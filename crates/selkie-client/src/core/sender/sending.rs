@@ -134,7 +134,9 @@ impl Sending {
         if !is_prepared_only {
             table.reserve_slot(pass.context, pass.roots, pass.secret, index)?;
         }
-        if pass.proxies.is_admitted() && pass.proxies.has_opened(pass.context.now, table.epoch) {
+        if !pass.proxies.has_opened(pass.context.now, table.epoch) {
+            pass.wait_for_view();
+        } else if pass.proxies.is_admitted() {
             self.attempt = pass.bind_slot(&mut table.slots[index], draft, roster, self)?;
         }
         Ok(())
@@ -186,7 +188,9 @@ impl Pass<'_> {
         let network_time = self.context.get_network_time();
         let lacks_quorum = !self.view.has_vote_quorum(groups.validators)
             || (network_time >= epoch.end_time() && !self.view.has_write_quorum(groups.stores));
-        self.context.is_network_time_due(epoch.close_time() - CLOSE_MARGIN)
+        let end_time = self.context.clock_offset.to_local_time(epoch.close_time() - CLOSE_MARGIN);
+        // An open request's acceptance can be waiting behind a download.
+        (self.context.is_due(end_time) && (!attempt.has_open_request() || self.context.is_timed_out(end_time)))
             || network_time < epoch.open_time()
             || (lacks_quorum && self.context.now >= attempt.next_send_time)
     }

@@ -19,6 +19,7 @@ use crate::core::mailbox::Mailbox;
 use crate::core::proxies::{Proxies, Proxy, Reply, Route, Schedule};
 use crate::error::reject_unexpected_reply;
 use crate::store::ChannelId;
+use crate::timing::compute_backoff;
 use crate::view::{draw_relay, verify_message};
 
 /// How long before an epoch the proxy releases the fanout's request. A fixed moment would link a phone's epochs.
@@ -150,7 +151,7 @@ impl Subscription {
             }
         }
         if let Some((request_id, fanout)) = self.fanout.id.zip(self.fanout.target)
-            && (self.confirmation_deadline.is_some_and(|time| context.is_due(time))
+            && (self.confirmation_deadline.is_some_and(|time| context.is_timed_out(time))
                 || self.held_deadline.is_some_and(|deadline| has_missed(context, proxies, request_id, deadline)))
         {
             proxies.probe_request_proxy(context, request_id);
@@ -180,9 +181,11 @@ impl Subscription {
             Role::Fanout => {
                 let rank = |relay_id| (self.witness.target == Some(relay_id), used_relays.contains(&relay_id));
                 let route = proxies.draw_route(context, proxy, rank)?;
-                let round_trip =
-                    proxy.round_trip + view.get_round_trip(&route.target.region) + view.get_longest_round_trip();
-                let timeout = round_trip + CONFIRMATION_MARGIN * (1 << self.fanout.failure_count.min(3));
+                let round_trip = proxy.round_trip.get_mean()
+                    + view.get_round_trip(&route.target.region)
+                    + view.get_longest_round_trip();
+                let timeout = round_trip
+                    + compute_backoff(self.fanout.failure_count, CONFIRMATION_MARGIN..8 * CONFIRMATION_MARGIN);
                 self.confirmation_deadline = release_time.is_none().then_some(context.now + timeout);
                 self.held_deadline = release_time.map(|time| context.clock_offset.to_local_time(time) + timeout);
                 self.confirmation_deadline.inspect(|&time| context.wake_at(time));

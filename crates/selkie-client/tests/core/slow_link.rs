@@ -1,0 +1,135 @@
+//! A phone's link with little bandwidth or a long round trip, and a phone that sleeps.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use selkie_client::{ConnectionId, Event};
+use selkie_protocol::Timestamp;
+
+use crate::world::{ONE_WAY_DELAY, World};
+
+const PACKET_BYTES: u64 = 1400;
+const LARGE_TEXT_BYTES: usize = 60_000;
+/// The size class of such a text, at 8 KB/s.
+const TRANSFER_TIME: Duration = Duration::from_millis(8400);
+
+/// The phone's link. Frames wait in a queue of unlimited length.
+pub struct Link {
+    pub one_way_delay: Duration,
+    bytes_per_ms: u64,
+    /// Whether the connections share one queue in each direction, or each has the whole bandwidth.
+    is_shared: bool,
+    /// By whether the queue is the uplink's, and its connection.
+    idle_times: BTreeMap<(bool, Option<ConnectionId>), Timestamp>,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        Self { one_way_delay: ONE_WAY_DELAY, bytes_per_ms: u64::MAX, is_shared: true, idle_times: BTreeMap::new() }
+    }
+}
+
+impl Link {
+    /// Queues a frame, and returns the delays until its first and its last byte arrive.
+    pub fn queue_frame(
+        &mut self,
+        now: Timestamp,
+        is_uplink: bool,
+        id: ConnectionId,
+        byte_count: usize,
+    ) -> Range<Duration> {
+        let idle_time = self.idle_times.entry((is_uplink, (!self.is_shared).then_some(id))).or_default();
+        let start_time = now.max(*idle_time);
+        *idle_time = start_time + Duration::from_millis(byte_count as u64 / self.bytes_per_ms);
+        start_time.duration_since(now) + self.one_way_delay..idle_time.duration_since(now) + self.one_way_delay
+    }
+
+    /// Returns the delays of a frame's packets but the last.
+    pub fn list_packet_delays(&self, delays: Range<Duration>) -> Vec<Duration> {
+        let interval = Duration::from_millis(PACKET_BYTES.div_ceil(self.bytes_per_ms));
+        (1..).map(|index| delays.start + interval * index).take_while(|delay| delays.contains(delay)).collect()
+    }
+}
+
+fn connect_over_8_kb_per_s(is_shared: bool) -> World {
+    let mut world = World::new(30, 1, 0);
+    world.link = Link { bytes_per_ms: 8, is_shared, ..Link::default() };
+    world.run_for(Duration::from_secs(10));
+    world.costs = Default::default();
+    world
+}
+
+#[test]
+fn large_messages_cross_8_kb_per_s_once_in_each_direction() {
+    for (is_shared, message_count) in [(true, 1), (false, 1), (true, 12)] {
+        let mut world = connect_over_8_kb_per_s(is_shared);
+        let proxies = world.relays.proxies.clone();
+        let ids: Vec<_> = (0..message_count).map(|_| world.send(&"x".repeat(LARGE_TEXT_BYTES))).collect();
+        // The last acceptance waits behind the download of the phone's own message.
+        world.run_for(TRANSFER_TIME * message_count * 5 / 4 + TRANSFER_TIME);
+        assert_eq!(world.list_accepted(&ids).len(), ids.len(), "is_shared {is_shared}");
+        assert_eq!((world.take_texts().len(), &world.relays.proxies), (ids.len(), &proxies));
+        assert!(world.costs.frame_bytes < 5 * LARGE_TEXT_BYTES / 2 * ids.len(), "{:?}", world.costs);
+    }
+}
+
+#[test]
+fn large_message_leaves_a_paused_proxy_within_two_seconds() {
+    let mut world = World::connect(9, 1);
+    world.send("first");
+    world.run_for(Duration::from_secs(1));
+    world.relays.paused.insert(world.relays.publishes[0].proxy);
+    let ids: Vec<_> = (0..5).map(|_| world.send(&"x".repeat(LARGE_TEXT_BYTES))).collect();
+    world.run_for(Duration::from_secs(2));
+    assert_eq!(world.list_accepted(&ids).len(), ids.len());
+}
+
+#[test]
+fn long_round_trip_costs_no_connection_and_no_second_request() {
+    for round_trip in [2200, 4000].map(Duration::from_millis) {
+        let mut world = World::new(9, 1, 0);
+        world.link.one_way_delay = round_trip / 2;
+        world.run_for(12 * round_trip);
+        assert!(world.core.get_connectivity().is_caught_up, "{round_trip:?}");
+        let (proxies, id) = (world.relays.proxies.clone(), world.send("hello"));
+        world.run_for(2 * round_trip + Duration::from_secs(1));
+        assert_eq!(world.list_accepted(&[id]).len(), 1);
+        world.run_for(Duration::from_secs(120));
+        assert_eq!((world.relays.publishes.len(), world.take_texts().len(), proxies.len()), (1, 1, 2));
+        assert_eq!(world.relays.proxies, proxies);
+    }
+}
+
+#[test]
+fn wake_keeps_the_connections_and_the_frame_that_caused_it() {
+    // If the clock was set, the network's time has not moved with it.
+    for clock_step_ms in [0, 1_800_000] {
+        let mut world = World::connect(9, 1);
+        let proxies = world.relays.proxies.clone();
+        // This leaves a probe unanswered during the step.
+        world.core.prepare(world.time);
+        world.publish_text("theirs");
+        world.run_for(ONE_WAY_DELAY - Duration::from_millis(1));
+        world.clock_skew_ms = clock_step_ms;
+        world.core.handle_event(world.get_phone_time(), Event::Woken);
+        world.run_for(Duration::from_millis(1));
+        assert_eq!(world.take_texts(), ["theirs"]);
+
+        let (epoch, id) = (world.time.epoch(), world.send("ours"));
+        world.run_for(Duration::from_secs(2));
+        assert_eq!((world.list_accepted(&[id]), world.take_texts()), (vec![epoch], vec!["ours".to_owned()]));
+        assert_eq!((world.relays.publishes.len(), &world.relays.proxies), (1, &proxies));
+    }
+}
+
+#[test]
+fn wake_replaces_connections_that_have_died_meanwhile() {
+    let mut world = World::connect(30, 1);
+    world.run_for(Duration::from_secs(610));
+    world.relays.paused.extend(world.relays.proxies.values());
+    world.core.handle_event(world.time, Event::Woken);
+    world.publish_text("hello");
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.take_texts(), ["hello"]);
+}

@@ -1,0 +1,41 @@
+# Slow links and sleeping phones
+
+## Problem
+
+A 60 KB message over 8 KB/s was still queued after 80 s and ten times its size. Its upload takes 8 s, but a hedge left after
+0.5 s and shared the link, and the probes behind both timed out. At a round trip of 2.2 s the three round trips of a dial
+exceeded its 6 s. A sleep of over 2 s closed every connection before the frame that had woken the phone was read.
+
+## Options for an upload
+
+A download shows its progress below TLS. An upload disappears into buffers. Only the last option was built.
+
+| Option | Objection |
+|---|---|
+| A timeout by size alone | A paused proxy would cost every large message 30 s. |
+| The socket's unacknowledged bytes | Not available through a `Dialer`, and wrong behind any TCP proxy. |
+| Compare with the standby's probe | It answers at once if each connection has its own queue. |
+| The proxy acknowledges parts of a frame | A new frame, and work for the relay on its hottest path. |
+| A probe before the upload and one after it | Chosen. A paused proxy fails the first as fast as before. One that stops in between costs up to 60 s. |
+
+## Results
+
+Real relays on loopback, a busy machine, a dialer with one unlimited queue in each direction, one run each. The time to acceptance
+includes the download of the phone's own message, behind which the receipts wait.
+
+| Link | Register | Catch up | 60 KB accepted | Bytes sent |
+|---|---|---|---|---|
+| 8 KB/s, 50 ms | 0.7 s | 0.9 s | 17.1 s | 136 KB, and 68 KB after the first fix below |
+| Fast, 2.2 s | 8.9 s | 11.3 s | 6.7 s | 68 KB |
+| 8 KB/s, 2.2 s | 10.1 s | 11.5 s | 21.4 s | 68 KB |
+
+## What failed first
+
+- The first probe shares a TLS record with the upload. Phones now write records of 1,400 bytes, but even that takes 175 ms, and
+  the hedge left sooner. The scripted link has no records and did not show it. The hedge now allows 250 ms for one packet.
+- Twelve large messages took 15 uploads. Three were abandoned when their epoch closed, with the acceptance already in the queue.
+  Extending every attempt was worse, 7 accepted instead of 11, because some then left for a closed epoch. Only open requests wait.
+- After a wake the phone cancelled subscriptions by a clock that it had not checked, and lost the frame again. It now does nothing
+  that depends on the time until one proxy has reported it, which costs one view of about 560 bytes per wake.
+
+A registration at 2.2 s still opens 31 connections, because its hedges start before any round trip is known.
