@@ -5,7 +5,7 @@ use rand::rngs::ChaCha20Rng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use selkie_protocol::RejectionCode;
-use selkie_storage::{DiskFault, MemoryDisk};
+use selkie_storage::{Disk, DiskFault, MemoryDisk};
 use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
@@ -319,5 +319,29 @@ async fn entry_that_two_wipes_leave_on_one_follower_is_not_lost() {
         sleep(SETTLE_TIME).await;
         cluster.expect_member_count(0..5, 1).await;
         cluster.get_chain();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_with_a_damaged_log_or_snapshot_recover_from_their_peers() {
+    for damaged_prefix in ["registry-log", "registry-state", "registry-block", ""] {
+        let cluster = Cluster::start().await;
+        let (leader, followers) = cluster.find_leader().await;
+        cluster.register_member(&TestMember::new(1)).await;
+        compact_logs(&cluster, &[leader, followers[0]]).await;
+        cluster.register_member(&TestMember::new(2)).await;
+        for index in [leader, followers[0]] {
+            let disk = cluster.copy_disk(index);
+            let files = disk.list_files().unwrap().into_iter().filter(|(name, _)| name.starts_with(damaged_prefix));
+            let files: Vec<_> = files.collect();
+            assert!(!files.is_empty(), "no file name starts with {damaged_prefix}");
+            files.into_iter().for_each(|(name, length)| disk.flip_bit(&name, length as usize * 8 / 2));
+            cluster.replace_disk(index, disk);
+            cluster.start_relay(index);
+        }
+        cluster.wait_until_running(0..5).await;
+        cluster.register_member(&TestMember::new(3)).await;
+        cluster.expect_member_count(0..5, 3).await;
+        (0..9).for_each(|index| cluster.kill_relay(index));
     }
 }

@@ -220,3 +220,18 @@ fn version_1_chain_and_evidence_load_without_help_from_peers() {
         wait_until_blocked(&mut cluster, 1, number, |index| index == 5);
     }
 }
+
+#[test]
+fn evidence_after_a_damaged_record_is_kept() {
+    let mut cluster = Cluster::start(6);
+    cluster.add_member(1);
+    cluster.run_for(SECOND);
+    cluster.partition(|index| index == 5);
+    for number in [0, 1] {
+        report_offender(&mut cluster, 5, number);
+        cluster.run_for(SECOND);
+    }
+    cluster.disks[5].flip_bit("evidence-0.seg", 50 * 8);
+    cluster.restart_node(5);
+    wait_until_blocked(&mut cluster, 1, 1, |index| index == 5);
+}
