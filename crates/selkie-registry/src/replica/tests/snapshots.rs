@@ -201,7 +201,9 @@ async fn sources_keep_their_logs_for_a_slow_download_and_purge_them_afterwards()
 
     cluster.expect_member_count(0..5, 1).await;
     cluster.register_member(&TestMember::new(2)).await;
-    cluster.expect_member_count(0..5, 2).await;
+    // The 150 pages of the log take 0.45 s each, so there is time to send them only once.
+    sleep(Duration::from_secs(80)).await;
+    assert!((0..5).all(|index| cluster.get_replica(index).unwrap().get_member_count() == Some(2)));
     cluster.wait_until("the log is purged", || node.log.read_log().purged.next_index() > 10_000).await;
 }
 
