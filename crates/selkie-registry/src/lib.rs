@@ -22,6 +22,9 @@ pub use request::{Request, sign_command, verify_request};
 pub use restore::{RestoreOrder, Restored, restore_backup};
 pub use state::PublishedChain;
 
+/// The length of an Ed25519 signature.
+const SIGNATURE_BYTES: usize = 64;
+
 /// Runs hashing or disk work on tokio's blocking pool.
 async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {

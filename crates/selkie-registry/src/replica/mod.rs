@@ -1,5 +1,6 @@
 //! A registry replica inside a relay.
 
+mod broadcast_limiter;
 mod call_limiter;
 mod calls;
 mod confirmations;

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::Host;
+use super::broadcast_limiter::BroadcastLimiter;
 use super::call_limiter::CallLimiter;
 use super::confirmations::Confirmations;
 use super::messages::{Heartbeat, Message, PeerRequest};
@@ -49,6 +50,7 @@ pub struct Node {
     pub confirmations: Mutex<Confirmations>,
     pub progress: Mutex<Progress>,
     pub call_limiter: CallLimiter,
+    broadcast_limiter: BroadcastLimiter,
     pub submissions: SingleFlight<Result<Outcome, Rejection>>,
 }
 
@@ -72,6 +74,7 @@ impl Node {
             head: watch::Sender::new(None),
             confirmations: Mutex::default(),
             progress: Mutex::default(),
+            broadcast_limiter: BroadcastLimiter::new(),
             call_limiter: CallLimiter::default(),
             submissions: SingleFlight::new(),
             host,
@@ -156,7 +159,8 @@ impl Node {
             }) if self.is_deposed(from) => {}
             Ok(Message::Request { id, request }) => self.handle_peer_request(from, id, request, encoded.len()),
             Ok(Message::Response { id, response }) => self.peers.handle_response(from, id, response),
-            Ok(Message::Heartbeat(heartbeat)) if heartbeat.observation.replica_id != from.0 => {}
+            Ok(Message::Heartbeat(heartbeat)) if !heartbeat.observation.is_well_formed(from) => {}
+            Ok(Message::Heartbeat(_) | Message::Signatures(_)) if !self.broadcast_limiter.admit_message(from) => {}
             Ok(Message::Heartbeat(heartbeat)) => {
                 let signatures = heartbeat.unsigned_height.map(|height| self.signer.lock().list_signatures(height));
                 if let Some(signatures) = signatures.filter(|signatures| !signatures.is_empty()) {

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::node::Node;
 use crate::raft::Raft;
+use crate::state::Registry;
 
 /// Raft handles no message while it writes to the disk. It is stalled once it has handled none for this long.
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -19,6 +20,7 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 const STALL_MEMORY: Duration = Duration::from_secs(120);
 /// How long a checkpoint or a handover may be due. It exceeds an election and a commit at round trips of 2 s.
 const DUTY_TIMEOUT: Duration = Duration::from_secs(8);
+const DUTY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A complaint lasts until the next replica that the relay asks, 3 s later, has the same cause.
 const COMPLAINT_LIFETIME: Duration = Duration::from_secs(8);
 /// Long enough for an election, and short because a majority may need the deposed replica.
@@ -59,6 +61,10 @@ impl Node {
 
     /// Complains that `leader_id` has left work undone for too long, if it is still this follower's leader.
     pub fn report_stalled_leader(&self, leader_id: Option<RelayId>) {
+        // A replica that lags behind the majority is itself the cause.
+        if self.compute_heartbeat_floor(|heartbeat| heartbeat.signed_height) > Some(self.get_signed_height()) {
+            return;
+        }
         if let Some(leader_id) = leader_id.filter(|&id| id != self.host.id && Some(id) == self.get_leader_id()) {
             self.progress.lock().complaint = Some((leader_id, Instant::now() + COMPLAINT_LIFETIME));
         }
@@ -73,6 +79,7 @@ impl Node {
             never = self.monitor_raft(raft) => never,
             never = self.monitor_duty(find_due_cut) => never,
             never = self.monitor_duty(find_due_handover) => never,
+            never = self.monitor_cut_rate() => never,
             never = self.monitor_complaints() => never,
         }
     }
@@ -92,15 +99,25 @@ impl Node {
 
     /// `find_due_work` returns a number that changes whenever the leader finishes some of that work.
     async fn monitor_duty(&self, find_due_work: impl Fn() -> Option<u64>) -> Infallible {
-        const CHECK_COUNT: u32 = 16;
         let (mut last_state, mut repeat_count) = (None, 0);
         loop {
             let state = self.get_leader_id().zip(find_due_work());
             repeat_count = if std::mem::replace(&mut last_state, state) == state { repeat_count + 1 } else { 0 };
-            if repeat_count >= CHECK_COUNT {
+            if DUTY_CHECK_INTERVAL * repeat_count >= DUTY_TIMEOUT {
                 self.report_stalled_leader(state.map(|(leader_id, _)| leader_id));
             }
-            sleep(DUTY_TIMEOUT / CHECK_COUNT).await;
+            sleep(DUTY_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// A flood of checkpoints would keep relays from following the chain, and shorten their history.
+    async fn monitor_cut_rate(&self) -> Infallible {
+        loop {
+            let (leader_id, height) = (self.get_leader_id(), self.read_registry(Registry::get_height));
+            sleep(DUTY_CHECK_INTERVAL).await;
+            if self.read_registry(|registry| registry.get_height() > height + 1 && registry.has_excess_cuts()) {
+                self.report_stalled_leader(leader_id);
+            }
         }
     }
 

@@ -12,11 +12,14 @@ use selkie_protocol::{PublicKey, RelayId};
 use tokio::time::Instant;
 
 use super::node::Node;
+use crate::codec;
 use crate::raft::{Entry, LogId, MAX_ENTRIES_PER_MESSAGE, Membership, Types, Vote};
 use crate::state::decode_directory;
 
 /// How far a term may exceed what two other replicas have. Exhausting the terms then takes 2^44 elections.
 const MAX_TERM_STEP: u64 = 1 << 20;
+/// The longest valid command is an order to cut in which each replica names the most dead relays.
+const MAX_ENTRY_BYTES: usize = 3072;
 /// Leaves room for openraft's unchecked additions.
 const MAX_LOG_INDEX: u64 = u64::MAX / 2;
 
@@ -91,7 +94,9 @@ impl Node {
 
     /// Returns whether `entry` is valid as far as that can be known before it is applied.
     pub fn is_valid_entry(&self, entry: &Entry) -> bool {
-        let EntryPayload::Membership(membership) = &entry.payload else { return true };
+        let EntryPayload::Membership(membership) = &entry.payload else {
+            return codec::encode(entry).len() <= MAX_ENTRY_BYTES;
+        };
         let applied_count = self.machine.applied.borrow().meta.last_log_id.next_index();
         entry.log_id.index < applied_count || self.is_valid_membership(membership)
     }

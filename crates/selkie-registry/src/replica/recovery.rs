@@ -198,7 +198,10 @@ impl Node {
         let confirmed =
             if is_behind_chain { claims.iter().take(2).rfind(|report| report.is_running) } else { claims.get(1) };
         if is_behind_chain && confirmed.is_none() {
-            let detail = format!("the best log ends at height {height}, but relays hold height {published_height}");
+            let detail = format!(
+                "the best log ends at height {height}, but relays hold height {published_height}; \
+                 if no replica has more, run `selkie network restore`"
+            );
             return Err(io::Error::other(detail));
         }
         let deadline = Instant::now() + UNCONFIRMED_LOG_TIMEOUT;

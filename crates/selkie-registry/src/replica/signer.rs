@@ -10,13 +10,13 @@ use selkie_protocol::{Network, NetworkId, RelayId, RelayKeys, Timestamp, encode_
 use selkie_rln::MerkleTree;
 
 use super::messages::CheckpointSignatures;
+use crate::SIGNATURE_BYTES;
 use crate::state::Cut;
 
 /// A replica signs the chain only up to a checkpoint whose time is this near its own clock.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 /// Signatures are kept, and sent on request, for this many heights past the first unsigned one.
 const HEIGHT_WINDOW: u64 = 64;
-const SIGNATURE_BYTES: usize = 64;
 
 /// A checkpoint with a majority's signatures.
 #[derive(Clone)]

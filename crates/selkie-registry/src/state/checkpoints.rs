@@ -63,6 +63,15 @@ impl Registry {
         (is_urgent || has_changes) && elapsed >= interval
     }
 
+    /// Returns whether the last checkpoints are twice as close together as an honest leader cuts them.
+    pub fn has_excess_cuts(&self) -> bool {
+        const CUT_COUNT: u32 = 32;
+        let cuts = self.cuts.back().zip(self.cuts.iter().nth_back(CUT_COUNT as usize));
+        cuts.is_some_and(|(last, first)| {
+            last.checkpoint.time < first.checkpoint.time + URGENT_CHECKPOINT_INTERVAL / 2 * CUT_COUNT
+        })
+    }
+
     /// Returns the command to cut a checkpoint at `now`.
     pub fn make_cut_order(&self, now: Timestamp, confirmed_height: u64, signed_height: u64) -> CutOrder {
         CutOrder { time_ms: now.0, confirmed_height, signed_height, genesis_digest: self.ledger.genesis_digest }

@@ -11,6 +11,7 @@ use selkie_protocol::{EPOCH_DURATION, Hash, RelayId, RelayKeys, Timestamp, hash_
 use serde::{Deserialize, Serialize};
 
 use super::{CutOrder, Registry};
+use crate::SIGNATURE_BYTES;
 
 /// How far a checkpoint's time may exceed the observed one, which has aged on its way into the log.
 const MAX_OBSERVATION_AGE_MS: u64 = 2000;
@@ -34,8 +35,17 @@ pub struct Observation {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct SignedObservation {
     pub observation: Observation,
-    pub replica_id: u32,
+    replica_id: u32,
     signature: Bytes,
+}
+
+impl SignedObservation {
+    /// Returns whether it names `sender` as its replica and has a size that a valid one can have.
+    pub fn is_well_formed(&self, sender: RelayId) -> bool {
+        self.replica_id == sender.0
+            && self.observation.dead_relay_ids.len() <= MAX_DEAD_RELAY_COUNT
+            && self.signature.len() <= SIGNATURE_BYTES
+    }
 }
 
 /// The leader's order to cut a checkpoint, with the observations that support it.
@@ -123,9 +133,8 @@ impl Registry {
         let replicas = self.directory.replicas();
         let by_id: BTreeMap<_, _> = observations.iter().map(|signed| (RelayId(signed.replica_id), signed)).collect();
         let valid = replicas.keys().iter().filter_map(|key| {
-            by_id.get(&key.relay_id()).copied().filter(|SignedObservation { observation, signature, .. }| {
-                observation.dead_relay_ids.len() <= MAX_DEAD_RELAY_COUNT
-                    && key.has_signed(&self.hash_observation(genesis_digest, observation), signature)
+            by_id.get(&key.relay_id()).copied().filter(|signed| {
+                key.has_signed(&self.hash_observation(genesis_digest, &signed.observation), &signed.signature)
             })
         });
         let quorum = Quorum { observations: valid.collect(), majority: replicas.majority() };

@@ -1,5 +1,7 @@
 //! Leaders that lie or make no progress, and minorities with wrong clocks.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use selkie_protocol::wire::MemberState;
@@ -8,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
 use crate::raft::Command;
-use crate::replica::messages::{Message, PeerRequest, PeerResponse};
+use crate::replica::messages::{Heartbeat, Message, PeerRequest, PeerResponse};
 use crate::state::{AttestedCut, CutOrder, Observation, Outcome};
 use crate::testing::TestMember;
 
@@ -173,4 +175,56 @@ async fn one_followers_complaint_deposes_no_leader() {
     });
     sleep(150 * SECOND).await;
     assert_eq!(cluster.get_node(leader).make_report().vote, vote);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_that_floods_the_chain_is_replaced() {
+    let cluster = Cluster::start().await;
+    let node = cluster.get_node(cluster.find_leader().await.0);
+    let order = node.read_registry(|registry| registry.make_cut_order(cluster.get_time(), 0, 0));
+    let (raft, deadline) = (node.get_raft().unwrap(), Instant::now() + 10 * SECOND);
+    while raft.is_leader() {
+        assert!(Instant::now() < deadline, "the leader stays");
+        raft.client_write_ff(Command::Cut(order.clone()), None).await.unwrap();
+        sleep(SECOND / 50).await;
+    }
+    cluster.register_member(&TestMember::new(1)).await;
+    cluster.get_chain();
+}
+
+#[tokio::test(start_paused = true)]
+async fn oversized_entry_is_not_stored_and_does_not_stop_the_registry() {
+    let cluster = Cluster::start().await;
+    let (leader, followers) = cluster.find_leader().await;
+    let handover = wire::ReplicaHandover { public_keys: vec![vec![0; 8192].into()], ..Default::default() };
+    cluster.get_node(leader).get_raft().unwrap().client_write_ff(Command::Handover(handover), None).await.unwrap();
+    cluster.register_member(&TestMember::new(1)).await;
+    let follower = cluster.get_node(followers[0]);
+    assert!(follower.log.read_log().entries.iter().all(|entry| crate::codec::encode(entry).len() < 8192));
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_lagging_followers_depose_no_leader() {
+    let cluster = Cluster::start().await;
+    let (leader, followers) = cluster.find_leader().await;
+    let _stalls =
+        [0, 1].map(|index| cluster.get_node(followers[index]).log.write_gate.clone().try_lock_owned().unwrap());
+    let vote = cluster.get_node(leader).make_report().vote;
+    sleep(90 * SECOND).await;
+    assert_eq!(cluster.get_node(leader).make_report().vote, vote);
+}
+
+#[tokio::test(start_paused = true)]
+async fn flood_of_heartbeats_gets_few_signatures() {
+    let (cluster, answer_count) = (Cluster::start().await, Arc::new(AtomicUsize::new(0)));
+    let (node, sender_id, count) = (cluster.get_node(0), cluster.get_keys(1).relay_id(), answer_count.clone());
+    cluster.edit_messages(0, move |message| {
+        count.fetch_add(matches!(message, Message::Signatures(_)).into(), Ordering::Relaxed);
+    });
+    let heartbeat = Heartbeat { unsigned_height: Some(1), ..node.peers.list_reachable()[&sender_id].clone() };
+    let encoded = crate::codec::encode(&Message::Heartbeat(heartbeat));
+    (0..1000).for_each(|_| node.handle_replication(sender_id, &encoded));
+    sleep(SECOND).await;
+    // The burst, and the rate for one second.
+    assert!((1..=128 + 32).contains(&answer_count.load(Ordering::Relaxed)), "{answer_count:?} answers");
 }
