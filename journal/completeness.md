@@ -110,5 +110,4 @@ The first four were only reasoned about. The choice is not free on the healthy p
 and 42 hash lookups a message, 1% of its bytes. The earlier objection, a listing of a growing index, went away with listing in
 the order of the log, which only grows at its end.
 
-Six neighbors offer each message, so the first to be asked has it to itself for 2 s. The test cluster drops backfill requests
-unless a test enables them, so that the reconciler's tests still have something to copy.
+Six neighbors offer each message, so the first to be asked has it to itself for 2 s. [The fetcher](repair.md) has since taken that over.
