@@ -111,3 +111,41 @@ fn store_that_answers_each_fetch_with_one_message_does_not_slow_repair() {
         cluster.assert_complete(&stores[..1], EPOCH, &ids);
     }
 }
+
+#[test]
+fn oversized_cursor_is_neither_kept_nor_echoed() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    let liar = stores[0];
+    cluster.run_past_seal(EPOCH.previous());
+    cluster.filter = Box::new(move |from, _, body| {
+        assert!(body.encoded_len() < 100_000);
+        if let Some(
+            store_response::Body::GroupPage(wire::GroupPage { next_entry: cursor, .. })
+            | store_response::Body::LogPage(wire::LogPage { cursor, .. }),
+        ) = get_store_response(body).filter(|_| from == liar)
+        {
+            *cursor = vec![0; 100_000].into();
+        }
+        true
+    });
+    let id = cluster.store_message_at_seal(&stores[3..]);
+    cluster.run_past_seal(EPOCH);
+    cluster.assert_complete(&stores[1..], EPOCH, &[id]);
+}
+
+#[test]
+fn epochs_that_need_a_silent_store_do_not_keep_older_ones_from_repair() {
+    let mut cluster = Cluster::start();
+    let (relays, stores) = (cluster.list_relays(), cluster.list_stores());
+    let (liar, id) = (stores[1], cluster.store_message(&stores));
+    cluster.run_past_seal(EPOCH);
+    // No store is intact for the 40 epochs of this outage, so each of them needs every custodian.
+    relays.iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
+    cluster.run_for(2400 * SECOND);
+    cluster.filter = Box::new(move |from, _, body| from != liar || get_store_response(body).is_none());
+    relays.iter().for_each(|&relay_id| cluster.start_relay(relay_id));
+    cluster.replace_disk(stores[0], MemoryDisk::new());
+    cluster.run_for(140 * SECOND);
+    cluster.assert_complete(&stores[..1], EPOCH, &[id]);
+}
