@@ -117,15 +117,16 @@ impl Sealing {
             None => (context.now - retention).epoch().max(network_start),
         };
         let end_epoch = context.now.first_unsealed_epoch().min(chain.get_lease_end_epoch());
+        let departures = chain.get_directory().relays().filter_map(|relay| relay.end_epoch);
+        let last_departure = departures.filter(|&epoch| epoch <= context.now.epoch()).max();
+        let has_departure = std::mem::replace(&mut self.last_departure, last_departure) != last_departure;
         if end_epoch <= first_epoch {
-            return None;
+            let epochs = self.retained_epochs.clone().filter(|_| has_departure)?;
+            return Some(SealingStep { first_retained_epoch: epochs.start, epochs_to_reconcile: epochs });
         }
 
         let first_retained_epoch = (end_epoch.start_time() - retention).epoch().max(network_start);
         self.retained_epochs = Some(first_retained_epoch..end_epoch);
-        let departures = chain.get_directory().relays().filter_map(|relay| relay.end_epoch);
-        let last_departure = departures.filter(|&epoch| epoch <= context.now.epoch()).max();
-        let has_departure = std::mem::replace(&mut self.last_departure, last_departure) != last_departure;
         let first_epoch = if has_departure { first_retained_epoch } else { first_epoch };
         Some(SealingStep { epochs_to_reconcile: first_epoch..end_epoch, first_retained_epoch })
     }

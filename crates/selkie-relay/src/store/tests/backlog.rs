@@ -8,7 +8,7 @@ use selkie_storage::{Location, MemoryDisk};
 
 use super::repair::get_store_response;
 use crate::store::Entry;
-use crate::test_cluster::{Cluster, Downlink, EPOCH, TAG};
+use crate::test_cluster::{Cluster, ClusterPlan, Downlink, EPOCH, TAG};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -148,4 +148,17 @@ fn epochs_that_need_a_silent_store_do_not_keep_older_ones_from_repair() {
     cluster.replace_disk(stores[0], MemoryDisk::new());
     cluster.run_for(140 * SECOND);
     cluster.assert_complete(&stores[..1], EPOCH, &[id]);
+}
+
+#[test]
+fn departure_starts_a_backlog_at_once() {
+    let end_epoch = Epoch(EPOCH.0 + 2);
+    let mut cluster = Cluster::start_with(ClusterPlan { departures: vec![(0, end_epoch)], ..ClusterPlan::default() });
+    let (stores, mut relays) = (cluster.list_stores(), cluster.list_relays());
+    let id = cluster.store_message(&stores);
+    cluster.run_until(end_epoch.start_time() + SECOND / 20);
+    cluster.kill_relay(stores[0]);
+    relays.retain(|&relay_id| relay_id != stores[0]);
+    wait_until_repaired(&mut cluster, &relays);
+    assert_eq!(cluster.count_copies(id), 7);
 }
