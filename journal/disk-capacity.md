@@ -35,3 +35,9 @@ now count twice: the neighbors then admit at most what the store can hold. Large
 
 Texts are anonymous and alike, so members who flood one tag with texts compete with its stores' other texts once the bucket
 is full. For texts a write quorum with room suffices, so a disk that is much smaller than its neighbors' still fills up.
+
+## The soak
+
+The first run of `soak.toml` passed. By retention period, the largest disk held 16.5, 22.7, 21.6, 21.6 and 21.8 MB, and the
+largest process 49, 55, 60, 61 and 59 MB. That is a third of the 64 MB: large messages count twice, and the drain rate allows
+three epochs for expiry, which doubles a retention of 180 s.
