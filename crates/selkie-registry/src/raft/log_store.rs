@@ -12,6 +12,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use selkie_storage::{SegmentId, Storage};
 use serde::{Deserialize, Serialize};
 
+use super::group_commit::GroupCommit;
 use super::{Command, Entry, LogId, MAX_ENTRIES_PER_MESSAGE, Membership, Types, Vote, select_higher_vote};
 use crate::{codec, run_blocking};
 
@@ -87,6 +88,7 @@ pub struct LogStore {
     /// Held from a write until `log` has the change.
     storage: Arc<Mutex<Storage>>,
     log: Arc<RwLock<Log>>,
+    pub group_commit: GroupCommit,
     /// Stalls the writes while a test holds it. A disk that blocks would also stop tokio's paused clock.
     #[cfg(test)]
     pub write_gate: Arc<tokio::sync::Mutex<()>>,
@@ -105,6 +107,7 @@ impl LogStore {
             log.apply_record(codec::decode(&record)?);
         }
         Ok(Self {
+            group_commit: GroupCommit::default(),
             storage: Arc::new(Mutex::new(storage)),
             log: Arc::new(RwLock::new(log)),
             #[cfg(test)]

@@ -1,5 +1,6 @@
 //! The registry's types, timing and storage for openraft.
 
+mod group_commit;
 pub mod log_store;
 pub mod snapshot_store;
 mod snapshot_v1;

@@ -132,6 +132,7 @@ impl Node {
             Preview::Settled(result) => result,
             Preview::Refused(rejection) => Err(rejection),
             Preview::Effective => {
+                self.log.group_commit.join_group().await;
                 raft.client_write(Command::Request(encoded.clone())).await.ok()?.data.map_err(Into::into)
             }
         })
