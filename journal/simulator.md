@@ -73,3 +73,37 @@ cut as the partition began, and signed after the heal together with the next, so
 
 The same gap would have hidden the slashing of an honest member. The run now ends by reading the checkpoints on every disk, and dates one
 that no probe saw by the next that a probe did see, which cannot be too early. The next run had no violation.
+
+## Verdicts that were the generator's
+
+All runs below used `6a3a3ed`, on a machine of 32 cores whose load average was 30 to 115.
+
+**Late registrations in `partition.toml` at 0.05.** They had been taken for a regression of the registry. With a tenth of the
+traffic, the generator held 17,700 descriptors before the partition, and its limit of 20,000 from second 60 to 110. A phone
+closes its cut connections and dials others, but the simulated link keeps each socket until the heal. The client takes
+`EMFILE` for an unreachable relay.
+
+| Option | Verdict |
+|---|---|
+| Close the socket with the phone's end | Dropped. The relay would learn of the close through the partition, and never get the stale requests at the heal. |
+| Count half as many descriptors again, so that the run splits itself | Chosen. At most half of the connections cross one cut. |
+| Exit with status 2 at the first `EMFILE` or `ENFILE` of a dial | Chosen too, for whatever the estimate misses. |
+
+**Every registration lost after a short drain.** It did not occur in an idle split run, nor with relays that accepted half of
+their load. With the phones' process on one core it did, for 12 of 12: the final reads of leaves began 10 s before the end, beside the
+phones' backlog, and allowed 1 s for a connection. They now begin when the phones have stopped, hedge their connection, and are admitted.
+
+**One violation in one of 13 fault-free runs.** Its text was not kept, so the cause is an inference.
+
+| Guess | Result |
+|---|---|
+| A false alarm of the privacy audit at some phase of the epoch | None in 9 runs of the workload and 9 smaller ones |
+| The top of the hour, when admissions expire | None in two of those, with a shifted clock |
+| A rare race at a return or a registration | None in 648 returns and 909 registrations of one run |
+| A stall of the host | Two of the 9 runs had violations, both with a generator lag of over 3 s |
+
+Each phone of `peak.toml` uses its whole quota, so after a stall of a second or two a message can wait for the next epoch: 35 s in
+one run without violations. One run had exactly one violation of `delivered_to_all`, a delivery that was still awaited while acceptances
+went on up to the end of the drain. That was the checker's fault: it counted an acceptance of the last millisecond, and
+not the delivery in transit. Deliveries are now observed 3 s longer than acceptances. A stall can also make one registration late,
+which stays a violation.

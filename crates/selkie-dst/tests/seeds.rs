@@ -1,18 +1,25 @@
 //! A quick set of seeds. `selkie-dst --seed N --trace` replays one.
 
 use rayon::prelude::*;
-use selkie_dst::{Scenario, Totals, run_scenario};
+use selkie_dst::{Outcome, Scenario, Totals, run_replicas, run_scenario};
 
 const QUICK_SEED_COUNT: u64 = 64;
+const TAMPERING_SEED_COUNT: u64 = 32;
+const REPLICA_SEED_COUNT: u64 = 15;
 
-#[test]
-fn every_promise_holds() {
+/// Expects no violation in the first `seed_count` seeds, and returns their totals.
+fn run_seeds(seed_count: u64, run: impl Fn(u64) -> Outcome + Sync) -> Totals {
     let run_seed = |seed| {
-        let outcome = run_scenario(&Scenario::generate(seed), false);
+        let outcome = run(seed);
         assert_eq!(outcome.violations, [""; 0], "seed {seed}");
         outcome.totals
     };
-    let totals = (0..QUICK_SEED_COUNT).into_par_iter().map(run_seed).reduce(Totals::default, Totals::merge);
+    (0..seed_count).into_par_iter().map(run_seed).reduce(Totals::default, Totals::merge)
+}
+
+#[test]
+fn every_promise_holds() {
+    let totals = run_seeds(QUICK_SEED_COUNT, |seed| run_scenario(&Scenario::generate(seed), false));
     for kind in ["crashes", "deliveries", "receipts", "offenders", "offenders' certificates", "messages after removal"]
     {
         assert!(totals.0[kind] >= QUICK_SEED_COUNT, "too few cases of {kind}: {totals}");
@@ -28,8 +35,24 @@ fn seeds_that_once_failed_pass() {
 }
 
 #[test]
+fn no_tampering_stops_or_bloats_the_network() {
+    let totals = run_seeds(TAMPERING_SEED_COUNT, |seed| run_scenario(&Scenario::generate_with_tampering(seed), false));
+    let lies = ["dropped", "repeated", "delayed", "broadcast", "padded", "mutated"].map(|lie| format!("{lie} frames"));
+    for kind in lies.iter().map(String::as_str).chain(["forged refusals", "progress probes", "relay sizes"]) {
+        assert!(totals.0[kind] >= TAMPERING_SEED_COUNT, "too few cases of {kind}: {totals}");
+    }
+}
+
+#[test]
+fn no_tampering_replica_stops_the_registry() {
+    assert!(run_seeds(REPLICA_SEED_COUNT, run_replicas).0["registrations"] >= REPLICA_SEED_COUNT);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let [first, second, other] = [7, 7, 8].map(|seed| run_scenario(&Scenario::generate(seed), false));
     assert_eq!(first, second);
     assert_ne!(first.digest, other.digest);
+    let [first, second] = [7, 7].map(|seed| run_scenario(&Scenario::generate_with_tampering(seed), false));
+    assert_eq!(first, second);
 }

@@ -141,6 +141,14 @@ fn no_fault_action_breaks_a_promise() {
 }
 
 #[test]
+fn tampering_replica_breaks_no_promise() {
+    let directory = create_directory("[[faults]]\naction = 'lie'\ntamper = true\nfor_s = 6\ntarget = 'registry:1'");
+    let report = run_to_report(directory.path(), "run workload.toml", 0);
+    assert!(report.traffic.offered > 10 && report.traffic.accepted == report.traffic.offered);
+    assert_eq!(get_status(&report, "memory_bounded"), CheckStatus::Kept);
+}
+
+#[test]
 fn losing_every_disk_is_a_violation() {
     let directory = create_directory("[[faults]]\naction = 'wipe'\nat_s = 6\ntarget = 'all'");
     let report = run_to_report(directory.path(), "run workload.toml --drain-s 1", 1);
