@@ -15,10 +15,10 @@ done
 
 # Only the foreign language sees a cancellation that comes after Rust has returned, so `receive` is written there. See
 # crates/selkie-ffi/src/pending_receive.rs. uniffi never cancels a call from Swift.
-sed -i.bak '/^class Client(/r /dev/stdin' target/bindings/python/selkie.py <<'END'
+sed -i.bak -e '/^class ClientProtocol(/,/^"""/{/^"""/r /dev/stdin' -e '}' target/bindings/python/selkie.py <<'END'
     async def receive(self, channel: typing.Optional[str]) -> Message:
         """Waits for the oldest unread message and marks it as read. Cancelling the call loses nothing."""
-        call = PendingReceive(self)
+        call = self.start_receive()
         try:
             return await call.take_message(channel)
         except asyncio.CancelledError:
@@ -26,11 +26,11 @@ sed -i.bak '/^class Client(/r /dev/stdin' target/bindings/python/selkie.py <<'EN
             raise
 
 END
-sed -i.bak -e '/^open class Client:/{n;r /dev/stdin' -e '}' target/bindings/kotlin/selkie/selkie.kt <<'END'
+sed -i.bak '/^public interface ClientInterface {/r /dev/stdin' target/bindings/kotlin/selkie/selkie.kt <<'END'
     /** Waits for the oldest unread message and marks it as read. Cancelling the call loses nothing. */
     @Throws(SelkieException::class)
     suspend fun receive(channel: String?): Message =
-        PendingReceive(this).use { call ->
+        startReceive().use { call ->
             try {
                 call.takeMessage(channel)
             } catch (error: kotlinx.coroutines.CancellationException) {
@@ -42,10 +42,10 @@ END
 sed -i.bak '/^package /r /dev/stdin' target/bindings/kotlin/selkie/selkie.kt <<<'import kotlinx.coroutines.withContext'
 cat >>target/bindings/swift/Selkie.swift <<'END'
 
-extension Client {
+extension ClientProtocol {
     /// Waits for the oldest unread message and marks it as read.
     public func receive(channel: String?) async throws -> Message {
-        try await PendingReceive(client: self).takeMessage(channel: channel)
+        try await startReceive().takeMessage(channel: channel)
     }
 }
 END

@@ -17,14 +17,16 @@ pub struct PendingReceive {
     message: Arc<Mutex<Option<selkie_client::Message>>>,
 }
 
+#[uniffi::export]
+impl Client {
+    /// Starts a call of `receive`. Applications do not use it.
+    pub fn start_receive(&self) -> PendingReceive {
+        PendingReceive { client: Self(self.0.clone()), message: Arc::default() }
+    }
+}
+
 #[uniffi::export(async_runtime = "tokio")]
 impl PendingReceive {
-    /// Prepares a call.
-    #[uniffi::constructor]
-    pub fn new(client: &Client) -> Self {
-        Self { client: Client(client.0.clone()), message: Arc::default() }
-    }
-
     /// Waits for the oldest unread message and marks it as read.
     pub async fn take_message(&self, channel: Option<String>) -> Result<Message> {
         let mut message = self.message.clone().lock_owned().await;
