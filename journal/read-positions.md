@@ -42,3 +42,4 @@ commits with the deletion repeats this after a crash or a full disk.
 Both tables have an index by channel and time. An index alone is not enough for a channel in which only this phone writes, since
 every inbox row there is an echo to be skipped; the outbox's page bounds that scan. The test counts SQLite's instructions at two sizes,
 and expects equal numbers.
+With a million messages, a page took 0.5 ms where it had taken 4 to 13 s, and leaving took 3.3 s (one run, busy machine).

@@ -42,14 +42,23 @@ async fn a_member_chats_moves_its_identity_and_withdraws() {
     assert_eq!(workspace.run("--home bob listen chat --timeout 0.2").await, "");
 
     let code = workspace.run("--home bob identity export").await;
+    workspace.run("--home alice send chat since-export").await;
     let import = "--home copy identity import --network net/network.toml".split(' ');
     get_stdout(&workspace.run_with_input(import, code.as_bytes()).await);
     assert_eq!(workspace.run("--home copy channel invite chat").await, invite);
+    // The messages of the export's incomplete epochs come first.
+    let mut listener = workspace.spawn("--home copy listen chat");
+    while listener.read_line().await != "since-export" {}
+    drop(listener);
 
     workspace.expect_failure("--home bob refund", 1, "the membership is moved").await;
     workspace.expect_failure("--home copy refund", 1, "the membership is active").await;
+    let fetch_root = async || workspace.run_json("network status --network net/network.toml").await["root"].take();
+    let previous_root = fetch_root().await;
     assert_eq!(workspace.run_json("--home alice withdraw").await["membership"], "leaving");
     assert_eq!(workspace.run_json("--home alice status").await["quota_remaining"], 0);
+    // A leaving member can send until a checkpoint has published its withdrawal.
+    poll_until(async || (fetch_root().await != previous_root).then_some(())).await;
     workspace.expect_failure("--home alice send chat hi", 1, "withdrawn").await;
     workspace.expect_failure("--home alice refund", 1, "the membership is").await;
     poll_until(async || {
@@ -59,6 +68,7 @@ async fn a_member_chats_moves_its_identity_and_withdraws() {
     devnet.stop(Signal::TERM).await;
     workspace.expect_failure("network status --network net/network.toml", 5, "no relay").await;
     workspace.expect_failure("--home copy listen chat --timeout 0.2", 5, "no answer from the network").await;
+    check_expiry_reports(&workspace, "alice").await;
     assert_eq!(workspace.run_json("--home bob status").await["is_current"], false);
 
     // Pending messages reserve the quota, in whichever epoch is current.
@@ -67,6 +77,19 @@ async fn a_member_chats_moves_its_identity_and_withdraws() {
     }
     workspace.expect_failure("--home bob send chat hi --no-wait", 3, "no quota is left").await;
     assert_eq!(workspace.run_json("--home bob status").await["pending_count"], selkie_protocol::MESSAGE_LIMIT);
+}
+
+/// Gives `home` a checkpoint's time after the retention, and expects `status` and `listen` to report the unread epochs.
+async fn check_expiry_reports(workspace: &Workspace, home: &str) {
+    let database = rusqlite::Connection::open(workspace.join(home).join("client.sqlite")).unwrap();
+    database.execute_batch("UPDATE device SET verified_time_ms = verified_time_ms + 8 * 86400000").unwrap();
+    for is_first_listen in [true, false] {
+        let output =
+            workspace.run_with_input(["--home", home, "listen", "chat", "--count", "0", "--timeout", "0"], b"").await;
+        assert_eq!(String::from_utf8_lossy(&output.stderr).contains("expired before"), is_first_listen);
+    }
+    let status = workspace.run_json(&format!("--home {home} status")).await;
+    assert!((1439..1450).contains(&status["expired_epoch_count"].as_u64().unwrap()), "{status}");
 }
 
 #[tokio::test]

@@ -290,6 +290,7 @@ impl Subscription {
         let is_confirmed = self.witness.completion.is_some_and(|completion| completion.digest == digest)
             && self.witness.target != self.fanout.target
             && !self.has_invalid_delivery;
+        tracing::debug!(is_confirmed, "subscription ended");
         for channel_id in self.channels.into_values() {
             if is_confirmed {
                 mailbox.mark_complete(channel_id, self.epoch);
