@@ -19,7 +19,7 @@ async fn a_member_chats_moves_its_identity_and_withdraws() {
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
     let devnet = workspace.start_devnet().await;
     workspace.expect_failure("--home alice status", 1, "register first").await;
-    workspace.register_members(&["alice", "bob"]).await;
+    workspace.register_members(&["alice", "bob", "carol"]).await;
     let invite = workspace.run("--home alice channel create chat").await;
     workspace.expect_failure(&format!("--home bob channel join chat {}", &invite[..40]), 1, "checksum").await;
     let wrapped_invite = format!(" {}\r\n  {} ", &invite[..30], &invite[30..]);
@@ -62,7 +62,7 @@ async fn a_member_chats_moves_its_identity_and_withdraws() {
     workspace.expect_failure("--home alice send chat hi", 1, "withdrawn").await;
     workspace.expect_failure("--home alice refund", 1, "the membership is").await;
     poll_until(async || {
-        (workspace.run_json("network status --network net/network.toml").await["member_count"] == 1).then_some(())
+        (workspace.run_json("network status --network net/network.toml").await["member_count"] == 2).then_some(())
     })
     .await;
     devnet.stop(Signal::TERM).await;
@@ -72,11 +72,12 @@ async fn a_member_chats_moves_its_identity_and_withdraws() {
     assert_eq!(workspace.run_json("--home bob status").await["is_current"], false);
 
     // Pending messages reserve the quota, in whichever epoch is current.
+    workspace.run("--home carol channel create chat").await;
     for _ in 0..selkie_protocol::MESSAGE_LIMIT {
-        workspace.expect_failure("--home bob send chat hi --timeout 0", 4, "still queued").await;
+        workspace.expect_failure("--home carol send chat hi --timeout 0", 4, "still queued").await;
     }
-    workspace.expect_failure("--home bob send chat hi --no-wait", 3, "no quota is left").await;
-    assert_eq!(workspace.run_json("--home bob status").await["pending_count"], selkie_protocol::MESSAGE_LIMIT);
+    workspace.expect_failure("--home carol send chat hi --no-wait", 3, "no quota is left").await;
+    assert_eq!(workspace.run_json("--home carol status").await["pending_count"], selkie_protocol::MESSAGE_LIMIT);
 }
 
 /// Gives `home` a checkpoint's time after the retention, and expects `status` and `listen` to report the unread epochs.
