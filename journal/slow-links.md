@@ -25,14 +25,14 @@ includes the download of the phone's own message, behind which the receipts wait
 
 | Link | Register | Catch up | 60 KB accepted | Bytes sent |
 |---|---|---|---|---|
-| 8 KB/s, 50 ms | 0.7 s | 0.9 s | 17.1 s | 136 KB, and 68 KB after the first fix below |
-| Fast, 2.2 s | 8.9 s | 11.3 s | 6.7 s | 68 KB |
-| 8 KB/s, 2.2 s | 10.1 s | 11.5 s | 21.4 s | 68 KB |
+| 8 KB/s, 50 ms | 0.7 s | 1.0 s | 17.1 s | 68 KB |
+| Fast, 2.2 s | 8.9 s | 11.4 s | 4.7 s | 68 KB |
+| 8 KB/s, 2.2 s | 10.1 s | 11.5 s | 21.4 s | 69 KB |
 
 ## What failed first
 
-- The first probe shares a TLS record with the upload. Phones now write records of 1,400 bytes, but even that takes 175 ms, and
-  the hedge left sooner. The scripted link has no records and did not show it. The hedge now allows 250 ms for one packet.
+- The first probe shares a TLS record with the upload. Records of 1,400 bytes and 250 ms for a packet still sent 136 KB in
+  two of two runs at 8 KB/s, which the scripted link, without records, did not show. 1,200 bytes and 500 ms did in none of three.
 - Twelve large messages took 15 uploads. Three were abandoned when their epoch closed, with the acceptance already in the queue.
   Extending every attempt was worse, 7 accepted instead of 11, because some then left for a closed epoch. Only open requests wait.
 - After a wake the phone cancelled subscriptions by a clock that it had not checked, and lost the frame again. It now does nothing

@@ -12,7 +12,7 @@ const SPINNER_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Standard output has failed.
 #[derive(Debug, thiserror::Error)]
-#[error("the command took effect, but its result cannot be printed: {0}")]
+#[error("cannot print the result, but any change has taken effect: {0}")]
 pub struct OutputError(io::Error);
 
 /// How a command prints its result.

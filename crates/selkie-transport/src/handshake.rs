@@ -54,7 +54,7 @@ pub enum Remote {
 }
 
 /// One packet, so that a probe does not wait for 16 KiB of a slow upload that shares its TLS record.
-const MAX_PHONE_RECORD_BYTES: usize = 1400;
+const MAX_PHONE_RECORD_BYTES: usize = 1200;
 
 /// Authenticates the relay with `relay_key`. The handshake carries nothing that links two connections of one phone.
 pub async fn connect_as_phone<S: AsyncRead + AsyncWrite + Unpin>(

@@ -116,7 +116,9 @@ pub fn explain_membership(error: Error) -> anyhow::Error {
 
 fn describe_membership(membership: Membership) -> String {
     match membership {
-        Membership::Leaving => "leaving: relays stop accepting this member within about two epochs".into(),
+        Membership::Leaving => {
+            "leaving: the member has withdrawn, and relays stop accepting it within about two epochs".into()
+        }
         Membership::Removed { refund_time } => {
             format!("removed: `selkie refund` works from {}", format_time(refund_time))
         }

@@ -1,10 +1,11 @@
 //! Exported, copied and failing homes.
 
 use std::fs;
+use std::process::Command;
 
 use rustix::process::Signal;
 
-use crate::harness::{Workspace, get_stdout, poll_until, reserve_machine};
+use crate::harness::{Workspace, assert_failure, get_stdout, poll_until, reserve_machine};
 
 fn copy_home(workspace: &Workspace, source: &str, target: &str) {
     fs::create_dir(workspace.join(target)).unwrap();
@@ -47,6 +48,12 @@ async fn one_home_at_a_time_sends_and_each_reports_its_true_state() {
     workspace.expect_failure("--home leaver send chat late", 6, "is still queued").await;
     fs::rename(workspace.join("proving.key"), workspace.join("leaver/proving.key")).unwrap();
     assert!(workspace.run("--home leaver listen chat --count 2").await.contains("late"));
+
+    let mut command = Command::new(env!("CARGO_BIN_EXE_selkie"));
+    command.arg("--home").arg(workspace.join("leaver")).args(["channel", "create", "unprinted"]);
+    let full_device = fs::OpenOptions::new().write(true).open("/dev/full").unwrap();
+    assert_failure(&command.stdout(full_device).output().unwrap(), 7, "has taken effect");
+    workspace.run("--home leaver channel invite unprinted").await;
 
     copy_home(&workspace, "leaver", "leaver-copy");
     workspace.run("--home leaver withdraw").await;

@@ -178,7 +178,7 @@ impl ClientCore {
         let nonce = self.context.rng.random();
         let (uid, starts_takeover) = self.store().run_transaction(|| {
             let Member { identity, membership, .. } = self.store().load_registered_member()?;
-            if !membership.can_send() {
+            if membership != Membership::Active {
                 return Err(Error::Membership(membership));
             }
             if requires_quota && let Quota { remaining: 0, epoch, resets_in, .. } = self.get_quota(now)? {

@@ -22,7 +22,7 @@ const MIN_UPLINK_BYTES_PER_MS: usize = 2;
 /// Further large messages wait in the outbox, or their epoch would close while they are in the buffers.
 const UPLOAD_WINDOW_BYTES: usize = 128 * 1024;
 /// What one packet may take before a transfer has shown its rate.
-const PACKET_TIME: Duration = Duration::from_millis(250);
+const PACKET_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Transfers {
