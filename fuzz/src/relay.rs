@@ -57,7 +57,10 @@ impl Script<'_> {
         let input = std::mem::replace(&mut self.mutator.input, Unstructured::new(&[]));
         let publish = self.build_publish(FIRST_EPOCH).unwrap();
         self.send_request(LIAR, RequestKind::Publish, &publish).unwrap();
-        self.settle_cluster(false);
+        for _ in 0..5 {
+            self.cluster.advance_time(Duration::from_millis(100));
+            self.settle_cluster(false);
+        }
         self.mutator.input = input;
         let (coordinator, _) = self.cluster.hosts[LIAR].process.as_ref().unwrap();
         assert_eq!(coordinator.get_counters().accepted_messages, 1);

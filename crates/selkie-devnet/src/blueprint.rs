@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use data_encoding::HEXLOWER;
 use selkie_protocol::{
-    Epoch, IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters, ProofSection, RelayKeys, RelaySection,
+    CellsSection, Epoch, IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters, ProofSection,
+    RelayKeys, RelaySection,
 };
 use selkie_relay::{Config, create_secret_file, write_key_file};
 use selkie_rln::{ProvingKey, VerifyingKey};
@@ -38,6 +39,7 @@ pub struct Blueprint<'a> {
     pub operator_keys: &'a RelayKeys,
     pub issuer_key: &'a IssuerSecretKey,
     pub issuer_url: String,
+    pub cells: CellsSection,
     /// The first roster.
     pub relays: &'a [RelayBlueprint],
 }
@@ -55,6 +57,7 @@ impl Blueprint<'_> {
             proof: ProofSection::new(self.verifying_key, &proving_key, Path::new(PROVING_KEY_FILE), true),
             issuer: IssuerSection { url: self.issuer_url.clone(), public_key: issuer_key },
             parameters: self.parameters,
+            cells: Some(self.cells.clone()),
             relays: self.relays.iter().map(RelayBlueprint::to_section).collect(),
         })?;
         fs_err::create_dir_all(layout.get_directory())?;

@@ -173,6 +173,7 @@ fn create_network(layout: &Layout, relay_count: usize, ports: &mut PortReservati
     }
     let (proving_key, verifying_key) = selkie_rln::generate_keys(rng);
     let blueprint = Blueprint {
+        cells: Default::default(),
         name: "devnet",
         first_epoch: Timestamp::from(SystemTime::now()).epoch().previous(),
         parameters: Parameters::default(),

@@ -5,12 +5,12 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use prost::Message;
 use selkie_client::MessageUid;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Ballot, Envelope, MessageId, SignatureChecker, VoteSet, WRITE_QUORUM, wire};
+use selkie_protocol::{
+    Ballot, CertifiedMessage, Envelope, MessageId, SignatureChecker, VoteSet, WRITE_QUORUM, hash_receipt, wire,
+};
 use selkie_relay::scan_stored_messages;
 use selkie_rln::{Nullifier, PublicInputs, Signal};
 use selkie_sim::relay::{LieMode, sign_false_vote};
@@ -98,13 +98,13 @@ pub struct Oracle {
 }
 
 /// The messages that `disk` would hold after a power loss.
-fn list_durable_messages(disk: &MemoryDisk) -> BTreeSet<MessageId> {
-    let (copy, mut ids) = (disk.clone(), BTreeSet::new());
+fn list_durable_messages(disk: &MemoryDisk) -> BTreeMap<MessageId, Envelope> {
+    let (copy, mut messages) = (disk.clone(), BTreeMap::new());
     copy.set_fault(None);
     copy.lose_power(0);
-    let scan = |storage| scan_stored_messages(&storage, |envelope| _ = ids.insert(envelope.id()));
+    let scan = |storage| scan_stored_messages(&storage, |envelope| _ = messages.insert(envelope.id(), envelope));
     Storage::new(Arc::new(copy)).and_then(scan).expect("a disk without a fault is readable");
-    ids
+    messages
 }
 
 impl Oracle {
@@ -212,29 +212,39 @@ impl World<'_> {
             }
             Body::Validation(wire::ValidationMessage { body: Some(Validation::Vote(cast)) }) => {
                 let message_id = Ballot::from_wire(cast.ballot.as_ref()).map(|ballot| ballot.compute_message_id());
-                self.observe_votes(message_id.expect("an honest vote names its message"), cast.vote.as_slice());
+                self.observe_votes(message_id.expect("an honest vote names its message"), cast.vote.as_slice(), false);
             }
             Body::Write(wire::Write { message: Some(message), .. }) => {
                 let envelope = Envelope::from_wire(message.envelope.clone()).expect("a write has an envelope");
-                let decode_vote = |vote: &Bytes| wire::Vote::decode(vote.clone()).expect("a write has only votes");
-                self.observe_votes(envelope.id(), &Vec::from_iter(message.votes.iter().map(decode_vote)));
+                let roster = self.registry.get_roster(envelope.epoch()).expect("an epoch with writes has a roster");
+                let has_certificate =
+                    CertifiedMessage::from_wire(message.clone(), &roster, &self.oracle.checker).is_ok();
+                self.observe_votes(envelope.id(), &[], has_certificate);
                 self.oracle.envelopes.insert(envelope.id(), envelope);
             }
-            Body::WriteResult(wire::WriteResult { message_id, body: Some(wire::write_result::Body::Receipt(_)) }) => {
-                let message_id = MessageId::from_bytes(message_id).expect("an honest receipt has an id");
-                self.oracle.totals.add("receipts", 1);
-                self.oracle.receipts.entry(message_id).or_default().insert(sender);
-                if !list_durable_messages(&self.relays[sender].disk).contains(&message_id) {
-                    self.oracle
-                        .report(format!("P4: relay {sender} signed for a message that a power loss would remove"));
-                }
+            Body::Store(wire::StoreMessage { body: Some(wire::store_message::Body::Receipts(batch)) }) => {
+                self.observe_receipts(sender, batch);
             }
             _ => {}
         }
     }
 
+    fn observe_receipts(&mut self, store: usize, batch: &wire::SignedBatch) {
+        let mut statements = BTreeSet::from_iter(batch.statements.as_chunks().0);
+        self.oracle.totals.add("receipts", statements.len() as u64);
+        for (message_id, envelope) in list_durable_messages(&self.relays[store].disk) {
+            let roster = self.registry.get_roster(envelope.epoch()).expect("an epoch with messages has a roster");
+            if statements.remove(&hash_receipt(&roster, &envelope)) {
+                self.oracle.receipts.entry(message_id).or_default().insert(store);
+            }
+        }
+        if !statements.is_empty() {
+            self.oracle.report(format!("P4: relay {store} signed for a message that a power loss would remove"));
+        }
+    }
+
     /// Looks for any certificate that a lying coordinator could assemble from the votes sent so far.
-    fn observe_votes(&mut self, message_id: MessageId, votes: &[wire::Vote]) {
+    fn observe_votes(&mut self, message_id: MessageId, votes: &[wire::Vote], has_certificate: bool) {
         let oracle = &mut self.oracle;
         if oracle.invalid_ids.contains(&message_id) {
             return oracle.report("an invalid proof got a vote".into());
@@ -242,15 +252,12 @@ impl World<'_> {
         let Some(attack) = oracle.attacks.get_mut(&message_id).filter(|attack| !attack.is_certified) else { return };
         let ballot = &attack.envelope.ballot().clone();
         let roster = self.registry.get_roster(ballot.epoch).expect("an epoch with votes has a roster");
-        let liar_vote = self
-            .scenario
-            .liar
-            .and_then(|liar| sign_false_vote(&self.relays[liar].keys, &oracle.checker, &roster, ballot));
+        let liar_vote = self.scenario.liar.and_then(|liar| sign_false_vote(&self.relays[liar].keys, &roster, ballot));
         let vote_set = attack.votes.get_or_insert_with(|| VoteSet::new(roster, *ballot));
         for vote in votes.iter().chain(&liar_vote) {
-            vote_set.insert(vote, &oracle.checker).expect("the vote is signed");
+            vote_set.insert(vote, Some(&oracle.checker)).expect("the vote is signed");
         }
-        attack.is_certified = vote_set.certify(&attack.envelope).is_some();
+        attack.is_certified = has_certificate || vote_set.build_certificate().is_some();
         let (member, is_after_removal) = (attack.member, attack.is_after_removal);
         if attack.is_certified {
             oracle.totals.add("offenders' certificates", 1);
@@ -291,9 +298,9 @@ impl World<'_> {
         }
         let disks: Vec<_> =
             self.relays.iter().filter(|host| !host.has_left).map(|host| list_durable_messages(&host.disk)).collect();
-        // A receipt of the coordinator's own store, or of the liar, is not in `receipts`.
+        // A receipt of the entry store, or of the liar, is not in `receipts`.
         for (message_id, _) in self.oracle.receipts.iter().filter(|(_, stores)| stores.len() >= WRITE_QUORUM - 1) {
-            let copy_count = disks.iter().filter(|ids| ids.contains(message_id)).count();
+            let copy_count = disks.iter().filter(|messages| messages.contains_key(message_id)).count();
             if copy_count < 3 {
                 unmet.push(format!(
                     "P4: a message of epoch {} has {copy_count} copies",

@@ -42,14 +42,14 @@ impl Registry {
     pub fn new(test: &TestNetwork, members: &[IdentitySecret]) -> Self {
         let leaves: Vec<TreeNode> = members.iter().map(|secret| secret.compute_commitment().into()).collect();
         let tree = MerkleTree::from_leaves(&leaves).expect("the members fit into the tree");
-        let relays = test.network.genesis.relays().map(|relay| relay.to_wire()).collect();
         Self {
             leaves,
             first_root: tree.get_root(),
             tree,
             slashed: BTreeSet::new(),
             unpublished_slashings: Vec::new(),
-            directory: wire::Directory { relays, handovers: Vec::new() },
+            directory: prost::Message::decode(test.network.genesis.encoded().clone())
+                .expect("the genesis is a directory"),
             published_directory: test.network.genesis.clone(),
             updates: Vec::new(),
             head: wire::Checkpoint::default(),

@@ -58,7 +58,7 @@ mod tests {
         for &(index, first_epoch, end_epoch) in changes {
             (relays[index].first_epoch, relays[index].end_epoch) = (first_epoch, end_epoch);
         }
-        Directory::decode(&network, wire::Directory { relays, handovers: Vec::new() }.encode_to_vec().into()).unwrap()
+        Directory::decode(&network, wire::Directory { relays, ..Default::default() }.encode_to_vec().into()).unwrap()
     }
 
     fn list_custodians(directory: &Directory, key: u8, current_epoch: u64) -> BTreeSet<RelayId> {

@@ -95,6 +95,7 @@ pub struct Directory {
     relays: BTreeMap<RelayId, Arc<RelayInfo>>,
     /// By version; never empty.
     replica_sets: Vec<ReplicaSet>,
+    cell_layouts: BTreeMap<Epoch, wire::CellLayout>,
     /// The roster from each epoch at which it changes, laid out on first use.
     rosters: BTreeMap<Epoch, OnceLock<Option<Arc<Roster>>>>,
 }
@@ -123,9 +124,12 @@ impl Directory {
                 return Err(Rejection::malformed(format!("relay id {} occurs twice", duplicate.id)));
             }
         }
+        directory.cell_layouts.iter().try_for_each(wire::CellLayout::check_values)?;
+        let cell_layouts: BTreeMap<_, _> =
+            directory.cell_layouts.into_iter().map(|layout| (Epoch(layout.first_epoch), layout)).collect();
         let changes = relays.values().flat_map(|relay| [Some(relay.first_epoch), relay.end_epoch]).flatten();
-        let rosters = changes.map(|epoch| (epoch, OnceLock::new())).collect();
-        Ok(Self { network_id, hash: hash_bytes(&encoded), encoded, relays, replica_sets, rosters })
+        let rosters = changes.chain(cell_layouts.keys().copied()).map(|epoch| (epoch, OnceLock::new())).collect();
+        Ok(Self { network_id, hash: hash_bytes(&encoded), encoded, relays, replica_sets, cell_layouts, rosters })
     }
 
     /// The bytes that [`Directory::hash`] covers.
@@ -162,7 +166,8 @@ impl Directory {
     pub fn get_roster(&self, epoch: Epoch) -> Option<&Arc<Roster>> {
         let (_, roster) = self.rosters.range(..=epoch).next_back()?;
         let active_relays = self.relays().filter(|relay| relay.is_active(epoch)).cloned();
-        roster.get_or_init(|| Roster::new(&self.network_id, active_relays).map(Arc::new)).as_ref()
+        let get_layout = || self.cell_layouts.range(..=epoch).next_back().map(|(_, layout)| layout);
+        roster.get_or_init(|| Roster::new(&self.network_id, active_relays, get_layout()).map(Arc::new)).as_ref()
     }
 
     /// The roster of `epoch`, if `head`, a checkpoint that names this directory, has fixed it.

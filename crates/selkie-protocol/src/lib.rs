@@ -3,6 +3,7 @@
 
 mod batch_signature;
 mod batch_tree;
+mod cells;
 mod certificate;
 mod checkpoint;
 mod custody;
@@ -23,11 +24,13 @@ mod rate_limit;
 mod receipt;
 mod rejection;
 mod sealing;
+mod signature_checker;
 pub mod testing;
 mod time;
 mod token_bucket;
 mod toml_file;
 mod tree_changes;
+mod vote;
 
 /// The types generated from `proto/`. They are unvalidated, and those that can hold a private value have no `Debug`.
 #[allow(clippy::large_enum_variant, clippy::enum_variant_names)]
@@ -38,8 +41,9 @@ pub mod wire {
 /// The schema of [`wire`] as an encoded `FileDescriptorSet`, for tools that read messages by reflection.
 pub const WIRE_DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
-pub use batch_signature::SignatureChecker;
-pub use certificate::{CertifiedMessage, CheckedVote, VoteSet, VoteStatement, sign_votes};
+pub use batch_signature::sign_batches;
+pub use cells::{CellsSection, ZoneSection};
+pub use certificate::{CertifiedMessage, UncheckedMessage};
 pub use checkpoint::{Checkpoint, EPOCH_ROOT_AGE, ReplicaSet, sign_checkpoint, sign_handover, sign_restore};
 pub use directory::{Directory, RelayInfo};
 pub use envelope::{
@@ -61,11 +65,13 @@ pub use placement::{
     Group, MIN_RELAY_COUNT, REPLICA_COUNT, Roster, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, WRITE_QUORUM,
 };
 pub use rate_limit::{ADMISSION_LIMIT, AdmissionScope, MESSAGE_LIMIT, MembershipProof};
-pub use receipt::{ReceiptStatement, sign_receipts};
+pub use receipt::hash_receipt;
 pub use rejection::{Rejection, RetryClass, require_field};
 pub use sealing::{EncodedReply, ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
+pub use signature_checker::SignatureChecker;
 pub use time::{EPOCH_DURATION, Epoch, Timestamp};
 pub use token_bucket::{Rate, TokenBucket};
 pub use toml_file::parse_toml;
 pub use tree_changes::{encode_leaf_prefixes, encode_sibling_prefixes};
+pub use vote::{VoteSet, sign_vote};
 pub use wire::{RejectionCode, RequestKind};

@@ -10,8 +10,8 @@ use selkie_rln::{PublicInputs, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Directory, Hash, MIN_RELAY_COUNT, PublicKey, Rejection, RelayKeys, ReplicaSet, hash_parts, parse_toml, to_array,
-    wire,
+    CellsSection, Directory, Epoch, Hash, MIN_RELAY_COUNT, PublicKey, Rejection, RelayKeys, ReplicaSet, hash_parts,
+    parse_toml, to_array, wire,
 };
 
 /// The `version` of the network files that this release reads and writes.
@@ -42,6 +42,8 @@ pub struct NetworkFile {
     /// Periods that all relays must agree on.
     #[serde(default)]
     pub parameters: Parameters,
+    /// The first cells. Without the table, validators form groups on the ring until the operator sets a layout.
+    pub cells: Option<CellsSection>,
     /// The first roster. Later ones come from checkpoints.
     pub relays: Vec<RelaySection>,
 }
@@ -254,7 +256,10 @@ impl Network {
                 &replica_keys.iter().flat_map(|key| *key.as_bytes()).collect::<Vec<u8>>(),
             ],
         ));
-        let encoded = wire::Directory { relays, handovers: Vec::new() }.encode_to_vec().into();
+        let layout = file.cells.as_ref().map(|cells| cells.to_wire(Epoch(file.first_epoch), &relays)).transpose()?;
+        let encoded = wire::Directory { relays, handovers: Vec::new(), cell_layouts: Vec::from_iter(layout) }
+            .encode_to_vec()
+            .into();
         let genesis = Directory::decode_from_genesis(id, ReplicaSet::new(id, operator_key, replica_keys)?, encoded)?;
         Ok(Self { id, file, verifying_key, proving_key_hash, operator_key, genesis: Arc::new(genesis) })
     }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use selkie_rln::Nullifier;
 
+use crate::cells::COORDINATOR_SEATS;
 use crate::hash::take_prefix;
-use crate::{Hash, NetworkId, RelayId, RelayInfo, TagPrefix, hash_parts};
+use crate::{Hash, NetworkId, RelayId, RelayInfo, TagPrefix, hash_parts, wire};
 
 /// The fewest relays that a roster has.
 pub const MIN_RELAY_COUNT: usize = 5;
@@ -19,10 +20,12 @@ pub const STORE_GROUP_SIZE: usize = 7;
 /// Receipts that make a message accepted: three real copies even if one store lies.
 pub const WRITE_QUORUM: usize = 4;
 
-/// The relays of one epoch, as a ring on which each region's relays are evenly spaced.
+/// The relays of one epoch, as a ring on which each region's relays are evenly spaced, and as cells.
 #[derive(Debug)]
 pub struct Roster {
     ring: Vec<Arc<RelayInfo>>,
+    /// The members of all cells, one cell after another. Without any, each run of the ring is a cell.
+    seats: Vec<Arc<RelayInfo>>,
     positions: BTreeMap<RelayId, usize>,
     hash: Hash,
 }
@@ -32,7 +35,11 @@ impl Roster {
     ///
     /// Among the `count` relays of a region, sorted by id, the one at `index` gets the angle
     /// `(index * 2^32 + phase) / count`, where the region's name gives the phase. The ring is sorted by angle, then id.
-    pub fn new(network_id: &NetworkId, relays: impl IntoIterator<Item = Arc<RelayInfo>>) -> Option<Self> {
+    pub fn new(
+        network_id: &NetworkId,
+        relays: impl IntoIterator<Item = Arc<RelayInfo>>,
+        layout: Option<&wire::CellLayout>,
+    ) -> Option<Self> {
         let mut regions = BTreeMap::<String, BTreeMap<RelayId, Arc<RelayInfo>>>::new();
         for relay in relays {
             regions.entry(relay.region.clone()).or_default().insert(relay.id, relay);
@@ -46,13 +53,14 @@ impl Roster {
             }
         }
         let ring: Vec<_> = by_angle.into_values().collect();
-        let public_keys: Vec<u8> = ring.iter().flat_map(|relay| *relay.public_key.as_bytes()).collect();
+        let seats = layout.map(|layout| layout.place_cells(network_id, &ring)).unwrap_or_default();
+        let public_keys: Vec<u8> = ring.iter().chain(&seats).flat_map(|relay| *relay.public_key.as_bytes()).collect();
         let hash = hash_parts("selkie roster v1", &[&network_id.0, &public_keys]);
         let positions = ring.iter().enumerate().map(|(position, relay)| (relay.id, position)).collect();
-        (ring.len() >= MIN_RELAY_COUNT).then_some(Self { ring, positions, hash })
+        (ring.len() >= MIN_RELAY_COUNT).then_some(Self { ring, seats, positions, hash })
     }
 
-    /// Identifies the network and the ring. Votes and receipts sign it.
+    /// Identifies the network, the ring and the cells. Votes and receipts sign it.
     pub fn hash(&self) -> &Hash {
         &self.hash
     }
@@ -69,29 +77,67 @@ impl Roster {
 
     /// The validators of `nullifier`.
     pub fn get_validators(&self, nullifier: &Nullifier) -> Group<'_> {
-        self.get_group(self.locate_key(take_prefix(nullifier.as_bytes())), VALIDATOR_GROUP_SIZE)
+        self.get_cell(locate_key(take_prefix(nullifier.as_bytes()), self.count_cells()))
+    }
+
+    /// Whether a layout has fixed the cells.
+    pub fn has_cells(&self) -> bool {
+        !self.seats.is_empty()
+    }
+
+    fn count_cells(&self) -> usize {
+        if self.has_cells() { self.seats.len().div_ceil(VALIDATOR_GROUP_SIZE) } else { self.ring.len() }
+    }
+
+    fn get_cell(&self, position: usize) -> Group<'_> {
+        match self.seats.chunks(VALIDATOR_GROUP_SIZE).nth(position) {
+            Some(members) => Group { position, runs: [members, &[]] },
+            None => self.get_group(position, VALIDATOR_GROUP_SIZE),
+        }
+    }
+
+    /// Every group of validators.
+    pub fn list_cells(&self) -> impl ExactSizeIterator<Item = Group<'_>> {
+        (0..self.count_cells()).map(|position| self.get_cell(position))
+    }
+
+    /// The number of relays over which nullifiers spread the first requests.
+    pub fn count_coordinators(&self) -> usize {
+        self.count_cells() * if self.has_cells() { COORDINATOR_SEATS } else { 1 }
     }
 
     /// The groups of validators that contain `relay_id`.
     pub fn list_cells_of(&self, relay_id: RelayId) -> impl Iterator<Item = Group<'_>> {
-        self.list_groups_of(relay_id, VALIDATOR_GROUP_SIZE)
+        self.list_cells().filter(move |cell| cell.contains(relay_id))
     }
 
     /// The validators of `nullifier` in the order in which a phone tries them as coordinator. The nullifier draws the
     /// first, because a choice by distance would reveal the sender's region.
     pub fn list_coordinators(&self, nullifier: &Nullifier) -> impl Iterator<Item = &Arc<RelayInfo>> + use<'_> {
         let group = self.get_validators(nullifier);
-        group.list_from(usize::from(nullifier.as_bytes()[8]) % group.size)
+        self.order_validators(group, usize::from(nullifier.as_bytes()[8]))
+    }
+
+    /// The members of `cell`: its coordinators in cyclic order from `first_index`, then the others.
+    pub fn order_validators<'a>(
+        &self,
+        cell: Group<'a>,
+        first_index: usize,
+    ) -> impl Iterator<Item = &'a Arc<RelayInfo>> + use<'a> {
+        let count = if self.has_cells() { COORDINATOR_SEATS } else { cell.size() };
+        cell.members().take(count).cycle().skip(first_index % count).take(count).chain(cell.members().skip(count))
     }
 
     /// The stores of the tags that start with `prefix`.
     pub fn get_stores(&self, prefix: TagPrefix) -> Group<'_> {
-        self.get_group(self.locate_key(*prefix.as_bytes()), STORE_GROUP_SIZE)
+        self.get_group(locate_key(*prefix.as_bytes(), self.ring.len()), STORE_GROUP_SIZE)
     }
 
     /// The run of `size` relays from `position`, or all relays if there are fewer.
     pub fn get_group(&self, position: usize, size: usize) -> Group<'_> {
-        Group { roster: self, position: position % self.ring.len(), size: size.min(self.ring.len()) }
+        let (position, size) = (position % self.ring.len(), size.min(self.ring.len()));
+        let run = &self.ring[position..self.ring.len().min(position + size)];
+        Group { position, runs: [run, &self.ring[..size - run.len()]] }
     }
 
     /// Every group of `size` relays that contains `relay_id`.
@@ -110,40 +156,35 @@ impl Roster {
         neighbors.dedup();
         neighbors
     }
-
-    /// Keys are hash outputs already, so their first eight bytes are uniform.
-    fn locate_key(&self, key: [u8; 8]) -> usize {
-        (u64::from_le_bytes(key) % self.ring.len() as u64) as usize
-    }
 }
 
-/// A run of consecutive relays on the ring.
+/// Keys are hash outputs already, so their first eight bytes are uniform.
+fn locate_key(key: [u8; 8], group_count: usize) -> usize {
+    (u64::from_le_bytes(key) % group_count as u64) as usize
+}
+
+/// A cell, or a run of consecutive relays on the ring.
 #[derive(Clone, Copy, Debug)]
 pub struct Group<'a> {
-    roster: &'a Roster,
     position: usize,
-    size: usize,
+    /// The second is empty unless the group wraps around the ring.
+    runs: [&'a [Arc<RelayInfo>]; 2],
 }
 
 impl<'a> Group<'a> {
-    /// The ring position of the first member, which identifies the group within its roster.
+    /// Identifies the group within its roster: a cell's index, or the ring position of the first member.
     pub fn position(&self) -> usize {
         self.position
     }
 
     /// The number of members.
     pub fn size(&self) -> usize {
-        self.size
+        self.runs[0].len() + self.runs[1].len()
     }
 
     /// The members in group order.
     pub fn members(self) -> impl Iterator<Item = &'a Arc<RelayInfo>> + Clone {
-        (0..self.size).filter_map(move |index| self.get_member(index))
-    }
-
-    /// The members, starting with the one at `index`.
-    pub fn list_from(self, index: usize) -> impl Iterator<Item = &'a Arc<RelayInfo>> {
-        self.members().cycle().skip(index).take(self.size)
+        self.runs[0].iter().chain(self.runs[1])
     }
 
     /// The members' ids in group order.
@@ -153,15 +194,12 @@ impl<'a> Group<'a> {
 
     /// The member at `index`.
     pub fn get_member(&self, index: usize) -> Option<&'a Arc<RelayInfo>> {
-        let ring = &self.roster.ring;
-        (index < self.size).then(|| &ring[(self.position + index) % ring.len()])
+        self.members().nth(index)
     }
 
     /// The index of `relay_id` in the group.
     pub fn get_index(&self, relay_id: RelayId) -> Option<usize> {
-        let relay_count = self.roster.ring.len();
-        let index = (self.roster.get_position(relay_id)? + relay_count - self.position) % relay_count;
-        (index < self.size).then_some(index)
+        self.ids().position(|id| id == relay_id)
     }
 
     /// Whether `relay_id` is a member.
@@ -171,17 +209,17 @@ impl<'a> Group<'a> {
 
     /// Votes in a certificate. Any two certificates share two signers, so one liar cannot make both.
     pub fn vote_quorum(&self) -> usize {
-        fail::fail_point!("vote_quorum", |_| self.size / 2 - 1);
-        self.size.div_ceil(2) + 1
+        fail::fail_point!("vote_quorum", |_| self.size() / 2 - 1);
+        self.size().div_ceil(2) + 1
     }
 
     /// Recovered peers whose records a restarted validator merges before it votes.
     pub fn merge_quorum(&self) -> usize {
-        self.size / 2 + 1
+        self.size() / 2 + 1
     }
 
     /// Sealed stores that hold an honest copy of every accepted message between them.
     pub fn completeness_quorum(&self) -> usize {
-        self.size - 2
+        self.size() - 2
     }
 }

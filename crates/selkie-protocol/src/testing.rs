@@ -8,9 +8,9 @@ use prost::Message;
 use selkie_rln::{IdentitySecret, UpperTree, VerifyingKey};
 
 use crate::{
-    CertifiedMessage, Directory, Envelope, Epoch, IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile,
-    Parameters, ProofSection, REPLICA_COUNT, RelayId, RelayKeys, RelaySection, Roster, SignatureChecker,
-    StatusStatement, Tag, VoteStatement, get_size_class, hash_bytes, hash_parts, sign_checkpoint, sign_votes, wire,
+    CellsSection, CertifiedMessage, Directory, Envelope, Epoch, IssuerSection, NETWORK_FILE_VERSION, Network,
+    NetworkFile, Parameters, ProofSection, REPLICA_COUNT, RelayId, RelayKeys, RelaySection, Roster, SignatureChecker,
+    StatusStatement, Tag, VoteSet, get_size_class, hash_bytes, hash_parts, sign_checkpoint, sign_vote, wire,
 };
 
 /// The generators of G1 and G2 stand for every point of the default verifying key, which no proof satisfies.
@@ -61,6 +61,7 @@ impl TestNetwork {
             proof: ProofSection::new(&make_placeholder_key(), &[], Path::new("proving.key"), true),
             issuer: IssuerSection { url: "http://issuer.invalid".into(), public_key: String::new() },
             parameters: Parameters::default(),
+            cells: Some(CellsSection::default()),
             relays: relay_keys.iter().enumerate().map(describe_relay).collect(),
         };
         edit(&mut file);
@@ -137,15 +138,29 @@ impl TestNetwork {
     pub fn sign_vote(&self, envelope: &Envelope, signer_index: usize, incarnations: Vec<u64>) -> wire::Vote {
         let group = self.roster().get_validators(&envelope.ballot().nullifier);
         let keys = self.get_keys(group.get_member(signer_index).expect("signer_index is in the group").id);
-        let statement = VoteStatement::new(self.roster(), envelope.ballot(), signer_index, incarnations);
-        sign_votes(keys, &SignatureChecker::default(), vec![statement]).remove(0)
+        let get_incarnation = |id| incarnations[group.get_index(id).expect("the id is from the group")];
+        sign_vote(keys, self.roster(), envelope.ballot(), get_incarnation).expect("the keys are from the group")
     }
 
     /// Certifies `envelope` with the votes of the first validators of its group.
     pub fn certify(&self, envelope: Envelope) -> CertifiedMessage {
         let group = self.roster().get_validators(&envelope.ballot().nullifier);
-        let encode_vote = |index| self.sign_vote(&envelope, index, vec![1; group.size()]).encode_to_vec().into();
-        let votes = (0..group.vote_quorum()).map(encode_vote).collect();
-        CertifiedMessage::new(envelope, votes, self.roster(), &SignatureChecker::default()).expect("a quorum has voted")
+        let mut votes = VoteSet::new(self.roster().clone(), *envelope.ballot());
+        for index in 0..group.vote_quorum() {
+            votes.insert(&self.sign_vote(&envelope, index, vec![1; group.size()]), None).expect("the vote is valid");
+        }
+        let message = wire::CertifiedEnvelope::new(&envelope, votes.build_certificate().expect("a quorum has voted"));
+        CertifiedMessage::from_wire(message, self.roster(), &SignatureChecker::default()).expect("the votes are valid")
+    }
+
+    /// The receipts for `envelope` of the first `store_count` stores of its group.
+    pub fn sign_receipts(&self, envelope: &Envelope, store_count: usize) -> wire::Accepted {
+        let statement = crate::hash_receipt(self.roster(), envelope);
+        let stores = self.roster().get_stores(envelope.tag().prefix()).members().take(store_count);
+        let receipts = (0..).zip(stores).map(|(signer_index, store)| {
+            let batch = crate::sign_batches(self.get_keys(store.id), &[statement]).remove(0);
+            wire::Receipt { signer_index, signature: Some(batch.list_signed_statements(&store.public_key).remove(0).1) }
+        });
+        wire::Accepted { receipts: receipts.collect() }
     }
 }

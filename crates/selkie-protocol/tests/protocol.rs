@@ -34,8 +34,13 @@ fn make_envelope(test: &TestNetwork, message_id: u16) -> Envelope {
 }
 
 fn check_certificate(test: &TestNetwork, envelope: &Envelope, votes: Vec<wire::Vote>) -> Result<(), RejectionCode> {
-    let votes = votes.iter().map(|vote| vote.encode_to_vec().into()).collect();
-    CertifiedMessage::new(envelope.clone(), votes, test.roster(), &SignatureChecker::default())
+    let certificate = wire::Certificate {
+        signer_mask: votes.iter().fold(0, |mask, vote| mask | 1 << vote.signer_index),
+        signatures: votes.iter().flat_map(|vote| vote.signature.clone()).collect(),
+        incarnations: votes.into_iter().flat_map(|vote| vote.incarnations).collect(),
+    };
+    let message = wire::CertifiedEnvelope::new(envelope, certificate);
+    CertifiedMessage::from_wire(message, test.roster(), &SignatureChecker::default())
         .map(drop)
         .map_err(|error| error.code)
 }
@@ -133,43 +138,91 @@ fn a_liar_that_outdates_every_vote_does_not_block_the_certificate() {
     let (envelope, checker) = (make_envelope(&test, 0), SignatureChecker::default());
     let mut votes = VoteSet::new(test.roster().clone(), *envelope.ballot());
     for signer_index in 0..6 {
-        assert!(votes.certify(&envelope).is_none());
+        assert!(votes.build_certificate().is_none());
         let vote = test.sign_vote(&envelope, signer_index, vec![if signer_index == 0 { u64::MAX } else { 1 }; 8]);
-        votes.insert(&vote, &checker).unwrap();
+        votes.insert(&vote, Some(&checker)).unwrap();
     }
-    let certificate = votes.certify(&envelope).unwrap().to_wire().votes;
-    let signers = certificate.into_iter().map(|vote| wire::Vote::decode(vote).unwrap().signer_index);
-    assert_eq!(signers.collect::<Vec<_>>(), [1, 2, 3, 4, 5]);
+    assert_eq!(votes.build_certificate().unwrap().signer_mask, 0b11_1110);
 }
 
 #[test]
-fn a_certificate_passes_on_no_unknown_field_of_a_vote() {
+fn a_certificate_has_one_incarnation_vector_unless_they_differ() {
     let test = TestNetwork::new(9);
-    let expected = test.certify(make_envelope(&test, 0)).into_wire();
-    let mut padded = expected.clone();
-    let unknown_field = [15 << 3 | 2, 3, 1, 2, 3];
-    padded.votes[2] = [&padded.votes[2], &unknown_field[..]].concat().into();
-    let message = CertifiedMessage::from_wire(padded, test.roster(), &SignatureChecker::default()).unwrap();
-    assert!(message.into_wire() == expected);
+    let envelope = make_envelope(&test, 0);
+    for (last_number, expected_bytes) in [(1, 335), (2, 367)] {
+        let mut votes = VoteSet::new(test.roster().clone(), *envelope.ballot());
+        for signer_index in [4, 0, 3, 1, 2] {
+            let incarnations = [vec![1; 7], vec![if signer_index == 3 { last_number } else { 1 }]].concat();
+            votes.insert(&test.sign_vote(&envelope, signer_index, incarnations), None).unwrap();
+        }
+        let certificate = votes.build_certificate().unwrap();
+        assert_eq!(certificate.encoded_len(), expected_bytes);
+        let message = wire::CertifiedEnvelope::new(&envelope, certificate);
+        assert!(CertifiedMessage::from_wire(message, test.roster(), &SignatureChecker::default()).is_ok());
+    }
+}
+
+#[test]
+fn a_certificate_passes_on_no_padding() {
+    let test = TestNetwork::new(9);
+    let original = test.certify(make_envelope(&test, 0)).to_wire();
+    let edits: [fn(&mut wire::CertifiedEnvelope); 3] = [
+        |message| message.ring_votes.push(Default::default()),
+        |message| message.certificate.as_mut().unwrap().incarnations.extend([1; 8]),
+        |message| {
+            let signatures = &mut message.certificate.as_mut().unwrap().signatures;
+            *signatures = signatures.repeat(2).into();
+        },
+    ];
+    for edit in edits {
+        let mut padded = original.clone();
+        edit(&mut padded);
+        assert!(UncheckedMessage::from_wire(padded, test.roster()).is_err());
+    }
+}
+
+#[test]
+fn batched_votes_of_version_1_are_valid_only_without_cells() {
+    for (cells, is_valid) in [(None, true), (Some(CellsSection::default()), false)] {
+        let test = TestNetwork::with_edit(9, |file| file.cells = cells);
+        let (envelope, roster) = (make_envelope(&test, 0), test.roster());
+        let Ballot { nullifier, x, .. } = envelope.ballot();
+        let (epoch, incarnations) = (EPOCH.0.to_le_bytes(), 1u64.to_le_bytes().repeat(8));
+        let statement =
+            hash_parts("selkie vote v1", &[roster.hash(), &epoch, nullifier.as_bytes(), x.as_bytes(), &incarnations]);
+        let ring_votes = (0..5).zip(roster.get_validators(nullifier).members()).map(|(signer_index, signer)| {
+            let batch = sign_batches(test.get_keys(signer.id), &[[1; 32], [2; 32], statement]).remove(0);
+            let signature = batch.list_signed_statements(&signer.public_key).pop().map(|(_, signature)| signature);
+            wire::RingVote { signer_index, incarnations: vec![1; 8], signature }
+        });
+        let message = wire::CertifiedEnvelope {
+            envelope: Some(envelope.to_wire()),
+            ring_votes: ring_votes.collect(),
+            certificate: None,
+        };
+        assert_eq!(CertifiedMessage::from_wire(message, roster, &SignatureChecker::default()).is_ok(), is_valid);
+    }
 }
 
 #[test]
 fn every_statement_of_a_batch_verifies_and_a_cached_root_does_not_excuse_a_bad_signature() {
     let test = TestNetwork::new(5);
-    let (roster, keys, checker) = (test.roster(), &test.relay_keys[0], SignatureChecker::default());
-    let envelopes: Vec<_> = (0..300).map(|message_id| make_envelope(&test, message_id)).collect();
-    for count in [1, 2, 3, 7, 300] {
-        let statements: Vec<_> = envelopes[..count]
-            .iter()
-            .map(|envelope| ReceiptStatement::new(roster, envelope, keys.relay_id()).unwrap())
-            .collect();
-        let mut receipts = sign_receipts(keys, &SignatureChecker::default(), &statements);
-        for (receipt, envelope) in receipts.iter().zip(&envelopes) {
-            assert_eq!(receipt.identify_signer(envelope, roster, &checker), Some(keys.relay_id()));
+    let (roster, checker) = (test.roster(), SignatureChecker::default());
+    let envelopes: Vec<_> = (0..70).map(|message_id| make_envelope(&test, message_id)).collect();
+    let store = roster.get_stores(envelopes[0].tag().prefix()).get_member(0).unwrap();
+    for count in [1, 2, 3, 7, 70] {
+        let statements: Vec<_> = envelopes[..count].iter().map(|envelope| hash_receipt(roster, envelope)).collect();
+        let batches = sign_batches(test.get_keys(store.id), &statements);
+        let signed: Vec<_> = batches.iter().flat_map(|batch| batch.list_signed_statements(&store.public_key)).collect();
+        assert_eq!(signed.len(), count);
+        assert!(batches[0].list_signed_statements(&test.operator_keys.public_key()).is_empty());
+        for ((_, signature), envelope) in signed.into_iter().zip(&envelopes) {
+            let mut accepted = test.sign_receipts(envelope, 4);
+            accepted.receipts[0].signature = Some(signature.clone());
+            assert_eq!(accepted.verify_receipts(envelope, roster, &checker), Ok(()));
+            accepted.receipts[0].signature = Some(wire::BatchSignature { signature: vec![0; 64].into(), ..signature });
+            assert!(accepted.verify_receipts(envelope, roster, &checker).is_err());
         }
-        assert_eq!(receipts[0].identify_signer(&envelopes[1], roster, &checker), None);
-        receipts[0].signature.as_mut().unwrap().signature = vec![0; 64].into();
-        assert_eq!(receipts[0].identify_signer(&envelopes[0], roster, &checker), None);
     }
 }
 
@@ -177,14 +230,11 @@ fn every_statement_of_a_batch_verifies_and_a_cached_root_does_not_excuse_a_bad_s
 fn acceptance_needs_receipts_from_four_different_stores() {
     let test = TestNetwork::new(9);
     let (envelope, roster, checker) = (make_envelope(&test, 0), test.roster(), SignatureChecker::default());
-    let sign_receipt = |store| {
-        sign_receipts(test.get_keys(store), &checker, &[ReceiptStatement::new(roster, &envelope, store).unwrap()])
-    };
-    let mut receipts: Vec<_> =
-        roster.get_stores(envelope.tag().prefix()).ids().take(4).flat_map(sign_receipt).collect();
-    assert_eq!(wire::Accepted { receipts: receipts.clone() }.verify_receipts(&envelope, roster, &checker), Ok(()));
-    receipts[3] = receipts[0].clone();
-    assert!(wire::Accepted { receipts }.verify_receipts(&envelope, roster, &checker).is_err());
+    let mut accepted = test.sign_receipts(&envelope, 4);
+    assert_eq!(accepted.verify_receipts(&envelope, roster, &checker), Ok(()));
+    assert!(accepted.verify_receipts(&make_envelope(&test, 1), roster, &checker).is_err());
+    accepted.receipts[3] = accepted.receipts[0].clone();
+    assert!(accepted.verify_receipts(&envelope, roster, &checker).is_err());
 }
 
 #[test]
@@ -271,7 +321,10 @@ fn a_checkpoint_needs_a_majority_of_the_replica_set_that_the_handovers_install()
             restore_time_ms: 0,
         };
         let relays = network.genesis.relays().map(|relay| relay.to_wire()).collect();
-        Directory::decode(network, wire::Directory { relays, handovers: vec![handover] }.encode_to_vec().into())
+        Directory::decode(
+            network,
+            wire::Directory { relays, handovers: vec![handover], cell_layouts: Vec::new() }.encode_to_vec().into(),
+        )
     };
     assert!(make_directory(2).is_err());
     let directory = make_directory(3).unwrap();

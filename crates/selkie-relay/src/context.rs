@@ -9,7 +9,6 @@ use rand::{RngExt, SeedableRng};
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::{Network, RejectionCode, RelayId, RelayKeys, SignatureChecker, Timestamp, wire};
 
-use crate::pacer::{BatchKind, Pacer};
 use crate::peers::Peers;
 use crate::task::RoleCompletion;
 use crate::{Action, ClientAction, Completion, Lane, Now, Services};
@@ -54,12 +53,13 @@ pub(crate) struct Context {
     pub uptime: Duration,
     pub rng: ChaCha12Rng,
     pub peers: Peers,
-    pub pacer: Pacer,
     pub checker: Arc<SignatureChecker>,
     pub counters: Counters,
     pub actions: VecDeque<Action>,
     /// Frames from one role to another of the same relay.
     pub loopback: VecDeque<Body>,
+    /// For each peer, the frames that wait for another frame, and the uptime at which they leave without one.
+    deferred: BTreeMap<RelayId, (Vec<Body>, Duration)>,
     /// The earliest uptime for which [`Self::is_due`] has been false during this flush.
     pub timeout: Option<Duration>,
     /// The relays that have passed off something invalid as valid.
@@ -80,11 +80,11 @@ impl Context {
             uptime: now.uptime,
             rng: ChaCha12Rng::from_seed(random_seed),
             peers: Peers::new(id, ChaCha12Rng::from_seed(selkie_protocol::hash_bytes(&random_seed))),
-            pacer: Pacer::default(),
-            checker: Arc::new(SignatureChecker::with_tree_cache()),
+            checker: Arc::default(),
             counters: Counters::default(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
+            deferred: BTreeMap::new(),
             timeout: None,
             liars: BTreeSet::new(),
         }
@@ -92,16 +92,30 @@ impl Context {
 
     /// Sends a frame to any relay, this one included. Without a link the frame is dropped.
     pub fn send(&mut self, relay_id: RelayId, body: Body) {
+        let (deferred, _) = self.deferred.remove(&relay_id).unwrap_or_default();
+        deferred.into_iter().chain([body]).for_each(|body| self.queue_frame(relay_id, body));
+    }
+
+    /// Sends a frame in the packet of the next one to the same relay, or at the first tick after `max_delay`.
+    pub fn defer(&mut self, relay_id: RelayId, body: Body, max_delay: Duration) {
+        let (frames, deadline) = self.deferred.entry(relay_id).or_insert((Vec::new(), Duration::MAX));
+        frames.push(body);
+        *deadline = (self.uptime + max_delay).min(*deadline);
+    }
+
+    pub fn send_overdue_frames(&mut self) {
+        let overdue: Vec<_> = self.deferred.extract_if(.., |_, (_, deadline)| *deadline <= self.uptime).collect();
+        for (relay_id, (frames, _)) in overdue {
+            frames.into_iter().for_each(|body| self.queue_frame(relay_id, body));
+        }
+    }
+
+    fn queue_frame(&mut self, relay_id: RelayId, body: Body) {
         if relay_id == self.id && !matches!(body, Body::Registry(_)) {
             self.loopback.push_back(body);
         } else if relay_id == self.id || self.peers.record_send(relay_id, &body, self.uptime) {
             self.actions.push_back(Action::Send(relay_id, wire::PeerFrame { body: Some(body) }));
         }
-    }
-
-    /// Whether a batch of `kind` may start, if the previous one did at `previous_start_time`.
-    pub fn is_batch_due(&mut self, kind: BatchKind, previous_start_time: Duration) -> bool {
-        self.is_due(previous_start_time + self.pacer.get_batch_interval(kind))
     }
 
     /// Whether the uptime has reached `time`. If not, the relay is flushed again by then.
@@ -114,7 +128,11 @@ impl Context {
 
     /// Whether to check an item from `sender` that another relay or a phone checks too.
     pub fn needs_spot_check(&mut self, sender: RelayId) -> bool {
-        sender != self.id && (self.liars.contains(&sender) || self.rng.random_ratio(1, SPOT_CHECK_INTERVAL))
+        sender != self.id && (self.has_lied(sender) || self.rng.random_ratio(1, SPOT_CHECK_INTERVAL))
+    }
+
+    pub fn has_lied(&self, relay_id: RelayId) -> bool {
+        self.liars.contains(&relay_id)
     }
 
     /// Has everything from `relay_id` checked from now on.

@@ -15,7 +15,6 @@ use crate::clock::{ChainHead, NetworkClock};
 use crate::context::Context;
 use crate::coordinator::{Coordinator, Priority};
 use crate::fanout::Fanout;
-use crate::pacer::BatchKind;
 use crate::proxy::Proxy;
 use crate::role::Role;
 use crate::store::Store;
@@ -115,11 +114,6 @@ impl Relay {
     /// Totals since the start.
     pub fn get_counters(&self) -> &Counters {
         &self.context.counters
-    }
-
-    /// How long the driver should let events accumulate between two batches of them. Zero unless the relay is loaded.
-    pub fn get_event_interval(&self) -> Duration {
-        self.context.pacer.get_batch_interval(BatchKind::Events)
     }
 
     /// The uptime at which [`Relay::flush`] has work to do, even if no event comes before.
@@ -228,7 +222,7 @@ impl Relay {
         for peer in self.context.peers.handle_tick(self.context.uptime, self.validator.get_neighbors()) {
             self.for_each_role(|role, context, chain| role.handle_unreachable(context, chain, peer));
         }
-        self.context.pacer.handle_tick(self.context.counters.stored_messages);
+        self.context.send_overdue_frames();
         self.chain.handle_tick(&mut self.context);
         for nullifier in self.chain.take_blocked_admissions() {
             self.proxy.handle_slashed_admission(&mut self.context, nullifier);

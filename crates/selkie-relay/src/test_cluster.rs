@@ -7,14 +7,15 @@ use std::time::Duration;
 use prost::Message;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::peer_frame::Body;
-use selkie_protocol::wire::{self, write_result};
+use selkie_protocol::wire::{self, store_message, write_result};
 use selkie_protocol::{
-    CertifiedMessage, Directory, Envelope, Epoch, MessageId, RejectionCode, RelayId, RelayKeys, SignatureChecker, Tag,
-    Timestamp, get_size_class, hash_bytes,
+    CertifiedMessage, Directory, Envelope, Epoch, Hash, MessageId, RejectionCode, RelayId, RelayKeys, Tag, Timestamp,
+    get_size_class, hash_bytes, hash_receipt,
 };
 use selkie_rln::{Nullifier, Proof, PublicInputs};
 use selkie_storage::{MemoryDisk, Storage};
 
+use crate::pacer::WRITE_SLOT;
 use crate::{
     Action, Event, Now, ProofVerifier, Relay, RelaySetup, Services, TICK_INTERVAL, Task, scan_stored_messages,
 };
@@ -26,6 +27,9 @@ pub const TESTER: RelayId = RelayId(0);
 pub const TAG: [u8; 16] = [7; 16];
 /// How long a task takes, its fsync included.
 pub const TASK_TIME: Duration = Duration::from_millis(4);
+
+/// A store has answered a write after this long.
+pub const COMMIT_TIME: Duration = WRITE_SLOT.saturating_add(TICK_INTERVAL);
 
 /// Edits or drops (by returning false) a frame from the first relay to the second.
 type FrameFilter = Box<dyn FnMut(RelayId, RelayId, &mut Body) -> bool>;
@@ -42,6 +46,7 @@ impl ProofVerifier for FirstByteVerifier {
 enum Input {
     Frame(RelayId, Box<Body>),
     Task(Task),
+    Timeout,
 }
 
 /// The bottleneck at which all frames to one relay queue.
@@ -95,13 +100,15 @@ pub struct Cluster {
 pub struct ClusterPlan {
     pub relay_count: usize,
     pub retention_s: u32,
+    /// Otherwise validators form groups on the ring, as in the epochs of version 0.1.
+    pub has_cells: bool,
     /// Indices in the group of [`TAG`], each with the epoch at which that relay leaves.
     pub departures: Vec<(usize, Epoch)>,
 }
 
 impl Default for ClusterPlan {
     fn default() -> Self {
-        Self { relay_count: 9, retention_s: 86_400, departures: Vec::new() }
+        Self { relay_count: 9, retention_s: 86_400, has_cells: true, departures: Vec::new() }
     }
 }
 
@@ -114,13 +121,16 @@ impl Cluster {
     pub fn start_with(plan: ClusterPlan) -> Self {
         let network = TestNetwork::with_edit(plan.relay_count, |file| {
             (file.first_epoch, file.parameters.retention_s) = (EPOCH.0 - 1, plan.retention_s);
+            file.cells.take_if(|_| !plan.has_cells);
         });
         let stores: Vec<_> = network.roster().get_stores(Tag::from(TAG).prefix()).ids().collect();
         let relays = network.network.genesis.relays().map(|relay| {
             let departure = plan.departures.iter().find(|&&(index, _)| stores[index] == relay.id);
             wire::RelayEntry { end_epoch: departure.map(|(_, epoch)| epoch.0), ..relay.to_wire() }
         });
-        let directory = wire::Directory { relays: relays.collect(), handovers: Vec::new() }.encode_to_vec();
+        let cell_layouts = wire::Directory::decode(network.network.genesis.encoded().clone()).unwrap().cell_layouts;
+        let directory =
+            wire::Directory { relays: relays.collect(), handovers: Vec::new(), cell_layouts }.encode_to_vec();
         let mut cluster = Self {
             directory: Directory::decode(&network.network, directory.into()).unwrap(),
             disks: network.relay_keys.iter().map(|keys| (keys.relay_id(), Arc::default())).collect(),
@@ -290,38 +300,45 @@ impl Cluster {
             .certify(Envelope::new(epoch, tag, payload.into(), Nullifier::from_bytes(&nullifier).unwrap()).unwrap())
     }
 
-    /// Sends `message` to `recipients` as a coordinator that writes to `named_stores`.
-    pub fn send_write(&mut self, message: wire::CertifiedEnvelope, recipients: &[RelayId], named_stores: &[RelayId]) {
-        let write = wire::Write { message: Some(message), stores: named_stores.iter().map(|store| store.0).collect() };
-        for &store in recipients {
-            self.send_frame(TESTER, store, Body::Write(write.clone()));
-        }
+    /// Sends `message` to `stores` alone, as an entry store does that pushes nothing and then fails.
+    pub fn send_write(&mut self, message: wire::CertifiedEnvelope, stores: &[RelayId]) {
+        let write = wire::Write { message: Some(message), entry_store: TESTER.0, attester: None };
+        stores.iter().for_each(|&store| self.send_frame(TESTER, store, Body::Write(write.clone())));
     }
 
-    /// Names the whole group but reaches only `stores`, as a coordinator does that fails or lies.
-    fn send_unfinished_write(&mut self, message: &CertifiedMessage, stores: &[RelayId]) {
-        let group: Vec<_> = self.network.roster().get_stores(message.envelope().tag().prefix()).ids().collect();
-        self.send_write(message.to_wire(), stores, &group);
+    /// Sends `message` to its entry store and its attester, as a coordinator does.
+    pub fn enter_message(&mut self, message: wire::CertifiedEnvelope, entry_store: RelayId, attester: RelayId) {
+        let write = wire::Write { message: Some(message), entry_store: entry_store.0, attester: Some(attester.0) };
+        [entry_store, attester]
+            .into_iter()
+            .for_each(|store| self.send_frame(TESTER, store, Body::Write(write.clone())));
+    }
+
+    /// The stores' answers from `first_index` of the received frames on: a signed statement, or a refusal.
+    pub fn list_write_results(&self, first_index: usize) -> Vec<Result<Hash, RejectionCode>> {
+        let list_results = |(store, _, body): &(RelayId, Timestamp, Body)| match body {
+            Body::Store(wire::StoreMessage { body: Some(store_message::Body::Receipts(batch)) }) => {
+                let signed = batch.list_signed_statements(&self.network.get_keys(*store).public_key());
+                signed.into_iter().map(|(statement, _)| Ok(statement)).collect()
+            }
+            Body::Store(wire::StoreMessage { body: Some(store_message::Body::ReceiptRefusal(answer)) }) => {
+                vec![Err(answer.refusal.as_ref().unwrap().code())]
+            }
+            Body::WriteResult(wire::WriteResult { body: Some(write_result::Body::Refusal(refusal)), .. }) => {
+                vec![Err(refusal.code())]
+            }
+            _ => Vec::new(),
+        };
+        self.received[first_index..].iter().flat_map(list_results).collect()
     }
 
     /// Writes `message` to `stores`, and returns the result of each that answers: a valid receipt, or a refusal.
     pub fn write_message(&mut self, message: &CertifiedMessage, stores: &[RelayId]) -> Vec<Result<(), RejectionCode>> {
-        let first_index = self.received.len();
-        self.send_unfinished_write(message, stores);
-        self.run_for(3 * TASK_TIME);
-        let check_result = |(store, _, body): &(RelayId, Timestamp, Body)| match body {
-            Body::WriteResult(wire::WriteResult { body: Some(write_result::Body::Receipt(receipt)), .. }) => {
-                let signer =
-                    receipt.identify_signer(message.envelope(), self.network.roster(), &SignatureChecker::default());
-                assert_eq!(signer, Some(*store));
-                Some(Ok(()))
-            }
-            Body::WriteResult(wire::WriteResult { body: Some(write_result::Body::Refusal(refusal)), .. }) => {
-                Some(Err(refusal.code()))
-            }
-            _ => None,
-        };
-        self.received[first_index..].iter().filter_map(check_result).collect()
+        let (first_index, expected) = (self.received.len(), hash_receipt(self.network.roster(), message.envelope()));
+        self.send_write(message.to_wire(), stores);
+        self.run_for(COMMIT_TIME);
+        let results = self.list_write_results(first_index).into_iter();
+        results.map(|result| result.map(|statement| assert_eq!(statement, expected))).collect()
     }
 
     /// Writes a new message for [`TAG`] to `stores`, all of which must sign for it.
@@ -343,9 +360,9 @@ impl Cluster {
     pub fn store_messages(&mut self, count: usize, stores: &[RelayId]) -> Vec<MessageId> {
         let messages: Vec<_> = (0..count).map(|_| self.make_message()).collect();
         for message in &messages {
-            self.send_unfinished_write(message, stores);
+            self.send_write(message.to_wire(), stores);
         }
-        self.run_for(3 * TASK_TIME);
+        self.run_for(COMMIT_TIME);
         messages.iter().map(|message| message.envelope().id()).collect()
     }
 
@@ -400,6 +417,7 @@ impl Cluster {
         let event = match input {
             Input::Frame(from, body) => Event::Frame(from, wire::PeerFrame { body: Some(*body) }),
             Input::Task(task) => Event::Completed(task(services)),
+            Input::Timeout => return self.flush_relay(relay_id),
         };
         self.handle_event(relay_id, event);
     }
@@ -408,7 +426,17 @@ impl Cluster {
         let now = self.read_clocks(relay_id);
         let Some((relay, _)) = self.running.get_mut(&relay_id) else { return };
         relay.handle_event(now, event);
+        self.flush_relay(relay_id);
+    }
+
+    fn flush_relay(&mut self, relay_id: RelayId) {
+        let now = self.read_clocks(relay_id);
+        let Some((relay, _)) = self.running.get_mut(&relay_id) else { return };
         relay.flush(now);
+        if let Some(timeout) = relay.poll_timeout() {
+            let key = (Timestamp(timeout.as_micros().div_ceil(1000) as u64), u64::MAX - u64::from(relay_id.0));
+            self.inputs.insert(key, (relay_id, Input::Timeout));
+        }
         for action in std::iter::from_fn(|| relay.poll_action()).collect::<Vec<_>>() {
             match action {
                 Action::Spawn(_, task) => self.queue_input(relay_id, TASK_TIME, Input::Task(task)),

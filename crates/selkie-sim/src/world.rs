@@ -3,6 +3,9 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use selkie_devnet::RelayBlueprint;
+use selkie_protocol::{CellsSection, ZoneSection};
+
 /// An index into [`get_regions`].
 pub type RegionIndex = usize;
 
@@ -50,6 +53,20 @@ pub fn apportion_regions(count: usize) -> Vec<RegionIndex> {
         region
     };
     (0..count).map(assign_next).collect()
+}
+
+/// Returns cells for Europe, the Americas and Asia-Pacific, without the regions that have none of `relays`.
+pub fn plan_cells(relays: &[RelayBlueprint]) -> CellsSection {
+    let zones = [
+        (2, ["eu-west", "eu-east", "na-east"]),
+        (2, ["na-east", "na-west", "eu-west"]),
+        (1, ["na-west", "asia-east", "asia-south"]),
+    ];
+    let create_zone = |(weight, regions): (u32, [&str; 3])| {
+        let present = regions.into_iter().filter(|&name| relays.iter().any(|relay| relay.region == name));
+        ZoneSection { weight, regions: present.map(String::from).collect() }
+    };
+    CellsSection { zones: zones.map(create_zone).into(), ..Default::default() }
 }
 
 /// Maps a uniform `fraction` in `0.0..1.0` to a region, in proportion to the shares.

@@ -121,7 +121,7 @@ fn decode_text(input: &[u8], decode: impl FnOnce(&str) -> bool) -> bool {
 }
 
 fn build_frames() -> Vec<u8> {
-    let write = wire::Write { message: Some(build_certificate()), stores: vec![1, 2] };
+    let write = wire::Write { message: Some(build_certificate()), ..Default::default() };
     let mut stream = Vec::new();
     encode_frame(&wire::PeerFrame { body: Some(wire::peer_frame::Body::Write(write)) }, &mut stream);
     encode_frame(&wire::ClientFrame::default(), &mut stream);

@@ -96,7 +96,7 @@ fn store_that_claims_completeness_hides_nothing() {
 fn uncertified_message_is_not_delivered_and_its_fanout_is_replaced() {
     let mut world = World::connect(9, 6);
     let mut message = world.certify_text(&world.invite.clone(), world.time.epoch(), "forged");
-    message.votes.pop();
+    message.certificate.as_mut().unwrap().signer_mask >>= 1;
     let subscribe_count = world.relays.subscribes.len();
     world.relays.push_everywhere(&message);
     world.publish_text("real");

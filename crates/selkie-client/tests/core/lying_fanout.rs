@@ -84,7 +84,7 @@ fn invalid_certificates_displace_no_message_and_cause_few_requests() {
     let (epoch, subscribe_count) = (world.time.epoch(), world.relays.subscribes.len());
     let message = world.certify_text(&world.invite.clone(), epoch, "real");
     let mut forged = message.clone();
-    forged.votes.pop();
+    forged.certificate.as_mut().unwrap().incarnations.fill(2);
     // Every fanout has taken the forged copy for the message.
     let nearby = world.relays.test.roster().relays().iter().filter(|relay| relay.region == "region-0");
     world.relays.hiding = nearby.map(|relay| relay.id).collect();

@@ -38,8 +38,9 @@ fn validators_of_a_message_do_not_depend_on_the_proxies() {
             let stores = roster.get_stores(envelope.tag().prefix());
             let is_blocked =
                 |validators: Group| proxies.iter().all(|&proxy| validators.contains(proxy) || stores.contains(proxy));
-            blocked_count += 19 * usize::from(is_blocked(roster.get_validators(&envelope.ballot().nullifier)));
-            expected_count += (0..19).filter(|&position| is_blocked(roster.get_group(position, 8))).count();
+            blocked_count += roster.list_cells().len()
+                * usize::from(is_blocked(roster.get_validators(&envelope.ballot().nullifier)));
+            expected_count += roster.list_cells().filter(|&cell| is_blocked(cell)).count();
         }
     }
     assert!(blocked_count.abs_diff(expected_count) < expected_count / 4, "{blocked_count}, expected {expected_count}");
@@ -83,12 +84,12 @@ fn no_message_among_twenty_relays_waits_for_a_new_proxy() {
         let mut world = World::connect(20, seed);
         // If no single relay can replace the dead one, the phone must change a further proxy.
         if seed % 2 == 1 {
-            world.kill_relay(*world.relays.proxies.values().nth(seed as usize % 5).unwrap());
+            world.kill_relay(*world.relays.proxies.values().cycle().nth(seed as usize % 5).unwrap());
             world.run_for(Duration::from_secs(5));
         }
         let roster = world.relays.test.roster();
-        for (validator_position, store_position) in (0..20).flat_map(|left| (0..20).map(move |right| (left, right))) {
-            let groups = [roster.get_group(validator_position, 8), roster.get_group(store_position, 7)];
+        for (cell, store_position) in roster.list_cells().flat_map(|left| (0..20).map(move |right| (left, right))) {
+            let groups = [cell, roster.get_group(store_position, 7)];
             let is_outside = |&proxy| groups.iter().all(|group| !group.contains(proxy));
             assert!(world.relays.proxies.values().any(is_outside), "seed {seed}");
         }

@@ -9,9 +9,8 @@ use selkie_client::ConnectionId;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, client_frame, proxy_frame, reply};
 use selkie_protocol::{
-    Envelope, Epoch, Group, MessageId, ReceiptStatement, Rejection, RejectionCode, RelayId, ReplySealer, RequestKind,
-    SignatureChecker, Tag, TagPrefix, Timestamp, WRITE_QUORUM, compute_epoch_digest, hash_message_ids, open_request,
-    sign_receipts,
+    Envelope, Epoch, Group, MessageId, Rejection, RejectionCode, RelayId, ReplySealer, RequestKind, Tag, TagPrefix,
+    Timestamp, WRITE_QUORUM, compute_epoch_digest, hash_message_ids, open_request,
 };
 use selkie_rln::MerkleRoot;
 
@@ -315,15 +314,8 @@ impl Relays {
             Verdict::Accept => WRITE_QUORUM,
             Verdict::ForgeAcceptance => WRITE_QUORUM - 1,
         };
-        let sign = |store| {
-            sign_receipts(
-                self.test.get_keys(store),
-                &SignatureChecker::default(),
-                &[ReceiptStatement::new(&roster, &envelope, store).unwrap()],
-            )
-        };
-        let receipts = stores.ids().take(receipt_count).flat_map(sign).collect();
-        self.send_reply(id, reply::Body::Accepted(wire::Accepted { receipts }));
+        let accepted = self.test.sign_receipts(&envelope, receipt_count);
+        self.send_reply(id, reply::Body::Accepted(accepted));
     }
 
     fn handle_subscribe(&mut self, id: StreamId, seen: Seen<wire::Subscribe>) {

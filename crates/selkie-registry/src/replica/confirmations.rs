@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use selkie_protocol::{Directory, Epoch, RelayId, Timestamp, VALIDATOR_GROUP_SIZE};
+use selkie_protocol::{Directory, Epoch, RelayId, Timestamp};
 use tokio::time::Instant;
 
 /// A relay that is silent for this long is dead.
@@ -43,9 +43,7 @@ impl Confirmations {
         let epochs = now.open_epochs().start().through(lease_end_epoch.previous());
         let mut rosters: Vec<_> = epochs.filter_map(|epoch| directory.get_roster(epoch)).collect();
         rosters.dedup_by_key(|roster| *roster.hash());
-        let groups = (rosters.into_iter()).flat_map(|roster| {
-            (0..roster.relays().len()).map(|position| roster.get_group(position, VALIDATOR_GROUP_SIZE))
-        });
+        let groups = (rosters.into_iter()).flat_map(|roster| roster.list_cells());
         let get_height = |relay_id| self.0.get(&relay_id).map_or(0, |confirmation| confirmation.height);
         let second_lowest_heights =
             groups.map(|group| *group.ids().map(get_height).collect::<Vec<_>>().select_nth_unstable(1).1);
@@ -88,7 +86,10 @@ mod tests {
 
     #[test]
     fn height_is_confirmed_unless_a_group_has_two_unconfirmed_relays() {
-        for (silent_positions, expected_height) in [([0, 8], 9), ([0, 7], 0), ([19, 6], 0)] {
+        let roster = TestNetwork::new(20).roster().clone();
+        for silent_positions in (1..20).map(|position| [0, position]) {
+            let [first, second] = silent_positions.map(|position| roster.relays()[position].id);
+            let expected_height = if roster.list_cells_of(first).any(|cell| cell.contains(second)) { 0 } else { 9 };
             let (network, confirmations, _) = confirm_except(&silent_positions, Duration::ZERO);
             let height =
                 confirmations.compute_confirmed_height(&network.network.genesis, Epoch(5).start_time(), Epoch(9));

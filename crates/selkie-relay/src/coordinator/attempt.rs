@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{
-    Envelope, MembershipProof, Rejection, RejectionCode, RelayId, Roster, VoteSet, WRITE_QUORUM, wire,
-};
+use selkie_protocol::{Envelope, MembershipProof, Rejection, RejectionCode, RelayId, Roster, WRITE_QUORUM, wire};
 
 use super::voting::Voting;
 use super::window::Priority;
@@ -23,12 +21,15 @@ pub enum Phase {
     Verifying,
     /// A quorum is missing. The refusal waits until the share is on disk, where it can still expose an offender.
     Refusing,
-    Voting(Box<Voting>),
-    Writing {
-        writing: Writing,
-        voters: Vec<RelayId>,
+    Voting {
+        voting: Box<Voting>,
+        stores: Vec<RelayId>,
     },
-    Failed(Rejection),
+    Writing {
+        voting: Box<Voting>,
+        writing: Box<Writing>,
+    },
+    Finished(Outcome),
 }
 
 pub struct Attempt {
@@ -39,6 +40,8 @@ pub struct Attempt {
     /// Whether the share is new to this relay, and has not yet counted toward its channel's rate.
     pub has_uncounted_share: bool,
     pub phase: Phase,
+    /// The validators that were asked, once receipts show that the certificate is valid.
+    pub settled_voters: Vec<RelayId>,
     roster: Arc<Roster>,
     deadline: Duration,
 }
@@ -57,6 +60,7 @@ impl Attempt {
             responders: Vec::new(),
             has_uncounted_share: false,
             phase: Phase::Verifying,
+            settled_voters: Vec::new(),
             roster,
             deadline,
         }
@@ -68,21 +72,21 @@ impl Attempt {
 
     /// The uptime at which [`Self::advance`] has something to do without an event.
     pub fn get_timeout(&self) -> Duration {
-        let hedge_time = if let Phase::Voting(voting) = &self.phase { voting.hedge_time } else { None };
+        let hedge_time = match &self.phase {
+            Phase::Voting { voting, .. } => voting.hedge_time,
+            Phase::Writing { writing, .. } => writing.hedge_time,
+            _ => None,
+        };
         hedge_time.map_or(self.deadline, |time| time.min(self.deadline))
-    }
-
-    fn list_stores(&self, context: &mut Context) -> Vec<RelayId> {
-        list_stores(context, self.roster.get_stores(self.envelope.tag().prefix()))
     }
 
     /// Starts the vote. `proof` may be that of an earlier attempt for the same message.
     pub fn handle_proof_verified(&mut self, context: &mut Context, proof: MembershipProof, has_own_vote: bool) {
         if self.is_verifying() {
-            let votes = VoteSet::new(self.roster.clone(), *self.envelope.ballot());
-            self.phase = match Voting::new(context, votes, proof, has_own_vote) {
-                Some(voting) if self.list_stores(context).len() >= WRITE_QUORUM => Phase::Voting(voting.into()),
-                _ => Phase::Refusing,
+            let voting = Voting::new(context, &self.roster, *self.envelope.ballot(), proof, has_own_vote);
+            self.phase = match voting.zip(list_stores(context, self.roster.get_stores(self.envelope.tag().prefix()))) {
+                Some((voting, stores)) => Phase::Voting { voting: voting.into(), stores },
+                None => Phase::Refusing,
             };
         }
     }
@@ -95,38 +99,57 @@ impl Attempt {
         answer: Result<wire::Vote, Rejection>,
     ) -> Option<Duration> {
         let rejection = match (&mut self.phase, answer) {
-            (Phase::Voting(voting), answer) => return voting.handle_answer(context, voter, answer),
+            (Phase::Voting { voting, .. }, answer) => return voting.handle_answer(context, voter, answer),
             (Phase::Verifying, Err(rejection)) if voter == context.id => rejection,
             (Phase::Refusing, _) if voter == context.id => {
                 Rejection::new(RejectionCode::NoQuorum, "too few validators or stores are reachable")
             }
             _ => return None,
         };
-        self.phase = Phase::Failed(rejection);
+        self.phase = Phase::Finished(Err(rejection));
         None
     }
 
     pub fn handle_write_result(&mut self, context: &mut Context, store: RelayId, result: wire::write_result::Body) {
-        if let Phase::Writing { writing, .. } = &mut self.phase {
-            writing.handle_result(context, &self.envelope, &self.roster, store, result);
+        let Phase::Writing { voting, writing } = &mut self.phase else { return };
+        if !writing.is_awaiting(store) {
+            return;
+        }
+        match result {
+            wire::write_result::Body::Accepted(accepted) => {
+                if accepted.verify_receipts(&self.envelope, &self.roster, &context.checker).is_err() {
+                    context.record_lie(store);
+                    return writing.record_refusal(store);
+                }
+                self.settled_voters = voting.list_asked_voters();
+                self.phase = Phase::Finished(Ok(accepted));
+            }
+            wire::write_result::Body::Refusal(refusal)
+                if refusal.code() == RejectionCode::BadCertificate && voting.expose_invalid_votes(context) =>
+            {
+                self.phase = Phase::Finished(Err(reject_timeout()));
+            }
+            _ => writing.record_refusal(store),
         }
     }
 
     /// Sends whatever is due, and returns the outcome once there is one. A hedge waits for a round trip plus `hedge_slack`.
     pub fn advance(&mut self, context: &mut Context, hedge_slack: Duration) -> Option<Outcome> {
-        if let Phase::Voting(voting) = &self.phase
-            && let Some(message) = voting.votes.certify(&self.envelope)
+        if let Phase::Voting { voting, .. } = &self.phase
+            && let Some(certificate) = voting.votes.build_certificate()
+            && let Phase::Voting { voting, stores } = std::mem::replace(&mut self.phase, Phase::Verifying)
         {
-            let (voters, stores) = (voting.list_asked_voters(), self.list_stores(context));
-            self.phase = Phase::Writing { writing: Writing::start(context, message, stores), voters };
+            let message = wire::CertifiedEnvelope::new(&self.envelope, certificate);
+            self.phase =
+                Phase::Writing { voting, writing: Writing::start(context, message, stores, hedge_slack).into() };
         }
         let is_overdue = context.uptime >= self.deadline;
         let outcome = match &mut self.phase {
             Phase::Verifying | Phase::Refusing => None,
-            Phase::Voting(voting) if is_overdue => Some(Err(voting.describe_failure())),
-            Phase::Voting(voting) => voting.ask_voters(context, hedge_slack).err().map(Err),
-            Phase::Writing { writing, .. } => writing.get_outcome(),
-            Phase::Failed(rejection) => Some(Err(rejection.clone())),
+            Phase::Voting { voting, .. } if is_overdue => Some(Err(voting.describe_failure())),
+            Phase::Voting { voting, .. } => voting.ask_voters(context, hedge_slack).err().map(Err),
+            Phase::Writing { writing, .. } => writing.advance(context, hedge_slack),
+            Phase::Finished(outcome) => Some(outcome.clone()),
         };
         outcome.or_else(|| is_overdue.then(|| Err(reject_timeout())))
     }

@@ -15,7 +15,8 @@ use selkie_protocol::{
     Ballot, Envelope, Epoch, MembershipProof, MessageId, Rejection, RejectionCode, RelayId, require_field, wire,
 };
 
-use self::attempt::{Attempt, Outcome, Phase};
+pub(crate) use self::attempt::{ATTEMPT_TIMEOUT, reject_timeout};
+use self::attempt::{Attempt, Outcome};
 use self::tag_limiter::TagLimiter;
 pub(crate) use self::window::Priority;
 use self::window::Windows;
@@ -24,7 +25,7 @@ use crate::context::Context;
 use crate::fair_queue::FairQueue;
 use crate::role::Role;
 use crate::stream::{Responder, SealedRequest};
-use crate::validator::{ValidProof, VoteRequest, send_validation};
+use crate::validator::{ValidProof, VoteRequest};
 
 const MAX_QUEUED_REQUESTS: usize = 1024;
 /// A request that has waited this long is refused unopened.
@@ -198,10 +199,8 @@ impl Coordinator {
         self.windows.remove_attempt(attempt.priority);
         self.attempt_payload_bytes -= attempt.envelope.payload().len();
         let Ballot { epoch, nullifier, .. } = *attempt.envelope.ballot();
-        if let Phase::Writing { voters, .. } = attempt.phase {
-            for voter in voters {
-                self.notices.entry((voter, epoch)).or_default().extend(nullifier.as_bytes());
-            }
+        for voter in attempt.settled_voters {
+            self.notices.entry((voter, epoch)).or_default().extend(nullifier.as_bytes());
         }
         context.counters.accepted_messages += u64::from(outcome.is_ok());
         for responder in attempt.responders {
@@ -236,10 +235,9 @@ impl Role for Coordinator {
     fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {
         let uptime = context.uptime;
         if let Ok(roster) = chain.get_roster(context.now.epoch()) {
-            self.tag_limiter.handle_tick(uptime, roster.relays().len());
+            self.tag_limiter.handle_tick(uptime, roster.relays().len(), roster.count_coordinators());
         }
         self.windows.handle_tick(uptime);
-        context.pacer.record_congestion(self.windows.get_congestion());
         let is_expired = |request: &SealedRequest| uptime > request.arrival_time + MAX_QUEUE_DELAY;
         for request in self.queues.iter_mut().flat_map(|queue| queue.take_expired(is_expired)) {
             request.refuse(context, reject_overload());
@@ -248,7 +246,8 @@ impl Role for Coordinator {
             self.notice_time = uptime + NOTICE_INTERVAL;
             for ((voter, epoch), nullifiers) in std::mem::take(&mut self.notices) {
                 let notice = wire::CertifiedNotice { epoch: epoch.0, nullifiers: nullifiers.into() };
-                send_validation(context, voter, Validation::Certified(notice));
+                let message = wire::ValidationMessage { body: Some(Validation::Certified(notice)) };
+                context.defer(voter, wire::peer_frame::Body::Validation(message), NOTICE_INTERVAL);
             }
         }
     }

@@ -27,7 +27,9 @@ pub struct TagLimiter {
     excess_counts: HashMap<Tag, f64>,
     /// The moving average of this coordinator's messages per second, without those of tags that are at their limit.
     background_rate: f64,
-    /// This coordinator's share of a channel's limit, as of the last tick.
+    /// A channel's limit, as of the last tick.
+    channel_rate: f64,
+    /// This coordinator's share of it.
     local_rate: f64,
     last_tick_time: Duration,
 }
@@ -43,7 +45,7 @@ impl TagLimiter {
         if excess_count < burst_count / 2.0 || excess_count + (count_unverified() as f64) < burst_count {
             return Ok(());
         }
-        let detail = format!("the channel exceeds {:.0} messages per second", self.get_channel_rate());
+        let detail = format!("the channel exceeds {:.0} messages per second", self.channel_rate);
         Err(Rejection::new(RejectionCode::QuotaExceeded, detail))
     }
 
@@ -55,20 +57,17 @@ impl TagLimiter {
         *excess_count += 1.0;
     }
 
-    pub fn handle_tick(&mut self, uptime: Duration, relay_count: usize) {
+    pub fn handle_tick(&mut self, uptime: Duration, relay_count: usize, coordinator_count: usize) {
         let elapsed = uptime - std::mem::replace(&mut self.last_tick_time, uptime);
-        self.local_rate = self.get_channel_rate() / relay_count as f64;
+        let store_rate = self.background_rate * (coordinator_count * STORE_GROUP_SIZE) as f64 / relay_count as f64;
+        self.channel_rate = MIN_CHANNEL_RATE.max(STORE_LOAD_FACTOR * store_rate);
+        self.local_rate = self.channel_rate / coordinator_count as f64;
         let allowed_count = self.local_rate * elapsed.as_secs_f64();
         self.excess_counts.retain(|_, count| {
             *count -= allowed_count;
             *count > 0.0
         });
         self.background_rate *= (-elapsed.div_duration_f64(AVERAGING_PERIOD)).exp();
-    }
-
-    /// Each message that a relay coordinates stands for `STORE_GROUP_SIZE` that it writes.
-    fn get_channel_rate(&self) -> f64 {
-        MIN_CHANNEL_RATE.max(STORE_LOAD_FACTOR * STORE_GROUP_SIZE as f64 * self.background_rate)
     }
 }
 
@@ -82,9 +81,11 @@ mod tests {
 
     const RUN_SECONDS: u32 = 200;
 
-    /// Offers one coordinator its share of a channel's `channel_rate`, beside `background_rate` messages per second of
+    /// Offers one coordinator its share of a channel's `channel_rate`, beside `background_rate` messages per second and relay of
     /// other channels, which start earlier and must all pass. Returns the share of the channel's messages that pass.
     fn measure_passed_share(relay_count: usize, channel_rate: f64, background_rate: f64) -> f64 {
+        let coordinator_count = 3 * relay_count.div_ceil(8);
+        let background_rate = background_rate * relay_count as f64 / coordinator_count as f64;
         let (mut limiter, mut rng) = (TagLimiter::default(), ChaCha12Rng::seed_from_u64(1));
         let (busy_tag, mut offered_count, mut passed_count) = (Tag::from([0; Tag::BYTES]), 0, 0);
         for uptime in (1..=RUN_SECONDS * 1000).map(|time_ms| Duration::from_millis(time_ms.into())) {
@@ -93,7 +94,7 @@ mod tests {
                 limiter.check_rate(tag, || 0).unwrap();
                 limiter.record_message(tag);
             }
-            if uptime > 4 * AVERAGING_PERIOD && rng.random_bool(channel_rate / relay_count as f64 / 1000.0) {
+            if uptime > 4 * AVERAGING_PERIOD && rng.random_bool(channel_rate / coordinator_count as f64 / 1000.0) {
                 offered_count += 1;
                 if limiter.check_rate(busy_tag, || 0).is_ok() {
                     limiter.record_message(busy_tag);
@@ -101,7 +102,7 @@ mod tests {
                 }
             }
             if uptime.as_millis().is_multiple_of(TICK_INTERVAL.as_millis()) {
-                limiter.handle_tick(uptime, relay_count);
+                limiter.handle_tick(uptime, relay_count, coordinator_count);
             }
         }
         assert!(limiter.excess_counts.len() < 200);

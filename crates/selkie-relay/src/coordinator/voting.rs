@@ -1,9 +1,10 @@
 //! Collects the votes of one certificate.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Group, MembershipProof, Rejection, RejectionCode, RelayId, VoteSet, wire};
+use selkie_protocol::{Ballot, Group, MembershipProof, Rejection, RejectionCode, RelayId, Roster, VoteSet, wire};
 
 use crate::context::Context;
 use crate::validator::send_validation;
@@ -30,9 +31,12 @@ pub struct Voting {
 }
 
 /// The other validators of `group` that say they vote, nearest first.
-fn list_voters(context: &Context, group: Group) -> impl Iterator<Item = RelayId> + use<> {
+fn list_voters(context: &Context, roster: &Roster, group: Group) -> impl Iterator<Item = RelayId> + use<> {
     let peers = &context.peers;
-    let others = group.list_from(group.get_index(context.id).unwrap_or(0)).skip(1).map(|relay| relay.id);
+    let others = roster
+        .order_validators(group, group.get_index(context.id).unwrap_or(0))
+        .map(|relay| relay.id)
+        .filter(|&id| id != context.id);
     let able = (0..).zip(others).filter(|&(_, id)| peers.get_heartbeat(id).is_some_and(|state| state.is_voting));
     let mut voters: Vec<_> = able.map(|(step, id)| (peers.get_round_trip(id) + SEAT_DISTANCE * step, id)).collect();
     voters.sort_unstable();
@@ -42,9 +46,16 @@ fn list_voters(context: &Context, group: Group) -> impl Iterator<Item = RelayId>
 impl Voting {
     /// Plans the vote on a verified `proof`, or returns `None` if too few validators can vote. `has_own_vote` says whether
     /// this relay's validator is about to.
-    pub fn new(context: &Context, votes: VoteSet, proof: MembershipProof, has_own_vote: bool) -> Option<Self> {
+    pub fn new(
+        context: &Context,
+        roster: &Arc<Roster>,
+        ballot: Ballot,
+        proof: MembershipProof,
+        has_own_vote: bool,
+    ) -> Option<Self> {
+        let votes = VoteSet::new(roster.clone(), ballot);
         let own_vote = has_own_vote.then_some((context.id, VoterState::Asked { time: context.uptime }));
-        let others = list_voters(context, votes.get_group()).map(|id| (id, VoterState::Unasked));
+        let others = list_voters(context, roster, votes.get_group()).map(|id| (id, VoterState::Unasked));
         let voters: Vec<_> = own_vote.into_iter().chain(others).collect();
         (voters.len() >= votes.get_group().vote_quorum()).then_some(Self { votes, proof, voters, hedge_time: None })
     }
@@ -62,9 +73,20 @@ impl Voting {
     ) -> Option<Duration> {
         let (_, state) = self.voters.iter_mut().find(|(id, _)| *id == voter)?;
         let VoterState::Asked { time } = *state else { return None };
-        let result = answer.and_then(|vote| self.votes.insert(&vote, &context.checker));
+        // Two stores check the certificate, so a vote needs no check of its own.
+        let checker = context.needs_spot_check(voter).then_some(&*context.checker);
+        let signer_index = self.votes.get_group().get_index(voter)? as u32;
+        let result = answer.map(|vote| self.votes.insert(&wire::Vote { signer_index, ..vote }, checker));
+        let result = result.and_then(|inserted| inserted.inspect_err(|_| context.record_lie(voter)));
         *state = result.map_or_else(|rejection| VoterState::Refused(rejection.code), |()| VoterState::Voted);
         (*state == VoterState::Voted).then(|| context.uptime - time)
+    }
+
+    /// Checks every vote, and returns whether one is invalid. Its signer's later votes are then checked on arrival.
+    pub fn expose_invalid_votes(&self, context: &mut Context) -> bool {
+        let liars = self.votes.list_invalid_signers(&context.checker);
+        liars.iter().for_each(|&liar| context.record_lie(liar));
+        !liars.is_empty()
     }
 
     /// Asks as many validators as a certificate still needs, or all that are left once a vote is `hedge_slack` later

@@ -10,20 +10,17 @@ use std::time::Duration;
 
 use selkie_protocol::{RelayId, wire};
 
-use crate::pacer::Congestion;
-
 const MAX_ATTEMPTS: f64 = 2048.0;
 /// A window is at most twice the attempts under way plus this, which bounds the overshoot when a load sets in.
-const IDLE_ATTEMPTS: f64 = 32.0;
+const IDLE_ATTEMPTS: f64 = 128.0;
 /// Once votes queue there is little spare capacity, and a window keeps only this share of that margin.
-const CONGESTED_MARGIN_SHARE: f64 = 0.25;
+const CONGESTED_MARGIN_SHARE: f64 = 0.125;
 /// The most that one vote changes a window. With five votes for each attempt, that is half of it in a round trip.
 const GAIN: f64 = 0.1;
 /// A validator's fastest vote is remembered for one to two of these periods, so that a slower route stops counting as
 /// a queue.
 const BASELINE_PERIOD: Duration = Duration::from_secs(30);
-/// When most votes queue for this long, the relay is congested. It is below the target delay of new messages, so that
-/// the relay saves CPU time before it refuses any.
+/// When most votes queue for this long, the relay is congested.
 const CONGESTION_DELAY: Duration = Duration::from_millis(80);
 /// The weight of one vote in the share of late votes.
 const SMOOTHING_FACTOR: f64 = 1.0 / 32.0;
@@ -108,16 +105,6 @@ impl Windows {
     /// How much later than its round trip an answer may be. It keeps hedges from adding to a load that slows every relay.
     pub fn get_hedge_slack(&self) -> Duration {
         MIN_HEDGE_SLACK + self.processing_delay * 3
-    }
-
-    pub fn get_congestion(&self) -> Congestion {
-        if self.are_votes_late() || !self.has_room(Priority::First) {
-            Congestion::Full
-        } else if self.has_room(Priority::Retry) {
-            Congestion::None
-        } else {
-            Congestion::Backlog
-        }
     }
 
     fn are_votes_late(&self) -> bool {
@@ -228,27 +215,6 @@ mod tests {
     fn two_stalling_voters_of_five_leave_the_windows_open() {
         let get_delay = |voter, count| Duration::from_secs(u64::from(voter < 2 && count > 1) * 2);
         assert_eq!(offer_attempts(BASELINE_PERIOD, [u32::MAX; 3], get_delay), [MAX_SIZE; 3]);
-    }
-
-    #[test]
-    fn a_majority_of_late_votes_or_a_full_window_is_congestion() {
-        for (late_count, attempt_counts, expected) in [
-            (1, [1, 0, 0], Congestion::None),
-            (3, [1, 0, 0], Congestion::Full),
-            (3, [0, 0, 0], Congestion::None),
-            (0, [MAX_SIZE, 0, 0], Congestion::Full),
-            (0, [0, MAX_SIZE, 0], Congestion::Backlog),
-        ] {
-            let mut windows = Windows::new();
-            (0..4).for_each(|voter| windows.record_vote(RelayId(voter), ROUND_TRIP, ROUND_TRIP));
-            for voter in (0..4).cycle().take(400) {
-                let delay = Duration::from_millis(if voter < late_count { 100 } else { 0 });
-                windows.record_vote(RelayId(voter), ROUND_TRIP + delay, ROUND_TRIP);
-            }
-            windows.attempt_counts = attempt_counts;
-            windows.handle_tick(Duration::ZERO);
-            assert_eq!(windows.get_congestion(), expected, "{late_count} late voters, {attempt_counts:?}");
-        }
     }
 
     #[test]

@@ -1,55 +1,89 @@
-//! Gets a certified message stored.
+//! Hands a certified message to an entry store, and to the next one if that fails.
 
+use std::time::Duration;
+
+use rand::RngExt;
 use selkie_protocol::wire::peer_frame::Body;
-use selkie_protocol::{CertifiedMessage, Envelope, Group, RelayId, Roster, WRITE_QUORUM, wire};
+use selkie_protocol::{Group, RelayId, WRITE_QUORUM, wire};
 
 use super::attempt::{Outcome, reject_timeout};
 use crate::context::Context;
+use crate::pacer::WRITE_SLOT;
+use crate::store::REPLICATION_DEFERRAL;
 
-pub struct Writing {
-    /// The stores that seemed able to write, less those that have refused.
-    stores: Vec<RelayId>,
-    receipts: Vec<(RelayId, wire::Receipt)>,
+/// Stores whose round trips differ by less than this share the load at random.
+const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(15);
+/// One entry store that refuses may be lying.
+const MAX_REFUSALS: usize = 2;
+
+/// The stores of `group` that say they write, nearest first and liars last, or `None` if they are fewer than a quorum.
+pub fn list_stores(context: &mut Context, group: Group) -> Option<Vec<RelayId>> {
+    let peers = &context.peers;
+    let mut stores: Vec<_> =
+        group.ids().filter(|&id| peers.get_heartbeat(id).is_some_and(|state| state.is_storing)).collect();
+    stores.sort_by_cached_key(|&id| peers.get_round_trip(id) + ROUND_TRIP_TOLERANCE.mul_f32(context.rng.random()));
+    stores.sort_by_key(|&id| context.has_lied(id));
+    (stores.len() >= WRITE_QUORUM).then_some(stores)
 }
 
-/// The stores of `group` that say they write.
-pub fn list_stores(context: &Context, group: Group) -> Vec<RelayId> {
-    group.ids().filter(|&id| context.peers.get_heartbeat(id).is_some_and(|state| state.is_storing)).collect()
+pub struct Writing {
+    message: wire::CertifiedEnvelope,
+    /// In the order in which they become the entry store.
+    stores: Vec<RelayId>,
+    entry_count: usize,
+    refusing_stores: Vec<RelayId>,
+    /// When to try the next store.
+    pub hedge_time: Option<Duration>,
 }
 
 impl Writing {
-    pub fn start(context: &mut Context, message: CertifiedMessage, stores: Vec<RelayId>) -> Self {
-        let write = wire::Write { message: Some(message.into_wire()), stores: stores.iter().map(|id| id.0).collect() };
-        for &store in &stores {
+    pub fn start(
+        context: &mut Context,
+        message: wire::CertifiedEnvelope,
+        stores: Vec<RelayId>,
+        hedge_slack: Duration,
+    ) -> Self {
+        let attester = stores.get(1).copied();
+        let mut writing = Self { message, stores, entry_count: 0, refusing_stores: Vec::new(), hedge_time: None };
+        writing.send_write(context, attester, hedge_slack);
+        writing
+    }
+
+    fn send_write(&mut self, context: &mut Context, attester: Option<RelayId>, hedge_slack: Duration) {
+        let Some(&entry_store) = self.stores.get(self.entry_count) else { return };
+        self.entry_count += 1;
+        let message = Some(self.message.clone());
+        let write = wire::Write { message, entry_store: entry_store.0, attester: attester.map(|id| id.0) };
+        for store in [entry_store].into_iter().chain(attester) {
             context.send(store, Body::Write(write.clone()));
         }
-        Self { stores, receipts: Vec::new() }
+        // The entry store is at most its own distance farther from the others than this relay is.
+        let max_round_trip = self.stores.iter().map(|&store| context.peers.get_round_trip(store)).max();
+        let path_time = 2 * context.peers.get_round_trip(entry_store) + max_round_trip.unwrap_or_default();
+        self.hedge_time = Some(context.uptime + path_time + REPLICATION_DEFERRAL + WRITE_SLOT + hedge_slack);
     }
 
-    pub fn handle_result(
-        &mut self,
-        context: &Context,
-        envelope: &Envelope,
-        roster: &Roster,
-        store: RelayId,
-        result: wire::write_result::Body,
-    ) {
-        match result {
-            _ if self.receipts.iter().any(|&(id, _)| id == store) => {}
-            wire::write_result::Body::Receipt(receipt)
-                if receipt.identify_signer(envelope, roster, &context.checker) == Some(store) =>
-            {
-                self.receipts.push((store, receipt));
+    pub fn is_awaiting(&self, store: RelayId) -> bool {
+        self.stores[..self.entry_count].contains(&store) && !self.refusing_stores.contains(&store)
+    }
+
+    pub fn record_refusal(&mut self, store: RelayId) {
+        self.refusing_stores.push(store);
+    }
+
+    /// Tries the next store if the last has refused, is unreachable or is late. Then every store checks for itself.
+    pub fn advance(&mut self, context: &mut Context, hedge_slack: Duration) -> Option<Outcome> {
+        if self.refusing_stores.len() >= MAX_REFUSALS {
+            return Some(Err(reject_timeout()));
+        }
+        let mut is_late = self.hedge_time.take_if(|time| *time <= context.uptime).is_some();
+        while self.entry_count < self.stores.len() {
+            let last_store = self.stores[self.entry_count - 1];
+            if !std::mem::take(&mut is_late) && self.is_awaiting(last_store) && context.peers.is_reachable(last_store) {
+                break;
             }
-            _ => self.stores.retain(|&id| id != store),
+            self.send_write(context, None, hedge_slack);
         }
-    }
-
-    pub fn get_outcome(&self) -> Option<Outcome> {
-        if self.receipts.len() >= WRITE_QUORUM {
-            let receipts = self.receipts.iter().map(|(_, receipt)| receipt.clone()).collect();
-            return Some(Ok(wire::Accepted { receipts }));
-        }
-        (self.stores.len() < WRITE_QUORUM).then(|| Err(reject_timeout()))
+        None
     }
 }

@@ -18,18 +18,18 @@ use prost::Message;
 use rand::RngExt;
 use selkie_protocol::wire::{self, fanout_message, reply, store_response};
 use selkie_protocol::{
-    CertifiedMessage, Envelope, Epoch, MAX_KNOWN_IDS, MAX_SUBSCRIBE_TAGS, MessageId, Rejection, RejectionCode, RelayId,
-    Tag, TagPrefix,
+    Epoch, MAX_KNOWN_IDS, MAX_SUBSCRIBE_TAGS, MessageId, Rejection, RejectionCode, RelayId, Tag, TagPrefix,
+    UncheckedMessage,
 };
 
 use self::epochs::Epochs;
 use self::registrar::Registrar;
-use self::source::{Fetches, Source};
+use self::source::{Fetches, Offer, Source};
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::fair_queue::FairQueue;
 use crate::role::Role;
-use crate::store::{CLOCK_SLACK, Entry, MAX_PAGE_ENTRIES, Ranking, check_count};
+use crate::store::{CLOCK_SLACK, Entry, MAX_PAGE_ENTRIES, check_count};
 use crate::stream::{SealedRequest, StreamKey};
 
 const MAX_QUEUED_REQUESTS: usize = 512;
@@ -89,12 +89,11 @@ impl Fanout {
             Err(rejection) => return responder.refuse(context, rejection),
         };
         responder.send(context, reply::Body::Subscribed(wire::Subscribed {}));
-        let rank_stores = |prefix| Ranking::new(roster.get_stores(prefix), &context.peers);
-        subscriptions.insert(responder, reservation, known_ids, rank_stores, |prefix, ranking, is_new| {
+        subscriptions.insert(responder, reservation, known_ids, |prefix, is_new| {
             // Registering again makes the stores replay what the earlier subscribers have received.
             if is_new || now >= epoch.open_time() - CLOCK_SLACK {
                 for store in roster.get_stores(prefix).ids() {
-                    self.registrar.queue_prefix(now, epoch, store, prefix, ranking);
+                    self.registrar.queue_prefix(now, epoch, store, prefix);
                 }
             }
         });
@@ -109,10 +108,10 @@ impl Fanout {
     ) {
         match message.body {
             Some(fanout_message::Body::Push(push)) => {
-                self.deliver_messages(context, chain, push.messages);
+                self.deliver_messages(context, chain, store, push.messages, true);
                 return;
             }
-            Some(fanout_message::Body::Announce(announce)) => self.handle_announce(context, store, announce),
+            Some(fanout_message::Body::Announce(announce)) => self.handle_announce(context, chain, store, announce),
             Some(fanout_message::Body::Response(response)) => self.handle_response(context, chain, store, response),
             None => return,
         }
@@ -121,13 +120,15 @@ impl Fanout {
         }
     }
 
-    fn handle_announce(&mut self, context: &Context, store: RelayId, announce: wire::Announce) {
-        let epoch = Epoch(announce.epoch);
-        let entries = Entry::decode_list(&announce.entries, MAX_PAGE_ENTRIES).unwrap_or_default();
-        for (entry, pusher) in entries.into_iter().zip(announce.pushers) {
-            if self.epochs.is_needed(epoch, &entry) {
-                let source = self.sources.entry(store).or_insert_with(|| Source::new(store));
-                source.add_announced(context.uptime, &mut self.epochs, epoch, entry, RelayId(pusher));
+    fn handle_announce(&mut self, context: &Context, chain: &Chain, store: RelayId, announce: wire::Announce) {
+        let (epoch, digests) = (Epoch(announce.epoch), announce.digests.as_chunks().0);
+        let Ok(roster) = chain.get_roster(epoch) else { return };
+        for (index, entry) in Entry::decode_list(&announce.entries, MAX_PAGE_ENTRIES).into_iter().flatten().enumerate()
+        {
+            let digest = digests.get(index).filter(|_| roster.get_stores(entry.prefix).contains(store));
+            let offer = Offer::new(context.uptime, epoch, entry, digest.copied());
+            if offer.is_needed(&mut self.epochs, store) {
+                self.sources.entry(store).or_insert_with(|| Source::new(store)).add_announced(&mut self.epochs, offer);
             }
         }
     }
@@ -136,7 +137,7 @@ impl Fanout {
         let mut page = None;
         match response.body {
             Some(store_response::Body::Messages(push)) => {
-                let delivered_count = self.deliver_messages(context, chain, push.messages);
+                let delivered_count = self.deliver_messages(context, chain, store, push.messages, false);
                 self.fetches.charge_messages(context.uptime, delivered_count);
             }
             Some(store_response::Body::PrefixPage(prefix_page)) => page = Some(prefix_page),
@@ -148,27 +149,45 @@ impl Fanout {
     }
 
     /// An honest store sends no invalid message, so the first one ends the frame. Returns how many were needed.
-    fn deliver_messages(&mut self, context: &mut Context, chain: &Chain, messages: Vec<Bytes>) -> usize {
+    fn deliver_messages(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        store: RelayId,
+        messages: Vec<Bytes>,
+        is_push: bool,
+    ) -> usize {
         let results = messages.into_iter().map_while(|message| {
-            let result = self.deliver_message(context, chain, message);
+            let result = self.deliver_message(context, chain, store, message, is_push);
             result.inspect_err(|rejection| tracing::debug!(%rejection, "message from a store dropped")).ok()
         });
         results.filter(|&was_needed| was_needed).count()
     }
 
-    /// Only a checked certificate marks an id as delivered, so a forgery cannot displace the real message.
-    fn deliver_message(&mut self, context: &mut Context, chain: &Chain, message: Bytes) -> Result<bool, Rejection> {
-        let wire::CertifiedEnvelope { envelope, votes } = wire::CertifiedEnvelope::decode(message)?;
-        let envelope = Envelope::from_wire(envelope)?;
-        if let Some(subscriptions) = self.epochs.get_subscriptions(envelope.epoch())
-            && subscriptions.is_needed(envelope.tag().prefix(), envelope.id())
-        {
-            let roster = chain.get_roster(envelope.epoch())?;
-            let message = CertifiedMessage::new(envelope, votes, roster, &context.checker)?;
-            subscriptions.deliver_message(context, message);
-            return Ok(true);
+    /// Phones check every certificate, so most pushes pass unchecked. A forgery still cannot displace the real message,
+    /// which stays needed until a check or a second store confirms the delivered bytes.
+    fn deliver_message(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        store: RelayId,
+        message: Bytes,
+        is_push: bool,
+    ) -> Result<bool, Rejection> {
+        let message = wire::CertifiedEnvelope::decode(message)?;
+        let Some(subscriptions) = self.epochs.get_subscriptions(message.epoch()) else { return Ok(false) };
+        let roster = chain.get_roster(message.epoch())?;
+        let message = UncheckedMessage::from_wire(message, roster).inspect_err(|_| context.record_lie(store))?;
+        let prefix = message.envelope().tag().prefix();
+        if !subscriptions.is_needed(prefix, message.envelope().id()) {
+            return Ok(false);
         }
-        Ok(false)
+        let is_trusted = is_push && roster.get_stores(prefix).contains(store) && !context.needs_spot_check(store);
+        if !is_trusted || !subscriptions.deliver_unchecked(context, store, &message) {
+            let message = message.check(roster, &context.checker).inspect_err(|_| context.record_lie(store))?;
+            subscriptions.deliver_message(context, &message);
+        }
+        Ok(true)
     }
 
     fn get_source(&mut self, store: RelayId) -> &mut Source {
@@ -223,9 +242,9 @@ impl Role for Fanout {
     fn handle_link_up(&mut self, context: &mut Context, chain: &Chain, store: RelayId) {
         for (epoch, subscriptions) in self.epochs.list_subscriptions() {
             let Ok(roster) = chain.get_roster(epoch) else { continue };
-            for (prefix, channel) in subscriptions.list_channels() {
+            for (prefix, _) in subscriptions.list_channels() {
                 if roster.get_stores(prefix).contains(store) {
-                    self.registrar.queue_prefix(context.now, epoch, store, prefix, channel.ranking);
+                    self.registrar.queue_prefix(context.now, epoch, store, prefix);
                 }
             }
         }

@@ -1,6 +1,6 @@
 //! Batches the prefixes that a fanout registers with each store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, store_message};
@@ -8,7 +8,7 @@ use selkie_protocol::{Epoch, RelayId, TagPrefix, Timestamp};
 
 use super::epochs::Epochs;
 use crate::context::Context;
-use crate::store::{Ranking, send_to_store};
+use crate::store::send_to_store;
 
 /// A registration for a future epoch waits up to this long for others to the same store.
 const MAX_BATCH_DELAY: Duration = Duration::from_secs(10);
@@ -18,8 +18,8 @@ const MIN_LEAD_TIME: Duration = Duration::from_secs(2);
 const MAX_FRAME_PREFIXES: usize = 16_384;
 
 struct Batch {
-    /// Sorted by prefix, which hides from the store which of them belong to one phone.
-    rankings: BTreeMap<TagPrefix, Ranking>,
+    /// Sorted, which hides from the store which of them belong to one phone.
+    prefixes: BTreeSet<TagPrefix>,
     send_time: Timestamp,
 }
 
@@ -31,11 +31,11 @@ pub(super) struct Registrar {
 }
 
 impl Registrar {
-    pub fn queue_prefix(&mut self, now: Timestamp, epoch: Epoch, store: RelayId, prefix: TagPrefix, ranking: Ranking) {
+    pub fn queue_prefix(&mut self, now: Timestamp, epoch: Epoch, store: RelayId, prefix: TagPrefix) {
         let send_time = (now + MAX_BATCH_DELAY).min(epoch.open_time() - MIN_LEAD_TIME);
-        let batch = self.batches.entry((epoch, store)).or_insert(Batch { rankings: BTreeMap::new(), send_time });
-        batch.rankings.insert(prefix, ranking);
-        if batch.rankings.len() >= MAX_FRAME_PREFIXES {
+        let batch = self.batches.entry((epoch, store)).or_insert(Batch { prefixes: BTreeSet::new(), send_time });
+        batch.prefixes.insert(prefix);
+        if batch.prefixes.len() >= MAX_FRAME_PREFIXES {
             batch.send_time = now;
         }
         self.next_send_time = self.next_send_time.min(batch.send_time);
@@ -49,16 +49,15 @@ impl Registrar {
         }
         for ((epoch, store), mut batch) in self.batches.extract_if(.., |_, batch| now >= batch.send_time) {
             let surplus = epochs.get_subscriptions(epoch).map(|state| state.take_surplus(store)).unwrap_or_default();
-            batch.rankings.retain(|prefix, _| !surplus.contains(prefix));
+            batch.prefixes.retain(|prefix| !surplus.contains(prefix));
             for frame in Vec::from_iter(surplus).chunks(MAX_FRAME_PREFIXES) {
                 let released_prefixes = TagPrefix::encode_list(frame.iter().copied());
                 let request = wire::RegisterPrefixes { epoch: epoch.0, released_prefixes, ..Default::default() };
                 send_to_store(context, store, store_message::Body::Register(request));
             }
-            for frame in Vec::from_iter(batch.rankings).chunks(MAX_FRAME_PREFIXES) {
-                let prefixes = TagPrefix::encode_list(frame.iter().map(|&(prefix, _)| prefix));
-                let rankings = frame.iter().map(|(_, ranking)| ranking.0).collect();
-                let request = wire::RegisterPrefixes { epoch: epoch.0, prefixes, rankings, ..Default::default() };
+            for frame in Vec::from_iter(batch.prefixes).chunks(MAX_FRAME_PREFIXES) {
+                let prefixes = TagPrefix::encode_list(frame.iter().copied());
+                let request = wire::RegisterPrefixes { epoch: epoch.0, prefixes, ..Default::default() };
                 send_to_store(context, store, store_message::Body::Register(request));
             }
         }

@@ -15,9 +15,9 @@ use selkie_protocol::{Epoch, MessageId, RelayId, TagPrefix, TokenBucket, is_pref
 use super::backlog::{Backlog, FETCH_RATE};
 use super::epochs::Epochs;
 use crate::context::Context;
-use crate::store::{Entry, MAX_LIST_PREFIXES, MAX_PAGE_ENTRIES, send_to_store};
+use crate::store::{Entry, MAX_LIST_PREFIXES, MAX_PAGE_ENTRIES, ShortDigest, send_to_store};
 
-/// How long an announced message may take to arrive by push. Its pusher may be far from the validators.
+/// How long an announced message may take to arrive by push.
 const PUSH_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a message is left to one store's fetch before another store is asked for it.
 const FETCH_HEDGE_DELAY: Duration = Duration::from_millis(500);
@@ -53,11 +53,25 @@ impl Fetches {
 }
 
 /// A message that the store has and a subscriber lacked.
-struct Offer {
+pub(super) struct Offer {
     epoch: Epoch,
     entry: Entry,
-    /// The store that is expected to push it, and until when.
-    push: Option<(RelayId, Duration)>,
+    /// If another store pushes it: the digest of this store's copy, and until when to wait for the push.
+    push: Option<(ShortDigest, Duration)>,
+}
+
+impl Offer {
+    pub fn new(uptime: Duration, epoch: Epoch, entry: Entry, digest: Option<ShortDigest>) -> Self {
+        Self { epoch, entry, push: digest.map(|digest| (digest, uptime + PUSH_TIMEOUT)) }
+    }
+
+    /// Whether a subscriber lacks the message, after the offer of `store` has confirmed any push of the same bytes.
+    pub fn is_needed(&self, epochs: &mut Epochs, store: RelayId) -> bool {
+        if let Some((subscriptions, (digest, _))) = epochs.get_subscriptions(self.epoch).zip(self.push) {
+            subscriptions.confirm_delivery(store, &self.entry, &digest);
+        }
+        epochs.is_needed(self.epoch, &self.entry)
+    }
 }
 
 struct Listing {
@@ -83,7 +97,8 @@ type NextRequest = (Epoch, store_request::Body, Request);
 /// Draws from `offers` until `max_count` can be fetched now. Returns those, and the ones that must wait.
 fn select_offers(
     context: &Context,
-    epochs: &Epochs,
+    store: RelayId,
+    epochs: &mut Epochs,
     fetches: &mut Fetches,
     mut offers: impl Iterator<Item = Offer>,
     max_count: usize,
@@ -91,10 +106,9 @@ fn select_offers(
     let (mut fetched, mut waiting) = (Vec::<Offer>::new(), Vec::new());
     while fetched.len() < max_count
         && waiting.len() < MAX_SCANNED_OFFERS
-        && let Some(offer) = offers.find(|offer| epochs.is_needed(offer.epoch, &offer.entry))
+        && let Some(offer) = offers.find(|offer| offer.is_needed(epochs, store))
     {
-        let expects_push =
-            offer.push.is_some_and(|(pusher, time)| context.uptime < time && context.peers.is_reachable(pusher));
+        let expects_push = offer.push.is_some_and(|(_, time)| context.uptime < time);
         let request_time = fetches.request_times.get(&offer.entry.id);
         let is_requested = request_time.is_some_and(|&time| context.uptime < time + FETCH_HEDGE_DELAY);
         if expects_push || is_requested || fetched.first().is_some_and(|first| first.epoch != offer.epoch) {
@@ -141,18 +155,9 @@ impl Source {
             && self.request.is_none()
     }
 
-    /// Queues an announced message that `pusher` is expected to push. A replay names the store itself.
-    pub fn add_announced(
-        &mut self,
-        uptime: Duration,
-        epochs: &mut Epochs,
-        epoch: Epoch,
-        entry: Entry,
-        pusher: RelayId,
-    ) {
-        let push = (pusher != self.store).then_some((pusher, uptime + PUSH_TIMEOUT));
+    pub fn add_announced(&mut self, epochs: &mut Epochs, offer @ Offer { epoch, entry, push }: Offer) {
         if self.offers.len() < MAX_OFFERS && (push.is_some() || epochs.take_replay_allowance(epoch, &entry)) {
-            self.offers.push_back(Offer { epoch, entry, push });
+            self.offers.push_back(offer);
         } else if !self.backlog.is_full() {
             self.backlog.insert(epoch, entry);
         }
@@ -194,9 +199,9 @@ impl Source {
         }
     }
 
-    fn start_fetch(&mut self, context: &Context, epochs: &Epochs, fetches: &mut Fetches) -> Option<NextRequest> {
+    fn start_fetch(&mut self, context: &Context, epochs: &mut Epochs, fetches: &mut Fetches) -> Option<NextRequest> {
         let offers = iter::from_fn(|| self.offers.pop_front());
-        let (fetched, waiting) = select_offers(context, epochs, fetches, offers, FETCH_ENTRIES);
+        let (fetched, waiting) = select_offers(context, self.store, epochs, fetches, offers, FETCH_ENTRIES);
         for offer in waiting.into_iter().rev() {
             self.offers.push_front(offer);
         }
@@ -206,7 +211,7 @@ impl Source {
     fn start_backlog_fetch(
         &mut self,
         context: &Context,
-        epochs: &Epochs,
+        epochs: &mut Epochs,
         fetches: &mut Fetches,
     ) -> Option<NextRequest> {
         if fetches.budget.get_refill_delay(context.uptime).is_some() {
@@ -214,7 +219,7 @@ impl Source {
         }
         let entries = iter::from_fn(|| self.backlog.pop()).take(MAX_SCANNED_OFFERS);
         let offers = entries.map(|(epoch, entry)| Offer { epoch, entry, push: None });
-        let (fetched, waiting) = select_offers(context, epochs, fetches, offers, BACKLOG_FETCH_ENTRIES);
+        let (fetched, waiting) = select_offers(context, self.store, epochs, fetches, offers, BACKLOG_FETCH_ENTRIES);
         for offer in waiting {
             self.backlog.insert(offer.epoch, offer.entry);
         }

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
     COMPLETE_STORE_QUORUM, CertifiedMessage, MessageId, Rejection, RejectionCode, RelayId, Roster, Tag, TagPrefix,
+    UncheckedMessage, take_prefix,
 };
 
 use super::shares::{Demand, Shares, compute_demand};
 use crate::context::Context;
-use crate::store::Ranking;
+use crate::store::{Entry, ShortDigest};
 use crate::stream::{Responder, StreamKey};
 
 /// The tags of all subscriptions of one epoch. A proxy can take at most as many as it leaves free.
@@ -39,13 +40,18 @@ struct Subscription {
     replay_allowance: usize,
 }
 
+struct Delivery {
+    /// The newest subscription at the time. Each subscriber up to that one has got the message.
+    last_served: SequenceNumber,
+    /// The store that has pushed it and the digest of its bytes, until a check or a second store confirms them.
+    unconfirmed: Option<(RelayId, ShortDigest)>,
+}
+
 /// The subscriptions to one prefix.
 pub(super) struct Channel {
     /// In ascending order.
     subscribers: Vec<SequenceNumber>,
-    /// For each delivered message, the newest subscription at its last delivery. No subscriber up to that one lacks it.
-    deliveries: HashMap<MessageId, SequenceNumber>,
-    pub ranking: Ranking,
+    deliveries: HashMap<MessageId, Delivery>,
     /// The complete stores whose every message has been delivered.
     pub confirming_stores: Vec<RelayId>,
 }
@@ -84,9 +90,10 @@ impl Channel {
         self.confirming_stores.len() >= COMPLETE_STORE_QUORUM
     }
 
-    /// The subscribers that have come since the last delivery of the message.
+    /// The subscribers that have come since the last confirmed delivery of the message.
     fn list_unserved(&self, id: MessageId) -> &[SequenceNumber] {
-        let last_served = self.deliveries.get(&id).copied();
+        let last_served =
+            self.deliveries.get(&id).filter(|last| last.unconfirmed.is_none()).map(|last| last.last_served);
         &self.subscribers[self.subscribers.partition_point(|&number| Some(number) <= last_served)..]
     }
 }
@@ -148,14 +155,13 @@ impl Subscriptions {
         }
     }
 
-    /// Adds a subscription. Calls `register` with each prefix, its ranking, and whether it is new at this fanout.
+    /// Adds a subscription. Calls `register` with each prefix and whether it is new at this fanout.
     pub fn insert(
         &mut self,
         responder: Responder,
         Reservation { tags, demand }: Reservation,
         known_ids: Vec<MessageId>,
-        rank_stores: impl Fn(TagPrefix) -> Ranking,
-        mut register: impl FnMut(TagPrefix, Ranking, bool),
+        mut register: impl FnMut(TagPrefix, bool),
     ) {
         let key = responder.key;
         self.remove(key);
@@ -166,10 +172,9 @@ impl Subscriptions {
             let channel = self.by_prefix.entry(prefix).or_insert_with(|| Channel {
                 subscribers: Vec::new(),
                 deliveries: HashMap::new(),
-                ranking: rank_stores(prefix),
                 confirming_stores: Vec::new(),
             });
-            register(prefix, channel.ranking, channel.subscribers.is_empty());
+            register(prefix, channel.subscribers.is_empty());
             channel.subscribers.push(self.last_number);
         }
         *self.proxy_tag_counts.entry(key.proxy).or_default() += count_tags(&tags);
@@ -253,10 +258,42 @@ impl Subscriptions {
     }
 
     /// Sends `message` to each subscriber of its tag that lacks it.
-    pub fn deliver_message(&mut self, context: &mut Context, message: CertifiedMessage) {
+    pub fn deliver_message(&mut self, context: &mut Context, message: &CertifiedMessage) {
+        if let Some(delivery) = self.get_delivery(message.envelope().tag().prefix(), message.envelope().id()) {
+            delivery.unconfirmed.take_if(|(_, digest)| *digest == take_prefix(&message.compute_digest()));
+        }
+        self.serve_subscribers(context, message, None);
+    }
+
+    /// Sends `message` on the word of `store`, but goes on needing it. Returns false if the id has had a delivery.
+    pub fn deliver_unchecked(&mut self, context: &mut Context, store: RelayId, message: &UncheckedMessage) -> bool {
+        let is_first = self.get_delivery(message.envelope().tag().prefix(), message.envelope().id()).is_none();
+        if is_first {
+            self.serve_subscribers(context, message, Some((store, take_prefix(&message.compute_digest()))));
+        }
+        is_first
+    }
+
+    /// Notes that `store` has checked the certificate with `digest`.
+    pub fn confirm_delivery(&mut self, store: RelayId, entry: &Entry, digest: &ShortDigest) {
+        if let Some(delivery) = self.get_delivery(entry.prefix, entry.id) {
+            delivery.unconfirmed.take_if(|(pusher, delivered)| *pusher != store && delivered == digest);
+        }
+    }
+
+    fn get_delivery(&mut self, prefix: TagPrefix, id: MessageId) -> Option<&mut Delivery> {
+        self.by_prefix.get_mut(&prefix)?.deliveries.get_mut(&id)
+    }
+
+    fn serve_subscribers(
+        &mut self,
+        context: &mut Context,
+        message: &UncheckedMessage,
+        unconfirmed: Option<(RelayId, ShortDigest)>,
+    ) {
         let (tag, id) = (message.envelope().tag(), message.envelope().id());
         let Some(channel) = self.by_prefix.get_mut(&tag.prefix()) else { return };
-        let delivery = reply::Body::Delivery(message.into_wire()).into();
+        let delivery = reply::Body::Delivery(message.to_wire()).into();
         for number in channel.list_unserved(id) {
             let subscription = self.by_number.get_mut(number).filter(|entry| !entry.known_ids.contains(&id));
             let Some(subscription) = subscription else { continue };
@@ -267,7 +304,7 @@ impl Subscriptions {
             }
         }
         // A message for another tag with the same prefix is recorded too, so that it is not fetched again.
-        channel.deliveries.insert(id, self.last_number);
+        channel.deliveries.insert(id, Delivery { last_served: self.last_number, unconfirmed });
     }
 
     /// Notes that `store` is complete for `prefix` and that all it lists is delivered. Ends the subscriptions whose

@@ -32,14 +32,18 @@ const MAX_HEIGHT_LEAD: u64 = 2;
 const MAX_TICK_GAP: Duration = Duration::from_millis(75);
 
 /// Whether something at the sender waits for the receiver of `body`.
-fn is_request(body: &Body) -> bool {
+fn is_request(receiver: RelayId, body: &Body) -> bool {
     match body {
         Body::Ping(_) | Body::Pong(_) | Body::FailureReport(_) => false,
         Body::StreamReply(_) | Body::StreamCancel(_) | Body::WriteResult(_) | Body::Fanout(_) => false,
-        Body::Store(message) => !matches!(message.body, Some(store_message::Body::Register(_))),
+        Body::Store(message) => {
+            matches!(message.body, Some(store_message::Body::FanoutRequest(_) | store_message::Body::StoreRequest(_)))
+        }
         Body::Chain(message) => {
             !matches!(message.body, Some(chain_message::Body::Update(_) | chain_message::Body::AnnouncedHeight(_)))
         }
+        // The attester answers the entry store.
+        Body::Write(write) => write.attester != Some(receiver.0),
         _ => true,
     }
 }
@@ -123,7 +127,7 @@ impl Peers {
     pub fn record_send(&mut self, relay_id: RelayId, body: &Body, uptime: Duration) -> bool {
         let idle_interval = self.get_idle_interval();
         let Some(peer) = self.linked.get_mut(&relay_id) else { return false };
-        if is_request(body) {
+        if is_request(relay_id, body) {
             peer.owes_answer = true;
             // The ping shares the request's packet.
             if peer.is_ping_due(uptime, idle_interval) {

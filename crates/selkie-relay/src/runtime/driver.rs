@@ -8,7 +8,7 @@ use selkie_protocol::{Rate, RelayId, RequestKind, TokenBucket};
 use selkie_storage::Storage;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use super::event_loop::set_wake_interval;
+use super::event_loop::set_timeout_delay;
 use super::inbox::{Input, Receivers};
 use super::lanes::Lanes;
 use super::member_credits::CREDIT_PERIOD;
@@ -70,6 +70,7 @@ impl Driver {
             let delay = self.relay.poll_timeout().map(|timeout| timeout.saturating_sub(self.shared.get_uptime()));
             // A later timeout is seen again after the next tick.
             let delay = delay.filter(|&delay| delay < TICK_INTERVAL);
+            set_timeout_delay(delay);
             tokio::select! {
                 biased;
                 _ = ticks.tick() => self.handle_tick(),
@@ -192,10 +193,8 @@ impl Driver {
 
     fn handle_tick(&mut self) {
         self.handle_event(Event::Tick);
-        set_wake_interval(self.relay.get_event_interval());
         let uptime = self.shared.get_uptime();
         self.registry.set_network_time(self.relay.get_time(), uptime);
-        self.mesh.send_overdue_frames(uptime);
         if self.is_due(MAINTENANCE_INTERVAL) {
             let events = self.mesh.maintain_links(self.relay.get_directory(), uptime);
             self.handle_events(events);

@@ -1,13 +1,8 @@
-//! Which frames between relays overtake message traffic, in send queues and in the inbox, and which can wait.
+//! Which frames between relays overtake message traffic, in send queues and in the inbox.
 
-use std::time::Duration;
-
-use selkie_protocol::wire::{PeerFrame, chain_message, fanout_message, peer_frame::Body, registry_response};
-use selkie_protocol::{RelayId, RequestKind};
+use selkie_protocol::RequestKind;
+use selkie_protocol::wire::{PeerFrame, chain_message, peer_frame::Body, registry_response};
 use selkie_transport::FrameClass;
-
-/// A link between two of 400 relays at the peak has a frame within this time in five cases of six.
-const ANNOUNCE_DEFERRAL: Duration = Duration::from_millis(200);
 
 /// Failure detection, the checkpoint chain and the registry are control traffic: their deadlines hold at any load, and
 /// their volume does not grow with it. That of the tree's buckets does, so they are data.
@@ -20,20 +15,6 @@ pub(super) fn classify_frame(frame: &PeerFrame) -> FrameClass {
         _ => false,
     };
     if is_control { FrameClass::Control } else { FrameClass::Data }
-}
-
-/// How long `frame` may wait for another frame to share its packet, if no delivery waits for it unless a relay fails.
-pub(super) fn get_max_deferral(frame: &PeerFrame, sender: RelayId) -> Option<Duration> {
-    match frame.body.as_ref()? {
-        Body::Fanout(message) => match message.body.as_ref()? {
-            // The sender names itself for a message that no store pushes.
-            fanout_message::Body::Announce(announce) if !announce.pushers.contains(&sender.0) => {
-                Some(ANNOUNCE_DEFERRAL)
-            }
-            _ => None,
-        },
-        _ => None,
-    }
 }
 
 fn is_bucket_transfer(body: &chain_message::Body) -> bool {
@@ -71,15 +52,6 @@ mod tests {
             (create_registry_reply(registry_response::Body::Bucket(Default::default())), FrameClass::Data),
         ] {
             assert_eq!(classify_frame(&PeerFrame { body: Some(body) }), expected);
-        }
-    }
-
-    #[test]
-    fn announcement_waits_only_if_other_stores_push_all_its_messages() {
-        for (pushers, expected) in [(vec![2, 3], Some(ANNOUNCE_DEFERRAL)), (vec![2, 1], None)] {
-            let announce = fanout_message::Body::Announce(wire::Announce { pushers, ..Default::default() });
-            let frame = PeerFrame { body: Some(Body::Fanout(wire::FanoutMessage { body: Some(announce) })) };
-            assert_eq!(get_max_deferral(&frame, RelayId(1)), expected);
         }
     }
 }

@@ -48,8 +48,6 @@ fn run_tasks(lane: Lane, tasks: &flume::Receiver<Task>, shared: &Shared, service
             _ => run_task(),
         };
         _ = shared.inboxes.local.send(result.map_or(Input::TaskPanicked(lane), Input::Completed));
-        if matches!(lane, Lane::MessageProofs | Lane::Records) {
-            event_loop.unpark();
-        }
+        event_loop.unpark();
     }
 }

@@ -10,7 +10,7 @@ use selkie_transport::{FrameClass, FrameSender, abort_slowest_connections};
 use tracing::{debug, warn};
 
 use super::Shared;
-use super::frame_class::{classify_frame, get_max_deferral};
+use super::frame_class::classify_frame;
 use super::link::{HELLO, dial_link};
 use crate::Event;
 
@@ -36,8 +36,6 @@ struct Link {
     silence: Duration,
     /// Counted in the same way, while a ping is unanswered.
     ping_age: Option<Duration>,
-    /// The uptime by which the deferred frames must leave, if any are queued.
-    deferral_deadline: Option<Duration>,
 }
 
 impl Drop for Link {
@@ -77,25 +75,13 @@ impl Mesh {
         if matches!(frame.body, Some(Body::Ping(_))) {
             link.ping_age = Some(Duration::ZERO);
         }
-        let deadline = get_max_deferral(frame, self.shared.relay_id).map(|delay| self.shared.get_uptime() + delay);
-        link.deferral_deadline = deadline.map(|deadline| deadline.min(link.deferral_deadline.unwrap_or(deadline)));
-        let class = if deadline.is_some() { FrameClass::Deferred } else { classify_frame(frame) };
-        link.sender.send_frame_as(class, frame).unwrap_or_else(|error| {
+        link.sender.send_frame_as(classify_frame(frame), frame).unwrap_or_else(|error| {
             if !matches!(error, selkie_transport::TransportError::Closed) {
                 warn!(relay = %relay_id, %error, "closing the link, because a frame cannot be queued");
             }
             link.sender.abort();
             0
         })
-    }
-
-    /// Sends the deferred frames that no other frame has taken along in time.
-    pub(super) fn send_overdue_frames(&mut self, uptime: Duration) {
-        for link in self.peers.values_mut().filter_map(|peer| peer.link.as_mut()) {
-            if link.deferral_deadline.take_if(|deadline| *deadline <= uptime).is_some() {
-                link.sender.send_deferred();
-            }
-        }
     }
 
     /// Notes a frame on `link_id`, and returns whether that is the relay's current link.
@@ -109,7 +95,7 @@ impl Mesh {
 
     /// Takes or refuses a new link, and returns the events for the core.
     pub(super) fn handle_link_opened(&mut self, relay_id: RelayId, link_id: u64, sender: FrameSender) -> Vec<Event> {
-        let link = Link { id: link_id, sender, silence: Duration::ZERO, ping_age: None, deferral_deadline: None };
+        let link = Link { id: link_id, sender, silence: Duration::ZERO, ping_age: None };
         let Some(peer) = self.peers.get_mut(&relay_id) else { return Vec::new() };
         if self.shared.relay_id < relay_id {
             let is_duplicate = peer.link.as_ref().is_some_and(|link| link.silence < DUPLICATE_WINDOW);

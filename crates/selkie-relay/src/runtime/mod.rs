@@ -30,7 +30,6 @@ mod usage;
 use std::num::NonZeroUsize;
 use std::panic::resume_unwind;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use selkie_protocol::{Network, Rate};
@@ -39,7 +38,6 @@ use tokio::net::TcpListener;
 use tracing::{info, warn};
 
 use self::driver::Driver;
-use self::event_loop::set_wake_interval;
 use self::inbox::{Input, create_inboxes};
 use self::lanes::Lanes;
 use self::listener::MAX_UNAUTHENTICATED_SOCKETS;
@@ -102,7 +100,6 @@ pub async fn run(
             driver.await
         }
     };
-    set_wake_interval(Duration::ZERO);
     shared.stop_tasks().await;
     _ = tokio::task::spawn_blocking(|| {
         registry.stop_replica();

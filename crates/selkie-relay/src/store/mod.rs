@@ -17,7 +17,7 @@ mod notifier;
 mod open_index;
 mod peer_reads;
 mod phone_reads;
-mod ranking;
+mod receipts;
 mod reconciler;
 mod schedule;
 mod scrubber;
@@ -25,13 +25,14 @@ mod sealing;
 #[cfg(test)]
 mod tests;
 mod writer;
+mod writes;
 
 use std::time::Duration;
 
 use rand::RngExt;
 use selkie_protocol::wire::peer_frame::Body;
-use selkie_protocol::wire::{self, store_message, write_result};
-use selkie_protocol::{CertifiedMessage, Epoch, MIN_RELAY_COUNT, ReceiptStatement, Rejection, RejectionCode, RelayId};
+use selkie_protocol::wire::{self, store_message};
+use selkie_protocol::{Epoch, MIN_RELAY_COUNT, RelayId};
 use selkie_storage::{Storage, StorageError};
 
 use self::archive::{Backlog, LogHistory};
@@ -43,21 +44,23 @@ pub(crate) use self::entry::{Entry, MAX_PAGE_ENTRIES, check_count};
 use self::fetcher::{Fetched, Fetcher, Listing};
 use self::holdings::Holdings;
 pub use self::import::import_complete_epoch;
-use self::log::Record;
 pub use self::log::scan_stored_messages;
 pub(crate) use self::lookup::MAX_LIST_PREFIXES;
 use self::lookup::{LogGeneration, Lookup, StoreView};
-pub(crate) use self::notifier::get_registration_share;
 use self::notifier::{Notice, Notifier};
+pub(crate) use self::notifier::{ShortDigest, get_registration_share};
 use self::peer_reads::{PeerRead, PeerReads, RequesterRole};
 use self::phone_reads::PhoneReads;
-pub(crate) use self::ranking::Ranking;
+use self::receipts::Receipts;
 use self::reconciler::Reconciler;
 use self::scrubber::Scrubber;
 pub(crate) use self::sealing::CLOCK_SLACK;
 use self::sealing::{Sealing, SealingStep};
-use self::writer::{BatchResult, Write, Writer};
+use self::writer::{BatchResult, Writer};
+pub(crate) use self::writes::REPLICATION_DEFERRAL;
+use self::writes::Replica;
 use crate::Lane;
+use crate::attestations::Attestations;
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::role::Role;
@@ -87,6 +90,8 @@ pub(crate) struct Store {
     pub capacity: Capacity,
     sealing: Sealing,
     writer: Writer,
+    attestations: Attestations<Replica>,
+    receipts: Receipts,
     notifier: Notifier,
     phone_reads: PhoneReads,
     peer_reads: PeerReads,
@@ -98,7 +103,11 @@ pub(crate) struct Store {
 }
 
 pub(crate) fn send_to_store(context: &mut Context, store: RelayId, body: store_message::Body) {
-    context.send(store, Body::Store(wire::StoreMessage { body: Some(body) }));
+    context.send(store, wrap_store_message(body));
+}
+
+fn wrap_store_message(body: store_message::Body) -> Body {
+    Body::Store(wire::StoreMessage { body: Some(body) })
 }
 
 impl Store {
@@ -112,6 +121,8 @@ impl Store {
             capacity: Capacity::load(context, storage)?,
             sealing: Sealing::load(context, storage, indexed_numbers.last().copied().map(Epoch))?,
             writer: Writer::load(storage, open_epochs)?,
+            attestations: Attestations::new(),
+            receipts: Receipts::default(),
             notifier: Notifier::default(),
             phone_reads: PhoneReads::new(),
             peer_reads: PeerReads::new(),
@@ -128,59 +139,6 @@ impl Store {
         self.sealing.check_open(context, context.now.epoch()).is_ok() && self.writer.check_capacity(true).is_ok()
     }
 
-    /// Answers `coordinator` with a `WriteResult`.
-    pub fn handle_write(
-        &mut self,
-        context: &mut Context,
-        chain: &Chain,
-        coordinator: RelayId,
-        write: wire::Write,
-    ) -> Result<(), Rejection> {
-        let (message, stores) =
-            (write.message.unwrap_or_default(), &Vec::from_iter(write.stores.into_iter().map(RelayId)));
-        let roster = chain.get_roster(message.epoch())?;
-        let message = CertifiedMessage::from_wire(message, roster, &context.checker)?;
-        let id = message.envelope().id();
-        if let Err(rejection) = self.queue_write(context, chain, message, Some((coordinator, stores))) {
-            let refusal = write_result::Body::Refusal(rejection.into());
-            writer::send_result(context, coordinator, id, refusal);
-        }
-        Ok(())
-    }
-
-    /// `request` is the coordinator and the stores that it names, or `None` for a backfilled message.
-    fn queue_write(
-        &mut self,
-        context: &mut Context,
-        chain: &Chain,
-        message: CertifiedMessage,
-        request: Option<(RelayId, &[RelayId])>,
-    ) -> Result<(), Rejection> {
-        let envelope = message.envelope();
-        let (epoch, prefix, id) = (envelope.epoch(), envelope.tag().prefix(), envelope.id());
-        self.sealing.check_open(context, epoch)?;
-        let roster = chain.get_roster(epoch)?;
-        let statement = ReceiptStatement::new(roster, envelope, context.id)
-            .ok_or_else(|| Rejection::new(RejectionCode::WrongRelay, "the relay is not one of the tag's stores"))?;
-        let ciphertext_bytes = envelope.payload().len();
-        // The push does not depend on the disk: the other stores count on it even if this one refuses.
-        let first_copy = (!self.writer.contains(epoch, id)).then(|| {
-            let record = Record::new(&message);
-            let notice = request.map_or(Notice::without_push(context.id), |(_, stores)| {
-                self.notifier.push_message(context, (epoch, prefix), &record, roster.get_stores(prefix), stores)
-            });
-            (record, notice)
-        });
-        self.writer.check_capacity(first_copy.is_some())?;
-        let coordinator = request.map(|(coordinator, _)| coordinator);
-        if let Some((record, _)) = &first_copy {
-            coordinator.map_or(Ok(()), |_| self.capacity.check_write(ciphertext_bytes))?;
-            self.capacity.record_write(ciphertext_bytes, record.as_ref().len());
-        }
-        self.writer.queue_write(Write { coordinator, epoch, prefix, id, statement, first_copy });
-        Ok(())
-    }
-
     pub fn handle_message(&mut self, context: &mut Context, chain: &Chain, peer: RelayId, message: wire::StoreMessage) {
         let (role, request) = match message.body {
             Some(store_message::Body::FanoutRequest(request)) => (RequesterRole::Fanout, request),
@@ -190,6 +148,17 @@ impl Store {
                 let holdings =
                     Holdings { store_id: context.id, chain, writer: &self.writer, reconciler: &self.reconciler };
                 return self.fetcher.handle_response(context, chain, peer, response, &holdings);
+            }
+            Some(store_message::Body::Attestation(attestation)) => {
+                return self.handle_attestation(context, chain, peer, &attestation.digests);
+            }
+            Some(store_message::Body::Receipts(batch)) => {
+                let Some(store) = chain.get_directory().get_relay(peer) else { return };
+                return self.receipts.handle_batch(context, store, &batch);
+            }
+            Some(store_message::Body::ReceiptRefusal(refusal)) => {
+                let Some(statement) = refusal.statement.first_chunk() else { return };
+                return self.receipts.handle_answer(context, peer, statement, None);
             }
             None => return,
         };
@@ -221,11 +190,10 @@ impl Store {
     pub fn handle_completion(&mut self, context: &mut Context, chain: &Chain, completion: Completion) {
         match completion {
             Completion::BatchWritten(result) => {
-                for (epoch, entry, notice) in self.writer.finish_batch(context, result) {
-                    self.notifier.announce_message(context, epoch, entry, &notice);
-                }
+                let messages = self.writer.finish_batch(context, result);
+                self.notifier.announce_messages(context, &messages);
             }
-            Completion::Fetched(fetched) => self.store_fetched(context, chain, fetched),
+            Completion::Fetched(fetched) => self.store_fetched(context, fetched),
             Completion::EpochScrubbed { epoch, log_bytes, error } => {
                 self.scrubber.finish_check(context.uptime, log_bytes);
                 if let Some(error) = error {
@@ -276,13 +244,14 @@ impl Store {
         }
     }
 
-    fn store_fetched(&mut self, context: &mut Context, chain: &Chain, fetched: Fetched) {
+    fn store_fetched(&mut self, context: &mut Context, fetched: Fetched) {
         let Fetched { request, messages, is_sufficient } = fetched;
         let mut taken_count = messages.len();
         if request.listing.epoch < self.sealing.get_first_open_epoch() {
             self.reconciler.append_messages(context, request.listing.epoch, messages);
         } else {
-            let queue_write = |message| self.queue_write(context, chain, message, None).ok();
+            let queue_write =
+                |message| self.queue_write(context, &message, Notice::Except(Default::default()), None).ok();
             taken_count = messages.into_iter().filter_map(queue_write).count();
         }
         self.fetcher.finish_request(context.uptime, &request, is_sufficient && taken_count > 0);
@@ -346,6 +315,8 @@ impl Role for Store {
         }
         self.capacity.handle_tick(context);
         self.writer.start_probe(context);
+        self.check_unattested(context, chain);
+        self.receipts.remove_expired(context.uptime);
         self.notifier.retain_epochs(|epoch| can_register(context, epoch));
         self.notifier.handle_tick(context, &self.writer.indexes);
         self.backfill.handle_tick(context, chain, &self.sealing, &mut self.fetcher);

@@ -1,55 +1,48 @@
-//! Tells registered fanouts about messages. For each fanout the nearest store pushes the body, before its fsync; the
-//! others announce the message after theirs, so that the fanout can fetch it if the push fails.
+//! Tells registered fanouts about messages: by a push of the body, or by an announcement after which they can fetch it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use prost::Message;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, fanout_message};
-use selkie_protocol::{Epoch, Group, Rejection, RelayId, STORE_GROUP_SIZE, TagPrefix};
+use selkie_protocol::{CertifiedMessage, Epoch, MessageId, Rejection, RelayId, TagPrefix};
 use selkie_storage::Location;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use super::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, check_count};
-use super::log::Record;
 use super::open_index::OpenIndexes;
-use super::ranking::Ranking;
 use crate::context::Context;
 
 /// Registrations in one epoch. Each relay of the roster gets an equal share.
 const MAX_EPOCH_REGISTRATIONS: usize = 1 << 20;
 /// Epochs with registrations of one fanout: two open ones, three ahead, and slack for clocks.
 const MAX_REGISTERED_EPOCHS: usize = 8;
-/// The second nearest store announces at the next tick. The rest matter only if both fail, and batch for this long.
-const BACKUP_ANNOUNCE_DELAY: Duration = Duration::from_secs(1);
+/// An announcement of a pushed message matters only if the push fails, so it waits this long for a packet to share.
+const ANNOUNCE_DEFERRAL: Duration = Duration::from_millis(500);
 /// A replay sends each fanout this many entries per tick.
 const REPLAY_ENTRIES_PER_TICK: usize = 1024;
 
-/// What the store remembers about a message between its push and its announcement.
-pub(super) struct Notice {
-    /// The group index and id of the stores that could push it.
-    stores: SmallVec<[(usize, RelayId); STORE_GROUP_SIZE]>,
-    /// Sorted.
-    pushed_fanouts: SmallVec<[RelayId; 4]>,
-}
+/// The start of [`selkie_protocol::UncheckedMessage::compute_digest`].
+pub(crate) type ShortDigest = [u8; 16];
 
-impl Notice {
-    /// For a message that no store pushes now, which `store_id` therefore announces to every fanout at once.
-    pub fn without_push(store_id: RelayId) -> Self {
-        Self { stores: smallvec![(0, store_id)], pushed_fanouts: SmallVec::new() }
-    }
-
-    pub fn is_pushed_to(&self, fanout: RelayId) -> bool {
-        self.pushed_fanouts.binary_search(&fanout).is_ok()
-    }
+/// How a message is announced once it is on disk.
+pub(super) enum Notice {
+    /// Two other stores tell the fanouts.
+    None,
+    /// Another store pushes it.
+    AfterPush(ShortDigest),
+    /// At once, to all but these sorted fanouts.
+    Except(SmallVec<[RelayId; 4]>),
 }
 
 #[derive(Default)]
 struct EpochRegistrations {
     /// Each prefix's fanouts, sorted by id. Most prefixes are padding or have two subscribers.
-    fanouts: HashMap<TagPrefix, SmallVec<[(RelayId, Ranking); 2]>>,
+    fanouts: HashMap<TagPrefix, SmallVec<[RelayId; 4]>>,
     counts: BTreeMap<RelayId, usize>,
+    pushed_ids: HashSet<MessageId>,
 }
 
 impl EpochRegistrations {
@@ -57,7 +50,7 @@ impl EpochRegistrations {
         let Some(count) = self.counts.get_mut(&fanout) else { return };
         for prefix in prefixes {
             let Some(fanouts) = self.fanouts.get_mut(&prefix) else { continue };
-            if let Ok(index) = fanouts.binary_search_by_key(&fanout, |&(id, _)| id) {
+            if let Ok(index) = fanouts.binary_search(&fanout) {
                 fanouts.remove(index);
                 *count -= 1;
             }
@@ -79,17 +72,10 @@ struct PushBatch {
     byte_count: usize,
 }
 
-struct AnnounceBatch {
-    entries: Vec<Entry>,
-    pushers: Vec<u32>,
-    send_time: Duration,
-}
-
 #[derive(Default)]
 pub(super) struct Notifier {
     registrations: BTreeMap<Epoch, EpochRegistrations>,
     pushes: BTreeMap<RelayId, PushBatch>,
-    announcements: BTreeMap<(Epoch, RelayId), AnnounceBatch>,
     /// For each unfinished replay, the location at which it continues.
     replays: BTreeMap<(Epoch, RelayId), BTreeMap<TagPrefix, Location>>,
 }
@@ -102,9 +88,10 @@ fn send_push(context: &mut Context, fanout: RelayId, batch: PushBatch) {
     send_to_fanout(context, fanout, fanout_message::Body::Push(wire::Push { messages: batch.messages }));
 }
 
-fn send_announce(context: &mut Context, (epoch, fanout): (Epoch, RelayId), entries: &[Entry], pushers: Vec<u32>) {
-    let announce = wire::Announce { epoch: epoch.0, entries: Entry::encode_list(entries), pushers };
-    send_to_fanout(context, fanout, fanout_message::Body::Announce(announce));
+fn build_announce(epoch: Epoch, entries: &[Entry], digests: &[ShortDigest]) -> Body {
+    let digests = Bytes::copy_from_slice(digests.as_flattened());
+    let announce = wire::Announce { epoch: epoch.0, entries: Entry::encode_list(entries), digests };
+    Body::Fanout(wire::FanoutMessage { body: Some(fanout_message::Body::Announce(announce)) })
 }
 
 /// Announces the next entries of `replay`, and removes the prefixes that it finishes.
@@ -126,7 +113,7 @@ fn continue_replay(
         }
     }
     if !entries.is_empty() {
-        send_announce(context, key, &entries, vec![context.id.0; entries.len()]);
+        context.send(key.1, build_announce(key.0, &entries, &[]));
     }
 }
 
@@ -151,16 +138,16 @@ impl Notifier {
         let count = registrations.counts.entry(fanout).or_default();
         let max_count = get_registration_share(relay_count);
         let mut replay = BTreeMap::new();
-        for (prefix, ranking) in prefixes.into_iter().zip(request.rankings) {
+        for prefix in prefixes {
             if *count >= max_count && !registrations.fanouts.contains_key(&prefix) {
                 continue;
             }
             let fanouts = registrations.fanouts.entry(prefix).or_default();
-            match fanouts.binary_search_by_key(&fanout, |&(id, _)| id) {
-                Ok(index) => fanouts[index].1 = Ranking(ranking),
+            match fanouts.binary_search(&fanout) {
+                Ok(_) => {}
                 Err(_) if *count >= max_count => continue,
                 Err(index) => {
-                    fanouts.insert(index, (fanout, Ranking(ranking)));
+                    fanouts.insert(index, fanout);
                     *count += 1;
                 }
             }
@@ -175,52 +162,45 @@ impl Notifier {
         Ok(())
     }
 
-    /// Queues a push for each fanout to which this store is the nearest of `named_stores`.
-    pub fn push_message(
-        &mut self,
-        context: &mut Context,
-        (epoch, prefix): (Epoch, TagPrefix),
-        record: &Record,
-        group: Group,
-        named_stores: &[RelayId],
-    ) -> Notice {
-        let own_id = context.id;
-        let can_push = |id: RelayId| id == own_id || (named_stores.contains(&id) && context.peers.is_reachable(id));
-        let stores: SmallVec<_> = group.ids().enumerate().filter(|&(_, id)| can_push(id)).collect();
-        let is_pusher = |&(_, ranking): &(RelayId, Ranking)| ranking.select_nearest(&stores)[0] == Some(own_id);
-        let pushed_fanouts: SmallVec<_> =
-            list_fanouts(&self.registrations, epoch, prefix).filter(is_pusher).map(|(fanout, _)| fanout).collect();
-        for &fanout in &pushed_fanouts {
+    /// Queues a push for each fanout, unless this store has pushed the message before.
+    pub fn push_message(&mut self, context: &mut Context, message: &CertifiedMessage) -> Notice {
+        let envelope = message.envelope();
+        let (epoch, prefix) = (envelope.epoch(), envelope.tag().prefix());
+        let is_first = self.registrations.get_mut(&epoch).is_some_and(|epoch| epoch.pushed_ids.insert(envelope.id()));
+        let fanouts = if is_first { list_fanouts(&self.registrations, epoch, prefix) } else { &[] };
+        let encoded = Bytes::from(message.to_wire().encode_to_vec());
+        for &fanout in fanouts {
             let batch = self.pushes.entry(fanout).or_default();
             if batch.byte_count >= MAX_PAGE_BYTES {
                 send_push(context, fanout, std::mem::take(batch));
             }
-            batch.messages.push(record.get_message());
-            batch.byte_count += record.as_ref().len();
+            batch.messages.push(encoded.clone());
+            batch.byte_count += encoded.len();
         }
-        Notice { stores, pushed_fanouts }
+        Notice::Except(fanouts.into())
     }
 
-    /// Queues an announcement for each fanout that this store has not pushed the message to.
-    pub fn announce_message(&mut self, context: &mut Context, epoch: Epoch, entry: Entry, notice: &Notice) {
-        for (fanout, ranking) in list_fanouts(&self.registrations, epoch, entry.prefix) {
-            if notice.is_pushed_to(fanout) {
-                continue;
+    /// Announces the messages of one commit.
+    pub fn announce_messages(&self, context: &mut Context, messages: &[(Epoch, Entry, Notice)]) {
+        for page in messages.chunks(MAX_PAGE_ENTRIES) {
+            let mut batches = BTreeMap::<_, (Vec<Entry>, Vec<ShortDigest>)>::new();
+            for (epoch, entry, notice) in page {
+                let (digest, served_fanouts) = match notice {
+                    Notice::None => continue,
+                    Notice::AfterPush(digest) => (Some(*digest), &[][..]),
+                    Notice::Except(fanouts) => (None, &fanouts[..]),
+                };
+                let fanouts = list_fanouts(&self.registrations, *epoch, entry.prefix).iter();
+                for &fanout in fanouts.filter(|fanout| served_fanouts.binary_search(fanout).is_err()) {
+                    let (entries, digests) = batches.entry((fanout, *epoch, digest.is_some())).or_default();
+                    entries.push(*entry);
+                    digests.extend(digest);
+                }
             }
-            let nearest_stores = ranking.select_nearest(&notice.stores);
-            let delay = if nearest_stores.contains(&Some(context.id)) { Duration::ZERO } else { BACKUP_ANNOUNCE_DELAY };
-            let batch = self.announcements.entry((epoch, fanout)).or_insert_with(|| AnnounceBatch {
-                entries: Vec::new(),
-                pushers: Vec::new(),
-                send_time: Duration::MAX,
-            });
-            if batch.entries.len() == MAX_PAGE_ENTRIES {
-                let entries = std::mem::take(&mut batch.entries);
-                send_announce(context, (epoch, fanout), &entries, std::mem::take(&mut batch.pushers));
+            for ((fanout, epoch, is_pushed), (entries, digests)) in batches {
+                let body = build_announce(epoch, &entries, &digests);
+                if is_pushed { context.defer(fanout, body, ANNOUNCE_DEFERRAL) } else { context.send(fanout, body) }
             }
-            batch.entries.push(entry);
-            batch.pushers.push(nearest_stores[0].unwrap_or(context.id).0);
-            batch.send_time = batch.send_time.min(context.uptime + delay);
         }
     }
 
@@ -230,12 +210,8 @@ impl Notifier {
         }
     }
 
-    /// Sends the announcements that are due, and the next page of each replay.
+    /// Sends the next page of each replay.
     pub fn handle_tick(&mut self, context: &mut Context, indexes: &OpenIndexes) {
-        let uptime = context.uptime;
-        for (key, batch) in self.announcements.extract_if(.., |_, batch| uptime >= batch.send_time) {
-            send_announce(context, key, &batch.entries, batch.pushers);
-        }
         self.replays.retain(|&key, replay| {
             if context.peers.is_reachable(key.1) {
                 continue_replay(context, indexes, key, replay);
@@ -258,10 +234,6 @@ impl Notifier {
     }
 }
 
-fn list_fanouts(
-    registrations: &BTreeMap<Epoch, EpochRegistrations>,
-    epoch: Epoch,
-    prefix: TagPrefix,
-) -> impl Iterator<Item = (RelayId, Ranking)> {
-    registrations.get(&epoch).and_then(|epoch| epoch.fanouts.get(&prefix)).into_iter().flatten().copied()
+fn list_fanouts(registrations: &BTreeMap<Epoch, EpochRegistrations>, epoch: Epoch, prefix: TagPrefix) -> &[RelayId] {
+    registrations.get(&epoch).and_then(|epoch| epoch.fanouts.get(&prefix)).map_or(&[], |fanouts| fanouts)
 }

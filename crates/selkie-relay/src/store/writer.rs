@@ -4,21 +4,18 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use bytes::Bytes;
-use selkie_protocol::wire::peer_frame::Body;
-use selkie_protocol::wire::{self, write_result};
-use selkie_protocol::{
-    Epoch, MessageId, ReceiptStatement, Rejection, RejectionCode, RelayId, TagPrefix, sign_receipts,
-};
+use selkie_protocol::wire::{self, store_message};
+use selkie_protocol::{Epoch, Hash, MessageId, Rejection, RejectionCode, RelayId, TagPrefix, sign_batches};
 use selkie_storage::{Location, SegmentId, Storage, StorageError};
 
-use super::Completion;
 use super::entry::{Entry, MAX_PAGE_BYTES};
 use super::log::{self, Record};
 use super::notifier::Notice;
 use super::open_index::OpenIndexes;
+use super::{Completion, send_to_store};
 use crate::Lane;
 use crate::context::Context;
-use crate::pacer::BatchKind;
+use crate::pacer::{Pacer, WRITE_SLOT};
 
 /// Writes that wait for the next batch. Beyond either limit the store refuses.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
@@ -32,12 +29,11 @@ pub(super) type BatchResult = BTreeMap<Epoch, Result<Vec<Location>, StorageError
 
 /// A certified message on its way to the disk.
 pub(super) struct Write {
-    /// The relay that waits for a receipt. A backfilled message has none.
-    pub coordinator: Option<RelayId>,
+    /// The entry store, and the statement that it waits for. A backfilled message has none.
+    pub receipt: Option<(RelayId, Hash)>,
     pub epoch: Epoch,
     pub prefix: TagPrefix,
     pub id: MessageId,
-    pub statement: ReceiptStatement,
     /// `None` if the message is already on disk or on its way there.
     pub first_copy: Option<(Record, Notice)>,
 }
@@ -58,7 +54,6 @@ enum DiskState {
     Probing,
 }
 
-#[derive(Default)]
 pub(super) struct Writer {
     pub indexes: OpenIndexes,
     states: BTreeMap<Epoch, HashMap<MessageId, WriteState>>,
@@ -66,25 +61,15 @@ pub(super) struct Writer {
     queued_bytes: usize,
     /// The batch that is being synced.
     syncing: Vec<Write>,
-    batch_start_time: Duration,
+    pacer: Pacer,
     disk_state: DiskState,
 }
 
-/// Answers a `Write`.
-pub(super) fn send_result(context: &mut Context, coordinator: RelayId, id: MessageId, body: write_result::Body) {
-    let message_id = Bytes::copy_from_slice(id.as_bytes());
-    context.send(coordinator, Body::WriteResult(wire::WriteResult { message_id, body: Some(body) }));
-}
-
-/// Signs and sends a receipt for each coordinator and message.
-fn send_receipts(context: &mut Context, mut durable: Vec<((RelayId, MessageId), ReceiptStatement)>) {
-    // A coordinator verifies one signature for each batch that has a receipt for it.
-    durable.sort_by_key(|&((coordinator, _), _)| coordinator);
-    let (recipients, statements): (Vec<_>, Vec<_>) = durable.into_iter().unzip();
-    let receipts = sign_receipts(&context.keys, &context.checker, &statements);
-    for ((coordinator, id), receipt) in recipients.into_iter().zip(receipts) {
-        send_result(context, coordinator, id, write_result::Body::Receipt(receipt));
-    }
+/// Tells an entry store that this store will not sign a statement.
+pub(super) fn send_refusal(context: &mut Context, (entry_store, statement): (RelayId, Hash), rejection: Rejection) {
+    let refusal =
+        wire::ReceiptRefusal { statement: Bytes::copy_from_slice(&statement), refusal: Some(rejection.into()) };
+    send_to_store(context, entry_store, store_message::Body::ReceiptRefusal(refusal));
 }
 
 fn reject_failed_disk() -> Rejection {
@@ -94,7 +79,9 @@ fn reject_failed_disk() -> Rejection {
 impl Writer {
     /// Loads the logs of `epochs`.
     pub fn load(storage: &Storage, epochs: impl Iterator<Item = Epoch>) -> Result<Self, StorageError> {
-        let mut writer = Self::default();
+        let (indexes, states, queued, syncing, disk_state) = Default::default();
+        let mut writer =
+            Self { indexes, states, queued, queued_bytes: 0, syncing, pacer: Pacer::new(WRITE_SLOT), disk_state };
         for epoch in epochs {
             log::scan_log(storage, epoch, |entry, _| writer.record_durable(epoch, entry, Duration::ZERO))?;
         }
@@ -144,13 +131,9 @@ impl Writer {
 
     /// Starts the next batch if it is due and none is running.
     pub fn start_batch(&mut self, context: &mut Context) {
-        if self.queued.is_empty()
-            || !self.syncing.is_empty()
-            || !context.is_batch_due(BatchKind::Messages, self.batch_start_time)
-        {
+        if self.queued.is_empty() || !self.syncing.is_empty() || !self.pacer.take_slot(context) {
             return;
         }
-        self.batch_start_time = context.uptime;
         std::mem::swap(&mut self.queued, &mut self.syncing);
         self.queued_bytes = 0;
         let mut batch = BTreeMap::<Epoch, Vec<Record>>::new();
@@ -175,9 +158,8 @@ impl Writer {
                 Err(error) => self.record_failure(context, &error),
             }
         }
-        let (mut stored, mut durable) =
-            (Vec::with_capacity(self.syncing.len()), Vec::with_capacity(self.syncing.len()));
-        for Write { coordinator, epoch, prefix, id, statement, first_copy } in std::mem::take(&mut self.syncing) {
+        let (mut stored, mut durable) = (Vec::with_capacity(self.syncing.len()), BTreeMap::<RelayId, Vec<Hash>>::new());
+        for Write { receipt, epoch, prefix, id, first_copy } in std::mem::take(&mut self.syncing) {
             if let Some((_, notice)) = first_copy {
                 if let Some(location) = locations.get_mut(&epoch).and_then(Iterator::next) {
                     let entry = Entry { prefix, location, id };
@@ -187,14 +169,18 @@ impl Writer {
                     self.states.entry(epoch).or_default().remove(&id);
                 }
             }
-            let Some(coordinator) = coordinator else { continue };
+            let Some((entry_store, statement)) = receipt else { continue };
             if self.get_state(epoch, id) == Some(WriteState::Durable) {
-                durable.push(((coordinator, id), statement));
+                durable.entry(entry_store).or_default().push(statement);
             } else {
-                send_result(context, coordinator, id, write_result::Body::Refusal(reject_failed_disk().into()));
+                send_refusal(context, (entry_store, statement), reject_failed_disk());
             }
         }
-        send_receipts(context, durable);
+        for (entry_store, statements) in durable {
+            for batch in sign_batches(&context.keys, &statements) {
+                send_to_store(context, entry_store, store_message::Body::Receipts(batch));
+            }
+        }
         context.counters.stored_messages += stored.len() as u64;
         stored
     }

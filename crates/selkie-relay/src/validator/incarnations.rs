@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use prost::Message;
 use rand::Rng;
-use selkie_protocol::{Directory, Group, Hash, NetworkId, RelayId, hash_parts, wire};
+use selkie_protocol::{Directory, Hash, NetworkId, RelayId, hash_parts, wire};
 use selkie_storage::{SegmentId, Storage, StorageError};
 
 use crate::context::Context;
@@ -68,11 +68,6 @@ impl Incarnations {
 
     pub fn list_claims(&self) -> Vec<wire::Incarnation> {
         self.claims.values().cloned().collect()
-    }
-
-    /// The vector that goes into a vote.
-    pub fn list_numbers(&self, group: Group<'_>) -> Vec<u64> {
-        group.ids().map(|relay_id| self.get_number(relay_id)).collect()
     }
 
     /// Adopts `claim` if it is newer than the known one and signed by the relay that it is about.

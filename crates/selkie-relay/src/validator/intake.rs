@@ -13,7 +13,7 @@ use crate::attestations::{Attestations, Decision};
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::fair_queue::FairQueue;
-use crate::pacer::BatchKind;
+use crate::pacer::{PROOF_SLOT, Pacer};
 
 const MAX_QUEUED_REQUESTS: usize = 2048;
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
@@ -78,7 +78,7 @@ pub struct Intake {
     attested: Vec<VoteRequest>,
     verifier_threads: usize,
     running_batches: usize,
-    batch_start_time: Duration,
+    pacer: Pacer,
 }
 
 impl Intake {
@@ -92,7 +92,7 @@ impl Intake {
             attested: Vec::new(),
             verifier_threads,
             running_batches: 0,
-            batch_start_time: Duration::ZERO,
+            pacer: Pacer::new(PROOF_SLOT),
         }
     }
 
@@ -152,12 +152,11 @@ impl Intake {
         }
         while self.running_batches < self.verifier_threads
             && self.queue.len() >= if self.running_batches == 0 { 1 } else { MIN_PARALLEL_BATCH_PROOFS }
-            && (context.is_batch_due(BatchKind::Proofs, self.batch_start_time) || self.queue.len() >= MAX_BATCH_PROOFS)
+            && (self.queue.len() >= MAX_BATCH_PROOFS || self.pacer.take_slot(context))
         {
             let requests: Vec<_> = std::iter::from_fn(|| self.queue.pop()).take(MAX_BATCH_PROOFS).collect();
             let network_id = context.network.id;
             self.running_batches += 1;
-            self.batch_start_time = context.uptime;
             context.spawn(Lane::MessageProofs, move |services| {
                 let to_statement =
                     |request: &VoteRequest| request.proof.to_message_statement(&network_id, &request.ballot);

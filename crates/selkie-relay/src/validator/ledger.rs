@@ -16,7 +16,7 @@ use super::records::{Record, RecordLog};
 use super::recovery::Answer;
 use crate::Lane;
 use crate::context::Context;
-use crate::pacer::BatchKind;
+use crate::pacer::{Pacer, VOTE_SLOT};
 
 /// Records stay in memory this long after their epoch closes, for requests that were queued at the last instant.
 const CLOSED_EPOCH_GRACE: Duration = Duration::from_secs(5);
@@ -92,7 +92,7 @@ pub struct Ledger {
     /// They wait until all the records and incarnations known now are on disk.
     pub waiters: Waiters,
     is_writing: bool,
-    commit_start_time: Duration,
+    pacer: Pacer,
     /// Set after a failed write, until one succeeds.
     retry_time: Option<Duration>,
 }
@@ -106,7 +106,7 @@ impl Ledger {
             first_epoch,
             waiters: Waiters::default(),
             is_writing: false,
-            commit_start_time: Duration::ZERO,
+            pacer: Pacer::new(VOTE_SLOT),
             retry_time: None,
         }
     }
@@ -147,10 +147,10 @@ impl Ledger {
             Some(retry_time) => context.uptime >= retry_time,
             None => has_waiters || incarnations.is_dirty || self.epochs.values().any(has_unwritten),
         };
-        if self.is_writing || !is_due || !context.is_batch_due(BatchKind::Records, self.commit_start_time) {
+        if self.is_writing || !is_due || !self.pacer.take_slot(context) {
             return;
         }
-        (self.is_writing, self.commit_start_time) = (true, context.uptime);
+        self.is_writing = true;
         let unwritten: Vec<(Epoch, Vec<Record>)> = (self.epochs.iter().filter(|(_, records)| has_unwritten(records)))
             .map(|(&epoch, records)| (epoch, records.as_slice()[records.written_count..].to_vec()))
             .collect();

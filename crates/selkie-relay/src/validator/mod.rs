@@ -15,8 +15,7 @@ mod tests;
 use std::collections::BTreeSet;
 
 use selkie_protocol::{
-    Ballot, Epoch, Evidence, Group, MembershipProof, Rejection, RejectionCode, RelayId, Timestamp, VoteStatement,
-    sign_votes,
+    Ballot, Epoch, Evidence, Group, MembershipProof, Rejection, RejectionCode, RelayId, Timestamp, sign_vote, wire,
 };
 use selkie_rln::Share;
 use selkie_storage::{Storage, StorageError};
@@ -253,37 +252,23 @@ impl Validator {
     }
 
     fn cast_votes(&mut self, context: &mut Context, chain: &Chain, waiters: &Durable<Waiters>) {
-        let (mut statements, mut granted) = (Vec::new(), Vec::new());
         for request in &waiters.votes {
-            match self.make_statement(context, chain, request) {
-                Ok(statement) => {
-                    statements.push(statement);
-                    granted.push(request);
-                }
+            match self.sign_vote(context, chain, &request.ballot) {
+                Ok(vote) => request.send_vote(context, vote),
                 Err(rejection) => request.refuse(context, rejection),
             }
         }
-        for (request, vote) in granted.into_iter().zip(sign_votes(&context.keys, &context.checker, statements)) {
-            request.send_vote(context, vote);
-        }
     }
 
-    fn make_statement(
-        &self,
-        context: &Context,
-        chain: &Chain,
-        request: &VoteRequest,
-    ) -> Result<VoteStatement, Rejection> {
-        let ballot = &request.ballot;
+    fn sign_vote(&self, context: &Context, chain: &Chain, ballot: &Ballot) -> Result<wire::Vote, Rejection> {
         self.check_ready(chain, ballot)?;
         // An earlier start may have voted for the other share, or a peer may have made it up.
         if self.count_shares(ballot) != 1 {
             return Err(reject_not_ready("a merge has reported another share of the nullifier"));
         }
-        let roster = chain.get_roster(ballot.epoch)?;
-        let group = roster.get_validators(&ballot.nullifier);
-        let signer_index = group.get_index(context.id).ok_or_else(|| reject_not_ready("the roster has changed"))?;
-        Ok(VoteStatement::new(roster, ballot, signer_index, self.recovery.incarnations.list_numbers(group)))
+        let get_incarnation = |relay_id| self.recovery.incarnations.get_number(relay_id);
+        let vote = sign_vote(&context.keys, chain.get_roster(ballot.epoch)?, ballot, get_incarnation);
+        vote.ok_or_else(|| reject_not_ready("the roster has changed"))
     }
 
     fn update_neighbors(&mut self, context: &Context, chain: &Chain) {

@@ -45,6 +45,8 @@ pub enum Content {
     },
     /// The relay, as a fanout, registered a followed tag with a store.
     Registration(Prefix),
+    /// The relay, as a store, received the write of the followed message with this nullifier.
+    ReceivedWrite(Vec<u8>),
 }
 
 impl Entry {

@@ -9,14 +9,15 @@ pub const TAG_FIELD: &str = "Envelope.tag";
 
 /// Fields that follow from the epoch, the placement or the signer's batch. Unrelated messages share their few values by
 /// chance, so the statistical test judges them instead.
-const SKIPPED_FIELDS: [&str; 8] = [
+const SKIPPED_FIELDS: [&str; 9] = [
     "Ballot.epoch",
     "Envelope.epoch",
-    "Write.stores",
+    "Write.entry_store",
+    "Write.attester",
     "VoteRequest.attester",
     "VoteRequest.attestation_recipients",
     "CastVote.vote",
-    "CertifiedEnvelope.votes",
+    "CertifiedEnvelope.certificate",
     "VoteRefusal.refusal",
 ];
 

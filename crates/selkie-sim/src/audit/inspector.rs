@@ -88,6 +88,12 @@ impl Inspection<'_> {
             }
             Content::SentFrame(bytes) => self.inspect_frame(bytes, time_ms),
             Content::Request { proxy_id, request } => _ = self.inspect_request(RelayId(*proxy_id), request, keys),
+            Content::ReceivedWrite(nullifier) => {
+                if let Some(slot) = self.inspector.subjects.find_slot(nullifier) {
+                    let relay = self.relay;
+                    self.get_trace(slot).stores.insert(relay);
+                }
+            }
             Content::Registration(prefix) => {
                 let is_complete =
                     |(_, epoch): &&(_, Epoch)| epoch.start_time() >= subjects.start_time + REGISTRATION_LEAD;
@@ -151,7 +157,7 @@ impl Inspection<'_> {
         self.record_fields(slot, "PeerFrame", bytes);
         let epoch_start_ms =
             Epoch(slot.epoch).start_time().0 as TimeMs - self.inspector.subjects.start_time.0 as TimeMs;
-        let (relay, subjects) = (self.relay, self.inspector.subjects);
+        let relay = self.relay;
         let trace = self.get_trace(slot);
         match frame.body {
             Some(peer_frame::Body::Validation(message)) => match message.body {
@@ -165,7 +171,6 @@ impl Inspection<'_> {
             Some(peer_frame::Body::Write(write)) => {
                 let envelope = write.message.and_then(|message| message.envelope);
                 trace.payload_bytes = envelope.map_or(0, |envelope| envelope.payload.len());
-                trace.stores.extend(write.stores.into_iter().filter_map(|id| subjects.find_relay(RelayId(id))));
             }
             _ => {}
         }

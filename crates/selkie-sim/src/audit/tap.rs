@@ -144,6 +144,12 @@ impl Tap {
 
     /// Sees a frame that the relay receives. Its sender captures it too, but cannot read a sealed request.
     pub fn observe_received_frame(&self, sender: RelayId, frame: &wire::PeerFrame) {
+        if let (Some(peer_frame::Body::Write(_)), Some(nullifier)) = (&frame.body, get_nullifier(frame)) {
+            let mut state = self.lock_state();
+            if state.is_watched(nullifier) {
+                state.append_content(Category::Watched, Content::ReceivedWrite(nullifier.to_vec()));
+            }
+        }
         let Some(peer_frame::Body::StreamOpen(request)) = &frame.body else { return };
         let mut state = self.lock_state();
         if state.draw_sample(Source::Request(request.kind())) {

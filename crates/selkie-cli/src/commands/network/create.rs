@@ -78,6 +78,7 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
     let (operator_keys, issuer_key) =
         (RelayKeys::generate(&mut rand::rng()), IssuerSecretKey::generate(&mut rand::rng()));
     let network = Network::new(NetworkFile {
+        cells: Some(Default::default()),
         version: NETWORK_FILE_VERSION,
         name: arguments.name.clone(),
         first_epoch: Timestamp::from(SystemTime::now()).epoch().previous().0,

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use selkie_protocol::{RelayId, Roster, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE};
+use selkie_protocol::{Group, RelayId, Roster, STORE_GROUP_SIZE};
 
 /// The share of messages that may have to wait for a new proxy. It is well below what the 99th percentile shows.
 const MAX_BLOCKED_SHARE: f64 = 0.002;
@@ -14,24 +14,18 @@ const MAX_BLOCKED_SHARE: f64 = 0.002;
 #[derive(Clone, Copy)]
 pub struct Candidate {
     pub id: RelayId,
-    /// On the ring.
-    pub position: usize,
     /// Whether the phone has no admission proof for it yet.
     pub needs_proof: bool,
     pub distance: Duration,
 }
 
-/// The ring positions at which a message's validators and stores start.
+/// A message's validators and stores.
 #[derive(Clone, Copy)]
-struct GroupPair {
-    validators: usize,
-    stores: usize,
-}
+struct GroupPair<'a>([Group<'a>; 2]);
 
-impl GroupPair {
-    fn contains(self, position: usize, relay_count: usize) -> bool {
-        let get_offset = |start| (position + relay_count - start) % relay_count;
-        get_offset(self.validators) < VALIDATOR_GROUP_SIZE || get_offset(self.stores) < STORE_GROUP_SIZE
+impl GroupPair<'_> {
+    fn contains(&self, relay_id: RelayId) -> bool {
+        self.0.iter().any(|group| group.contains(relay_id))
     }
 }
 
@@ -46,28 +40,26 @@ struct Cost {
 }
 
 /// The group pairs that contain every proxy that a phone holds.
-pub struct BlockedPairs {
-    pairs: Vec<GroupPair>,
-    relay_count: usize,
+pub struct BlockedPairs<'a> {
+    pairs: Vec<GroupPair<'a>>,
+    /// How many pairs [`MAX_BLOCKED_SHARE`] allows.
+    allowed_count: usize,
 }
 
-impl BlockedPairs {
+impl<'a> BlockedPairs<'a> {
     /// `proxy_ids` must not be empty. A proxy outside `roster` is in no group, so it leaves no pair blocked.
-    pub fn new(roster: &Roster, proxy_ids: impl Iterator<Item = RelayId>) -> Self {
-        let relay_count = roster.relays().len();
-        let positions: Option<Vec<_>> = proxy_ids.map(|relay_id| roster.get_position(relay_id)).collect();
-        let mut pairs = Vec::new();
-        if let Some(positions @ &[first, ..]) = positions.as_deref() {
-            // One of the two groups contains the first proxy, which keeps this linear in the roster's size.
-            let get_start = |offset| (first + relay_count - offset) % relay_count;
-            for validator_offset in 0..relay_count {
-                let offset_count = if validator_offset < VALIDATOR_GROUP_SIZE { relay_count } else { STORE_GROUP_SIZE };
-                let validators = get_start(validator_offset);
-                let candidates = (0..offset_count).map(|offset| GroupPair { validators, stores: get_start(offset) });
-                pairs.extend(candidates.filter(|pair| positions.iter().all(|&held| pair.contains(held, relay_count))));
-            }
+    pub fn new(roster: &'a Roster, proxy_ids: impl Iterator<Item = RelayId> + Clone) -> Self {
+        let (relay_count, mut pairs) = (roster.relays().len(), Vec::new());
+        for cell in roster.list_cells() {
+            // The stores contain each proxy that the cell lacks, which keeps this linear in the roster's size.
+            let stores: Vec<_> = match proxy_ids.clone().find(|&proxy_id| !cell.contains(proxy_id)) {
+                Some(proxy_id) => roster.list_groups_of(proxy_id, STORE_GROUP_SIZE).collect(),
+                None => (0..relay_count).map(|position| roster.get_group(position, STORE_GROUP_SIZE)).collect(),
+            };
+            let candidates = stores.into_iter().map(|stores| GroupPair([cell, stores]));
+            pairs.extend(candidates.filter(|pair| proxy_ids.clone().all(|proxy_id| pair.contains(proxy_id))));
         }
-        Self { pairs, relay_count }
+        Self { pairs, allowed_count: (MAX_BLOCKED_SHARE * (roster.list_cells().len() * relay_count) as f64) as usize }
     }
 
     /// Whether the held proxies are enough.
@@ -105,24 +97,23 @@ impl BlockedPairs {
         if chosen.len() == depth {
             return;
         }
-        let list_outside = |pair: GroupPair| {
-            candidates.iter().filter(move |candidate| !pair.contains(candidate.position, self.relay_count))
-        };
+        let list_outside =
+            |pair: GroupPair<'a>| candidates.iter().filter(move |candidate| !pair.contains(candidate.id));
         let Some(&pair) = self.pairs.iter().find(|&&pair| list_outside(pair).next().is_some()) else { return };
         for &candidate in list_outside(pair) {
             chosen.push(candidate);
-            self.add_proxy(candidate.position).search_cover(candidates, depth, chosen, best);
+            self.add_proxy(candidate.id).search_cover(candidates, depth, chosen, best);
             chosen.pop();
         }
     }
 
-    fn add_proxy(&self, position: usize) -> Self {
-        let pairs = self.pairs.iter().copied().filter(|pair| pair.contains(position, self.relay_count)).collect();
+    fn add_proxy(&self, relay_id: RelayId) -> Self {
+        let pairs = self.pairs.iter().copied().filter(|pair| pair.contains(relay_id)).collect();
         Self { pairs, ..*self }
     }
 
     fn count_excess(&self) -> usize {
-        self.pairs.len().saturating_sub((MAX_BLOCKED_SHARE * self.relay_count.pow(2) as f64) as usize)
+        self.pairs.len().saturating_sub(self.allowed_count)
     }
 
     fn compute_cost(&self, chosen: &[Candidate]) -> Cost {
@@ -141,7 +132,12 @@ mod tests {
 
     use super::*;
 
-    fn find_blocked_pairs(roster: &Roster, positions: &[usize]) -> BlockedPairs {
+    /// Ring groups make the counts easy to derive.
+    fn create_ring(relay_count: usize) -> TestNetwork {
+        TestNetwork::with_edit(relay_count, |file| file.cells = None)
+    }
+
+    fn find_blocked_pairs<'a>(roster: &'a Roster, positions: &[usize]) -> BlockedPairs<'a> {
         BlockedPairs::new(roster, positions.iter().map(|&position| roster.relays()[position].id))
     }
 
@@ -149,19 +145,19 @@ mod tests {
     fn list_candidates(roster: &Roster) -> Vec<Candidate> {
         let create_candidate = |position: usize| {
             let (id, distance) = (roster.relays()[position].id, Duration::from_millis(position as u64));
-            Candidate { id, position, needs_proof: true, distance }
+            Candidate { id, needs_proof: true, distance }
         };
         (0..roster.relays().len()).map(create_candidate).collect()
     }
 
     fn plan_positions(roster: &Roster, held: &[usize], candidates: &[Candidate]) -> Vec<usize> {
         let cover = find_blocked_pairs(roster, held).find_cover(candidates, 4);
-        held.iter().copied().chain(cover.iter().map(|candidate| candidate.position)).collect()
+        held.iter().copied().chain(cover.iter().map(|candidate| roster.get_position(candidate.id).unwrap())).collect()
     }
 
     #[test]
     fn blocked_pairs_are_those_that_contain_every_proxy() {
-        let test = TestNetwork::new(24);
+        let test = create_ring(24);
         let count_pairs = |positions: &[usize]| find_blocked_pairs(test.roster(), positions).pairs.len();
         assert_eq!(count_pairs(&[3]), 576 - 16 * 17);
         assert_eq!(count_pairs(&[3, 15]), 2 * 8 * 7);
@@ -171,7 +167,7 @@ mod tests {
     #[test]
     fn any_two_proxies_are_completed_to_a_sufficient_set() {
         for (relay_count, max_proxy_count) in [(20, 6), (22, 5), (30, 4), (60, 4), (400, 3)] {
-            let test = TestNetwork::new(relay_count);
+            let test = create_ring(relay_count);
             let (roster, candidates) = (test.roster(), list_candidates(test.roster()));
             for second in 1..=10 {
                 let positions = plan_positions(roster, &[0, second], &candidates);
@@ -183,7 +179,7 @@ mod tests {
 
     #[test]
     fn stored_proof_is_preferred_to_a_short_distance() {
-        let test = TestNetwork::new(60);
+        let test = create_ring(60);
         let mut candidates = list_candidates(test.roster());
         assert_eq!(plan_positions(test.roster(), &[0, 30], &candidates), [0, 30, 8]);
         candidates[45].needs_proof = false;
@@ -192,7 +188,7 @@ mod tests {
 
     #[test]
     fn too_few_candidates_still_lower_the_blocked_share() {
-        let test = TestNetwork::new(20);
+        let test = create_ring(20);
         assert_eq!(plan_positions(test.roster(), &[0, 1], &list_candidates(test.roster())[10..11]), [0, 1, 10]);
     }
 }

@@ -1,4 +1,4 @@
-//! Holds proxies far enough apart on the ring that almost every message has one outside both of its groups.
+//! Holds proxies with which almost every message has one outside both of its groups.
 //!
 //! A message's nullifier is drawn without regard to the proxies. Without these it would often wait for a new connection
 //! and an admission proof: with two proxies, 28% of the messages among 20 relays, and 0.07% among 400.
@@ -55,11 +55,10 @@ impl Proxies {
             return Ok(None);
         }
         let admitting_ids = context.store.list_admitting_relays(network_time.hour())?;
-        let mut candidates: Vec<_> = (roster.relays().iter().enumerate())
-            .filter(|(_, relay)| !self.is_avoided(context.now, relay.id))
-            .map(|(position, relay)| Candidate {
+        let mut candidates: Vec<_> = (roster.relays().iter())
+            .filter(|relay| !self.is_avoided(context.now, relay.id))
+            .map(|relay| Candidate {
                 id: relay.id,
-                position,
                 needs_proof: !self.is_proxy(relay.id) && !admitting_ids.contains(&relay.id),
                 distance: self.estimate_round_trip(relay),
             })

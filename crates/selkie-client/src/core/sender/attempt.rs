@@ -16,6 +16,8 @@ use crate::{NetworkView, Result};
 
 /// Added to the round trips for verification and two fsyncs, before the message also goes to the next coordinator.
 const HEDGE_MARGIN: Duration = Duration::from_millis(150);
+/// Stores wait this long for their batches. Only the first hedge allows for it, since later ones follow a failure.
+const REPLICATION_MARGIN: Duration = Duration::from_millis(150);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
 const MAX_HEDGED_REQUESTS: usize = 3;
 /// After this many requests in a row through one proxy without a sealed answer, the next takes another, even a new one.
@@ -178,7 +180,8 @@ impl Attempt {
             proxy_round_trip + view.get_round_trip(&route.target.region) + view.get_longest_round_trip() * 3 / 2;
         // A paced request's hedge would displace another phone's retry.
         let min_delay = if turn == Turn::Paced { SLOW_ANSWER_TIMEOUT } else { context.get_min_hedge_delay() };
-        let hedge_delay = (path_time + HEDGE_MARGIN).max(usual_latency).max(min_delay) * self.requests.len() as u32;
+        let margin = if self.requests.len() == 1 { HEDGE_MARGIN + REPLICATION_MARGIN } else { HEDGE_MARGIN };
+        let hedge_delay = (path_time + margin).max(usual_latency).max(min_delay) * self.requests.len() as u32;
         self.next_send_time = context.now + hedge_delay.min(MAX_HEDGE_DELAY.max(2 * path_time));
         context.wake_at(self.next_send_time);
         Ok(true)

@@ -56,7 +56,7 @@ fn assert_stored(cluster: &Cluster, stores: &[RelayId], ids: &[MessageId]) {
 fn write_in_flight_at_a_crash_reaches_the_stores_that_died() {
     let (mut cluster, stores) = start_cluster();
     let message = cluster.make_message();
-    cluster.send_write(message.to_wire(), &stores, &stores);
+    cluster.send_write(message.to_wire(), &stores);
     cluster.run_for(Duration::from_millis(1));
     stores[4..].iter().for_each(|&store| cluster.kill_relay(store));
     cluster.run_for(5 * SECOND);
@@ -158,12 +158,15 @@ fn wiped_store_fetches_each_message_of_a_long_log_once() {
 fn source_that_forges_or_withholds_messages_cannot_stall_backfill() {
     for is_silent in [false, true] {
         let (mut cluster, stores) = start_cluster();
-        let (liar, other_votes) = (stores[0], cluster.make_message().to_wire().votes);
+        let (liar, other_votes) = (stores[0], cluster.make_message().to_wire().certificate);
         cluster.filter = Box::new(move |from, _, body| match get_store_response(body).filter(|_| from == liar) {
             Some(store_response::Body::Messages(push)) => {
                 for message in &mut push.messages {
                     let envelope = wire::CertifiedEnvelope::decode(message.clone()).unwrap().envelope;
-                    *message = wire::CertifiedEnvelope { envelope, votes: other_votes.clone() }.encode_to_vec().into();
+                    *message =
+                        wire::CertifiedEnvelope { envelope, certificate: other_votes.clone(), ..Default::default() }
+                            .encode_to_vec()
+                            .into();
                 }
                 !is_silent
             }

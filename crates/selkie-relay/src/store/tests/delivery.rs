@@ -7,7 +7,9 @@ use std::time::Duration;
 use prost::Message;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, fanout_message, store_message, store_response};
-use selkie_protocol::{CertifiedMessage, Epoch, MAX_SUBSCRIBE_TAGS, RejectionCode, RelayId, RequestKind, Tag};
+use selkie_protocol::{
+    CertifiedMessage, Epoch, MAX_SUBSCRIBE_TAGS, RejectionCode, RelayId, RequestKind, Tag, UncheckedMessage,
+};
 use selkie_storage::{DiskFault, Location, MemoryDisk};
 
 use super::phone::{Stream, make_subscribe, sort_ids};
@@ -39,41 +41,36 @@ fn record_body_senders(cluster: &mut Cluster) -> Rc<RefCell<Vec<RelayId>>> {
     senders
 }
 
-/// Writes `message` to `recipients` with all stores named, and returns how long its one delivery takes.
+/// Enters `message` at the first of `stores`, with the second as the attester, and returns how long its one delivery takes.
 fn measure_delivery(
     cluster: &mut Cluster,
     stream: &mut Stream,
     message: &CertifiedMessage,
-    recipients: &[RelayId],
+    stores: &[RelayId],
 ) -> Duration {
     let start_time = cluster.get_time();
-    cluster.send_write(message.to_wire(), recipients, &cluster.list_stores());
+    cluster.enter_message(message.to_wire(), stores[0], stores[1]);
     cluster.run_for(3 * SECOND);
     assert_eq!(stream.poll_replies(cluster).delivered_ids, [message.envelope().id()]);
     stream.last_reply_time.duration_since(start_time)
 }
 
 #[test]
-fn only_the_nearest_store_pushes_and_it_does_not_wait_for_its_fsync() {
+fn only_the_entry_store_pushes_and_it_does_not_wait_for_its_fsync() {
     let mut cluster = Cluster::start();
     let (fanout, stores) = cluster.select_fanout();
     let senders = record_body_senders(&mut cluster);
     let (mut stream, message) = (cluster.subscribe(fanout, EPOCH), cluster.make_message());
     assert_eq!(measure_delivery(&mut cluster, &mut stream, &message, &stores), cluster.get_latency(stores[0], fanout));
+    // Neither a replay nor the listings after the seal move the body again.
+    cluster.enter_message(message.to_wire(), stores[0], stores[1]);
+    cluster.run_past_seal(EPOCH);
+    assert!(stream.poll_replies(&cluster).is_complete);
     assert_eq!(*senders.borrow(), [stores[0]]);
 }
 
 #[test]
-fn next_store_pushes_at_once_when_a_named_store_is_dead() {
-    let mut cluster = Cluster::start();
-    let (fanout, stores) = cluster.select_fanout();
-    let (mut stream, message) = (cluster.subscribe(fanout, EPOCH), cluster.make_message());
-    cluster.kill_relay(stores[0]);
-    assert_eq!(measure_delivery(&mut cluster, &mut stream, &message, &stores), cluster.get_latency(stores[1], fanout));
-}
-
-#[test]
-fn store_with_a_full_disk_still_pushes() {
+fn store_with_a_full_disk_still_pushes_and_replicates() {
     let mut cluster = Cluster::start();
     let (fanout, stores) = cluster.select_fanout();
     cluster.disks[&stores[0]].set_fault(Some(DiskFault::Full));
@@ -81,40 +78,52 @@ fn store_with_a_full_disk_still_pushes() {
     assert_eq!(cluster.write_message(&other_message, &stores[..1]), [Err(RejectionCode::DiskFailure)]);
     let (mut stream, message) = (cluster.subscribe(fanout, EPOCH), cluster.make_message());
     assert_eq!(measure_delivery(&mut cluster, &mut stream, &message, &stores), cluster.get_latency(stores[0], fanout));
+    assert_eq!(cluster.count_copies(message.envelope().id()), 6);
 }
 
 #[test]
-fn fanout_fetches_once_when_the_pusher_stays_silent() {
+fn fanout_fetches_once_from_the_attester_when_the_entry_store_stays_silent() {
     let mut cluster = Cluster::start();
     let (fanout, stores) = cluster.select_fanout();
     let senders = record_body_senders(&mut cluster);
     let (mut stream, message) = (cluster.subscribe(fanout, EPOCH), cluster.make_message());
-    assert!(measure_delivery(&mut cluster, &mut stream, &message, &stores[1..]) < Duration::from_millis(350));
+    cluster.kill_relay(stores[0]);
+    assert!(measure_delivery(&mut cluster, &mut stream, &message, &stores) < SECOND);
     assert_eq!(*senders.borrow(), [stores[1]]);
 }
 
-#[test]
-fn fanout_fetches_without_a_timeout_when_it_cannot_reach_the_pusher() {
-    let mut cluster = Cluster::start();
-    let (fanout, stores) = cluster.select_fanout();
-    let (mut stream, message) = (cluster.subscribe(fanout, EPOCH), cluster.make_message());
-    cluster.disconnect_link(fanout, stores[0]);
-    assert!(measure_delivery(&mut cluster, &mut stream, &message, &stores) < Duration::from_millis(100));
+/// Has `liar` push a copy of `message` with invalid signatures, and announce the digest of that copy.
+fn push_forgery(cluster: &mut Cluster, liar: RelayId, fanout: RelayId, message: &CertifiedMessage) {
+    let forged =
+        wire::CertifiedEnvelope { certificate: cluster.make_message().to_wire().certificate, ..message.to_wire() };
+    let push = wire::Push { messages: vec![forged.encode_to_vec().into()] };
+    let digests =
+        UncheckedMessage::from_wire(forged, cluster.network.roster()).unwrap().compute_digest()[..16].to_vec().into();
+    let entry = Entry { prefix: Tag::from(TAG).prefix(), location: Location::FIRST, id: message.envelope().id() };
+    let announce = wire::Announce { epoch: EPOCH.0, entries: Entry::encode_list([&entry]), digests };
+    cluster.send_frame(liar, fanout, wrap_fanout_message(fanout_message::Body::Push(push)));
+    cluster.send_frame(liar, fanout, wrap_fanout_message(fanout_message::Body::Announce(announce)));
 }
 
 #[test]
-fn forged_push_and_bogus_announcement_displace_nothing() {
+fn forged_pushes_and_bogus_announcements_displace_nothing_and_soon_stop_passing() {
     let mut cluster = Cluster::start();
     let (fanout, stores) = cluster.select_fanout();
-    let (liar, mut stream, message) = (stores[0], cluster.subscribe(fanout, EPOCH), cluster.make_message());
-    let forged = wire::CertifiedEnvelope { votes: cluster.make_message().to_wire().votes, ..message.to_wire() };
-    let push = wire::Push { messages: vec![forged.encode_to_vec().into()] };
-    let entry = Entry { prefix: Tag::from(TAG).prefix(), location: Location::FIRST, id: message.envelope().id() };
-    let announce = wire::Announce { epoch: EPOCH.0, entries: Entry::encode_list([&entry]), pushers: vec![liar.0] };
-    cluster.send_frame(liar, fanout, wrap_fanout_message(fanout_message::Body::Push(push)));
-    cluster.send_frame(liar, fanout, wrap_fanout_message(fanout_message::Body::Announce(announce)));
+    let (liar, mut stream) = (stores[0], cluster.subscribe(fanout, EPOCH));
     cluster.filter = Box::new(move |from, _, body| from != liar || !matches!(body, Body::Fanout(_)));
-    assert!(measure_delivery(&mut cluster, &mut stream, &message, &stores[1..]) < SECOND);
+    let (mut ids, mut invalid_counts) = (Vec::new(), Vec::new());
+    for _ in 0..2 {
+        for _ in 0..200 {
+            let message = cluster.make_message();
+            push_forgery(&mut cluster, liar, fanout, &message);
+            cluster.enter_message(message.to_wire(), liar, stores[1]);
+            ids.push(message.envelope().id());
+        }
+        cluster.run_for(2 * SECOND);
+        assert_eq!(sort_ids(&stream.poll_replies(&cluster).delivered_ids), sort_ids(&ids));
+        invalid_counts.push(std::mem::take(&mut stream.invalid_count));
+    }
+    assert!(invalid_counts[0] > 0 && invalid_counts[1] == 0, "{invalid_counts:?}");
 }
 
 #[test]
@@ -139,7 +148,7 @@ fn message_that_is_being_synced_during_the_registration_is_delivered() {
     let mut stream = Stream::open(&mut cluster, fanout, RequestKind::Subscribe, &make_subscribe(EPOCH, &[]));
     cluster.run_for(cluster.get_latency(fanout, stores[0]) - Duration::from_millis(1));
     let message = cluster.make_message();
-    assert!(measure_delivery(&mut cluster, &mut stream, &message, &stores[..1]) < Duration::from_millis(100));
+    assert!(measure_delivery(&mut cluster, &mut stream, &message, &stores) < Duration::from_millis(100));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use selkie_storage::{Disk, Location, MemoryDisk, Storage};
 
 use crate::store::entry::Entry;
 use crate::store::index::{IndexBuilder, read_index};
-use crate::test_cluster::{Cluster, EPOCH};
+use crate::test_cluster::{Cluster, ClusterPlan, EPOCH};
 
 const FIXTURES: [(&str, &[u8]); 2] = [
     ("messages-1000.seg", include_bytes!("fixtures/messages-1000.seg")),
@@ -19,7 +19,7 @@ const FIXTURES: [(&str, &[u8]); 2] = [
 
 #[test]
 fn version_1_epoch_is_served_without_help_from_peers() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_with(ClusterPlan { has_cells: false, ..Default::default() });
     let store = cluster.list_stores()[0];
     cluster.run_past_seal(EPOCH);
     cluster.list_relays().into_iter().for_each(|relay_id| cluster.kill_relay(relay_id));
@@ -32,6 +32,15 @@ fn version_1_epoch_is_served_without_help_from_peers() {
     let ids = cluster.list_durable_ids(store);
     assert_eq!(ids.len(), 2);
     cluster.assert_complete(&[store], EPOCH, &ids);
+
+    // Repair checks the certificates.
+    cluster
+        .list_relays()
+        .into_iter()
+        .filter(|&id| id != store)
+        .for_each(|id| cluster.replace_disk(id, MemoryDisk::new()));
+    cluster.run_for(Duration::from_secs(20));
+    assert_eq!(cluster.count_copies(ids[0]), 7);
 }
 
 #[test]

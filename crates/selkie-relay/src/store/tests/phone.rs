@@ -19,6 +19,8 @@ pub struct Stream {
     opener: ReplyOpener,
     received_count: usize,
     pub delivered_ids: Vec<MessageId>,
+    /// Deliveries without a valid certificate, which a phone discards.
+    pub invalid_count: usize,
     pub last_reply_time: Timestamp,
     pub is_complete: bool,
     pub digest: Vec<u8>,
@@ -46,6 +48,7 @@ impl Stream {
             opener,
             received_count: cluster.received.len(),
             delivered_ids: Vec::new(),
+            invalid_count: 0,
             last_reply_time: Timestamp(0),
             is_complete: false,
             digest: Vec::new(),
@@ -71,8 +74,10 @@ impl Stream {
             self.last_reply_time = *time;
             match body {
                 reply::Body::Delivery(message) => {
-                    let message = CertifiedMessage::from_wire(message, cluster.network.roster(), &checker).unwrap();
-                    self.delivered_ids.push(message.envelope().id());
+                    match CertifiedMessage::from_wire(message, cluster.network.roster(), &checker) {
+                        Ok(message) => self.delivered_ids.push(message.envelope().id()),
+                        Err(_) => self.invalid_count += 1,
+                    }
                 }
                 reply::Body::EpochComplete(reply) => (self.is_complete, self.digest) = (true, reply.digest.into()),
                 reply::Body::Listing(listing) => self.listing = Some(listing),

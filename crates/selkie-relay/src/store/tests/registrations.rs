@@ -34,9 +34,10 @@ fn open_large_subscriptions(cluster: &mut Cluster, fanout: RelayId, is_cancelled
 fn assert_prompt_delivery(cluster: &mut Cluster, fanout: RelayId) {
     let mut stream = cluster.subscribe(fanout, SUBSCRIBED_EPOCH);
     cluster.run_until(SUBSCRIBED_EPOCH.start_time());
-    let message_id = cluster.store_message(&cluster.list_stores());
+    let (message, stores) = (cluster.make_message(), cluster.list_stores());
+    cluster.enter_message(message.to_wire(), stores[0], stores[1]);
     cluster.run_for(Duration::from_millis(200));
-    assert_eq!(stream.poll_replies(cluster).delivered_ids, [message_id]);
+    assert_eq!(stream.poll_replies(cluster).delivered_ids, [message.envelope().id()]);
 }
 
 #[test]

@@ -209,14 +209,16 @@ fn epoch_that_waits_for_dead_stores_completes_once_they_are_dropped() {
 fn repair_takes_no_message_without_a_valid_certificate() {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
-    let (liar, other_votes) = (stores[0], cluster.make_message().to_wire().votes);
+    let (liar, other_votes) = (stores[0], cluster.make_message().to_wire().certificate);
     cluster.store_message_at_seal(&[liar]);
     let id = cluster.store_message_at_seal(&stores[..4]);
     cluster.filter = Box::new(move |from, _, body| {
         if let Some(store_response::Body::Messages(push)) = get_store_response(body).filter(|_| from == liar) {
             for message in &mut push.messages {
                 let envelope = wire::CertifiedEnvelope::decode(message.clone()).unwrap().envelope;
-                *message = wire::CertifiedEnvelope { envelope, votes: other_votes.clone() }.encode_to_vec().into();
+                *message = wire::CertifiedEnvelope { envelope, certificate: other_votes.clone(), ..Default::default() }
+                    .encode_to_vec()
+                    .into();
             }
         }
         true

@@ -3,26 +3,21 @@
 use std::time::Duration;
 
 use selkie_protocol::wire::peer_frame::Body;
-use selkie_protocol::wire::{self, write_result};
+use selkie_protocol::wire::{self, store_message};
 use selkie_protocol::{Epoch, MAX_PAYLOAD_BYTES, RejectionCode};
 use selkie_storage::{Disk, DiskFault, MemoryDisk};
 
-use crate::test_cluster::{Cluster, ClusterPlan, EPOCH, TAG, TASK_TIME};
-
-fn list_write_results(cluster: &Cluster) -> Vec<&write_result::Body> {
-    let bodies = cluster.received.iter().map(|(_, _, body)| body);
-    bodies.filter_map(|body| if let Body::WriteResult(result) = body { result.body.as_ref() } else { None }).collect()
-}
+use crate::test_cluster::{COMMIT_TIME, Cluster, ClusterPlan, EPOCH, TAG, TASK_TIME};
 
 #[test]
 fn receipt_follows_the_fsync() {
     let mut cluster = Cluster::start();
     let (store, message) = (cluster.list_stores()[0], cluster.make_message());
-    cluster.send_write(message.to_wire(), &[store], &[store]);
+    cluster.send_write(message.to_wire(), &[store]);
     cluster.run_for(TASK_TIME / 2);
-    assert!(list_write_results(&cluster).is_empty());
+    assert!(cluster.list_write_results(0).is_empty());
     cluster.run_for(TASK_TIME);
-    assert!(matches!(list_write_results(&cluster)[..], [write_result::Body::Receipt(_)]));
+    assert!(matches!(cluster.list_write_results(0)[..], [Ok(_)]));
     assert_eq!(cluster.list_durable_ids(store), [message.envelope().id()]);
 }
 
@@ -32,15 +27,16 @@ fn writes_that_arrive_during_an_fsync_share_the_next_one_and_its_signature() {
     let store = cluster.list_stores()[0];
     for _ in 0..20 {
         let message = cluster.make_message();
-        cluster.send_write(message.to_wire(), &[store], &[store]);
+        cluster.send_write(message.to_wire(), &[store]);
     }
-    cluster.run_for(2 * TASK_TIME);
-    let get_signature = |result: &write_result::Body| match result {
-        write_result::Body::Receipt(receipt) => receipt.signature.as_ref().unwrap().signature.clone(),
-        write_result::Body::Refusal(refusal) => panic!("{refusal:?}"),
-    };
-    let signatures: Vec<_> = list_write_results(&cluster).into_iter().map(get_signature).collect();
-    assert_eq!(signatures.chunk_by(PartialEq::eq).map(<[_]>::len).collect::<Vec<_>>(), [1, 19]);
+    cluster.run_for(COMMIT_TIME);
+    let batch_sizes = cluster.received.iter().filter_map(|(_, _, body)| match body {
+        Body::Store(wire::StoreMessage { body: Some(store_message::Body::Receipts(batch)) }) => {
+            Some(batch.statements.len() / 32)
+        }
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(batch_sizes), [1, 16, 3]);
 }
 
 #[test]
@@ -103,12 +99,11 @@ fn overloaded_store_refuses_explicitly_and_keeps_what_it_signed_for() {
     let store = cluster.list_stores()[0];
     for _ in 0..300 {
         let message = cluster.make_message_with(EPOCH, TAG.into(), MAX_PAYLOAD_BYTES);
-        cluster.send_write(message.to_wire(), &[store], &[store]);
+        cluster.send_write(message.to_wire(), &[store]);
     }
-    cluster.run_for(3 * TASK_TIME);
-    let results = list_write_results(&cluster);
-    let is_overloaded = |result: &&&write_result::Body| matches!(result, write_result::Body::Refusal(refusal) if refusal.code() == RejectionCode::Overloaded);
-    let refused_count = results.iter().filter(is_overloaded).count();
+    cluster.run_for(COMMIT_TIME);
+    let results = cluster.list_write_results(0);
+    let refused_count = results.iter().filter(|result| result.is_err()).count();
     assert_eq!(results.len(), 300);
     assert!(refused_count > 0);
     assert_eq!(cluster.list_durable_ids(store).len(), 300 - refused_count);
@@ -119,8 +114,11 @@ fn write_needs_a_certificate_the_right_store_and_an_open_epoch() {
     let mut cluster = Cluster::start();
     let (other_relay, stores) = cluster.select_fanout();
     let message = cluster.make_message();
-    let forged = wire::CertifiedEnvelope { votes: cluster.make_message().to_wire().votes, ..message.to_wire() };
-    cluster.send_write(forged, &stores, &stores);
+    let forged =
+        wire::CertifiedEnvelope { certificate: cluster.make_message().to_wire().certificate, ..message.to_wire() };
+    cluster.send_write(forged, &stores);
+    cluster.run_for(COMMIT_TIME);
+    assert_eq!(cluster.list_write_results(0), [Err(RejectionCode::BadCertificate); 7]);
     assert_eq!(cluster.write_message(&message, &[other_relay]), [Err(RejectionCode::WrongRelay)]);
     let early_message = cluster.make_message_with(EPOCH.next(), TAG.into(), 1);
     assert_eq!(cluster.write_message(&early_message, &stores[..1]), [Err(RejectionCode::BadEpoch)]);
@@ -147,13 +145,10 @@ fn write_in_flight_at_the_seal_is_indexed() {
     let (stores, message) = (cluster.list_stores(), cluster.make_message());
     cluster.run_until(EPOCH.seal_time() - Duration::from_millis(1));
     let other_message = cluster.make_message_with(EPOCH, TAG.into(), 1);
-    cluster.send_write(other_message.to_wire(), &stores[..4], &stores[..4]);
-    cluster.send_write(message.to_wire(), &stores[..4], &stores[..4]);
+    cluster.send_write(other_message.to_wire(), &stores[..4]);
+    cluster.send_write(message.to_wire(), &stores[..4]);
     cluster.run_for(Duration::from_secs(1));
-    assert!(matches!(
-        list_write_results(&cluster)[..],
-        [write_result::Body::Receipt(_), .., write_result::Body::Receipt(_)]
-    ));
+    assert!(matches!(cluster.list_write_results(0)[..], [Ok(_), .., Ok(_)]));
     cluster.run_past_seal(EPOCH);
     cluster.assert_complete(&stores, EPOCH, &[message.envelope().id(), other_message.envelope().id()]);
 }

@@ -2,6 +2,7 @@
 
 mod attestations;
 mod disks;
+mod entry_store;
 mod lying_peer;
 
 use std::cell::Cell;
@@ -222,7 +223,10 @@ fn a_validator_verifies_what_a_lying_coordinator_sends() {
 #[test]
 fn overload_is_refused_explicitly_and_leaves_nothing_behind() {
     let mut cluster = Cluster::start();
-    let messages: Vec<_> = (0..1500).map(|message_id| make_message(&cluster, EPOCH, message_id, b"load")).collect();
+    // The tags share their stores, but not the limit of one channel.
+    let make_tag = |id: u16| Tag::from_bytes(&[&TAG[..14], &id.to_le_bytes()].concat()).unwrap();
+    let messages: Vec<_> =
+        (0..1500).map(|id| make_tagged_message(&cluster, EPOCH, id, make_tag(id), b"load")).collect();
     let coordinator = cluster.list_relays()[0];
     let find_index =
         |message| Some((message, list_validators(&cluster, message).iter().position(|&id| id == coordinator)?));
@@ -242,18 +246,18 @@ fn channel_over_its_rate_is_refused_before_any_vote_and_replays_do_not_count() {
         Some((list_validators(&cluster, &message).iter().position(|&id| id == coordinator)?, message))
     };
     let messages = (0..).map(|id| make_message(&cluster, EPOCH, id, b"hello"));
-    let messages: Vec<_> = messages.filter_map(find_coordinator).take(400).collect();
+    let messages: Vec<_> = messages.filter_map(find_coordinator).take(600).collect();
     let requests: Vec<_> = messages.iter().map(|(index, message)| (message, *index)).collect();
-    // A step offers 75 messages per second, in too small a burst to fill the coordinator's window.
+    // A step offers 112 messages per second, in too small a burst to fill the coordinator's window.
     let publish_step = |cluster: &mut Cluster, step| publish_within(cluster, step, Duration::from_millis(400));
-    let outcomes: Vec<_> = requests.chunks(30).flat_map(|step| publish_step(&mut cluster, step)).collect();
+    let outcomes: Vec<_> = requests.chunks(45).flat_map(|step| publish_step(&mut cluster, step)).collect();
     let accepted_count = outcomes.iter().filter(|outcome| outcome.is_ok()).count();
     assert!(outcomes.iter().all(|outcome| matches!(outcome, Ok(()) | Err(RejectionCode::QuotaExceeded))));
-    assert!((200..330).contains(&accepted_count), "{accepted_count}");
+    assert!((300..495).contains(&accepted_count), "{accepted_count}");
     assert_eq!(count_records(&cluster), 5 * accepted_count);
 
     for _ in 0..14 {
-        assert_eq!(publish_step(&mut cluster, &requests[..30]), [Ok(()); 30]);
+        assert_eq!(publish_step(&mut cluster, &requests[..45]), [Ok(()); 45]);
     }
 }
 

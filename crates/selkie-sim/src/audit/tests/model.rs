@@ -153,8 +153,15 @@ impl Model {
         }
         let request = wire::VoteRequest { ballot: ballot.clone(), proof: Some(proof), ..Default::default() };
         self.record_frame(coordinator, time_ms, wrap_validation(validation_message::Body::VoteRequest(request)));
-        let message = Some(wire::CertifiedEnvelope { envelope: Some(envelope), votes: Vec::new() });
-        self.record_frame(coordinator, time_ms, peer_frame::Body::Write(wire::Write { message, stores }));
+        let message = Some(wire::CertifiedEnvelope { envelope: Some(envelope), ..Default::default() });
+        self.record_frame(
+            coordinator,
+            time_ms,
+            peer_frame::Body::Write(wire::Write { message, entry_store: stores[0], attester: Some(stores[1]) }),
+        );
+        for store in list_group(send.first_store, 7) {
+            self.record_content(store, time_ms, Content::ReceivedWrite(ballot.as_ref().unwrap().nullifier.to_vec()));
+        }
         for signer in list_group(send.first_validator, 5) {
             let vote = wire::CastVote { ballot: ballot.clone(), ..Default::default() };
             self.record_frame(signer, time_ms + 50, wrap_validation(validation_message::Body::Vote(vote)));

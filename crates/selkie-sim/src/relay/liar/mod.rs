@@ -10,13 +10,13 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use prost::Message;
-use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, chain_message, fanout_message, store_message, validation_message, write_result};
 use selkie_protocol::{
-    Ballot, Directory, Envelope, Epoch, Network, ReceiptStatement, RelayId, RelayKeys, Roster, SignatureChecker,
-    TagPrefix, VoteStatement, sign_receipts, sign_votes,
+    Ballot, Directory, Envelope, Epoch, Network, RelayId, RelayKeys, Roster, TagPrefix, hash_receipt, sign_batches,
+    sign_vote,
 };
 use selkie_relay::{Action, ClientAction, Event};
 pub use tamperer::TamperSettings;
@@ -39,7 +39,6 @@ pub enum LieMode {
 pub struct Liar {
     network: Arc<Network>,
     keys: Arc<RelayKeys>,
-    checker: SignatureChecker,
     directory: Arc<Directory>,
     fanouts: BTreeMap<Epoch, HashMap<TagPrefix, Vec<RelayId>>>,
     rng: ChaCha8Rng,
@@ -48,24 +47,16 @@ pub struct Liar {
 }
 
 /// Signs a vote for `ballot` that no other vote can outdate, if the relay of `keys` is one of its validators.
-pub fn sign_false_vote(
-    keys: &RelayKeys,
-    checker: &SignatureChecker,
-    roster: &Roster,
-    ballot: &Ballot,
-) -> Option<wire::Vote> {
-    let group = roster.get_validators(&ballot.nullifier);
-    let signer_index = group.get_index(keys.relay_id())?;
-    let incarnations = (0..group.size()).map(|index| if index == signer_index { u64::MAX } else { 0 }).collect();
-    sign_votes(keys, checker, vec![VoteStatement::new(roster, ballot, signer_index, incarnations)]).pop()
+pub fn sign_false_vote(keys: &RelayKeys, roster: &Roster, ballot: &Ballot) -> Option<wire::Vote> {
+    sign_vote(keys, roster, ballot, |relay_id| if relay_id == keys.relay_id() { u64::MAX } else { 0 })
 }
 
 impl Liar {
     /// Returns the liar of the relay that has `keys`. It must see every event from the relay's start.
     pub fn new(network: Arc<Network>, keys: Arc<RelayKeys>, settings: TamperSettings) -> Self {
         let (directory, rng) = (network.genesis.clone(), ChaCha8Rng::seed_from_u64(keys.relay_id().0.into()));
-        let (checker, tamperer) = (SignatureChecker::default(), Tamperer::new(keys.clone(), settings));
-        Self { network, keys, checker, directory, fanouts: BTreeMap::new(), rng, has_scripted_lies: false, tamperer }
+        let tamperer = Tamperer::new(keys.clone(), settings);
+        Self { network, keys, directory, fanouts: BTreeMap::new(), rng, has_scripted_lies: false, tamperer }
     }
 
     /// Tells the liar whether its relay leads the registry.
@@ -160,25 +151,32 @@ impl Liar {
     /// Votes without verifying the proof or recording the nullifier.
     fn forge_vote(&self, coordinator: RelayId, request: &wire::VoteRequest) -> Option<Vec<(RelayId, Body)>> {
         let ballot = Ballot::from_wire(request.ballot.as_ref()).ok()?;
-        let vote = Some(sign_false_vote(&self.keys, &self.checker, self.directory.get_roster(ballot.epoch)?, &ballot)?);
+        let vote = Some(sign_false_vote(&self.keys, self.directory.get_roster(ballot.epoch)?, &ballot)?);
         let vote = validation_message::Body::Vote(wire::CastVote { ballot: request.ballot.clone(), vote });
         let body = Body::Validation(wire::ValidationMessage { body: Some(vote) });
         Some(vec![(coordinator, body)])
     }
 
-    /// Signs a receipt without storing, and pushes the message to its fanouts without any vote.
-    fn forge_receipt(&self, coordinator: RelayId, write: &wire::Write) -> Option<Vec<(RelayId, Body)>> {
-        let envelope = Envelope::from_wire(write.message.as_ref()?.envelope.clone()).ok()?;
-        let statement =
-            ReceiptStatement::new(self.directory.get_roster(envelope.epoch())?, &envelope, self.keys.relay_id())?;
-        let receipt = sign_receipts(&self.keys, &self.checker, &[statement]).pop().map(write_result::Body::Receipt);
-        let result = wire::WriteResult { message_id: envelope.id().as_bytes().to_vec().into(), body: receipt };
+    /// Signs a receipt without storing, and pushes the message to its fanouts with invalid signatures. As the entry store
+    /// it passes nothing on, and either stays silent or reports an acceptance without receipts.
+    fn forge_receipt(&mut self, sender: RelayId, write: &wire::Write) -> Option<Vec<(RelayId, Body)>> {
+        let mut uncertified = write.message.clone()?;
+        uncertified.certificate.as_mut()?.incarnations.fill(0);
+        let envelope = Envelope::from_wire(uncertified.envelope.clone()).ok()?;
+        let statement = hash_receipt(self.directory.get_roster(envelope.epoch())?, &envelope);
+        let answer = if write.entry_store == self.keys.relay_id().0 {
+            let body = Some(write_result::Body::Accepted(wire::Accepted::default()));
+            let result = wire::WriteResult { message_id: envelope.id().as_bytes().to_vec().into(), body };
+            self.rng.random::<bool>().then_some((sender, Body::WriteResult(result)))
+        } else {
+            let body = sign_batches(&self.keys, &[statement]).pop().map(store_message::Body::Receipts);
+            Some((RelayId(write.entry_store), Body::Store(wire::StoreMessage { body })))
+        };
 
-        let uncertified = wire::CertifiedEnvelope { envelope: Some(envelope.to_wire()), votes: Vec::new() };
         let push = fanout_message::Body::Push(wire::Push { messages: vec![uncertified.encode_to_vec().into()] });
         let push = Body::Fanout(wire::FanoutMessage { body: Some(push) });
         let fanouts = self.fanouts.get(&envelope.epoch()).and_then(|fanouts| fanouts.get(&envelope.tag().prefix()));
         let pushes = fanouts.into_iter().flatten().map(|fanout| (*fanout, push.clone()));
-        Some(pushes.chain([(coordinator, Body::WriteResult(result))]).collect())
+        Some(pushes.chain(answer).collect())
     }
 }

@@ -1,0 +1,231 @@
+//! Fixed groups of validators. Few groups fill their batches, and close ones vote quickly. `journal/cells.md` has the
+//! comparison with groups on the ring.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, NetworkId, PublicKey, Rejection, RelayInfo, VALIDATOR_GROUP_SIZE, hash_parts, wire};
+
+/// A cell's first seats, which phones choose as coordinators.
+pub const COORDINATOR_SEATS: usize = 3;
+/// A cell keeps a quorum without this many.
+const MAX_REGION_SEATS: usize = 3;
+/// A coordinator's seat counts as this many others.
+const COORDINATOR_LOAD: usize = 2;
+/// A relay with this load gets a further seat only if every other has as much.
+const FULL_LOAD: usize = 4;
+const MAX_CELL_COUNT: u32 = 256;
+const MAX_ZONE_COUNT: usize = 32;
+
+/// The `[cells]` table of a network file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CellsSection {
+    /// A roster has one cell for every eight relays, up to this number.
+    pub max_count: u32,
+    /// The names of the relays that decline a coordinator's seat.
+    pub non_coordinators: Vec<String>,
+    /// Without any, a cell's members can be anywhere.
+    pub zones: Vec<ZoneSection>,
+}
+
+/// One `[[cells.zones]]` table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ZoneSection {
+    /// The zone's share of the cells.
+    pub weight: u32,
+    /// The regions that fill a cell, three seats each. The first has the coordinators.
+    pub regions: Vec<String>,
+}
+
+impl Default for CellsSection {
+    fn default() -> Self {
+        Self { max_count: 50, non_coordinators: Vec::new(), zones: Vec::new() }
+    }
+}
+
+impl CellsSection {
+    /// The layout from `first_epoch` on. Every name and region must occur in `relays`.
+    pub fn to_wire(&self, first_epoch: Epoch, relays: &[wire::RelayEntry]) -> Result<wire::CellLayout, Rejection> {
+        let find_id = |name: &String| {
+            let relay = relays.iter().find(|relay| relay.name == *name);
+            let reject_name = || Rejection::malformed(format!("non_coordinators: no relay has the name {name:.80?}"));
+            Ok(PublicKey::from_bytes(&relay.ok_or_else(reject_name)?.public_key)?.relay_id().0)
+        };
+        let mut regions = self.zones.iter().flat_map(|zone| &zone.regions);
+        if let Some(region) = regions.find(|&region| relays.iter().all(|relay| relay.region != *region)) {
+            return Err(Rejection::malformed(format!("zones: no relay is in the region {region:.80?}")));
+        }
+        let to_zone = |zone: &ZoneSection| wire::Zone { weight: zone.weight, regions: zone.regions.clone() };
+        let layout = wire::CellLayout {
+            first_epoch: first_epoch.0,
+            max_count: self.max_count,
+            non_coordinators: self.non_coordinators.iter().map(find_id).collect::<Result<_, Rejection>>()?,
+            zones: self.zones.iter().map(to_zone).collect(),
+        };
+        layout.check_values().map(|()| layout)
+    }
+}
+
+/// A relay while the seats are given out.
+struct Candidate<'a> {
+    relay: &'a Arc<RelayInfo>,
+    region_index: usize,
+    declines_coordination: bool,
+    load: usize,
+}
+
+struct Cell {
+    /// Indices of candidates.
+    members: Vec<usize>,
+    /// For each region, its rank in the cell's zone and its seats so far.
+    regions: Vec<(usize, usize)>,
+}
+
+impl Cell {
+    fn fill_seat(&mut self, candidates: &mut [Candidate]) {
+        let is_coordinator = self.members.len() < COORDINATOR_SEATS;
+        let rank_candidate = |&index: &usize| {
+            let Candidate { region_index, declines_coordination, load, .. } = candidates[index];
+            let (region_rank, region_seats) = self.regions[region_index];
+            let region_excess = (region_seats + 1).saturating_sub(MAX_REGION_SEATS);
+            let excess_load = if is_coordinator { load } else { load / FULL_LOAD };
+            (region_excess, is_coordinator && declines_coordination, excess_load, region_rank, load)
+        };
+        let outsiders = (0..candidates.len()).filter(|index| !self.members.contains(index));
+        let Some(index) = outsiders.min_by_key(rank_candidate) else { return };
+        self.members.push(index);
+        self.regions[candidates[index].region_index].1 += 1;
+        candidates[index].load += if is_coordinator { COORDINATOR_LOAD } else { 1 };
+    }
+}
+
+impl wire::CellLayout {
+    /// Refuses a layout that cannot be placed, or only at a high cost.
+    pub fn check_values(&self) -> Result<(), Rejection> {
+        let is_valid = |zone: &wire::Zone| zone.weight > 0 && (1..=VALIDATOR_GROUP_SIZE).contains(&zone.regions.len());
+        let detail = if !(1..=MAX_CELL_COUNT).contains(&self.max_count) {
+            format!("max_count {} is outside 1..={MAX_CELL_COUNT}", self.max_count)
+        } else if self.zones.len() > MAX_ZONE_COUNT {
+            format!("zones has {} entries, above the limit of {MAX_ZONE_COUNT}", self.zones.len())
+        } else if !self.zones.iter().all(is_valid) {
+            format!("each zone needs a positive weight and 1 to {VALIDATOR_GROUP_SIZE} regions")
+        } else {
+            return Ok(());
+        };
+        Err(Rejection::malformed(detail))
+    }
+
+    /// The regions of each successive cell. Every prefix follows the zones' weights (the Sainte-Laguë method).
+    fn list_zone_regions(&self) -> impl Iterator<Item = &[String]> {
+        let mut zones: Vec<_> = self.zones.iter().map(|zone| (zone, 0u64)).collect();
+        std::iter::repeat_with(move || {
+            let next = zones.iter_mut().min_by_key(|(zone, count)| ((2 * count + 1) << 32) / u64::from(zone.weight));
+            let Some((zone, count)) = next else { return &[][..] };
+            *count += 1;
+            &zone.regions
+        })
+    }
+
+    /// Returns the members of all cells, one cell after another.
+    pub(crate) fn place_cells(&self, network_id: &NetworkId, relays: &[Arc<RelayInfo>]) -> Vec<Arc<RelayInfo>> {
+        let regions = Vec::from_iter(BTreeSet::from_iter(relays.iter().map(|relay| &relay.region)));
+        let mut candidates = Vec::from_iter(relays.iter().map(|relay| Candidate {
+            relay,
+            region_index: regions.partition_point(|&region| *region < relay.region),
+            declines_coordination: self.non_coordinators.contains(&relay.id.0),
+            load: 0,
+        }));
+        candidates.sort_by_cached_key(|Candidate { relay, .. }| {
+            hash_parts("selkie seat order v1", &[&network_id.0, relay.public_key.as_bytes()])
+        });
+        let create_cell = |zone: &[String]| {
+            let get_rank = |region| zone.iter().position(|name| name == region).unwrap_or(zone.len());
+            Cell { members: Vec::new(), regions: regions.iter().map(|&region| (get_rank(region), 0)).collect() }
+        };
+        let cell_count = relays.len().div_ceil(VALIDATOR_GROUP_SIZE).min(self.max_count as usize);
+        let mut cells: Vec<_> = self.list_zone_regions().take(cell_count).map(create_cell).collect();
+        for _ in 0..VALIDATOR_GROUP_SIZE {
+            cells.iter_mut().for_each(|cell| cell.fill_seat(&mut candidates));
+        }
+        cells.into_iter().flat_map(|cell| cell.members).map(|index| candidates[index].relay.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::TestNetwork;
+    use crate::{Group, Network};
+
+    /// Relays in six equal regions, with a zone of weight 2 on the first three and one of weight 1 on the others.
+    fn create_network(relay_count: usize) -> TestNetwork {
+        TestNetwork::with_edit(relay_count, |file| {
+            (0..).zip(&mut file.relays).for_each(|(index, relay)| relay.region = (index % 6).to_string());
+            let create_zone =
+                |(weight, names): (_, &str)| ZoneSection { weight, regions: names.chars().map(String::from).collect() };
+            let zones = [(2, "012"), (1, "340")].map(create_zone).into();
+            file.cells = Some(CellsSection { max_count: 30, non_coordinators: vec!["relay-0".into()], zones });
+        })
+    }
+
+    fn list_regions(cell: Group) -> String {
+        cell.members().map(|relay| relay.region.as_str()).collect()
+    }
+
+    #[test]
+    fn cells_follow_their_zones_and_stop_growing_at_the_maximum() {
+        for relay_count in [400, 1000] {
+            let test = create_network(relay_count);
+            let cells: Vec<_> = test.roster().list_cells().map(list_regions).collect();
+            assert_eq!(cells, ["00011122", "33344400", "00011122"].repeat(10));
+        }
+    }
+
+    #[test]
+    fn any_roster_has_full_cells_that_survive_a_region_and_share_no_coordinator() {
+        for relay_count in 5..70 {
+            let test = create_network(relay_count);
+            let mut coordinators = BTreeSet::from([test.relay_keys[0].relay_id()]);
+            assert_eq!(test.roster().list_cells().count(), relay_count.div_ceil(8));
+            for cell in test.roster().list_cells() {
+                assert_eq!(BTreeSet::from_iter(cell.ids()).len(), relay_count.min(8));
+                assert!(cell.members().all(|relay| list_regions(cell).matches(&relay.region).count() <= 3));
+                assert!(cell.ids().take(COORDINATOR_SEATS).all(|id| coordinators.insert(id)));
+            }
+        }
+    }
+
+    #[test]
+    fn network_of_one_region_gives_each_relay_one_seat() {
+        let test =
+            TestNetwork::with_edit(40, |file| file.relays.iter_mut().for_each(|relay| relay.region = "a".into()));
+        assert!(test.roster().relays().iter().all(|relay| test.roster().list_cells_of(relay.id).count() == 1));
+    }
+
+    #[test]
+    fn roster_hash_covers_the_seats() {
+        let layouts = [None, Some(1), Some(2)]
+            .map(|count| count.map(|max_count| CellsSection { max_count, ..Default::default() }));
+        let hashes = layouts.map(|cells| *TestNetwork::with_edit(20, |file| file.cells = cells).roster().hash());
+        assert_eq!(BTreeSet::from(hashes).len(), 3);
+    }
+
+    #[test]
+    fn invalid_layout_is_refused_by_its_key() {
+        for (table, expected) in [
+            ("max_count = 0", "max_count 0"),
+            ("non_coordinators = ['relay-99']", "relay-99"),
+            ("zones = [{ weight = 1, regions = ['moon'] }]", "moon"),
+            ("zones = [{ weight = 0, regions = ['region-0'] }]", "positive weight"),
+        ] {
+            let mut file = TestNetwork::new(5).network.file.clone();
+            file.cells = Some(toml::from_str(table).unwrap());
+            let error = Network::new(file).unwrap_err().to_string();
+            assert!(error.contains(expected), "{error}");
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! A cache of valid signatures.
+
+use std::collections::HashSet;
+
+use parking_lot::Mutex;
+
+use crate::Hash;
+use crate::ed25519::{SignedDigest, verify_signatures};
+
+/// The checker remembers between one and two times this many signatures.
+const GENERATION_SIZE: usize = 14_000;
+
+/// The key covers the signature bytes. Otherwise a store could accept, and pass on, a vote that only it finds valid.
+fn compute_cache_key(claim: &SignedDigest) -> Hash {
+    blake3::Hasher::new_keyed(claim.signer.as_bytes()).update(&claim.digest).update(&claim.signature).finalize().into()
+}
+
+/// Verifies signatures, and remembers the recent ones so that each batch costs one Ed25519 verification.
+#[derive(Debug, Default)]
+pub struct SignatureChecker {
+    /// The current generation of verified signatures, then the previous one.
+    generations: Mutex<[HashSet<Hash>; 2]>,
+}
+
+impl SignatureChecker {
+    /// Whether all `claims` are valid. They cost less together than one by one.
+    pub(crate) fn are_valid<'a>(&self, claims: impl IntoIterator<Item = SignedDigest<'a>>) -> bool {
+        let mut claims: Vec<_> = claims.into_iter().map(|claim| (compute_cache_key(&claim), claim)).collect();
+        let generations = self.generations.lock();
+        claims.retain(|(cache_key, _)| !generations.iter().any(|generation| generation.contains(cache_key)));
+        drop(generations);
+        if claims.is_empty() {
+            return true;
+        }
+        if verify_signatures(&Vec::from_iter(claims.iter().map(|(_, claim)| claim))).contains(&false) {
+            return false;
+        }
+        let mut generations = self.generations.lock();
+        if generations[0].len() >= GENERATION_SIZE {
+            generations.swap(0, 1);
+            generations[0].clear();
+        }
+        generations[0].extend(claims.iter().map(|(cache_key, _)| cache_key));
+        true
+    }
+}
