@@ -15,7 +15,7 @@ use super::Host;
 use super::broadcast_limiter::BroadcastLimiter;
 use super::call_limiter::CallLimiter;
 use super::confirmations::Confirmations;
-use super::messages::{Heartbeat, Message, PeerRequest};
+use super::messages::{Heartbeat, Message};
 use super::peers::Peers;
 use super::progress::Progress;
 use super::raft_checks::InterruptionLimits;
@@ -152,11 +152,7 @@ impl Node {
             return;
         }
         match codec::decode(encoded) {
-            Ok(Message::Request {
-                request:
-                    PeerRequest::Append(_) | PeerRequest::CatchUp { .. } | PeerRequest::PreVote(_) | PeerRequest::Vote(_),
-                ..
-            }) if self.is_deposed(from) => {}
+            Ok(Message::Request { request, .. }) if !self.admit_peer_request(from, &request) => {}
             Ok(Message::Request { id, request }) => self.handle_peer_request(from, id, request, encoded.len()),
             Ok(Message::Response { id, response }) => self.peers.handle_response(from, id, response),
             Ok(Message::Heartbeat(heartbeat)) if !heartbeat.observation.is_well_formed(from) => {}

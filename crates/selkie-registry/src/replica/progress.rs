@@ -10,6 +10,7 @@ use openraft::rt::WatchReceiver;
 use selkie_protocol::RelayId;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::messages::PeerRequest;
 use super::node::Node;
 use crate::raft::Raft;
 use crate::state::Registry;
@@ -18,6 +19,8 @@ use crate::state::Registry;
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A replica that has stalled this recently is no better than a stalled leader. It writes at least once in an epoch.
 const STALL_MEMORY: Duration = Duration::from_secs(120);
+/// A leader sends an append at least once in each round trip.
+const APPEND_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a checkpoint or a handover may be due. It exceeds an election and a commit at round trips of 2 s.
 const DUTY_TIMEOUT: Duration = Duration::from_secs(8);
 const DUTY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -37,6 +40,8 @@ pub struct Progress {
     /// The last deposed leader, and since when.
     deposition: Option<(RelayId, Instant)>,
     last_stall_time: Option<Instant>,
+    /// The appends that have arrived from the leader of their time.
+    append_count: u64,
 }
 
 impl Node {
@@ -59,6 +64,16 @@ impl Node {
         self.progress.lock().deposition.is_some_and(|(id, time)| id == relay_id && time.elapsed() < DEPOSITION_LIFETIME)
     }
 
+    /// Counts the leader's appends. Returns `false` if `request` would let a deposed `sender` lead or campaign.
+    pub fn admit_peer_request(&self, sender: RelayId, request: &PeerRequest) -> bool {
+        let is_append = matches!(request, PeerRequest::Append(_) | PeerRequest::CatchUp { .. });
+        if is_append && self.get_leader_id() == Some(sender) {
+            self.progress.lock().append_count += 1;
+        }
+        let is_campaign = matches!(request, PeerRequest::PreVote(_) | PeerRequest::Vote(_));
+        !((is_append || is_campaign) && self.is_deposed(sender))
+    }
+
     /// Complains that `leader_id` has left work undone for too long, if it is still this follower's leader.
     pub fn report_stalled_leader(&self, leader_id: Option<RelayId>) {
         // A replica that lags behind the majority is itself the cause.
@@ -77,8 +92,9 @@ impl Node {
             || self.read_registry(|registry| registry.get_next_replicas().map(|_| registry.get_command_sequence()));
         tokio::select! {
             never = self.monitor_raft(raft) => never,
-            never = self.monitor_duty(find_due_cut) => never,
-            never = self.monitor_duty(find_due_handover) => never,
+            never = self.monitor_duty(DUTY_TIMEOUT, find_due_cut) => never,
+            never = self.monitor_duty(APPEND_TIMEOUT, || Some(self.progress.lock().append_count)) => never,
+            never = self.monitor_duty(DUTY_TIMEOUT, find_due_handover) => never,
             never = self.monitor_cut_rate() => never,
             never = self.monitor_complaints() => never,
         }
@@ -98,12 +114,12 @@ impl Node {
     }
 
     /// `find_due_work` returns a number that changes whenever the leader finishes some of that work.
-    async fn monitor_duty(&self, find_due_work: impl Fn() -> Option<u64>) -> Infallible {
+    async fn monitor_duty(&self, duty_timeout: Duration, find_due_work: impl Fn() -> Option<u64>) -> Infallible {
         let (mut last_state, mut repeat_count) = (None, 0);
         loop {
             let state = self.get_leader_id().zip(find_due_work());
             repeat_count = if std::mem::replace(&mut last_state, state) == state { repeat_count + 1 } else { 0 };
-            if DUTY_CHECK_INTERVAL * repeat_count >= DUTY_TIMEOUT {
+            if DUTY_CHECK_INTERVAL * repeat_count >= duty_timeout {
                 self.report_stalled_leader(state.map(|(leader_id, _)| leader_id));
             }
             sleep(DUTY_CHECK_INTERVAL).await;

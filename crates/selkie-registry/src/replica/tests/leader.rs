@@ -86,6 +86,27 @@ async fn two_fast_clocks_among_three_running_replicas_date_no_checkpoint() {
     assert_no_future_checkpoint(&cluster, leader);
 }
 
+async fn assert_registration_within(cluster: &Cluster, index: usize, bound: Duration) {
+    let (start_time, registration) = (Instant::now(), TestMember::new(1).make_registration(&cluster.network));
+    while cluster.call_replica(index, &registration).await.is_err() && start_time.elapsed() < 60 * SECOND {
+        sleep(SECOND / 50).await;
+    }
+    assert!(start_time.elapsed() < bound, "the registration took {:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn registration_passes_a_leader_that_sends_heartbeats_but_no_appends() {
+    let cluster = Cluster::start().await;
+    let (leader, followers) = cluster.find_leader().await;
+    sleep(5 * SECOND).await;
+    cluster.edit_messages(leader, |message| {
+        if let Message::Request { request: request @ PeerRequest::Append(_), .. } = message {
+            *request = PeerRequest::GetReport;
+        }
+    });
+    assert_registration_within(&cluster, followers[0], 8 * SECOND).await;
+}
+
 /// The bound is that of a registration through the leader's crash.
 #[tokio::test(start_paused = true)]
 async fn registration_passes_a_leader_whose_disk_stalls() {
@@ -93,11 +114,7 @@ async fn registration_passes_a_leader_whose_disk_stalls() {
     let (leader, followers) = cluster.find_leader().await;
     sleep(5 * SECOND).await;
     let _stall = cluster.get_node(leader).log.write_gate.clone().lock_owned().await;
-    let (start_time, registration) = (Instant::now(), TestMember::new(1).make_registration(&cluster.network));
-    while cluster.call_replica(followers[0], &registration).await.is_err() && start_time.elapsed() < 60 * SECOND {
-        sleep(SECOND / 50).await;
-    }
-    assert!(start_time.elapsed() < 5 * SECOND, "the registration took {:?}", start_time.elapsed());
+    assert_registration_within(&cluster, followers[0], 5 * SECOND).await;
 }
 
 #[tokio::test(start_paused = true)]
