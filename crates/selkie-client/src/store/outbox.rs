@@ -1,5 +1,7 @@
 //! Sent messages, from the call to `send` until they are settled.
 
+use std::ops::RangeInclusive;
+
 use rusqlite::Row;
 use selkie_protocol::{Epoch, Rejection, RejectionCode, Timestamp};
 use zeroize::Zeroizing;
@@ -42,10 +44,15 @@ impl Store {
     }
 
     /// Returns the oldest `limit` pending messages after `sequence`.
-    pub(crate) fn load_pending(&self, sequence: i64, limit: usize) -> Result<Vec<Outgoing>> {
+    pub(crate) fn load_pending(
+        &self,
+        sequence: i64,
+        payload_lengths: RangeInclusive<usize>,
+        limit: usize,
+    ) -> Result<Vec<Outgoing>> {
         let sql = "SELECT sequence, uid, channel_secret, payload, epoch IS NOT NULL, is_deferred FROM outbox
-                   WHERE is_pending AND sequence > ? ORDER BY sequence LIMIT ?";
-        self.query_rows(sql, (sequence, limit), |row| {
+                   WHERE is_pending AND sequence > ? AND length(payload) BETWEEN ? AND ? ORDER BY sequence LIMIT ?";
+        self.query_rows(sql, (sequence, payload_lengths.start(), payload_lengths.end(), limit), |row| {
             Ok(Outgoing {
                 sequence: row.get(0)?,
                 uid: MessageUid(row.get(1)?),

@@ -84,7 +84,7 @@ fn backup_that_is_written_over_the_original_files_is_detected() {
         }
         let restored = open_store();
         assert!(!restored.bind_message_id(EPOCH, 7, derive_signal("b"), UID).unwrap(), "{names:?}");
-        assert!(restored.load_pending(0, 1).unwrap()[0].was_attempted, "{names:?}");
+        assert!(restored.load_pending(0, 0..=256, 1).unwrap()[0].was_attempted, "{names:?}");
     }
 }
 

@@ -106,3 +106,22 @@ fn refused_hedge_defers_nothing() {
     world.run_for(Duration::from_secs(3));
     assert_eq!(world.list_accepted(&[id]).len(), 1);
 }
+
+#[test]
+fn large_messages_without_room_hold_up_no_text_and_leave_once_there_is_room() {
+    let mut world = World::connect(9, 1);
+    world.relays.default_verdict = Verdict::AcceptTexts;
+    let large_ids: Vec<_> = (0..130).map(|index| world.send(&format!("{index:2000}"))).collect();
+    world.run_for(Duration::from_secs(10));
+    for _ in 0..15 {
+        let id = world.send("text");
+        world.run_for(Duration::from_secs(1));
+        assert_eq!(world.list_accepted(&[id]).len(), 1);
+        world.run_for(Duration::from_secs(9));
+    }
+    assert!(world.relays.publishes.len() < 80, "{} requests", world.relays.publishes.len());
+    assert!(world.core.is_deferred(large_ids[0]).unwrap() && world.list_accepted(&large_ids).is_empty());
+    world.relays.default_verdict = Verdict::Accept;
+    world.run_for(Duration::from_secs(480));
+    assert_eq!(world.list_accepted(&large_ids).len(), large_ids.len());
+}

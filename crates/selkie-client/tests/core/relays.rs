@@ -30,6 +30,8 @@ pub type StreamId = (ConnectionId, u64);
 pub enum Verdict {
     Accept,
     Refuse(RejectionCode),
+    /// Accepts the smallest size class, and has no room for the others.
+    AcceptTexts,
     StoreWithoutAnswer,
     /// Claims acceptance with three receipts, and stores nothing.
     ForgeAcceptance,
@@ -303,7 +305,11 @@ impl Relays {
         } else {
             Verdict::Refuse(RejectionCode::NoQuorum)
         };
-        if matches!(verdict, Verdict::Accept | Verdict::StoreWithoutAnswer) {
+        let verdict = match verdict {
+            Verdict::AcceptTexts if envelope.payload().len() > 1024 => Verdict::Refuse(RejectionCode::StorageFull),
+            verdict => verdict,
+        };
+        if matches!(verdict, Verdict::Accept | Verdict::AcceptTexts | Verdict::StoreWithoutAnswer) {
             self.store_message(self.test.certify(envelope.clone()).to_wire(), true);
         }
         let receipt_count = match verdict {
@@ -311,7 +317,7 @@ impl Relays {
                 return self.send_reply(id, reply::Body::Refusal(Rejection::new(code, "scripted").into()));
             }
             Verdict::StoreWithoutAnswer => return,
-            Verdict::Accept => WRITE_QUORUM,
+            Verdict::Accept | Verdict::AcceptTexts => WRITE_QUORUM,
             Verdict::ForgeAcceptance => WRITE_QUORUM - 1,
         };
         let accepted = self.test.sign_receipts(&envelope, receipt_count);

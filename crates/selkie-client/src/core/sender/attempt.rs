@@ -23,6 +23,7 @@ const MAX_HEDGED_REQUESTS: usize = 3;
 /// After this many requests in a row through one proxy without a sealed answer, the next takes another, even a new one.
 const MAX_UNANSWERED_REQUESTS: u32 = 4;
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(60)..Duration::from_secs(2);
+const STORAGE_FULL_DELAYS: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(32);
 
 /// The validators and stores of a message.
 #[derive(Clone, Copy)]
@@ -51,6 +52,8 @@ pub enum Outcome {
     Accepted(Duration),
     /// A relay has refused the message as overload.
     Deferred,
+    /// The stores have no room for the message's size class.
+    StorageFull,
     /// The proof's root is too old. The same id can carry a new proof.
     StaleRoot,
     /// Two coordinators agree that this envelope cannot succeed.
@@ -265,6 +268,11 @@ impl Attempt {
                 if self.failure_count > 1 {
                     return Outcome::StaleRoot;
                 }
+            }
+            RejectionCode::StorageFull if reply.forwarder.is_none() => {
+                backlog.record_progress(turn);
+                self.next_send_time = context.get_retry_time(self.failure_count, STORAGE_FULL_DELAYS);
+                return Outcome::StorageFull;
             }
             RejectionCode::NoQuorum => {
                 self.no_quorum_count += 1;

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use selkie_protocol::{EPOCH_DURATION, Rejection, RejectionCode, Timestamp};
+use selkie_protocol::{EPOCH_DURATION, Rejection, RejectionCode, SIZE_CLASSES, Timestamp};
 use selkie_rln::IdentitySecret;
 
 use self::attempt::Outcome;
@@ -23,7 +23,8 @@ use super::roots::Roots;
 use crate::timing::DelayEstimator;
 use crate::{Membership, NetworkView, Result};
 
-/// How much of the outbox is in memory. Several epochs' worth, so that blocked channels hold up no others.
+/// How much of the outbox is in memory, for each size class. Several epochs' worth, so that blocked channels hold up
+/// no others.
 const MAX_QUEUED_MESSAGES: usize = 128;
 /// How long a call to `prepare` keeps a proof ready.
 const PREPARE_LIFETIME: Duration = Duration::from_secs(120);
@@ -38,8 +39,9 @@ pub struct Sender {
     /// Oldest first.
     queue: Vec<Sending>,
     backlog: Backlog,
-    last_sequence: i64,
-    /// Whether the outbox may have pending messages after `last_sequence`.
+    /// For each size class, the last message that was loaded.
+    last_sequences: [i64; SIZE_CLASSES.len()],
+    /// Whether the outbox may have pending messages after `last_sequences`.
     pub is_outbox_changed: bool,
     current: Option<SlotTable>,
     previous: Option<SlotTable>,
@@ -57,7 +59,7 @@ impl Sender {
             secret,
             queue: Vec::new(),
             backlog: Backlog::default(),
-            last_sequence: 0,
+            last_sequences: Default::default(),
             is_outbox_changed: true,
             current: None,
             previous: None,
@@ -96,7 +98,16 @@ impl Sender {
             let waiting_count = self.queue.iter().filter(|sending| sending.attempt.is_none()).count();
             let spare_id_count = current.count_unbound().saturating_sub(waiting_count);
             let (backlog, secret) = (&mut self.backlog, &self.secret);
-            let pass = &mut Pass { context, proxies, roots, backlog, view: &view, secret, spare_id_count };
+            let pass = &mut Pass {
+                context,
+                proxies,
+                roots,
+                backlog,
+                view: &view,
+                secret,
+                spare_id_count,
+                full_class_index: usize::MAX,
+            };
             for sending in &mut self.queue {
                 sending.renew_attempt(pass, current, self.previous.as_mut())?;
             }
@@ -129,12 +140,16 @@ impl Sender {
         let (epoch, message_id) = (attempt.envelope.epoch(), attempt.message_id);
         let outcome = attempt.handle_reply(context, proxies, &mut self.backlog, request, reply);
         let sending = &mut self.queue[index];
-        if !matches!(outcome, Outcome::Undecided | Outcome::Deferred) {
+        if !matches!(outcome, Outcome::Undecided | Outcome::Deferred | Outcome::StorageFull) {
             sending.end_attempt(context, proxies);
         }
         match outcome {
             Outcome::Undecided => {}
             Outcome::Deferred => sending.defer_message(context)?,
+            Outcome::StorageFull => {
+                sending.lacks_room = true;
+                sending.defer_message(context)?;
+            }
             Outcome::Accepted(latency) => {
                 context.store.accept_message(sending.outgoing.uid, epoch, context.environment.keeps_history)?;
                 self.latency.record_sample(latency);
@@ -177,18 +192,30 @@ impl Sender {
     }
 
     fn remove_message(&mut self, context: &mut Context, index: usize) {
-        self.is_outbox_changed |= self.queue.len() == MAX_QUEUED_MESSAGES;
+        self.is_outbox_changed |= self.count_queued(self.queue[index].class_index) == MAX_QUEUED_MESSAGES;
         self.queue.remove(index);
         context.revision += 1;
+    }
+
+    fn count_queued(&self, class_index: usize) -> usize {
+        self.queue.iter().filter(|sending| sending.class_index == class_index).count()
     }
 
     fn load_outbox(&mut self, context: &mut Context) -> Result<()> {
         if !std::mem::take(&mut self.is_outbox_changed) {
             return Ok(());
         }
-        for outgoing in context.store.load_pending(self.last_sequence, MAX_QUEUED_MESSAGES - self.queue.len())? {
-            self.last_sequence = outgoing.sequence;
-            let sending = self.queue.push_mut(Sending::new(outgoing, context.now));
+        (0..SIZE_CLASSES.len()).try_for_each(|class_index| self.load_class(context, class_index))?;
+        self.queue.sort_by_key(|sending| sending.outgoing.sequence);
+        Ok(())
+    }
+
+    fn load_class(&mut self, context: &mut Context, class_index: usize) -> Result<()> {
+        let lengths = SIZE_CLASSES[..class_index].last().map_or(0, |smaller| smaller + 1)..=SIZE_CLASSES[class_index];
+        let limit = MAX_QUEUED_MESSAGES - self.count_queued(class_index);
+        for outgoing in context.store.load_pending(self.last_sequences[class_index], lengths, limit)? {
+            self.last_sequences[class_index] = outgoing.sequence;
+            let sending = self.queue.push_mut(Sending::new(outgoing, class_index, context.now));
             if self.backlog.is_shedding(context.now) {
                 sending.defer_message(context)?;
             }

@@ -35,6 +35,10 @@ pub struct Sending {
     pub abandoned: Option<(Epoch, u16)>,
     /// The message waits for this epoch, because it was refused for good but an earlier attempt may be stored.
     pub first_epoch: Epoch,
+    /// The index in [`selkie_protocol::SIZE_CLASSES`].
+    pub class_index: usize,
+    /// The stores had no room for this message, or for an earlier one that is no larger.
+    pub lacks_room: bool,
 }
 
 /// A message encrypted for one epoch.
@@ -56,11 +60,23 @@ pub struct Pass<'a> {
     pub secret: &'a IdentitySecret,
     /// The current epoch's unbound ids, less one for each message that has no attempt.
     pub spare_id_count: usize,
+    /// The smallest class of which an earlier message lacks room. Later messages of that size or more take no id, so
+    /// that the quota remains for smaller ones.
+    pub full_class_index: usize,
 }
 
 impl Sending {
-    pub fn new(outgoing: Outgoing, queued_time: Timestamp) -> Self {
-        Self { outgoing, queued_time, draft: None, attempt: None, abandoned: None, first_epoch: Epoch(0) }
+    pub fn new(outgoing: Outgoing, class_index: usize, queued_time: Timestamp) -> Self {
+        Self {
+            outgoing,
+            queued_time,
+            draft: None,
+            attempt: None,
+            abandoned: None,
+            first_epoch: Epoch(0),
+            class_index,
+            lacks_room: false,
+        }
     }
 
     /// Puts the message into the [`Backlog`] because of an overload, and tells the application.
@@ -87,6 +103,13 @@ impl Sending {
             self.end_attempt(pass.context, pass.proxies);
         }
         self.try_spare_id(pass, current);
+        if self.attempt.is_none() && self.class_index >= pass.full_class_index {
+            self.lacks_room = true;
+            return self.defer_message(pass.context);
+        }
+        if self.lacks_room {
+            pass.full_class_index = pass.full_class_index.min(self.class_index);
+        }
         if self.attempt.is_none() && self.is_in_backlog(pass.context.now) && pass.backlog.is_holding(pass.context) {
             return self.defer_message(pass.context);
         }
