@@ -1,14 +1,15 @@
 //! Which frames between relays overtake message traffic, in send queues and in the inbox.
 
 use selkie_protocol::RequestKind;
-use selkie_protocol::wire::{PeerFrame, chain_message, peer_frame::Body, registry_response};
+use selkie_protocol::wire::{PeerFrame, chain_message, peer_frame::Body, registry_message, registry_response};
 use selkie_transport::FrameClass;
 
 /// Failure detection, the checkpoint chain and the registry are control traffic: their deadlines hold at any load, and
-/// their volume does not grow with it. That of the tree's buckets does, so they are data.
+/// their volume does not grow with it. The tree's buckets and the registry's snapshots are bulky, so they are data.
 pub(super) fn classify_frame(frame: &PeerFrame) -> FrameClass {
     let is_control = match &frame.body {
-        Some(Body::Ping(_) | Body::Pong(_) | Body::FailureReport(_) | Body::Registry(_)) => true,
+        Some(Body::Ping(_) | Body::Pong(_) | Body::FailureReport(_)) => true,
+        Some(Body::Registry(message)) => !matches!(message.body, Some(registry_message::Body::BulkReplication(_))),
         Some(Body::Chain(message)) => !message.body.as_ref().is_some_and(is_bucket_transfer),
         Some(Body::StreamOpen(open)) => open.kind() == RequestKind::Registry,
         Some(Body::StreamReply(reply)) => reply.is_from_registry,
@@ -45,10 +46,12 @@ mod tests {
 
     #[test]
     fn registrations_overtake_messages_and_tree_data() {
+        let snapshot_chunk = registry_message::Body::BulkReplication(Default::default());
         for (body, expected) in [
             (create_stream_open(RequestKind::Registry), FrameClass::Control),
             (create_registry_reply(registry_response::Body::Registered(Default::default())), FrameClass::Control),
             (create_stream_open(RequestKind::Publish), FrameClass::Data),
+            (Body::Registry(wire::RegistryMessage { body: Some(snapshot_chunk) }), FrameClass::Data),
             (create_registry_reply(registry_response::Body::Bucket(Default::default())), FrameClass::Data),
         ] {
             assert_eq!(classify_frame(&PeerFrame { body: Some(body) }), expected);
