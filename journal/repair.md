@@ -41,7 +41,12 @@ and the detection of a lost disk. The window cannot tell a full link from a busy
 Backfill could clear a restarted store within seconds. But an epoch needs five stores that did not restart, or else all
 seven. Two quick restarts beside one absent volunteer would leave it incomplete, and the check would then fail for good. So an
 epoch that was open at a store's start stays in the backlog until it is complete. That costs one to two minutes per relay:
-seven hours or more for a rolling upgrade of 400.
+about ten hours for a rolling upgrade of 400.
+
+Nine real relays on a busy machine took 108 messages of 64 KiB (7.1 MB), and every connection was then limited to 1 Mbit/s. One
+volunteer was stopped, and the other eight were wiped in turn. The check passed 60 to 109 s after each wipe, always with all bytes
+back. A returning phone read only 29 messages in 150 s over those links, for a cause that we have not traced, and the other 79 in
+1 s without the limit.
 
 A false backlog cannot be told from a true one, and tolerating one backlog would pass every wiped relay. The operator decides,
 with `--ignore`.
