@@ -90,7 +90,6 @@ impl World<'_> {
                     proof: Some(proof.to_wire()),
                     attester: Some(attester),
                     attestation_recipients: relay_ids.clone(),
-                    ..Default::default()
                 };
                 self.send_frame(liar, voter, wrap_validation(Validation::VoteRequest(request)));
             }

@@ -149,6 +149,16 @@ fn tampering_replica_breaks_no_promise() {
 }
 
 #[test]
+fn new_members_register_while_the_only_relay_of_their_region_is_isolated() {
+    let directory = create_directory("");
+    let fault = "[[faults]]\naction = 'isolate'\nfor_s = 20\ntarget = 'random:1'";
+    let workload = WORKLOAD.replace("reconnects_per_s = 0.5", "joins_per_s = 5") + fault;
+    std::fs::write(directory.path().join("workload.toml"), workload).unwrap();
+    let report = run_to_report(directory.path(), "run workload.toml", 0);
+    assert_eq!(get_status(&report, "registration_visible"), CheckStatus::Kept);
+}
+
+#[test]
 fn losing_every_disk_is_a_violation() {
     let directory = create_directory("[[faults]]\naction = 'wipe'\nat_s = 6\ntarget = 'all'");
     let report = run_to_report(directory.path(), "run workload.toml --drain-s 1", 1);

@@ -12,6 +12,7 @@ use tokio::time::sleep;
 use super::Client;
 use super::membership::verify_status;
 use super::retry::retry_request;
+use super::routes::RouteHistory;
 use crate::error::make_retryable;
 use crate::progress::Downloads;
 use crate::store::Member;
@@ -108,7 +109,7 @@ impl Client {
     /// Asks the registry only if the tree lacks the member, because that request names it.
     async fn find_member(&self, member: &Member) -> Result<RegistryAnswer> {
         if matches!(member.membership, Membership::Active | Membership::Moved)
-            && let Some(path) = self.fetch_own_path(member, member.leaf_index).await?
+            && let Some(path) = self.fetch_own_path(member, member.leaf_index, &RouteHistory::default()).await?
         {
             return Ok(RegistryAnswer::Located { leaf_index: member.leaf_index, height: path.checkpoint.height });
         }
@@ -139,9 +140,10 @@ impl Client {
             Ok(location) => location,
             Err((membership, _)) => return Ok(RegistryAnswer::Inactive(membership)),
         };
+        let routes = &RouteHistory::default();
         let confirmation = retry_request(|| async {
             let rejection = Rejection::new(RejectionCode::NotReady, "the newest root lacks the member's reported leaf");
-            self.fetch_own_path(member, leaf_index).await?.ok_or(rejection.into())
+            self.fetch_own_path(member, leaf_index, routes).await?.ok_or(rejection.into())
         });
         let checkpoint = confirmation.await?.checkpoint;
         Ok(if is_relocated && vacated_leaf_index.is_some_and(|vacated| vacated != leaf_index) {
@@ -152,8 +154,13 @@ impl Client {
     }
 
     /// Returns the path to the newest root, if that has `member` at `leaf_index`.
-    async fn fetch_own_path(&self, member: &Member, leaf_index: u32) -> Result<Option<MemberPath>> {
-        let session = self.open_session(&Downloads::default()).await?;
+    async fn fetch_own_path(
+        &self,
+        member: &Member,
+        leaf_index: u32,
+        routes: &RouteHistory,
+    ) -> Result<Option<MemberPath>> {
+        let (session, _) = self.open_session(&Downloads::default(), routes).await?;
         let path = session.fetch_path(leaf_index, None).await?;
         check_newest_root(&path.checkpoint, &session.get_view().checkpoint, session.get_time())
             .map_err(make_retryable)?;

@@ -10,6 +10,7 @@ use selkie_voucher::{IssuerClient, Statement, Voucher};
 use super::Client;
 use super::ownership::Request;
 use super::retry::{hedge_request, retry_request};
+use super::routes::{Route, RouteHistory};
 use crate::error::{make_retryable, reject_unexpected_reply};
 use crate::identity::Backup;
 use crate::progress::Downloads;
@@ -194,26 +195,31 @@ impl Client {
         check_response: impl Fn(&Session, registry_response::Body) -> Result<T, Rejection>,
     ) -> Result<T> {
         let (request, check_response) = (&wire::RegistryRequest { body: Some(request) }, &check_response);
-        let downloads = &Downloads::default();
+        let (downloads, routes) = (&Downloads::default(), &RouteHistory::default());
         hedge_request(HEDGE_DELAY, || async move {
             downloads.wait_until_idle().await;
-            let session = self.open_session(downloads).await?;
-            let response = session.call_registry(request.clone()).await?.body.ok_or_else(reject_unexpected_reply);
+            let (session, route) = self.open_session(downloads, routes).await?;
+            let response =
+                session.call_registry(request.clone()).await.map_err(|error| routes.confirm_refusal(route, error))?;
+            let response = response.body.ok_or_else(reject_unexpected_reply);
             Ok(response.and_then(|response| check_response(&session, response)).map_err(make_retryable)?)
         })
         .await
     }
 
-    /// Connects to a relay, and stores the network time that it reports.
-    pub(super) async fn open_session(&self, downloads: &Downloads) -> Result<Session> {
+    /// Connects by the next of `routes`, and stores the network time that the proxy reports.
+    pub(super) async fn open_session(&self, downloads: &Downloads, routes: &RouteHistory) -> Result<(Session, Route)> {
         let directory = self.shared.lock_state().core.directory().clone();
-        let session = Session::connect_among(self.environment(), &directory, downloads).await?;
+        let avoided_ids = routes.list_avoided_ids();
+        let mut session = Session::connect_among(self.environment(), &directory, downloads, &avoided_ids).await?;
+        let route = [session.proxy().id, session.pin_gateway(&avoided_ids)];
+        routes.record_attempt(route);
         // The core's proxies check each other's time.
         if !self.shared.lock_state().connectivity.is_connected {
             self.update_store(|store| store.save_clock_offset(session.get_clock_offset()))?;
         }
         self.update_store(|store| store.record_verified_time(session.get_view().checkpoint.time))?;
-        Ok(session)
+        Ok((session, route))
     }
 
     pub(super) fn sign_statement(&self, identity: &Identity, statement: Statement) -> Bytes {

@@ -7,6 +7,7 @@ mod location;
 mod membership;
 mod ownership;
 mod retry;
+mod routes;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};

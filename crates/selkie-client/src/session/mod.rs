@@ -37,6 +37,8 @@ pub struct Session {
     proxy: Arc<RelayInfo>,
     link: Arc<Link>,
     view: Mutex<(NetworkView, ClockOffset)>,
+    /// If unset, each request for the tree or the registry draws its own gateway.
+    gateway_id: Option<RelayId>,
     /// Dropping it ends the connection.
     _reader: JoinSet<()>,
 }
@@ -52,7 +54,7 @@ impl Session {
             downloads.apply_timeout(REQUEST_TIMEOUT, environment.connect(&relay, RedialPolicy::ARRIVAL)).await??;
         let (link, reader) = Link::start(connection, downloads);
         let view = Mutex::new(link.fetch_view(environment, &environment.network.genesis).await?);
-        Ok(Self { environment: environment.clone(), proxy: relay, link, view, _reader: reader })
+        Ok(Self { environment: environment.clone(), proxy: relay, link, view, gateway_id: None, _reader: reader })
     }
 
     /// Connects to a relay of the network file.
@@ -63,13 +65,15 @@ impl Session {
 
     /// Connects to whichever relay of the network file answers, trying those of the environment's region first.
     pub async fn connect_any(environment: &Environment) -> Result<Self> {
-        Self::connect_among(environment, &environment.network.genesis, &Downloads::default()).await
+        Self::connect_among(environment, &environment.network.genesis, &Downloads::default(), &[]).await
     }
 
+    /// Tries the relays of `avoided_ids` last.
     pub(crate) async fn connect_among(
         environment: &Environment,
         directory: &Directory,
         downloads: &Downloads,
+        avoided_ids: &[RelayId],
     ) -> Result<Self> {
         let epoch = environment.clock.get_time().epoch();
         let (mut attempts, mut tried_ids) = (JoinSet::new(), Vec::new());
@@ -77,7 +81,8 @@ impl Session {
         loop {
             let rank = |relay: &RelayInfo| {
                 let is_allowed = tried_ids.len() < MAX_CONNECT_ATTEMPTS && !tried_ids.contains(&relay.id);
-                is_allowed.then(|| environment.region.as_ref() != Some(&relay.region))
+                is_allowed
+                    .then(|| (avoided_ids.contains(&relay.id), environment.region.as_ref() != Some(&relay.region)))
             };
             if let Some(relay) = draw_relay(directory, epoch, &mut rand::rng(), rank) {
                 tried_ids.push(relay.id);
@@ -143,7 +148,7 @@ impl Session {
 
     async fn fetch_version(&self, leaf_index: u32, epoch: Option<Epoch>) -> Result<BucketVersion> {
         let request = BucketVersion::build_request(leaf_index, None, epoch);
-        let reply::Body::Tree(tree) = self.call(self.draw_gateway(), RequestKind::Tree, &request).await? else {
+        let reply::Body::Tree(tree) = self.call(self.choose_gateway(), RequestKind::Tree, &request).await? else {
             return Err(reject_unexpected_reply().into());
         };
         Ok(BucketVersion::verify(&self.environment, &self.get_view().directory, leaf_index, None, &tree)?)
@@ -200,7 +205,7 @@ impl Session {
 
     /// Sends `request` to the registry through a nearby relay. The registry's refusal is an error too.
     pub async fn call_registry(&self, request: wire::RegistryRequest) -> Result<wire::RegistryResponse> {
-        match self.call(self.draw_gateway(), RequestKind::Registry, &request).await? {
+        match self.call(self.choose_gateway(), RequestKind::Registry, &request).await? {
             reply::Body::Registry(wire::RegistryResponse { body: Some(registry_response::Body::Refusal(refusal)) }) => {
                 Err(Rejection::from(refusal).into())
             }
@@ -243,13 +248,23 @@ impl Session {
         Ok(claim.finish_proof(secret, prepared, x))
     }
 
+    /// Draws the gateway of all later requests, if possible not one of `avoided_ids`.
+    pub(crate) fn pin_gateway(&mut self, avoided_ids: &[RelayId]) -> RelayId {
+        *self.gateway_id.insert(self.draw_gateway(avoided_ids))
+    }
+
+    fn choose_gateway(&self) -> RelayId {
+        self.gateway_id.unwrap_or_else(|| self.draw_gateway(&[]))
+    }
+
     /// Draws a nearby relay other than the proxy, which knows the phone's address.
-    fn draw_gateway(&self) -> RelayId {
+    fn draw_gateway(&self, avoided_ids: &[RelayId]) -> RelayId {
         let view = self.get_view();
         let rank = |relay: &RelayInfo| {
             Some((
                 !view.is_reachable(relay.id),
                 relay.id == self.proxy.id,
+                avoided_ids.contains(&relay.id),
                 view.get_distance(&self.proxy.region, relay),
             ))
         };
