@@ -122,3 +122,27 @@ impl Responder {
         self.key.send(context, stream_reply::Body::Reply(reply), is_from_registry);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::Timestamp;
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+    use crate::Now;
+
+    #[test]
+    fn oversized_request_is_refused_before_it_is_queued() {
+        let (network, now) = (TestNetwork::new(5), Now { uptime: Duration::ZERO, wall_time: Timestamp(0) });
+        let mut context = Context::new(network.network.clone(), network.relay_keys[0].clone().into(), [0; 32], now);
+        let max_read_bytes = FrameLimits::MEMBER.max_inbound_frame_bytes;
+        for (kind, max_bytes) in
+            [(RequestKind::Publish, MAX_REGULAR_REQUEST_BYTES), (RequestKind::Read, max_read_bytes)]
+        {
+            for length in [max_bytes, max_bytes + 1] {
+                let open = wire::StreamOpen { kind: kind.into(), sealed: vec![0; length].into(), ..Default::default() };
+                assert_eq!(SealedRequest::from_wire(&mut context, RelayId(0), &open).is_some(), length == max_bytes);
+            }
+        }
+    }
+}

@@ -132,6 +132,45 @@ async fn relay_listens_on_the_family_of_its_address_and_refuses_one_that_nobody_
     }
 }
 
+#[tokio::test]
+async fn relays_and_phones_recover_after_every_address_has_changed() {
+    let (_machine, workspace, mut ports) = (reserve_machine().await, Workspace::new(), PortReservations::default());
+    init_relays(&workspace, &mut ports).await;
+    let issuer_address = ports.reserve_any().unwrap();
+    let settings = format!("--issuer-url http://{issuer_address} --test-key");
+    workspace.run(&format!("network create --dir net --name test {settings} {REPLICAS}")).await;
+    let admit = |name| format!("roster admit {name}/entry.toml --network net/network.toml --key net/operator.key");
+    let (relays, _issuer) = (NAMES.map(|name| start_relay(&workspace, name)), start_issuer(&workspace, issuer_address));
+    register_invited_member(&workspace).await;
+    workspace.run("channel create chat").await;
+    workspace.run("send chat before").await;
+    workspace.run(&admit("f")).await;
+
+    for (name, relay) in NAMES.into_iter().zip(relays) {
+        relay.stop(Signal::TERM).await;
+        let files = [format!("{name}/entry.toml"), format!("{name}/relay.toml"), "net/network.toml".into()];
+        let old_address = read_setting(&workspace, &files[0], "address");
+        let new_address = format!("[::1]:{}", ports.reserve_any().unwrap().port());
+        for path in files.map(|file| workspace.join(file)) {
+            std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(&old_address, &new_address)).unwrap();
+        }
+    }
+    let [network, entry] =
+        ["net/network.toml", "f/entry.toml"].map(|file| std::fs::read_to_string(workspace.join(file)).unwrap());
+    std::fs::write(workspace.join("net/network.toml"), format!("{network}\n[[relays]]\n{entry}")).unwrap();
+    std::fs::remove_dir_all(workspace.join("a/data")).unwrap();
+    let _relays = NAMES.map(|name| start_relay(&workspace, name));
+    wait_until_healthy(&workspace).await;
+    workspace.run("register --network net/network.toml").await;
+    workspace.run("send chat after").await;
+    // Each command returns only once the relays have accepted a checkpoint with the new address.
+    for name in NAMES {
+        workspace.run(&admit(name)).await;
+    }
+    wait_until_healthy(&workspace).await;
+    assert_eq!(workspace.run("listen chat --count 2").await.lines().count(), 2);
+}
+
 /// Takes up to four minutes: the member's last epoch must be sealed, and then the shortest unbonding period must pass.
 #[tokio::test]
 async fn a_withdrawn_stake_registers_a_new_identity_after_the_unbonding_period() {

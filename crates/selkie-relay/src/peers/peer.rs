@@ -5,7 +5,7 @@ use std::time::Duration;
 use selkie_protocol::{Rate, RelayId, TokenBucket, wire};
 
 use crate::clock::{ClockSample, MAX_DISAGREEMENT_MS};
-use crate::store::find_limited_class;
+use crate::store::{MAX_PRESSURE, find_limited_class};
 
 /// For monitored peers, and for neighbors, whose state this relay needs before it has traffic for them.
 pub(super) const MONITOR_INTERVAL: Duration = Duration::from_millis(500);
@@ -24,6 +24,7 @@ const MAX_SAMPLE_ROUND_TRIP: Duration = Duration::from_secs(1);
 pub(super) const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(300);
 /// Relays that one peer's reports can have probed.
 const REPORT_RATE: Rate = Rate { per_second: 5.0, burst: 1024.0 };
+const PRESSURE_STEP: u32 = MAX_PRESSURE / 64;
 
 /// The part of a heartbeat by which other relays choose among validators and stores.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -31,12 +32,14 @@ pub(super) struct Capabilities {
     is_clock_checked: bool,
     is_voting: bool,
     is_storing: bool,
-    limited_size_class: Option<usize>,
+    /// `None` while the disk pressure causes no refusals.
+    pressure_level: Option<u32>,
 }
 
 impl From<&wire::Heartbeat> for Capabilities {
     fn from(&wire::Heartbeat { is_clock_checked, is_voting, is_storing, disk_pressure, .. }: &wire::Heartbeat) -> Self {
-        Self { is_clock_checked, is_voting, is_storing, limited_size_class: find_limited_class(disk_pressure) }
+        let pressure_level = find_limited_class(disk_pressure).map(|_| disk_pressure / PRESSURE_STEP);
+        Self { is_clock_checked, is_voting, is_storing, pressure_level }
     }
 }
 

@@ -176,3 +176,40 @@ impl Mesh {
         removed.filter(|(_, peer)| peer.link.is_some()).map(|(relay_id, _)| Event::LinkDown(relay_id)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::Rate;
+    use selkie_protocol::testing::TestNetwork;
+    use selkie_transport::{Connection, FrameLimits};
+
+    use super::super::{SystemEnvironment, inbox::create_inboxes};
+    use super::*;
+
+    #[tokio::test]
+    async fn silent_link_closes_only_while_a_ping_is_unanswered() {
+        let (network, bandwidth) = (TestNetwork::new(5), Rate { per_second: 1e6, burst: 1e6 });
+        let shared = Shared::new(&network.relay_keys[0], Arc::new(SystemEnvironment), create_inboxes().0, bandwidth);
+        // The mesh then dials nothing.
+        shared.stop_tasks().await;
+        let (directory, peer_id) = (&network.network.genesis, network.relay_keys[1].relay_id());
+        let mut mesh = Mesh::new(Arc::new(shared), directory.clone());
+        let count_links_after_timeout = |mesh: &mut Mesh| {
+            for _ in 0..=SILENCE_TIMEOUT.as_millis() / MAINTENANCE_INTERVAL.as_millis() {
+                mesh.maintain_links(directory, Duration::ZERO);
+            }
+            mesh.count_links()
+        };
+        mesh.maintain_links(directory, Duration::ZERO);
+        let connection = Connection::new(tokio::io::duplex(1024).0, FrameLimits::PEER);
+        mesh.handle_link_opened(peer_id, 0, connection.sender().clone());
+        let [ping, pong] =
+            [Body::Ping, Body::Pong].map(|wrap| wire::PeerFrame { body: Some(wrap(Default::default())) });
+
+        for (answer, expected_count) in [(&pong, 1), (&ping, 0)] {
+            mesh.send_frame(peer_id, &ping);
+            mesh.record_frame(peer_id, 0, answer);
+            assert_eq!(count_links_after_timeout(&mut mesh), expected_count);
+        }
+    }
+}

@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use selkie_protocol::Timestamp;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{ClientFrame, GetView, ProxyFrame, client_frame, proxy_frame};
 use selkie_relay::{Config, Environment, RelayStatus, RunError, run, write_key_file};
@@ -25,11 +26,18 @@ static ISSUER_PUBLIC_KEY: LazyLock<String> =
 
 pub type Phone = Connection<ClientStream<TcpStream>>;
 
-struct StatusObserver(watch::Sender<RelayStatus>);
+struct TestEnvironment {
+    observer: watch::Sender<RelayStatus>,
+    clock_skew: Duration,
+}
 
-impl Environment for StatusObserver {
+impl Environment for TestEnvironment {
+    fn get_wall_time(&self) -> Timestamp {
+        selkie_relay::SystemEnvironment.get_wall_time() + self.clock_skew
+    }
+
     fn observe_status(&self, status: &RelayStatus) {
-        self.0.send_replace(*status);
+        self.observer.send_replace(*status);
     }
 }
 
@@ -41,11 +49,18 @@ pub struct RunningRelay {
 
 impl RunningRelay {
     pub fn start(config: &Config) -> Self {
+        Self::start_with_skew(config, Duration::ZERO)
+    }
+
+    /// Starts a relay whose wall clock is `clock_skew` ahead.
+    pub fn start_with_skew(config: &Config, clock_skew: Duration) -> Self {
         let (config, (observer, status)) = (config.clone(), watch::channel(RelayStatus::default()));
         let (shutdown, shutdown_signal) = oneshot::channel();
         let thread = thread::spawn(move || {
             let runtime = selkie_relay::build_runtime().unwrap();
-            runtime.block_on(run(config, Arc::new(StatusObserver(observer)), async { _ = shutdown_signal.await }))
+            runtime.block_on(run(config, Arc::new(TestEnvironment { observer, clock_skew }), async {
+                _ = shutdown_signal.await
+            }))
         });
         Self { status, shutdown, thread }
     }

@@ -2,6 +2,7 @@
 #![cfg(target_os = "linux")]
 
 mod addresses;
+mod clocks;
 mod cluster;
 
 use std::fs::{self, File};
