@@ -13,12 +13,13 @@ const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 pub const REPLICAS: &str = "--replicas a/entry.toml b/entry.toml c/entry.toml d/entry.toml e/entry.toml";
 const CHECK: &str = "network status --network net/network.toml --check";
 
-/// Waits until the registry has a leader and every relay is ready, which is over a minute before `--check` passes.
+/// Waits until the registry has a leader and the roster is ready, which is over a minute before `--check` passes.
 async fn wait_until_healthy(workspace: &Workspace) {
     poll_until(async || {
         let output = workspace.run_with_input("--json network status --network net/network.toml".split(' '), b"").await;
         let status: serde_json::Value = serde_json::from_slice(&output.stdout).ok()?;
-        let is_ready = status["relays"].as_array()?.iter().all(|relay| relay["state"] == "ready");
+        let is_ready =
+            status["relays"].as_array()?.iter().all(|relay| relay["state"] == "ready" || relay["roster"] == "joining");
         (is_ready && status["leader"].is_string()).then_some(())
     })
     .await;

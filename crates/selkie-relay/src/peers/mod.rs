@@ -16,7 +16,9 @@ use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{chain_message, store_message};
 use selkie_protocol::{RelayId, wire};
 
-use self::peer::{Capabilities, MONITOR_INTERVAL, PROBE_INTERVAL, Peer, REFRESH_INTERVAL, UNKNOWN_ROUND_TRIP};
+use self::peer::{
+    Capabilities, MONITOR_INTERVAL, NEIGHBOR_INTERVAL, PROBE_INTERVAL, Peer, REFRESH_INTERVAL, UNKNOWN_ROUND_TRIP,
+};
 use crate::clock::ClockSample;
 
 /// A relay monitors this many reachable relays: those whose ids follow its own.
@@ -125,21 +127,16 @@ impl Peers {
 
     /// Notes a frame for `relay_id`, and returns whether there is a link to carry it.
     pub fn record_send(&mut self, relay_id: RelayId, body: &Body, uptime: Duration) -> bool {
-        let idle_interval = self.get_idle_interval();
         let Some(peer) = self.linked.get_mut(&relay_id) else { return false };
         if is_request(relay_id, body) {
-            peer.owes_answer = true;
-            // The ping shares the request's packet.
-            if peer.is_ping_due(uptime, idle_interval) {
-                self.start_ping(relay_id, uptime);
-            }
+            peer.request_time.get_or_insert(uptime);
         }
         true
     }
 
     pub fn record_frame(&mut self, relay_id: RelayId) {
         if let Some(peer) = self.linked.get_mut(&relay_id) {
-            peer.record_frame(self.last_tick_time);
+            peer.record_frame();
         }
     }
 
@@ -180,7 +177,9 @@ impl Peers {
                 unreachable.push(relay_id);
             }
             leading_count += usize::from(peer.is_reachable && peer.heartbeat.chain_height > max_height);
-            let interval = if monitored.contains(&relay_id) || neighbors.binary_search(&relay_id).is_ok() {
+            let interval = if neighbors.binary_search(&relay_id).is_ok() {
+                NEIGHBOR_INTERVAL
+            } else if monitored.contains(&relay_id) {
                 MONITOR_INTERVAL
             } else if peer.sent_capabilities != capabilities {
                 PROBE_INTERVAL.min(idle_interval)
@@ -237,7 +236,7 @@ impl Peers {
     fn get_idle_interval(&self) -> Duration {
         match self.own_heartbeat.is_clock_checked {
             true => (IDLE_PING_SPACING * self.linked.len() as u32).max(REFRESH_INTERVAL),
-            false => MONITOR_INTERVAL,
+            false => NEIGHBOR_INTERVAL,
         }
     }
 

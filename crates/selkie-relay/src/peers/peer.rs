@@ -7,14 +7,16 @@ use selkie_protocol::{Rate, RelayId, TokenBucket, wire};
 use crate::clock::{ClockSample, MAX_DISAGREEMENT_MS};
 use crate::store::{MAX_PRESSURE, find_limited_class};
 
-/// For monitored peers, and for neighbors, whose state this relay needs before it has traffic for them.
-pub(super) const MONITOR_INTERVAL: Duration = Duration::from_millis(500);
-/// The least time between pings that a request, a report or a state change causes.
+/// This relay needs its neighbors' state before it has traffic for them.
+pub(super) const NEIGHBOR_INTERVAL: Duration = Duration::from_millis(500);
+/// For a monitored peer that is no neighbor. Most relays learn of its failure a report and a ping later.
+pub(super) const MONITOR_INTERVAL: Duration = Duration::from_millis(250);
+/// The least time between pings that a report or a state change causes.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The same for pings that only renew the peer's height and clock sample.
 pub(super) const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
-/// A frame shows for this long that its sender runs.
-const RECENT_FRAME_AGE: Duration = Duration::from_millis(500);
+/// A peer is pinged if it has sent no frame for this long after a request.
+const ANSWER_DELAY: Duration = Duration::from_millis(450);
 /// A peer is unreachable after a ping has waited for twice its round trip and recent queue delay, plus this.
 pub(super) const PONG_SLACK: Duration = Duration::from_millis(300);
 /// A peer whose other frames still arrive is busy, or cannot hear this relay. Its pong gets this long.
@@ -62,22 +64,21 @@ pub(super) struct Peer {
     pub heartbeat: wire::Heartbeat,
     /// What the peer was last told about this relay.
     pub sent_capabilities: Capabilities,
-    /// A request has been sent since the peer's last frame.
-    pub owes_answer: bool,
+    /// When the first request since the peer's last frame was sent.
+    pub request_time: Option<Duration>,
     /// Shortens the interval before the next ping.
     requested_interval: Option<Duration>,
     report_budget: Option<TokenBucket>,
     ping: Option<Ping>,
     last_ping_time: Duration,
-    last_frame_time: Duration,
 }
 
 impl Peer {
     pub fn is_ping_due(&self, uptime: Duration, interval: Duration) -> bool {
-        let is_overdue = self.owes_answer && uptime >= self.last_frame_time + RECENT_FRAME_AGE;
+        let is_overdue = self.request_time.is_some_and(|time| uptime >= time + ANSWER_DELAY);
         let lacks_sample = !self.clock_sample.is_some_and(|sample| sample.is_checked);
         let intervals =
-            [self.requested_interval, is_overdue.then_some(PROBE_INTERVAL), lacks_sample.then_some(REFRESH_INTERVAL)];
+            [self.requested_interval, is_overdue.then_some(ANSWER_DELAY), lacks_sample.then_some(REFRESH_INTERVAL)];
         self.ping.is_none()
             && uptime >= self.last_ping_time + intervals.into_iter().flatten().fold(interval, Duration::min)
     }
@@ -92,8 +93,8 @@ impl Peer {
         (self.last_ping_time, self.requested_interval) = (uptime, None);
     }
 
-    pub fn record_frame(&mut self, uptime: Duration) {
-        (self.last_frame_time, self.owes_answer) = (uptime, false);
+    pub fn record_frame(&mut self) {
+        self.request_time = None;
         if let Some(ping) = &mut self.ping {
             ping.silence = Duration::ZERO;
         }

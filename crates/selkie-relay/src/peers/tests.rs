@@ -105,7 +105,7 @@ impl Network {
 #[test]
 fn pings_per_relay_do_not_grow_with_the_roster() {
     let [small_rate, large_rate] = [50, 150].map(|relay_count| Network::start(relay_count).run_for(15 * SECOND));
-    assert!(large_rate < 1.1 * small_rate && large_rate < 17.0, "{small_rate} and {large_rate} pings per second");
+    assert!(large_rate < 1.1 * small_rate && large_rate < 23.0, "{small_rate} and {large_rate} pings per second");
 }
 
 #[test]
@@ -124,7 +124,7 @@ fn peer_that_owes_an_answer_is_detected_without_a_report() {
         let mut network = Network { traffic: Some((0, 10)), ..Network::start(20) };
         network.run_for(SECOND + TICK_INTERVAL * tick_count);
         network.isolated_ids.insert(10);
-        network.run_for(MONITOR_INTERVAL + PING_TIMEOUT);
+        network.run_for(NEIGHBOR_INTERVAL + PING_TIMEOUT);
         assert!(!network.relays[0].is_reachable(RelayId(10)), "{tick_count}");
     }
 }
@@ -144,7 +144,7 @@ fn idle_relays_detect_a_silent_relay_or_a_partition_on_both_sides() {
 fn state_change_reaches_every_peer_at_once() {
     let mut network = Network::start(100);
     network.relays[0].own_heartbeat.is_voting = true;
-    network.run_for(MONITOR_INTERVAL + ROUND_TRIP);
+    network.run_for(NEIGHBOR_INTERVAL + ROUND_TRIP);
     assert!(network.relays.iter().all(|peers| peers.get_heartbeat(RelayId(0)).unwrap().is_voting));
 }
 
