@@ -175,7 +175,7 @@ impl Roots {
             proxies.probe_all(context);
         }
         if fetch.request_ids.len() >= MAX_HEDGED_REQUESTS {
-            proxies.cancel_request(context, fetch.request_ids.remove(0));
+            proxies.expire_request(context, fetch.request_ids.remove(0));
             self.failure_count += 1;
         }
         let mut request = BucketVersion::build_request(self.leaf_index, self.version.as_ref(), fetch.target);

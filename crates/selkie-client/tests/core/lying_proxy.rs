@@ -191,3 +191,15 @@ fn proxy_that_refuses_everything_is_replaced_although_the_standby_is_suspected()
     world.run_for(Duration::from_secs(5));
     assert_eq!(world.take_texts(), ["ours", "theirs"]);
 }
+
+#[test]
+fn first_proxy_that_withholds_the_tree_does_not_prevent_an_admission() {
+    for (code, seed) in [None, Some(RejectionCode::Unreachable)].into_iter().cycle().zip(0..6) {
+        let mut world = World::new(9, seed, 0);
+        let id = world.send("hello");
+        world.run_for(Duration::from_millis(10));
+        world.relays.withholding_proxy = Some((world.get_first_proxy(), code));
+        world.run_for(Duration::from_secs(10));
+        assert_eq!(world.list_accepted(&[id]).len(), 1, "refusal {code:?}, seed {seed}");
+    }
+}

@@ -29,8 +29,10 @@ const IDLE_REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration:
 impl Proxies {
     /// Dials until one proxy has admitted the phone, then until a second has, and whenever none answers.
     pub(super) fn advance_dialing(&mut self, context: &mut Context) -> Result<()> {
-        // The standby waits, because its admission proof would compete with the first one.
-        let target_count = if self.is_admitted() { TARGET_PROXY_COUNT } else { 1 };
+        // The standby waits, because its admission proof would compete with the first one. That needs tree data, which
+        // a failing proxy may never supply.
+        let has_failure = self.proxies.iter().any(|proxy| proxy.get_recent_failure(context.now).is_some());
+        let target_count = if self.is_admitted() || has_failure { TARGET_PROXY_COUNT } else { 1 };
         let target_count = target_count + usize::from(self.is_time_disputed());
         let is_viable = |proxy: &&Proxy| proxy.view.is_some() || !proxy.is_overdue(context.now);
         let is_needed = self.proxies.iter().filter(is_viable).count() < target_count
