@@ -8,7 +8,7 @@ use selkie_protocol::{Rate, RelayId, TokenBucket};
 
 use super::paging::MAX_PAGE_BYTES;
 
-/// In bytes: 16 pages, 28 buckets or 256 small messages per second. A sender repeats or reroutes what is dropped.
+/// In bytes: 15 pages, 28 buckets or 256 small messages per second. A sender repeats or reroutes what is dropped.
 const RATE: Rate = Rate { per_second: (4 << 20) as f64, burst: (8 << 20) as f64 };
 /// What the signature checks of any message count for.
 const MESSAGE_COST_BYTES: usize = 16 << 10;
