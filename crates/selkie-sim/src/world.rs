@@ -42,6 +42,11 @@ pub fn find_region(name: &str) -> Option<RegionIndex> {
     REGIONS.iter().position(|region| region.name == name)
 }
 
+/// Returns the region at `index` of the repeated list `names`, or `None` if that is empty.
+pub fn find_listed_region(names: &[String], index: usize) -> Option<RegionIndex> {
+    find_region(&names[index.checked_rem(names.len())?])
+}
+
 /// Assigns regions to `count` relays so that every prefix follows the shares (the Sainte-Laguë method).
 pub fn apportion_regions(count: usize) -> Vec<RegionIndex> {
     let mut assigned_counts = vec![0.0; REGIONS.len()];

@@ -23,6 +23,7 @@ pub struct Absence {
 #[derive(Debug)]
 pub struct Members {
     seed: u64,
+    region_names: Vec<String>,
     /// The subscribers, which send the scheduled traffic.
     pub online: Range<MemberIndex>,
     /// Each withdrawing member, and when it withdraws.
@@ -56,6 +57,7 @@ impl Members {
         }
         Self {
             seed: *seed,
+            region_names: workload.network.phone_regions.clone(),
             online: 0..members.online,
             withdrawals,
             attackers,
@@ -79,7 +81,8 @@ impl Members {
 
     /// Returns the region of a member's phone.
     pub fn get_region(&self, member: MemberIndex) -> RegionIndex {
-        world::select_region(derive_rng(self.seed, "region", member.into()).random())
+        world::find_listed_region(&self.region_names, member as usize)
+            .unwrap_or_else(|| world::select_region(derive_rng(self.seed, "region", member.into()).random()))
     }
 }
 

@@ -44,7 +44,11 @@ impl Plan {
                 replica_count: network.registry_replicas,
                 subscribers: channels::draw_subscribers(&workload),
             },
-            relay_regions: world::apportion_regions((network.relays + joining_count) as usize),
+            relay_regions: (world::apportion_regions((network.relays + joining_count) as usize)
+                .into_iter()
+                .enumerate())
+            .map(|(index, region)| world::find_listed_region(&network.relay_regions, index).unwrap_or(region))
+            .collect(),
             members: Members::new(&workload),
             channels: ChannelSampler::new(&workload),
             workload,

@@ -50,6 +50,11 @@ pub struct NetworkSpec {
     /// For messages and shares.
     pub retention_s: Option<u32>,
     pub disk_budget_mb: Option<NonZeroU32>,
+    /// The regions that relays and phones take in turn, as they do the machines of a split run. Empty: by the shares.
+    #[serde(default)]
+    pub relay_regions: Vec<String>,
+    #[serde(default)]
+    pub phone_regions: Vec<String>,
 }
 
 /// The propagation delay of links.

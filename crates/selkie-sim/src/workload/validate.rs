@@ -41,6 +41,9 @@ impl Workload {
         let network = &self.network;
         check_range("network.relays", network.relays, RELAY_COUNTS)?;
         check_range("network.registry_replicas", network.registry_replicas, 1..=network.relays)?;
+        for name in network.relay_regions.iter().chain(&network.phone_regions) {
+            ensure!(crate::world::find_region(name).is_some(), "network: the region {name:?} is not in world-rtt.csv");
+        }
         check_range("network.loss_percent", network.loss_percent, 0.0..=50.0)?;
         ensure!(
             network.relay_cores.is_none() || network.shared_cores.is_none(),
