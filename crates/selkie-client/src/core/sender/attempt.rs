@@ -226,6 +226,10 @@ impl Attempt {
             Turn::Retry | Turn::Paced => Schedule::Retry,
         };
         let id = proxies.send_request(context, route, RequestKind::Publish, &self.publish, schedule);
+        // The probe shares the request's packet, and exposes a silent proxy long before an acceptance is late.
+        if turn != Turn::Paced && context.get_min_hedge_delay().is_zero() {
+            proxies.probe_request_proxy(context, id);
+        }
         self.requests.push(Request { id, sent_time: context.now, turn });
         self.request_count += 1;
         self.unresolved_count += 1;
