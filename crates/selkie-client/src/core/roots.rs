@@ -183,8 +183,9 @@ impl Roots {
             version.add_prefixes(&mut request, &view.checkpoint);
         }
         fetch.request_ids.push(proxies.send_request(context, &route, RequestKind::Tree, &request, Schedule::Immediate));
-        fetch.hedge_time = context.now
-            + delay.max(context.get_min_hedge_delay()) * (fetch.request_ids.len() as u32 + self.failure_count.min(16));
+        // With a tenth of the relays down two silent ones are common, so only a third suggests congestion.
+        let backoff_factor = (fetch.request_ids.len() as u32 - 1).max(1) + self.failure_count.min(16);
+        fetch.hedge_time = context.now + delay.max(context.get_min_hedge_delay()) * backoff_factor;
         context.wake_at(fetch.hedge_time);
     }
 
