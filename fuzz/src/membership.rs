@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use arbitrary::Unstructured;
 use futures_util::{StreamExt, stream};
 use selkie_client::{Client, Clock, DialFuture, Dialer, Environment, Identity, Membership, Session};
-use selkie_dst::Registry;
+use selkie_harness::Registry;
 use selkie_protocol::wire::{self, MemberState, client_frame, proxy_frame, registry_request, registry_response, reply};
 use selkie_protocol::{RelayId, RequestKind, StatusStatement, Timestamp, encode_nodes, open_request};
 use selkie_rln::MerkleTree;

@@ -5,13 +5,14 @@ use std::time::Duration;
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use prost::Message;
+use selkie_harness::{Harness, Model, PhoneEvent};
 use selkie_protocol::wire::{self, client_frame, peer_frame::Body};
 use selkie_protocol::{Envelope, Epoch, RequestKind, Tag, TagPrefix, seal_request};
-use selkie_relay::{ClientEvent, ConnectionId, Event};
+use selkie_relay::{Action, ClientEvent, ConnectionId, Event};
 use selkie_rln::PROOF_BYTES;
 use selkie_sim::mutator::Mutator;
 
-use crate::cluster::{Cluster, get_relay_id};
+use crate::cluster::{Cluster, TICK_INTERVAL, get_relay_id, run_bounded};
 use crate::damage::damage_record;
 use crate::fixture::{FIRST_EPOCH, MEMBERS, TEST, create_rng};
 
@@ -28,13 +29,45 @@ struct Script<'a> {
     /// The frames that any relay has sent, apart from heartbeats.
     frames: Vec<wire::PeerFrame>,
     request_count: u64,
+    is_lying: bool,
+}
+
+impl Model for Script<'_> {
+    type Timer = PhoneEvent;
+
+    fn get_harness(&mut self) -> &mut Harness<PhoneEvent> {
+        &mut self.cluster.harness
+    }
+
+    fn intercept_event(&mut self, receiver: usize, event: Event) -> Option<Event> {
+        let mut event = self.cluster.registry.serve_event(&mut self.cluster.harness, receiver, event)?;
+        if let Event::Frame(sender, frame) = &mut event {
+            let is_heartbeat = matches!(frame.body, Some(Body::Ping(_) | Body::Pong(_)));
+            self.frames.extend((!is_heartbeat).then(|| frame.clone()));
+            let is_hostile = self.is_lying && *sender == get_relay_id(LIAR) && receiver != LIAR;
+            if is_hostile && (!is_heartbeat || self.mutator.input.ratio(1, 16).unwrap_or(false)) {
+                *frame = self.mutator.mutate_message(frame).unwrap_or_default();
+            }
+        }
+        Some(event)
+    }
+
+    /// The hostile phones read nothing.
+    fn intercept_action(&mut self, _: usize, action: Action) -> Option<Action> {
+        Some(action).filter(|action| !matches!(action, Action::Client(_)))
+    }
 }
 
 /// Takes the steps that `input` describes.
 pub fn run_script(input: &[u8]) {
     let mutator = Mutator { input: Unstructured::new(input), numbers: Vec::new() };
-    let mut script =
-        Script { cluster: Cluster::start(), mutator, frames: vec![wire::PeerFrame::default()], request_count: 0 };
+    let mut script = Script {
+        cluster: Cluster::start(),
+        mutator,
+        frames: vec![wire::PeerFrame::default()],
+        request_count: 0,
+        is_lying: false,
+    };
     script.warm_up();
     for _ in 0..MAX_STEPS {
         if script.mutator.input.is_empty() || script.take_step().is_err() {
@@ -46,32 +79,30 @@ pub fn run_script(input: &[u8]) {
 impl Script<'_> {
     /// Admits a phone and publishes one message, so that a script that reaches nothing fails instead of passing.
     fn warm_up(&mut self) {
-        for _ in 0..6 {
-            self.cluster.advance_time(Duration::from_millis(500));
-            self.settle_cluster(false);
-        }
-        self.cluster.push_event(PROXY, Event::Client(ClientEvent::Connected(ConnectionId(0))));
-        self.cluster.push_event(PROXY, Event::Client(ClientEvent::Frame(ConnectionId(0), self.build_admission())));
-        self.settle_cluster(false);
+        (0..6).for_each(|_| self.run_tick());
+        self.cluster.harness.push_event(PROXY, Event::Client(ClientEvent::Connected(ConnectionId(0))));
+        self.cluster
+            .harness
+            .push_event(PROXY, Event::Client(ClientEvent::Frame(ConnectionId(0), self.build_admission())));
+        run_bounded(self, Duration::ZERO);
         // An empty input makes the first choice everywhere, which edits nothing.
         let input = std::mem::replace(&mut self.mutator.input, Unstructured::new(&[]));
         let publish = self.build_publish(FIRST_EPOCH).unwrap();
         self.send_request(LIAR, RequestKind::Publish, &publish).unwrap();
-        for _ in 0..5 {
-            self.cluster.advance_time(Duration::from_millis(100));
-            self.settle_cluster(false);
-        }
+        self.cluster.harness.set_tick_interval(Duration::from_millis(100));
+        run_bounded(self, Duration::from_millis(500));
+        self.cluster.harness.set_tick_interval(TICK_INTERVAL);
         self.mutator.input = input;
-        let (coordinator, _) = self.cluster.hosts[LIAR].process.as_ref().unwrap();
+        let coordinator = self.cluster.harness.get_relay(LIAR).unwrap();
         assert_eq!(coordinator.get_counters().accepted_messages, 1);
     }
 
     fn take_step(&mut self) -> Result<()> {
         let now = self.cluster.get_time();
         self.mutator.numbers = self.cluster.list_numbers();
-        let target = self.mutator.input.choose_index(self.cluster.hosts.len())?;
-        let (epoch, is_lying) =
-            (Epoch(now.epoch().0 - self.mutator.input.int_in_range(0..=2)? / 2), self.mutator.input.arbitrary()?);
+        let target = self.mutator.input.choose_index(self.cluster.disks.len())?;
+        let epoch = Epoch(now.epoch().0 - self.mutator.input.int_in_range(0..=2)? / 2);
+        self.is_lying = self.mutator.input.arbitrary()?;
         match self.mutator.input.int_in_range(0..=11)? {
             0 | 1 => {
                 let publish = self.build_publish(epoch)?;
@@ -96,40 +127,33 @@ impl Script<'_> {
                 let (id, frame) =
                     (ConnectionId(self.request_count + 1), self.mutator.mutate_message(&self.build_admission())?);
                 self.request_count += 1;
-                self.cluster.push_event(PROXY, Event::Client(ClientEvent::Connected(id)));
-                self.cluster.push_event(PROXY, Event::Client(ClientEvent::Frame(id, frame)));
+                self.cluster.harness.push_event(PROXY, Event::Client(ClientEvent::Connected(id)));
+                self.cluster.harness.push_event(PROXY, Event::Client(ClientEvent::Frame(id, frame)));
             }
             7 | 8 => {
                 let original = self.mutator.input.choose(&self.frames)?;
                 let frame = self.mutator.mutate_message(original)?;
-                self.cluster.push_event(target.max(LIAR + 1), Event::Frame(get_relay_id(LIAR), frame));
+                self.cluster.harness.push_event(target.max(LIAR + 1), Event::Frame(get_relay_id(LIAR), frame));
             }
             9 => {
-                damage_record(&self.cluster.hosts[target].disk, &mut self.mutator)?;
+                damage_record(&self.cluster.disks[target], &mut self.mutator)?;
                 self.cluster.restart_relay(target);
             }
             _ => {
                 for _ in 0..self.mutator.input.int_in_range(1..=40)? {
                     if self.cluster.get_time() < FIRST_EPOCH.start_time() + MAX_UPTIME {
-                        self.cluster.advance_time(Duration::from_millis(700));
-                        self.settle_cluster(is_lying);
+                        self.run_tick();
                     }
                 }
             }
         }
-        self.settle_cluster(is_lying);
+        run_bounded(self, Duration::ZERO);
         Ok(())
     }
 
-    fn settle_cluster(&mut self, is_lying: bool) {
-        self.cluster.run_until_idle(|receiver, sender, frame| {
-            let is_heartbeat = matches!(frame.body, Some(Body::Ping(_) | Body::Pong(_)));
-            self.frames.extend((!is_heartbeat).then(|| frame.clone()));
-            let is_hostile = is_lying && sender == get_relay_id(LIAR) && receiver != LIAR;
-            if is_hostile && (!is_heartbeat || self.mutator.input.ratio(1, 16).unwrap_or(false)) {
-                *frame = self.mutator.mutate_message(frame).unwrap_or_default();
-            }
-        });
+    fn run_tick(&mut self) {
+        self.cluster.publish_checkpoint();
+        run_bounded(self, TICK_INTERVAL);
     }
 
     fn build_proof(&self, y: &[u8; 32]) -> Option<wire::MembershipProof> {
@@ -171,7 +195,7 @@ impl Script<'_> {
         let frame =
             wire::ClientFrame { request_id: self.request_count, body: Some(client_frame::Body::Forward(forward)) };
         let frame = if variant == 3 { self.mutator.mutate_message(&frame)? } else { frame };
-        self.cluster.push_event(PROXY, Event::Client(ClientEvent::Frame(ConnectionId(0), frame)));
+        self.cluster.harness.push_event(PROXY, Event::Client(ClientEvent::Frame(ConnectionId(0), frame)));
         Ok(())
     }
 }

@@ -15,7 +15,7 @@ use selkie_storage::{Disk, MemoryDisk, Storage};
 use selkie_voucher::OwnerKey;
 use tokio::sync::mpsc;
 
-use crate::cluster::{find_relay, get_relay_id};
+use crate::cluster::get_relay_id;
 use crate::damage::damage_record;
 use crate::decoders::build_registry_requests;
 use crate::fixture::{FIRST_EPOCH, ISSUER, MEMBERS, create_paused_runtime};
@@ -115,7 +115,9 @@ fn prepare_files(mutator: &mut Mutator, member_file: &Path) -> Result<Option<Arc
 impl Script<'_> {
     async fn deliver_frames(&self, mut receiver: mpsc::UnboundedReceiver<Frame>) {
         while let Some((sender, relay_id, frame)) = receiver.recv().await {
-            if let (Some(target), Some(peer_frame::Body::Registry(mut message))) = (find_relay(relay_id), frame.body) {
+            if let (Some(target), Some(peer_frame::Body::Registry(mut message))) =
+                (TEST.list_relay_ids().position(|id| id == relay_id), frame.body)
+            {
                 if let Some(
                     registry_message::Body::Replication(encoded) | registry_message::Body::BulkReplication(encoded),
                 ) = &mut message.body

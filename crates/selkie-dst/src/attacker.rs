@@ -3,12 +3,12 @@
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use selkie_client::MessageUid;
+use selkie_harness::make_proof;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{Envelope, MESSAGE_LIMIT, MembershipProof, RequestKind, seal_request, wire};
 use selkie_rln::PublicInputs;
 
-use crate::proofs::make_proof;
 use crate::scenario::{Attack, PHONE_COUNT};
 use crate::world::World;
 
@@ -72,7 +72,7 @@ impl World<'_> {
             ..Default::default()
         };
         let proxy = self.rng.random_range(0..self.scenario.initial_relay_count);
-        if let Some(coordinator) = self.find_relay(coordinator.id) {
+        if let Some(coordinator) = self.harness.find_relay(coordinator.id) {
             self.send_frame(proxy, coordinator, Body::StreamOpen(open));
         }
     }

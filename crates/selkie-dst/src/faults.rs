@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use selkie_harness::Node;
 use selkie_storage::DiskFault;
 
 use crate::Scenario;
-use crate::network::Node;
 use crate::scenario::Fault;
 use crate::world::World;
 

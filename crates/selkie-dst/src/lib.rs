@@ -6,21 +6,17 @@
 
 mod attacker;
 mod faults;
+mod members;
 mod network;
 mod oracle;
-mod phone;
 mod progress;
-mod proofs;
-mod registry;
 mod relay_host;
 mod replicas;
 mod resources;
 mod scenario;
-mod scheduler;
 mod world;
 
 pub use oracle::{Outcome, Totals};
-pub use registry::Registry;
 pub use replicas::run_replicas;
 pub use scenario::Scenario;
 

@@ -196,7 +196,7 @@ impl Oracle {
 
 impl World<'_> {
     pub fn observe_frame(&mut self, sender: usize, receiver: usize, body: &Body) {
-        let mut encoded = self.scheduler.now().as_nanos().to_le_bytes().to_vec();
+        let mut encoded = self.harness.now().as_nanos().to_le_bytes().to_vec();
         body.encode(&mut encoded);
         self.oracle.hasher.update(&encoded);
         self.trace_frame(sender, receiver, body);

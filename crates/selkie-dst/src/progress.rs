@@ -27,9 +27,9 @@ impl World<'_> {
     pub fn schedule_probes(&mut self) -> Duration {
         for round in 1..=ROUND_COUNT {
             let probe = Probe::StartRound { channel: round as usize % CHANNEL_COUNT };
-            self.scheduler.schedule_after(ROUND_INTERVAL * round, Wakeup::Probe(probe));
+            self.harness.schedule_after(ROUND_INTERVAL * round, Wakeup::Probe(probe));
         }
-        self.scheduler.now() + ROUND_INTERVAL * ROUND_COUNT
+        self.harness.now() + ROUND_INTERVAL * ROUND_COUNT
     }
 
     pub fn run_probe(&mut self, probe: Probe) {
@@ -45,7 +45,7 @@ impl World<'_> {
             }
             Probe::ExpectHeight(height) => {
                 for relay in (0..self.relays.len()).filter(|relay| self.scenario.liar != Some(*relay)) {
-                    if self.relays[relay].get_height().is_some_and(|relay_height| relay_height < height) {
+                    if self.get_height(relay).is_some_and(|relay_height| relay_height < height) {
                         self.report_now(format!(
                             "P1: relay {relay} lacks checkpoint {height} after {CHECKPOINT_TIMEOUT:?}"
                         ));
@@ -67,10 +67,10 @@ impl World<'_> {
 
     fn start_round(&mut self, channel: usize) {
         let probe = Probe::ExpectHeight(self.registry.updates.len() as u64);
-        self.scheduler.schedule_after(CHECKPOINT_TIMEOUT, Wakeup::Probe(probe));
+        self.harness.schedule_after(CHECKPOINT_TIMEOUT, Wakeup::Probe(probe));
         for phone in 0..PHONE_COUNT {
             if let Some(uid) = self.send_message(phone, channel) {
-                self.scheduler.schedule_after(PROGRESS_TIMEOUT, Wakeup::Probe(Probe::ExpectAcceptance { phone, uid }));
+                self.harness.schedule_after(PROGRESS_TIMEOUT, Wakeup::Probe(Probe::ExpectAcceptance { phone, uid }));
             }
         }
     }

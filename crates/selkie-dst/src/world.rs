@@ -1,27 +1,25 @@
-//! One run: the machines, the event loop and the steps of the scenario.
+//! One run: the machines, their model for the harness and the steps of the scenario.
 
 use std::time::Duration;
 
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use selkie_client::Invite;
+use selkie_harness::{Harness, Model, Node, Packet, Phone, PhoneEvent, Registry, Route};
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{chain_message, peer_frame::Body};
 use selkie_protocol::{Epoch, Timestamp, wire};
+use selkie_relay::{Action, Event, Lane};
 use selkie_rln::IdentitySecret;
 use selkie_sim::mutator::{get_frame_kind, reflect_message};
 use selkie_sim::relay::LieMode;
 use selkie_sim::world::get_regions;
 
 use crate::faults::Conditions;
-use crate::network::{ConnectionNumber, Connections, Packet};
 use crate::oracle::Oracle;
-use crate::phone::Phone;
 use crate::progress::{PROGRESS_TIMEOUT, Probe};
-use crate::registry::Registry;
-use crate::relay_host::{RelayHost, Work};
+use crate::relay_host::RelayHost;
 use crate::scenario::{CHANNEL_COUNT, Crash, PHONE_COUNT, REPLICA_COUNT, Step};
-use crate::scheduler::Scheduler;
 use crate::{Outcome, Scenario};
 
 pub const FIRST_EPOCH: Epoch = Epoch(30_000_000);
@@ -37,9 +35,7 @@ const DEPARTURE_DELAY: Duration = Duration::from_secs(45);
 #[allow(clippy::large_enum_variant)]
 pub enum Wakeup {
     Step(usize),
-    Arrival { number: ConnectionNumber, side: usize, packet: Packet },
-    Relay { relay: usize, start_count: u64, work: Work },
-    Phone { phone: usize, event: selkie_client::Event },
+    Phone(PhoneEvent),
     Frame { sender: usize, receiver: usize, body: Body },
     Backup,
     Depart { relay: usize },
@@ -48,10 +44,16 @@ pub enum Wakeup {
     Probe(Probe),
 }
 
+impl From<PhoneEvent> for Wakeup {
+    fn from(event: PhoneEvent) -> Self {
+        Self::Phone(event)
+    }
+}
+
 pub struct World<'a> {
     pub scenario: &'a Scenario,
     pub rng: ChaCha8Rng,
-    pub scheduler: Scheduler<Wakeup>,
+    pub harness: Harness<Wakeup>,
     pub test: TestNetwork,
     pub registry: Registry,
     pub relays: Vec<RelayHost>,
@@ -59,13 +61,91 @@ pub struct World<'a> {
     /// The phones' secrets, then the offenders'.
     pub members: Vec<IdentitySecret>,
     pub invites: Vec<Invite>,
-    pub connections: Connections,
     pub conditions: Conditions,
     pub oracle: Oracle,
     new_relay: Option<wire::RelayEntry>,
     /// When the last probe of progress is sent, once they have started.
     last_probe_time: Option<Duration>,
+    /// Is set when the run is over.
+    unmet_obligations: Option<Vec<String>>,
     is_traced: bool,
+}
+
+impl Model for World<'_> {
+    type Timer = Wakeup;
+
+    fn get_harness(&mut self) -> &mut Harness<Wakeup> {
+        &mut self.harness
+    }
+
+    fn handle_timer(&mut self, wakeup: Wakeup) {
+        match wakeup {
+            Wakeup::Step(index) => self.take_step(&self.scenario.steps[index].1),
+            Wakeup::Phone(PhoneEvent { phone, event }) => {
+                self.phones[phone].handle_event(&mut self.harness, event);
+                self.record_deliveries(phone);
+            }
+            Wakeup::Frame { sender, receiver, body } => self.send_frame(sender, receiver, body),
+            Wakeup::Backup => {
+                for host in &mut self.relays {
+                    host.backup = (*host.disk).clone();
+                }
+            }
+            Wakeup::Depart { relay } => {
+                self.relays[relay].has_left = true;
+                self.crash_relay(relay, Crash::Wipe);
+            }
+            Wakeup::Maintain => self.run_maintenance(),
+            Wakeup::Probe(probe) => self.run_probe(probe),
+            Wakeup::CheckObligations => self.unmet_obligations = self.check_obligations(),
+        }
+    }
+
+    fn route_packet(&mut self, route: Route, packet: &mut Packet) -> Option<Duration> {
+        match (route.sender, route.receiver, packet) {
+            (Node::Relay(sender), Node::Relay(receiver), Packet::Peer(frame)) => {
+                self.observe_frame(sender, receiver, frame.body.as_ref()?);
+                self.check_frame_size(sender, receiver, frame.body.as_ref()?);
+            }
+            (Node::Relay(relay), _, packet @ Packet::Open) if self.get_height(relay).is_none() => {
+                *packet = Packet::Close
+            }
+            (Node::Relay(proxy), _, Packet::Proxy(frame)) => self.check_proxy_frame(proxy, frame),
+            _ => {}
+        }
+        Some(self.draw_delay(route))
+    }
+
+    fn is_stalled(&self, route: Route) -> bool {
+        self.conditions.is_blocked(self.scenario, route.sender, route.receiver)
+    }
+
+    fn receive_packet(&mut self, route: Route, packet: Packet) {
+        if let Node::Phone(phone) = route.receiver {
+            self.phones[phone].receive_packet(&mut self.harness, route.number, packet);
+            self.record_deliveries(phone);
+        }
+    }
+
+    fn intercept_event(&mut self, relay: usize, event: Event) -> Option<Event> {
+        self.record_verified_shares(relay);
+        match event {
+            Event::Frame(caller, wire::PeerFrame { body: Some(Body::Registry(message)) }) => {
+                self.call_replica(relay, self.harness.find_relay(caller)?, message);
+                None
+            }
+            event => self.falsify_event(relay, event),
+        }
+    }
+
+    fn intercept_action(&mut self, relay: usize, action: Action) -> Option<Action> {
+        self.relays[relay].falsify_action(action)
+    }
+
+    fn get_task_duration(&mut self, _: Lane) -> Duration {
+        let max_duration_us = if self.rng.random_bool(0.01) { 300_000 } else { 5000 };
+        Duration::from_micros(self.rng.random_range(100..max_duration_us))
+    }
 }
 
 impl<'a> World<'a> {
@@ -82,12 +162,11 @@ impl<'a> World<'a> {
             (0..PHONE_COUNT + scenario.offender_count).map(|_| IdentitySecret::generate(&mut rng)).collect();
         Self {
             scenario,
-            scheduler: Scheduler::new(),
+            harness: Harness::new(test.list_relay_ids(), FIRST_EPOCH.start_time() + scenario.start_offset),
             registry: Registry::new(&test, &members),
             relays: test.relay_keys.iter().cloned().map(RelayHost::new).collect(),
             phones: Vec::new(),
             invites: (0..CHANNEL_COUNT).map(|_| Invite::from_bytes(rng.random())).collect(),
-            connections: Connections::default(),
             conditions: Conditions::default(),
             oracle: Oracle::default(),
             rng,
@@ -95,13 +174,14 @@ impl<'a> World<'a> {
             members,
             new_relay,
             last_probe_time: None,
+            unmet_obligations: None,
             is_traced,
         }
     }
 
     /// The true time.
     pub fn get_time(&self) -> Timestamp {
-        FIRST_EPOCH.start_time() + self.scenario.start_offset + self.scheduler.now()
+        self.harness.get_time()
     }
 
     pub fn run(mut self) -> Outcome {
@@ -112,36 +192,17 @@ impl<'a> World<'a> {
         for phone in 0..PHONE_COUNT {
             self.start_phone(phone);
         }
-        self.scheduler.schedule_at(Duration::ZERO, Wakeup::Maintain);
-        self.scheduler.schedule_at(Scenario::get_backup_time(), Wakeup::Backup);
+        self.harness.schedule_at(Duration::ZERO, Wakeup::Maintain);
+        self.harness.schedule_at(Scenario::get_backup_time(), Wakeup::Backup);
         for (index, (time, _)) in self.scenario.steps.iter().enumerate() {
-            self.scheduler.schedule_at(*time, Wakeup::Step(index));
+            self.harness.schedule_at(*time, Wakeup::Step(index));
         }
-        self.scheduler.schedule_at(self.scenario.get_last_step_time() + REMOVAL_TIMEOUT, Wakeup::CheckObligations);
+        self.harness.schedule_at(self.scenario.get_last_step_time() + REMOVAL_TIMEOUT, Wakeup::CheckObligations);
         loop {
-            match self.scheduler.pop().expect("maintenance never ends") {
-                Wakeup::Step(index) => self.take_step(&self.scenario.steps[index].1),
-                Wakeup::Arrival { number, side, packet } => self.handle_arrival(number, side, packet),
-                Wakeup::Relay { relay, start_count, work } => self.run_work(relay, start_count, work),
-                Wakeup::Phone { phone, event } => self.handle_phone_event(phone, event),
-                Wakeup::Frame { sender, receiver, body } => self.send_frame(sender, receiver, body),
-                Wakeup::Backup => {
-                    for host in &mut self.relays {
-                        host.backup = (*host.disk).clone();
-                    }
-                }
-                Wakeup::Depart { relay } => {
-                    self.relays[relay].has_left = true;
-                    self.crash_relay(relay, Crash::Wipe);
-                }
-                Wakeup::Maintain => self.run_maintenance(),
-                Wakeup::Probe(probe) => self.run_probe(probe),
-                Wakeup::CheckObligations => {
-                    if let Some(unmet_obligations) = self.check_obligations() {
-                        (0..self.relays.len()).for_each(|relay| self.stop_process(relay));
-                        return self.oracle.finish(unmet_obligations);
-                    }
-                }
+            assert!(self.run_step(Duration::MAX), "maintenance never ends");
+            if let Some(unmet_obligations) = self.unmet_obligations.take() {
+                (0..self.relays.len()).for_each(|relay| self.stop_process(relay));
+                return self.oracle.finish(unmet_obligations);
             }
         }
     }
@@ -161,24 +222,24 @@ impl<'a> World<'a> {
             Step::Leave { relay } => {
                 self.registry.remove_relay(self.relays[relay].keys.public_key().as_bytes());
                 let remaining = self.registry.get_lease_end().start_time().duration_since(self.get_time());
-                self.scheduler.schedule_after(remaining + DEPARTURE_DELAY, Wakeup::Depart { relay });
+                self.harness.schedule_after(remaining + DEPARTURE_DELAY, Wakeup::Depart { relay });
             }
         }
     }
 
     pub fn send_frame_later(&mut self, sender: usize, receiver: usize, body: Body) {
-        self.scheduler.schedule_after(Duration::from_millis(300), Wakeup::Frame { sender, receiver, body });
+        self.harness.schedule_after(Duration::from_millis(300), Wakeup::Frame { sender, receiver, body });
     }
 
     fn run_maintenance(&mut self) {
-        self.scheduler.schedule_after(MAINTENANCE_INTERVAL, Wakeup::Maintain);
+        self.harness.schedule_after(MAINTENANCE_INTERVAL, Wakeup::Maintain);
         self.maintain_connections();
         let height = Some(self.registry.updates.len() as u64);
         // A liar that drops its own requests for checkpoints stays behind.
         let tamperer = self.scenario.liar.filter(|_| self.scenario.lie_mode == LieMode::General);
         let initial_relays = (0..self.scenario.initial_relay_count).filter(|relay| Some(*relay) != tamperer);
-        let mut initial_relays = initial_relays.map(|relay| &self.relays[relay]).filter(|host| !host.has_left);
-        if self.registry.is_published() && initial_relays.all(|host| host.get_height() == height) {
+        let mut initial_relays = initial_relays.filter(|&relay| !self.relays[relay].has_left);
+        if self.registry.is_published() && initial_relays.all(|relay| self.get_height(relay) == height) {
             self.oracle.removed_everywhere.clone_from(&self.registry.slashed);
         }
         let replicas: Vec<_> = (0..REPLICA_COUNT).filter(|&replica| self.has_majority(replica)).collect();
@@ -192,7 +253,7 @@ impl<'a> World<'a> {
 
     /// Returns what is unmet once the run is over.
     fn check_obligations(&mut self) -> Option<Vec<String>> {
-        let settling_time = self.scheduler.now() - self.scenario.get_last_step_time();
+        let settling_time = self.harness.now() - self.scenario.get_last_step_time();
         if settling_time == REMOVAL_TIMEOUT {
             self.oracle.totals.add("offenders", self.oracle.list_offenders().len() as u64);
             for violation in self.list_unslashed_offenders() {
@@ -204,22 +265,22 @@ impl<'a> World<'a> {
         {
             let last_probe_time = self.schedule_probes();
             self.last_probe_time = Some(last_probe_time);
-            self.scheduler.schedule_at(last_probe_time + PROGRESS_TIMEOUT + CHECK_INTERVAL, Wakeup::CheckObligations);
+            self.harness.schedule_at(last_probe_time + PROGRESS_TIMEOUT + CHECK_INTERVAL, Wakeup::CheckObligations);
             return None;
         }
-        let settling_time = self.last_probe_time.map_or(settling_time, |time| self.scheduler.now() - time);
-        self.scheduler.schedule_after(CHECK_INTERVAL, Wakeup::CheckObligations);
+        let settling_time = self.last_probe_time.map_or(settling_time, |time| self.harness.now() - time);
+        self.harness.schedule_after(CHECK_INTERVAL, Wakeup::CheckObligations);
         (unmet_obligations.is_empty() || settling_time >= SETTLING_TIMEOUT).then_some(unmet_obligations)
     }
 
     /// Reports `violation` with the current time, by which it can be found in a trace.
     pub fn report_now(&mut self, violation: String) {
-        self.oracle.report(format!("{violation} at {:.3} s", self.scheduler.now().as_secs_f64()));
+        self.oracle.report(format!("{violation} at {:.3} s", self.harness.now().as_secs_f64()));
     }
 
     pub fn trace(&self, line: std::fmt::Arguments<'_>) {
         if self.is_traced {
-            eprintln!("{:9.3} s, epoch {}: {line}", self.scheduler.now().as_secs_f64(), self.get_time().epoch());
+            eprintln!("{:9.3} s, epoch {}: {line}", self.harness.now().as_secs_f64(), self.get_time().epoch());
         }
     }
 

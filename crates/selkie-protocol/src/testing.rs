@@ -76,6 +76,11 @@ impl TestNetwork {
             .expect("a valid network has a first roster")
     }
 
+    /// The relays' ids, in the order of the network file.
+    pub fn list_relay_ids(&self) -> impl Iterator<Item = RelayId> {
+        self.relay_keys.iter().map(RelayKeys::relay_id)
+    }
+
     /// The keys of `relay_id`.
     pub fn get_keys(&self, relay_id: RelayId) -> &RelayKeys {
         self.relay_keys.iter().find(|keys| keys.relay_id() == relay_id).expect("relay_id is in the test network")

@@ -9,6 +9,8 @@ mod coordinator;
 mod event;
 mod fair_queue;
 mod fanout;
+#[cfg(any(test, feature = "testing"))]
+pub mod harness;
 mod key_file;
 mod pacer;
 mod peers;

@@ -1,4 +1,4 @@
-//! Relays joined by in-memory links under a simulated clock. The test itself plays a proxy, and a coordinator that writes to stores.
+//! Relays on the harness, with exact delays. The test itself plays a proxy, and a coordinator that writes to stores.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,16 +9,15 @@ use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, store_message, write_result};
 use selkie_protocol::{
-    CertifiedMessage, Directory, Envelope, Epoch, Hash, MessageId, RejectionCode, RelayId, RelayKeys, Tag, Timestamp,
+    CertifiedMessage, Directory, Envelope, Epoch, Hash, MessageId, RejectionCode, RelayId, Tag, Timestamp,
     get_size_class, hash_bytes, hash_receipt,
 };
-use selkie_rln::{Nullifier, Proof, PublicInputs};
+use selkie_rln::Nullifier;
 use selkie_storage::{MemoryDisk, Storage};
 
+use crate::harness::{FirstByteVerifier, Harness, Model, Node, Packet, Route, create_setup};
 use crate::pacer::WRITE_SLOT;
-use crate::{
-    Action, Event, Now, ProofVerifier, Relay, RelaySetup, Services, TICK_INTERVAL, Task, scan_stored_messages,
-};
+use crate::{Action, Event, Lane, Relay, Services, TICK_INTERVAL, scan_stored_messages};
 
 /// The relays start 20 s before this epoch, so they are intact for it.
 pub const EPOCH: Epoch = Epoch(1000);
@@ -33,21 +32,6 @@ pub const COMMIT_TIME: Duration = WRITE_SLOT.saturating_add(TICK_INTERVAL);
 
 /// Edits or drops (by returning false) a frame from the first relay to the second.
 type FrameFilter = Box<dyn FnMut(RelayId, RelayId, &mut Body) -> bool>;
-
-/// A proof is valid if its first byte is 1.
-struct FirstByteVerifier;
-
-impl ProofVerifier for FirstByteVerifier {
-    fn verify_proofs(&self, batch: &[(PublicInputs, Proof)]) -> Vec<bool> {
-        batch.iter().map(|(_, proof)| proof.as_bytes()[0] == 1).collect()
-    }
-}
-
-enum Input {
-    Frame(RelayId, Box<Body>),
-    Task(Task),
-    Timeout,
-}
 
 /// The bottleneck at which all frames to one relay queue.
 #[derive(Default)]
@@ -86,14 +70,47 @@ pub struct Cluster {
     pub downlinks: BTreeMap<RelayId, Downlink>,
     /// What the relays have sent to the tester, with the sender and the time.
     pub received: Vec<(RelayId, Timestamp, Body)>,
-    running: BTreeMap<RelayId, (Relay, Services)>,
+    harness: Harness<()>,
     /// Relays that keep their links but exchange no frames with the others until the partition heals.
     partitioned: BTreeSet<RelayId>,
-    held_frames: Vec<(RelayId, RelayId, Box<Body>)>,
-    /// By due time and sequence number.
-    inputs: BTreeMap<(Timestamp, u64), (RelayId, Input)>,
     sequence: u64,
-    now: Timestamp,
+}
+
+impl Model for Cluster {
+    type Timer = ();
+
+    fn get_harness(&mut self) -> &mut Harness<()> {
+        &mut self.harness
+    }
+
+    fn route_packet(&mut self, route: Route, packet: &mut Packet) -> Option<Duration> {
+        let Packet::Peer(frame) = packet else { return None };
+        let ([from, to], now) = (self.get_relay_ids(route), self.get_time());
+        let queue_delay = self.downlinks.get_mut(&to).map(|link| link.queue_frame(now, frame.encoded_len() as u64));
+        Some(self.get_latency(from, to) + queue_delay.unwrap_or_default())
+    }
+
+    fn is_stalled(&self, route: Route) -> bool {
+        let [from, to] = self.get_relay_ids(route);
+        from != TESTER && to != TESTER && self.partitioned.contains(&from) != self.partitioned.contains(&to)
+    }
+
+    fn receive_packet(&mut self, route: Route, packet: Packet) {
+        if let Packet::Peer(wire::PeerFrame { body: Some(body) }) = packet {
+            self.received.push((self.get_relay_ids(route)[0], self.get_time(), body));
+        }
+    }
+
+    fn intercept_action(&mut self, relay: usize, mut action: Action) -> Option<Action> {
+        let from = self.harness.get_relay_id(relay);
+        let Action::Send(to, wire::PeerFrame { body: Some(body) }) = &mut action else { return Some(action) };
+        assert!(body.encoded_len() <= 1 << 20, "a frame exceeds the link's limit");
+        (*to != from && (self.filter)(from, *to, body)).then_some(action)
+    }
+
+    fn get_task_duration(&mut self, _: Lane) -> Duration {
+        TASK_TIME
+    }
 }
 
 /// The default scenario has nine relays.
@@ -131,6 +148,9 @@ impl Cluster {
         let cell_layouts = wire::Directory::decode(network.network.genesis.encoded().clone()).unwrap().cell_layouts;
         let directory =
             wire::Directory { relays: relays.collect(), handovers: Vec::new(), cell_layouts }.encode_to_vec();
+        let start_time = EPOCH.start_time() - Duration::from_secs(20);
+        let mut harness = Harness::new(network.list_relay_ids().chain([TESTER]), start_time);
+        harness.wake_interval = Duration::ZERO;
         let mut cluster = Self {
             directory: Directory::decode(&network.network, directory.into()).unwrap(),
             disks: network.relay_keys.iter().map(|keys| (keys.relay_id(), Arc::default())).collect(),
@@ -140,12 +160,9 @@ impl Cluster {
             filter: Box::new(|_, _, _| true),
             downlinks: BTreeMap::new(),
             received: Vec::new(),
-            running: BTreeMap::new(),
+            harness,
             partitioned: BTreeSet::new(),
-            held_frames: Vec::new(),
-            inputs: BTreeMap::new(),
             sequence: 0,
-            now: EPOCH.start_time() - Duration::from_secs(20),
         };
         for relay_id in cluster.list_relays() {
             cluster.start_relay(relay_id);
@@ -155,7 +172,7 @@ impl Cluster {
     }
 
     pub fn get_time(&self) -> Timestamp {
-        self.now
+        self.harness.get_time()
     }
 
     /// A number that no earlier call has returned.
@@ -189,30 +206,22 @@ impl Cluster {
     }
 
     pub fn start_relay(&mut self, relay_id: RelayId) {
-        let keys = RelayKeys::from_seed(self.network.get_keys(relay_id).expose_seed());
-        let setup = RelaySetup {
-            network: self.network.network.clone(),
-            keys: Arc::new(keys),
-            random_seed: hash_bytes(&self.allocate_number().to_le_bytes()),
-            verifier_threads: 1,
-            max_member_connections: 1,
-        };
+        let (index, seed) = (self.get_index(relay_id), self.allocate_number());
+        let peers: Vec<_> = self.list_running().map(|(peer, _)| peer).collect();
         let storage = self.open_storage(relay_id).with_budget(self.disk_budget_bytes);
-        let relay = Relay::new(setup, &storage, self.read_clocks(relay_id)).unwrap();
-        let peers: Vec<_> = self.running.keys().copied().collect();
-        self.running.insert(relay_id, (relay, Services { storage, verifier: Box::new(FirstByteVerifier) }));
-        self.handle_event(relay_id, Event::Frame(relay_id, self.network.make_snapshot(&self.directory)));
-        self.handle_event(relay_id, Event::LinkUp(TESTER));
-        for peer in peers {
+        let services = Services { storage, verifier: Box::new(FirstByteVerifier(1)) };
+        self.apply_skews();
+        self.harness.start_relay(create_setup(&self.network, index, seed), services).unwrap();
+        self.harness.push_event(index, Event::Frame(relay_id, self.network.make_snapshot(&self.directory)));
+        for peer in [TESTER].into_iter().chain(peers) {
             self.connect_link(relay_id, peer);
         }
     }
 
     /// Cuts the relay's power: it loses its memory, its links and whatever it has not synced.
     pub fn kill_relay(&mut self, relay_id: RelayId) {
-        self.running.remove(&relay_id);
+        self.harness.stop_relay(self.get_index(relay_id));
         self.disks[&relay_id].lose_power(0);
-        self.inputs.retain(|_, (recipient, _)| *recipient != relay_id);
         for peer in self.list_relays() {
             self.disconnect_link(relay_id, peer);
         }
@@ -226,60 +235,38 @@ impl Cluster {
     }
 
     pub fn connect_link(&mut self, first: RelayId, second: RelayId) {
-        self.handle_event(first, Event::LinkUp(second));
-        self.handle_event(second, Event::LinkUp(first));
+        self.harness.link_relays(self.get_index(first), self.get_index(second));
+        self.run_for(Duration::ZERO);
     }
 
     pub fn disconnect_link(&mut self, first: RelayId, second: RelayId) {
-        let is_on_link = |from, to| [(first, second), (second, first)].contains(&(from, to));
-        self.inputs.retain(|_, (to, input)| !matches!(input, Input::Frame(from, _) if is_on_link(*from, *to)));
-        self.held_frames.retain(|&(from, to, _)| !is_on_link(from, to));
-        self.handle_event(first, Event::LinkDown(second));
-        self.handle_event(second, Event::LinkDown(first));
+        self.harness.unlink_relays(self.get_index(first), self.get_index(second));
+        self.run_for(Duration::ZERO);
     }
 
     /// Stalls the links between `side` and the other relays. An empty `side` heals the partition.
     pub fn set_partition(&mut self, side: &[RelayId]) {
         self.partitioned = side.iter().copied().collect();
-        for (from, to, body) in std::mem::take(&mut self.held_frames) {
-            self.send_frame(from, to, *body);
-        }
+        self.resume_connections();
     }
 
+    /// Sends `body` on the link from `from` to `to`, without showing it to the filter.
     pub fn send_frame(&mut self, from: RelayId, to: RelayId, body: Body) {
-        if to == TESTER {
-            self.received.push((from, self.now, body));
-        } else if from != TESTER && self.partitioned.contains(&from) != self.partitioned.contains(&to) {
-            self.held_frames.push((from, to, Box::new(body)));
-        } else {
-            let downlink = self.downlinks.get_mut(&to);
-            let delay = downlink.map_or(Duration::ZERO, |link| link.queue_frame(self.now, body.encoded_len() as u64));
-            self.queue_input(to, self.get_latency(from, to) + delay, Input::Frame(from, Box::new(body)));
-        }
-    }
-
-    pub fn run_for(&mut self, duration: Duration) {
-        self.run_until(self.now + duration);
+        self.harness.send_frame(self.get_index(from), self.get_index(to), wire::PeerFrame { body: Some(body) });
     }
 
     /// Ticks as a runtime does for the last 10 s, and every 250 ms before that, to save time.
-    pub fn run_until(&mut self, end_time: Timestamp) {
-        while self.now < end_time {
-            let tick_count = if end_time.duration_since(self.now) > Duration::from_secs(10) { 10 } else { 1 };
-            let interval_ms = TICK_INTERVAL.as_millis() as u64 * tick_count;
-            let tick_time = Timestamp((self.now.0 + 1).next_multiple_of(interval_ms));
-            while let Some(entry) = self.inputs.first_entry().filter(|entry| entry.key().0 <= tick_time.min(end_time)) {
-                self.now = entry.key().0;
-                let (relay_id, input) = entry.remove();
-                self.handle_input(relay_id, input);
-            }
-            self.now = tick_time.min(end_time);
-            if self.now == tick_time {
-                for relay_id in self.list_relays() {
-                    self.handle_event(relay_id, Event::Tick);
-                }
-            }
+    pub fn run_for(&mut self, duration: Duration) {
+        let skipped = duration.saturating_sub(Duration::from_secs(10));
+        self.apply_skews();
+        for (tick_interval, duration) in [(10 * TICK_INTERVAL, skipped), (TICK_INTERVAL, duration - skipped)] {
+            self.harness.set_tick_interval(tick_interval);
+            self.advance_time(duration);
         }
+    }
+
+    pub fn run_until(&mut self, end_time: Timestamp) {
+        self.run_for(end_time.duration_since(self.get_time()));
     }
 
     /// Runs until the stores have had 10 s to reconcile `epoch`.
@@ -289,7 +276,7 @@ impl Cluster {
 
     /// A certified message for [`TAG`] in the current epoch.
     pub fn make_message(&mut self) -> CertifiedMessage {
-        self.make_message_with(self.now.epoch(), TAG.into(), 1)
+        self.make_message_with(self.get_time().epoch(), TAG.into(), 1)
     }
 
     pub fn make_message_with(&mut self, epoch: Epoch, tag: Tag, plaintext_bytes: usize) -> CertifiedMessage {
@@ -378,76 +365,48 @@ impl Cluster {
 
     /// The running relays whose disk has the message.
     pub fn count_copies(&self, id: MessageId) -> usize {
-        self.running.keys().filter(|&&relay_id| self.list_durable_ids(relay_id).contains(&id)).count()
+        self.list_running().filter(|&(relay_id, _)| self.list_durable_ids(relay_id).contains(&id)).count()
     }
 
     /// The total over the running relays.
     pub fn count_verified_proofs(&self) -> u64 {
-        self.running.values().map(|(relay, _)| relay.get_counters().verified_proofs).sum()
+        self.list_running().map(|(_, relay)| relay.get_counters().verified_proofs).sum()
     }
 
     pub fn get_repair_backlog(&self, relay_id: RelayId) -> u64 {
-        self.running[&relay_id].0.get_repair_backlog()
+        self.get_relay(relay_id).get_repair_backlog()
     }
 
     pub fn is_storing(&self, relay_id: RelayId) -> bool {
-        self.running[&relay_id].0.get_heartbeat().is_storing
+        self.get_relay(relay_id).get_heartbeat().is_storing
     }
 
     pub fn get_relay(&self, relay_id: RelayId) -> &Relay {
-        &self.running[&relay_id].0
+        self.harness.get_relay(self.get_index(relay_id)).unwrap()
     }
 
     pub fn open_storage(&self, relay_id: RelayId) -> Storage {
         Storage::new(self.disks[&relay_id].clone()).unwrap()
     }
 
-    fn read_clocks(&self, relay_id: RelayId) -> Now {
-        let skew = self.clock_skews.get(&relay_id).copied().unwrap_or_default();
-        Now { uptime: Duration::from_millis(self.now.0), wall_time: self.now + skew }
+    fn get_index(&self, relay_id: RelayId) -> usize {
+        self.harness.find_relay(relay_id).unwrap()
     }
 
-    fn queue_input(&mut self, relay_id: RelayId, delay: Duration, input: Input) {
-        let sequence = self.allocate_number();
-        self.inputs.insert((self.now + delay, sequence), (relay_id, input));
+    fn get_relay_ids(&self, route: Route) -> [RelayId; 2] {
+        [route.sender, route.receiver].map(|node| match node {
+            Node::Relay(index) => self.harness.get_relay_id(index),
+            Node::Phone(_) => unreachable!("the cluster has no phones"),
+        })
     }
 
-    fn handle_input(&mut self, relay_id: RelayId, input: Input) {
-        let Some((_, services)) = self.running.get(&relay_id) else { return };
-        let event = match input {
-            Input::Frame(from, body) => Event::Frame(from, wire::PeerFrame { body: Some(*body) }),
-            Input::Task(task) => Event::Completed(task(services)),
-            Input::Timeout => return self.flush_relay(relay_id),
-        };
-        self.handle_event(relay_id, event);
+    fn list_running(&self) -> impl Iterator<Item = (RelayId, &Relay)> {
+        self.disks.keys().filter_map(|&relay_id| Some((relay_id, self.harness.get_relay(self.get_index(relay_id))?)))
     }
 
-    fn handle_event(&mut self, relay_id: RelayId, event: Event) {
-        let now = self.read_clocks(relay_id);
-        let Some((relay, _)) = self.running.get_mut(&relay_id) else { return };
-        relay.handle_event(now, event);
-        self.flush_relay(relay_id);
-    }
-
-    fn flush_relay(&mut self, relay_id: RelayId) {
-        let now = self.read_clocks(relay_id);
-        let Some((relay, _)) = self.running.get_mut(&relay_id) else { return };
-        relay.flush(now);
-        if let Some(timeout) = relay.poll_timeout() {
-            let key = (Timestamp(timeout.as_micros().div_ceil(1000) as u64), u64::MAX - u64::from(relay_id.0));
-            self.inputs.insert(key, (relay_id, Input::Timeout));
-        }
-        for action in std::iter::from_fn(|| relay.poll_action()).collect::<Vec<_>>() {
-            match action {
-                Action::Spawn(_, task) => self.queue_input(relay_id, TASK_TIME, Input::Task(task)),
-                Action::Send(peer, wire::PeerFrame { body: Some(mut body) }) if peer != relay_id => {
-                    assert!(body.encoded_len() <= 1 << 20, "a frame exceeds the link's limit");
-                    if (self.filter)(relay_id, peer, &mut body) {
-                        self.send_frame(relay_id, peer, body);
-                    }
-                }
-                _ => {}
-            }
+    fn apply_skews(&mut self) {
+        for (index, relay_id) in self.network.list_relay_ids().enumerate() {
+            self.harness.set_skew(index, self.clock_skews.get(&relay_id).map_or(0, |skew| skew.as_millis() as i64));
         }
     }
 }

@@ -3,7 +3,6 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use selkie_devnet::RelayBlueprint;
 use selkie_protocol::{CellsSection, ZoneSection};
 
 /// An index into [`get_regions`].
@@ -60,15 +59,16 @@ pub fn apportion_regions(count: usize) -> Vec<RegionIndex> {
     (0..count).map(assign_next).collect()
 }
 
-/// Returns cells for Europe, the Americas and Asia-Pacific, without the regions that have none of `relays`.
-pub fn plan_cells(relays: &[RelayBlueprint]) -> CellsSection {
+/// Returns cells for Europe, the Americas and Asia-Pacific, without the regions that are not in `relay_regions`.
+pub fn plan_cells(relay_regions: &[RegionIndex]) -> CellsSection {
     let zones = [
         (2, ["eu-west", "eu-east", "na-east"]),
         (2, ["na-east", "na-west", "eu-west"]),
         (1, ["na-west", "asia-east", "asia-south"]),
     ];
     let create_zone = |(weight, regions): (u32, [&str; 3])| {
-        let present = regions.into_iter().filter(|&name| relays.iter().any(|relay| relay.region == name));
+        let present =
+            regions.into_iter().filter(|&name| relay_regions.iter().any(|&region| REGIONS[region].name == name));
         ZoneSection { weight, regions: present.map(String::from).collect() }
     };
     CellsSection { zones: zones.map(create_zone).into(), ..Default::default() }

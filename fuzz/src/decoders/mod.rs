@@ -161,7 +161,7 @@ fn decode_certificate(input: &[u8]) -> bool {
 }
 
 fn build_checkpoint() -> Bytes {
-    let update = selkie_dst::Registry::new(&TEST, &*MEMBERS).make_checkpoint(&TEST, FIRST_EPOCH.start_time());
+    let update = selkie_harness::Registry::new(&TEST, &*MEMBERS).make_checkpoint(&TEST, FIRST_EPOCH.start_time());
     update.unwrap().checkpoint.unwrap().checkpoint
 }
 

@@ -12,7 +12,7 @@ use std::{io, thread};
 use tokio::runtime::{Builder, Runtime};
 
 /// The least time between two wake-ups for sockets. A delivery waits for about eight of them.
-const WAKE_INTERVAL: Duration = Duration::from_millis(4);
+pub(crate) const WAKE_INTERVAL: Duration = Duration::from_millis(4);
 /// Tokio rounds each timer up to this.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 

@@ -7,7 +7,7 @@ mod cpu_meter;
 mod driver;
 mod environment;
 mod error;
-mod event_loop;
+pub(crate) mod event_loop;
 mod frame_class;
 mod gate;
 mod inbox;

@@ -89,7 +89,7 @@ impl Testbed {
             (parameters.retention_s, parameters.evidence_retention_s) = (retention_s, retention_s);
         }
         let blueprint = Blueprint {
-            cells: world::plan_cells(&relays[..plan.topology.relay_count as usize]),
+            cells: world::plan_cells(&plan.relay_regions[..plan.topology.relay_count as usize]),
             name: &plan.workload.name,
             first_epoch: creation_time.epoch().previous(),
             parameters,

@@ -43,7 +43,7 @@ fn cheap_checks_refuse_before_any_verification() {
     for (admit, expected_code) in cases {
         assert_eq!(harness.send_request(phone, admit), [Refusal(expected_code)]);
     }
-    assert_eq!(harness.relay.get_counters().verified_proofs, 0);
+    assert_eq!(harness.get_relay().get_counters().verified_proofs, 0);
 }
 
 #[test]
@@ -80,7 +80,7 @@ fn reconnect_replaces_the_old_connection_without_a_verification() {
     let old_connection = harness.connect_member(1);
     harness.connect_member(1);
     assert_eq!(harness.take_outputs(old_connection), [Closed]);
-    assert_eq!(harness.relay.get_counters().verified_proofs, 1);
+    assert_eq!(harness.get_relay().get_counters().verified_proofs, 1);
 }
 
 #[test]
@@ -115,7 +115,7 @@ fn admission_queue_is_bounded_and_bad_proofs_fail_no_good_one() {
     harness.handle_burst(phones.iter().enumerate().map(make_event).collect());
     assert_eq!(harness.take_outputs(phones[100]), [Admitted]);
     assert_eq!(harness.take_outputs(phones[MAX_QUEUED_ADMISSIONS]), [Refusal(RejectionCode::Overloaded)]);
-    assert_eq!(harness.relay.get_counters().verified_proofs, MAX_QUEUED_ADMISSIONS as u64);
+    assert_eq!(harness.get_relay().get_counters().verified_proofs, MAX_QUEUED_ADMISSIONS as u64);
 }
 
 #[test]
@@ -199,8 +199,8 @@ fn member_connection_ends_in_the_hour_after_its_admission() {
     let mut harness = Harness::new();
     let member = harness.connect_member(1);
     while harness.send_request(member, KEEPALIVE) == [Keepalive] {
-        assert!(harness.relay.get_time().hour() <= HOUR + 1);
+        assert!(harness.get_relay().get_time().hour() <= HOUR + 1);
         harness.run_for(Duration::from_secs(600));
     }
-    assert!(harness.relay.get_time() >= Timestamp::from_hour(HOUR + 1) + Duration::from_secs(1800));
+    assert!(harness.get_relay().get_time() >= Timestamp::from_hour(HOUR + 1) + Duration::from_secs(1800));
 }

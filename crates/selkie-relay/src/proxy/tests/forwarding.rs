@@ -96,7 +96,7 @@ fn unanswered_stream_times_out() {
 fn held_subscription_is_released_on_time_and_wakes_the_phone_only_for_a_delivery() {
     let mut harness = Harness::new();
     let member = harness.connect_member(1);
-    let release_time = harness.relay.get_time() + Duration::from_secs(60);
+    let release_time = harness.get_relay().get_time() + Duration::from_secs(60);
     harness.send_request(member, harness.make_forward(RequestKind::Subscribe, release_time.0));
     let request_id = harness.next_id;
     harness.run_for(Duration::from_secs(59));
@@ -116,7 +116,7 @@ fn held_subscription_is_released_on_time_and_wakes_the_phone_only_for_a_delivery
 fn disconnect_cancels_open_subscriptions_and_drops_held_ones() {
     let mut harness = Harness::new();
     let member = harness.connect_member(1);
-    let release_time = harness.relay.get_time() + Duration::from_secs(1);
+    let release_time = harness.get_relay().get_time() + Duration::from_secs(1);
     harness.forward_request(member, RequestKind::Subscribe);
     harness.send_request(member, harness.make_forward(RequestKind::Subscribe, release_time.0));
     harness.disconnect_phone(member);

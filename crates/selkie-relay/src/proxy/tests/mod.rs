@@ -11,23 +11,17 @@ use bytes::Bytes;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{chain_message, client_frame, peer_frame, proxy_frame, stream_reply};
 use selkie_protocol::{Rejection, RejectionCode, RelayId, RequestKind, Timestamp, wire};
-use selkie_rln::{IdentitySecret, PROOF_BYTES, Proof, PublicInputs, UpperTree};
+use selkie_rln::{IdentitySecret, PROOF_BYTES, UpperTree};
 use selkie_storage::{MemoryDisk, Storage};
 
 use super::{ClientAction, ClientEvent, ConnectionId};
-use crate::{Action, Event, Now, ProofVerifier, Relay, RelaySetup, Services, TICK_INTERVAL};
+use crate::harness::{self, FirstByteVerifier, Model, Node, Packet, Route, create_setup};
+use crate::{Action, Event, Relay, RelaySetup, Services, TICK_INTERVAL};
 
+const PROXY: usize = 0;
 const HOUR: u64 = 500_000;
 const MAX_MEMBER_CONNECTIONS: usize = 3;
 const VALID_PROOF: [u8; PROOF_BYTES] = [1; PROOF_BYTES];
-
-struct ConstantVerifier;
-
-impl ProofVerifier for ConstantVerifier {
-    fn verify_proofs(&self, batch: &[(PublicInputs, Proof)]) -> Vec<bool> {
-        batch.iter().map(|(_, proof)| *proof.as_bytes() == VALID_PROOF).collect()
-    }
-}
 
 /// What a phone observes.
 #[derive(Debug, PartialEq, Eq)]
@@ -42,9 +36,7 @@ enum Output {
 
 struct Harness {
     network: TestNetwork,
-    relay: Relay,
-    services: Services,
-    uptime: Duration,
+    inner: harness::Harness<()>,
     next_id: u64,
     /// Selects the relay to which requests are forwarded.
     target_index: usize,
@@ -54,22 +46,49 @@ struct Harness {
     cancelled_streams: Vec<u64>,
 }
 
+impl Model for Harness {
+    type Timer = ();
+
+    fn get_harness(&mut self) -> &mut harness::Harness<()> {
+        &mut self.inner
+    }
+
+    fn receive_packet(&mut self, route: Route, packet: Packet) {
+        let (Node::Relay(peer), Packet::Peer(frame)) = (route.receiver, packet) else { return };
+        match frame.body.unwrap() {
+            peer_frame::Body::Ping(ping) if !self.silent_peers.contains(&self.get_relay_id(peer)) => {
+                self.inner.send_frame(peer, PROXY, wire::PeerFrame { body: Some(peer_frame::Body::Pong(ping)) });
+            }
+            peer_frame::Body::StreamOpen(open) => self.opened_streams.push(open),
+            peer_frame::Body::StreamCancel(cancel) => self.cancelled_streams.push(cancel.stream_id),
+            _ => {}
+        }
+    }
+
+    /// Also records what the proxy does on a connection that is closed.
+    fn intercept_action(&mut self, _: usize, action: Action) -> Option<Action> {
+        let (id, output) = match action {
+            Action::Client(ClientAction::Close(id)) => (id, Output::Closed),
+            Action::Client(ClientAction::Send(id, frame)) => (id, describe_frame(frame)),
+            action => return Some(action),
+        };
+        self.outputs.entry(id).or_default().push(output);
+        None
+    }
+}
+
 impl Harness {
     fn new() -> Self {
-        let network = TestNetwork::new(5);
+        let (network, start_time) = (TestNetwork::new(5), Timestamp::from_hour(HOUR) + Duration::from_secs(600));
         let storage = Storage::new(Arc::new(MemoryDisk::new())).unwrap();
-        let setup = RelaySetup {
-            network: network.network.clone(),
-            keys: Arc::new(network.relay_keys[0].clone()),
-            random_seed: [0; 32],
-            verifier_threads: 1,
-            max_member_connections: MAX_MEMBER_CONNECTIONS,
-        };
+        let setup = RelaySetup { max_member_connections: MAX_MEMBER_CONNECTIONS, ..create_setup(&network, PROXY, 0) };
+        let mut inner = harness::Harness::new(network.list_relay_ids(), start_time);
+        inner.wake_interval = Duration::ZERO;
+        inner.start_relay(setup, Services { storage, verifier: Box::new(FirstByteVerifier(VALID_PROOF[0])) }).unwrap();
+        (1..5).for_each(|peer| inner.link_relays(PROXY, peer));
         let mut harness = Self {
-            relay: Relay::new(setup, &storage, get_clocks(Duration::ZERO)).unwrap(),
-            services: Services { storage, verifier: Box::new(ConstantVerifier) },
+            inner,
             network,
-            uptime: Duration::ZERO,
             next_id: 0,
             target_index: 1,
             silent_peers: BTreeSet::new(),
@@ -77,14 +96,17 @@ impl Harness {
             opened_streams: Vec::new(),
             cancelled_streams: Vec::new(),
         };
-        (1..5).for_each(|index| harness.handle_event(Event::LinkUp(harness.get_relay_id(index))));
         harness.install_checkpoint(1, &[]);
         harness.run_for(Duration::from_secs(1));
         harness
     }
 
     fn get_relay_id(&self, index: usize) -> RelayId {
-        self.network.relay_keys[index].relay_id()
+        self.inner.get_relay_id(index)
+    }
+
+    fn get_relay(&self) -> &Relay {
+        self.inner.get_relay(PROXY).unwrap()
     }
 
     fn get_target(&self) -> RelayId {
@@ -92,7 +114,7 @@ impl Harness {
     }
 
     fn install_checkpoint(&mut self, height: u64, slashed_secrets: &[IdentitySecret]) {
-        let (directory, now) = (&self.network.network.genesis, get_clocks(self.uptime).wall_time);
+        let (directory, now) = (&self.network.network.genesis, self.inner.get_time());
         let checkpoint = wire::Checkpoint {
             height,
             time_ms: now.0,
@@ -118,42 +140,15 @@ impl Harness {
     }
 
     /// Handles `events` before any task runs, and then everything that follows from them.
-    fn handle_burst(&mut self, mut events: Vec<Event>) {
-        while !events.is_empty() {
-            events.drain(..).for_each(|event| self.relay.handle_event(get_clocks(self.uptime), event));
-            self.relay.flush(get_clocks(self.uptime));
-            while let Some(action) = self.relay.poll_action() {
-                events.extend(self.perform_action(action));
-            }
-        }
+    fn handle_burst(&mut self, events: Vec<Event>) {
+        events.into_iter().for_each(|event| self.inner.push_event(PROXY, event));
+        self.advance_time(Duration::ZERO);
     }
 
-    fn perform_action(&mut self, action: Action) -> Option<Event> {
-        match action {
-            Action::Spawn(_, task) => return Some(Event::Completed(task(&self.services))),
-            Action::Client(ClientAction::Close(id)) => self.outputs.entry(id).or_default().push(Output::Closed),
-            Action::Client(ClientAction::Send(id, frame)) => {
-                self.outputs.entry(id).or_default().push(describe_frame(frame))
-            }
-            Action::Send(peer, frame) => match frame.body? {
-                peer_frame::Body::Ping(ping) if !self.silent_peers.contains(&peer) => {
-                    return Some(Event::Frame(peer, wire::PeerFrame { body: Some(peer_frame::Body::Pong(ping)) }));
-                }
-                peer_frame::Body::StreamOpen(open) => self.opened_streams.push(open),
-                peer_frame::Body::StreamCancel(cancel) => self.cancelled_streams.push(cancel.stream_id),
-                _ => {}
-            },
-        }
-        None
-    }
-
-    /// Advances time in ticks, but in at most 200 steps.
+    /// Advances time in ticks, but in at most 200 of them.
     fn run_for(&mut self, duration: Duration) {
-        let (end_time, step) = (self.uptime + duration, TICK_INTERVAL.max(duration / 200));
-        while self.uptime < end_time {
-            self.uptime += step;
-            self.handle_event(Event::Tick);
-        }
+        self.inner.set_tick_interval(TICK_INTERVAL.max(duration / 200));
+        self.advance_time(duration);
     }
 
     fn receive_peer_frame(&mut self, peer: RelayId, body: peer_frame::Body) {
@@ -218,10 +213,6 @@ impl Harness {
     fn take_outputs(&mut self, id: ConnectionId) -> Vec<Output> {
         self.outputs.remove(&id).unwrap_or_default()
     }
-}
-
-fn get_clocks(uptime: Duration) -> Now {
-    Now { uptime, wall_time: Timestamp::from_hour(HOUR) + Duration::from_secs(600) + uptime }
 }
 
 fn get_root() -> Bytes {

@@ -1,17 +1,19 @@
 //! A model of the registry: one state, which a replica reaches while it is connected to a majority of the replicas.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::testing::TestNetwork;
-use selkie_protocol::wire::{chain_message, registry_message, registry_request, registry_response};
+use selkie_protocol::wire::{chain_message, peer_frame, registry_message, registry_request, registry_response};
 use selkie_protocol::{
     Directory, Epoch, Evidence, Hash, Rejection, RejectionCode, Roster, Timestamp, encode_nodes, hash_bytes, wire,
 };
-use selkie_rln::{IdentitySecret, MerkleRoot, MerkleTree, TreeNode};
+use selkie_relay::Event;
+use selkie_relay::harness::Harness;
+use selkie_rln::{BUCKET_LEAF_COUNT, IdentitySecret, MerkleRoot, MerkleTree, TreeNode};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 /// Long enough to outlast most faults, and short enough for a roster change to take effect within a run.
@@ -25,7 +27,9 @@ pub struct Registry {
     pub first_root: MerkleRoot,
     /// The members that evidence has removed, by leaf index.
     pub slashed: BTreeSet<usize>,
-    unpublished_slashings: Vec<(usize, IdentitySecret)>,
+    unpublished_slashings: Vec<IdentitySecret>,
+    /// The new leaves of the next checkpoint, by index.
+    pub leaf_changes: BTreeMap<u32, TreeNode>,
     directory: wire::Directory,
     published_directory: Arc<Directory>,
     pub updates: Vec<wire::ChainUpdate>,
@@ -38,7 +42,7 @@ fn to_bytes(node: TreeNode) -> Bytes {
 }
 
 impl Registry {
-    /// All members are in bucket 0, from the first checkpoint on.
+    /// The members have the first leaves, from the first checkpoint on.
     pub fn new(test: &TestNetwork, members: &[IdentitySecret]) -> Self {
         let leaves: Vec<TreeNode> = members.iter().map(|secret| secret.compute_commitment().into()).collect();
         let tree = MerkleTree::from_leaves(&leaves).expect("the members fit into the tree");
@@ -48,6 +52,7 @@ impl Registry {
             tree,
             slashed: BTreeSet::new(),
             unpublished_slashings: Vec::new(),
+            leaf_changes: BTreeMap::new(),
             directory: prost::Message::decode(test.network.genesis.encoded().clone())
                 .expect("the genesis is a directory"),
             published_directory: test.network.genesis.clone(),
@@ -88,25 +93,12 @@ impl Registry {
         let is_directory_new = self.head.directory_hash[..] != hash_bytes(&directory);
         let lease_end_epoch = now.epoch().0 + LEASE_EPOCHS + 1;
         let has_changes =
-            is_directory_new || !self.unpublished_slashings.is_empty() || lease_end_epoch > self.head.lease_end_epoch;
+            is_directory_new || !self.leaf_changes.is_empty() || lease_end_epoch > self.head.lease_end_epoch;
         if !has_changes || now < Timestamp(self.head.time_ms) + CHECKPOINT_INTERVAL {
             return None;
         }
         let slashings = std::mem::take(&mut self.unpublished_slashings);
-        let changes: Vec<_> = slashings.iter().map(|&(index, _)| (index as u32, TreeNode::EMPTY_LEAF)).collect();
-        self.tree.apply_changes(&changes).expect("the leaves are in the tree");
-        let describe_change = |&(index, value): &(u32, TreeNode)| wire::NodeChange {
-            index,
-            value: to_bytes(value),
-            previous: to_bytes(self.leaves[index as usize]),
-        };
-        let bucket_root = to_bytes(self.tree.get_bucket_root(0).expect("bucket 0 exists"));
-        let delta = wire::TreeDelta {
-            leaves: changes.iter().map(describe_change).collect(),
-            bucket_roots: vec![wire::NodeChange { index: 0, value: bucket_root, previous: Bytes::new() }],
-            leaves_omitted: self.updates.is_empty(),
-        };
-        let delta = Bytes::from(delta.encode_to_vec());
+        let delta = Bytes::from(self.apply_leaf_changes().encode_to_vec());
         self.head = wire::Checkpoint {
             height: self.head.height + 1,
             time_ms: now.0,
@@ -115,7 +107,7 @@ impl Registry {
             directory_hash: hash_bytes(&directory).to_vec().into(),
             lease_end_epoch,
             delta_hash: hash_bytes(&delta).to_vec().into(),
-            slashed_secrets: slashings.iter().map(|(_, secret)| secret.expose_bytes().to_vec().into()).collect(),
+            slashed_secrets: slashings.iter().map(|secret| secret.expose_bytes().to_vec().into()).collect(),
             ..wire::Checkpoint::default()
         };
         self.published_directory =
@@ -125,6 +117,43 @@ impl Registry {
         let directory = if is_directory_new { directory } else { Bytes::new() };
         self.updates.push(wire::ChainUpdate { checkpoint: Some(signed), delta, directory });
         self.updates.last().cloned()
+    }
+
+    fn apply_leaf_changes(&mut self) -> wire::TreeDelta {
+        let (changes, is_bulk_load) = (Vec::from_iter(std::mem::take(&mut self.leaf_changes)), self.updates.is_empty());
+        let describe_leaf = |&(index, value): &(u32, TreeNode)| {
+            let previous = to_bytes(self.tree.get_leaf(index).expect("the leaf is in the tree"));
+            wire::NodeChange { index, value: to_bytes(value), previous }
+        };
+        let leaves = changes.iter().map(describe_leaf).collect();
+        self.tree.apply_changes(&changes).expect("the leaves are in the tree");
+        let loaded_indices = (0..self.leaves.len() as u32).filter(|_| is_bulk_load);
+        let leaf_indices = changes.iter().map(|&(index, _)| index).chain(loaded_indices);
+        let describe_bucket = |index| {
+            wire::NodeChange::new(
+                index,
+                self.tree.get_bucket_root(index).expect("the bucket is in the tree").as_bytes(),
+            )
+        };
+        let bucket_indices = BTreeSet::from_iter(leaf_indices.map(|index| index / BUCKET_LEAF_COUNT));
+        let bucket_roots = bucket_indices.into_iter().map(describe_bucket).collect();
+        wire::TreeDelta { leaves, bucket_roots, leaves_omitted: is_bulk_load }
+    }
+
+    /// The frame in which a replica sends `body`.
+    pub fn wrap_message(body: chain_message::Body) -> wire::PeerFrame {
+        wire::PeerFrame { body: Some(peer_frame::Body::Chain(wire::ChainMessage { body: Some(body) })) }
+    }
+
+    /// Answers `event` if it is a frame for the replica of `relay`, and otherwise returns it.
+    pub fn serve_event<T>(&mut self, harness: &mut Harness<T>, relay: usize, event: Event) -> Option<Event> {
+        let Event::Frame(caller, wire::PeerFrame { body: Some(peer_frame::Body::Registry(message)) }) = event else {
+            return Some(event);
+        };
+        for body in self.handle_message(message, true) {
+            harness.send_frame(relay, harness.find_relay(caller)?, Self::wrap_message(body));
+        }
+        None
     }
 
     /// A replica's answers to `message`. Without `has_majority` it answers no call.
@@ -146,9 +175,11 @@ impl Registry {
 
     fn answer_call(&mut self, request: Option<wire::RegistryRequest>) -> Result<registry_response::Body, Rejection> {
         match request.and_then(|request| request.body) {
-            Some(registry_request::Body::GetBucket(wire::GetBucket { bucket_index: 0 })) => {
-                let leaves = encode_nodes(&self.tree.get_leaves());
-                Ok(registry_response::Body::Bucket(wire::Bucket { bucket_index: 0, height: self.head.height, leaves }))
+            Some(registry_request::Body::GetBucket(wire::GetBucket { bucket_index })) => {
+                let bucket =
+                    self.tree.get_bucket(bucket_index).map_err(|error| Rejection::malformed(error.to_string()))?;
+                let (height, leaves) = (self.head.height, encode_nodes(&bucket.get_leaves()));
+                Ok(registry_response::Body::Bucket(wire::Bucket { bucket_index, height, leaves }))
             }
             Some(registry_request::Body::Slash(evidence)) => {
                 let secret = Evidence::from_wire(&evidence)?.secret().clone();
@@ -157,7 +188,8 @@ impl Registry {
                 let index =
                     index.ok_or_else(|| Rejection::new(RejectionCode::Conflict, "the commitment is unknown"))?;
                 if self.slashed.insert(index) {
-                    self.unpublished_slashings.push((index, secret));
+                    self.unpublished_slashings.push(secret);
+                    self.leaf_changes.insert(index as u32, TreeNode::EMPTY_LEAF);
                 }
                 let status = wire::MemberStatus { state: wire::MemberState::Slashed.into(), ..Default::default() };
                 Ok(registry_response::Body::MemberStatus(status))

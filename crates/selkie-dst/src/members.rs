@@ -1,0 +1,60 @@
+//! The honest members: their phones' starts, sends and deliveries.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use selkie_client::{ClientCore, Environment, Identity, MessageUid, Store};
+use selkie_harness::{HashProver, Phone};
+use selkie_protocol::Timestamp;
+use selkie_sim::world::get_regions;
+
+use crate::world::World;
+
+/// The first phone's clock is right. The others' are off by up to this.
+const MAX_SKEW_MS: i64 = 300_000;
+
+impl World<'_> {
+    pub fn start_phone(&mut self, index: usize) {
+        let environment = Environment {
+            proofs: Arc::new(HashProver),
+            region: Some(get_regions()[self.scenario.phone_regions[index]].name.into()),
+            ..Environment::new(self.test.network.clone())
+        };
+        let skew_ms = if index == 0 { 0 } else { self.rng.random_range(-MAX_SKEW_MS..MAX_SKEW_MS) };
+        let now = Timestamp(self.get_time().0.saturating_add_signed(skew_ms));
+        let identity = Identity { secret: self.members[index].clone(), ..Identity::generate(&mut self.rng) };
+        let mut create_core = || {
+            let mut core = ClientCore::new(
+                Store::open_in_memory(&self.test.network.id)?,
+                environment.clone(),
+                self.rng.random(),
+                now,
+            )?;
+            core.adopt_identity(now, identity.clone(), index as u32)?;
+            self.invites
+                .iter()
+                .enumerate()
+                .try_for_each(|(channel, invite)| core.join_channel(now, &channel.to_string(), invite))?;
+            Ok::<_, selkie_client::Error>(core)
+        };
+        let core = create_core().expect("a phone starts on an empty store");
+        self.phones.push(Phone::new(index, core, skew_ms, self.rng.random()));
+        self.phones[index].perform_actions(&mut self.harness);
+    }
+
+    pub fn send_message(&mut self, phone: usize, channel: usize) -> Option<MessageUid> {
+        let (now, payload) =
+            (self.phones[phone].read_clock(&self.harness), vec![0; if self.rng.random_bool(0.05) { 5000 } else { 50 }]);
+        let result = self.phones[phone].core.send(now, &channel.to_string(), &payload);
+        match &result {
+            Ok(uid) => _ = self.oracle.sent.insert(*uid, phone),
+            Err(error) => self.oracle.report(format!("phone {phone} cannot queue a message: {error}")),
+        }
+        self.phones[phone].perform_actions(&mut self.harness);
+        result.ok()
+    }
+
+    pub fn record_deliveries(&mut self, phone: usize) {
+        self.phones[phone].take_messages().for_each(|message| self.oracle.record_delivery(phone, message.id));
+    }
+}

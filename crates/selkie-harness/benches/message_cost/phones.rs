@@ -1,0 +1,184 @@
+//! A shard's phones: what their users do, and whether each message is accepted and delivered exactly once.
+
+use std::collections::{BTreeMap, HashSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rand::RngExt;
+use selkie_client::{ClientCore, Environment, Identity, Invite, MessageUid, SendState, Store};
+use selkie_harness::{Harness, HashProver, Node, Phone};
+use selkie_sim::history::MessageKey;
+use selkie_sim::payload::{decode_payload, encode_payload};
+use selkie_sim::plan::derive_rng;
+use selkie_sim::world::get_regions;
+
+use crate::Setup;
+use crate::shard::Timer;
+use crate::timeline::{EPOCH_S, PHONE_START_S, WORKLOAD_START_S};
+
+/// The app calls `prepare` this long before a send.
+const TYPING_TIME: Duration = Duration::from_secs(2);
+
+pub enum Step {
+    Start { channels: Vec<u32> },
+    Prepare,
+    Send { message_index: usize },
+    Suspend,
+    Resume,
+}
+
+struct User {
+    phone: Phone,
+    /// The messages that are not accepted yet, with their send times.
+    pending: Vec<(MessageUid, Duration)>,
+    /// A message from before this time does not count for the latency.
+    resume_time: Duration,
+}
+
+#[derive(Default)]
+pub struct Outcomes {
+    delivery_latencies: Vec<Duration>,
+    acceptance_latencies: Vec<Duration>,
+    sent_count: usize,
+    /// Indices of messages and phones.
+    missing_deliveries: HashSet<(usize, usize)>,
+}
+
+pub struct Phones<'a> {
+    setup: &'a Setup,
+    environment: Environment,
+    users: BTreeMap<usize, Box<User>>,
+    pub outcomes: Outcomes,
+}
+
+fn derive_invite(channel: u32) -> Invite {
+    Invite::generate(&mut derive_rng(0, "invite", channel.into()))
+}
+
+fn convert_time(workload_time_ms: i64) -> Duration {
+    Duration::from_secs(WORKLOAD_START_S.into()) + Duration::from_millis(workload_time_ms as u64)
+}
+
+impl<'a> Phones<'a> {
+    /// Schedules the steps of the phones of `shard`.
+    pub fn new(setup: &'a Setup, shard: usize, harness: &mut Harness<Timer>) -> Self {
+        let is_local = |phone: &u32| setup.find_shard(Node::Phone(*phone as usize)) == shard;
+        let mut schedule_step = |time, phone: u32, step| harness.schedule_at(time, Timer::Step(phone as usize, step));
+        let (plan, mut outcomes) = (&setup.plan, Outcomes::default());
+        let mut channels = vec![Vec::new(); setup.secrets.len()];
+        for (channel, subscribers) in (0..).zip(&plan.topology.subscribers) {
+            subscribers.iter().for_each(|&phone| channels[phone as usize].push(channel));
+        }
+        for (phone, channels) in (0..).zip(channels).filter(|(phone, _)| is_local(phone)) {
+            let mut rng = derive_rng(0, "steps", phone.into());
+            let mut draw_time =
+                |range: Range<u32>| Duration::from_secs_f64(rng.random_range(range.start.into()..range.end.into()));
+            schedule_step(draw_time(PHONE_START_S), phone, Step::Start { channels });
+            // In a short run too, each phone fetches the epoch's root once, and not for its first message.
+            schedule_step(draw_time(EPOCH_S.start..EPOCH_S.start + 30), phone, Step::Prepare);
+        }
+        for absence in plan.members.absences.iter().filter(|absence| is_local(&absence.member)) {
+            schedule_step(convert_time(absence.start_ms), absence.member, Step::Suspend);
+            schedule_step(convert_time(absence.end_ms.min(plan.get_duration_ms())), absence.member, Step::Resume);
+        }
+        for (message_index, message) in setup.schedule.iter().enumerate() {
+            let Some(sender) = message.sender else { continue };
+            if is_local(&sender) {
+                schedule_step(convert_time(message.time_ms) - TYPING_TIME, sender, Step::Prepare);
+                schedule_step(convert_time(message.time_ms), sender, Step::Send { message_index });
+            }
+            let subscribers = plan.topology.subscribers[message.channel as usize].iter().copied().filter(is_local);
+            outcomes.missing_deliveries.extend(subscribers.map(|phone| (message_index, phone as usize)));
+        }
+        let environment = Environment::new(setup.test.network.clone());
+        let environment = Environment { proofs: Arc::new(HashProver), keeps_history: false, ..environment };
+        Self { setup, environment, users: BTreeMap::new(), outcomes }
+    }
+
+    pub fn take_step(&mut self, harness: &mut Harness<Timer>, index: usize, step: Step) -> selkie_client::Result<()> {
+        let now = harness.get_time();
+        if let Step::Start { .. } = step {
+            let (mut rng, region) =
+                (derive_rng(0, "phone", index as u64), &get_regions()[self.setup.phone_regions[index]]);
+            let environment = Environment { region: Some(region.name.into()), ..self.environment.clone() };
+            let mut core =
+                ClientCore::new(Store::open_in_memory(&environment.network.id)?, environment, rng.random(), now)?;
+            let identity = Identity { secret: self.setup.secrets[index].clone(), ..Identity::generate(&mut rng) };
+            core.adopt_identity(now, identity, index as u32)?;
+            let phone = Phone::new(index, core, 0, rng.random());
+            self.users.insert(index, Box::new(User { phone, pending: Vec::new(), resume_time: harness.now() }));
+        }
+        let user = self.users.get_mut(&index).expect("a phone's first step is its start");
+        let core = &mut user.phone.core;
+        match step {
+            Step::Start { channels } => {
+                for channel in channels {
+                    core.join_channel(now, &channel.to_string(), &derive_invite(channel))?;
+                }
+            }
+            Step::Prepare => core.prepare(now),
+            Step::Send { message_index } => {
+                let message = &self.setup.schedule[message_index];
+                let payload = encode_payload(MessageKey(message_index as u64), message.size as usize);
+                user.pending.push((core.send_to(now, &derive_invite(message.channel), &payload)?, harness.now()));
+                self.outcomes.sent_count += 1;
+            }
+            Step::Suspend => core.suspend(now),
+            Step::Resume => {
+                core.resume(now);
+                user.resume_time = harness.now();
+            }
+        }
+        self.update_phone(harness, index, Phone::perform_actions);
+        Ok(())
+    }
+
+    /// Calls `update`, and records the acceptances and deliveries that it causes.
+    pub fn update_phone(
+        &mut self,
+        harness: &mut Harness<Timer>,
+        index: usize,
+        update: impl FnOnce(&mut Phone, &mut Harness<Timer>),
+    ) {
+        let User { phone, pending, resume_time } = &mut **self.users.get_mut(&index).expect("the phone is started");
+        let (outcomes, now, revision) = (&mut self.outcomes, harness.now(), phone.core.get_revision());
+        update(phone, harness);
+        if phone.core.get_revision() == revision {
+            return;
+        }
+        let accepted = pending
+            .extract_if(.., |(uid, _)| matches!(phone.core.get_send_state(*uid), Ok(SendState::Accepted { .. })));
+        outcomes.acceptance_latencies.extend(accepted.map(|(_, send_time)| now - send_time));
+        for message in phone.take_messages() {
+            let message_index = decode_payload(&message.payload).0 as usize;
+            let is_expected = outcomes.missing_deliveries.remove(&(message_index, index));
+            assert!(
+                is_expected,
+                "P4: phone {index} received message {message_index} twice, altered or without subscribing"
+            );
+            let send_time = convert_time(self.setup.schedule[message_index].time_ms);
+            outcomes.delivery_latencies.extend((send_time >= *resume_time).then(|| now - send_time));
+        }
+    }
+}
+
+/// Prints the latencies, and fails unless every message was accepted and reached all its subscribers.
+pub fn report_outcomes(shards: &[&Outcomes]) -> Result<()> {
+    let deliveries = Vec::from_iter(shards.iter().flat_map(|outcomes| &outcomes.delivery_latencies));
+    let acceptances = Vec::from_iter(shards.iter().flat_map(|outcomes| &outcomes.acceptance_latencies));
+    let pending_count = shards.iter().map(|outcomes| outcomes.sent_count).sum::<usize>() - acceptances.len();
+    let missing_count: usize = shards.iter().map(|outcomes| outcomes.missing_deliveries.len()).sum();
+    for (name, mut latencies) in [("deliveries", deliveries), ("acceptances", acceptances)] {
+        latencies.sort_unstable();
+        ensure!(!latencies.is_empty(), "the run has no {name}");
+        let [p50, p99, p999] = [500, 990, 999].map(|permille| latencies[latencies.len() * permille / 1000].as_millis());
+        println!("{} {name}: p50 {p50} ms, p99 {p99} ms, p99.9 {p999} ms", latencies.len());
+    }
+    ensure!(
+        pending_count + missing_count == 0,
+        "P4: {pending_count} messages are pending and {missing_count} deliveries are missing"
+    );
+    Ok(())
+}

@@ -1,0 +1,217 @@
+//! The machine that a relay runs on: an event loop, the lanes' workers, two clocks and one core.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::time::Duration;
+
+use selkie_protocol::{RelayId, Timestamp};
+use selkie_storage::StorageError;
+
+use super::scheduler::ItemKey;
+use super::{ConnectionNumber, Harness, Item, Model, Node, Packet, Work};
+use crate::{Action, ClientAction, Event, Lane, Now, Relay, RelaySetup, Services, Task};
+
+struct Process {
+    relay: Relay,
+    services: Services,
+    /// The next burst.
+    inbox: Vec<Event>,
+    /// When each worker of each lane finishes its last task.
+    worker_end_times: BTreeMap<Lane, Vec<Duration>>,
+    /// In the order of their end times.
+    tasks: VecDeque<(Duration, Lane, Task)>,
+    last_tick_time: Duration,
+    /// Until then the event loop notices neither frames nor its tick.
+    sleep_end_time: Duration,
+}
+
+impl Process {
+    fn get_wake_time(&self, tick_interval: Duration) -> Duration {
+        let input_time = if self.inbox.is_empty() { self.last_tick_time + tick_interval } else { Duration::ZERO };
+        // Tokio rounds timers up to milliseconds.
+        let round_up = |time: Duration| Duration::from_millis(time.as_nanos().div_ceil(1_000_000) as u64);
+        let interrupt_times = [self.relay.poll_timeout().map(round_up), self.tasks.front().map(|(time, ..)| *time)];
+        interrupt_times.into_iter().flatten().fold(input_time.max(self.sleep_end_time), Duration::min)
+    }
+
+    fn submit_task(&mut self, lane: Lane, task: Task, start_time: Duration, duration: Duration) {
+        let end_time = self.worker_end_times.get_mut(&lane).into_iter().flatten().min().expect("a lane has a worker");
+        *end_time = start_time.max(*end_time) + duration;
+        self.tasks.insert(self.tasks.partition_point(|(time, ..)| time <= end_time), (*end_time, lane, task));
+    }
+
+    /// Takes the waiting events, behind a tick if one is due.
+    fn take_burst(&mut self, now: Duration, tick_interval: Duration) -> impl Iterator<Item = Event> + use<> {
+        let tick_count = ((now - self.last_tick_time).as_nanos() / tick_interval.as_nanos()) as u32;
+        self.last_tick_time += tick_interval * tick_count;
+        (tick_count > 0).then_some(Event::Tick).into_iter().chain(std::mem::take(&mut self.inbox))
+    }
+}
+
+pub(super) struct Host {
+    pub relay_id: RelayId,
+    /// By the peer's index.
+    pub links: HashMap<usize, ConnectionNumber>,
+    process: Option<Process>,
+    is_paused: bool,
+    skew_ms: i64,
+    /// When the core has done all the work charged to it.
+    cpu_idle_time: Duration,
+    wake_up: Option<ItemKey>,
+}
+
+impl Host {
+    pub fn new(relay_id: RelayId) -> Self {
+        let (links, cpu_idle_time) = Default::default();
+        Self { relay_id, links, process: None, is_paused: false, skew_ms: 0, cpu_idle_time, wake_up: None }
+    }
+}
+
+impl<T> Harness<T> {
+    /// Starts a relay, without links, on the host of `setup.keys`.
+    pub fn start_relay(&mut self, setup: RelaySetup, services: Services) -> Result<(), StorageError> {
+        let (index, verifier_threads) = (self.indices[&setup.keys.relay_id()], setup.verifier_threads);
+        let count_workers = |lane| if lane == Lane::MessageProofs { verifier_threads } else { 1 };
+        self.hosts[index].process = Some(Process {
+            relay: Relay::new(setup, &services.storage, self.read_clocks(index))?,
+            services,
+            inbox: vec![Event::Tick],
+            worker_end_times: Lane::ALL.map(|lane| (lane, vec![Duration::ZERO; count_workers(lane)])).into(),
+            tasks: VecDeque::new(),
+            last_tick_time: self.now(),
+            sleep_end_time: Duration::ZERO,
+        });
+        self.schedule_wake_up(index);
+        Ok(())
+    }
+
+    /// Kills the process of `relay`, with its unfinished tasks, and closes its connections. Returns its state machine.
+    pub fn stop_relay(&mut self, relay: usize) -> Option<Relay> {
+        self.close_connections(Node::Relay(relay));
+        self.hosts[relay].links.clear();
+        self.hosts[relay].process.take().map(|process| process.relay)
+    }
+
+    /// The state machine of `relay`, if it is started.
+    pub fn get_relay(&self, relay: usize) -> Option<&Relay> {
+        self.hosts[relay].process.as_ref().map(|process| &process.relay)
+    }
+
+    /// Whether `relay` is started and not paused.
+    pub fn is_running(&self, relay: usize) -> bool {
+        self.hosts[relay].process.is_some() && !self.hosts[relay].is_paused
+    }
+
+    /// Freezes or resumes all threads of `relay`. Its connections stay open.
+    pub fn set_paused(&mut self, relay: usize, is_paused: bool) {
+        self.hosts[relay].is_paused = is_paused;
+        self.schedule_wake_up(relay);
+    }
+
+    /// Sets how far the wall clock of `relay` is ahead.
+    pub fn set_skew(&mut self, relay: usize, skew_ms: i64) {
+        self.hosts[relay].skew_ms = skew_ms;
+    }
+
+    /// Ticks less often than the runtime, so that a test can skip idle time.
+    pub fn set_tick_interval(&mut self, tick_interval: Duration) {
+        self.tick_interval = tick_interval;
+        (0..self.hosts.len()).for_each(|relay| self.schedule_wake_up(relay));
+    }
+
+    /// Adds `event` to the next burst of `relay`, if it is started.
+    pub fn push_event(&mut self, relay: usize, event: Event) {
+        if let Some(process) = &mut self.hosts[relay].process {
+            process.inbox.push(event);
+            self.schedule_wake_up(relay);
+        }
+    }
+
+    /// The first time from now at which the core of `relay` is idle.
+    pub fn get_cpu_idle_time(&self, relay: usize) -> Duration {
+        self.hosts[relay].cpu_idle_time.max(self.now())
+    }
+
+    fn read_clocks(&self, relay: usize) -> Now {
+        let uptime = self.get_cpu_idle_time(relay);
+        let wall_time_ms = (self.start_time + uptime).0.saturating_add_signed(self.hosts[relay].skew_ms);
+        Now { uptime, wall_time: Timestamp(wall_time_ms) }
+    }
+
+    fn get_process(&mut self, relay: usize) -> &mut Process {
+        self.hosts[relay].process.as_mut().expect("a model does not stop a relay during its wake-up")
+    }
+
+    fn schedule_wake_up(&mut self, relay: usize) {
+        let (idle_time, host) = (self.get_cpu_idle_time(relay), &mut self.hosts[relay]);
+        let process = host.process.as_ref().filter(|_| !host.is_paused);
+        let wake_time = process.map(|process| process.get_wake_time(self.tick_interval).max(idle_time));
+        if wake_time != host.wake_up.map(|(time, _)| time) {
+            host.wake_up.inspect(|&key| self.scheduler.cancel_item(key));
+            host.wake_up = wake_time.map(|time| self.scheduler.schedule_at(time, Item::WakeUp(relay)));
+        }
+    }
+}
+
+/// Runs the tasks that end now, and then a burst unless they have occupied the core.
+pub(super) fn wake_relay(model: &mut impl Model, relay: usize) {
+    let (now, harness) = (model.get_harness().now(), model.get_harness());
+    harness.hosts[relay].wake_up.take().inspect(|&key| harness.scheduler.cancel_item(key));
+    if !harness.is_running(relay) {
+        return;
+    }
+    while let Some((_, lane, task)) = model.get_harness().get_process(relay).tasks.pop_front_if(|task| task.0 <= now) {
+        model.start_work(Work::Task(lane));
+        run_work(model, relay, |process, _| {
+            process.inbox.push(Event::Completed(task(&process.services)));
+            process.sleep_end_time = now;
+        });
+    }
+    if model.get_harness().get_cpu_idle_time(relay) == now {
+        run_burst(model, relay);
+    }
+    model.get_harness().schedule_wake_up(relay);
+}
+
+fn run_burst(model: &mut impl Model, relay: usize) {
+    let harness = model.get_harness();
+    let (now, tick_interval) = (harness.now(), harness.tick_interval);
+    harness.get_process(relay).sleep_end_time = now + harness.wake_interval;
+    for event in harness.get_process(relay).take_burst(now, tick_interval) {
+        if let Some(event) = model.intercept_event(relay, event) {
+            model.start_work(Work::Event(&event));
+            run_work(model, relay, |process, now| process.relay.handle_event(now, event));
+        }
+    }
+    model.start_work(Work::Flush);
+    run_work(model, relay, |process, now| process.relay.flush(now));
+}
+
+/// Runs and charges `work`, and carries out the actions that it has queued.
+fn run_work(model: &mut impl Model, relay: usize, work: impl FnOnce(&mut Process, Now)) {
+    let now = model.get_harness().read_clocks(relay);
+    work(model.get_harness().get_process(relay), now);
+    let cpu_time = model.finish_work(relay);
+    model.get_harness().hosts[relay].cpu_idle_time = now.uptime + cpu_time;
+    while let Some(action) = model.get_harness().get_process(relay).relay.poll_action() {
+        if let Some(action) = model.intercept_action(relay, action) {
+            perform_action(model, relay, action);
+        }
+    }
+}
+
+pub(super) fn perform_action(model: &mut impl Model, relay: usize, action: Action) {
+    let (harness, node) = (model.get_harness(), Node::Relay(relay));
+    match action {
+        Action::Send(relay_id, frame) => {
+            if let Some(receiver) = harness.find_relay(relay_id) {
+                harness.send_frame(relay, receiver, frame);
+            }
+        }
+        Action::Client(ClientAction::Send(id, frame)) => harness.send_packet(id.0, node, Packet::Proxy(frame)),
+        Action::Client(ClientAction::Close(id)) => harness.send_packet(id.0, node, Packet::Close),
+        Action::Spawn(lane, task) => {
+            let (start_time, duration) = (harness.get_cpu_idle_time(relay), model.get_task_duration(lane));
+            model.get_harness().get_process(relay).submit_task(lane, task, start_time, duration);
+        }
+    }
+}

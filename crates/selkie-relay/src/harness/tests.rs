@@ -1,0 +1,110 @@
+//! The harness's own timing, as seen by a scripted peer that pings one relay.
+
+use selkie_protocol::wire::{self, peer_frame::Body};
+use selkie_storage::{MemoryDisk, Storage};
+
+use super::*;
+use crate::Services;
+
+const RELAY: usize = 0;
+const PEER: usize = 1;
+const MILLISECOND: Duration = Duration::from_millis(1);
+/// The relay's start is over by then.
+const START_TIME: Duration = Duration::from_millis(100);
+
+struct Pinger {
+    harness: Harness<()>,
+    work_time: Duration,
+    is_stalled: bool,
+    /// The sequence number of each pong, and its arrival time since [`START_TIME`].
+    pongs: Vec<(u64, Duration)>,
+}
+
+impl Pinger {
+    fn start() -> Self {
+        let test = TestNetwork::new(5);
+        let mut harness = Harness::new(test.list_relay_ids(), Timestamp(0));
+        let storage = Storage::new(Arc::new(MemoryDisk::new())).unwrap();
+        let services = Services { storage, verifier: Box::new(FirstByteVerifier(0)) };
+        harness.start_relay(create_setup(&test, RELAY, 0), services).unwrap();
+        harness.link_relays(RELAY, PEER);
+        harness.set_tick_interval(Duration::from_secs(10));
+        let mut pinger = Self { harness, work_time: Duration::ZERO, is_stalled: false, pongs: Vec::new() };
+        pinger.advance_time(START_TIME);
+        pinger
+    }
+
+    /// Sends a ping in each of `count` milliseconds, and waits for a second.
+    fn send_pings(&mut self, count: u64) {
+        for sequence in 0..count {
+            let body = Some(Body::Ping(wire::Heartbeat { sequence, ..Default::default() }));
+            self.harness.send_frame(PEER, RELAY, wire::PeerFrame { body });
+            self.advance_time(MILLISECOND);
+        }
+        self.advance_time(Duration::from_millis(1000 - count));
+    }
+}
+
+impl Model for Pinger {
+    type Timer = ();
+
+    fn get_harness(&mut self) -> &mut Harness<()> {
+        &mut self.harness
+    }
+
+    fn is_stalled(&self, _: Route) -> bool {
+        self.is_stalled
+    }
+
+    fn receive_packet(&mut self, _: Route, packet: Packet) {
+        if let Packet::Peer(wire::PeerFrame { body: Some(Body::Pong(heartbeat)) }) = packet {
+            self.pongs.push((heartbeat.sequence, self.harness.now() - START_TIME));
+        }
+    }
+
+    fn finish_work(&mut self, _: usize) -> Duration {
+        self.work_time
+    }
+}
+
+#[test]
+fn frames_that_follow_a_wake_up_share_the_next_one() {
+    let mut pinger = Pinger::start();
+    pinger.send_pings(3);
+    assert_eq!(pinger.pongs, [(0, Duration::ZERO), (1, WAKE_INTERVAL), (2, WAKE_INTERVAL)]);
+}
+
+#[test]
+fn cpu_time_delays_outgoing_packets_and_the_next_burst() {
+    let mut pinger = Pinger::start();
+    pinger.work_time = 10 * MILLISECOND;
+    pinger.send_pings(3);
+    assert_eq!(pinger.pongs, [(0, 20 * MILLISECOND), (1, 50 * MILLISECOND), (2, 50 * MILLISECOND)]);
+}
+
+#[test]
+fn pause_and_stall_delay_frames_without_loss() {
+    for is_paused in [true, false] {
+        let mut pinger = Pinger::start();
+        pinger.harness.set_paused(RELAY, is_paused);
+        pinger.is_stalled = !is_paused;
+        pinger.send_pings(2);
+        pinger.harness.set_paused(RELAY, false);
+        pinger.is_stalled = false;
+        pinger.resume_connections();
+        pinger.advance_time(WAKE_INTERVAL);
+        assert!(matches!(pinger.pongs[..], [(0, time), (1, _)] if time >= 1000 * MILLISECOND), "{:?}", pinger.pongs);
+    }
+}
+
+#[test]
+fn reset_drops_stalled_frames() {
+    let mut pinger = Pinger::start();
+    pinger.is_stalled = true;
+    pinger.send_pings(2);
+    pinger.reset_stalled_connections(1000 * MILLISECOND);
+    pinger.is_stalled = false;
+    pinger.resume_connections();
+    pinger.send_pings(1);
+    assert_eq!((pinger.pongs.len(), pinger.harness.list_connections().count()), (0, 0));
+}
