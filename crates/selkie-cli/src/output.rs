@@ -5,8 +5,9 @@ use std::fmt::Display;
 use std::io::{self, Write};
 use std::time::{Duration, SystemTime};
 
+use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressFinish};
-use selkie_protocol::Timestamp;
+use selkie_protocol::{Epoch, Timestamp};
 
 const SPINNER_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -40,6 +41,21 @@ pub fn start_spinner(message: impl Into<Cow<'static, str>>) -> ProgressBar {
 /// Formats `time` as RFC 3339 in UTC.
 pub fn format_time(time: Timestamp) -> impl Display {
     humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + time.duration_since(Timestamp(0)))
+}
+
+/// Names `epoch` and its start time.
+pub fn describe_epoch(epoch: Epoch) -> String {
+    format!("epoch {epoch} ({})", format_time(epoch.start_time()))
+}
+
+/// Aligns `rows` under `header`, without borders.
+pub fn render_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).set_header(header).add_rows(rows);
+    for column in table.column_iter_mut() {
+        column.set_padding((0, 2));
+    }
+    table.trim_fmt()
 }
 
 /// Escapes the characters of untrusted `text` that would move a terminal's cursor or reorder a line.

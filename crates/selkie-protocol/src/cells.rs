@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, NetworkId, PublicKey, Rejection, RelayInfo, VALIDATOR_GROUP_SIZE, hash_parts, wire};
+use crate::{Epoch, NetworkId, Rejection, RelayInfo, VALIDATOR_GROUP_SIZE, hash_parts, wire};
 
 /// A cell's first seats, which phones choose as coordinators.
 pub const COORDINATOR_SEATS: usize = 3;
@@ -25,9 +25,8 @@ const MAX_ZONE_COUNT: usize = 32;
 pub struct CellsSection {
     /// A roster has one cell for every eight relays, up to this number.
     pub max_count: u32,
-    /// The names of the relays that decline a coordinator's seat.
-    pub non_coordinators: Vec<String>,
     /// Without any, a cell's members can be anywhere.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub zones: Vec<ZoneSection>,
 }
 
@@ -43,18 +42,13 @@ pub struct ZoneSection {
 
 impl Default for CellsSection {
     fn default() -> Self {
-        Self { max_count: 50, non_coordinators: Vec::new(), zones: Vec::new() }
+        Self { max_count: 50, zones: Vec::new() }
     }
 }
 
 impl CellsSection {
-    /// The layout from `first_epoch` on. Every name and region must occur in `relays`.
+    /// The layout from `first_epoch` on. Every region must occur in `relays`.
     pub fn to_wire(&self, first_epoch: Epoch, relays: &[wire::RelayEntry]) -> Result<wire::CellLayout, Rejection> {
-        let find_id = |name: &String| {
-            let relay = relays.iter().find(|relay| relay.name == *name);
-            let reject_name = || Rejection::malformed(format!("non_coordinators: no relay has the name {name:.80?}"));
-            Ok(PublicKey::from_bytes(&relay.ok_or_else(reject_name)?.public_key)?.relay_id().0)
-        };
         let mut regions = self.zones.iter().flat_map(|zone| &zone.regions);
         if let Some(region) = regions.find(|&region| relays.iter().all(|relay| relay.region != *region)) {
             return Err(Rejection::malformed(format!("zones: no relay is in the region {region:.80?}")));
@@ -63,7 +57,6 @@ impl CellsSection {
         let layout = wire::CellLayout {
             first_epoch: first_epoch.0,
             max_count: self.max_count,
-            non_coordinators: self.non_coordinators.iter().map(find_id).collect::<Result<_, Rejection>>()?,
             zones: self.zones.iter().map(to_zone).collect(),
         };
         layout.check_values().map(|()| layout)
@@ -119,6 +112,11 @@ impl wire::CellLayout {
         Err(Rejection::malformed(detail))
     }
 
+    /// Whether `other` differs in `first_epoch` at most.
+    pub fn has_same_cells(&self, other: &Self) -> bool {
+        *self == Self { first_epoch: self.first_epoch, ..other.clone() }
+    }
+
     /// The regions of each successive cell. Every prefix follows the zones' weights (the Sainte-Laguë method).
     fn list_zone_regions(&self) -> impl Iterator<Item = &[String]> {
         let mut zones: Vec<_> = self.zones.iter().map(|zone| (zone, 0u64)).collect();
@@ -130,13 +128,18 @@ impl wire::CellLayout {
         })
     }
 
-    /// Returns the members of all cells, one cell after another.
-    pub(crate) fn place_cells(&self, network_id: &NetworkId, relays: &[Arc<RelayInfo>]) -> Vec<Arc<RelayInfo>> {
+    /// Returns the members of all cells in `epoch`, one cell after another.
+    pub(crate) fn place_cells(
+        &self,
+        network_id: &NetworkId,
+        epoch: Epoch,
+        relays: &[Arc<RelayInfo>],
+    ) -> Vec<Arc<RelayInfo>> {
         let regions = Vec::from_iter(BTreeSet::from_iter(relays.iter().map(|relay| &relay.region)));
         let mut candidates = Vec::from_iter(relays.iter().map(|relay| Candidate {
             relay,
             region_index: regions.partition_point(|&region| *region < relay.region),
-            declines_coordination: self.non_coordinators.contains(&relay.id.0),
+            declines_coordination: relay.declines_coordination(epoch),
             load: 0,
         }));
         candidates.sort_by_cached_key(|Candidate { relay, .. }| {
@@ -168,7 +171,8 @@ mod tests {
             let create_zone =
                 |(weight, names): (_, &str)| ZoneSection { weight, regions: names.chars().map(String::from).collect() };
             let zones = [(2, "012"), (1, "340")].map(create_zone).into();
-            file.cells = Some(CellsSection { max_count: 30, non_coordinators: vec!["relay-0".into()], zones });
+            file.cells = Some(CellsSection { max_count: 30, zones });
+            file.relays[0].declines_coordination = true;
         })
     }
 
@@ -218,7 +222,6 @@ mod tests {
     fn invalid_layout_is_refused_by_its_key() {
         for (table, expected) in [
             ("max_count = 0", "max_count 0"),
-            ("non_coordinators = ['relay-99']", "relay-99"),
             ("zones = [{ weight = 1, regions = ['moon'] }]", "moon"),
             ("zones = [{ weight = 0, regions = ['region-0'] }]", "positive weight"),
         ] {

@@ -33,6 +33,8 @@ pub struct RelayInfo {
     pub first_epoch: Epoch,
     /// The first epoch whose roster no longer has it.
     pub end_epoch: Option<Epoch>,
+    /// The epochs from which it alternately declines and accepts a coordinator's seat.
+    pub coordination_toggle_epochs: Vec<Epoch>,
 }
 
 impl RelayInfo {
@@ -58,6 +60,7 @@ impl RelayInfo {
             region: entry.region,
             first_epoch: Epoch(entry.first_epoch),
             end_epoch: entry.end_epoch.map(Epoch),
+            coordination_toggle_epochs: entry.coordination_toggle_epochs.into_iter().map(Epoch).collect(),
         })
     }
 
@@ -71,12 +74,18 @@ impl RelayInfo {
             region: self.region.clone(),
             first_epoch: self.first_epoch.0,
             end_epoch: self.end_epoch.map(|epoch| epoch.0),
+            coordination_toggle_epochs: self.coordination_toggle_epochs.iter().map(|epoch| epoch.0).collect(),
         }
     }
 
     /// Whether the roster of `epoch` has the relay.
     pub fn is_active(&self, epoch: Epoch) -> bool {
         self.first_epoch <= epoch && !self.has_departed(epoch)
+    }
+
+    /// Whether the relay declines a coordinator's seat in `epoch`.
+    pub fn declines_coordination(&self, epoch: Epoch) -> bool {
+        self.coordination_toggle_epochs.iter().filter(|&&toggle_epoch| toggle_epoch <= epoch).count() % 2 == 1
     }
 
     /// Whether the relay has left the roster by `epoch`.
@@ -128,7 +137,9 @@ impl Directory {
         let cell_layouts: BTreeMap<_, _> =
             directory.cell_layouts.into_iter().map(|layout| (Epoch(layout.first_epoch), layout)).collect();
         let changes = relays.values().flat_map(|relay| [Some(relay.first_epoch), relay.end_epoch]).flatten();
-        let rosters = changes.chain(cell_layouts.keys().copied()).map(|epoch| (epoch, OnceLock::new())).collect();
+        let toggle_epochs = relays.values().flat_map(|relay| &relay.coordination_toggle_epochs);
+        let seat_changes = cell_layouts.keys().chain(toggle_epochs).copied();
+        let rosters = changes.chain(seat_changes).map(|epoch| (epoch, OnceLock::new())).collect();
         Ok(Self { network_id, hash: hash_bytes(&encoded), encoded, relays, replica_sets, cell_layouts, rosters })
     }
 
@@ -162,12 +173,22 @@ impl Directory {
         &self.replica_sets[self.replica_sets.len() - 1]
     }
 
+    /// The layout of `epoch`. Without one, validators form groups on the ring.
+    pub fn get_cell_layout(&self, epoch: Epoch) -> Option<&wire::CellLayout> {
+        self.cell_layouts.range(..=epoch).next_back().map(|(_, layout)| layout)
+    }
+
+    /// The layout that the operator has set last, which may not have started.
+    pub fn get_newest_cell_layout(&self) -> Option<&wire::CellLayout> {
+        self.cell_layouts.values().next_back()
+    }
+
     /// The roster of `epoch`. It is final only below the `lease_end_epoch` of a checkpoint that names this directory.
     pub fn get_roster(&self, epoch: Epoch) -> Option<&Arc<Roster>> {
         let (_, roster) = self.rosters.range(..=epoch).next_back()?;
         let active_relays = self.relays().filter(|relay| relay.is_active(epoch)).cloned();
-        let get_layout = || self.cell_layouts.range(..=epoch).next_back().map(|(_, layout)| layout);
-        roster.get_or_init(|| Roster::new(&self.network_id, active_relays, get_layout()).map(Arc::new)).as_ref()
+        let create_roster = || Roster::new(&self.network_id, epoch, active_relays, self.get_cell_layout(epoch));
+        roster.get_or_init(|| create_roster().map(Arc::new)).as_ref()
     }
 
     /// The roster of `epoch`, if `head`, a checkpoint that names this directory, has fixed it.

@@ -42,7 +42,7 @@ pub mod wire {
 pub const WIRE_DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
 pub use batch_signature::sign_batches;
-pub use cells::{CellsSection, ZoneSection};
+pub use cells::{COORDINATOR_SEATS, CellsSection, ZoneSection};
 pub use certificate::{CertifiedMessage, UncheckedMessage};
 pub use checkpoint::{Checkpoint, EPOCH_ROOT_AGE, ReplicaSet, sign_checkpoint, sign_handover, sign_restore};
 pub use directory::{Directory, RelayInfo};

@@ -134,6 +134,9 @@ pub struct RelaySection {
     /// Whether the relay is in the first replica set of the registry.
     #[serde(default)]
     pub is_replica: bool,
+    /// Whether the relay declines a coordinator's seat in a cell.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub declines_coordination: bool,
 }
 
 impl RelaySection {
@@ -146,6 +149,7 @@ impl RelaySection {
             public_key: HEXLOWER.encode(keys.public_key().as_bytes()),
             sealing_key: HEXLOWER.encode(&keys.sealing_key().to_bytes()),
             is_replica,
+            declines_coordination: false,
         }
     }
 
@@ -159,6 +163,7 @@ impl RelaySection {
             region: self.region.clone(),
             first_epoch: 0,
             end_epoch: None,
+            coordination_toggle_epochs: Vec::from_iter(self.declines_coordination.then_some(0)),
         })
     }
 }

@@ -7,7 +7,7 @@ use selkie_rln::Nullifier;
 
 use crate::cells::COORDINATOR_SEATS;
 use crate::hash::take_prefix;
-use crate::{Hash, NetworkId, RelayId, RelayInfo, TagPrefix, hash_parts, wire};
+use crate::{Epoch, Hash, NetworkId, RelayId, RelayInfo, TagPrefix, hash_parts, wire};
 
 /// The fewest relays that a roster has.
 pub const MIN_RELAY_COUNT: usize = 5;
@@ -31,12 +31,13 @@ pub struct Roster {
 }
 
 impl Roster {
-    /// Lays out `relays`, or returns `None` if there are fewer than [`MIN_RELAY_COUNT`].
+    /// Lays out `relays` for `epoch`, or returns `None` if there are fewer than [`MIN_RELAY_COUNT`].
     ///
     /// Among the `count` relays of a region, sorted by id, the one at `index` gets the angle
     /// `(index * 2^32 + phase) / count`, where the region's name gives the phase. The ring is sorted by angle, then id.
     pub fn new(
         network_id: &NetworkId,
+        epoch: Epoch,
         relays: impl IntoIterator<Item = Arc<RelayInfo>>,
         layout: Option<&wire::CellLayout>,
     ) -> Option<Self> {
@@ -53,7 +54,7 @@ impl Roster {
             }
         }
         let ring: Vec<_> = by_angle.into_values().collect();
-        let seats = layout.map(|layout| layout.place_cells(network_id, &ring)).unwrap_or_default();
+        let seats = layout.map(|layout| layout.place_cells(network_id, epoch, &ring)).unwrap_or_default();
         let public_keys: Vec<u8> = ring.iter().chain(&seats).flat_map(|relay| *relay.public_key.as_bytes()).collect();
         let hash = hash_parts("selkie roster v1", &[&network_id.0, &public_keys]);
         let positions = ring.iter().enumerate().map(|(position, relay)| (relay.id, position)).collect();

@@ -1,5 +1,6 @@
 //! One module for each group of commands.
 
+pub mod cells;
 pub mod ceremony;
 pub mod channel;
 pub mod chat;

@@ -68,6 +68,9 @@ struct InitArguments {
     /// The sending rate above which the relay refuses requests for history [default: 100]
     #[arg(long, value_name = "MBIT_S")]
     bandwidth_budget_mbit_s: Option<NonZeroU32>,
+    /// Decline a coordinator's seat, which takes about twice the CPU time of another
+    #[arg(long)]
+    no_coordinator: bool,
     /// Serve a network whose proving key is a test key, with which its maker can forge proofs
     #[arg(long)]
     allow_test_key: bool,
@@ -87,7 +90,8 @@ async fn run_relay(config_file: &Path) -> Result<()> {
 
 fn create_relay(arguments: &InitArguments, output: Output) -> Result<()> {
     let keys = RelayKeys::generate(&mut rand::rng());
-    let entry = RelaySection::new(&keys, &arguments.name, &arguments.address, &arguments.region, false);
+    let mut entry = RelaySection::new(&keys, &arguments.name, &arguments.address, &arguments.region, false);
+    entry.declines_coordination = arguments.no_coordinator;
     RelayInfo::from_wire(entry.to_wire()?)?;
     let config = build_config(arguments)?;
     let network = arguments.network.as_deref().map(Network::load).transpose()?;

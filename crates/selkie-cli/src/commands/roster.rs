@@ -1,4 +1,4 @@
-//! `selkie roster`: signed commands that change a live network's relays and registry replicas.
+//! `selkie roster`: signed commands that change a live network's relays, cells and registry replicas.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,14 +8,16 @@ use anyhow::{Context, Result, bail, ensure};
 use selkie_client::{Environment, Error, Session};
 use selkie_protocol::wire::operator_command::Action;
 use selkie_protocol::wire::{self, ReplicaPhase};
-use selkie_protocol::{Directory, Epoch, RejectionCode, RelayId, RelayInfo, RelayKeys};
+use selkie_protocol::{CellsSection, Directory, Epoch, RejectionCode, RelayId, RelayInfo, RelayKeys};
 use selkie_registry::sign_command;
 use selkie_relay::{Config, read_key_file};
 use serde_json::json;
 use tokio::time::sleep;
 
+use crate::commands::cells::{describe_seats, read_cells_file};
+use crate::commands::network::connect_to_network;
 use crate::commands::relay::read_entry_file;
-use crate::output::{Output, format_time, start_spinner};
+use crate::output::{Output, describe_epoch, start_spinner};
 use crate::timeout::{apply_timeout, parse_seconds};
 
 const RETRY_DELAY: Duration = Duration::from_millis(300);
@@ -31,7 +33,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Add a relay from the end of the current lease, or change the name or address of an admitted one
+    /// Add a relay from the end of the current lease, or update the entry of an admitted one
     Admit {
         /// The entry.toml that `selkie relay init` has written
         entry: PathBuf,
@@ -50,6 +52,22 @@ enum Command {
         /// The relay's configuration file
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+    },
+    /// Show the cells, with the relay in each seat
+    Cells {
+        /// The network file
+        #[arg(long, value_name = "FILE")]
+        network: PathBuf,
+        /// Show them as they will be when the current lease ends, with every change so far
+        #[arg(long)]
+        next: bool,
+    },
+    /// Set the cell layout from the end of the current lease
+    SetCells {
+        /// A TOML file with the [cells] table
+        file: PathBuf,
+        #[command(flatten)]
+        files: OperatorFiles,
     },
     /// Move a registry replica to another admitted relay. A majority of the replicas must be running
     ReplaceReplica {
@@ -104,6 +122,13 @@ async fn execute_command(command: Command) -> Result<Summary> {
             let signer = CommandSigner::load(&OperatorFiles { network: network_file, key: key_file })?;
             signer.remove_relay(&signer.keys.relay_id().to_string()).await
         }
+        Command::Cells { network, next } => {
+            let session = connect_to_network(&Environment::load(&network)?).await?;
+            let view = session.get_view();
+            let epoch = if next { view.checkpoint.lease_end_epoch } else { session.get_time().epoch() };
+            Ok(describe_seats(&view.directory, epoch))
+        }
+        Command::SetCells { file, files } => CommandSigner::load(&files)?.set_cells(&read_cells_file(&file)?).await,
         Command::ReplaceReplica { old, new, files } => CommandSigner::load(&files)?.replace_replica(&old, &new).await,
         Command::ForceRecovery { files } => CommandSigner::load(&files)?.force_recovery().await,
     }
@@ -115,10 +140,13 @@ impl CommandSigner {
     }
 
     async fn admit_relay(&self, entry: wire::RelayEntry) -> Result<Summary> {
-        let RelayInfo { id, name, address, .. } = RelayInfo::from_wire(entry.clone())?;
+        let expected = RelayInfo::from_wire(entry.clone())?;
+        let (id, name) = (expected.id, &expected.name);
         self.submit_action(Action::AdmitRelay(entry)).await?;
-        let is_current =
-            |relay: &&Arc<RelayInfo>| relay.name == name && relay.address == address && relay.end_epoch.is_none();
+        let get_settings = |relay: &RelayInfo| {
+            (relay.name.clone(), relay.address.clone(), relay.end_epoch, relay.declines_coordination(Epoch(u64::MAX)))
+        };
+        let is_current = |relay: &&Arc<RelayInfo>| get_settings(relay) == get_settings(&expected);
         let first_epoch =
             self.wait_for_directory(|directory| Some(directory.get_relay(id).filter(is_current)?.first_epoch)).await?;
         let text = format!("Relay {name} ({id}) is in the roster from {}.", describe_epoch(first_epoch));
@@ -136,6 +164,19 @@ impl CommandSigner {
             describe_epoch(end_epoch)
         );
         Ok((text, json!({ "id": id.to_string(), "end_epoch": end_epoch.0 })))
+    }
+
+    async fn set_cells(&self, cells: &CellsSection) -> Result<Summary> {
+        let directory = self.fetch_directory().await?;
+        let relays = directory.relays().filter(|relay| relay.end_epoch.is_none()).map(|relay| relay.to_wire());
+        let layout = cells.to_wire(Epoch(0), &Vec::from_iter(relays)).context("invalid [cells] table")?;
+        self.submit_action(Action::SetCellLayout(layout.clone())).await?;
+        let get_first_epoch = |directory: &Directory| {
+            Some(directory.get_newest_cell_layout().filter(|newest| newest.has_same_cells(&layout))?.first_epoch)
+        };
+        let first_epoch = self.wait_for_directory(get_first_epoch).await?;
+        let text = format!("The cell layout applies from {}.", describe_epoch(Epoch(first_epoch)));
+        Ok((text, json!({ "first_epoch": first_epoch })))
     }
 
     async fn replace_replica(&self, old_label: &str, new_label: &str) -> Result<Summary> {
@@ -176,8 +217,12 @@ impl CommandSigner {
         }
     }
 
+    async fn fetch_directory(&self) -> Result<Arc<Directory>, Error> {
+        self.query_network(async |session| Ok(session.get_view().directory)).await
+    }
+
     async fn find_relay(&self, label: &str) -> Result<RelayInfo> {
-        let directory = self.query_network(async |session| Ok(session.get_view().directory)).await?;
+        let directory = self.fetch_directory().await?;
         let mut matches = directory.relays().filter(|relay| relay.name == label || relay.id.to_string() == label);
         let relay = matches.next().with_context(|| format!("no relay has the name or id {label:?}"))?;
         if let Some(other) = matches.next() {
@@ -189,7 +234,7 @@ impl CommandSigner {
     /// Waits for a signed checkpoint whose directory makes `select` succeed.
     async fn wait_for_directory<T>(&self, select: impl Fn(&Directory) -> Option<T>) -> Result<T> {
         loop {
-            match self.query_network(async |session| Ok(select(&session.get_view().directory))).await? {
+            match select(&*self.fetch_directory().await?) {
                 Some(value) => return Ok(value),
                 None => sleep(RETRY_DELAY).await,
             }
@@ -232,8 +277,4 @@ impl CommandSigner {
             }
         }
     }
-}
-
-fn describe_epoch(epoch: Epoch) -> String {
-    format!("epoch {epoch} ({})", format_time(epoch.start_time()))
 }

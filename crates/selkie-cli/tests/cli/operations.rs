@@ -47,12 +47,12 @@ pub fn start_relay(workspace: &Workspace, name: &str) -> Process {
     workspace.spawn(&format!("relay --config {name}/relay.toml"))
 }
 
-fn start_issuer(workspace: &Workspace, address: SocketAddr) -> Process {
+pub fn start_issuer(workspace: &Workspace, address: SocketAddr) -> Process {
     workspace
         .spawn(&format!("issuer run --network net/network.toml --key net/issuer.pem --data ledger --listen {address}"))
 }
 
-async fn register_invited_member(workspace: &Workspace) {
+pub async fn register_invited_member(workspace: &Workspace) {
     wait_until_healthy(workspace).await;
     let code = workspace.run("issuer invite --key net/issuer.pem").await;
     // The characters that an editor or a messenger adds to a pasted code.

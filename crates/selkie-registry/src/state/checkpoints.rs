@@ -117,7 +117,7 @@ impl Registry {
         let parameters = *self.network.parameters();
         let first_retained_epoch =
             (time - parameters.retention().max(parameters.evidence_retention())).epoch().previous();
-        if let Some(directory) = self.edit_directory().prune_relays(first_retained_epoch) {
+        if let Some(directory) = self.edit_directory().prune_directory(first_retained_epoch) {
             self.directory = directory;
         }
 

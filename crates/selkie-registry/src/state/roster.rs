@@ -20,10 +20,13 @@ pub struct DirectoryEditor<'a> {
 }
 
 impl DirectoryEditor<'_> {
-    /// Adds a relay. For a known one, updates its name and address and cancels a removal that is not yet leased.
+    /// Adds a relay. For a known one, updates its name, address and choice to coordinate, and cancels a removal that is
+    /// not yet leased.
     pub fn admit_relay(&self, entry: wire::RelayEntry) -> Result<Arc<Directory>, Rejection> {
         let mut relay =
             RelayInfo { first_epoch: self.lease_end_epoch, end_epoch: None, ..RelayInfo::from_wire(entry)? };
+        let declines_coordination = relay.declines_coordination(self.lease_end_epoch);
+        relay.coordination_toggle_epochs.clear();
         if let Some(known) = self.directory.get_relay(relay.id) {
             let is_same_key = known.sealing_key.to_bytes() == relay.sealing_key.to_bytes();
             if known.public_key != relay.public_key || !is_same_key || known.region != relay.region {
@@ -35,12 +38,25 @@ impl DirectoryEditor<'_> {
                 return Err(to_conflict(detail));
             }
             relay.first_epoch = known.first_epoch;
+            let leased_epochs = known.coordination_toggle_epochs.iter().filter(|&&epoch| epoch < self.lease_end_epoch);
+            relay.coordination_toggle_epochs.extend(leased_epochs);
         }
-        let directory = self.replace_relay(&relay);
-        if directory.encoded().len() > MAX_DIRECTORY_BYTES {
-            return Err(to_conflict(format!("the directory would exceed {MAX_DIRECTORY_BYTES} bytes")));
+        if relay.declines_coordination(self.lease_end_epoch) != declines_coordination {
+            relay.coordination_toggle_epochs.push(self.lease_end_epoch);
         }
-        Ok(directory)
+        check_size(self.replace_relay(&relay))
+    }
+
+    /// Starts `layout` when the lease ends, and replaces any layout that is not yet leased.
+    pub fn set_cell_layout(&self, layout: wire::CellLayout) -> Result<Arc<Directory>, Rejection> {
+        layout.check_values()?;
+        let first_epoch = self.lease_end_epoch.0;
+        check_size(self.edit_directory(|directory| {
+            directory.cell_layouts.retain(|layout| layout.first_epoch < first_epoch);
+            if !directory.cell_layouts.last().is_some_and(|leased| leased.has_same_cells(&layout)) {
+                directory.cell_layouts.push(wire::CellLayout { first_epoch, ..layout });
+            }
+        }))
     }
 
     /// Ends a relay's service with the lease.
@@ -88,12 +104,17 @@ impl DirectoryEditor<'_> {
         Ok(self.edit_directory(|directory| directory.handovers.push(handover)))
     }
 
-    /// Forgets the relays that are in no roster from `first_retained_epoch` on. Returns `None` if there are none.
-    pub fn prune_relays(&self, first_retained_epoch: Epoch) -> Option<Arc<Directory>> {
+    /// Forgets the relays and cell layouts that no roster from `first_retained_epoch` on needs. Returns `None` if there
+    /// are none.
+    pub fn prune_directory(&self, first_retained_epoch: Epoch) -> Option<Arc<Directory>> {
         let is_expired = |end_epoch: u64| end_epoch <= first_retained_epoch.0;
-        let has_expired = self.directory.relays().any(|relay| relay.end_epoch.is_some_and(|epoch| is_expired(epoch.0)));
-        let prune =
-            |directory: &mut wire::Directory| directory.relays.retain(|relay| !relay.end_epoch.is_some_and(is_expired));
+        let layout_epoch = self.directory.get_cell_layout(first_retained_epoch).map_or(0, |layout| layout.first_epoch);
+        let has_expired = self.directory.relays().any(|relay| relay.has_departed(first_retained_epoch))
+            || layout_epoch.checked_sub(1).is_some_and(|epoch| self.directory.get_cell_layout(Epoch(epoch)).is_some());
+        let prune = |directory: &mut wire::Directory| {
+            directory.relays.retain(|relay| !relay.end_epoch.is_some_and(is_expired));
+            directory.cell_layouts.retain(|layout| layout.first_epoch >= layout_epoch);
+        };
         has_expired.then(|| self.edit_directory(prune))
     }
 
@@ -114,6 +135,13 @@ impl DirectoryEditor<'_> {
         edit(&mut directory);
         Arc::new(Directory::decode(self.network, directory.encode_to_vec().into()).expect("each edit is validated"))
     }
+}
+
+fn check_size(directory: Arc<Directory>) -> Result<Arc<Directory>, Rejection> {
+    if directory.encoded().len() > MAX_DIRECTORY_BYTES {
+        return Err(to_conflict(format!("the directory would exceed {MAX_DIRECTORY_BYTES} bytes")));
+    }
+    Ok(directory)
 }
 
 /// Returns the wire form of `directory`.

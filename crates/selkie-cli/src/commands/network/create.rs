@@ -15,6 +15,7 @@ use selkie_rln::{Prover, ProvingKey, RlnVerifier, VerifyingKey, ceremony};
 use selkie_voucher::IssuerSecretKey;
 use serde_json::json;
 
+use crate::commands::cells::read_cells_file;
 use crate::commands::relay::{NETWORK_FILE, read_entry_file};
 use crate::output::{Output, start_spinner};
 
@@ -39,6 +40,9 @@ pub struct Arguments {
     /// The entry.toml of each other relay of the first roster
     #[arg(long, value_name = "ENTRY", num_args = 1..)]
     relays: Vec<PathBuf>,
+    /// A TOML file with the [cells] table [default: cells without zones]
+    #[arg(long, value_name = "FILE")]
+    cells: Option<PathBuf>,
     /// The ceremony's proving key
     #[arg(long, value_name = "FILE", requires = "verifying_key", required_unless_present = "test_key")]
     proving_key: Option<PathBuf>,
@@ -72,13 +76,14 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
     let url = &arguments.issuer_url;
     ensure!(url.starts_with("https://") || url.starts_with("http://"), "--issuer-url {url} is not an HTTP(S) URL");
     let relays = read_relays(arguments)?;
+    let cells = arguments.cells.as_deref().map(read_cells_file).transpose()?.unwrap_or_default();
 
     let spinner = start_spinner("Preparing the keys");
     let (proving_key, verifying_key) = obtain_proof_keys(arguments)?;
     let (operator_keys, issuer_key) =
         (RelayKeys::generate(&mut rand::rng()), IssuerSecretKey::generate(&mut rand::rng()));
     let network = Network::new(NetworkFile {
-        cells: Some(Default::default()),
+        cells: Some(cells),
         version: NETWORK_FILE_VERSION,
         name: arguments.name.clone(),
         first_epoch: Timestamp::from(SystemTime::now()).epoch().previous().0,

@@ -7,6 +7,7 @@ mod status;
 
 use anyhow::Result;
 
+pub use self::status::connect_to_network;
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]

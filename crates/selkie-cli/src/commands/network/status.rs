@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use comfy_table::{Table, presets};
 use data_encoding::HEXLOWER;
 use futures_util::{StreamExt, stream};
 use selkie_client::{Environment, Error, NetworkView, Session};
@@ -14,7 +13,8 @@ use selkie_protocol::{EPOCH_DURATION, Epoch, RelayId, RelayInfo, wire};
 use serde::Serialize;
 
 use super::check::check_relays;
-use crate::output::{Output, format_time, start_spinner};
+use crate::commands::cells::CellsReport;
+use crate::output::{Output, format_time, render_table, start_spinner};
 use crate::timeout::apply_timeout;
 
 const QUERY_TIMEOUT: Option<Duration> = Some(Duration::from_secs(5));
@@ -44,6 +44,7 @@ struct Report {
     root: String,
     checkpoint_time: String,
     lease_end_epoch: u64,
+    cells: CellsReport,
     /// The name of the registry's leader.
     leader: Option<String>,
     member_count: Option<u64>,
@@ -88,8 +89,12 @@ pub async fn print_status(arguments: &Arguments, output: Output) -> Result<()> {
     if arguments.check { check_relays(&report.relays, arguments.ignore.as_deref()) } else { Ok(()) }
 }
 
+pub async fn connect_to_network(environment: &Environment) -> Result<Session> {
+    Session::connect_any(environment).await.context("no relay of the network file answers")
+}
+
 async fn build_report(environment: &Environment, redial_deadline: Instant) -> Result<Report> {
-    let session = Session::connect_any(environment).await.context("no relay of the network file answers")?;
+    let session = connect_to_network(environment).await?;
     let (NetworkView { checkpoint, directory, .. }, epoch) = (session.get_view(), session.get_time().epoch());
     let registry = apply_timeout(QUERY_TIMEOUT, session.fetch_registry_status()).await.ok().and_then(Result::ok);
     let mut entries: Vec<_> = directory.relays().filter(|relay| !relay.has_departed(epoch)).collect();
@@ -114,6 +119,7 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
         root: HEXLOWER.encode(checkpoint.root.as_bytes()),
         checkpoint_time: format_time(checkpoint.time).to_string(),
         lease_end_epoch: checkpoint.lease_end_epoch.0,
+        cells: CellsReport::new(&directory, epoch),
         leader: leader.map(|relay| relay.name.clone()),
         member_count: registry.map(|status| status.member_count),
         accepted_per_s: relays.iter().map(|relay| relay.accepted_per_s).sum(),
@@ -171,7 +177,16 @@ async fn query_relay(
 
 fn render_report(report: &Report) -> String {
     let Report {
-        name, epoch, height, root, checkpoint_time, lease_end_epoch, accepted_per_s, deliveries_per_s, ..
+        name,
+        epoch,
+        height,
+        root,
+        checkpoint_time,
+        lease_end_epoch,
+        cells,
+        accepted_per_s,
+        deliveries_per_s,
+        ..
     } = report;
     let registry = match (&report.leader, report.member_count) {
         (Some(leader), Some(member_count)) => format!("leader {leader}, {member_count} member(s)"),
@@ -185,6 +200,7 @@ fn render_report(report: &Report) -> String {
          registry    {registry}\n\
          checkpoint  {height} of {checkpoint_time}; the roster is fixed for {} more epochs\n\
          root        {root}\n\
+         cells       {cells}\n\
          last epoch  {accepted_per_s:.2} accepted/s, {deliveries_per_s:.2} deliveries/s\n\
          rejections  {rejections}\n\n{}",
         lease_end_epoch.saturating_sub(epoch + 1),
@@ -202,7 +218,6 @@ fn describe_disk(relay: &RelayReport) -> String {
 }
 
 fn render_relays(relays: &[RelayReport]) -> String {
-    let mut table = Table::new();
     let header = [
         "RELAY",
         "ADDRESS",
@@ -217,9 +232,8 @@ fn render_relays(relays: &[RelayReport]) -> String {
         "REJECTED",
         "DISK",
     ];
-    table.load_preset(presets::NOTHING).set_header(header);
-    for relay in relays {
-        table.add_row([
+    let render_row = |relay: &RelayReport| {
+        [
             &relay.name,
             &relay.address,
             &relay.region,
@@ -232,10 +246,8 @@ fn render_relays(relays: &[RelayReport]) -> String {
             &format!("{:.2}", relay.accepted_per_s),
             &relay.rejections.values().copied().fold(0, u64::saturating_add).to_string(),
             &describe_disk(relay),
-        ]);
-    }
-    for column in table.column_iter_mut() {
-        column.set_padding((0, 2));
-    }
-    table.trim_fmt()
+        ]
+        .map(str::to_owned)
+    };
+    render_table(header, relays.iter().map(render_row))
 }

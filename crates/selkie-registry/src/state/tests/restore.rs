@@ -8,6 +8,7 @@ use selkie_protocol::{RejectionCode, wire};
 use selkie_rln::TreeNode;
 
 use super::Fixture;
+use super::roster::make_layout;
 use crate::state::members::Status;
 use crate::state::{Outcome, PublishedChain, Registry};
 use crate::testing::{START_EPOCH, TestMember, encode_public_key, make_new_relay};
@@ -98,7 +99,7 @@ fn restore_keeps_the_leased_rosters_and_no_later_command_can_be_replayed() {
     let mut fixture = Fixture::new(9);
     let backup = fixture.registry.clone();
     let removal = Action::RemoveRelay(encode_public_key(&fixture.keys.relay_keys[8]));
-    let commands = [(1, Action::AdmitRelay(make_new_relay(1).1)), (2, removal)]
+    let commands = [(1, Action::AdmitRelay(make_new_relay(1).1)), (2, removal), (3, make_layout(1))]
         .map(|(sequence, action)| sign_command(&fixture.network, &fixture.keys.operator_keys, sequence, action));
     for command in &commands {
         fixture.expect_outcome(command, Outcome::Done);
@@ -112,5 +113,6 @@ fn restore_keeps_the_leased_rosters_and_no_later_command_can_be_replayed() {
             [&chain.directory, fixture.registry.get_directory()].map(|directory| directory.get_roster(epoch));
         assert_eq!(old.unwrap().hash() == new.unwrap().hash(), epoch < chain.head.lease_end_epoch, "epoch {epoch}");
     }
+    assert_eq!(fixture.registry.get_directory().get_newest_cell_layout().unwrap().max_count, 1);
     fixture.expect_refusal(&commands[0], RejectionCode::Conflict);
 }

@@ -1,14 +1,22 @@
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rand::rngs::ChaCha20Rng;
+use rand::{RngExt, SeedableRng};
 use selkie_protocol::wire::{self, operator_command::Action};
-use selkie_protocol::{Epoch, RejectionCode, RelayKeys, sign_handover};
+use selkie_protocol::{Epoch, Network, NetworkFile, RejectionCode, RelayKeys, sign_handover};
 
 use super::Fixture;
 use crate::sign_command;
-use crate::state::Outcome;
+use crate::state::roster::decode_directory;
+use crate::state::{Outcome, Registry};
 use crate::testing::{encode_public_key, make_new_relay};
 
 const MINUTE: Duration = Duration::from_secs(60);
+
+pub(super) fn make_layout(max_count: u32) -> Action {
+    Action::SetCellLayout(wire::CellLayout { max_count, ..Default::default() })
+}
 
 impl Fixture {
     fn sign_next_command(&self, keys: &RelayKeys, action: Action) -> wire::RegistryRequest {
@@ -21,6 +29,12 @@ impl Fixture {
 
     fn make_removal(&self, index: usize) -> Action {
         Action::RemoveRelay(encode_public_key(&self.keys.relay_keys[index]))
+    }
+
+    fn make_admission(&self, index: usize, declines_coordination: bool) -> Action {
+        let mut relay = self.network.file.relays[index].clone();
+        relay.declines_coordination = declines_coordination;
+        Action::AdmitRelay(relay.to_wire().unwrap())
     }
 
     fn count_relays(&self, epoch: Epoch) -> usize {
@@ -69,7 +83,7 @@ fn replicas_and_the_last_five_relays_stay() {
 
     let mut file = fixture.network.file.clone();
     file.relays[3..].iter_mut().for_each(|relay| relay.is_replica = false);
-    let mut registry = crate::state::Registry::new(selkie_protocol::Network::new(file).unwrap().into());
+    let mut registry = Registry::new(Network::new(file).unwrap().into());
     assert!(registry.drop_relay(fixture.keys.relay_keys[5].relay_id()).is_ok());
     assert!(registry.drop_relay(fixture.keys.relay_keys[4].relay_id()).is_err());
 }
@@ -117,4 +131,69 @@ fn handover_needs_the_operator_and_a_majority() {
     assert!(fixture.registry.clone().apply_handover(make_handover(2)).is_err());
     fixture.registry.apply_handover(make_handover(3)).unwrap();
     assert_eq!(fixture.cut_after(MINUTE).checkpoint.replica_set_version, 1);
+}
+
+#[test]
+fn cell_layout_starts_after_the_lease_and_is_pruned_once_its_last_epoch_expires() {
+    let mut fixture = Fixture::new(20);
+    let list_max_counts = |fixture: &Fixture| -> Vec<_> {
+        decode_directory(fixture.registry.get_directory()).cell_layouts.iter().map(|layout| layout.max_count).collect()
+    };
+    let first_epoch = fixture.registry.get_lease_end_epoch();
+    assert_eq!(fixture.run_command(make_layout(0)), Err(RejectionCode::Malformed));
+    fixture.run_command(make_layout(1)).unwrap();
+    fixture.run_command(make_layout(2)).unwrap();
+    fixture.cut_after(MINUTE);
+    fixture.run_command(make_layout(2)).unwrap();
+    fixture.reload_snapshot();
+    let count_cells = |epoch| fixture.registry.get_directory().get_roster(epoch).unwrap().list_cells().len();
+    assert_eq!([first_epoch.previous(), first_epoch].map(count_cells), [3, 2]);
+
+    fixture.cut_after(fixture.network.parameters().retention());
+    assert_eq!(list_max_counts(&fixture), [50, 2]);
+    fixture.cut_after(fixture.network.parameters().lease() * 2);
+    assert_eq!(list_max_counts(&fixture), [2]);
+}
+
+#[test]
+fn relay_declines_a_coordinator_seat_under_every_layout_until_it_accepts_again() {
+    let mut fixture = Fixture::new(9);
+    let list_coordinators = |fixture: &Fixture| -> Vec<_> {
+        let roster = fixture.registry.get_directory().get_roster(fixture.registry.get_lease_end_epoch()).unwrap();
+        roster.list_cells().flat_map(|cell| cell.ids().take(selkie_protocol::COORDINATOR_SEATS)).collect()
+    };
+    let relay_id = list_coordinators(&fixture)[0];
+    let index = fixture.keys.relay_keys.iter().position(|keys| keys.relay_id() == relay_id).unwrap();
+    let [refusal, acceptance] = [true, false].map(|declines| fixture.make_admission(index, declines));
+    for (action, expected) in [(refusal, false), (make_layout(1), false), (acceptance, true)] {
+        fixture.run_command(action).unwrap();
+        assert_eq!(list_coordinators(&fixture).contains(&relay_id), expected);
+        fixture.cut_after(MINUTE);
+    }
+}
+
+#[test]
+fn no_sequence_of_commands_changes_a_leased_or_retained_roster() {
+    for seed in 0..8 {
+        let (rng, mut fixture, mut hashes) = (&mut ChaCha20Rng::seed_from_u64(seed), Fixture::new(20), BTreeMap::new());
+        let mut file = NetworkFile { cells: None, ..fixture.network.file.clone() };
+        (file.parameters.lease_s, file.parameters.retention_s, file.parameters.evidence_retention_s) = (120, 300, 120);
+        fixture.network = Network::new(file).unwrap().into();
+        fixture.registry = Registry::new(fixture.network.clone());
+        for _ in 0..60 {
+            let cut = fixture.cut_after(MINUTE / 2 * rng.random_range(0..4));
+            let first_epoch = (fixture.now - fixture.network.parameters().retention()).epoch().previous();
+            for epoch in first_epoch.through(cut.checkpoint.lease_end_epoch.previous()) {
+                let hash = cut.directory.get_roster(epoch).map(|roster| *roster.hash());
+                assert_eq!(*hashes.entry(epoch).or_insert(hash), hash, "seed {seed}, epoch {epoch}");
+            }
+            let action = match rng.random_range(0..5) {
+                0 => fixture.make_removal(rng.random_range(5..20)),
+                1 | 2 => make_layout(rng.random_range(1..4)),
+                _ => fixture.make_admission(rng.random_range(0..20), rng.random()),
+            };
+            assert!(matches!(fixture.run_command(action), Ok(()) | Err(RejectionCode::Conflict)));
+        }
+        assert!(fixture.registry.get_command_sequence() > 40, "seed {seed}");
+    }
 }
