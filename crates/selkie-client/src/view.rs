@@ -7,7 +7,7 @@ use prost::Message;
 use rand::{Rng, RngExt};
 use selkie_protocol::{
     CertifiedMessage, Checkpoint, Directory, Epoch, Group, Rejection, RejectionCode, RelayId, RelayInfo, Roster,
-    Timestamp, WRITE_QUORUM, hash_bytes, require_field, wire,
+    Timestamp, hash_bytes, require_field, wire,
 };
 
 use crate::Environment;
@@ -70,11 +70,7 @@ impl NetworkView {
         self.count_reachable(validators) >= validators.vote_quorum()
     }
 
-    pub(crate) fn has_write_quorum(&self, stores: Group) -> bool {
-        self.count_reachable(stores) >= WRITE_QUORUM
-    }
-
-    fn count_reachable(&self, group: Group) -> usize {
+    pub(crate) fn count_reachable(&self, group: Group) -> usize {
         group.ids().filter(|&relay_id| self.is_reachable(relay_id)).count()
     }
 

@@ -12,6 +12,22 @@ pub fn hash_receipt(roster: &Roster, envelope: &Envelope) -> Hash {
     hash_parts("selkie receipt v1", &[roster.hash(), ballot.nullifier.as_bytes(), ballot.x.as_bytes()])
 }
 
+/// Whether `receipts` are those of different stores for `envelope`.
+fn are_receipts_valid(
+    receipts: &[wire::Receipt],
+    envelope: &Envelope,
+    roster: &Roster,
+    checker: &SignatureChecker,
+) -> bool {
+    let (stores, statement) = (roster.get_stores(envelope.tag().prefix()), hash_receipt(roster, envelope));
+    let claims = Vec::from_iter((0..).zip(stores.members()).filter_map(|(index, store)| {
+        let signature = receipts.iter().find(|receipt| receipt.signer_index == index)?.signature.as_ref()?;
+        let digest = hash_root(&compute_root(statement, signature)?);
+        Some(SignedDigest { signer: &store.public_key, digest, signature: signature.signature[..].try_into().ok()? })
+    }));
+    claims.len() == receipts.len() && checker.are_valid(claims)
+}
+
 impl wire::Accepted {
     /// Checks that the receipts are those of [`WRITE_QUORUM`] different stores for `envelope`.
     pub fn verify_receipts(
@@ -20,19 +36,32 @@ impl wire::Accepted {
         roster: &Roster,
         checker: &SignatureChecker,
     ) -> Result<(), Rejection> {
-        let (stores, statement) = (roster.get_stores(envelope.tag().prefix()), hash_receipt(roster, envelope));
-        let claims = Vec::from_iter((0..).zip(stores.members()).filter_map(|(index, store)| {
-            let signature = self.receipts.iter().find(|receipt| receipt.signer_index == index)?.signature.as_ref()?;
-            let digest = hash_root(&compute_root(statement, signature)?);
-            Some(SignedDigest {
-                signer: &store.public_key,
-                digest,
-                signature: signature.signature[..].try_into().ok()?,
-            })
-        }));
-        if [self.receipts.len(), claims.len()] == [WRITE_QUORUM; 2] && checker.are_valid(claims) {
+        if self.receipts.len() == WRITE_QUORUM && are_receipts_valid(&self.receipts, envelope, roster, checker) {
             return Ok(());
         }
         Err(reject_certificate(format!("the receipts are not those of {WRITE_QUORUM} different stores")))
+    }
+}
+
+impl wire::PartlyStored {
+    /// The receipts that include an honest store's.
+    pub const SUFFICIENT_RECEIPTS: usize = 2;
+
+    /// Checks that the receipts are those of one or more different stores for `envelope`.
+    pub fn verify_receipts(
+        &self,
+        envelope: &Envelope,
+        roster: &Roster,
+        checker: &SignatureChecker,
+    ) -> Result<(), Rejection> {
+        if !self.receipts.is_empty() && are_receipts_valid(&self.receipts, envelope, roster, checker) {
+            return Ok(());
+        }
+        Err(reject_certificate("the receipts are not those of one or more different stores"))
+    }
+
+    /// Whether an honest store has signed, or all `reachable_store_count` have.
+    pub fn is_sufficient(&self, reachable_store_count: usize) -> bool {
+        self.receipts.len() >= reachable_store_count.min(Self::SUFFICIENT_RECEIPTS)
     }
 }

@@ -199,6 +199,10 @@ impl Session {
                 view.get_roster(envelope.epoch())?,
                 &self.environment.cache.signatures,
             )?),
+            reply::Body::PartlyStored(partial) => {
+                let detail = format!("only {} stores have signed for the message", partial.receipts.len());
+                Err(Rejection::new(wire::RejectionCode::Timeout, detail).into())
+            }
             _ => Err(reject_unexpected_reply().into()),
         }
     }

@@ -59,7 +59,7 @@ impl Store {
     pub(crate) fn get_quota(&self, network_time: Timestamp) -> Result<Quota> {
         let epoch = network_time.epoch();
         let sql = "SELECT (SELECT count(*) FROM bindings WHERE epoch = ?1)
-                        + (SELECT count(*) FROM outbox WHERE is_pending AND epoch IS NOT ?1)";
+                        + (SELECT count(*) FROM outbox WHERE is_pending AND NOT has_receipt AND epoch IS NOT ?1)";
         let used_count = if self.is_usable_epoch(epoch)? { self.query_value(sql, [epoch.0])? } else { MESSAGE_LIMIT };
         let first_usable_epoch = Epoch(self.query_value("SELECT ifnull(first_usable_epoch, 0) FROM device", [])?);
         let resets_in = epoch.next().max(first_usable_epoch).start_time().duration_since(network_time);

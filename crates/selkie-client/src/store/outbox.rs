@@ -23,6 +23,8 @@ pub(crate) struct Outgoing {
     pub was_attempted: bool,
     /// Whether an overload has held it up.
     pub is_deferred: bool,
+    /// Whether fewer than a quorum of stores have signed for it. Any further attempt is a *repeat*.
+    pub has_receipt: bool,
 }
 
 impl Store {
@@ -50,7 +52,8 @@ impl Store {
         payload_lengths: RangeInclusive<usize>,
         limit: usize,
     ) -> Result<Vec<Outgoing>> {
-        let sql = "SELECT sequence, uid, channel_secret, payload, epoch IS NOT NULL, is_deferred FROM outbox
+        let sql =
+            "SELECT sequence, uid, channel_secret, payload, epoch IS NOT NULL, is_deferred, has_receipt FROM outbox
                    WHERE is_pending AND sequence > ? AND length(payload) BETWEEN ? AND ? ORDER BY sequence LIMIT ?";
         self.query_rows(sql, (sequence, payload_lengths.start(), payload_lengths.end(), limit), |row| {
             Ok(Outgoing {
@@ -60,6 +63,7 @@ impl Store {
                 payload: row.get(3)?,
                 was_attempted: row.get(4)?,
                 is_deferred: row.get(5)?,
+                has_receipt: row.get(6)?,
             })
         })
     }
@@ -71,6 +75,10 @@ impl Store {
     pub(crate) fn defer_message(&self, uid: MessageUid) -> Result<()> {
         self.execute("UPDATE outbox SET is_deferred = TRUE WHERE uid = ?", [uid.0])?;
         Ok(())
+    }
+
+    pub(crate) fn record_receipt(&self, uid: MessageUid) -> Result<()> {
+        self.execute("UPDATE outbox SET has_receipt = TRUE, is_deferred = FALSE WHERE uid = ?", [uid.0]).map(drop)
     }
 
     pub(crate) fn is_deferred(&self, uid: MessageUid) -> Result<bool> {

@@ -21,6 +21,9 @@ UPDATE channels SET invite_epoch = first_epoch;
 -- The user was told of the expired epochs before this one.
 ALTER TABLE channels ADD COLUMN dismissed_end_epoch INTEGER NOT NULL DEFAULT 0;
 
+-- Whether a store has signed for the pending message. It is then sent again only when four stores are reachable.
+ALTER TABLE outbox ADD COLUMN has_receipt INTEGER NOT NULL DEFAULT 0;
+
 CREATE INDEX channel_secrets ON channels (secret);
 CREATE INDEX outbox_history ON outbox (channel_secret, time_ms);
 CREATE INDEX inbox_history ON inbox (channel_id, time_ms);

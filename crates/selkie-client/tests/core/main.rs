@@ -8,6 +8,7 @@ mod lying_fanout;
 mod lying_proxy;
 mod many_channels;
 mod overload;
+mod partition;
 mod privacy;
 mod quota;
 mod relays;

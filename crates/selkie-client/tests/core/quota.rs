@@ -97,11 +97,11 @@ fn prepared_send_takes_one_round_trip_even_across_the_boundary() {
 }
 
 #[test]
-fn stores_without_a_quorum_cost_at_most_the_first_id() {
+fn unreachable_stores_cost_at_most_the_first_id() {
     let mut world = World::connect(40, 6);
     let epoch = world.time.epoch();
     let stores: Vec<_> = world.relays.test.roster().get_stores(world.invite.derive_tag(epoch).prefix()).ids().collect();
-    stores[..4].iter().for_each(|&store| world.kill_relay(store));
+    stores.iter().for_each(|&store| world.kill_relay(store));
     let mut ids = world.send_many(1);
     world.run_for(Duration::from_secs(5));
     ids.extend(world.send_many(19));

@@ -35,6 +35,8 @@ pub enum Verdict {
     StoreWithoutAnswer,
     /// Claims acceptance with three receipts, and stores nothing.
     ForgeAcceptance,
+    /// Returns the receipt of one store, and stores nothing.
+    SignAlone,
 }
 
 /// A request, with the two relays that saw parts of it.
@@ -72,6 +74,7 @@ pub struct Relays {
     /// The verdicts of the next publishes, last first. Then comes `default_verdict`.
     pub verdicts: Vec<Verdict>,
     pub default_verdict: Verdict,
+    pub stale_root: Option<MerkleRoot>,
     pub publishes: Vec<Seen<(Envelope, MerkleRoot)>>,
     pub subscribes: Vec<Seen<wire::Subscribe>>,
     pub witness_requests: Vec<Seen<wire::Subscribe>>,
@@ -104,6 +107,7 @@ impl Relays {
             is_completion_blocked: false,
             verdicts,
             default_verdict: Verdict::Accept,
+            stale_root: None,
             publishes,
             subscribes,
             witness_requests: Vec::new(),
@@ -299,13 +303,15 @@ impl Relays {
         let (validators, stores) =
             (roster.get_validators(&envelope.ballot().nullifier), roster.get_stores(envelope.tag().prefix()));
         let count_live = |group: Group| group.ids().filter(|id| !self.dead.contains(id)).count();
-        let has_quorums = count_live(validators) >= validators.vote_quorum() && count_live(stores) >= WRITE_QUORUM;
+        let store_count = count_live(stores).min(WRITE_QUORUM);
+        let has_quorums = count_live(validators) >= validators.vote_quorum() && store_count > 0;
         let verdict = if has_quorums {
             self.verdicts.pop().unwrap_or(self.default_verdict)
         } else {
             Verdict::Refuse(RejectionCode::NoQuorum)
         };
         let verdict = match verdict {
+            _ if self.stale_root == Some(root) => Verdict::Refuse(RejectionCode::StaleRoot),
             Verdict::AcceptTexts if envelope.payload().len() > 1024 => Verdict::Refuse(RejectionCode::StorageFull),
             verdict => verdict,
         };
@@ -317,11 +323,16 @@ impl Relays {
                 return self.send_reply(id, reply::Body::Refusal(Rejection::new(code, "scripted").into()));
             }
             Verdict::StoreWithoutAnswer => return,
-            Verdict::Accept | Verdict::AcceptTexts => WRITE_QUORUM,
+            Verdict::Accept | Verdict::AcceptTexts => store_count,
+            Verdict::SignAlone => 1,
             Verdict::ForgeAcceptance => WRITE_QUORUM - 1,
         };
         let accepted = self.test.sign_receipts(&envelope, receipt_count);
-        self.send_reply(id, reply::Body::Accepted(accepted));
+        if receipt_count == WRITE_QUORUM || matches!(verdict, Verdict::ForgeAcceptance) {
+            self.send_reply(id, reply::Body::Accepted(accepted));
+        } else {
+            self.send_reply(id, reply::Body::PartlyStored(wire::PartlyStored { receipts: accepted.receipts }));
+        }
     }
 
     fn handle_subscribe(&mut self, id: StreamId, seen: Seen<wire::Subscribe>) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use selkie_protocol::wire::reply;
 use selkie_protocol::{Envelope, MembershipProof, Rejection, RejectionCode, RelayId, Roster, WRITE_QUORUM, wire};
 
 use super::voting::Voting;
@@ -13,13 +14,14 @@ use crate::stream::Responder;
 
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// How an attempt ends.
-pub type Outcome = Result<wire::Accepted, Rejection>;
+/// How an attempt ends: with receipts, which are a quorum only in an `Accepted`, or without any.
+pub type Outcome = Result<reply::Body, Rejection>;
 
 pub enum Phase {
     /// This relay's validator has the proof. Nothing leaves the relay before its verdict.
     Verifying,
-    /// A quorum is missing. The refusal waits until the share is on disk, where it can still expose an offender.
+    /// The votes or all stores are out of reach. The refusal waits until the share is on disk, where it can still expose
+    /// an offender.
     Refusing,
     Voting {
         voting: Box<Voting>,
@@ -122,7 +124,19 @@ impl Attempt {
                     return writing.record_refusal(store);
                 }
                 self.settled_voters = voting.list_asked_voters();
-                self.phase = Phase::Finished(Ok(accepted));
+                self.phase = Phase::Finished(Ok(reply::Body::Accepted(accepted)));
+            }
+            wire::write_result::Body::PartlyStored(partial) if writing.is_final_result(context, &partial) => {
+                // A single receipt can be the liar's, and then says nothing about the certificate.
+                let has_one_signer = partial.receipts.len() < wire::PartlyStored::SUFFICIENT_RECEIPTS;
+                if partial.verify_receipts(&self.envelope, &self.roster, &context.checker).is_err()
+                    || (has_one_signer && voting.expose_invalid_votes(context))
+                {
+                    context.record_lie(store);
+                    return writing.record_refusal(store);
+                }
+                self.settled_voters = voting.list_asked_voters();
+                self.phase = Phase::Finished(Ok(reply::Body::PartlyStored(partial)));
             }
             wire::write_result::Body::Refusal(refusal)
                 if refusal.code() == RejectionCode::BadCertificate && voting.expose_invalid_votes(context) =>

@@ -202,10 +202,10 @@ impl Coordinator {
         for voter in attempt.settled_voters {
             self.notices.entry((voter, epoch)).or_default().extend(nullifier.as_bytes());
         }
-        context.counters.accepted_messages += u64::from(outcome.is_ok());
+        context.counters.accepted_messages += u64::from(matches!(outcome, Ok(reply::Body::Accepted(_))));
         for responder in attempt.responders {
             match outcome.clone() {
-                Ok(accepted) => responder.finish(context, reply::Body::Accepted(accepted)),
+                Ok(body) => responder.finish(context, body),
                 Err(rejection) if rejection.code == RejectionCode::BadProof => {
                     responder.refuse_openly(context, rejection)
                 }

@@ -16,14 +16,14 @@ const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(15);
 /// One entry store that refuses may be lying.
 const MAX_REFUSALS: usize = 2;
 
-/// The stores of `group` that say they write, nearest first and liars last, or `None` if they are fewer than a quorum.
+/// The stores of `group` that say they write, nearest first and liars last, or `None` if there is none.
 pub fn list_stores(context: &mut Context, group: Group) -> Option<Vec<RelayId>> {
     let peers = &context.peers;
     let mut stores: Vec<_> =
         group.ids().filter(|&id| peers.get_heartbeat(id).is_some_and(|state| state.is_storing)).collect();
     stores.sort_by_cached_key(|&id| peers.get_round_trip(id) + ROUND_TRIP_TOLERANCE.mul_f32(context.rng.random()));
     stores.sort_by_key(|&id| context.has_lied(id));
-    (stores.len() >= WRITE_QUORUM).then_some(stores)
+    (!stores.is_empty()).then_some(stores)
 }
 
 pub struct Writing {
@@ -67,13 +67,19 @@ impl Writing {
         self.stores[..self.entry_count].contains(&store) && !self.refusing_stores.contains(&store)
     }
 
+    /// Whether no other entry store can do better than `partial`.
+    pub fn is_final_result(&self, context: &Context, partial: &wire::PartlyStored) -> bool {
+        let store_count = self.stores.iter().filter(|&&store| context.peers.is_reachable(store)).count();
+        store_count < WRITE_QUORUM && partial.is_sufficient(store_count)
+    }
+
     pub fn record_refusal(&mut self, store: RelayId) {
         self.refusing_stores.push(store);
     }
 
     /// Tries the next store if the last has refused, is unreachable or is late. Then every store checks for itself.
     pub fn advance(&mut self, context: &mut Context, hedge_slack: Duration) -> Option<Outcome> {
-        if self.refusing_stores.len() >= MAX_REFUSALS {
+        if self.refusing_stores.len() >= MAX_REFUSALS.min(self.stores.len()) {
             return Some(Err(reject_timeout()));
         }
         let mut is_late = self.hedge_time.take_if(|time| *time <= context.uptime).is_some();

@@ -81,12 +81,16 @@ impl Receipts {
         let Some(position) = awaited_stores.iter().position(|&(_, id)| id == store) else { return };
         let (signer_index, _) = awaited_stores.swap_remove(position);
         receipts.extend(signature.map(|signature| wire::Receipt { signer_index, signature: Some(signature) }));
-        let result = if receipts.len() == WRITE_QUORUM {
-            write_result::Body::Accepted(wire::Accepted { receipts: std::mem::take(receipts) })
-        } else if receipts.len() + awaited_stores.len() < WRITE_QUORUM {
-            write_result::Body::Refusal(reject_timeout().into())
-        } else {
+        let max_count = receipts.len() + awaited_stores.len();
+        let partial_count = max_count.min(wire::PartlyStored::SUFFICIENT_RECEIPTS);
+        if receipts.len() < if max_count >= WRITE_QUORUM { WRITE_QUORUM } else { partial_count } {
             return;
+        }
+        let receipts = std::mem::take(receipts);
+        let result = match receipts.len() {
+            0 => write_result::Body::Refusal(reject_timeout().into()),
+            WRITE_QUORUM => write_result::Body::Accepted(wire::Accepted { receipts }),
+            _ => write_result::Body::PartlyStored(wire::PartlyStored { receipts }),
         };
         for &coordinator in coordinators.iter() {
             send_result(context, coordinator, *id, result.clone());

@@ -4,10 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use selkie_protocol::wire::{self, reply};
-use selkie_protocol::{Envelope, Group, Rejection, RejectionCode, RelayId, RequestKind, RetryClass, Roster, Timestamp};
+use selkie_protocol::{
+    Envelope, Epoch, Group, Rejection, RejectionCode, RelayId, RequestKind, RetryClass, Roster, Timestamp, WRITE_QUORUM,
+};
 
 use super::backlog::{Backlog, Turn};
+use super::sending::BLOCKED_VIEW_INTERVAL;
 use crate::core::RequestId;
 use crate::core::context::{Context, SLOW_ANSWER_TIMEOUT};
 use crate::core::proxies::{MIN_SEPARATING_ROSTER, Proxies, Proxy, Reply, Route, Schedule};
@@ -50,6 +54,8 @@ pub enum Outcome {
     Undecided,
     /// With the time that the request took.
     Accepted(Duration),
+    /// The reachable stores have the message, and are too few for an acceptance.
+    PartlyStored,
     /// A relay has refused the message as overload.
     Deferred,
     /// The stores have no room for the message's size class.
@@ -117,6 +123,11 @@ impl Attempt {
     pub fn get_groups(&self) -> Groups<'_> {
         let validators = self.roster.get_validators(&self.envelope.ballot().nullifier);
         Groups::new(&self.roster, validators, self.roster.get_stores(self.envelope.tag().prefix()))
+    }
+
+    /// Returns the epoch and the encoded root of the proof.
+    pub fn get_root(&self) -> Option<(Epoch, Bytes)> {
+        Some((self.envelope.epoch(), self.publish.proof.as_ref()?.root.clone()))
     }
 
     pub fn has_open_request(&self) -> bool {
@@ -245,12 +256,15 @@ impl Attempt {
     ) -> Outcome {
         self.unanswered.take_if(|_| reply.forwarder.is_none());
         let rejection = match reply.body {
-            Ok(body) => match self.verify_acceptance(context, body) {
-                Ok(()) => {
+            Ok(body) => match (self.verify_receipts(context, &body), body) {
+                (Ok(()), reply::Body::PartlyStored(partial)) => {
+                    return self.handle_partial_result(context, proxies, backlog, turn, &partial);
+                }
+                (Ok(()), _) => {
                     backlog.record_progress(turn);
                     return Outcome::Accepted(context.now.duration_since(sent_time));
                 }
-                Err(rejection) => {
+                (Err(rejection), _) => {
                     proxies.cancel_request(context, reply.request_id);
                     proxies.avoid_relay(context.now, reply.target);
                     make_retryable(rejection)
@@ -294,6 +308,30 @@ impl Attempt {
         Outcome::Undecided
     }
 
+    /// Too few receipts are a failure like any other, unless the view explains them.
+    fn handle_partial_result(
+        &mut self,
+        context: &mut Context,
+        proxies: &mut Proxies,
+        backlog: &mut Backlog,
+        turn: Turn,
+        partial: &wire::PartlyStored,
+    ) -> Outcome {
+        let stores = self.get_groups().stores;
+        let store_count = proxies.get_view().map_or(stores.size(), |view| view.count_reachable(stores));
+        let is_sufficient = partial.is_sufficient(store_count);
+        if is_sufficient && store_count < WRITE_QUORUM {
+            backlog.record_progress(turn);
+        } else {
+            proxies.invalidate_view();
+        }
+        self.failure_count += 1;
+        // If subscribers have the message, its next request can wait for the new view.
+        let view_delay = if is_sufficient { BLOCKED_VIEW_INTERVAL } else { Duration::ZERO };
+        self.next_send_time = context.get_retry_time(self.failure_count, RETRY_DELAYS).max(context.now + view_delay);
+        if is_sufficient { Outcome::PartlyStored } else { Outcome::Undecided }
+    }
+
     fn handle_overload(&mut self, context: &mut Context, backlog: &mut Backlog, turn: Turn) -> Outcome {
         if self.requests.is_empty() {
             self.next_send_time = Timestamp(0);
@@ -320,8 +358,12 @@ impl Attempt {
         is_confirmed
     }
 
-    fn verify_acceptance(&self, context: &Context, body: reply::Body) -> Result<(), Rejection> {
-        let reply::Body::Accepted(accepted) = body else { return Err(reject_unexpected_reply()) };
-        accepted.verify_receipts(&self.envelope, &self.roster, &context.environment.cache.signatures)
+    fn verify_receipts(&self, context: &Context, body: &reply::Body) -> Result<(), Rejection> {
+        let checker = &context.environment.cache.signatures;
+        match body {
+            reply::Body::Accepted(accepted) => accepted.verify_receipts(&self.envelope, &self.roster, checker),
+            reply::Body::PartlyStored(partial) => partial.verify_receipts(&self.envelope, &self.roster, checker),
+            _ => Err(reject_unexpected_reply()),
+        }
     }
 }

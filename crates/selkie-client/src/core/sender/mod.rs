@@ -1,5 +1,9 @@
 //! Takes messages from the outbox to acceptance: the same bytes under the same nullifier, else under another
-//! nullifier, else in the next epoch. No id is bound while the view shows that its message would find no quorum.
+//! nullifier, else in the next epoch. No id is bound while the view shows that its message would find no quorum of
+//! validators or no store.
+//!
+//! On one side of a partition a message may reach fewer than four stores. It then stays pending, and is repeated when four
+//! are reachable. `journal/zone-service.md` has the reasons.
 
 mod attempt;
 mod backlog;
@@ -13,7 +17,7 @@ use std::time::Duration;
 use selkie_protocol::{EPOCH_DURATION, Rejection, RejectionCode, SIZE_CLASSES, Timestamp};
 use selkie_rln::IdentitySecret;
 
-use self::attempt::Outcome;
+use self::attempt::{Attempt, Outcome};
 use self::backlog::Backlog;
 use self::sending::{BLOCKED_VIEW_INTERVAL, Pass, Sending};
 use self::slots::SlotTable;
@@ -24,7 +28,7 @@ use crate::timing::DelayEstimator;
 use crate::{Membership, NetworkView, Result};
 
 /// How much of the outbox is in memory, for each size class. Several epochs' worth, so that blocked channels hold up
-/// no others.
+/// no others. Messages with a receipt come on top, because a long partition holds up all of them.
 const MAX_QUEUED_MESSAGES: usize = 128;
 /// How long a call to `prepare` keeps a proof ready.
 const PREPARE_LIFETIME: Duration = Duration::from_secs(120);
@@ -95,8 +99,11 @@ impl Sender {
         if !self.queue.is_empty() || !self.prepare_expiry_times.is_empty() {
             self.rotate_tables(context)?;
             let current = self.current.as_mut().expect("rotate_tables has loaded the table");
-            let waiting_count = self.queue.iter().filter(|sending| sending.attempt.is_none()).count();
-            let spare_id_count = current.count_unbound().saturating_sub(waiting_count);
+            let (repeats, others): (Vec<_>, Vec<_>) =
+                self.queue.iter_mut().partition(|sending| sending.outgoing.has_receipt);
+            let count_waiting =
+                |queue: &[&mut Sending]| queue.iter().filter(|sending| sending.attempt.is_none()).count();
+            let spare_id_count = current.count_unbound().saturating_sub(count_waiting(&others));
             let (backlog, secret) = (&mut self.backlog, &self.secret);
             let pass = &mut Pass {
                 context,
@@ -106,14 +113,21 @@ impl Sender {
                 view: &view,
                 secret,
                 spare_id_count,
+                repeat_id_count: 0,
                 full_class_index: usize::MAX,
             };
-            for sending in &mut self.queue {
+            for sending in others {
                 sending.renew_attempt(pass, current, self.previous.as_mut())?;
+            }
+            pass.allot_repeat_ids(current, count_waiting(&repeats), self.root_prefetch_lead);
+            for sending in repeats {
+                sending.renew_attempt(pass, current, None)?;
             }
             // In this order, a message that keeps failing does not take every turn of the backlog.
             let mut queue: Vec<_> = self.queue.iter_mut().collect();
-            queue.sort_by_key(|sending| sending.attempt.as_ref().map(|attempt| attempt.next_send_time));
+            queue.sort_by_key(|sending| {
+                (sending.outgoing.has_receipt, sending.attempt.as_ref().map(|attempt| attempt.next_send_time))
+            });
             for sending in queue {
                 pass.advance_attempt(sending, self.latency.get_timeout())?;
             }
@@ -137,14 +151,22 @@ impl Sender {
         }) else {
             return Ok(());
         };
-        let (epoch, message_id) = (attempt.envelope.epoch(), attempt.message_id);
+        let (epoch, message_id, root) = (attempt.envelope.epoch(), attempt.message_id, attempt.get_root());
         let outcome = attempt.handle_reply(context, proxies, &mut self.backlog, request, reply);
         let sending = &mut self.queue[index];
-        if !matches!(outcome, Outcome::Undecided | Outcome::Deferred | Outcome::StorageFull) {
+        if !matches!(outcome, Outcome::Undecided | Outcome::PartlyStored | Outcome::Deferred | Outcome::StorageFull) {
             sending.end_attempt(context, proxies);
         }
         match outcome {
             Outcome::Undecided => {}
+            Outcome::PartlyStored if sending.outgoing.has_receipt => {}
+            Outcome::PartlyStored => {
+                context.store.record_receipt(sending.outgoing.uid)?;
+                self.release_queue_entry(index);
+                let outgoing = &mut self.queue[index].outgoing;
+                (outgoing.has_receipt, outgoing.is_deferred) = (true, false);
+                context.revision += 1;
+            }
             Outcome::Deferred => sending.defer_message(context)?,
             Outcome::StorageFull => {
                 sending.lacks_room = true;
@@ -155,7 +177,14 @@ impl Sender {
                 self.latency.record_sample(latency);
                 self.remove_message(context, index);
             }
-            Outcome::StaleRoot => roots.discard_paths(),
+            Outcome::StaleRoot => {
+                roots.discard_paths();
+                // After a partition the whole backlog has this root, and each refusal would discard the new paths again.
+                let is_stale = |attempt: &Attempt| attempt.get_root() == root;
+                let stale = self.queue.iter_mut().filter(|other| other.attempt.as_ref().is_some_and(is_stale));
+                stale.for_each(|other| other.end_attempt(context, proxies));
+                self.current.iter_mut().filter(|table| table.epoch == epoch).for_each(SlotTable::release_slots);
+            }
             Outcome::Refused(rejection) if rejection.code == RejectionCode::NullifierUsed => {
                 // Another copy of the identity is sending, so any other id of the epoch may be in use too.
                 (sending.abandoned, sending.first_epoch) = (Some((epoch, message_id)), epoch.next());
@@ -191,22 +220,26 @@ impl Sender {
         Ok(())
     }
 
-    fn remove_message(&mut self, context: &mut Context, index: usize) {
+    /// Notes that the message at `index` is about to stop counting toward [`MAX_QUEUED_MESSAGES`].
+    fn release_queue_entry(&mut self, index: usize) {
         self.is_outbox_changed |= self.count_queued(self.queue[index].class_index) == MAX_QUEUED_MESSAGES;
+    }
+
+    fn remove_message(&mut self, context: &mut Context, index: usize) {
+        self.release_queue_entry(index);
         self.queue.remove(index);
         context.revision += 1;
     }
 
     fn count_queued(&self, class_index: usize) -> usize {
-        self.queue.iter().filter(|sending| sending.class_index == class_index).count()
+        self.queue.iter().filter(|sending| sending.class_index == class_index && !sending.outgoing.has_receipt).count()
     }
 
     fn load_outbox(&mut self, context: &mut Context) -> Result<()> {
-        if !std::mem::take(&mut self.is_outbox_changed) {
-            return Ok(());
+        while std::mem::take(&mut self.is_outbox_changed) {
+            (0..SIZE_CLASSES.len()).try_for_each(|class_index| self.load_class(context, class_index))?;
+            self.queue.sort_by_key(|sending| sending.outgoing.sequence);
         }
-        (0..SIZE_CLASSES.len()).try_for_each(|class_index| self.load_class(context, class_index))?;
-        self.queue.sort_by_key(|sending| sending.outgoing.sequence);
         Ok(())
     }
 
@@ -215,6 +248,7 @@ impl Sender {
         let limit = MAX_QUEUED_MESSAGES - self.count_queued(class_index);
         for outgoing in context.store.load_pending(self.last_sequences[class_index], lengths, limit)? {
             self.last_sequences[class_index] = outgoing.sequence;
+            self.is_outbox_changed |= outgoing.has_receipt;
             let sending = self.queue.push_mut(Sending::new(outgoing, class_index, context.now));
             if self.backlog.is_shedding(context.now) {
                 sending.defer_message(context)?;

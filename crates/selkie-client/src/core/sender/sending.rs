@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use selkie_protocol::{Envelope, Epoch, MESSAGE_LIMIT, Roster, Tag, Timestamp};
+use selkie_protocol::{Envelope, Epoch, Group, MESSAGE_LIMIT, Roster, Tag, Timestamp, WRITE_QUORUM};
 use selkie_rln::{IdentitySecret, Signal};
 
 use super::attempt::Attempt;
@@ -20,6 +20,10 @@ use crate::{NetworkView, Result};
 const CLOSE_MARGIN: Duration = Duration::from_secs(3);
 /// How often the view is fetched while a message waits for a quorum or a roster.
 pub const BLOCKED_VIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// The same for a repeat. It is below the sustained rate of views, so that a new message finds their quota unused.
+const REPEAT_VIEW_INTERVAL: Duration = Duration::from_millis(2200);
+/// The usable ids that repeats leave to new messages until the end of the epoch, unless the quota covers all repeats.
+const RESERVED_ID_COUNT: usize = 8;
 /// After this many `NO_QUORUM` refusals that the view does not explain, a spare id is tried.
 const MAX_UNEXPLAINED_REFUSALS: u32 = 5;
 /// A message that has been queued for this long is part of the [`Backlog`].
@@ -58,8 +62,10 @@ pub struct Pass<'a> {
     pub backlog: &'a mut Backlog,
     pub view: &'a NetworkView,
     pub secret: &'a IdentitySecret,
-    /// The current epoch's unbound ids, less one for each message that has no attempt.
+    /// The current epoch's unbound ids, less one for each message that has neither an attempt nor a receipt.
     pub spare_id_count: usize,
+    /// The unbound ids that repeats may still take.
+    pub repeat_id_count: usize,
     /// The smallest class of which an earlier message lacks room. Later messages of that size or more take no id, so
     /// that the quota remains for smaller ones.
     pub full_class_index: usize,
@@ -99,7 +105,7 @@ impl Sending {
         current: &mut SlotTable,
         previous: Option<&mut SlotTable>,
     ) -> Result<()> {
-        if self.attempt.as_ref().is_some_and(|attempt| pass.should_abandon(attempt)) {
+        if self.attempt.as_ref().is_some_and(|attempt| pass.should_abandon(attempt, &self.outgoing)) {
             self.end_attempt(pass.context, pass.proxies);
         }
         self.try_spare_id(pass, current);
@@ -141,24 +147,31 @@ impl Sending {
     fn start_attempt(&mut self, pass: &mut Pass, table: &mut SlotTable, is_prepared_only: bool) -> Result<()> {
         let draft = self.get_draft(table.epoch)?;
         let roster = pass.view.get_roster(table.epoch).ok();
-        let Some(roster) = roster.filter(|roster| pass.view.has_write_quorum(roster.get_stores(draft.tag.prefix())))
+        let Some(roster) =
+            roster.filter(|roster| pass.has_stores(roster.get_stores(draft.tag.prefix()), &self.outgoing))
         else {
-            pass.wait_for_view();
+            pass.wait_for_view(&self.outgoing);
             return Ok(());
         };
-        let is_usable = |slot: &Slot| slot.can_carry(&draft.x) && (!is_prepared_only || slot.rank_proof() == 0);
+        let can_take_id = !self.outgoing.has_receipt || pass.repeat_id_count > 0;
+        let is_usable = |slot: &Slot| {
+            slot.can_carry(&draft.x)
+                && (can_take_id || slot.binding.is_some())
+                && (!is_prepared_only || slot.rank_proof() == 0)
+        };
         let rank = |slot: &Slot| is_usable(slot).then(|| pass.rank_slot(roster, &draft, slot, self.abandoned))?;
         let Some(index) = table.choose_slot(rank) else {
             if table.choose_slot(|slot| is_usable(slot).then_some(())).is_some() {
-                pass.wait_for_view();
+                pass.wait_for_view(&self.outgoing);
             }
             return Ok(());
         };
+        pass.repeat_id_count -= usize::from(self.outgoing.has_receipt && table.slots[index].binding.is_none());
         if !is_prepared_only {
             table.reserve_slot(pass.context, pass.roots, pass.secret, index)?;
         }
         if !pass.proxies.has_opened(pass.context.now, table.epoch) {
-            pass.wait_for_view();
+            pass.wait_for_view(&self.outgoing);
         } else if pass.proxies.is_admitted() {
             self.attempt = pass.bind_slot(&mut table.slots[index], draft, roster, self)?;
         }
@@ -192,8 +205,8 @@ impl Pass<'_> {
         let Some(turn) = attempt.get_due_turn(self.context, self.proxies, self.backlog, is_in_backlog) else {
             return Ok(());
         };
-        if !self.view.has_write_quorum(attempt.get_groups().stores) {
-            self.wait_for_view();
+        if !self.has_stores(attempt.get_groups().stores, &sending.outgoing) {
+            self.wait_for_view(&sending.outgoing);
         } else if attempt.send_next(self.context, self.proxies, self.view, turn, usual_latency)? && turn == Turn::Paced
         {
             self.backlog.record_paced_request(self.context);
@@ -201,20 +214,44 @@ impl Pass<'_> {
         Ok(())
     }
 
-    fn wait_for_view(&mut self) {
-        self.proxies.poll_view(self.context, BLOCKED_VIEW_INTERVAL);
+    fn wait_for_view(&mut self, outgoing: &Outgoing) {
+        let interval = if outgoing.has_receipt { REPEAT_VIEW_INTERVAL } else { BLOCKED_VIEW_INTERVAL };
+        self.proxies.poll_view(self.context, interval);
+    }
+
+    /// Whether a request can achieve anything. One store delivers a message, and a repeat serves only its acceptance.
+    fn has_stores(&self, stores: Group, outgoing: &Outgoing) -> bool {
+        self.view.count_reachable(stores) >= if outgoing.has_receipt { WRITE_QUORUM } else { 1 }
+    }
+
+    /// Decides how many ids `repeat_count` repeats get, after the other messages have reserved theirs. The ids that are
+    /// kept for new messages become free `release_lead` before the end of the epoch.
+    pub fn allot_repeat_ids(&mut self, table: &SlotTable, repeat_count: usize, release_lead: Duration) {
+        let Some(roster) = self.view.get_roster(table.epoch).ok().filter(|_| repeat_count > 0) else { return };
+        let free_slots = table.slots.iter().filter(|slot| slot.binding.is_none() && !slot.is_reserved);
+        let has_quorum = |slot: &&Slot| self.view.has_vote_quorum(roster.get_validators(&slot.nullifier));
+        let usable_count = free_slots.clone().filter(has_quorum).count();
+        let is_cut_off = usable_count < free_slots.count();
+        if is_cut_off {
+            self.proxies.poll_view(self.context, REPEAT_VIEW_INTERVAL);
+        }
+        let needs_reserve = (is_cut_off || repeat_count > usable_count)
+            && !self.context.is_network_time_due(table.epoch.end_time() - release_lead);
+        self.repeat_id_count = usable_count.saturating_sub(if needs_reserve { RESERVED_ID_COUNT } else { 0 });
     }
 
     /// Whether another nullifier or the next epoch has a better chance than a further request.
-    fn should_abandon(&mut self, attempt: &Attempt) -> bool {
+    fn should_abandon(&mut self, attempt: &Attempt, outgoing: &Outgoing) -> bool {
         let (epoch, groups) = (attempt.envelope.epoch(), attempt.get_groups());
         let network_time = self.context.get_network_time();
-        let lacks_quorum = !self.view.has_vote_quorum(groups.validators)
-            || (network_time >= epoch.end_time() && !self.view.has_write_quorum(groups.stores));
+        let lacks_stores = !self.has_stores(groups.stores, outgoing);
+        let lacks_quorum =
+            !self.view.has_vote_quorum(groups.validators) || (network_time >= epoch.end_time() && lacks_stores);
         let end_time = self.context.clock_offset.to_local_time(epoch.close_time() - CLOSE_MARGIN);
         // An open request's acceptance can be waiting behind a download.
         (self.context.is_due(end_time) && (!attempt.has_open_request() || self.context.is_timed_out(end_time)))
             || network_time < epoch.open_time()
+            || (lacks_stores && outgoing.has_receipt)
             || (lacks_quorum && self.context.now >= attempt.next_send_time)
     }
 

@@ -52,11 +52,44 @@ fn entry_store_that_withholds_refuses_or_forges_receipts_is_replaced() {
         }
         true
     };
-    for falsify in [withhold_writes, refuse, forge_receipts] {
+    let drop_receipts: fn(&mut Body) -> bool = |body| {
+        if let Body::WriteResult(result) = body
+            && let Some(wire::write_result::Body::Accepted(accepted)) = &result.body
+        {
+            let partial = wire::PartlyStored { receipts: accepted.receipts[1..].to_vec() };
+            result.body = Some(wire::write_result::Body::PartlyStored(partial));
+        }
+        true
+    };
+    for falsify in [withhold_writes, refuse, forge_receipts, drop_receipts] {
         let mut cluster = Cluster::start();
         let (message, index) = make_remote_message(&cluster);
         install_liar(&mut cluster, |_, body| Some(RelayId(get_write(body)?.entry_store)), falsify);
         assert_eq!(publish_within(&mut cluster, &[(&message, index)], FAILOVER_TIME), [Ok(())]);
+    }
+}
+
+#[test]
+fn fewer_than_four_stores_keep_a_message_without_accepting_it() {
+    for store_count in 0..=4 {
+        let mut cluster = Cluster::start();
+        let message = make_message(&cluster, EPOCH, 0, b"text");
+        let full_stores = cluster.list_stores()[store_count..].to_vec();
+        let index = list_validators(&cluster, &message).iter().position(|id| !full_stores.contains(id)).unwrap();
+        cluster.filter = Box::new(move |from, _, body| {
+            if let Body::Ping(heartbeat) | Body::Pong(heartbeat) = body {
+                heartbeat.is_storing &= !full_stores.contains(&from);
+            }
+            true
+        });
+        cluster.run_for(Duration::from_secs(3));
+        let expected = match store_count {
+            0 => Err(RejectionCode::NoQuorum),
+            4 => Ok(()),
+            _ => Err(PARTLY_STORED),
+        };
+        assert_eq!(publish(&mut cluster, &message, index), expected, "store_count = {store_count}");
+        assert_eq!(cluster.count_copies(message.envelope.id()), store_count);
     }
 }
 

@@ -26,6 +26,8 @@ use crate::test_cluster::{Cluster, EPOCH, TAG, TESTER};
 
 /// Enough for a vote, a write and one hedge.
 const PUBLISH_TIME: Duration = Duration::from_millis(700);
+/// Stands for a `PartlyStored` among the outcomes. No publish is refused with this code.
+const PARTLY_STORED: RejectionCode = RejectionCode::Conflict;
 
 struct Message {
     envelope: Envelope,
@@ -97,6 +99,7 @@ fn publish_within(
                         &SignatureChecker::default(),
                     )
                     .map_err(|rejection| rejection.code),
+                reply::Body::PartlyStored(_) => Err(PARTLY_STORED),
                 reply::Body::Refusal(refusal) => Err(refusal.code()),
                 _ => panic!("a publish has no other reply"),
             },

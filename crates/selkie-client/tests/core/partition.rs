@@ -1,0 +1,96 @@
+//! Sending while fewer than four of a tag's stores are reachable.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use selkie_protocol::EPOCH_DURATION;
+
+use crate::relays::Verdict;
+use crate::world::World;
+
+const HEAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A phone at the start of an epoch. In this and the next `epoch_count`, one to three stores of its channel are alive.
+fn cut_off_stores(epoch_count: u64) -> World {
+    let mut world = World::connect(200, 1);
+    world.run_until(world.time.epoch().end_time());
+    let roster = world.relays.test.roster().clone();
+    for epoch in world.time.epoch().through((world.time + EPOCH_DURATION * epoch_count as u32).epoch()) {
+        roster.get_stores(world.invite.derive_tag(epoch).prefix()).ids().take(4).for_each(|id| world.kill_relay(id));
+    }
+    world.restart_phone();
+    world.run_for(Duration::from_secs(3));
+    world
+}
+
+fn count_envelopes(world: &World) -> usize {
+    BTreeSet::from_iter(world.relays.publishes.iter().map(|seen| seen.content.0.id())).len()
+}
+
+#[test]
+fn partly_stored_messages_stay_pending_and_keep_their_ids_within_the_epoch() {
+    let mut world = cut_off_stores(0);
+    let ids = world.send_many(20);
+    world.run_for(Duration::from_secs(20));
+    assert_eq!((world.take_texts().len(), world.list_accepted(&ids).len(), world.relays.publishes.len()), (20, 0, 20));
+    world.relays.dead.clear();
+    world.run_for(HEAL_TIMEOUT);
+    assert_eq!(world.list_accepted(&ids), [world.time.epoch(); 20]);
+    assert_eq!((world.take_texts().len(), count_envelopes(&world)), (0, 20));
+}
+
+#[test]
+fn partly_stored_messages_use_no_later_quota_even_after_a_restart() {
+    let (mut world, mut ids) = (cut_off_stores(10), Vec::new());
+    // More than the sender holds of other messages.
+    for _ in 0..10 {
+        assert_eq!(world.get_remaining_quota(), 20);
+        ids.extend(world.send_many(15));
+        world.run_for(EPOCH_DURATION);
+        world.restart_phone();
+    }
+    world.run_for(Duration::from_secs(10));
+    assert_eq!((world.take_texts().len(), world.list_accepted(&ids).len(), count_envelopes(&world)), (150, 0, 150));
+}
+
+#[test]
+fn repeats_beyond_the_quota_leave_ids_to_new_messages_until_the_epoch_ends() {
+    let (mut world, mut ids) = (cut_off_stores(2), Vec::new());
+    for _ in 0..2 {
+        ids.extend(world.send_many(15));
+        world.run_for(EPOCH_DURATION);
+    }
+    world.relays.dead.clear();
+    world.run_for(HEAL_TIMEOUT);
+    assert_eq!(world.list_accepted(&ids).len(), 12);
+    let new_ids = world.send_many(3);
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(world.list_accepted(&new_ids).len(), 3);
+    world.run_until(world.time.epoch().end_time());
+    assert_eq!(world.list_accepted(&ids).len(), 17);
+    world.run_for(HEAL_TIMEOUT);
+    assert_eq!((world.list_accepted(&ids).len(), world.take_texts().len()), (30, 33));
+}
+
+#[test]
+fn receipt_of_one_store_among_three_does_not_stop_the_sender() {
+    let mut world = cut_off_stores(0);
+    world.relays.verdicts.push(Verdict::SignAlone);
+    world.send("hello");
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(world.take_texts(), ["hello"]);
+}
+
+#[test]
+fn backlog_with_a_stale_root_fetches_one_new_root() {
+    let mut world = cut_off_stores(0);
+    let ids = world.send_many(20);
+    // The phone keeps its newest root until 12 s into the epoch.
+    world.run_for(Duration::from_secs(3));
+    let tree_request_count = world.relays.tree_requests.len();
+    world.relays.dead.clear();
+    world.relays.stale_root = Some(world.relays.publishes[0].content.1);
+    world.run_for(HEAL_TIMEOUT);
+    assert_eq!((world.list_accepted(&ids).len(), world.relays.tree_requests.len()), (20, tree_request_count + 1));
+    assert!(world.relays.stale_root == Some(world.relays.publishes[20].content.1));
+}
