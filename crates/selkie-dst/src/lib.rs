@@ -15,6 +15,7 @@ mod replicas;
 mod resources;
 mod scenario;
 mod world;
+mod zone_cut;
 
 pub use oracle::{Outcome, Totals};
 pub use replicas::run_replicas;

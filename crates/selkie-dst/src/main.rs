@@ -23,6 +23,9 @@ struct Arguments {
     /// Run five real registry replicas instead, one of which tampers. Their timers are not seeded, so a replay may differ.
     #[arg(long, conflicts_with = "tamper")]
     replicas: bool,
+    /// Cut Europe or Asia-Pacific off for ten minutes instead, and check the deadlines of delivery on both sides.
+    #[arg(long, conflicts_with_all = ["tamper", "replicas"])]
+    zone_cut: bool,
     /// Print each fault, send, lie and frame to standard error.
     #[arg(long)]
     trace: bool,
@@ -39,7 +42,7 @@ fn group_violations(violations: &[String]) -> impl Iterator<Item = (&String, usi
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, tamper, replicas, trace } = Arguments::parse();
+    let Arguments { seed, count, tamper, replicas, zone_cut, trace } = Arguments::parse();
     if trace {
         tracing_subscriber::fmt()
             .with_env_filter("selkie=debug")
@@ -48,7 +51,11 @@ fn main() -> ExitCode {
             .with_writer(std::io::stderr)
             .init();
     }
-    let generate_scenario = if tamper { Scenario::generate_with_tampering } else { Scenario::generate };
+    let generate_scenario = match (tamper, zone_cut) {
+        (true, _) => Scenario::generate_with_tampering,
+        (_, true) => Scenario::generate_zone_cut,
+        _ => Scenario::generate,
+    };
     let run_seed = |seed| {
         let outcome = std::panic::catch_unwind(|| {
             if replicas { run_replicas(seed) } else { run_scenario(&generate_scenario(seed), trace) }

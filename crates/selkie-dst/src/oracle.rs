@@ -120,6 +120,10 @@ impl Oracle {
         }
     }
 
+    pub fn is_delivered(&self, uid: MessageUid, phone: usize) -> bool {
+        self.delivered.contains(&(uid, phone))
+    }
+
     pub fn record_delivery(&mut self, phone: usize, uid: MessageUid) {
         self.totals.add("deliveries", 1);
         if !self.delivered.insert((uid, phone)) {

@@ -19,6 +19,7 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(8);
 pub enum Probe {
     StartRound { channel: usize },
     ExpectAcceptance { phone: usize, uid: MessageUid },
+    ExpectDelivery { phone: usize, uid: MessageUid, kind: &'static str },
     ExpectHeight(u64),
 }
 
@@ -32,6 +33,10 @@ impl World<'_> {
         self.harness.now() + ROUND_INTERVAL * ROUND_COUNT
     }
 
+    pub fn schedule_probe(&mut self, delay: Duration, probe: Probe) {
+        self.harness.schedule_after(delay, Wakeup::Probe(probe));
+    }
+
     pub fn run_probe(&mut self, probe: Probe) {
         match probe {
             Probe::StartRound { channel } => self.start_round(channel),
@@ -41,6 +46,14 @@ impl World<'_> {
                     self.report_now(format!(
                         "progress: a message of phone {phone} is {state} after {PROGRESS_TIMEOUT:?}"
                     ));
+                }
+            }
+            Probe::ExpectDelivery { phone, uid, kind } => {
+                self.oracle.totals.add(kind, 1);
+                if !self.oracle.is_delivered(uid, phone) {
+                    let sender = self.oracle.sent[&uid];
+                    let state = self.phones[sender].describe_unaccepted(uid).unwrap_or("Accepted".into());
+                    self.report_now(format!("{kind}: phone {phone} lacks message {uid} of phone {sender} ({state})"));
                 }
             }
             Probe::ExpectHeight(height) => {

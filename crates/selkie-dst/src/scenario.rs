@@ -6,9 +6,12 @@ use std::time::Duration;
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use selkie_harness::LEASE_EPOCHS;
 use selkie_sim::relay::LieMode;
 use selkie_sim::world::{RegionIndex, select_region};
 use selkie_storage::DiskFault;
+
+use crate::zone_cut::ZoneStep;
 
 pub const PHONE_COUNT: usize = 4;
 pub const CHANNEL_COUNT: usize = 2;
@@ -85,6 +88,7 @@ pub enum Step {
         channel: usize,
     },
     Attack(Attack),
+    Zone(ZoneStep),
     StartFault(usize),
     EndFault(usize),
     /// The last relay, which is not in the first roster, is admitted.
@@ -102,6 +106,9 @@ pub struct Scenario {
     /// The size of the first roster.
     pub(crate) initial_relay_count: usize,
     pub(crate) phone_regions: Vec<RegionIndex>,
+    /// Whether the cells follow the continents.
+    pub(crate) has_zones: bool,
+    pub(crate) lease_epochs: u64,
     pub(crate) liar: Option<usize>,
     pub(crate) lie_mode: LieMode,
     pub(crate) offender_count: usize,
@@ -139,6 +146,8 @@ impl Scenario {
             relay_regions: draw_regions(initial_relay_count + usize::from(has_new_relay)),
             initial_relay_count,
             phone_regions: draw_regions(PHONE_COUNT),
+            has_zones: false,
+            lease_epochs: LEASE_EPOCHS,
             lie_mode,
             liar: (rng.random_bool(0.4) || lie_mode == LieMode::General)
                 .then(|| rng.random_range(0..initial_relay_count)),

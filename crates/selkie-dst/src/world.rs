@@ -13,7 +13,7 @@ use selkie_relay::{Action, Event, Lane};
 use selkie_rln::IdentitySecret;
 use selkie_sim::mutator::{get_frame_kind, reflect_message};
 use selkie_sim::relay::LieMode;
-use selkie_sim::world::get_regions;
+use selkie_sim::world::{get_regions, plan_cells};
 
 use crate::faults::Conditions;
 use crate::oracle::Oracle;
@@ -63,6 +63,8 @@ pub struct World<'a> {
     pub invites: Vec<Invite>,
     pub conditions: Conditions,
     pub oracle: Oracle,
+    /// For each phone, its messages that need an id of the current epoch. Only a zone's cut counts them.
+    pub needed_id_counts: [usize; PHONE_COUNT],
     new_relay: Option<wire::RelayEntry>,
     /// When the last probe of progress is sent, once they have started.
     last_probe_time: Option<Duration>,
@@ -156,19 +158,25 @@ impl<'a> World<'a> {
             for (relay, &region) in file.relays.iter_mut().zip(&scenario.relay_regions) {
                 relay.region = get_regions()[region].name.into();
             }
+            if scenario.has_zones {
+                file.cells = Some(plan_cells(&scenario.relay_regions));
+            }
             new_relay = file.relays.drain(scenario.initial_relay_count..).find_map(|relay| relay.to_wire().ok());
         });
         let members: Vec<_> =
             (0..PHONE_COUNT + scenario.offender_count).map(|_| IdentitySecret::generate(&mut rng)).collect();
+        let mut registry = Registry::new(&test, &members);
+        registry.lease_epochs = scenario.lease_epochs;
         Self {
             scenario,
             harness: Harness::new(test.list_relay_ids(), FIRST_EPOCH.start_time() + scenario.start_offset),
-            registry: Registry::new(&test, &members),
+            registry,
             relays: test.relay_keys.iter().cloned().map(RelayHost::new).collect(),
             phones: Vec::new(),
             invites: (0..CHANNEL_COUNT).map(|_| Invite::from_bytes(rng.random())).collect(),
             conditions: Conditions::default(),
             oracle: Oracle::default(),
+            needed_id_counts: [0; PHONE_COUNT],
             rng,
             test,
             members,
@@ -212,6 +220,7 @@ impl<'a> World<'a> {
         match *step {
             Step::Send { phone, channel } => _ = self.send_message(phone, channel),
             Step::Attack(ref attack) => self.run_attack(attack),
+            Step::Zone(step) => self.take_zone_step(step),
             Step::StartFault(index) => self.start_fault(index),
             Step::EndFault(index) => self.end_fault(index),
             Step::Join => {

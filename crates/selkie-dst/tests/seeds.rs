@@ -5,6 +5,7 @@ use selkie_dst::{Outcome, Scenario, Totals, run_replicas, run_scenario};
 
 const QUICK_SEED_COUNT: u64 = 64;
 const TAMPERING_SEED_COUNT: u64 = 32;
+const ZONE_CUT_SEED_COUNT: u64 = 2;
 const REPLICA_SEED_COUNT: u64 = 15;
 
 /// Expects no violation in the first `seed_count` seeds, and returns their totals.
@@ -40,6 +41,15 @@ fn no_tampering_stops_or_bloats_the_network() {
     let lies = ["dropped", "repeated", "delayed", "broadcast", "padded", "mutated"].map(|lie| format!("{lie} frames"));
     for kind in lies.iter().map(String::as_str).chain(["forged refusals", "progress probes", "relay sizes"]) {
         assert!(totals.0[kind] >= TAMPERING_SEED_COUNT, "too few cases of {kind}: {totals}");
+    }
+}
+
+#[test]
+fn cut_off_zone_delivers_for_ten_minutes_and_the_heal_completes_its_messages() {
+    let totals = run_seeds(ZONE_CUT_SEED_COUNT, |seed| run_scenario(&Scenario::generate_zone_cut(seed), false));
+    let healed = ["out of", "into"].map(|direction| format!("deliveries {direction} a healed zone"));
+    for kind in healed.iter().map(String::as_str).chain(["deliveries in a cut", "catch-ups in a cut"]) {
+        assert!(totals.0[kind] >= 15 * ZONE_CUT_SEED_COUNT, "too few cases of {kind}: {totals}");
     }
 }
 

@@ -8,5 +8,5 @@ mod registry;
 
 pub use phone::{Phone, PhoneEvent};
 pub use proofs::{HashProver, HashVerifier, make_proof};
-pub use registry::Registry;
+pub use registry::{LEASE_EPOCHS, Registry};
 pub use selkie_relay::harness::*;

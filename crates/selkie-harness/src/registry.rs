@@ -17,9 +17,10 @@ use selkie_rln::{BUCKET_LEAF_COUNT, IdentitySecret, MerkleRoot, MerkleTree, Tree
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 /// Long enough to outlast most faults, and short enough for a roster change to take effect within a run.
-const LEASE_EPOCHS: u64 = 2;
+pub const LEASE_EPOCHS: u64 = 2;
 
 pub struct Registry {
+    pub lease_epochs: u64,
     leaves: Vec<TreeNode>,
     /// The tree of the newest checkpoint.
     tree: MerkleTree,
@@ -47,6 +48,7 @@ impl Registry {
         let leaves: Vec<TreeNode> = members.iter().map(|secret| secret.compute_commitment().into()).collect();
         let tree = MerkleTree::from_leaves(&leaves).expect("the members fit into the tree");
         Self {
+            lease_epochs: LEASE_EPOCHS,
             leaves,
             first_root: tree.get_root(),
             tree,
@@ -91,7 +93,7 @@ impl Registry {
     pub fn make_checkpoint(&mut self, test: &TestNetwork, now: Timestamp) -> Option<wire::ChainUpdate> {
         let directory = Bytes::from(self.directory.encode_to_vec());
         let is_directory_new = self.head.directory_hash[..] != hash_bytes(&directory);
-        let lease_end_epoch = now.epoch().0 + LEASE_EPOCHS + 1;
+        let lease_end_epoch = now.epoch().0 + self.lease_epochs + 1;
         let has_changes =
             is_directory_new || !self.leaf_changes.is_empty() || lease_end_epoch > self.head.lease_end_epoch;
         if !has_changes || now < Timestamp(self.head.time_ms) + CHECKPOINT_INTERVAL {
