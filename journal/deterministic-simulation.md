@@ -35,6 +35,10 @@ removes one mechanism at a time:
 | Crash vectors in certificates | 7 |
 | The handoff of uncertified shares | 2 |
 
+The script first replaced source text and built once for each mutation, and failed unnoticed when one of those lines changed. Each
+mechanism now has a named fail point, which moves with the code. One build serves all eight, and the search stops at the first seed
+that fails with the mutation and passes without: at most seed 58.
+
 ## What it found
 
 Of seeds 0 to 1,999, 19 failed, all for one reason: a relay that starts while its disk fails every fsync exits, because

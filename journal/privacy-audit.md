@@ -106,3 +106,9 @@ message ask for the root of a future epoch. A relay answers with its newest chec
 clock was corrected. Minutes later it proved against a root that no other phone used in that epoch, and that it had used
 before. The phone now drops its epoch roots at each correction. Having relays refuse the early request would not help
 against one that lies. One more run of the workload had no violation.
+
+## A false alarm from the captures
+
+When the stores of a message came to be read from the writes that relays receive, `proxy_avoidance` gave 84 right and 324 wrong on 9
+relays. A coordinator writes to itself without a frame, so it was the one store that the matcher did not ignore, and it is never among
+its own message's captured signers. The matcher now leaves out the coordinators of both messages. The `coordinator` feature covers those.

@@ -52,6 +52,8 @@ struct Feature {
     extract_known: fn(&Observation) -> Vec<u64>,
     /// Values of the member's previous epoch that cannot bear on this message.
     extract_ignored: fn(&Observation) -> Vec<u64>,
+    /// Values that count for neither message of a trial.
+    extract_excluded: fn(&Observation) -> Vec<u64>,
     get_epoch: fn(&Observation) -> u64,
 }
 
@@ -63,6 +65,7 @@ impl Feature {
             extract,
             extract_known: extract,
             extract_ignored: |_| Vec::new(),
+            extract_excluded: |_| Vec::new(),
             get_epoch: |message| message.slot.epoch,
         }
     }
@@ -77,10 +80,12 @@ const FEATURES: [Feature; 10] =
         Feature::new("stores", Unit::Tag, list_stores),
         Feature::new("signers", Unit::Message, list_signers),
         // This matcher is told the member's proxies, which is more than it could infer from any number of nullifiers.
-        // One that is a store could not carry the message under any nullifier.
+        // One that is a store could not carry the message under any nullifier. A coordinator sends no frame to itself, so
+        // the captures list it neither as a store nor as a signer.
         Feature {
             extract_known: list_proxies,
             extract_ignored: list_stores,
+            extract_excluded: |message| vec![message.arrival.coordinator.into()],
             ..Feature::new("proxy_avoidance", Unit::Message, list_signers)
         },
         Feature::new("coordinator", Unit::Message, |message| vec![message.arrival.coordinator.into()]),
@@ -147,6 +152,7 @@ struct Candidate {
     member: MemberIndex,
     values: Vec<u64>,
     ignored_values: Vec<u64>,
+    excluded_values: Vec<u64>,
 }
 
 /// How often each value occurs in one member's messages of one epoch.
@@ -160,7 +166,8 @@ impl Profile {
     /// Returns how many more matches `own` has than `other`.
     fn compare_matches(&self, own: &Candidate, other: &Candidate) -> i64 {
         let count_matches = |values: &[u64]| -> i64 {
-            let relevant = values.iter().filter(|value| !own.ignored_values.contains(value));
+            let skipped = [&own.ignored_values, &own.excluded_values, &other.excluded_values];
+            let relevant = values.iter().filter(|value| !skipped.iter().any(|values| values.contains(value)));
             relevant.filter_map(|value| self.value_counts.get(value)).sum()
         };
         count_matches(&own.values) - count_matches(&other.values)
@@ -185,7 +192,8 @@ fn match_by_feature(feature: &Feature, messages: &[Observation]) -> MatchingResu
                 *profile.value_counts.entry(value).or_default() += 1;
             }
             let (values, ignored_values) = ((feature.extract)(message), (feature.extract_ignored)(message));
-            let candidate = Candidate { member, values, ignored_values };
+            let candidate =
+                Candidate { member, values, ignored_values, excluded_values: (feature.extract_excluded)(message) };
             strata.entry((epoch, message.trace.payload_bytes)).or_default().push(candidate);
         }
     }

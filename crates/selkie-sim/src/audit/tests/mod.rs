@@ -144,6 +144,15 @@ fn nullifiers_that_avoid_the_senders_proxies_are_found() {
 }
 
 #[test]
+fn coordinator_that_is_missing_from_the_signers_and_stores_is_not_a_finding() {
+    let model = plant_leak(|send| {
+        (send.first_validator, send.first_store) = (send.first_validator % 4, 0);
+        (send.proxy, send.is_coordinator_captured) = (Some(send.member % 4), false);
+    });
+    assert_eq!(list_violations(model.build_history()), [""; 0]);
+}
+
+#[test]
 fn reused_proof_point_is_found() {
     let model = plant_leak(|send| send.proof[96..288].fill(send.member as u8));
     assert_violations(&model, &["no_shared_value: member 0 has the same MembershipProof.proof"]);

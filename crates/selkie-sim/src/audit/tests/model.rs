@@ -65,6 +65,8 @@ pub struct PlannedSend {
     pub first_store: u32,
     /// The relay that carries it. Without one, the coordinator's capture has not sampled the request.
     pub proxy: Option<u32>,
+    /// Whether the coordinator shows as a signer and a store. A real one sends no frame to itself.
+    pub is_coordinator_captured: bool,
     /// What the coordinator logs.
     pub log_line: Option<String>,
     /// What a store writes after the message.
@@ -118,6 +120,7 @@ impl Model {
                         first_validator: rng.random_range(0..RELAY_COUNT),
                         first_store: rng.random_range(0..RELAY_COUNT),
                         proxy: None,
+                        is_coordinator_captured: true,
                         log_line: None,
                         stored_suffix: Vec::new(),
                     };
@@ -159,10 +162,11 @@ impl Model {
             time_ms,
             peer_frame::Body::Write(wire::Write { message, entry_store: stores[0], attester: Some(stores[1]) }),
         );
-        for store in list_group(send.first_store, 7) {
+        let is_captured = |relay: &usize| send.is_coordinator_captured || *relay != coordinator;
+        for store in list_group(send.first_store, 7).filter(is_captured) {
             self.record_content(store, time_ms, Content::ReceivedWrite(ballot.as_ref().unwrap().nullifier.to_vec()));
         }
-        for signer in list_group(send.first_validator, 5) {
+        for signer in list_group(send.first_validator, 5).filter(is_captured) {
             let vote = wire::CastVote { ballot: ballot.clone(), ..Default::default() };
             self.record_frame(signer, time_ms + 50, wrap_validation(validation_message::Body::Vote(vote)));
         }
