@@ -30,9 +30,8 @@ A first bound of 2 MiB also failed on padded registrations, which a store keeps 
 | Every attempt of a registration takes the same proxy and gateway: 11 and 34 s, and 4.0 and 8.8 s with alternating routes | `tampering.toml` on 9 relays, seeds 4 and 6 |
 | A phone without tree data never leaves its first proxy | The same, seed 2 |
 
-After the fixes, 600 seeds of `--tamper` passed. Two results remain:
+With seed 9 the liar itself seemed to accept roots 10.2 s after its fault. A probe was waiting 10 s for an answer that the liar had dropped;
+probes now start again when the lies end, which gave 3.1 s.
 
-- In 1 of 300 seeds of `--replicas` (145), a leader delays its appends by 2 s and then drops them. It is deposed, but 5 to 8
-  registrations take over 10 s.
-- With seed 9 of `tampering.toml`, the liar itself accepted the newest roots 10.2 s after its fault had ended. The probes have a timeout of 10 s, so
-  the likely cause is a request of theirs that it had dropped.
+After the fixes, 600 seeds of `--tamper` passed. One of 300 seeds of `--replicas` (145) still fails: a leader delays its appends by 2 s and
+then drops them. It is deposed, but 5 to 8 registrations take over 10 s.

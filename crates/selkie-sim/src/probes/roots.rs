@@ -4,12 +4,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_client::{MemberPath, Result, Session};
+use selkie_client::{Error, MemberPath, Result, Session};
 use selkie_protocol::Checkpoint;
 use selkie_rln::IdentitySecret;
 use tokio::sync::{Semaphore, watch};
 
-use crate::history::{Event, MemberIndex, RelayIndex};
+use crate::history::{Event, MemberIndex, RelayIndex, convert_seconds};
 use crate::phones::retry_until_success;
 use crate::run::Run;
 
@@ -22,14 +22,15 @@ pub(super) async fn follow_roots(run: Arc<Run>, relay: RelayIndex) -> anyhow::Re
     let (sender, mut receiver) = watch::channel(run.observations.first_path.checkpoint.clone());
     receiver.mark_changed();
     // The relay may be down, and its return is measured like everything else.
-    let polling = retry_until_success(|| poll_checkpoints(&run, relay, &sender));
+    let polling = retry_until_success(|| abort_when_lie_ends(&run, poll_checkpoints(&run, relay, &sender)));
     let proving = async {
         let permits = Arc::new(Semaphore::new(MAX_OPEN_ADMISSIONS));
         while receiver.changed().await.is_ok() {
             let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
             let (prover, checkpoint) = (run.clone(), receiver.borrow_and_update().clone());
             run.spawn_task(async move {
-                retry_until_success(|| prove_root(&prover, relay, checkpoint.clone())).await;
+                retry_until_success(|| abort_when_lie_ends(&prover, prove_root(&prover, relay, checkpoint.clone())))
+                    .await;
                 drop(permit);
                 Ok(())
             });
@@ -37,6 +38,16 @@ pub(super) async fn follow_roots(run: Arc<Run>, relay: RelayIndex) -> anyhow::Re
     };
     tokio::join!(polling, proving);
     Ok(())
+}
+
+/// A relay's deadline restarts when it stops lying, so a probe must not wait on for an answer that it has dropped.
+async fn abort_when_lie_ends<T>(run: &Run, attempt: impl Future<Output = Result<T>>) -> Result<T> {
+    let start_ms = run.clock.get_time_ms();
+    let lies = run.get_plan().workload.faults.iter().filter(|fault| fault.tamper);
+    let end_times = lies.filter_map(|fault| Some(convert_seconds(fault.at_s + fault.for_s?)));
+    let Some(end_ms) = end_times.filter(|end_ms| *end_ms > start_ms).min() else { return attempt.await };
+    let timeout = Duration::from_millis((end_ms - start_ms) as u64);
+    tokio::time::timeout(timeout, attempt).await.unwrap_or(Err(Error::Timeout(timeout)))
 }
 
 async fn poll_checkpoints(run: &Run, relay: RelayIndex, newest: &watch::Sender<Arc<Checkpoint>>) -> Result<Infallible> {
