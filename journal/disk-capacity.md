@@ -41,3 +41,6 @@ is full. For texts a write quorum with room suffices, so a disk that is much sma
 The first run of `soak.toml` passed. By retention period, the largest disk held 16.5, 22.7, 21.6, 21.6 and 21.8 MB, and the
 largest process 49, 55, 60, 61 and 59 MB. That is a third of the 64 MB: large messages count twice, and the drain rate allows
 three epochs for expiry, which doubles a retention of 180 s.
+
+A second run, with cells and entry stores, was as level, but failed the privacy audit: `proxy_avoidance` made 369 right and
+1,162 wrong assignments. That feature has since been changed to leave coordinators out, and the soak was not repeated.
