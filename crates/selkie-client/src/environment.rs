@@ -4,7 +4,7 @@ use std::future::Future;
 use std::io;
 use std::path::Path;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::SystemTime;
 
 use quick_cache::sync::Cache;
@@ -75,8 +75,12 @@ impl Environment {
             selkie_transport::connect_as_phone(stream, relay.public_key.as_bytes()).await
         };
         let connect = |address| redial_policy.connect(move || dial(address));
-        let stream = connect_with_fallback(&relay.address, self.network.genesis.get_address(relay.id), connect).await?;
-        Ok(ProxyConnection { frames: Connection::new(stream, FrameLimits::PHONE), read_flag: read_flag.clone() })
+        let result = connect_with_fallback(&relay.address, self.network.genesis.get_address(relay.id), connect).await;
+        if let Some(error) = result.as_ref().err().filter(|error| error.is_version_mismatch()) {
+            static WARNING: Once = Once::new();
+            WARNING.call_once(|| tracing::warn!(%error, "cannot use a relay"));
+        }
+        Ok(ProxyConnection { frames: Connection::new(result?, FrameLimits::PHONE), read_flag: read_flag.clone() })
     }
 }
 

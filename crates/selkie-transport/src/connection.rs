@@ -81,7 +81,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     fn poll_closed(&mut self, context: &mut Context<'_>) -> Poll<Result<(), TransportError>> {
         let mut queue = self.sender.lock_queue();
-        let (status, is_idle) = (queue.status, !queue.has_due_frames() && !self.needs_flush);
+        let (status, is_idle) = (queue.status, !queue.has_frames() && !self.needs_flush);
         match status {
             QueueStatus::Aborted => return Poll::Ready(Ok(())),
             QueueStatus::Overflowed => {

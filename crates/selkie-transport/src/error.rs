@@ -10,6 +10,10 @@ pub enum TransportError {
     Io(#[from] io::Error),
     #[error("the remote offered no supported ALPN protocol; it runs an incompatible version")]
     UnsupportedProtocol,
+    #[error("the relay speaks wire version 1, expected 2: its operator must upgrade it")]
+    OutdatedRelay,
+    #[error("the relay has refused wire version 2: upgrade this program")]
+    VersionRefused,
     #[error("frame length {length} exceeds the maximum of {maximum} bytes")]
     FrameTooLarge { length: usize, maximum: usize },
     #[error("the stream ended inside a frame")]
@@ -21,4 +25,11 @@ pub enum TransportError {
     SendQueueFull { maximum: usize },
     #[error("the connection is closed")]
     Closed,
+}
+
+impl TransportError {
+    /// Whether a dial has failed because the relay speaks another wire version.
+    pub fn is_version_mismatch(&self) -> bool {
+        matches!(self, Self::OutdatedRelay | Self::VersionRefused)
+    }
 }

@@ -22,8 +22,6 @@ const MIN_BUSY_BATCH_BYTES: usize = 4 * 1024;
 pub enum FrameClass {
     Control,
     Data,
-    /// A data frame that waits for a frame of another class, or for [`FrameSender::send_deferred`], to share its packet.
-    Deferred,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,8 +41,6 @@ struct Backlog {
     byte_count: usize,
     /// Whether the last data batch was long. The next then starts with its full capacity, so that it never moves.
     is_busy: bool,
-    /// False while there are only deferred frames.
-    is_due: bool,
 }
 
 impl Backlog {
@@ -59,7 +55,6 @@ impl Backlog {
         buffer.reserve(frame_bytes);
         encode_frame(message, buffer);
         self.byte_count += frame_bytes;
-        self.is_due |= class != FrameClass::Deferred || self.byte_count >= FULL_BATCH_BYTES;
     }
 
     /// Returns the control frames followed by the oldest data batch.
@@ -71,7 +66,6 @@ impl Backlog {
             batch = mem::take(&mut self.control);
         }
         self.byte_count -= batch.len();
-        self.is_due &= self.byte_count > 0;
         batch
     }
 }
@@ -88,13 +82,13 @@ pub(crate) struct SendQueue {
 }
 
 impl SendQueue {
-    pub(crate) fn has_due_frames(&self) -> bool {
-        self.backlog.is_due
+    pub(crate) fn has_frames(&self) -> bool {
+        self.backlog.byte_count > 0
     }
 
-    /// Takes the bytes to write next, which are empty if nothing is due. The previous batch counts as written.
+    /// Takes the bytes to write next, which are empty if nothing is queued. The previous batch counts as written.
     pub(crate) fn take_batch(&mut self) -> Vec<u8> {
-        let batch = if self.has_due_frames() { self.backlog.pop_batch() } else { Vec::new() };
+        let batch = if self.has_frames() { self.backlog.pop_batch() } else { Vec::new() };
         self.batch_bytes = batch.len();
         batch
     }
@@ -161,19 +155,8 @@ impl FrameSender {
             return Err(TransportError::SendQueueFull { maximum: limits.max_queued_bytes });
         }
         queue.backlog.push_frame(class, message, frame_bytes);
-        if queue.has_due_frames() {
-            queue.wake_connection();
-        }
+        queue.wake_connection();
         Ok(frame_bytes)
-    }
-
-    /// Sends the deferred frames that are still queued.
-    pub fn send_deferred(&self) {
-        let mut queue = self.lock_queue();
-        if queue.backlog.byte_count > 0 {
-            queue.backlog.is_due = true;
-            queue.wake_connection();
-        }
     }
 
     /// Bytes that the remote makes this end hold: frames that it has not read, and one that it has not finished.
@@ -189,7 +172,6 @@ impl FrameSender {
 
     /// Ends the connection once the queued frames are written.
     pub fn close(&self) {
-        self.send_deferred();
         let mut queue = self.lock_queue();
         if queue.status == QueueStatus::Open {
             queue.status = QueueStatus::Closing;

@@ -118,26 +118,6 @@ async fn control_frame_overtakes_the_backlog_and_data_frames_keep_their_order() 
 }
 
 #[tokio::test]
-async fn deferred_frames_leave_with_the_next_frame_or_on_request() {
-    let (mut local, remote) = create_plaintext_pair(FrameLimits::PEER);
-    let (sender, mut remote) = (local.sender().clone(), Connection::new(remote, FrameLimits::PEER));
-    sender.send_frame_as(FrameClass::Deferred, &1u32).unwrap();
-    local.flush().await.unwrap();
-    assert_ne!(sender.get_buffered_bytes(), 0);
-
-    sender.send_frame(&2u32).unwrap();
-    local.flush().await.unwrap();
-    assert_eq!(sender.get_buffered_bytes(), 0);
-
-    sender.send_frame_as(FrameClass::Deferred, &3u32).unwrap();
-    sender.send_deferred();
-    local.flush().await.unwrap();
-    for expected in 1..=3u32 {
-        assert_eq!(remote.receive_frame().await.unwrap(), Some(expected));
-    }
-}
-
-#[tokio::test]
 async fn oversized_outbound_frame_leaves_the_connection_open() {
     let (connection, _remote) = create_plaintext_pair(FrameLimits::PHONE);
     let oversized = vec![0u8; FrameLimits::PHONE.max_outbound_frame_bytes];

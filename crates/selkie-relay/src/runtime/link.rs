@@ -12,7 +12,7 @@ use selkie_transport::{
     BoxedStream, Connection, FrameLimits, PublicKey, ServerStream, TransportError, connect_tcp, connect_with_fallback,
 };
 use tokio::{net::TcpStream, time::timeout};
-use tracing::debug;
+use tracing::{debug, warn};
 
 use super::{Input, Shared};
 
@@ -36,6 +36,9 @@ pub(super) async fn dial_link(shared: Arc<Shared>, relay: Arc<RelayInfo>, file_d
     };
     match run_with_timeout(connect_with_fallback(&relay.address, file_directory.get_address(relay.id), connect)).await {
         Ok(stream) => serve_link(shared, relay.id, stream).await,
+        Err(error) if error.is_version_mismatch() && shared.incompatible_relays.lock().insert(relay.id) => {
+            warn!(relay = relay.name, %error, "cannot link to the relay");
+        }
         Err(error) => debug!(relay = %relay.id, %error, "cannot dial the relay"),
     }
     _ = shared.inboxes.control.send(Input::DialEnded(relay.id)).await;

@@ -1,5 +1,6 @@
 //! What the driver, the connections' tasks and the workers have in common.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -31,6 +32,8 @@ pub(super) struct Shared {
     pub(super) inboxes: Inboxes,
     pub(super) metrics: Metrics,
     pub(super) known_relays: RwLock<KnownRelays>,
+    /// The relays whose wire version has been logged as incompatible.
+    pub(super) incompatible_relays: Mutex<BTreeSet<RelayId>>,
     pub(super) usage: Mutex<UsageTable>,
     pub(super) member_credits: Mutex<MemberCredits>,
     pub(super) public_tier: Arc<Tier>,
@@ -54,6 +57,7 @@ impl Shared {
             inboxes,
             metrics: Metrics::new(),
             known_relays: RwLock::default(),
+            incompatible_relays: Mutex::default(),
             usage: Mutex::new(UsageTable::new()),
             member_credits: Mutex::default(),
             public_tier: Tier::new(),

@@ -17,7 +17,7 @@ pub(super) fn check_relays(relays: &[RelayReport], ignored_name: Option<&str>) -
         reasons.push("the registry has no leader".into());
     }
     for RelayReport { name, roster, replica, state, repair_backlog_epochs, .. } in relays {
-        let is_absent = *state == "unreachable" || ignored_name == Some(name);
+        let is_absent = ["unreachable", "incompatible"].contains(state) || ignored_name == Some(name);
         match (replica.as_deref(), repair_backlog_epochs) {
             (Some(_), _) if is_absent => reasons.push(format!("replica {name} is absent")),
             (Some(phase), _) if !["leader", "running"].contains(&phase) => {

@@ -65,7 +65,7 @@ pub(super) struct RelayReport {
     pub roster: &'static str,
     /// `leader`, `running`, `recovering`, `unreachable` or `unknown`, for a replica.
     pub replica: Option<String>,
-    /// `ready`, `not_ready` or `unreachable`.
+    /// `ready`, `not_ready`, `incompatible` or `unreachable`.
     pub state: &'static str,
     /// The epochs for which the relay lacks messages, or cannot tell yet.
     pub repair_backlog_epochs: Option<u64>,
@@ -157,6 +157,9 @@ async fn query_relay(
             Ok(Ok(statistics)) => break statistics,
             // A relay refuses until it has a checkpoint, as after the loss of its disk.
             Ok(Err(Error::Refused(_))) => return RelayReport { state: "not_ready", ..report },
+            Ok(Err(Error::Transport(error))) if error.is_version_mismatch() => {
+                return RelayReport { state: "incompatible", ..report };
+            }
             _ if Instant::now() < redial_deadline => tokio::time::sleep(REDIAL_INTERVAL).await,
             _ => return RelayReport { state: "unreachable", ..report },
         }
