@@ -9,7 +9,7 @@ use super::entry::Entry;
 
 pub(super) const LOG_KIND: &str = "messages";
 const RECORD_VERSION: u8 = 1;
-const RECORD_HEADER_BYTES: usize = 1 + TagPrefix::BYTES + MessageId::BYTES;
+pub(super) const RECORD_HEADER_BYTES: usize = 1 + TagPrefix::BYTES + MessageId::BYTES;
 /// Messages leave this fraction of the disk budget to indexes and to the relay's other roles.
 const RESERVED_BUDGET_DIVISOR: u64 = 16;
 

@@ -1,15 +1,21 @@
 //! The stored formats. `fixtures/` holds one sealed epoch as version 1 wrote it; later versions must still serve it.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::wire::Coverage;
-use selkie_protocol::{Epoch, TagPrefix};
-use selkie_storage::{Disk, Location, MemoryDisk, Storage};
+use prost::Message;
+use selkie_protocol::wire::{self, Coverage};
+use selkie_protocol::{
+    CertifiedMessage, Epoch, Network, RelayId, RelaySection, SignatureChecker, TagPrefix, parse_toml,
+};
+use selkie_storage::{Disk, Location, MemoryDisk, SegmentId, Storage};
 
+use crate::Config;
 use crate::store::entry::Entry;
 use crate::store::index::{IndexBuilder, read_index};
+use crate::store::log::{RECORD_HEADER_BYTES, get_log_segment};
 use crate::test_cluster::{Cluster, ClusterPlan, EPOCH};
 
 const FIXTURES: [(&str, &[u8]); 2] = [
@@ -41,6 +47,35 @@ fn version_1_epoch_is_served_without_help_from_peers() {
         .for_each(|id| cluster.replace_disk(id, MemoryDisk::new()));
     cluster.run_for(Duration::from_secs(20));
     assert_eq!(cluster.count_copies(ids[0]), 7);
+}
+
+/// Version 0.1.0 wrote this directory in a network of nine processes, where two of the votes were signed in a batch.
+#[test]
+fn version_1_relay_directory_opens_and_its_certificates_verify() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/store/tests/fixtures/relay-v1");
+    let config = Config::load(&directory.join("relay.toml")).unwrap();
+    let genesis = Network::load(&config.network_file).unwrap().genesis;
+    let entry: RelaySection = parse_toml(&std::fs::read_to_string(directory.join("entry.toml")).unwrap()).unwrap();
+    assert!(entry.name == "r7" && !entry.declines_coordination);
+
+    let disk = MemoryDisk::new();
+    for name in ["messages-29990536.seg", "incarnations-v1-0.seg"] {
+        disk.write_at(name, 0, &std::fs::read(config.data_directory.join(name)).unwrap()).unwrap();
+    }
+    let (storage, epoch) = (Storage::new(Arc::new(disk)).unwrap(), Epoch(29_990_536));
+    let (records, mut batched_count) = (storage.scan_intact(get_log_segment(epoch)).unwrap(), 0);
+    for (_, record) in &records {
+        let message = wire::CertifiedEnvelope::decode(&record[RECORD_HEADER_BYTES..]).unwrap();
+        let signatures = message.ring_votes.iter().flat_map(|vote| &vote.signature);
+        batched_count += signatures.filter(|signature| !signature.path.is_empty()).count();
+        let roster = genesis.get_roster(epoch).unwrap();
+        assert!(CertifiedMessage::from_wire(message, roster, &SignatureChecker::default()).is_ok());
+    }
+    assert_eq!((records.len(), batched_count), (40, 2));
+
+    let claims = storage.scan_intact(SegmentId { kind: "incarnations-v1", number: 0 }).unwrap().into_iter();
+    let relay_ids = claims.map(|(_, claim)| RelayId(wire::Incarnation::decode(claim).unwrap().relay_id));
+    assert!(relay_ids.eq(genesis.relays().map(|relay| relay.id)));
 }
 
 #[test]
