@@ -1,6 +1,6 @@
 //! The relays of a network over time, and the roster of each epoch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -102,6 +102,8 @@ pub struct Directory {
     encoded: Bytes,
     hash: Hash,
     relays: BTreeMap<RelayId, Arc<RelayInfo>>,
+    /// The relays' `end_epoch`s.
+    departure_epochs: BTreeSet<Epoch>,
     /// By version; never empty.
     replica_sets: Vec<ReplicaSet>,
     cell_layouts: BTreeMap<Epoch, wire::CellLayout>,
@@ -140,7 +142,9 @@ impl Directory {
         let toggle_epochs = relays.values().flat_map(|relay| &relay.coordination_toggle_epochs);
         let seat_changes = cell_layouts.keys().chain(toggle_epochs).copied();
         let rosters = changes.chain(seat_changes).map(|epoch| (epoch, OnceLock::new())).collect();
-        Ok(Self { network_id, hash: hash_bytes(&encoded), encoded, relays, replica_sets, cell_layouts, rosters })
+        let departure_epochs = relays.values().filter_map(|relay| relay.end_epoch).collect();
+        let hash = hash_bytes(&encoded);
+        Ok(Self { network_id, hash, encoded, relays, departure_epochs, replica_sets, cell_layouts, rosters })
     }
 
     /// The bytes that [`Directory::hash`] covers.
@@ -166,6 +170,11 @@ impl Directory {
     /// The address of the relay with `relay_id`.
     pub fn get_address(&self, relay_id: RelayId) -> Option<&str> {
         self.get_relay(relay_id).map(|relay| relay.address.as_str())
+    }
+
+    /// The latest `end_epoch` of the relays that have left by `epoch`.
+    pub fn find_last_departure(&self, epoch: Epoch) -> Option<Epoch> {
+        self.departure_epochs.range(..=epoch).next_back().copied()
     }
 
     /// The newest replica set.

@@ -117,8 +117,7 @@ impl Sealing {
             None => (context.now - retention).epoch().max(network_start),
         };
         let end_epoch = context.now.first_unsealed_epoch().min(chain.get_lease_end_epoch());
-        let departures = chain.get_directory().relays().filter_map(|relay| relay.end_epoch);
-        let last_departure = departures.filter(|&epoch| epoch <= context.now.epoch()).max();
+        let last_departure = chain.get_directory().find_last_departure(context.now.epoch());
         let has_departure = std::mem::replace(&mut self.last_departure, last_departure) != last_departure;
         if end_epoch <= first_epoch {
             let epochs = self.retained_epochs.clone().filter(|_| has_departure)?;
