@@ -43,6 +43,9 @@ struct Options {
     /// Spreads the same traffic over this many relays.
     #[arg(long, value_parser = clap::value_parser!(u32).range(5..))]
     relay_count: Option<u32>,
+    /// Replaces the default of `cells.max_count`.
+    #[arg(long)]
+    max_cell_count: Option<u32>,
     /// Sends messages for a few seconds instead of a whole epoch, and extrapolates their cost.
     #[arg(long)]
     short: bool,
@@ -63,7 +66,7 @@ struct Setup {
     mailboxes: Vec<Mutex<Vec<RemotePacket>>>,
 }
 
-fn create_setup(mut workload: Workload, timeline: &Timeline) -> Setup {
+fn create_setup(mut workload: Workload, timeline: &Timeline, max_cell_count: Option<u32>) -> Setup {
     let [start_s, end_s] =
         [timeline.load_s.start, timeline.load_s.end].map(|second| f64::from(second - WORKLOAD_START_S));
     let rates = [(start_s, workload.traffic.phases[0].messages_per_s), (end_s, 0.0)];
@@ -71,8 +74,10 @@ fn create_setup(mut workload: Workload, timeline: &Timeline) -> Setup {
     workload.duration_s = f64::from(timeline::EPOCH_S.end - WORKLOAD_START_S);
     let plan = Plan::new(workload);
     let relay_regions = &plan.relay_regions[..plan.topology.relay_count as usize];
+    let mut cells = plan_cells(relay_regions);
+    cells.max_count = max_cell_count.unwrap_or(cells.max_count);
     let test = TestNetwork::with_edit(relay_regions.len(), |file| {
-        (file.first_epoch, file.cells) = (FIRST_EPOCH.0, Some(plan_cells(relay_regions)));
+        (file.first_epoch, file.cells) = (FIRST_EPOCH.0, Some(cells));
         for (relay, &region) in file.relays.iter_mut().zip(relay_regions) {
             relay.region = get_regions()[region].name.into();
         }
@@ -98,7 +103,7 @@ fn main() -> Result<()> {
     println!("{} relays, {} phones, {rate} messages/s", workload.network.relays, workload.members.online);
 
     let timeline = Timeline::new(options.short);
-    let setup = create_setup(workload, &timeline);
+    let setup = create_setup(workload, &timeline, options.max_cell_count);
     let mut shards: Vec<_> =
         (0..setup.mailboxes.len()).into_par_iter().map(|index| Shard::new(&setup, index)).collect();
     let (mut total, mut background) = (Costs::default(), Costs::default());

@@ -12,13 +12,14 @@ pub const PHONE_START_S: Range<u32> = 3..15;
 pub const WORKLOAD_START_S: u32 = 20;
 /// The measured epoch. It has the seal of the previous one, and the subscriptions to the next.
 pub const EPOCH_S: Range<u32> = 40..100;
-pub const END_S: u32 = 110;
-/// A short run's load, and the idle seconds before it, are all in the period of subscriptions.
-const SHORT_LOAD_S: Range<u32> = 76..82;
-const SHORT_SAMPLE_S: Range<u32> = 80..82;
-const BASELINE_S: Range<u32> = 72..76;
-/// The load's last announcements and listings are over after these seconds.
-const SHORT_BUSY_S: Range<u32> = 76..90;
+pub const END_S: u32 = 105;
+/// A short run's load, and the idle seconds before it, all lie between the first subscriptions to the next epoch and
+/// the fanouts' first registrations for them.
+const SHORT_LOAD_S: Range<u32> = 74..79;
+const SHORT_SAMPLE_S: Range<u32> = 77..79;
+const BASELINE_S: Range<u32> = 72..74;
+/// The load's messages are accepted by the end of these seconds.
+const SHORT_BUSY_S: Range<u32> = 74..80;
 
 pub fn get_wall_time(second: u32) -> Timestamp {
     FIRST_EPOCH.next().start_time() + Duration::from_secs(second.into()) - Duration::from_secs(EPOCH_S.start.into())
