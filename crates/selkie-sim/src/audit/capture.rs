@@ -9,8 +9,6 @@ use selkie_protocol::Ballot;
 use selkie_protocol::wire::{self, peer_frame, validation_message};
 use serde::{Deserialize, Serialize};
 
-use super::subjects::Prefix;
-
 const CAPTURE_DIRECTORY: &str = "audit";
 /// What one process writes at most for each [`Category`].
 const MAX_CATEGORY_BYTES: usize = 16 << 20;
@@ -18,8 +16,11 @@ const MAX_CATEGORY_BYTES: usize = 16 << 20;
 /// Each has its own size limit, so that none displaces another.
 #[derive(Clone, Copy)]
 pub enum Category {
-    /// Frames about followed messages and tags.
+    /// Frames about followed messages.
     Watched,
+    Registration,
+    Publish,
+    OtherRequest,
     /// Any other frames.
     Sampled,
     OwnLog,
@@ -43,8 +44,8 @@ pub enum Content {
         proxy_id: u32,
         request: Vec<u8>,
     },
-    /// The relay, as a fanout, registered a followed tag with a store.
-    Registration(Prefix),
+    /// The relay, as a fanout, registered these tag prefixes with a store.
+    Registration(Vec<u8>),
     /// The relay, as a store, received the write of the followed message with this nullifier.
     ReceivedWrite(Vec<u8>),
 }
@@ -78,7 +79,7 @@ pub fn get_nullifier(frame: &wire::PeerFrame) -> Option<&[u8]> {
 /// Appends entries to a new file. Each start of a relay has its own, because a kill can tear the last entry.
 pub struct CaptureWriter {
     file: BufWriter<std::fs::File>,
-    written_bytes: [usize; 4],
+    written_bytes: [usize; Category::DependencyLog as usize + 1],
 }
 
 impl CaptureWriter {
@@ -86,7 +87,7 @@ impl CaptureWriter {
         let directory = relay_directory.join(CAPTURE_DIRECTORY);
         fs_err::create_dir_all(&directory)?;
         let (file, _) = tempfile::Builder::new().prefix("capture-").tempfile_in(directory)?.keep()?;
-        Ok(Self { file: BufWriter::with_capacity(64 << 10, file), written_bytes: [0; 4] })
+        Ok(Self { file: BufWriter::with_capacity(64 << 10, file), written_bytes: Default::default() })
     }
 
     pub fn has_room(&self, category: Category) -> bool {

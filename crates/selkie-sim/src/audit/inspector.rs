@@ -1,17 +1,18 @@
 //! Reduces what one relay left behind to a [`Sample`].
 
-use std::time::Duration;
+use std::collections::{BTreeSet, HashSet};
 
 use prost::Message;
+use selkie_client::Invite;
 use selkie_protocol::wire::{self, peer_frame, validation_message};
-use selkie_protocol::{Ballot, Epoch, RelayId, RelayKeys, RequestKind, open_request};
+use selkie_protocol::{Ballot, Epoch, RelayId, RelayKeys, RequestKind, Tag, open_request};
 
 use super::capture::{Content, Entry, get_nullifier};
 use super::fields::list_fields;
 use super::sample::{Arrival, Evidence, Mention, MessageSlot, Sample, Trace};
 use super::scanner::{Hit, Scanner};
-use super::subjects::{Subjects, get_prefix};
-use crate::history::{RelayIndex, TimeMs};
+use super::subjects::{Subjects, TagIndex, get_prefix, index_tags};
+use crate::history::{ChannelIndex, RelayIndex, TimeMs};
 
 /// A long field is compared in pieces this far apart: one for each coordinate of a proof.
 const PIECE_STRIDE: usize = 48;
@@ -20,8 +21,6 @@ const MAX_PIECES: usize = 8;
 const NEIGHBORHOOD_BYTES: usize = 512;
 /// A log line is beside a message if the message's coordinator wrote it this close to the arrival.
 const NEIGHBORHOOD_MS: TimeMs = 250;
-/// Tags are registered up to this long before their epoch, so the tap misses some of a run's first epochs.
-const REGISTRATION_LEAD: Duration = Duration::from_secs(30);
 
 /// The inputs for one relay.
 pub struct RelayEvidence<'a> {
@@ -38,15 +37,21 @@ pub struct RelayEvidence<'a> {
 /// Knows what to look for.
 pub struct Inspector<'a> {
     subjects: &'a Subjects,
+    /// Of every channel, followed or not.
+    tags: TagIndex,
     binary_scanner: Scanner,
     text_scanner: Scanner,
 }
 
 impl<'a> Inspector<'a> {
-    /// `ballots` are those in the captures that will be inspected.
-    pub fn new(subjects: &'a Subjects, ballots: impl IntoIterator<Item = Ballot>) -> Self {
+    /// `channels` are all of the run. `ballots` are those in the captures that will be inspected.
+    pub fn new(
+        subjects: &'a Subjects,
+        channels: &[(ChannelIndex, Invite)],
+        ballots: impl IntoIterator<Item = Ballot>,
+    ) -> Self {
         let (binary_scanner, text_scanner) = Scanner::build_pair(subjects, ballots);
-        Self { subjects, binary_scanner, text_scanner }
+        Self { subjects, tags: index_tags(channels, &subjects.epochs), binary_scanner, text_scanner }
     }
 
     pub fn inspect_relay(&self, evidence: &RelayEvidence) -> Sample {
@@ -55,9 +60,11 @@ impl<'a> Inspector<'a> {
             relay: evidence.relay,
             sample: Sample::default(),
             logged_mentions: Vec::new(),
+            subscriptions: HashSet::new(),
         };
         evidence.entries.iter().for_each(|entry| inspection.inspect_entry(entry, evidence.keys));
         inspection.attach_logged_mentions();
+        inspection.count_subscriptions();
         for line in evidence.standard_error.split_inclusive(|byte| *byte == b'\n') {
             inspection.inspect_line(Evidence::LogLine, line);
         }
@@ -75,6 +82,8 @@ struct Inspection<'a> {
     sample: Sample,
     /// In order of time.
     logged_mentions: Vec<(TimeMs, Mention)>,
+    /// The proxy, epoch and channels of each request that the relay got as a fanout or witness.
+    subscriptions: HashSet<(RelayId, Epoch, BTreeSet<ChannelIndex>)>,
 }
 
 impl Inspection<'_> {
@@ -94,12 +103,13 @@ impl Inspection<'_> {
                     self.get_trace(slot).stores.insert(relay);
                 }
             }
-            Content::Registration(prefix) => {
-                let is_complete =
-                    |(_, epoch): &&(_, Epoch)| epoch.start_time() >= subjects.start_time + REGISTRATION_LEAD;
-                let Some(&(channel, epoch)) = subjects.tags.get(prefix).filter(is_complete) else { return };
+            Content::Registration(prefixes) => {
                 let fanout = (self.relay, subjects.relays[self.relay as usize].1);
-                self.sample.fanouts.entry((epoch.0, channel)).or_default().insert(fanout);
+                for (channel, epoch) in
+                    prefixes.as_chunks().0.iter().filter_map(|prefix| self.inspector.tags.get(prefix))
+                {
+                    self.sample.fanouts.entry((epoch.0, *channel)).or_default().insert(fanout);
+                }
             }
         }
     }
@@ -157,11 +167,13 @@ impl Inspection<'_> {
         self.record_fields(slot, "PeerFrame", bytes);
         let epoch_start_ms =
             Epoch(slot.epoch).start_time().0 as TimeMs - self.inspector.subjects.start_time.0 as TimeMs;
-        let relay = self.relay;
+        let (relay, subjects) = (self.relay, self.inspector.subjects);
+        let find_relay = |relay_id| subjects.find_relay(RelayId(relay_id));
         let trace = self.get_trace(slot);
         match frame.body {
             Some(peer_frame::Body::Validation(message)) => match message.body {
-                Some(validation_message::Body::VoteRequest(_)) => {
+                Some(validation_message::Body::VoteRequest(request)) => {
+                    trace.mentions.extend(request.attester.and_then(find_relay).map(Mention::Attester));
                     let epoch_offset_ms = time_ms - epoch_start_ms;
                     trace.arrival.get_or_insert(Arrival { time_ms, epoch_offset_ms, coordinator: relay });
                 }
@@ -169,6 +181,8 @@ impl Inspection<'_> {
                 _ => {}
             },
             Some(peer_frame::Body::Write(write)) => {
+                trace.mentions.extend(find_relay(write.entry_store).map(Mention::EntryStore));
+                trace.mentions.extend(write.attester.and_then(find_relay).map(Mention::Attester));
                 let envelope = write.message.and_then(|message| message.envelope);
                 trace.payload_bytes = envelope.map_or(0, |envelope| envelope.payload.len());
             }
@@ -196,13 +210,39 @@ impl Inspection<'_> {
                 self.sample.reads.push(tags.map(|(channel, epoch)| (*channel, epoch.0)).collect());
                 read.encode_to_vec()
             }
-            RequestKind::Subscribe => open_plaintext::<wire::Subscribe>(keys, &request)?.encode_to_vec(),
+            RequestKind::Subscribe => {
+                let subscribe: wire::Subscribe = open_plaintext(keys, &request)?;
+                self.inspect_subscription(proxy_id, &subscribe);
+                subscribe.encode_to_vec()
+            }
             RequestKind::Tree => open_plaintext::<wire::GetTree>(keys, &request)?.encode_to_vec(),
             RequestKind::Registry => open_plaintext::<wire::RegistryRequest>(keys, &request)?.encode_to_vec(),
             RequestKind::Unspecified => return None,
         };
         self.inspect_data(Evidence::Frame, "a request that it decrypted", &[bytes, &plaintext].concat());
         Some(())
+    }
+
+    /// A request to a fanout or a witness may name the tags of only one epoch.
+    fn inspect_subscription(&mut self, proxy_id: RelayId, request: &wire::Subscribe) {
+        let prefixes = request.tags.chunks(Tag::BYTES).filter_map(get_prefix);
+        let prefixes = prefixes.chain(request.witness_prefixes.as_chunks().0.iter().copied());
+        let (channels, epochs): (BTreeSet<_>, BTreeSet<_>) =
+            prefixes.filter_map(|prefix| self.inspector.tags.get(&prefix).copied()).unzip();
+        if epochs.len() > 1 {
+            self.record_case(Evidence::Frame, Some(format!("a subscription has tags of {} epochs", epochs.len())));
+        }
+        self.subscriptions.extend(epochs.first().map(|&epoch| (proxy_id, epoch, channels)));
+    }
+
+    fn count_subscriptions(&mut self) {
+        let subscriptions = std::mem::take(&mut self.subscriptions);
+        for (proxy_id, epoch, channels) in &subscriptions {
+            self.record_case(Evidence::Subscription, None);
+            if subscriptions.contains(&(*proxy_id, epoch.previous(), channels.clone())) {
+                self.record_case(Evidence::RepeatedSubscription, None);
+            }
+        }
     }
 
     fn record_fields(&mut self, slot: MessageSlot, message_name: &str, encoded: &[u8]) {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::fields::{ROOT_FIELD, TAG_FIELD};
 use super::sample::{Arrival, Mention, MessageSlot, Trace};
 use super::significance::{FALSE_ALARM_RATE, bound_tail};
-use crate::history::{MemberIndex, TimeMs};
+use crate::history::{MemberIndex, RelayIndex, TimeMs};
 
 const EPOCH_MS: TimeMs = EPOCH_DURATION.as_millis() as TimeMs;
 /// An arrival this close to its epoch shows latency, and not the sender's clock.
@@ -71,13 +71,15 @@ impl Feature {
     }
 }
 
-const FEATURES: [Feature; 10] =
+const FEATURES: [Feature; 12] =
     [
         Feature::new("root", Unit::Member, |message| {
             if message.is_returning { Vec::new() } else { message.list_values(ROOT_FIELD) }
         }),
         Feature::new("tag", Unit::Message, |message| message.list_values(TAG_FIELD)),
         Feature::new("stores", Unit::Tag, list_stores),
+        Feature::new("entry_store", Unit::Tag, |message| list_mentioned(message, Mention::EntryStore)),
+        Feature::new("attesters", Unit::Tag, |message| list_mentioned(message, Mention::Attester)),
         Feature::new("signers", Unit::Message, list_signers),
         // This matcher is told the member's proxies, which is more than it could infer from any number of nullifiers.
         // One that is a store could not carry the message under any nullifier. A coordinator sends no frame to itself, so
@@ -91,7 +93,7 @@ const FEATURES: [Feature; 10] =
         Feature::new("coordinator", Unit::Message, |message| vec![message.arrival.coordinator.into()]),
         Feature::new("slot", Unit::Message, |message| vec![message.slot.message_id.into()]),
         Feature::new("first_slot", Unit::Member, |message| vec![message.slot.message_id.into()]),
-        Feature::new("named_relays", Unit::Message, list_named_relays),
+        Feature::new("named_relays", Unit::Message, |message| list_mentioned(message, Mention::Relay)),
         // Messages that arrive together but claim different epochs show their senders' clocks.
         Feature {
             get_epoch: |message| {
@@ -113,16 +115,14 @@ fn list_signers(message: &Observation) -> Vec<u64> {
     message.trace.signers.iter().map(|relay| u64::from(*relay)).collect()
 }
 
-fn list_proxies(message: &Observation) -> Vec<u64> {
-    let get_proxy =
-        |mention: &Mention| if let Mention::Proxy(relay) = mention { Some(u64::from(*relay)) } else { None };
-    message.trace.mentions.iter().filter_map(get_proxy).collect()
+pub fn list_proxies(message: &Observation) -> Vec<u64> {
+    list_mentioned(message, Mention::Proxy)
 }
 
-fn list_named_relays(message: &Observation) -> Vec<u64> {
-    let get_relay =
-        |mention: &Mention| if let Mention::Relay(relay) = mention { Some(u64::from(*relay)) } else { None };
-    message.trace.mentions.iter().filter_map(get_relay).collect()
+/// Returns the relays whose mentions are of the variant `role`.
+fn list_mentioned(message: &Observation, role: fn(RelayIndex) -> Mention) -> Vec<u64> {
+    let mentions = message.trace.mentions.range(role(0)..=role(RelayIndex::MAX));
+    mentions.map(|mention| mention.get_index().into()).collect()
 }
 
 /// How well one feature matched messages across epochs.

@@ -8,6 +8,7 @@ mod capture;
 mod fields;
 mod inspector;
 mod matching;
+mod proxy_links;
 mod residual;
 mod sample;
 mod scanner;
@@ -27,6 +28,7 @@ use anyhow::{Context, Result};
 use capture::Entry;
 use inspector::{Inspector, RelayEvidence};
 pub use matching::MatchingResult;
+pub use proxy_links::ProxyLinks;
 use rayon::prelude::*;
 pub use residual::ResidualLeaks;
 pub use sample::Sample;
@@ -35,7 +37,7 @@ pub use tap::Tap;
 use tokio::task::{JoinHandle, spawn_blocking};
 pub use verdict::{PrivacyFigures, judge_samples};
 
-use crate::history::RelayIndex;
+use crate::history::{ChannelIndex, RelayIndex};
 use crate::run::Run;
 use crate::testbed::Testbed;
 
@@ -51,7 +53,7 @@ pub struct Audit {
     subjects: JoinHandle<Result<Option<Subjects>>>,
 }
 
-/// Tells this machine's relays which messages and tags to capture.
+/// Tells this machine's relays which messages to capture.
 pub fn start_audit(run: &Run) -> Audit {
     let (testbed, start_time) = (run.testbed.clone(), run.clock.start_time);
     let select_subjects = move || {
@@ -92,7 +94,9 @@ fn inspect_relays(testbed: &Testbed, subjects: &Subjects, metrics: Vec<Option<St
         anyhow::Ok(load_entries(*relay)?.iter().filter_map(Entry::find_ballot).collect::<Vec<_>>())
     };
     let ballots: Vec<_> = relays.par_iter().map(list_ballots).collect::<Result<_>>()?;
-    let inspector = Inspector::new(subjects, ballots.into_iter().flatten());
+    let channels = (0..testbed.plan.topology.subscribers.len() as ChannelIndex)
+        .map(|channel| (channel, testbed.keys.derive_invite(channel)));
+    let inspector = Inspector::new(subjects, &Vec::from_iter(channels), ballots.into_iter().flatten());
     let inspect_relay = |(relay, metrics): (RelayIndex, Option<String>)| {
         let layout = testbed.layout.get_relay(relay as usize);
         let evidence = RelayEvidence {

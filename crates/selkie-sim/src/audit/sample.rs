@@ -26,6 +26,23 @@ pub enum Mention {
     Relay(RelayIndex),
     /// The link on which the coordinator got the message. No relay keeps it, so it is never a finding itself.
     Proxy(RelayIndex),
+    /// As named in a write.
+    EntryStore(RelayIndex),
+    /// As named in a write or a vote request.
+    Attester(RelayIndex),
+}
+
+impl Mention {
+    /// Returns the index of the member or relay.
+    pub fn get_index(self) -> u32 {
+        let (Self::Address(index)
+        | Self::LeafIndex(index)
+        | Self::Relay(index)
+        | Self::Proxy(index)
+        | Self::EntryStore(index)
+        | Self::Attester(index)) = self;
+        index
+    }
 }
 
 /// When and where a message first reached a coordinator.
@@ -58,6 +75,10 @@ pub enum Evidence {
     MetricsLine,
     File,
     Frame,
+    /// A request to a fanout or witness that names a channel. These are only counted.
+    Subscription,
+    /// One of them whose relay got the same channels from the same proxy for the previous epoch.
+    RepeatedSubscription,
 }
 
 /// The result of searching one kind of evidence for private values.

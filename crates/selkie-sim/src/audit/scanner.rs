@@ -39,7 +39,9 @@ impl Hit {
             Self::Tag(channel) => format!("a tag of channel {channel}"),
             Self::Message(slot) => format!("an identifier of a message of member {}", slot.member),
             Self::Mention(Mention::LeafIndex(member)) => format!("the leaf index of member {member}"),
-            Self::Mention(Mention::Relay(relay) | Mention::Proxy(relay)) => format!("the id of relay {relay}"),
+            Self::Mention(
+                Mention::Relay(relay) | Mention::Proxy(relay) | Mention::EntryStore(relay) | Mention::Attester(relay),
+            ) => format!("the id of relay {relay}"),
         }
     }
 }

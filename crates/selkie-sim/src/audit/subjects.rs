@@ -18,7 +18,7 @@ use crate::testbed::{PhoneDialer, Testbed};
 use crate::world::RegionIndex;
 
 const MAX_MEMBERS: u32 = 128;
-const MAX_CHANNELS: usize = 256;
+pub const MAX_CHANNELS: usize = 256;
 const MAX_EPOCHS: usize = 12;
 const WATCHLIST_FILE: &str = "audit-watchlist";
 
@@ -27,6 +27,16 @@ pub type Prefix = [u8; 8];
 
 pub fn get_prefix(bytes: &[u8]) -> Option<Prefix> {
     bytes.first_chunk().copied()
+}
+
+/// The channel and epoch of each tag.
+pub type TagIndex = HashMap<Prefix, (ChannelIndex, Epoch)>;
+
+pub fn index_tags(channels: &[(ChannelIndex, Invite)], epochs: &[Epoch]) -> TagIndex {
+    let tags = channels.par_iter().flat_map_iter(|(channel, invite)| {
+        epochs.iter().map(move |&epoch| (*invite.derive_tag(epoch).prefix().as_bytes(), (*channel, epoch)))
+    });
+    tags.collect()
 }
 
 /// What a followed member must not reveal.
@@ -45,7 +55,8 @@ pub struct Subjects {
     /// The id and region of each relay, by index.
     pub relays: Vec<(RelayId, RegionIndex)>,
     pub nullifiers: HashMap<Prefix, (Nullifier, MessageSlot)>,
-    pub tags: HashMap<Prefix, (ChannelIndex, Epoch)>,
+    pub epochs: Vec<Epoch>,
+    pub tags: TagIndex,
 }
 
 impl Subjects {
@@ -74,9 +85,9 @@ impl Subjects {
         channels: Vec<(ChannelIndex, Invite)>,
         relays: Vec<(RelayId, RegionIndex)>,
     ) -> Self {
-        let epochs = period.start.epoch().through(period.end.epoch()).take(MAX_EPOCHS);
-        let (mut nullifiers, mut tags) = (HashMap::new(), HashMap::new());
-        for epoch in epochs {
+        let epochs: Vec<_> = period.start.epoch().through(period.end.epoch()).take(MAX_EPOCHS).collect();
+        let mut nullifiers = HashMap::new();
+        for &epoch in &epochs {
             let scope = &network_id.derive_external_nullifier(epoch);
             nullifiers.par_extend(members.par_iter().enumerate().flat_map_iter(|(index, member)| {
                 (0..MESSAGE_LIMIT).map(move |message_id| {
@@ -85,11 +96,9 @@ impl Subjects {
                     (get_prefix(nullifier.as_bytes()).expect("a nullifier has 32 bytes"), (nullifier, slot))
                 })
             }));
-            for (channel, invite) in &channels {
-                tags.insert(*invite.derive_tag(epoch).prefix().as_bytes(), (*channel, epoch));
-            }
         }
-        Self { start_time: period.start, members, channels, relays, nullifiers, tags }
+        let tags = index_tags(&channels, &epochs);
+        Self { start_time: period.start, members, channels, relays, nullifiers, epochs, tags }
     }
 
     /// Returns whose `nullifier` this is, if a followed member's.
@@ -102,11 +111,11 @@ impl Subjects {
     }
 
     pub fn build_watchlist(&self) -> Watchlist {
-        Watchlist(self.nullifiers.keys().chain(self.tags.keys()).copied().collect())
+        Watchlist(self.nullifiers.keys().copied().collect())
     }
 }
 
-/// The nullifiers and tags whose frames a relay captures in full.
+/// The nullifiers whose frames a relay captures in full.
 #[derive(Deserialize, Serialize)]
 pub struct Watchlist(HashSet<Prefix>);
 

@@ -12,7 +12,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use prost::Message;
-use selkie_protocol::wire::{self, peer_frame, store_message};
+use selkie_protocol::wire::{self, fanout_message, peer_frame, store_message, validation_message};
 use selkie_protocol::{RelayId, RequestKind, Timestamp};
 use tracing::callsite::Identifier;
 use tracing::{Metadata, Subscriber};
@@ -33,6 +33,9 @@ enum Source {
     OwnStatement(Identifier),
     DependencyStatement(Identifier),
     SentFrame(Option<Discriminant<peer_frame::Body>>),
+    SentValidation(Option<Discriminant<validation_message::Body>>),
+    SentToStore(Option<Discriminant<store_message::Body>>),
+    SentToFanout(Option<Discriminant<fanout_message::Body>>),
     Request(RequestKind),
 }
 
@@ -44,11 +47,24 @@ impl Source {
         }
     }
 
+    fn from_frame(frame: &wire::PeerFrame) -> Self {
+        match &frame.body {
+            Some(peer_frame::Body::Validation(message)) => {
+                Self::SentValidation(message.body.as_ref().map(discriminant))
+            }
+            Some(peer_frame::Body::Store(message)) => Self::SentToStore(message.body.as_ref().map(discriminant)),
+            Some(peer_frame::Body::Fanout(message)) => Self::SentToFanout(message.body.as_ref().map(discriminant)),
+            body => Self::SentFrame(body.as_ref().map(discriminant)),
+        }
+    }
+
     fn get_category(&self) -> Category {
         match self {
             Self::OwnStatement(_) => Category::OwnLog,
             Self::DependencyStatement(_) => Category::DependencyLog,
-            Self::SentFrame(_) | Self::Request(_) => Category::Sampled,
+            Self::Request(RequestKind::Publish) => Category::Publish,
+            Self::Request(_) => Category::OtherRequest,
+            _ => Category::Sampled,
         }
     }
 
@@ -56,9 +72,12 @@ impl Source {
     fn get_density(&self) -> u64 {
         match self {
             Self::OwnStatement(_) => 4096,
-            Self::Request(RequestKind::Read | RequestKind::Publish) => 256,
-            Self::SentFrame(_) | Self::Request(_) => 16,
+            // Only a decryption would show which are the followed members', and it would distort the relay's CPU time.
+            Self::Request(RequestKind::Publish) => 8192,
+            Self::Request(RequestKind::Subscribe) => 1024,
+            Self::Request(RequestKind::Read | RequestKind::Registry) => 256,
             Self::DependencyStatement(_) => 4,
+            _ => 16,
         }
     }
 }
@@ -131,13 +150,9 @@ impl Tap {
         if let Some(peer_frame::Body::Store(message)) = &frame.body
             && let Some(store_message::Body::Register(registration)) = &message.body
         {
-            for prefix in registration.prefixes.as_chunks().0 {
-                if state.is_watched(prefix) {
-                    state.append_content(Category::Watched, Content::Registration(*prefix));
-                }
-            }
+            state.append_content(Category::Registration, Content::Registration(registration.prefixes.to_vec()));
         }
-        if state.draw_sample(Source::SentFrame(frame.body.as_ref().map(discriminant))) {
+        if state.draw_sample(Source::from_frame(frame)) {
             state.append_content(Category::Sampled, Content::SentFrame(frame.encode_to_vec()));
         }
     }

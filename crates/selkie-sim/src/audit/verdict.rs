@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::ResidualLeaks;
 use super::fields::ROOT_FIELD;
 use super::matching::{MatchingResult, Observation, match_messages};
 use super::sample::{Evidence, Mention, Sample, Search};
 use super::scanner::Hit;
 use super::significance::{FALSE_ALARM_RATE, bound_tail};
+use super::{ProxyLinks, ResidualLeaks};
 use crate::history::{Event, History, MemberIndex, TimeMs};
 use crate::workload::FaultAction;
 
@@ -23,10 +23,16 @@ const MIN_CROWD_SIZE: usize = 8;
 
 /// The audit's figures in the report. Its verdict is among the checks.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(default)]
 pub struct PrivacyFigures {
     /// The messages of followed members that relays saw.
     pub traced_messages: u64,
     pub matching: Vec<MatchingResult>,
+    pub proxy_links: ProxyLinks,
+    /// Captured requests to fanouts and witnesses.
+    pub subscriptions: u64,
+    /// Those whose relay got the same channels from the same proxy for the previous epoch.
+    pub repeated_subscriptions: u64,
     pub residual_leaks: ResidualLeaks,
     /// The same for channels in which only one member sent: linking their tags links that member's messages.
     pub single_writer_residual_leaks: ResidualLeaks,
@@ -60,9 +66,15 @@ pub fn judge_samples(history: &History) -> Option<(Vec<Event>, PrivacyFigures)> 
     for send in &history.sends {
         writers.entry(send.channel).or_insert(Some(send.member)).take_if(|member| *member != send.member);
     }
+    let count_others = |members: BTreeSet<MemberIndex>| (members.len().max(2) - 1) as f64;
+    let sender_count = count_others(history.sends.iter().map(|send| send.member).collect());
+    let followed_count = count_others(sample.traces.keys().map(|slot| slot.member).collect());
     let figures = PrivacyFigures {
         traced_messages: sample.traces.len() as u64,
         matching,
+        proxy_links: ProxyLinks::measure(&messages, (sender_count / followed_count).max(1.0)),
+        subscriptions: get_search(Evidence::Subscription).judged_count,
+        repeated_subscriptions: get_search(Evidence::RepeatedSubscription).judged_count,
         residual_leaks: ResidualLeaks::measure(&sample, |_| true),
         single_writer_residual_leaks: ResidualLeaks::measure(&sample, |channel| {
             writers.get(&channel).is_some_and(Option::is_some)

@@ -105,6 +105,9 @@ impl fmt::Display for Report {
                 }
             }?;
         }
+        writeln!(formatter, "{:<24}{}", "links by proxy", self.privacy.proxy_links)?;
+        let (repeated_count, count) = (self.privacy.repeated_subscriptions, self.privacy.subscriptions);
+        writeln!(formatter, "{:<24}{repeated_count} of {count} had the epoch before", "fanouts and witnesses")?;
         writeln!(formatter, "{:<24}{}", "residual leaks", self.privacy.residual_leaks)?;
         writeln!(formatter, "{:<24}{}", "  with a single writer", self.privacy.single_writer_residual_leaks)?;
         self.violations.iter().try_for_each(|violation| writeln!(formatter, "violation: {}", violation.detail))

@@ -2,6 +2,7 @@
 
 mod model;
 mod printing;
+mod requests;
 mod tap;
 
 use std::collections::BTreeMap;
@@ -71,6 +72,20 @@ fn fixed_tag_is_found() {
 #[test]
 fn tag_with_fixed_stores_is_found() {
     assert_violations(&plant_leak(|send| send.first_store = send.member), &["unmatchable: stores"]);
+}
+
+#[test]
+fn entry_store_or_attester_that_depends_on_the_sender_is_found() {
+    let model = plant_leak(|send| send.checking_stores = Some([send.member, send.first_store]));
+    assert_violations(&model, &["unmatchable: entry_store"]);
+    let model = plant_leak(|send| send.checking_stores = Some([send.first_store, send.member]));
+    assert_violations(&model, &["unmatchable: attesters"]);
+}
+
+#[test]
+fn value_that_only_the_forwarded_write_has_is_found() {
+    let model = plant_leak(|send| send.forwarded_prefix = vec![send.member as u8; 8]);
+    assert_violations(&model, &["no_shared_value: member 0 has the same Envelope.payload"]);
 }
 
 #[test]
@@ -188,7 +203,7 @@ fn private_value_is_found_in_each_text_form() {
 fn residual_leaks_are_measured_and_are_not_violations() {
     let mut model = plant_leak(|_| ());
     for (prefix, (channel, _)) in &SUBJECTS.tags {
-        model.record_content(*channel as usize % 2, 0, Content::Registration(*prefix));
+        model.record_content(*channel as usize % 2, 0, Content::Registration(prefix.into()));
     }
     let first_epoch = SUBJECTS.start_time.epoch();
     let build_read = |channels: [usize; 2]| {
@@ -205,6 +220,7 @@ fn residual_leaks_are_measured_and_are_not_violations() {
     assert_eq!([all.channels, all.reads, all.linking_reads], [4, 3, 2]);
     assert_eq!([single.channels, single.reads, single.linking_reads], [1, 2, 1]);
     // Of a channel's three rivals, two are in the other region and one ties.
+    assert_eq!((all.singled_out.trials, all.singled_out.accuracy), (12, 0.5));
     assert!((single.by_regions.accuracy - 2.5 / 3.0).abs() < 1e-9 && single.by_fanouts.accuracy == 0.5);
     assert_eq!(list_violations(model.build_history()), [""; 0]);
 }

@@ -47,7 +47,7 @@ pub static SUBJECTS: LazyLock<Subjects> = LazyLock::new(|| {
     )
 });
 
-static INSPECTOR: LazyLock<Inspector> = LazyLock::new(|| Inspector::new(&SUBJECTS, []));
+static INSPECTOR: LazyLock<Inspector> = LazyLock::new(|| Inspector::new(&SUBJECTS, &SUBJECTS.channels, []));
 
 /// One message, before a test plants a leak in it.
 pub struct PlannedSend {
@@ -63,6 +63,10 @@ pub struct PlannedSend {
     pub proof: [u8; 384],
     pub first_validator: u32,
     pub first_store: u32,
+    /// The entry store and the attester, if they are not the first two stores.
+    pub checking_stores: Option<[u32; 2]>,
+    /// What the entry store puts before the payload when it forwards the write.
+    pub forwarded_prefix: Vec<u8>,
     /// The relay that carries it. Without one, the coordinator's capture has not sampled the request.
     pub proxy: Option<u32>,
     /// Whether the coordinator shows as a signer and a store. A real one sends no frame to itself.
@@ -119,6 +123,8 @@ impl Model {
                         proof: rng.random(),
                         first_validator: rng.random_range(0..RELAY_COUNT),
                         first_store: rng.random_range(0..RELAY_COUNT),
+                        checking_stores: None,
+                        forwarded_prefix: Vec::new(),
                         proxy: None,
                         is_coordinator_captured: true,
                         log_line: None,
@@ -138,7 +144,9 @@ impl Model {
         let list_group = |first: u32, size| (first..first + size).map(|relay| (relay % RELAY_COUNT) as usize);
         let (nullifier, coordinator) = (send.get_nullifier(), (send.first_validator % RELAY_COUNT) as usize);
         let time_ms = send.epoch.start_time().0.saturating_add_signed(send.offset_ms);
-        let stores: Vec<_> = list_group(send.first_store, 7).map(|relay| SUBJECTS.relays[relay].0.0).collect();
+        let stores = send.checking_stores.unwrap_or([send.first_store, send.first_store + 1]);
+        let stores = stores.map(|relay| (relay % RELAY_COUNT) as usize);
+        let [entry_store, attester] = stores.map(|relay| SUBJECTS.relays[relay].0.0);
         let ballot = Some(wire::Ballot { epoch: send.epoch.0, nullifier: nullifier.clone(), x: draw_bytes(32) });
         let proof = wire::MembershipProof {
             proof: send.proof.to_vec().into(),
@@ -156,12 +164,13 @@ impl Model {
         }
         let request = wire::VoteRequest { ballot: ballot.clone(), proof: Some(proof), ..Default::default() };
         self.record_frame(coordinator, time_ms, wrap_validation(validation_message::Body::VoteRequest(request)));
-        let message = Some(wire::CertifiedEnvelope { envelope: Some(envelope), ..Default::default() });
-        self.record_frame(
-            coordinator,
-            time_ms,
-            peer_frame::Body::Write(wire::Write { message, entry_store: stores[0], attester: Some(stores[1]) }),
-        );
+        let payload = [&send.forwarded_prefix[..], &envelope.payload].concat().into();
+        let forwarded = wire::Envelope { payload, ..envelope.clone() };
+        for (sender, envelope) in [(coordinator, envelope), (stores[0], forwarded)] {
+            let message = Some(wire::CertifiedEnvelope { envelope: Some(envelope), ..Default::default() });
+            let write = wire::Write { message, entry_store, attester: Some(attester) };
+            self.record_frame(sender, time_ms, peer_frame::Body::Write(write));
+        }
         let is_captured = |relay: &usize| send.is_coordinator_captured || *relay != coordinator;
         for store in list_group(send.first_store, 7).filter(is_captured) {
             self.record_content(store, time_ms, Content::ReceivedWrite(ballot.as_ref().unwrap().nullifier.to_vec()));
@@ -190,7 +199,7 @@ impl Model {
         self.record_request(1, 0, RequestKind::Read, &wire::Read { queries: queries.collect(), ..Default::default() });
     }
 
-    fn record_request(&mut self, proxy: usize, target: usize, kind: RequestKind, plaintext: &impl Message) {
+    pub fn record_request(&mut self, proxy: usize, target: usize, kind: RequestKind, plaintext: &impl Message) {
         let (sealed, _) =
             seal_request(&RELAY_KEYS[target].sealing_key(), kind, plaintext, &mut derive_rng(0, "seal", 0)).unwrap();
         let request = wire::StreamOpen { kind: kind.into(), sealed, ..Default::default() }.encode_to_vec();

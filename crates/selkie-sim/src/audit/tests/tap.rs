@@ -1,4 +1,5 @@
-use selkie_protocol::wire::{self, validation_message};
+use prost::Message;
+use selkie_protocol::wire::{self, peer_frame, store_message, validation_message};
 use tracing_subscriber::prelude::*;
 
 use super::model::{SUBJECTS, wrap_validation};
@@ -26,6 +27,19 @@ fn rare_trace_statement_is_captured_among_frequent_ones() {
     });
     assert!(contents.len() < 100, "{} lines", contents.len());
     assert!(matches!(contents.last(), Some(Content::LogLine(line)) if line.ends_with(b"rare\n")));
+}
+
+#[test]
+fn rare_store_message_is_captured_among_frequent_ones() {
+    let build_frame =
+        |body| wire::PeerFrame { body: Some(peer_frame::Body::Store(wire::StoreMessage { body: Some(body) })) };
+    let rare_frame = build_frame(store_message::Body::ReceiptRefusal(Default::default()));
+    let contents = capture_contents(|tap| {
+        (0..1_000)
+            .for_each(|_| tap.observe_sent_frame(&build_frame(store_message::Body::Receipts(Default::default()))));
+        tap.observe_sent_frame(&rare_frame);
+    });
+    assert!(matches!(contents.last(), Some(Content::SentFrame(bytes)) if *bytes == rare_frame.encode_to_vec()));
 }
 
 #[test]
