@@ -3,7 +3,10 @@ use std::time::Duration;
 
 use data_encoding::HEXLOWER;
 use prost::Message;
-use selkie_protocol::{EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Group, RejectionCode, Tag, wire};
+use selkie_protocol::testing::TestNetwork;
+use selkie_protocol::{
+    CellsSection, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Group, RejectionCode, Tag, ZoneSection, wire,
+};
 
 use crate::relays::{Seen, Verdict};
 use crate::world::World;
@@ -151,6 +154,28 @@ fn each_epoch_has_a_new_nearby_fanout_at_a_new_moment_with_padded_tags() {
     let get_lead = |seen: &Seen<wire::Subscribe>| Epoch(seen.content.epoch).start_time().duration_since(seen.time);
     let leads: BTreeSet<_> = subscribes[2..].iter().map(get_lead).collect();
     assert!(leads.len() > 10 && leads.iter().all(|&lead| lead > EPOCH_ROOT_AGE / 2));
+}
+
+#[test]
+fn fanouts_are_drawn_from_the_own_region_and_the_nearest_hub() {
+    let create_zone = |region: &str| ZoneSection { weight: 1, regions: vec![region.into()] };
+    // Without zones, the largest regions have the most coordinators.
+    for zones in [["region-1", "far-0", "far-1"].map(create_zone).into(), Vec::new()] {
+        let test = TestNetwork::with_edit(200, |file| {
+            let sizes = [("region-0", 15), ("region-1", 45), ("region-2", 10), ("far-0", 70), ("far-1", 60)];
+            let regions = sizes.into_iter().flat_map(|(region, size)| std::iter::repeat_n(region, size));
+            file.relays.iter_mut().zip(regions).for_each(|(relay, region)| relay.region = region.into());
+            file.cells = Some(CellsSection { zones, ..Default::default() });
+        });
+        let mut world = World::with_network(test, 3, 0);
+        world.run_for(100 * EPOCH_DURATION);
+        let (subscribes, directory) = (&world.relays.subscribes[..100], &world.relays.test.network.genesis);
+        let [own_count, hub_count] = ["region-0", "region-1"].map(|region| {
+            subscribes.iter().filter(|seen| directory.get_relay(seen.target).unwrap().region == region).count()
+        });
+        // A third of the draws, and three quarters of the others.
+        assert!(own_count + hub_count == 100 && (72..95).contains(&hub_count), "{own_count} and {hub_count} fanouts");
+    }
 }
 
 #[test]

@@ -84,9 +84,13 @@ pub struct World {
 impl World {
     /// A member of one channel, not yet connected, at the start of an epoch.
     pub fn new(relay_count: usize, seed: u64, clock_skew_ms: i64) -> Self {
+        Self::with_network(TestNetwork::new(relay_count), seed, clock_skew_ms)
+    }
+
+    /// The same in the network `test`.
+    pub fn with_network(test: TestNetwork, seed: u64, clock_skew_ms: i64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
-        let (identity, invite, test) =
-            (Identity::generate(&mut rng), Invite::generate(&mut rng), TestNetwork::new(relay_count));
+        let (identity, invite) = (Identity::generate(&mut rng), Invite::generate(&mut rng));
         let environment = Environment {
             proofs: Arc::new(BlankProver),
             region: Some("region-0".into()),

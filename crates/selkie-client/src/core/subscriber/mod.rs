@@ -1,6 +1,7 @@
 //! Live delivery: plans each epoch's subscriptions ahead of time, and follows changes of the channels.
 
 mod subscription;
+mod targets;
 
 use std::collections::BTreeSet;
 use std::ops::Range;

@@ -12,15 +12,16 @@ use selkie_protocol::{
     hash_message_ids,
 };
 
+use super::targets::{Exclusions, draw_fanout, draw_witness};
 use crate::NetworkView;
 use crate::core::RequestId;
 use crate::core::context::Context;
 use crate::core::mailbox::Mailbox;
-use crate::core::proxies::{Proxies, Proxy, Reply, Route, Schedule};
+use crate::core::proxies::{Proxies, Reply, Schedule};
 use crate::error::reject_unexpected_reply;
 use crate::store::ChannelId;
 use crate::timing::compute_backoff;
-use crate::view::{draw_relay, verify_message};
+use crate::view::verify_message;
 
 /// How long before an epoch the proxy releases the fanout's request. A fixed moment would link a phone's epochs.
 const FANOUT_RELEASE_LEAD: Range<Duration> = Duration::from_secs(8)..Duration::from_secs(30);
@@ -179,8 +180,8 @@ impl Subscription {
         let mut plaintext = wire::Subscribe { epoch: self.epoch.0, ..Default::default() };
         let route = match role {
             Role::Fanout => {
-                let rank = |relay_id| (self.witness.target == Some(relay_id), used_relays.contains(&relay_id));
-                let route = proxies.draw_route(context, proxy, rank)?;
+                let exclusions = Exclusions { counterpart: self.witness.target, used_relays };
+                let route = draw_fanout(context, proxies, proxy, exclusions)?;
                 let round_trip = proxy.round_trip.get_mean()
                     + view.get_round_trip(&route.target.region)
                     + view.get_longest_round_trip();
@@ -195,30 +196,14 @@ impl Subscription {
             }
             Role::Witness => {
                 plaintext.witness_prefixes = TagPrefix::encode_list(self.padded_tags.iter().map(|tag| tag.prefix()));
-                self.draw_witness(context, proxies, proxy, used_relays)?
+                let exclusions = Exclusions { counterpart: self.fanout.target, used_relays };
+                draw_witness(context, proxies, proxy, self.epoch, exclusions)?
             }
         };
         let (request, schedule) = (self.get_request(role), release_time.map_or(Schedule::Immediate, Schedule::Held));
         request.id = Some(proxies.send_request(context, &route, RequestKind::Subscribe, &plaintext, schedule));
         request.target = Some(route.target.id);
         Some(())
-    }
-
-    /// A witness's distance delays nothing, so it leaves the nearby relays to the fanouts.
-    fn draw_witness(
-        &self,
-        context: &mut Context,
-        proxies: &Proxies,
-        proxy: &Proxy,
-        used_relays: &[RelayId],
-    ) -> Option<Route> {
-        let now = context.now;
-        let target = draw_relay(proxies.directory(), self.epoch.next(), &mut context.rng, |relay| {
-            let is_exposed = (used_relays.contains(&relay.id), proxies.is_proxy(relay.id));
-            let rank = (proxies.is_avoided(now, relay.id), is_exposed, relay.region == proxy.relay.region);
-            (relay.id != proxy.relay.id && Some(relay.id) != self.fanout.target).then_some(rank)
-        })?;
-        Some(Route { connection_id: proxy.connection_id, target })
     }
 
     pub fn handle_reply(
