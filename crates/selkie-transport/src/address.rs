@@ -11,6 +11,8 @@ use rustls::pki_types::DnsName;
 use tokio::net::{TcpStream, ToSocketAddrs, lookup_host};
 use tokio::time::sleep;
 
+use crate::create_socket;
+
 /// How long one of a host's IP addresses is tried alone.
 const IP_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 /// How long a relay's listed address is tried alone. Its other address may be a stranger's by now.
@@ -60,12 +62,14 @@ fn is_dialable(ip: IpAddr) -> bool {
     !(is_link_scoped || ip.is_unspecified() || ip.is_multicast())
 }
 
-/// Opens a TCP connection with `TCP_NODELAY`. An IP address that drops packets only delays the host's next one.
+/// Opens a TCP connection from [`create_socket`]. An IP address that drops packets only delays the host's next one.
 pub async fn connect_tcp(address: impl ToSocketAddrs) -> io::Result<TcpStream> {
-    let attempts = lookup_host(address).await?.map(TcpStream::connect).collect();
-    let stream = race_attempts(attempts, IP_ADDRESS_DELAY).await?;
-    stream.set_nodelay(true)?;
-    Ok(stream)
+    let attempts = lookup_host(address).await?.map(connect_socket).collect();
+    race_attempts(attempts, IP_ADDRESS_DELAY).await
+}
+
+async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
+    create_socket(address)?.connect(address).await
 }
 
 /// Calls `connect` with a relay's `listed_address`, from the directory. If that fails or takes long, it also tries

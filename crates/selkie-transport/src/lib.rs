@@ -13,6 +13,7 @@ mod frame;
 mod handshake;
 mod raw_key;
 mod send_queue;
+mod socket;
 
 pub use address::{AddressError, PublicAddress, connect_tcp, connect_with_fallback};
 pub use connection::Connection;
@@ -21,6 +22,8 @@ pub use frame::{FrameDecoder, FrameLimits, encode_frame};
 pub use handshake::{ClientStream, Endpoint, PHONE_ALPN, RELAY_ALPN, Remote, ServerStream, connect_as_phone};
 pub use raw_key::PublicKey;
 pub use send_queue::{FrameClass, FrameSender, abort_slowest_connections};
+pub use socket::create_socket;
+pub use tokio_rustls::TlsStream;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 

@@ -4,12 +4,13 @@
 //! with the lower id picks among duplicates: the other sends a hello (an empty frame) on every connection, and uses
 //! only one on which the hello is returned.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use prost::Message;
 use selkie_protocol::{Directory, RelayId, RelayInfo, wire::PeerFrame};
 use selkie_transport::{
-    BoxedStream, Connection, FrameLimits, PublicKey, ServerStream, TransportError, connect_tcp, connect_with_fallback,
+    BoxedStream, Connection, FrameLimits, PublicKey, ServerStream, TlsStream, TransportError, connect_tcp,
+    connect_with_fallback,
 };
 use tokio::{net::TcpStream, time::timeout};
 use tracing::{debug, warn};
@@ -18,9 +19,6 @@ use super::{Input, Shared};
 
 /// Applies to the TCP and TLS handshakes together, and again to the hello.
 const SETUP_TIMEOUT: Duration = Duration::from_secs(5);
-/// Keeps a backlog out of the kernel's buffer and in the send queue, where control frames overtake it.
-#[cfg(target_os = "linux")]
-const MAX_UNSENT_SOCKET_BYTES: u32 = 64 * 1024;
 
 pub(super) const HELLO: PeerFrame = PeerFrame { body: None };
 
@@ -29,10 +27,10 @@ pub(super) async fn dial_link(shared: Arc<Shared>, relay: Arc<RelayInfo>, file_d
     let (shared, public_key) = (&shared, relay.public_key.as_bytes());
     let connect = |address| async move {
         let stream = connect_tcp(address).await?;
-        let address = prepare_socket(&stream)?;
+        let address = stream.peer_addr()?;
         let stream = shared.endpoint.connect(stream, public_key).await?;
         shared.known_relays.write().record_address(public_key, address.ip());
-        Ok(Box::new(stream))
+        Ok(prepare_stream(stream.into())?)
     };
     match run_with_timeout(connect_with_fallback(&relay.address, file_directory.get_address(relay.id), connect)).await {
         Ok(stream) => serve_link(shared, relay.id, stream).await,
@@ -46,10 +44,10 @@ pub(super) async fn dial_link(shared: Arc<Shared>, relay: Arc<RelayInfo>, file_d
 
 /// Closes the connection unless `public_key` is in the directory.
 pub(super) async fn serve_accepted_link(shared: &Shared, stream: ServerStream<TcpStream>, public_key: PublicKey) {
-    let Ok(address) = prepare_socket(stream.get_ref().0) else { return };
+    let (Ok(address), Ok(stream)) = (stream.get_ref().0.peer_addr(), prepare_stream(stream.into())) else { return };
     let relay_id = shared.known_relays.write().record_address(&public_key, address.ip());
     match relay_id {
-        Some(relay_id) => serve_link(shared, relay_id, Box::new(stream)).await,
+        Some(relay_id) => serve_link(shared, relay_id, stream).await,
         None => _ = shared.metrics.failed_handshakes.inc(),
     }
 }
@@ -88,11 +86,11 @@ async fn forward_frames(
     Ok(())
 }
 
-/// Sets a link's socket options, and returns the remote address.
-fn prepare_socket(stream: &TcpStream) -> io::Result<SocketAddr> {
+fn prepare_stream(stream: TlsStream<TcpStream>) -> io::Result<BoxedStream> {
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(stream).set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)?;
-    stream.peer_addr()
+    return super::congestion::configure_link(stream);
+    #[cfg(not(target_os = "linux"))]
+    Ok(Box::new(stream))
 }
 
 async fn run_with_timeout<T>(step: impl Future<Output = Result<T, TransportError>>) -> Result<T, TransportError> {

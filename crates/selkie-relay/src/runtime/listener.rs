@@ -9,10 +9,10 @@ use std::{
 
 use parking_lot::Mutex;
 use selkie_protocol::{Rate, TokenBucket};
-use selkie_transport::Remote;
+use selkie_transport::{Remote, create_socket};
 use socket2::SockRef;
 use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::{TcpListener, TcpStream},
     sync::oneshot,
     time::{sleep, timeout},
 };
@@ -117,7 +117,11 @@ pub(super) type Eviction = oneshot::Receiver<()>;
 
 /// `[::]` accepts IPv4 too, whatever the system's default is.
 pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = create_socket(address)?;
+    #[cfg(target_os = "linux")]
+    if let Err(error) = super::congestion::select_bbr(&SockRef::from(&socket)) {
+        tracing::warn!(%error, "cannot select BBR, so packet loss will delay messages: load the kernel module tcp_bbr");
+    }
     socket.set_reuseaddr(true)?;
     if address.is_ipv6() {
         SockRef::from(&socket).set_only_v6(false)?;
@@ -261,6 +265,17 @@ mod tests {
         assert!(tier.wait_for_core().now_or_never().is_none());
         entries.pop();
         assert!(tier.wait_for_core().now_or_never().is_some());
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn accepted_socket_inherits_the_options_of_the_listener() {
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let _dialed = selkie_transport::connect_tcp(listener.local_addr().unwrap()).await.unwrap();
+        let (accepted, _) = listener.accept().await.unwrap();
+        let algorithms = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_available_congestion_control").unwrap();
+        assert_eq!(SockRef::from(&accepted).tcp_congestion().unwrap().starts_with(b"bbr"), algorithms.contains("bbr"));
+        assert!(accepted.nodelay().unwrap());
     }
 
     #[test]

@@ -3,6 +3,8 @@
 //! The core and all sockets share the caller's thread, so a frame is read, handled and answered without a thread
 //! switch. Proofs, disk access and the registry replica run on threads of their own.
 
+#[cfg(target_os = "linux")]
+mod congestion;
 mod cpu_meter;
 mod driver;
 mod environment;

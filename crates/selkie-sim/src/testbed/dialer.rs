@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use selkie_client::{DialFuture, Dialer};
 use selkie_protocol::RelayId;
-use selkie_transport::BoxedStream;
-use tokio::net::{TcpSocket, TcpStream};
+use selkie_transport::{BoxedStream, create_socket};
+use tokio::net::TcpStream;
 
 use super::Testbed;
 use crate::history::{MemberIndex, RelayIndex};
@@ -101,8 +101,7 @@ pub async fn resolve_address(address: &str) -> io::Result<SocketAddr> {
 
 /// Connects to `address`, from `source` if `address` is on loopback.
 pub async fn connect_from(source: Ipv4Addr, address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = TcpSocket::new_v4()?;
-    socket.set_nodelay(true)?;
+    let socket = create_socket(address)?;
     if address.ip().is_loopback() {
         socket.bind((source, 0).into())?;
     }
