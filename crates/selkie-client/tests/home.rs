@@ -64,6 +64,16 @@ async fn withdrawal_that_is_cancelled_or_fails_offline_changes_nothing() {
     assert_eq!(client.get_status().unwrap().membership, Membership::Active);
 }
 
+#[tokio::test(start_paused = true)]
+async fn app_is_told_the_cause_of_a_local_socket_error() {
+    let (_home, client) = create_member();
+    let mut changes = client.watch_changes();
+    client.prepare();
+    let notification = changes.wait_for(|()| client.get_dial_error().is_some());
+    tokio::time::timeout(Duration::from_secs(1), notification).await.unwrap().unwrap();
+    assert_eq!(client.get_dial_error().unwrap().to_string(), "relay connection: network unreachable");
+}
+
 /// Hands the remote end of each connection to the test.
 struct PipeDialer(mpsc::UnboundedSender<DuplexStream>);
 

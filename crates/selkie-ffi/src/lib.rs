@@ -168,6 +168,11 @@ impl Client {
         Ok(self.0.get_status()?.into())
     }
 
+    /// Returns why the latest attempt to connect has failed, or nothing once one has succeeded. The library keeps trying.
+    pub fn get_dial_error(&self) -> Option<String> {
+        self.0.get_dial_error().map(|error| error.to_string())
+    }
+
     /// Closes all connections until `go_online`. Call it before the app is suspended. Sends still queue.
     pub fn go_offline(&self) {
         self.0.suspend();

@@ -90,7 +90,8 @@ pub async fn report_outages<T>(client: &Client, work: impl Future<Output = T>) -
         }
         let is_connected = client.get_status().is_ok_and(|status| status.is_connected);
         if std::mem::replace(&mut was_connected, is_connected) && !is_connected {
-            eprintln!("No relay has accepted a connection; retrying");
+            let cause = client.get_dial_error().map(|error| format!(" ({error})")).unwrap_or_default();
+            eprintln!("No relay has accepted a connection; retrying{cause}");
         }
     }
 }

@@ -15,7 +15,7 @@ use super::ownership::{Request, RequestReceiver};
 use super::{Client, Role, Shared, State};
 use crate::proof::prepare_proof;
 use crate::redial::RedialPolicy;
-use crate::{Action, ConnectionId, Connectivity, Environment, Event, RegistryTask};
+use crate::{Action, ConnectionId, Connectivity, Environment, Error, Event, RegistryTask};
 
 /// How often a process that is not the owner looks at the database and the lock.
 const FOLLOWER_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -28,6 +28,7 @@ const MAX_CLOCK_STEP: Duration = Duration::from_secs(2);
 #[allow(clippy::large_enum_variant)]
 enum Input {
     Connected(ConnectionId, FrameSender),
+    DialFailed(ConnectionId, Error),
     Event(Event),
 }
 
@@ -98,7 +99,8 @@ impl Driver {
         }
         state.core.handle_event(now, Event::Timeout);
         for input in inputs {
-            state.core.handle_event(now, self.convert_input(input));
+            let event = self.convert_input(state, input);
+            state.core.handle_event(now, event);
         }
         while let Some(action) = state.core.poll_action() {
             self.run_action(action, state.core.get_redial_policy());
@@ -178,13 +180,25 @@ impl Driver {
         }
     }
 
-    fn convert_input(&mut self, input: Input) -> Event {
+    fn convert_input(&mut self, state: &mut State, input: Input) -> Event {
         match input {
             Input::Connected(connection_id, sender) => {
                 self.connections.entry(connection_id).and_modify(|connection| connection.1 = Some(sender));
+                self.set_dial_error(state, None);
                 Event::Connected(connection_id)
             }
+            Input::DialFailed(connection_id, error) => {
+                self.set_dial_error(state, Some(error));
+                Event::Disconnected(connection_id)
+            }
             Input::Event(event) => event,
+        }
+    }
+
+    fn set_dial_error(&self, state: &mut State, error: Option<Error>) {
+        if state.dial_error.as_ref().map(Error::to_string) != error.as_ref().map(Error::to_string) {
+            state.dial_error = error;
+            self.shared.changes.send_replace(());
         }
     }
 
@@ -225,12 +239,17 @@ async fn run_connection(
     inputs: mpsc::Sender<Input>,
 ) {
     // The driver outlives its tasks, so a send cannot fail.
-    if let Ok(mut connection) = Box::pin(environment.connect(&relay, redial_policy)).await {
-        let _ = inputs.send(Input::Connected(connection_id, connection.frames.sender().clone())).await;
-        let report_progress = || _ = inputs.try_send(Input::Event(Event::Progress(connection_id)));
-        while let Some(frame) = connection.receive_frame(report_progress).await {
-            let _ = inputs.send(Input::Event(Event::Frame(connection_id, frame))).await;
+    let mut connection = match Box::pin(environment.connect(&relay, redial_policy)).await {
+        Ok(connection) => connection,
+        Err(error) => {
+            let _ = inputs.send(Input::DialFailed(connection_id, error.into())).await;
+            return;
         }
+    };
+    let _ = inputs.send(Input::Connected(connection_id, connection.frames.sender().clone())).await;
+    let report_progress = || _ = inputs.try_send(Input::Event(Event::Progress(connection_id)));
+    while let Some(frame) = connection.receive_frame(report_progress).await {
+        let _ = inputs.send(Input::Event(Event::Frame(connection_id, frame))).await;
     }
     let _ = inputs.send(Input::Event(Event::Disconnected(connection_id))).await;
 }

@@ -69,6 +69,7 @@ struct State {
     /// This core's, or for a follower the owner's.
     connectivity: Connectivity,
     lock_error: Option<Error>,
+    dial_error: Option<Error>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -122,8 +123,13 @@ impl Client {
         let now = environment.clock.get_time();
         let mut core = ClientCore::new(store, environment.clone(), rand::rng().random(), now)?;
         core.suspend(now);
-        let state =
-            Mutex::new(State { core, role: Role::Follower, connectivity: Connectivity::default(), lock_error: None });
+        let state = Mutex::new(State {
+            core,
+            role: Role::Follower,
+            connectivity: Connectivity::default(),
+            lock_error: None,
+            dial_error: None,
+        });
         let shared =
             Arc::new(Shared { environment, ownership, state, wake: Notify::new(), changes: watch::Sender::new(()) });
         let mut driver = JoinSet::new();
@@ -224,6 +230,12 @@ impl Client {
         let state = self.shared.lock_state();
         let Connectivity { is_connected, is_subscribed, .. } = state.connectivity;
         Ok(Status { is_connected, is_subscribed, ..state.core.get_status(self.shared.get_time())? })
+    }
+
+    /// Returns why this process's latest dial has failed, for example for a lack of file descriptors or of a route, or `None`
+    /// once one has succeeded. The library keeps dialing.
+    pub fn get_dial_error(&self) -> Option<Error> {
+        self.shared.lock_state().dial_error.clone()
     }
 
     /// Returns the bytes of membership tree data that this process has received for its proofs.
