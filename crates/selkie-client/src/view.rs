@@ -74,6 +74,11 @@ impl NetworkView {
         group.ids().filter(|&relay_id| self.is_reachable(relay_id)).count()
     }
 
+    /// Whether the proxy reaches no other relay.
+    pub(crate) fn is_isolated(&self) -> bool {
+        self.unreachable_relays.len() + 1 >= self.directory.relays().count()
+    }
+
     /// Returns the round-trip time from the proxy to `region`.
     pub(crate) fn get_round_trip(&self, region: &str) -> Duration {
         self.round_trips.iter().find(|(name, _)| name == region).map_or(MAX_ROUND_TRIP, |&(_, round_trip)| round_trip)

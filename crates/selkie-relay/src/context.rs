@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::{Network, RejectionCode, RelayId, RelayKeys, SignatureChecker, Timestamp, wire};
 
-use crate::peers::Peers;
+use crate::peers::{Duty, Lateness, Peers};
 use crate::task::RoleCompletion;
 use crate::{Action, ClientAction, Completion, Lane, Now, Services};
 
@@ -64,6 +64,7 @@ pub(crate) struct Context {
     pub timeout: Option<Duration>,
     /// The relays that have passed off something invalid as valid.
     liars: BTreeSet<RelayId>,
+    lateness: Lateness,
 }
 
 impl Context {
@@ -87,6 +88,7 @@ impl Context {
             deferred: BTreeMap::new(),
             timeout: None,
             liars: BTreeSet::new(),
+            lateness: Lateness::default(),
         }
     }
 
@@ -138,6 +140,16 @@ impl Context {
     /// Has everything from `relay_id` checked from now on.
     pub fn record_lie(&mut self, relay_id: RelayId) {
         self.liars.insert(relay_id);
+    }
+
+    /// Notes that a message has waited for `relay_id`, and has then succeeded without its part.
+    pub fn record_lateness(&mut self, relay_id: RelayId, duty: Duty) {
+        self.lateness.record_failure(self.uptime, relay_id, duty);
+    }
+
+    /// Whether `relay_id` is the last choice for `duty`, because it has lied or is often late.
+    pub fn is_demoted(&self, relay_id: RelayId, duty: Duty) -> bool {
+        self.has_lied(relay_id) || self.lateness.is_late(self.uptime, relay_id, duty)
     }
 
     /// Acts on a phone's connection.

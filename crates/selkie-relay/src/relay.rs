@@ -105,6 +105,11 @@ impl Relay {
         &self.context.peers.own_heartbeat
     }
 
+    /// Whether the relay has a checkpoint, votes, stores and reaches another relay.
+    pub fn is_ready(&self) -> bool {
+        self.context.peers.is_ready()
+    }
+
     /// The number of epochs, sealed or open, for which the store lacks messages or cannot tell yet. It is zero only if
     /// the relay counts as a full copy, so that another one can be taken down.
     pub fn get_repair_backlog(&self) -> u64 {
@@ -219,7 +224,10 @@ impl Relay {
 
     fn handle_tick(&mut self) {
         self.update_clock();
-        for peer in self.context.peers.handle_tick(self.context.uptime, self.validator.get_neighbors()) {
+        let get_region = |relay_id| self.chain.get_directory().get_relay(relay_id).map(|relay| &relay.region);
+        let own_region = get_region(self.context.id);
+        let is_near = |relay_id| get_region(relay_id) == own_region;
+        for peer in self.context.peers.handle_tick(self.context.uptime, self.validator.get_neighbors(), is_near) {
             self.for_each_role(|role, context, chain| role.handle_unreachable(context, chain, peer));
         }
         self.context.send_overdue_frames();

@@ -68,7 +68,7 @@ impl Session {
         Self::connect_among(environment, &environment.network.genesis, &Downloads::default(), &[]).await
     }
 
-    /// Tries the relays of `avoided_ids` last.
+    /// Tries the relays of `avoided_ids` last, and takes an isolated relay only if no other answers.
     pub(crate) async fn connect_among(
         environment: &Environment,
         directory: &Directory,
@@ -77,7 +77,7 @@ impl Session {
     ) -> Result<Self> {
         let epoch = environment.clock.get_time().epoch();
         let (mut attempts, mut tried_ids) = (JoinSet::new(), Vec::new());
-        let mut last_error = Error::Timeout(REQUEST_TIMEOUT);
+        let (mut last_error, mut isolated_session) = (Error::Timeout(REQUEST_TIMEOUT), None);
         loop {
             let rank = |relay: &RelayInfo| {
                 let is_allowed = tried_ids.len() < MAX_CONNECT_ATTEMPTS && !tried_ids.contains(&relay.id);
@@ -91,10 +91,11 @@ impl Session {
             }
             match downloads.apply_timeout(CONNECT_HEDGE_DELAY, attempts.join_next()).await {
                 Ok(Some(attempt)) => match attempt.expect("a connection attempt does not panic") {
+                    Ok(session) if session.get_view().is_isolated() => isolated_session = Some(session),
                     Ok(session) => return Ok(session),
                     Err(error) => last_error = error,
                 },
-                Ok(None) => return Err(last_error),
+                Ok(None) => return isolated_session.ok_or(last_error),
                 Err(_) => {}
             }
         }

@@ -137,6 +137,7 @@ impl Relays {
             }
             client_frame::Body::Admit(_) => self.send_body(id, proxy_frame::Body::Admitted(wire::Admitted {})),
             client_frame::Body::Keepalive(keepalive) => self.send_body(id, proxy_frame::Body::Keepalive(keepalive)),
+            client_frame::Body::Watch(_) => {}
             client_frame::Body::Cancel(_) => drop((self.held.remove(&id), self.streams.remove(&id))),
             client_frame::Body::Forward(forward) if forward.release_time_ms > now.0 => {
                 drop(self.held.insert(id, forward))

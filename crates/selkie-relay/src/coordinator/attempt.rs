@@ -123,6 +123,7 @@ impl Attempt {
                     context.record_lie(store);
                     return writing.record_refusal(store);
                 }
+                writing.record_late_stores(context, store);
                 self.settled_voters = voting.list_asked_voters();
                 self.phase = Phase::Finished(Ok(reply::Body::Accepted(accepted)));
             }
@@ -153,6 +154,7 @@ impl Attempt {
             && let Some(certificate) = voting.votes.build_certificate()
             && let Phase::Voting { voting, stores } = std::mem::replace(&mut self.phase, Phase::Verifying)
         {
+            voting.record_late_validators(context, hedge_slack);
             let message = wire::CertifiedEnvelope::new(&self.envelope, certificate);
             self.phase =
                 Phase::Writing { voting, writing: Writing::start(context, message, stores, hedge_slack).into() };

@@ -4,9 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Ballot, Group, MembershipProof, Rejection, RejectionCode, RelayId, Roster, VoteSet, wire};
+use selkie_protocol::{
+    Ballot, Group, MembershipProof, Rejection, RejectionCode, RelayId, Roster, VALIDATOR_GROUP_SIZE, VoteSet, wire,
+};
+use smallvec::SmallVec;
 
 use crate::context::Context;
+use crate::peers::Duty;
 use crate::validator::send_validation;
 
 /// Each step along the group counts as this much round-trip time. Equally near validators are then always asked in the
@@ -26,11 +30,15 @@ pub struct Voting {
     proof: MembershipProof,
     /// The validators that seemed able to vote, nearest first.
     voters: Vec<(RelayId, VoterState)>,
+    /// The validator that verifies the proof for those that were asked with it at the start.
+    attester: Option<RelayId>,
+    /// How much later than its round trip each vote came.
+    vote_delays: SmallVec<[(RelayId, Duration); VALIDATOR_GROUP_SIZE]>,
     /// When to ask the remaining validators.
     pub hedge_time: Option<Duration>,
 }
 
-/// The other validators of `group` that say they vote, nearest first.
+/// The other validators of `group` that say they vote, nearest first and demoted ones last.
 fn list_voters(context: &Context, roster: &Roster, group: Group) -> impl Iterator<Item = RelayId> + use<> {
     let peers = &context.peers;
     let others = roster
@@ -39,7 +47,7 @@ fn list_voters(context: &Context, roster: &Roster, group: Group) -> impl Iterato
         .filter(|&id| id != context.id);
     let able = (0..).zip(others).filter(|&(_, id)| peers.get_heartbeat(id).is_some_and(|state| state.is_voting));
     let mut voters: Vec<_> = able.map(|(step, id)| (peers.get_round_trip(id) + SEAT_DISTANCE * step, id)).collect();
-    voters.sort_unstable();
+    voters.sort_unstable_by_key(|&(distance, id)| (context.is_demoted(id, Duty::Voter), distance, id));
     voters.into_iter().map(|(_, id)| id)
 }
 
@@ -57,7 +65,8 @@ impl Voting {
         let own_vote = has_own_vote.then_some((context.id, VoterState::Asked { time: context.uptime }));
         let others = list_voters(context, roster, votes.get_group()).map(|id| (id, VoterState::Unasked));
         let voters: Vec<_> = own_vote.into_iter().chain(others).collect();
-        (voters.len() >= votes.get_group().vote_quorum()).then_some(Self { votes, proof, voters, hedge_time: None })
+        let (has_quorum, vote_delays) = (voters.len() >= votes.get_group().vote_quorum(), SmallVec::new());
+        has_quorum.then_some(Self { votes, proof, voters, attester: None, vote_delays, hedge_time: None })
     }
 
     pub fn list_asked_voters(&self) -> Vec<RelayId> {
@@ -79,7 +88,26 @@ impl Voting {
         let result = answer.map(|vote| self.votes.insert(&wire::Vote { signer_index, ..vote }, checker));
         let result = result.and_then(|inserted| inserted.inspect_err(|_| context.record_lie(voter)));
         *state = result.map_or_else(|rejection| VoterState::Refused(rejection.code), |()| VoterState::Voted);
-        (*state == VoterState::Voted).then(|| context.uptime - time)
+        let latency = (*state == VoterState::Voted).then(|| context.uptime - time)?;
+        self.vote_delays.push((voter, latency.saturating_sub(context.peers.get_round_trip(voter))));
+        Some(latency)
+    }
+
+    /// Notes who has held up the finished certificate by more than `hedge_slack`. At most one relay lies, so several
+    /// late votes beside a timely one of the attester have waited for its attestation.
+    pub fn record_late_validators(&self, context: &mut Context, hedge_slack: Duration) {
+        let is_missing = |&&(id, state): &&(RelayId, VoterState)| {
+            let deadline = |time| time + context.peers.get_round_trip(id) + hedge_slack;
+            matches!(state, VoterState::Asked { time } if context.uptime > deadline(time))
+        };
+        let missing_ids: Vec<_> = self.voters.iter().filter(is_missing).map(|&(id, _)| id).collect();
+        let late_count = missing_ids.len() + self.vote_delays.iter().filter(|(_, delay)| *delay > hedge_slack).count();
+        let is_timely =
+            |attester: &_| self.vote_delays.iter().any(|(id, delay)| id == attester && *delay <= hedge_slack);
+        match self.attester.filter(|attester| late_count > 1 && is_timely(attester)) {
+            Some(attester) => context.record_lateness(attester, Duty::Attester),
+            None => missing_ids.into_iter().for_each(|voter| context.record_lateness(voter, Duty::Voter)),
+        }
     }
 
     /// Checks every vote, and returns whether one is invalid. Its signer's later votes are then checked on arrival.
@@ -109,11 +137,19 @@ impl Voting {
                     self.hedge_time.max(Some(context.uptime + context.peers.get_round_trip(*voter) + hedge_slack));
             }
         }
+        if let [nearest, second, ..] = &mut asked[..]
+            && self.attester.is_none()
+        {
+            if context.is_demoted(*nearest, Duty::Attester) && !context.is_demoted(*second, Duty::Attester) {
+                std::mem::swap(nearest, second);
+            }
+            self.attester = Some(*nearest);
+        }
         self.send_requests(context, &asked, !is_hedge_due);
         if pending_count + asked.len() >= needed_count { Ok(()) } else { Err(self.describe_failure()) }
     }
 
-    /// With `has_attester`, the nearest of `voters` verifies the proof for the others.
+    /// With `has_attester`, the first of `voters` verifies the proof for the others.
     fn send_requests(&self, context: &mut Context, voters: &[RelayId], has_attester: bool) {
         let Some((&nearest, others)) = voters.split_first() else { return };
         let (ballot, proof) = (Some(self.votes.ballot().to_wire()), Some(self.proof.to_wire()));

@@ -9,6 +9,7 @@ use selkie_protocol::{Group, RelayId, WRITE_QUORUM, wire};
 use super::attempt::{Outcome, reject_timeout};
 use crate::context::Context;
 use crate::pacer::WRITE_SLOT;
+use crate::peers::Duty;
 use crate::store::REPLICATION_DEFERRAL;
 
 /// Stores whose round trips differ by less than this share the load at random.
@@ -16,13 +17,13 @@ const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(15);
 /// One entry store that refuses may be lying.
 const MAX_REFUSALS: usize = 2;
 
-/// The stores of `group` that say they write, nearest first and liars last, or `None` if there is none.
+/// The stores of `group` that say they write, nearest first and demoted ones last, or `None` if there is none.
 pub fn list_stores(context: &mut Context, group: Group) -> Option<Vec<RelayId>> {
     let peers = &context.peers;
     let mut stores: Vec<_> =
         group.ids().filter(|&id| peers.get_heartbeat(id).is_some_and(|state| state.is_storing)).collect();
     stores.sort_by_cached_key(|&id| peers.get_round_trip(id) + ROUND_TRIP_TOLERANCE.mul_f32(context.rng.random()));
-    stores.sort_by_key(|&id| context.has_lied(id));
+    stores.sort_by_key(|&id| context.is_demoted(id, Duty::EntryStore));
     (!stores.is_empty()).then_some(stores)
 }
 
@@ -71,6 +72,13 @@ impl Writing {
     pub fn is_final_result(&self, context: &Context, partial: &wire::PartlyStored) -> bool {
         let store_count = self.stores.iter().filter(|&&store| context.peers.is_reachable(store)).count();
         store_count < WRITE_QUORUM && partial.is_sufficient(store_count)
+    }
+
+    /// Notes the entry stores that were tried before `accepting_store`.
+    pub fn record_late_stores(&self, context: &mut Context, accepting_store: RelayId) {
+        for &store in self.stores.iter().take_while(|&&store| store != accepting_store) {
+            context.record_lateness(store, Duty::EntryStore);
+        }
     }
 
     pub fn record_refusal(&mut self, store: RelayId) {

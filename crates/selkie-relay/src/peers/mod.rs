@@ -3,6 +3,7 @@
 //! A relay pings a constant number of peers often. It pings any other when that owes it an answer, when a monitor has
 //! reported it, or when its own state changes. A report only causes a ping, so nobody is unreachable on another's word.
 
+mod lateness;
 mod peer;
 #[cfg(test)]
 mod tests;
@@ -16,13 +17,17 @@ use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{chain_message, store_message};
 use selkie_protocol::{RelayId, wire};
 
+pub(crate) use self::lateness::{Duty, Lateness};
 use self::peer::{
-    Capabilities, MONITOR_INTERVAL, NEIGHBOR_INTERVAL, PROBE_INTERVAL, Peer, REFRESH_INTERVAL, UNKNOWN_ROUND_TRIP,
+    ANSWER_DELAY, Capabilities, MONITOR_INTERVAL, NEIGHBOR_INTERVAL, PROBE_INTERVAL, Peer, REFRESH_INTERVAL,
+    UNKNOWN_ROUND_TRIP,
 };
 use crate::clock::ClockSample;
 
 /// A relay monitors this many reachable relays: those whose ids follow its own.
 const MONITORED_PEER_COUNT: usize = 3;
+/// This many of them are from its own region, where a ping times out soonest.
+const NEAR_MONITORED_PEER_COUNT: usize = 2;
 /// All other peers together get one ping in this time, for their round trips, heights and clocks.
 const IDLE_PING_SPACING: Duration = Duration::from_millis(100);
 /// After the loss of a monitored peer a relay pings all peers, and reports those that it loses within this time.
@@ -84,6 +89,17 @@ impl Peers {
     /// Whether `relay_id` answers pings.
     pub fn is_reachable(&self, relay_id: RelayId) -> bool {
         relay_id == self.own_id || self.linked.get(&relay_id).is_some_and(|peer| peer.is_reachable)
+    }
+
+    /// Whether a link to `relay_id` is open.
+    pub fn is_linked(&self, relay_id: RelayId) -> bool {
+        self.linked.contains_key(&relay_id)
+    }
+
+    /// Whether this relay has a checkpoint, votes, stores and reaches another relay.
+    pub fn is_ready(&self) -> bool {
+        let wire::Heartbeat { chain_height, is_voting, is_storing, .. } = self.own_heartbeat;
+        chain_height > 0 && is_voting && is_storing && self.list_reachable().next().is_some()
     }
 
     /// The other relays that answer pings, sorted by id.
@@ -160,15 +176,21 @@ impl Peers {
         let (uptime, relay_count) = (self.last_tick_time, report.relay_ids.len());
         if self.linked.get_mut(&reporter).is_some_and(|peer| peer.take_report_budget(uptime, relay_count)) {
             for &relay_id in &report.relay_ids {
-                self.linked.entry(RelayId(relay_id)).and_modify(|peer| peer.request_ping(PROBE_INTERVAL));
+                self.linked.entry(RelayId(relay_id)).and_modify(|peer| peer.record_report(reporter));
             }
         }
     }
 
-    /// Starts the pings that are due, and returns the peers that have just become unreachable. `neighbors` is sorted.
-    pub fn handle_tick(&mut self, uptime: Duration, neighbors: &[RelayId]) -> Vec<RelayId> {
+    /// Starts the pings that are due, and returns the peers that have just become unreachable. `neighbors` is sorted,
+    /// and `is_near` holds for the relays of this one's region.
+    pub fn handle_tick(
+        &mut self,
+        uptime: Duration,
+        neighbors: &[RelayId],
+        is_near: impl Fn(RelayId) -> bool,
+    ) -> Vec<RelayId> {
         let tick_gap = (uptime - std::mem::replace(&mut self.last_tick_time, uptime)).min(MAX_TICK_GAP);
-        let (monitored, idle_interval) = (self.list_monitored(), self.get_idle_interval());
+        let (monitored, idle_interval) = (self.list_monitored(is_near), self.get_idle_interval());
         let capabilities = Capabilities::from(&self.own_heartbeat);
         let max_height = self.own_heartbeat.chain_height + MAX_HEIGHT_LEAD;
         let (mut to_ping, mut unreachable, mut leading_count) = (Vec::new(), Vec::new(), 0);
@@ -199,7 +221,7 @@ impl Peers {
         }
         // It may be a partition, in which most of the other side has no monitor on this one.
         if unreachable.iter().any(|relay_id| monitored.contains(relay_id)) {
-            self.request_pings(PROBE_INTERVAL);
+            self.request_pings(ANSWER_DELAY);
             self.reporting_end_time = uptime + REPORTING_PERIOD;
         }
         if uptime < self.reporting_end_time {
@@ -228,9 +250,11 @@ impl Peers {
         self.list_reachable().map(|relay_id| (relay_id, Body::FailureReport(report.clone()))).collect()
     }
 
-    fn list_monitored(&self) -> Vec<RelayId> {
+    fn list_monitored(&self, is_near: impl Fn(RelayId) -> bool) -> Vec<RelayId> {
         let successors = self.linked.range(self.own_id..).chain(self.linked.range(..self.own_id));
-        successors.filter(|(_, peer)| peer.is_reachable).map(|(&id, _)| id).take(MONITORED_PEER_COUNT).collect()
+        let reachable = successors.filter(|(_, peer)| peer.is_reachable).map(|(&id, _)| id);
+        let near: Vec<_> = reachable.clone().filter(|&id| is_near(id)).take(NEAR_MONITORED_PEER_COUNT).collect();
+        near.iter().copied().chain(reachable.filter(|id| !near.contains(id))).take(MONITORED_PEER_COUNT).collect()
     }
 
     fn get_idle_interval(&self) -> Duration {

@@ -16,9 +16,12 @@ pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The same for pings that only renew the peer's height and clock sample.
 pub(super) const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// A peer is pinged if it has sent no frame for this long after a request.
-const ANSWER_DELAY: Duration = Duration::from_millis(450);
+pub(super) const ANSWER_DELAY: Duration = Duration::from_millis(450);
 /// A peer is unreachable after a ping has waited for twice its round trip and recent queue delay, plus this.
 pub(super) const PONG_SLACK: Duration = Duration::from_millis(300);
+/// Once two relays have reported a peer, an honest one has lost it. The ping then waits for one round trip, twice the
+/// queue delay and this.
+const REPORTED_PONG_SLACK: Duration = Duration::from_millis(120);
 /// A peer whose other frames still arrive is busy, or cannot hear this relay. Its pong gets this long.
 const BUSY_PONG_TIMEOUT: Duration = Duration::from_secs(2);
 /// A slower round trip measures a pause, not the path or the peer's clock.
@@ -69,6 +72,9 @@ pub(super) struct Peer {
     /// Shortens the interval before the next ping.
     requested_interval: Option<Duration>,
     report_budget: Option<TokenBucket>,
+    /// The first relay that has reported the peer since its last pong.
+    reporter: Option<RelayId>,
+    has_second_reporter: bool,
     ping: Option<Ping>,
     last_ping_time: Duration,
 }
@@ -86,6 +92,11 @@ impl Peer {
     /// Has the peer pinged as soon as its last ping is `interval` old.
     pub fn request_ping(&mut self, interval: Duration) {
         self.requested_interval = Some(self.requested_interval.unwrap_or(interval).min(interval));
+    }
+
+    pub fn record_report(&mut self, reporter: RelayId) {
+        self.has_second_reporter |= *self.reporter.get_or_insert(reporter) != reporter;
+        self.request_ping(if self.has_second_reporter { MONITOR_INTERVAL } else { PROBE_INTERVAL });
     }
 
     pub fn start_ping(&mut self, sequence: u64, uptime: Duration) {
@@ -109,6 +120,7 @@ impl Peer {
     pub fn handle_pong(&mut self, relay_id: RelayId, heartbeat: wire::Heartbeat, uptime: Duration) -> bool {
         let Some(ping) = self.ping.take_if(|ping| ping.sequence == heartbeat.sequence) else { return false };
         (self.is_reachable, self.heartbeat) = (true, heartbeat);
+        (self.reporter, self.has_second_reporter) = (None, false);
         let sample = uptime - ping.send_time;
         let delay = sample.saturating_sub(self.round_trip.unwrap_or(sample));
         self.queue_delay = delay.min(MAX_SAMPLE_ROUND_TRIP).max(self.queue_delay / 2);
@@ -140,7 +152,9 @@ impl Peer {
         };
         ping.waited += elapsed;
         ping.silence += elapsed;
-        let timeout = (self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP) + self.queue_delay) * 2 + PONG_SLACK;
+        let round_trip = self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP);
+        let slack = if self.has_second_reporter { REPORTED_PONG_SLACK } else { round_trip + PONG_SLACK };
+        let timeout = round_trip + 2 * self.queue_delay + slack;
         let is_late = ping.silence > timeout || ping.waited > BUSY_PONG_TIMEOUT + 2 * self.queue_delay;
         is_late && std::mem::take(&mut self.is_reachable)
     }

@@ -45,7 +45,7 @@ impl Network {
     fn run_tick(&mut self) {
         self.uptime += TICK_INTERVAL;
         for peers in &mut self.relays {
-            peers.handle_tick(self.uptime, &[]);
+            peers.handle_tick(self.uptime, &[], |_| false);
         }
         for (from, to, body) in std::mem::take(&mut self.frames) {
             if self.isolated_ids.contains(&from) == self.isolated_ids.contains(&to) {

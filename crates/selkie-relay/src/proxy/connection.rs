@@ -34,6 +34,8 @@ pub(super) struct Connection {
     pub(super) backlog: Option<Vec<wire::ClientFrame>>,
     /// By request id.
     pub(super) requests: BTreeMap<u64, OpenRequest>,
+    /// The relays of the last `Watch`.
+    pub(super) watched_ids: Vec<u32>,
     pub(super) frame_count: usize,
     pub(super) last_activity_time: Duration,
     open_time: Duration,
@@ -49,6 +51,7 @@ impl Connection {
             admission_end_time: Timestamp(0),
             backlog: None,
             requests: BTreeMap::new(),
+            watched_ids: Vec::new(),
             frame_count: 0,
             last_activity_time: uptime,
             open_time: uptime,

@@ -51,6 +51,9 @@ pub(super) const MAX_HELD_BYTES: usize = 32 * MIB;
 /// A connection's deferred replies are sent once they exceed this size.
 pub(super) const MAX_DEFERRED_BYTES: usize = 8 * KIB;
 
+/// Relays in one `Watch`.
+pub(super) const MAX_WATCHED_RELAYS: usize = 128;
+
 /// A reply counts as at least this size, which bounds the number of replies.
 pub(super) const MIN_COUNTED_REPLY_BYTES: usize = 256;
 

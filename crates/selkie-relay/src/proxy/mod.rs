@@ -11,6 +11,7 @@ mod statistics;
 #[cfg(test)]
 mod tests;
 mod view;
+mod watch;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -24,6 +25,7 @@ use self::connection::Connection;
 use self::forwarding::{HeldRequests, Stream};
 use self::limits::{MAX_UNAUTHENTICATED_FRAMES, create_quota_rejection};
 use self::statistics::EpochTotals;
+use self::watch::Alerts;
 use crate::RelaySetup;
 use crate::chain::Chain;
 use crate::context::Context;
@@ -74,6 +76,7 @@ pub(crate) struct Proxy {
     held_requests: HeldRequests,
     /// The part of a view that is the same for every phone. Dropped at each tick.
     cached_view: Option<wire::View>,
+    alerts: Alerts,
     totals: EpochTotals,
     next_sweep_time: Duration,
 }
@@ -132,6 +135,7 @@ impl Proxy {
             }
             Some(client_frame::Body::Admit(admit)) => self.start_admission(context, chain, id, request_id, &admit),
             Some(client_frame::Body::Forward(forward)) => self.accept_forward(context, id, request_id, forward),
+            Some(client_frame::Body::Watch(watch)) => self.set_watch(id, watch),
             None => Err(Rejection::malformed("the frame's body is missing or unknown")),
         };
         if let Err(rejection) = result {
@@ -198,10 +202,12 @@ impl Role for Proxy {
 
     fn flush(&mut self, context: &mut Context, _chain: &Chain) {
         self.verify_queued_admissions(context);
+        self.send_alerts(context);
     }
 
     fn handle_unreachable(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {
         self.cached_view = None;
         self.end_streams_to(context, peer);
+        self.queue_alert(context, peer);
     }
 }

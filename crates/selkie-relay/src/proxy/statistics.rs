@@ -32,7 +32,7 @@ impl EpochTotals {
         });
         wire::Statistics {
             version: env!("CARGO_PKG_VERSION").into(),
-            is_ready: heartbeat.is_voting && heartbeat.is_storing,
+            is_ready: context.peers.is_ready(),
             chain_height: heartbeat.chain_height,
             repair_backlog_epochs: context.repair_backlog_epochs,
             accepted_messages: current.accepted_messages - previous.accepted_messages,

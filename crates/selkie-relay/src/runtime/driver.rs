@@ -226,7 +226,7 @@ impl Driver {
 
     fn update_status(&mut self) {
         let heartbeat = self.relay.get_heartbeat();
-        let is_ready = heartbeat.chain_height > 0 && heartbeat.is_voting && heartbeat.is_storing;
+        let is_ready = self.relay.is_ready();
         if is_ready != self.status.is_ready {
             tracing::info!(
                 is_ready,

@@ -26,6 +26,8 @@ const MAX_REFUSALS: u32 = 4;
 pub struct Admission {
     /// It lasts until the proxy closes the connection, in the hour after the proof's.
     is_granted: bool,
+    /// The hour of the last proof that was sent.
+    pub hour: u64,
     pub job: Option<ProofJob>,
     /// The hour that `job` proves.
     job_hour: u64,
@@ -98,7 +100,7 @@ impl Proxy {
     }
 
     pub fn handle_admitted(&mut self) {
-        self.admission = Admission { is_granted: true, ..Admission::default() };
+        self.admission = Admission { is_granted: true, hour: self.admission.hour, ..Admission::default() };
     }
 
     pub fn handle_admission_refusal(
@@ -126,6 +128,7 @@ impl Proxy {
     }
 
     fn send_admit(&mut self, context: &mut Context, admit: wire::Admit) {
+        self.admission.hour = admit.hour;
         let id = self.start_request(context, client_frame::Body::Admit(admit));
         self.admission.request = Some(AdmitRequest { id, sent_time: context.now });
     }

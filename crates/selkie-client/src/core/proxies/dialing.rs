@@ -29,10 +29,12 @@ const IDLE_REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration:
 impl Proxies {
     /// Dials until one proxy has admitted the phone, then until a second has, and whenever none answers.
     pub(super) fn advance_dialing(&mut self, context: &mut Context) -> Result<()> {
+        self.update_outage(context);
         // The standby waits, because its admission proof would compete with the first one. That needs tree data, which
         // a failing proxy may never supply.
         let has_failure = self.proxies.iter().any(|proxy| proxy.get_recent_failure(context.now).is_some());
-        let target_count = if self.is_admitted() || has_failure { TARGET_PROXY_COUNT } else { 1 };
+        let needs_standby = has_failure || (self.is_admitted() && context.is_due(self.standby_time));
+        let target_count = if needs_standby { TARGET_PROXY_COUNT } else { 1 };
         let target_count = target_count + usize::from(self.is_time_disputed());
         let is_viable = |proxy: &&Proxy| proxy.view.is_some() || !proxy.is_overdue(context.now);
         let is_needed = self.proxies.iter().filter(is_viable).count() < target_count
@@ -41,10 +43,11 @@ impl Proxies {
             return Ok(());
         }
         if self.proxies.is_empty() && self.home_region.is_none() {
-            self.dial_each_region(context)
-        } else {
-            self.dial_relay(context, |_| true)
+            return self.dial_each_region(context);
         }
+        self.dial_relay(context, |_| true)?;
+        self.record_dial(context.now);
+        Ok(())
     }
 
     /// Makes sure that a proxy outside `groups`, other than `excluded`, is open or being dialed.
@@ -78,7 +81,10 @@ impl Proxies {
     pub(super) fn delay_redial(&mut self, context: &mut Context) {
         self.failed_dial_count += 1;
         let delays = if context.is_idle() { IDLE_REDIAL_DELAYS } else { REDIAL_DELAYS };
-        self.redial_time = context.get_retry_time(self.failed_dial_count, delays);
+        self.redial_time = match self.outage.as_ref().filter(|_| self.home_region.is_some()) {
+            Some(outage) => outage.get_redial_time(context, delays.end),
+            None => context.get_retry_time(self.failed_dial_count, delays),
+        };
     }
 
     pub fn is_arriving(&self, now: Timestamp) -> bool {
@@ -110,11 +116,14 @@ impl Proxies {
             let mut groups = roster.into_iter().flat_map(|roster| roster.list_groups_of(relay_id, STORE_GROUP_SIZE));
             groups.any(|group| self.proxies.iter().any(|proxy| group.contains(proxy.relay.id)))
         };
+        let skipped_regions = self.list_skipped_regions(now);
         let rank = |relay: &RelayInfo| {
             (is_allowed(relay) && !self.is_proxy(relay.id)).then(|| {
                 let (is_avoided, distance) = self.rank_relay(now, relay);
                 (
-                    is_avoided,
+                    // During an outage the view is that of a proxy that has failed, perhaps by losing its links.
+                    if self.outage.is_some() { self.has_failed(now, relay.id) } else { is_avoided },
+                    skipped_regions.contains(&relay.region.as_str()),
                     distance,
                     !admitting_ids.contains(&relay.id),
                     distance.is_none() && shares_stores(relay.id),

@@ -17,6 +17,8 @@ use crate::{NetworkView, Result};
 
 /// Views that arrive this close together describe the same moment.
 const VIEW_MERGE_WINDOW: Duration = Duration::from_secs(1);
+/// During an outage, a relay that is not ready is asked this many times before its connection is given up.
+const MAX_UNREADY_COUNT: u32 = 25;
 
 impl Proxies {
     pub fn handle_connected(&mut self, context: &mut Context, connection_id: ConnectionId) -> Result<()> {
@@ -52,9 +54,12 @@ impl Proxies {
         match body {
             proxy_frame::Body::Admitted(_) if proxy.admission.is_awaiting(request_id) => {
                 proxy.handle_admitted();
+                if proxy.is_admitted() {
+                    (self.failed_dial_count, self.redial_time) = (0, context.now);
+                }
                 self.is_spread_stale = true;
-                (self.failed_dial_count, self.redial_time) = (0, context.now);
             }
+            proxy_frame::Body::Alert(_) => self.invalidate_view(),
             proxy_frame::Body::Refusal(refusal) if proxy.admission.is_awaiting(request_id) => {
                 return proxy.handle_admission_refusal(context, roots, &refusal.into());
             }
@@ -74,16 +79,25 @@ impl Proxies {
         body: proxy_frame::Body,
     ) -> Result<()> {
         let Some(held_directory) = probe.held_directory else { return Ok(()) };
-        let is_first_view = self.get_view().is_none();
+        let (is_first_view, has_outage) = (self.get_view().is_none(), self.outage.is_some());
         let known_time = self.view.as_ref().map_or(Timestamp(0), |view| view.checkpoint.time);
         let Some(proxy) = self.find_proxy_mut(connection_id) else { return Ok(()) };
         let answer = match body {
             proxy_frame::Body::View(answer) => answer,
             // A proxy that limits the rate of views still works.
             _ if proxy.view.is_some() => return Ok(()),
+            proxy_frame::Body::Refusal(refusal)
+                if refusal.code() == RejectionCode::NotReady
+                    && has_outage
+                    && proxy.unready_count < MAX_UNREADY_COUNT =>
+            {
+                proxy.unready_count += 1;
+                return Ok(());
+            }
             _ => wire::View::default(),
         };
-        let Ok(view) = NetworkView::verify(&context.environment, &answer, &held_directory) else {
+        let view = NetworkView::verify(&context.environment, &answer, &held_directory);
+        let Some(view) = view.ok().filter(|view| !view.is_isolated()) else {
             self.fail_proxy(context, connection_id);
             return Ok(());
         };
@@ -97,6 +111,9 @@ impl Proxies {
             while let Some(slower) = self.proxies.iter().find(has_lost) {
                 self.close_proxy(context, slower.connection_id);
             }
+        }
+        for lost in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some() && !view.is_reachable(proxy.relay.id)) {
+            lost.send_probe(context, None);
         }
         self.adopt_time(context, connection_id, offset, probe.sent_time)?;
         self.adopt_view(context, view, answer)

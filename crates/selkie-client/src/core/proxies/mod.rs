@@ -4,10 +4,12 @@ mod admission;
 mod cover;
 mod dialing;
 mod frames;
+mod outage;
 mod proxy;
 mod spread;
 mod time;
 mod transfers;
+mod watch;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -20,6 +22,7 @@ use selkie_protocol::{
 };
 use selkie_rln::IdentitySecret;
 
+use self::outage::Outage;
 pub use self::proxy::Proxy;
 use self::spread::MAX_SPREAD_FAILURES;
 pub use self::spread::MIN_SEPARATING_ROSTER;
@@ -65,6 +68,10 @@ pub struct Proxies {
     view_quota: TokenBucket,
     failed_dial_count: u32,
     redial_time: Timestamp,
+    /// Set while no admitted proxy answers.
+    outage: Option<Outage>,
+    /// Until then the phone opens only the proxies that it needs at once.
+    standby_time: Timestamp,
     /// When the phone went online, or last changed its network.
     arrival_time: Timestamp,
 }
@@ -122,6 +129,8 @@ impl Proxies {
             view_quota: TokenBucket::new(VIEW_RATE),
             failed_dial_count: 0,
             redial_time: Timestamp(0),
+            outage: None,
+            standby_time: Timestamp(0),
             arrival_time: now,
         }
     }
@@ -175,10 +184,14 @@ impl Proxies {
         Some(Route { connection_id: proxy.connection_id, target })
     }
 
-    /// Whether `relay_id` is unreachable, has just failed, or is a proxy that does not answer.
+    /// Whether `relay_id` is unreachable or has failed.
     pub fn is_avoided(&self, now: Timestamp, relay_id: RelayId) -> bool {
+        self.has_failed(now, relay_id) || self.view.as_ref().is_some_and(|view| !view.is_reachable(relay_id))
+    }
+
+    /// Whether `relay_id` has just failed this phone, or is a proxy that does not answer.
+    fn has_failed(&self, now: Timestamp, relay_id: RelayId) -> bool {
         self.avoided_until.get(&relay_id).is_some_and(|&time| now < time)
-            || self.view.as_ref().is_some_and(|view| !view.is_reachable(relay_id))
             || self.proxies.iter().any(|proxy| proxy.relay.id == relay_id && proxy.is_overdue(now))
     }
 
@@ -324,6 +337,7 @@ impl Proxies {
         }
         self.home_region.clone_from(&context.environment.region);
         self.avoided_until.clear();
+        (self.outage, self.standby_time) = (None, context.now);
         (self.failed_dial_count, self.redial_time, self.arrival_time) = (0, context.now, context.now);
     }
 
@@ -343,6 +357,8 @@ impl Proxies {
         self.is_view_stale |= self.proxies.iter().all(|proxy| proxy.clock_offset.is_none())
             && self.proxies.iter().any(|proxy| proxy.view.is_some() && proxy.is_overdue(context.now));
         self.request_view(context);
+        self.advance_watches(context);
+        self.proxies.iter_mut().for_each(|proxy| proxy.poll_readiness(context, &self.directory));
         let overdue = self.proxies.iter().filter(|proxy| proxy.is_overdue(context.now));
         let silence_start = overdue.filter_map(Proxy::get_silence_start).max().unwrap_or_default();
         for proxy in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some() && proxy.probe.is_none()) {

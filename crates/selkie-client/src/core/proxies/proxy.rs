@@ -1,12 +1,13 @@
 //! One connection to a proxy: its view, its admission and whether it still answers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::wire::{self, client_frame};
-use selkie_protocol::{Directory, RelayInfo, Timestamp};
+use selkie_protocol::{Directory, RelayId, RelayInfo, Timestamp};
 
 use super::admission::Admission;
 use super::transfers::Transfers;
@@ -28,6 +29,8 @@ const SUSPICION_MARGIN: Duration = Duration::from_millis(200);
 const REQUEST_FAILURE_PERIOD: Duration = Duration::from_secs(60);
 /// A probe queues behind earlier requests, which a slow uplink sends at this rate.
 const SLOW_UPLINK_BYTES_PER_MS: u64 = 16;
+/// A relay that is starting is asked for its first view this often, which costs it less than a new connection.
+const READINESS_INTERVAL: Duration = Duration::from_millis(400);
 
 pub struct Proxy {
     pub connection_id: ConnectionId,
@@ -60,6 +63,10 @@ pub struct Proxy {
     pub probe: Option<Probe>,
     /// Bytes sent since the last frame arrived.
     pub unanswered_bytes: u64,
+    /// How often it has refused its first view as not ready.
+    pub unready_count: u32,
+    /// The relays that it watches for the phone.
+    pub watched_ids: BTreeSet<RelayId>,
 }
 
 /// A request that the proxy answers itself, at once.
@@ -94,6 +101,8 @@ impl Proxy {
             unsealed_refusal_count: 0,
             probe: None,
             unanswered_bytes: 0,
+            unready_count: 0,
+            watched_ids: BTreeSet::new(),
         }
     }
 
@@ -125,6 +134,14 @@ impl Proxy {
         self.probe = Some(Probe { request_id, sent_time: context.now, held_directory });
     }
 
+    /// Asks again for the first view, if the relay was not ready.
+    pub fn poll_readiness(&mut self, context: &mut Context, directory: &Arc<Directory>) {
+        if self.view.is_none() && self.unready_count > 0 && context.is_due(self.view_request_time + READINESS_INTERVAL)
+        {
+            self.send_probe(context, Some(directory.clone()));
+        }
+    }
+
     /// Returns when the connection counts as dead, if it is waiting for an answer.
     pub fn get_failure_time(&self) -> Option<Timestamp> {
         let min_timeout = 2 * self.round_trip.get_timeout();
@@ -139,6 +156,7 @@ impl Proxy {
     pub fn get_overdue_time(&self) -> Option<Timestamp> {
         let dial_time = DIAL_ROUND_TRIP_COUNT * self.round_trip.get_mean() + SUSPICION_MARGIN;
         Some(self.busy_period.extend_deadline(match self.view {
+            None if self.unready_count > 0 => self.last_frame_time,
             None => self.last_frame_time + dial_time.max(MIN_DIAL_HEDGE_DELAY),
             Some(_) => self.get_silence_start()? + self.round_trip.get_timeout() + SUSPICION_MARGIN,
         }))

@@ -13,6 +13,8 @@ use crate::core::context::Context;
 
 /// From this size on, a roster always has relays outside both groups of a message, and only those may carry it.
 pub const MIN_SEPARATING_ROSTER: usize = 20;
+/// With a tenth of the relays down, 1% of the phones would lose both of two proxies, and get no alert.
+const MIN_ACTIVE_PROXIES: usize = 3;
 /// After this many failed dials in a row, further proxies are opened only for messages that need them.
 pub(super) const MAX_SPREAD_FAILURES: u32 = 4;
 
@@ -25,7 +27,7 @@ impl Proxies {
             return Ok(());
         }
         let is_ready = self.is_spread_stale && self.is_admitted() && self.proxies.len() >= TARGET_PROXY_COUNT;
-        if !is_ready || !context.is_due(self.redial_time) {
+        if !is_ready || !context.is_due(self.redial_time.max(self.standby_time)) {
             return Ok(());
         }
         self.is_spread_stale = false;
@@ -33,6 +35,9 @@ impl Proxies {
         // One new admission proof at a time, so that a message's proof does not wait for several. A returning phone has
         // its proofs, and dials all its proxies at once.
         let can_prove = self.proxies.iter().all(Proxy::is_admitted);
+        if plan.is_empty() && can_prove && self.proxies.len() < MIN_ACTIVE_PROXIES {
+            return self.dial_relay(context, |_| true);
+        }
         let (new, proven): (Vec<&Candidate>, Vec<_>) =
             plan.iter().filter(|next| !self.is_proxy(next.id)).partition(|next| next.needs_proof);
         for next in proven.into_iter().chain(new.into_iter().filter(|_| can_prove).min_by_key(|next| next.distance)) {
@@ -43,7 +48,8 @@ impl Proxies {
         Ok(())
     }
 
-    /// Returns the proxies to hold beside the two oldest, or `None` if the present ones are enough.
+    /// Returns the proxies to hold beside the two oldest, which are none if the present ones are enough.
+    /// Returns `None` for a roster that is too small.
     fn plan_proxies(&self, context: &mut Context) -> Result<Option<Vec<Candidate>>> {
         let network_time = context.get_network_time();
         let roster = self.directory.get_roster(network_time.epoch());
@@ -52,7 +58,7 @@ impl Proxies {
         };
         let held_ids = self.proxies.iter().map(|proxy| proxy.relay.id);
         if BlockedPairs::new(roster, held_ids.clone()).is_acceptable() {
-            return Ok(None);
+            return Ok(Some(Vec::new()));
         }
         let admitting_ids = context.store.list_admitting_relays(network_time.hour())?;
         let mut candidates: Vec<_> = (roster.relays().iter())

@@ -172,7 +172,7 @@ impl Attempt {
     ) -> Result<bool> {
         let coordinators: Vec<_> = self.roster.list_coordinators(&self.envelope.ballot().nullifier).cloned().collect();
         let get_coordinator = |index: usize| &coordinators[index % coordinators.len()];
-        let Some(proxy) = self.choose_proxy(context, proxies, get_coordinator(self.coordinator_index).id)? else {
+        let Some(proxy) = self.choose_proxy(context, proxies, view, get_coordinator(self.coordinator_index).id)? else {
             return Ok(false);
         };
         let (proxy_id, connection_id, proxy_round_trip) =
@@ -206,13 +206,16 @@ impl Attempt {
         &self,
         context: &mut Context,
         proxies: &'a mut Proxies,
+        view: &NetworkView,
         coordinator_id: RelayId,
     ) -> Result<Option<&'a Proxy>> {
         let groups = self.get_groups();
-        let withholder = self.unanswered.filter(|&(_, count)| count >= MAX_UNANSWERED_REQUESTS).map(|(id, _)| id);
+        // An isolated proxy answers probes. Another proxy's word against it counts only after an unanswered request.
+        let isolated = self.unanswered.map(|(id, _)| id).filter(|&id| !view.is_reachable(id));
+        let withholder =
+            self.unanswered.filter(|&(_, count)| count >= MAX_UNANSWERED_REQUESTS).map(|(id, _)| id).or(isolated);
         let needs_outside_proxy = groups.is_strict
             && proxies.require_proxy_outside(context, [groups.validators, groups.stores], withholder)?;
-        let max_overlaps = if needs_outside_proxy { 0 } else { usize::MAX };
         let late_proxy =
             self.requests.last().and_then(|request| proxies.find_request_proxy(request.id)).map(|proxy| proxy.relay.id);
         Ok(proxies.choose_proxy(context.now, |proxy| {
@@ -220,7 +223,8 @@ impl Attempt {
             let is_suspect = [late_proxy, withholder].contains(&Some(proxy.relay.id));
             // The proxy yields to the coordinator, because skipped coordinators would hint at the phone's proxy.
             let rank = (is_suspect, proxy.relay.id == coordinator_id, overlap_count);
-            (proxy.is_admitted() && !proxy.is_overdue(context.now) && overlap_count <= max_overlaps).then_some(rank)
+            let is_excluded = needs_outside_proxy && (overlap_count > 0 || isolated == Some(proxy.relay.id));
+            (proxy.is_admitted() && !proxy.is_overdue(context.now) && !is_excluded).then_some(rank)
         }))
     }
 

@@ -1,6 +1,7 @@
 //! One epoch of a set of channels. A fanout delivers the messages, and a witness reports a digest of those that the stores
 //! hold. The epoch is complete only if the two agree, so neither can hide a message.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use crate::NetworkView;
 use crate::core::RequestId;
 use crate::core::context::Context;
 use crate::core::mailbox::Mailbox;
-use crate::core::proxies::{Proxies, Reply, Schedule};
+use crate::core::proxies::{Proxies, Proxy, Reply, Schedule};
 use crate::error::reject_unexpected_reply;
 use crate::store::ChannelId;
 use crate::timing::compute_backoff;
@@ -173,7 +174,11 @@ impl Subscription {
         view: &NetworkView,
         used_relays: &[RelayId],
     ) -> Option<()> {
-        let proxy = proxies.choose_proxy(context.now, |proxy| proxy.is_admitted().then_some(()))?;
+        // An idle phone's requests last for minutes, so they take the connection that expires last.
+        let rank = |proxy: &Proxy| {
+            context.is_idle().then(|| (proxy.get_recent_failure(context.now), Reverse(proxy.admission.hour)))
+        };
+        let proxy = proxies.choose_proxy(context.now, |proxy| proxy.is_admitted().then(|| rank(proxy)))?;
         // The proxy holds back the routine replies only of a request with a release time, so an idle phone always sets one.
         let (network_time, release_time) = (context.get_network_time(), self.get_request(role).release_time);
         let release_time = (release_time > network_time || context.is_idle()).then_some(release_time.max(network_time));

@@ -188,7 +188,7 @@ impl Cluster {
         neighbors.sort();
         let Node { context, chain, .. } = &mut self.nodes[index];
         context.peers.own_heartbeat = make_heartbeat(context, chain, 0);
-        context.peers.handle_tick(self.uptime, &neighbors);
+        context.peers.handle_tick(self.uptime, &neighbors, |_| false);
         chain.handle_tick(context);
         chain.flush(context);
         for (peer, sequence) in context.peers.take_due_pings() {

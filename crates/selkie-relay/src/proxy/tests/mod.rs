@@ -2,6 +2,7 @@
 
 mod admission;
 mod forwarding;
+mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -31,6 +32,7 @@ enum Output {
     Reply(u64),
     Refusal(RejectionCode),
     Keepalive,
+    Alert,
     Closed,
 }
 
@@ -240,6 +242,7 @@ fn describe_frame(frame: wire::ProxyFrame) -> Output {
         proxy_frame::Body::Reply(_) => Output::Reply(frame.request_id),
         proxy_frame::Body::Refusal(refusal) => Output::Refusal(refusal.code()),
         proxy_frame::Body::Keepalive(_) => Output::Keepalive,
+        proxy_frame::Body::Alert(_) => Output::Alert,
         proxy_frame::Body::Statistics(_) => unreachable!("no test requests statistics"),
     }
 }

@@ -1,0 +1,61 @@
+//! Has each proxy watch the others, so that the phone hears of a silent one without probing it.
+//!
+//! A relay that knew a phone's other proxies could match its address with the requests that they forward. So a watch
+//! names a fixed block of relays around each, and the phone answers every alert in the same way.
+
+use std::collections::BTreeSet;
+
+use selkie_protocol::wire::{self, client_frame};
+use selkie_protocol::{Directory, RelayId, RelayInfo};
+
+use super::Proxies;
+use crate::core::context::Context;
+
+/// A block has this many relays or up to twice as many, unless the whole region has fewer.
+const MIN_BLOCK_SIZE: usize = 8;
+
+impl Proxies {
+    /// Renews the watch of each proxy that does not cover all the others.
+    pub(super) fn advance_watches(&mut self, context: &mut Context) {
+        for index in 0..self.proxies.len() {
+            let watcher = &self.proxies[index];
+            let others = self.proxies.iter().filter(|other| other.is_admitted() && other.relay.id != watcher.relay.id);
+            if !watcher.is_admitted() || others.clone().all(|other| watcher.watched_ids.contains(&other.relay.id)) {
+                continue;
+            }
+            let watched_ids = BTreeSet::from_iter(others.flat_map(|other| list_block(&self.directory, &other.relay)));
+            let watch = wire::Watch { relay_ids: watched_ids.iter().map(|relay_id| relay_id.0).collect() };
+            self.proxies[index].start_request(context, client_frame::Body::Watch(watch));
+            self.proxies[index].watched_ids = watched_ids;
+        }
+    }
+}
+
+/// Returns the block of `relay`: a run of its region's relays, in the order of their ids.
+fn list_block(directory: &Directory, relay: &RelayInfo) -> Vec<RelayId> {
+    let region = directory.relays().filter(|other| other.region == relay.region);
+    let relay_ids = BTreeSet::from_iter(region.map(|other| other.id).chain([relay.id]));
+    let block_count = (relay_ids.len() / MIN_BLOCK_SIZE).max(1);
+    let get_block_index = |position: usize| position * block_count / relay_ids.len();
+    let block_index = get_block_index(relay_ids.range(..relay.id).count());
+    (0..).zip(&relay_ids).filter(|&(position, _)| get_block_index(position) == block_index).map(|(_, &id)| id).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn every_relay_of_a_block_gives_the_same_block() {
+        for (relay_count, expected_sizes) in [(9, 3..=3), (45, 15..=15), (100, 8..=9)] {
+            let directory = TestNetwork::new(relay_count).network.genesis.clone();
+            for relay in directory.relays() {
+                let block = list_block(&directory, relay);
+                assert!(block.contains(&relay.id) && expected_sizes.contains(&block.len()));
+                assert!(block.iter().all(|&id| list_block(&directory, directory.get_relay(id).unwrap()) == block));
+            }
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! How long messages take while relays fail. `--nocapture` prints each second's p99, and `FAILOVER_SEED` draws other faults.
+
+mod network;
+
+use rand::seq::index::sample;
+use selkie_client::ClientCore;
+use selkie_harness::Model;
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::wire::validation_message::Body as Validation;
+use selkie_sim::relay::{Liar, TamperSettings};
+use selkie_sim::world::find_region;
+
+use crate::network::{Misbehavior, Network, SECOND};
+
+const RELAY_COUNT: usize = 80;
+const PHONE_COUNT: usize = 400;
+/// Messages per second.
+const RATE: u32 = 100;
+const MAX_P99_MS: u128 = 1500;
+
+fn start_network() -> Network {
+    Network::start(RELAY_COUNT, PHONE_COUNT, std::env::var("FAILOVER_SEED").map_or(1, |seed| seed.parse().unwrap()))
+}
+
+fn compute_p99(latencies: &[u128]) -> u128 {
+    *latencies.to_vec().select_nth_unstable(latencies.len() * 99 / 100).1
+}
+
+fn find_slowest(seconds: &[Vec<u128>]) -> u128 {
+    seconds.concat().into_iter().max().inspect(|latency| println!("slowest: {latency} ms")).unwrap()
+}
+
+fn draw_tenth(network: &mut Network) -> Vec<usize> {
+    let relay_count = network.test.relay_keys.len();
+    sample(&mut network.rng, relay_count, relay_count / 10).into_vec()
+}
+
+/// Calls `inject_fault` after the first of `duration_s` seconds of traffic, and returns each second's latencies.
+fn run_fault(network: &mut Network, duration_s: u32, inject_fault: impl FnOnce(&mut Network)) -> Vec<Vec<u128>> {
+    network.start_traffic(0..PHONE_COUNT, RATE, duration_s);
+    network.advance_time(SECOND);
+    inject_fault(network);
+    network.advance_time(SECOND * (duration_s + 8));
+    let seconds = network.take_latencies();
+    let p99s = Vec::from_iter(seconds.iter().map(|latencies| compute_p99(latencies)));
+    println!("{}: {p99s:?}, {} overall", std::thread::current().name().unwrap(), compute_p99(&seconds.concat()));
+    seconds
+}
+
+fn check_worst_second(network: &mut Network, inject_fault: impl FnOnce(&mut Network)) {
+    assert!(run_fault(network, 5, inject_fault).iter().all(|latencies| compute_p99(latencies) <= MAX_P99_MS));
+}
+
+/// Returns a coordinator, which is also its cell's attester and a frequent entry store.
+fn find_busiest_relay(network: &Network) -> usize {
+    let relay_id = network.test.roster().list_cells().next().unwrap().ids().next().unwrap();
+    network.harness.find_relay(relay_id).unwrap()
+}
+
+#[test]
+fn tenth_of_the_relays_pause() {
+    check_worst_second(&mut start_network(), |network| {
+        draw_tenth(network).into_iter().for_each(|relay| network.harness.set_paused(relay, true));
+    });
+}
+
+#[test]
+fn tenth_of_the_relays_are_isolated_while_phones_arrive() {
+    let mut network = start_network();
+    check_worst_second(&mut network, |network| {
+        network.isolated_relays = draw_tenth(network).into_iter().collect();
+        network.advance_time(2 * SECOND);
+        (0..PHONE_COUNT / 4).for_each(|phone| network.update_phone(phone, ClientCore::handle_network_change));
+    });
+    let is_unready = |&relay: &usize| !network.harness.get_relay(relay).unwrap().is_ready();
+    assert!((0..RELAY_COUNT).filter(is_unready).eq(network.isolated_relays.iter().copied()));
+}
+
+#[test]
+fn hub_region_crashes() {
+    check_worst_second(&mut start_network(), |network| {
+        let region = find_region("eu-west").unwrap();
+        for relay in (0..RELAY_COUNT).filter(|&relay| network.regions[relay] == region) {
+            network.harness.stop_relay(relay);
+        }
+    });
+}
+
+#[test]
+fn every_relay_restarts() {
+    let mut network = start_network();
+    network.connection_count = 0;
+    let seconds = run_fault(&mut network, 8, |network| {
+        (0..RELAY_COUNT).for_each(|relay| drop(network.harness.stop_relay(relay)));
+        network.advance_time(SECOND);
+        for relay in 0..RELAY_COUNT {
+            network.advance_time(SECOND / RELAY_COUNT as u32);
+            network.start_relay(relay);
+        }
+    });
+    println!("{} connections", network.connection_count);
+    assert!(find_slowest(&seconds) <= 8000 && network.connection_count <= 7 * PHONE_COUNT);
+}
+
+#[test]
+fn busiest_relay_lies() {
+    let mut network = start_network();
+    let healthy_p99 = compute_p99(&run_fault(&mut network, 5, |_| {}).concat());
+    assert_eq!(network.hedge_count, 0);
+    let (relay, tampering) = (find_busiest_relay(&network), TamperSettings { seed: 0, excluded_codes: &[] });
+    let liar = Liar::new(network.test.network.clone(), network.test.relay_keys[relay].clone().into(), tampering);
+    network.misbehaviors.insert(relay, Misbehavior::Lie(liar));
+    assert!(10 * compute_p99(&run_fault(&mut network, 15, |_| {}).concat()) <= 12 * healthy_p99);
+}
+
+#[test]
+fn busiest_relay_withholds() {
+    let is_withheld =
+        |body: &Body| matches!(body, Body::Validation(_) | Body::Write(_) | Body::WriteResult(_) | Body::Fanout(_));
+    let seconds = run_fault(&mut start_network(), 5, |network| {
+        network.misbehaviors.insert(find_busiest_relay(network), Misbehavior::Withhold(is_withheld));
+    });
+    assert!(find_slowest(&seconds) <= 2000);
+}
+
+/// Returns how many frames a withholding relay has dropped at first, and how many in a later period of the same length.
+fn count_withheld(is_withheld: fn(&Body) -> bool) -> [usize; 2] {
+    let mut network = Network::start(16, 80, 1);
+    network.misbehaviors.insert(find_busiest_relay(&network), Misbehavior::Withhold(is_withheld));
+    network.start_traffic(0..80, 80, 16);
+    [(); 2].map(|()| {
+        network.advance_time(8 * SECOND);
+        std::mem::take(&mut network.withheld_count)
+    })
+}
+
+#[test]
+fn late_voter_attester_or_entry_store_is_no_longer_chosen() {
+    fn get_validation(body: &Body) -> Option<&Validation> {
+        if let Body::Validation(message) = body { message.body.as_ref() } else { None }
+    }
+    let filters: [fn(&Body) -> bool; 3] = [
+        |body| matches!(get_validation(body), Some(Validation::Vote(_))),
+        // Voters do not wait for an attester that is always silent.
+        |body| matches!(get_validation(body), Some(Validation::Attestation(attestation)) if attestation.digests[0] % 8 == 0),
+        |body| matches!(body, Body::WriteResult(_)),
+    ];
+    let counts = filters.map(count_withheld);
+    println!("withheld frames: {counts:?}");
+    assert!(counts.iter().all(|&[early_count, late_count]| 3 * late_count < early_count), "{counts:?}");
+}
+
+#[test]
+fn proxies_and_fanouts_of_idle_phones_pause() {
+    let mut network = Network::start(20, 40, 1);
+    network.advance_time(400 * SECOND);
+    (0..2).for_each(|relay| network.harness.set_paused(relay, true));
+    network.start_traffic(0..2, 20, 2);
+    network.advance_time(12 * SECOND);
+    assert!(find_slowest(&network.take_latencies()) <= 10_000);
+}

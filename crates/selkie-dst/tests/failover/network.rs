@@ -1,0 +1,257 @@
+//! Real relays and phones under the world's latencies, with steady traffic and no CPU time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
+use selkie_client::{ClientCore, Environment, Identity, Invite, MessageUid, Store};
+use selkie_harness::{
+    Harness, HashProver, HashVerifier, Model, Node, Packet, Phone, PhoneEvent, Registry, Route, create_setup,
+};
+use selkie_protocol::testing::TestNetwork;
+use selkie_protocol::wire::{chain_message, client_frame, peer_frame::Body};
+use selkie_protocol::{Epoch, wire};
+use selkie_relay::{Action, Event, Lane, Services};
+use selkie_rln::IdentitySecret;
+use selkie_sim::relay::{Liar, LieMode};
+use selkie_sim::world::{RegionIndex, apportion_regions, get_regions, plan_cells};
+use selkie_storage::{MemoryDisk, Storage};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+const FIRST_EPOCH: Epoch = Epoch(30_000_000);
+/// How long before a send the app calls `prepare`.
+const PREPARE_LEAD: Duration = SECOND;
+/// Each channel has this many subscribers.
+const CHANNEL_SIZE: usize = 4;
+
+#[allow(clippy::large_enum_variant)]
+pub enum Timer {
+    Phone(PhoneEvent),
+    Checkpoint,
+    Prepare(usize),
+    Send(usize),
+}
+
+impl From<PhoneEvent> for Timer {
+    fn from(event: PhoneEvent) -> Self {
+        Self::Phone(event)
+    }
+}
+
+/// How one relay deviates from the protocol.
+#[allow(clippy::large_enum_variant)]
+pub enum Misbehavior {
+    Lie(Liar),
+    /// It sends no frame for which the function holds.
+    Withhold(fn(&Body) -> bool),
+}
+
+pub struct Network {
+    pub harness: Harness<Timer>,
+    pub test: TestNetwork,
+    pub rng: ChaCha8Rng,
+    /// Of the relay, and of the phone, with that index.
+    pub regions: Vec<RegionIndex>,
+    /// These relays reach only phones.
+    pub isolated_relays: BTreeSet<usize>,
+    pub misbehaviors: BTreeMap<usize, Misbehavior>,
+    /// Phones' connections that a relay has accepted.
+    pub connection_count: usize,
+    /// Frames that [`Misbehavior::Withhold`] has dropped.
+    pub withheld_count: usize,
+    pub hedge_count: usize,
+    registry: Registry,
+    disks: Vec<Arc<MemoryDisk>>,
+    phones: Vec<Phone>,
+    invites: Vec<Invite>,
+    /// Each message's send time, and its latencies so far.
+    messages: BTreeMap<MessageUid, (Duration, Vec<Duration>)>,
+}
+
+fn build_chain_frame(body: chain_message::Body) -> wire::PeerFrame {
+    wire::PeerFrame { body: Some(Body::Chain(wire::ChainMessage { body: Some(body) })) }
+}
+
+impl Model for Network {
+    type Timer = Timer;
+
+    fn get_harness(&mut self) -> &mut Harness<Timer> {
+        &mut self.harness
+    }
+
+    fn handle_timer(&mut self, timer: Timer) {
+        match timer {
+            Timer::Phone(PhoneEvent { phone, event }) => self.phones[phone].handle_event(&mut self.harness, event),
+            Timer::Checkpoint => self.publish_checkpoint(),
+            Timer::Prepare(phone) => self.update_phone(phone, ClientCore::prepare),
+            Timer::Send(phone) => {
+                let invite = self.invites[self.rng.random_range(0..self.invites.len())].clone();
+                let uid = self.update_phone(phone, |core, now| core.send_to(now, &invite, b"hello").unwrap());
+                self.messages.insert(uid, (self.harness.now(), Vec::new()));
+            }
+        }
+    }
+
+    fn route_packet(&mut self, route: Route, packet: &mut Packet) -> Option<Duration> {
+        let [first, second] =
+            [route.sender, route.receiver].map(|(Node::Relay(index) | Node::Phone(index))| self.regions[index]);
+        let delay = get_regions()[first].round_trips[second] / 2;
+        if let Packet::Client(wire::ClientFrame { body: Some(client_frame::Body::Forward(forward)), .. }) = packet {
+            self.hedge_count += usize::from(forward.is_low_priority && !forward.is_retry);
+        }
+        let (Node::Relay(relay), Node::Phone(_), Packet::Open) = (route.sender, route.receiver, &packet) else {
+            return Some(delay);
+        };
+        if self.harness.get_relay(relay).is_none() {
+            *packet = Packet::Close;
+            return Some(2 * delay);
+        }
+        self.connection_count += 1;
+        // TCP and TLS take a round trip each, and a paused relay answers only the first.
+        self.harness.is_running(relay).then_some(4 * delay)
+    }
+
+    fn is_stalled(&self, route: Route) -> bool {
+        let (Node::Relay(sender), Node::Relay(receiver)) = (route.sender, route.receiver) else { return false };
+        self.isolated_relays.contains(&sender) || self.isolated_relays.contains(&receiver)
+    }
+
+    fn receive_packet(&mut self, route: Route, packet: Packet) {
+        let Node::Phone(phone) = route.receiver else { return };
+        self.phones[phone].receive_packet(&mut self.harness, route.number, packet);
+        for message in self.phones[phone].take_messages() {
+            let (send_time, latencies) = self.messages.get_mut(&message.id).unwrap();
+            latencies.push(self.harness.now() - *send_time);
+        }
+    }
+
+    fn intercept_event(&mut self, relay: usize, event: Event) -> Option<Event> {
+        if let Event::Frame(caller, wire::PeerFrame { body: Some(Body::Registry(message)) }) = event {
+            for body in self.registry.handle_message(message, true) {
+                self.perform_action(relay, Action::Send(caller, build_chain_frame(body)));
+            }
+            return None;
+        }
+        let Some(Misbehavior::Lie(liar)) = self.misbehaviors.get_mut(&relay) else { return Some(event) };
+        let mut lies = Vec::new();
+        let event = liar.intercept_event(event, LieMode::Scripted, &mut lies);
+        lies.into_iter().for_each(|action| self.perform_action(relay, action));
+        event
+    }
+
+    fn intercept_action(&mut self, relay: usize, action: Action) -> Option<Action> {
+        match (self.misbehaviors.get_mut(&relay), &action) {
+            (Some(Misbehavior::Lie(liar)), _) => liar.falsify_action(action),
+            (Some(Misbehavior::Withhold(is_withheld)), Action::Send(_, frame)) if is_withheld(frame.body.as_ref()?) => {
+                self.withheld_count += 1;
+                None
+            }
+            _ => Some(action),
+        }
+    }
+
+    fn get_task_duration(&mut self, _: Lane) -> Duration {
+        Duration::from_micros(self.rng.random_range(500..5000))
+    }
+}
+
+impl Network {
+    /// Returns the network once its phones are connected.
+    pub fn start(relay_count: usize, phone_count: usize, seed: u64) -> Self {
+        let (mut rng, regions) = (ChaCha8Rng::seed_from_u64(seed), apportion_regions(relay_count.max(phone_count)));
+        let test = TestNetwork::with_edit(relay_count, |file| {
+            for (relay, &region) in file.relays.iter_mut().zip(&regions) {
+                relay.region = get_regions()[region].name.into();
+            }
+            (file.first_epoch, file.cells) = (FIRST_EPOCH.0, Some(plan_cells(&regions[..relay_count])));
+        });
+        let secrets: Vec<_> = (0..phone_count).map(|_| IdentitySecret::generate(&mut rng)).collect();
+        let mut network = Self {
+            harness: Harness::new(test.list_relay_ids(), FIRST_EPOCH.start_time()),
+            registry: Registry::new(&test, &secrets),
+            invites: (0..phone_count / CHANNEL_SIZE).map(|_| Invite::from_bytes(rng.random())).collect(),
+            disks: (0..relay_count).map(|_| Arc::default()).collect(),
+            test,
+            rng,
+            regions,
+            isolated_relays: BTreeSet::new(),
+            misbehaviors: BTreeMap::new(),
+            connection_count: 0,
+            withheld_count: 0,
+            hedge_count: 0,
+            phones: Vec::new(),
+            messages: BTreeMap::new(),
+        };
+        (0..relay_count).for_each(|relay| network.start_relay(relay));
+        network.advance_time(SECOND);
+        network.publish_checkpoint();
+        network.advance_time(3 * SECOND);
+        secrets.into_iter().for_each(|secret| network.start_phone(secret));
+        network.advance_time(4 * SECOND);
+        network
+    }
+
+    /// Starts `relay` on its disk, and has it dial the others.
+    pub fn start_relay(&mut self, relay: usize) {
+        let (storage, verifier) = (Storage::new(self.disks[relay].clone()).unwrap(), Box::<HashVerifier>::default());
+        let peers = Vec::from_iter((0..self.disks.len()).filter(|&peer| self.harness.is_running(peer)));
+        let setup = create_setup(&self.test, relay, self.rng.random());
+        self.harness.start_relay(setup, Services { storage, verifier }).unwrap();
+        for peer in peers {
+            self.harness.open_connection([Node::Relay(relay), Node::Relay(peer)]);
+        }
+    }
+
+    fn start_phone(&mut self, secret: IdentitySecret) {
+        let (index, now) = (self.phones.len(), self.harness.get_time());
+        let region = Some(get_regions()[self.regions[index]].name.into());
+        let environment =
+            Environment { proofs: Arc::new(HashProver), region, ..Environment::new(self.test.network.clone()) };
+        let store = Store::open_in_memory(&self.test.network.id).unwrap();
+        let mut core = ClientCore::new(store, environment, self.rng.random(), now).unwrap();
+        core.adopt_identity(now, Identity { secret, ..Identity::generate(&mut self.rng) }, index as u32).unwrap();
+        core.join_channel(now, "channel", &self.invites[index / CHANNEL_SIZE]).unwrap();
+        self.phones.push_mut(Phone::new(index, core, 0, self.rng.random())).perform_actions(&mut self.harness);
+    }
+
+    pub fn update_phone<T>(
+        &mut self,
+        phone: usize,
+        update: impl FnOnce(&mut ClientCore, selkie_protocol::Timestamp) -> T,
+    ) -> T {
+        let result = update(&mut self.phones[phone].core, self.harness.get_time());
+        self.phones[phone].perform_actions(&mut self.harness);
+        result
+    }
+
+    /// Every relay gets each checkpoint as if from its own replica.
+    fn publish_checkpoint(&mut self) {
+        self.harness.schedule_after(SECOND, Timer::Checkpoint);
+        let Some(update) = self.registry.make_checkpoint(&self.test, self.harness.get_time()) else { return };
+        for relay in 0..self.disks.len() {
+            self.harness.send_frame(relay, relay, build_chain_frame(chain_message::Body::Update(update.clone())));
+        }
+    }
+
+    /// Has `senders` take turns at sending `rate` messages a second for `duration_s`, and runs until the first leaves.
+    pub fn start_traffic(&mut self, senders: Range<usize>, rate: u32, duration_s: u32) {
+        for (index, phone) in (0..rate * duration_s).zip(senders.cycle()) {
+            self.harness.schedule_after(SECOND * index / rate, Timer::Prepare(phone));
+            self.harness.schedule_after(SECOND * index / rate + PREPARE_LEAD, Timer::Send(phone));
+        }
+        self.advance_time(PREPARE_LEAD);
+    }
+
+    /// Returns the latencies in milliseconds, by the second of sending. Every message must have reached all subscribers.
+    pub fn take_latencies(&mut self) -> Vec<Vec<u128>> {
+        let mut seconds = BTreeMap::<u64, Vec<u128>>::new();
+        for (send_time, latencies) in std::mem::take(&mut self.messages).into_values() {
+            assert_eq!(latencies.len(), CHANNEL_SIZE, "deliveries of the message of {send_time:?}");
+            seconds.entry(send_time.as_secs()).or_default().extend(latencies.iter().map(Duration::as_millis));
+        }
+        seconds.into_values().collect()
+    }
+}

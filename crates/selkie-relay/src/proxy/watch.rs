@@ -1,0 +1,54 @@
+//! Alerts phones when a relay falls silent that may be another of their proxies.
+//!
+//! A phone cannot tell a silent proxy from a quiet channel without waking its radio, but this relay knows within a second.
+
+use std::collections::BTreeMap;
+
+use selkie_protocol::wire::proxy_frame::Body;
+use selkie_protocol::{Rate, Rejection, RejectionCode, RelayId, TokenBucket, wire};
+
+use super::limits::MAX_WATCHED_RELAYS;
+use super::{ConnectionId, Proxy};
+use crate::context::Context;
+use crate::store::check_count;
+
+/// Alerts about one relay. One that flaps must not keep idle phones awake.
+const ALERT_RATE: Rate = Rate { per_second: 1.0 / 300.0, burst: 4.0 };
+
+#[derive(Default)]
+pub(super) struct Alerts {
+    /// The relays that have fallen silent since the last flush.
+    silent_ids: Vec<u32>,
+    budgets: BTreeMap<RelayId, TokenBucket>,
+}
+
+impl Proxy {
+    pub(super) fn set_watch(&mut self, id: ConnectionId, watch: wire::Watch) -> Result<(), Rejection> {
+        check_count("relay_ids", watch.relay_ids.len(), MAX_WATCHED_RELAYS)?;
+        let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.member.is_some()) else {
+            return Err(Rejection::new(RejectionCode::NotAdmitted, "a Watch needs an admission"));
+        };
+        connection.watched_ids = watch.relay_ids;
+        Ok(())
+    }
+
+    /// A relay that has closed its link has closed its phones' connections too, so that needs no alert.
+    pub(super) fn queue_alert(&mut self, context: &Context, peer: RelayId) {
+        let budget = self.alerts.budgets.entry(peer).or_insert_with(|| TokenBucket::new(ALERT_RATE));
+        if context.peers.is_linked(peer) && budget.try_take(context.uptime, 1.0) {
+            self.alerts.silent_ids.push(peer.0);
+        }
+    }
+
+    pub(super) fn send_alerts(&mut self, context: &mut Context) {
+        if self.alerts.silent_ids.is_empty() {
+            return;
+        }
+        let silent_ids = std::mem::take(&mut self.alerts.silent_ids);
+        for connection in self.connections.values_mut() {
+            if silent_ids.iter().any(|relay_id| connection.watched_ids.contains(relay_id)) {
+                connection.send_frame(context, 0, Body::Alert(wire::Alert {}));
+            }
+        }
+    }
+}
