@@ -1,7 +1,9 @@
-//! Files that version 1 of the stored formats has written, which every later release must read.
+//! Files that each version of the stored formats has written, which every later release must read.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use selkie_protocol::RejectionCode;
 use selkie_protocol::wire::{ForceRecovery, MemberState, operator_command::Action};
 use tokio::time::sleep;
@@ -10,31 +12,44 @@ use super::cluster::Cluster;
 use super::faults::compact_logs;
 use crate::testing::{TestMember, load_disk, make_new_relay, save_disk};
 
-const FIXTURE: &str = "replica-v1";
+/// The disk of one replica.
+struct Fixture {
+    directory_name: &'static str,
+    /// Active members beside those with the seeds 1 and 4.
+    extra_member_seeds: Range<u64>,
+}
 
-/// The snapshot has an active, a slashed and a leaving member and a new relay. The log has one more member.
+/// The snapshot is one segment.
+const VERSION_1: Fixture = Fixture { directory_name: "replica-v1", extra_member_seeds: 0..0 };
+/// The snapshot is a descriptor, a manifest and blocks. The extra members give the member table a second page, and let a
+/// compaction leave two records in memory.
+const VERSION_2: Fixture = Fixture { directory_name: "replica-v2", extra_member_seeds: 100..230 };
+
+/// The snapshot has active members, a slashed and a leaving one, and a new relay. The log has one more member.
+///
+/// It shares its table blocks with an earlier snapshot, so the two removals override the records in those blocks.
 #[tokio::test(start_paused = true)]
-#[ignore = "writes the fixture; run it once for each new format version, under a new FIXTURE"]
+#[ignore = "writes the newest fixture; run it once for each new format version"]
 async fn write_fixture() {
     let cluster = Cluster::start().await;
-    for seed in 1..=3 {
-        cluster.register_member(&TestMember::new(seed)).await;
-    }
+    let (leader, _) = cluster.find_leader().await;
+    let members = Vec::from_iter((1..=3).chain(VERSION_2.extra_member_seeds).map(TestMember::new));
+    join_all(members.iter().map(|member| cluster.register_member(member))).await;
+    compact_logs(&cluster, &[leader]).await;
     cluster.get_member_status(&TestMember::new(2).make_slashing(&cluster.network)).await;
     cluster.get_member_status(&TestMember::new(3).make_withdrawal(&cluster.network)).await;
     cluster.run_command(1, Action::AdmitRelay(make_new_relay(1).1)).await.unwrap();
-    let (leader, _) = cluster.find_leader().await;
     compact_logs(&cluster, &[leader]).await;
     cluster.register_member(&TestMember::new(4)).await;
 
-    save_disk(FIXTURE, &cluster.copy_disk(leader));
+    save_disk(VERSION_2.directory_name, &cluster.copy_disk(leader));
 }
 
-/// Starts the replicas, of which `holder_count` have the fixture and the others nothing.
-fn start_from_fixture(holder_count: usize) -> Cluster {
+/// Starts the replicas, of which `holder_count` have `fixture` and the others nothing.
+fn start_from_fixture(fixture: &Fixture, holder_count: usize) -> Cluster {
     let cluster = Cluster::new(None);
     cluster.advance_clock(Duration::from_secs(30));
-    (0..holder_count).for_each(|index| cluster.replace_disk(index, load_disk(FIXTURE)));
+    (0..holder_count).for_each(|index| cluster.replace_disk(index, load_disk(fixture.directory_name)));
     (0..5).for_each(|index| cluster.start_relay(index));
     cluster
 }
@@ -42,25 +57,35 @@ fn start_from_fixture(holder_count: usize) -> Cluster {
 #[tokio::test(start_paused = true)]
 async fn registry_resumes_from_a_version_1_snapshot_and_log() {
     for holder_count in [2, 5] {
-        expect_fixture_state(&start_from_fixture(holder_count)).await;
+        expect_fixture_state(&start_from_fixture(&VERSION_1, holder_count), VERSION_1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn registry_resumes_from_version_2_blocks_and_log() {
+    for holder_count in [2, 5] {
+        expect_fixture_state(&start_from_fixture(&VERSION_2, holder_count), VERSION_2).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn files_of_a_single_replica_are_adopted_only_on_the_operators_command() {
-    let cluster = start_from_fixture(1);
+    let cluster = start_from_fixture(&VERSION_1, 1);
     sleep(Duration::from_secs(20)).await;
     assert!((1..5).all(|index| !cluster.is_running(index)));
     cluster.expect_member_count(1..5, 0).await;
     let recovery_ids = cluster.get_status(0).await.replicas.iter().map(|replica| replica.recovery_id).collect();
     cluster.run_command(0, Action::ForceRecovery(ForceRecovery { recovery_ids })).await.unwrap();
-    expect_fixture_state(&cluster).await;
+    expect_fixture_state(&cluster, VERSION_1).await;
 }
 
-async fn expect_fixture_state(cluster: &Cluster) {
-    cluster.expect_member_count(0..5, 2).await;
+async fn expect_fixture_state(cluster: &Cluster, fixture: Fixture) {
+    let active_members = Vec::from_iter([1, 4].into_iter().chain(fixture.extra_member_seeds).map(TestMember::new));
+    cluster.expect_member_count(0..5, active_members.len() as u64).await;
 
-    cluster.register_member(&TestMember::new(1)).await;
+    // A repeated registration succeeds without a new leaf only if the member table has its record.
+    join_all(active_members.iter().map(|member| cluster.register_member(member))).await;
+    cluster.expect_member_count(0..5, active_members.len() as u64).await;
     for (seed, state) in [(2, MemberState::Slashed), (3, MemberState::Leaving)] {
         assert_eq!(
             cluster.get_member_status(&TestMember::new(seed).make_withdrawal(&cluster.network)).await.state(),
