@@ -67,3 +67,13 @@ crate returns arkworks curve types, which nothing else here uses, and the `.r1cs
 
 CPU time of snarkjs 0.7.6 at power 12: phase 1 contribution 31 s, `prepare phase2` 348 s, `groth16 setup` 118 s, phase 2
 contribution 10 s, `zkey verify` 127 s. That is why the ceremony test is ignored by default and keeps phase 1's result.
+
+## Tree figures at `6a3a3ed`
+
+`cargo run --release -p selkie-rln --example load_tree -- LEAF_COUNT`, three runs on 32 virtual cores of an AMD EPYC
+(Zen 3). Memory is the peak of one run under `/usr/bin/time`.
+
+| Leaves | Bulk load, all cores | 100 random changes, one core | Memory |
+|---|---|---|---|
+| 2 million | 0.9 to 1.0 s | 18 to 19 ms | 110 MB |
+| 10 million | 4.5 to 5.2 s | 24 to 34 ms | 512 MB |

@@ -90,3 +90,26 @@ each, at idle priority on a machine with a load average of 20 to 90. The corpora
 | `replica` | 421 s, 165 s | 2,962; 1,335 | 27,936 | None |
 
 Coverage was still growing in the targets that run scripts.
+
+## Coverage at `6a3a3ed`
+
+| Source of the bytes | Decoders | Target |
+|---|---|---|
+| A phone or a peer | TLS raw public keys, frames, certificates, checkpoints, directories, registry requests, member certificates, proofs | `decoders` |
+| | Admissions, sealed requests, votes, merges, handoffs, writes, listings, chain updates, evidence | `relay` |
+| A relay, to a phone | Views, acceptances, deliveries, listings, tree replies, refusals | `phone` |
+| | Registrations, member states, the registry's status, statistics | `membership` |
+| | The seal of a reply, ciphertexts, Merkle paths | `decoders` |
+| Another replica | Raft's messages, reports, signatures, snapshot chunks | `replica` |
+| HTTP | The issuer's two requests, through a real server on loopback, and its response | `decoders` |
+| A disk | Segments and their file names, tree snapshots, the issuer's ledger | `decoders` |
+| | A relay's message, index, share, chain and evidence records | `relay` |
+| | The registry's snapshot and log, and the member file | `replica` |
+| | The byte columns of a phone's database | `phone` |
+| A user or an operator | The network file, a relay's configuration, key file and entry, `--timeout`, verifying and issuer keys, snarkjs JSON, invite, identity and invitation codes | `decoders` |
+| | Proving keys and `.zkey` files | `keys` |
+| The simulator | Workloads, histories, reports, payloads and `--partition` | `decoders` |
+
+`decoders` also checks that encodings round-trip, that no edit certifies another message, that both verifiers agree, that a
+handshake accepts only one encoding of a key, that a damaged segment still takes an append, and that no body gives a server
+error. `membership` checks that no edit gives a phone another leaf, or a final state that the replicas have not signed.

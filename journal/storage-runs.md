@@ -1,6 +1,6 @@
 # Runs of the store
 
-## Disk operations, up to `6a3a3ed`
+## Disk operations, at `879c231`
 
 Certificates were still five batch signatures then.
 

@@ -61,3 +61,29 @@ serves the leaves after a long absence, where a longer log would have cost every
   siblings changed. With a random order the same workload gave 5,053.
 - **Not built: private information retrieval from two relays.** It is the only way found to keep a return after a day small.
   The phone would then hold no bucket to apply changes to, and relays would need every bucket's inner nodes.
+
+## Figures at `6a3a3ed`
+
+| At 2 million members, bytes per phone and epoch; the goal is 8,000 | Median | Largest |
+|---|---|---|
+| 25 joins and 25 withdrawals a second | 4,074 | 5,053 |
+| 50 withdrawals a second, which are spread over all buckets | 4,511 | 5,687 |
+
+These are `tree_bytes_per_epoch` of `selkie-sim run workloads/tree-data.toml` and of a copy with the second churn, one run each.
+They count the answers that 32 phones received. The phones use almost their whole quota, and come online again every 15 s or so.
+
+A phone that returns after 22 minutes of such churn is beyond the relay's changes. It sends the first two bytes of each leaf,
+2 KiB, and gets the leaves that differ:
+
+| Absence, and the leaves that it changes by calculation | The answer, in bytes |
+|---|---|
+| 1 hour, 88 | 3,850 |
+| 2 hours, 169 | 6,970 |
+| 24 hours, 906 | **33,280**, the whole bucket |
+| A member's first download | **34,278** |
+
+`cargo test -p selkie-relay --lib leaf_prefixes -- --nocapture` prints these sizes. Its tree has one bucket; at 2 million members,
+up to 768 bytes of siblings come on top of the first three. So the epoch of a return **misses** the goal after about two hours,
+and after about half an hour if the phone then sends throughout it. A phone hides its leaf among 1,024, and must therefore get all
+of them that have changed. A new member whose bucket is still filling gets the rest of its first download as changes, 2.4 KB
+in an epoch for each leaf per second that the bucket gains; joins are spread over 16 buckets.

@@ -239,3 +239,43 @@ These were only estimated, from operation counts:
 
 The benchmark's flood is not the most expensive one. One point outside G1 in each batch makes the subset check fail, and
 every point is then checked, which by the operation counts adds about 15%.
+
+## Strategies and figures at `6a3a3ed`
+
+| Proofs | What the IFMA backend does |
+|---|---|
+| 1 | Spreads an Fp12 element over six lanes, and each point over four |
+| 2 to 4 | One combined equation, with two G2 points in a vector |
+| 5 to 32 | Each proof's points take a lane. From 8 proofs, the lines of eight Miller steps are multiplied at once |
+| 33 to 95 | Shares one inversion per Miller step, for affine lines |
+| 96 to 512 | Also checks G1 membership through 64 random subset sums. Larger batches are split |
+| After a failure, or in a flood | Eight separate equations at once, one in each lane; affine lines from 29 proofs, and subset sums from 96 |
+
+In every case the Miller functions of the key's points are precomputed in segments of about five steps, and four fifths of
+the final exponentiation run on traces to Fp4.
+
+The benchmark verifies 512 real RLN proofs from their bytes, checks every verdict, and alternates with zerokit 3.0.0
+(BN254, also uncompressed) for seven rounds. The invalid proofs are well formed, so only the pairing equation rejects
+them. A run reports the median thread CPU time per proof, and the median of the rounds' ratios as the speedup. The table
+covers six runs on one core of a virtual AMD EPYC (Zen 4, 2.55 GHz) that other work kept at a load average of 19 to 43. That
+load slows either side by up to a factor of two: zerokit took 2,576 to 5,632 µs.
+
+| Case | Selkie, µs | Median speedup | Range |
+|---|---|---|---|
+| `verify_flood`: batches of 512, half invalid, sustained | 188 to 361 | 14.1 | 12.5 to 15.5 |
+| `verify_batch`: batches of 512 | 68 to 127 | 37.8 | 35.5 to 42.6 |
+| `verify_single`: one proof | 450 to 783 | 5.8 | 5.1 to 6.5 |
+| `verify_portable_batch`: batches of 512 without AVX-512 | 408 to 863 | 6.5 | 6.0 to 6.9 |
+| Batches of 2 | 325 to 463 | 8.3 | 8.0 to 8.9 |
+| Batches of 4 | 206 to 331 | 12.9 | 12.5 to 13.5 |
+| Batches of 8 | 144 to 215 | 18.4 | 17.8 to 19.4 |
+| Batches of 16 | 122 to 154 | 22.7 | 21.1 to 24.4 |
+| Batches of 32 | 110 to 149 | 24.4 | 23.2 to 25.7 |
+| Batches of 64 | 98 to 124 | 29.7 | 27.7 to 33.8 |
+| Batches of 128 | 84 to 132 | 32.9 | 28.8 to 35.4 |
+| Batches of 512, 1% invalid | 155 to 285 | 17.1 | 14.9 to 20.4 |
+| Portable, single | 1,689 to 2,714 | 1.6 | 1.5 to 1.6 |
+| Portable, batches of 16 | 616 to 1,082 | 4.2 | 4.1 to 4.4 |
+
+The flood case reached its goal of 14 times in three of the six runs, so it does not meet it reliably on a busy machine. Its first
+round, about 5 times, starts with a failed combined equation and builds the tables.
