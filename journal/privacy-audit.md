@@ -112,3 +112,28 @@ against one that lies. One more run of the workload had no violation.
 When the stores of a message came to be read from the writes that relays receive, `proxy_avoidance` gave 84 right and 324 wrong on 9
 relays. A coordinator writes to itself without a frame, so it was the one store that the matcher did not ignore, and it is never among
 its own message's captured signers. The matcher now leaves out the coordinators of both messages. The `coordinator` feature covers those.
+
+## The proxy that a coordinator sees
+
+The audit had left the proxy out because no relay keeps it, although every relay is assumed curious. A publish is sealed, so the tap
+cannot tell which are followed without a decryption in the measured process. It now writes the first 16,383, and they are opened after the run.
+
+One run each of `privacy.toml` and `privacy-wide.toml`, before fanouts moved to the hubs. Ring groups had `cells = None`.
+
+| | 20, ring | 20, cells | 80, ring | 80, cells |
+|---|---|---|---|---|
+| Messages that repeat a coordinator and proxy of the previous epoch | 16% | 34% | 6% | 17% |
+| Right two-way guesses | 68% | 72% | 88% | 91% |
+| Matching pairs that have the same sender | 1 in 30 | 1 in 32 | 1 in 6.5 | 1 in 5.8 |
+
+Cells make a link two to three times as frequent, and no more certain. The first row also depends on how much of its first epoch a
+run covers. The last row follows the phones per proxy: five among 80 relays. Among 20, few relays are outside the cells, and most phones share them.
+
+It is reported as a figure, because as a feature of `unmatchable` it would fail every run. No remedy was built:
+
+| Option, on paper | Verdict |
+|---|---|
+| A random one of the two proxies for each message | Worse. Two messages under one tag would show both proxies, and a pair leaves about 3 phones of 150. Today the cell and the tag fix the proxy. |
+| A random one of the two for each epoch | One bit: 300 phones in place of 150. Subscriptions must follow it, or a fanout that also coordinates sees the pair. |
+| A new proxy for each epoch | An admission proof and a handshake per active phone and minute, in place of one proof per hour |
+| A second hop before the coordinator | Removes the link. About 2 KB, two frames and 10 ms per message, and windows, fair queues and bans all depend on the proxy. |

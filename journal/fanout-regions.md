@@ -1,0 +1,49 @@
+# Hiding a channel's regions
+
+## Problem
+
+Each phone drew its fanouts in its own region, so the fanouts that register a tag gave a store the number of subscribers in each
+region. The audit showed 98% right in two-way guesses on 80 relays, but followed only 256 channels, and two-way guesses say little
+about a crowd of 140,040. It now captures every registration, and looks for each channel's next tag among all of them.
+
+That matcher takes equal patterns, and any noise fools it. `scripts/channel_anonymity.py` therefore also computes a bound: the success
+of the likeliest guess for each tag by a store that knows every channel's true regions, and then also its message rate.
+
+## Options
+
+All figures are modelled for `peak.toml`. A message has 4.6 pushes, and a further one costs about 1 KB and 0.07 ms.
+
+| Option | Singled out, at most | With message counts | Cost |
+|---|---|---|---|
+| Own region | 4.22% (1.8% have a unique pattern) | 7.62% | |
+| 1, 2 or 3 dummy registrations per channel | 1.95%, 1.09%, 0.68% | | 1, 2 or 3 pushes |
+| One registration per region | 0.15% | | 2.9 pushes, a hop of 10 ms, and a new role that can lie |
+| The nearest hub with probability 1/4 or 1/2 | 1.44%, 0.53% | 3.44%, 1.73% | The busiest hub does 1.45 or 1.9 times the fanout work |
+| Uniform in the own region and the hub together | 0.32% | 1.20% | 1.87 times |
+| **The same, with a third of the draws in the hub alone** | **0.21%** | **0.91%** | **2.18 times;** 1.65 and 1.29 at the other two |
+| The hub alone | 0.08% | 0.51% | 2.8 times |
+
+Only the chosen one was built. The first assumption was that a fanout abroad must cost latency. But an entry store is next to a
+coordinator, and the way from there to a remote region passes its nearest hub anyway: from Europe to East Asia is 120 ms with
+a local fanout, and 122 with one in western North America. In a propagation model, p50 and p99 went from 205 and 340 ms to 205 and
+338. Without zones the hubs are the three largest regions, and 313 and 520 ms became 315 and 520.
+
+The uniform pool meets the target for regions. A store also counts messages, and the extra third brings that bound under 1% too.
+
+## On real processes
+
+`privacy-wide.toml`, one run each on a busy machine, so the latencies show only that nothing large has changed:
+
+| Fanouts | Singled out: audit | Model, same matcher | Two-way guesses | KB per message | Delivery p50, p99 |
+|---|---|---|---|---|---|
+| Own region | 6.89% | 6.85% and 7.26% in two samples | 99% | 34.4 | 274, 438 ms |
+| With hubs | 0.74% | 0.63% | 86% | 34.4 | 272, 422 ms |
+
+Among 20 relays nothing changed (2.7% and 2.5%). With 256 channels of one or two subscribers, the few patterns that remain give that much.
+
+## Left
+
+- The number of fanouts still gives the size of a channel. Only one registration per region would hide that.
+- The hubs are the busiest relays already. Their extra load was not measured at the peak or above it.
+- A phone outside a hub now also resubscribes when the hub is cut off.
+- Witnesses avoid the phone's region, which tells a listed store a little. The model leaves that out.
