@@ -16,7 +16,9 @@ from typing import Any, NamedTuple
 
 ROWS = list(csv.DictReader((Path(__file__).parent.parent / "workloads/world-rtt.csv").read_text().splitlines()))
 SHARES = {row["region"]: float(row["share"]) for row in ROWS}
-HUBS = ["eu-west", "na-east", "na-west"]
+# Each hub's share of the coordinators.
+HUBS = {"eu-west": 0.4, "na-east": 0.4, "na-west": 0.2}
+COORDINATOR_WEIGHT = 0.25
 NEAREST_HUBS = {row["region"]: min((int(row[hub]), hub) for hub in HUBS)[1] for row in ROWS}
 # The bounds count a larger channel as singled out, instead of enumerating its patterns.
 MAX_ENUMERATED_SUBSCRIBERS = 20
@@ -25,6 +27,8 @@ MAX_ENUMERATED_SUBSCRIBERS = 20
 Pattern = tuple[str, ...]
 # For a phone in each region, the probability of each region of its fanout.
 Rule = dict[str, dict[str, float]]
+# For each region, the weight of each of its relays in a draw.
+Weights = dict[str, list[float]]
 
 
 class Channel(NamedTuple):
@@ -43,21 +47,30 @@ def draw_channels(traffic: dict[str, Any]) -> list[Channel]:
     return channels
 
 
-def build_rule(hub_only_share: float) -> Rule:
-    """Draws `hub_only_share` of the fanouts from the nearest hub, and the rest from it and the phone's region."""
-    rule = {hub: {hub: 1.0} for hub in HUBS}
+def weigh_relays(relay_count: int) -> Weights:
+    coordinator_count = 3 * min(50, math.ceil(relay_count / 8))
+    weights = {}
+    for region, share in SHARES.items():
+        seat_count = round(HUBS.get(region, 0) * coordinator_count)
+        indices = range(max(1, round(share * relay_count)))
+        weights[region] = [COORDINATOR_WEIGHT if index < seat_count else 1.0 for index in indices]
+    return weights
+
+
+def build_rule(weights: Weights, uses_hubs: bool) -> Rule:
+    rule = {}
     for home, hub in NEAREST_HUBS.items():
-        own_share = (1 - hub_only_share) * SHARES[home] / (SHARES[home] + SHARES[hub])
-        rule.setdefault(home, {home: own_share, hub: 1 - own_share})
+        pool = {region: sum(weights[region]) for region in (home, hub if uses_hubs else home)}
+        rule[home] = {region: weight / sum(pool.values()) for region, weight in pool.items()}
     return rule
 
 
-def match_equal_patterns(channels: list[Channel], rule: Rule, relay_count: int) -> float:
+def match_equal_patterns(channels: list[Channel], rule: Rule, weights: Weights) -> float:
     """Returns the audit's figure for two sampled epochs, as a number of channels."""
 
     def draw_pattern(channel: Channel) -> Pattern:
         regions = [random.choices(list(rule[home]), list(rule[home].values()))[0] for home in channel.subscribers]
-        fanouts = {(region, random.randrange(max(1, round(SHARES[region] * relay_count)))) for region in regions}
+        fanouts = {(region, random.choices(range(len(weights[region])), weights[region])[0]) for region in regions}
         return tuple(sorted(region for region, _ in fanouts))
 
     pairs = [(draw_pattern(channel), draw_pattern(channel)) for channel in channels]
@@ -104,14 +117,13 @@ def bound_matches(channels: list[Channel], rule: Rule, uses_counts: bool) -> flo
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workload", type=argparse.FileType("rb"))
-    parser.add_argument("--hub-only", type=float, default=1 / 3, help="the share of draws that skip the own region")
-    arguments = parser.parse_args()
-    workload = tomllib.load(arguments.workload)
+    workload = tomllib.load(parser.parse_args().workload)
     random.seed(workload.get("seed", 0))
     channels = draw_channels(workload["traffic"])
-    rules = {"own region only": {home: {home: 1.0} for home in SHARES}, "with hubs": build_rule(arguments.hub_only)}
-    for name, rule in rules.items():
-        equal = match_equal_patterns(channels, rule, workload["network"]["relays"]) / len(channels)
+    weights = weigh_relays(workload["network"]["relays"])
+    for name, uses_hubs in [("own region only", False), ("with hubs", True)]:
+        rule = build_rule(weights, uses_hubs)
+        equal = match_equal_patterns(channels, rule, weights) / len(channels)
         bound, count_bound = (bound_matches(channels, rule, uses) / len(channels) for uses in (False, True))
         print(f"{name}: {equal:.2%} by equal patterns, at most {bound:.2%}, {count_bound:.2%} with message counts")
 

@@ -5,7 +5,8 @@ use data_encoding::HEXLOWER;
 use prost::Message;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::{
-    CellsSection, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Group, RejectionCode, Tag, ZoneSection, wire,
+    COORDINATOR_SEATS, CellsSection, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Group, RejectionCode, Tag, ZoneSection,
+    wire,
 };
 
 use crate::relays::{Seen, Verdict};
@@ -157,7 +158,7 @@ fn each_epoch_has_a_new_nearby_fanout_at_a_new_moment_with_padded_tags() {
 }
 
 #[test]
-fn fanouts_are_drawn_from_the_own_region_and_the_nearest_hub() {
+fn fanouts_are_drawn_from_the_own_region_and_the_nearest_hub_and_spare_coordinators() {
     let create_zone = |region: &str| ZoneSection { weight: 1, regions: vec![region.into()] };
     // Without zones, the largest regions have the most coordinators.
     for zones in [["region-1", "far-0", "far-1"].map(create_zone).into(), Vec::new()] {
@@ -173,8 +174,14 @@ fn fanouts_are_drawn_from_the_own_region_and_the_nearest_hub() {
         let [own_count, hub_count] = ["region-0", "region-1"].map(|region| {
             subscribes.iter().filter(|seen| directory.get_relay(seen.target).unwrap().region == region).count()
         });
-        // A third of the draws, and three quarters of the others.
-        assert!(own_count + hub_count == 100 && (72..95).contains(&hub_count), "{own_count} and {hub_count} fanouts");
+        assert!(own_count + hub_count == 100 && (50..90).contains(&hub_count), "{own_count} and {hub_count} fanouts");
+
+        let seats = world.relays.test.roster().list_cells().flat_map(|cell| cell.members().take(COORDINATOR_SEATS));
+        let pooled = seats.filter(|relay| ["region-0", "region-1"].contains(&&*relay.region));
+        let coordinators: BTreeSet<_> = pooled.map(|relay| relay.id).collect();
+        let coordinator_count = subscribes.iter().filter(|seen| coordinators.contains(&seen.target)).count();
+        let uniform_count = 100 * coordinators.len() / 60;
+        assert!((1..uniform_count * 2 / 3).contains(&coordinator_count), "{coordinator_count} of {uniform_count}");
     }
 }
 

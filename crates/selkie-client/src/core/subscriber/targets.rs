@@ -16,8 +16,9 @@ use crate::view::draw_relay;
 
 /// Each further hub multiplies the patterns that a store can tell apart.
 const MAX_HUB_COUNT: usize = 3;
-/// The share of draws that skip the phone's own region. More hides more, and moves more deliveries to the hubs.
-const HUB_ONLY_SHARE: f64 = 1.0 / 3.0;
+/// The share of draws in which a coordinator is a candidate. Coordinators limit the network's capacity, and with this
+/// weight they serve fewer subscriptions than the average relay.
+const COORDINATOR_WEIGHT: f64 = 0.25;
 
 /// The relays that a request must not go to, or only as a last resort.
 pub struct Exclusions<'a> {
@@ -27,10 +28,15 @@ pub struct Exclusions<'a> {
     pub used_relays: &'a [RelayId],
 }
 
-/// Returns one coordinator of each hub.
-fn list_hubs(roster: &Roster) -> impl Iterator<Item = &RelayInfo> {
+fn list_coordinators(roster: &Roster) -> BTreeMap<RelayId, &RelayInfo> {
+    let seats = roster.list_cells().flat_map(|cell| cell.members().take(COORDINATOR_SEATS));
+    seats.map(|relay| (relay.id, &**relay)).collect()
+}
+
+/// Returns one of `coordinators` for each hub.
+fn list_hubs<'a>(coordinators: impl Iterator<Item = &'a RelayInfo>) -> impl Iterator<Item = &'a RelayInfo> {
     let mut regions = BTreeMap::<&str, (usize, &RelayInfo)>::new();
-    for relay in roster.list_cells().flat_map(|cell| cell.members().take(COORDINATOR_SEATS)) {
+    for relay in coordinators {
         regions.entry(&relay.region).or_insert((0, relay)).0 += 1;
     }
     let mut regions = Vec::from_iter(regions.into_values());
@@ -43,13 +49,14 @@ pub fn draw_fanout(context: &mut Context, proxies: &Proxies, proxy: &Proxy, excl
     let (now, epoch, view) = (context.now, context.get_network_time().epoch(), proxy.view.as_ref()?);
     let get_distance = |relay: &RelayInfo| view.get_distance(&proxy.relay.region, relay);
     let roster = proxies.directory().get_roster(epoch);
-    let hub = roster.and_then(|roster| list_hubs(roster).min_by_key(|hub| get_distance(hub)));
-    let is_hub_only = context.rng.random_bool(HUB_ONLY_SHARE);
+    let mut coordinators = roster.map(|roster| list_coordinators(roster)).unwrap_or_default();
+    let hub = list_hubs(coordinators.values().copied()).min_by_key(|hub| get_distance(hub));
+    coordinators.retain(|_, _| !context.rng.random_bool(COORDINATOR_WEIGHT));
     let target = draw_relay(proxies.directory(), epoch, &mut context.rng, |relay| {
         let is_exposed = (exclusions.counterpart == Some(relay.id), exclusions.used_relays.contains(&relay.id));
-        let is_in_hub = hub.is_some_and(|hub| hub.region == relay.region);
-        let detour = if is_in_hub { (None, false) } else { (get_distance(relay), is_hub_only) };
-        let rank = (proxies.is_avoided(now, relay.id), is_exposed, detour, proxies.is_proxy(relay.id));
+        let detour = get_distance(relay).filter(|_| hub.is_none_or(|hub| hub.region != relay.region));
+        let is_skipped = coordinators.contains_key(&relay.id);
+        let rank = (proxies.is_avoided(now, relay.id), is_exposed, detour, proxies.is_proxy(relay.id), is_skipped);
         (relay.id != proxy.relay.id).then_some(rank)
     })?;
     Some(Route { connection_id: proxy.connection_id, target })
