@@ -11,6 +11,7 @@ mod connection;
 mod error;
 mod frame;
 mod handshake;
+pub mod quic;
 mod raw_key;
 mod send_queue;
 mod socket;
