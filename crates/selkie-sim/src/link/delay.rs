@@ -11,7 +11,7 @@ use selkie_transport::BoxedStream;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::{Instant, Sleep};
 
-use super::Path;
+use super::path::{Delay, Path};
 
 /// The bytes in transit, like a TCP window. Beyond it the sender blocks.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
@@ -24,7 +24,15 @@ const TIMER_ROUNDING: Duration = Duration::from_micros(500);
 pub fn delay_reads(stream: BoxedStream, path: Path, is_cut: impl Fn() -> bool + Send + Unpin + 'static) -> BoxedStream {
     let (source, writer) = tokio::io::split(stream);
     let timer = Box::pin(tokio::time::sleep(Duration::ZERO));
-    let reader = DelayedReader { source: Some(source), path, is_cut, chunks: VecDeque::new(), queued_bytes: 0, timer };
+    let reader = DelayedReader {
+        source: Some(source),
+        path,
+        is_cut,
+        chunks: VecDeque::new(),
+        last_write: None,
+        queued_bytes: 0,
+        timer,
+    };
     Box::new(tokio::io::join(reader, writer))
 }
 
@@ -35,6 +43,8 @@ struct DelayedReader<R, F> {
     is_cut: F,
     /// What has been read, and when it arrives. An empty chunk is the end of the stream.
     chunks: VecDeque<(Instant, io::Result<Bytes>)>,
+    /// When the newest chunk was sent, and its delay.
+    last_write: Option<(Instant, Delay)>,
     queued_bytes: usize,
     timer: Pin<Box<Sleep>>,
 }
@@ -52,8 +62,13 @@ impl<R: AsyncRead + Unpin, F> DelayedReader<R, F> {
                 self.source = None;
             }
             self.queued_bytes += chunk.len();
-            let delay = self.path.draw_delay(chunk.len(), &mut rand::rng()).saturating_sub(TIMER_ROUNDING);
-            self.chunks.push_back((now + delay, result.map(|()| chunk)));
+            let delay = self.path.draw_delay(chunk.len(), &mut rand::rng());
+            if let Some((send_time, last_delay)) = self.last_write.replace((now, delay))
+                && let Some((arrival_time, _)) = self.chunks.back_mut()
+            {
+                *arrival_time = send_time + last_delay.apply_next_write(now - send_time).saturating_sub(TIMER_ROUNDING);
+            }
+            self.chunks.push_back((now + delay.duration.saturating_sub(TIMER_ROUNDING), result.map(|()| chunk)));
         }
     }
 }

@@ -3,7 +3,6 @@
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex, Weak};
-use std::time::Duration;
 
 use selkie_client::{DialFuture, Dialer};
 use selkie_protocol::RelayId;
@@ -12,12 +11,10 @@ use tokio::net::TcpStream;
 
 use super::Testbed;
 use crate::history::{MemberIndex, RelayIndex};
-use crate::link::{self, Node, Path};
+use crate::link::{self, Node, Path, SYN_INTERVAL};
 use crate::world::RegionIndex;
 
 const PIPE_BYTES: usize = 64 << 10;
-/// How often a connection attempt across a partition is repeated: the kernel's first SYN timeout.
-const SYN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Connects from the phone's own loopback address, with its region's latency, on its side of each partition.
 pub struct PhoneDialer {
@@ -75,7 +72,7 @@ impl Dialer for PhoneDialer {
             while is_upstream_cut() || is_downstream_cut() {
                 tokio::time::sleep(SYN_INTERVAL).await;
             }
-            let handshake_delay = (0..2).map(|_| path.draw_delay(1, &mut rand::rng())).sum();
+            let handshake_delay = path.draw_handshake_delay(&mut rand::rng());
             tokio::time::sleep(handshake_delay).await;
             let socket = link::delay_reads(
                 Box::new(connect_from(source, resolve_address(&address).await?).await?),
