@@ -74,7 +74,7 @@ pub async fn connect_as_phone<S: AsyncRead + AsyncWrite + Unpin>(
 /// A relay's TLS identity, with which it accepts connections and dials other relays.
 pub struct Endpoint {
     key: Arc<CertifiedKey>,
-    pub(crate) phone_config: Arc<ServerConfig>,
+    phone_config: Arc<ServerConfig>,
     relay_config: Arc<ServerConfig>,
 }
 
@@ -150,7 +150,7 @@ fn create_verifier(expected_key: Option<PublicKey>) -> Arc<RawKeyVerifier> {
     Arc::new(RawKeyVerifier { algorithms: PROVIDER.signature_verification_algorithms, expected_key })
 }
 
-pub(crate) fn create_client_config(relay_key: &PublicKey, protocols: &[&[u8]]) -> ClientConfig {
+fn create_client_config(relay_key: &PublicKey, protocols: &[&[u8]]) -> ClientConfig {
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3 cipher suites")

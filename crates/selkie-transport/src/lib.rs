@@ -11,7 +11,6 @@ mod connection;
 mod error;
 mod frame;
 mod handshake;
-pub mod quic;
 mod raw_key;
 mod send_queue;
 mod socket;
