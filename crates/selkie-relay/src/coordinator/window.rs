@@ -47,11 +47,11 @@ impl Priority {
     pub const ALL: [Self; Self::COUNT] = [Self::First, Self::Retry, Self::Hedge];
 
     /// The class's window settles where votes queue for this long. A longer delay gives larger batches, which cost less
-    /// for each message.
+    /// for each message. Votes wait about 25 ms for their batches' slots even at half of the capacity.
     fn get_target_delay(self) -> Duration {
         match self {
             Self::First => Duration::from_millis(120),
-            Self::Retry => Duration::from_millis(35),
+            Self::Retry => Duration::from_millis(50),
             Self::Hedge => Duration::from_millis(70),
         }
     }
@@ -206,7 +206,7 @@ mod tests {
 
     #[test]
     fn retries_keep_queues_short_and_get_a_quarter_under_overload() {
-        for (demand, expected_counts) in [(0, [0, 175, 0]), (50, [50, 125, 0]), (u32::MAX, [450, 150, 0])] {
+        for (demand, expected_counts) in [(0, [0, 250, 0]), (50, [50, 200, 0]), (u32::MAX, [450, 150, 0])] {
             check_counts([demand, u32::MAX, 0], expected_counts);
         }
     }

@@ -14,7 +14,7 @@ use crate::core::context::{Context, SLOW_ANSWER_TIMEOUT};
 /// The delay after a paced request, which doubles until one makes progress.
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(400)..Duration::from_secs(4);
 /// Its replacement if the request is refused as overload. It doubles once more with each such refusal.
-const OVERLOAD_DELAYS: Range<Duration> = RETRY_DELAYS.start..Duration::from_secs(8);
+const OVERLOAD_DELAYS: Range<Duration> = RETRY_DELAYS.start..Duration::from_secs(5);
 /// After a new message is refused as overload, those of this period join the backlog without a request of their own.
 const SHED_PERIOD: Duration = Duration::from_secs(3);
 const MAX_PERMITS: u32 = 8;
