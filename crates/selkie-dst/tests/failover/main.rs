@@ -159,3 +159,21 @@ fn proxies_and_fanouts_of_idle_phones_pause() {
     network.advance_time(12 * SECOND);
     assert!(find_slowest(&network.take_latencies()) <= 10_000);
 }
+
+#[test]
+fn backlog_uses_the_spare_capacity_beside_new_messages() {
+    let mut network = Network::start(9, PHONE_COUNT, 1);
+    // The network then carries about 240 messages per second.
+    network.packet_duration = SECOND * 6 / 10_000;
+    for (rate, duration_s) in [(40, 4), (1000, 3), (40, 6), (40, 6)] {
+        network.busy_durations.fill(Default::default());
+        network.start_traffic(0..PHONE_COUNT, rate, duration_s);
+        network.advance_time(SECOND * (duration_s - 1));
+    }
+    let utilization = network.busy_durations.iter().max().unwrap().div_duration_f64(6 * SECOND);
+    network.advance_time(10 * SECOND);
+    let seconds = network.take_latencies();
+    let [healthy_p99, draining_p99] = [&seconds[..3], &seconds[13..]].map(|seconds| compute_p99(&seconds.concat()));
+    println!("utilization {utilization:.2}, p99 {draining_p99} ms against {healthy_p99} ms");
+    assert!(utilization >= 0.85 && draining_p99 <= healthy_p99 * 3 / 2);
+}

@@ -1,4 +1,4 @@
-//! Real relays and phones under the world's latencies, with steady traffic and no CPU time.
+//! Real relays and phones under the world's latencies, with steady traffic and by default no CPU time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -63,6 +63,12 @@ pub struct Network {
     /// Frames that [`Misbehavior::Withhold`] has dropped.
     pub withheld_count: usize,
     pub hedge_count: usize,
+    /// A relay sends one packet in this time, which stands for its CPU and its link.
+    pub packet_duration: Duration,
+    /// The time that each relay has spent on sending.
+    pub busy_durations: Vec<Duration>,
+    /// When each relay will have sent its queued packets.
+    idle_times: Vec<Duration>,
     registry: Registry,
     disks: Vec<Arc<MemoryDisk>>,
     phones: Vec<Phone>,
@@ -98,7 +104,12 @@ impl Model for Network {
     fn route_packet(&mut self, route: Route, packet: &mut Packet) -> Option<Duration> {
         let [first, second] =
             [route.sender, route.receiver].map(|(Node::Relay(index) | Node::Phone(index))| self.regions[index]);
-        let delay = get_regions()[first].round_trips[second] / 2;
+        let mut delay = get_regions()[first].round_trips[second] / 2;
+        if let Node::Relay(relay) = route.sender {
+            self.busy_durations[relay] += self.packet_duration;
+            self.idle_times[relay] = self.idle_times[relay].max(self.harness.now()) + self.packet_duration;
+            delay += self.idle_times[relay] - self.harness.now();
+        }
         if let Packet::Client(wire::ClientFrame { body: Some(client_frame::Body::Forward(forward)), .. }) = packet {
             self.hedge_count += usize::from(forward.is_low_priority && !forward.is_retry);
         }
@@ -182,6 +193,9 @@ impl Network {
             connection_count: 0,
             withheld_count: 0,
             hedge_count: 0,
+            packet_duration: Duration::ZERO,
+            busy_durations: vec![Duration::ZERO; relay_count],
+            idle_times: vec![Duration::ZERO; relay_count],
             phones: Vec::new(),
             messages: BTreeMap::new(),
         };
