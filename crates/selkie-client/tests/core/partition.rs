@@ -1,4 +1,4 @@
-//! Sending while fewer than four of a tag's stores are reachable.
+//! Sending and reading while fewer than four of a tag's stores are reachable.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -93,4 +93,24 @@ fn backlog_with_a_stale_root_fetches_one_new_root() {
     world.run_for(HEAL_TIMEOUT);
     assert_eq!((world.list_accepted(&ids).len(), world.relays.tree_requests.len()), (20, tree_request_count + 1));
     assert!(world.relays.stale_root == Some(world.relays.publishes[20].content.1));
+}
+
+#[test]
+fn holes_that_lack_stores_are_read_rarely_until_the_stores_return() {
+    let mut world = cut_off_stores(10);
+    let epoch = world.time.epoch();
+    world.run_for(EPOCH_DURATION);
+    world.relays.is_completion_blocked = true;
+    for _ in 0..9 {
+        world.publish_text("keeps the phone active");
+        world.run_for(EPOCH_DURATION);
+    }
+    assert!((1..60).contains(&world.relays.reads.len()), "{} reads", world.relays.reads.len());
+
+    let message = world.certify_text(&world.invite.clone(), epoch, "other side");
+    world.relays.store_message(message, false);
+    world.relays.dead.clear();
+    world.relays.is_completion_blocked = false;
+    world.run_for(Duration::from_secs(8));
+    assert!(world.take_texts().contains(&"other side".to_owned()));
 }

@@ -1,5 +1,6 @@
 //! Reads the holes in the cursors from the stores. A hole that stays open is retried, and holds nothing else up.
 
+mod blocked;
 mod preview;
 mod round;
 
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use selkie_protocol::{Epoch, Network, Timestamp};
 
+use self::blocked::BlockedHoles;
 use self::round::Round;
 use super::context::Context;
 use super::mailbox::Mailbox;
@@ -17,12 +19,15 @@ use crate::store::get_oldest_retained_epoch;
 
 const RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(10);
 const IDLE_RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(600);
+/// Spreads the reads after a partition, and lets the stores reconcile first.
+const RELEASE_DELAYS: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(3);
 /// The time between two rounds for disputes. It bounds the reads that a lying relay can cause.
 const DISPUTE_INTERVAL: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct CatchUp {
     round: Option<Round>,
+    blocked: BlockedHoles,
     /// Rounds in a row that left holes, and when the next one starts.
     failure_count: u32,
     retry_time: Option<Timestamp>,
@@ -46,12 +51,16 @@ impl CatchUp {
     ) {
         let Some(view) = proxies.get_view().filter(|_| proxies.is_admitted()) else { return };
         let epochs = get_readable_epochs(&context.environment.network, context.get_network_time());
+        self.blocked.watch_view(context, proxies, &view);
         loop {
             if self.round.is_none() {
+                if self.blocked.take_release(context.now) {
+                    self.retry_time = Some(context.now + context.draw_duration(RELEASE_DELAYS));
+                }
                 if std::mem::take(&mut mailbox.has_new_holes)
                     || self.retry_time.is_some_and(|time| context.is_due(time))
                 {
-                    self.round = Some(Round::new(context, mailbox, subscriber, epochs.clone()));
+                    self.round = Some(Round::new(context, mailbox, subscriber, &self.blocked, epochs.clone()));
                     self.retry_time = None;
                 } else if let Some(&(epoch, _)) = mailbox.disputes.first()
                     && context.is_due(self.next_dispute_time)
@@ -65,7 +74,8 @@ impl CatchUp {
             let Some(round) = self.round.take_if(|round| !round.advance(context, proxies, mailbox, &view)) else {
                 return;
             };
-            if round.has_open_holes() {
+            self.blocked.add_holes(context, round.list_blocked_holes());
+            if round.has_open_holes() || !self.blocked.is_empty() {
                 self.failure_count += 1;
                 let delays = if context.is_idle() { IDLE_RETRY_DELAYS } else { RETRY_DELAYS };
                 self.retry_time = Some(context.get_retry_time(self.failure_count + 1, delays));
@@ -73,8 +83,9 @@ impl CatchUp {
             } else if self.retry_time.is_none() {
                 self.failure_count = 0;
             }
-            self.round =
-                round.remainder_end.map(|end_epoch| Round::new(context, mailbox, subscriber, epochs.start..end_epoch));
+            self.round = round
+                .remainder_end
+                .map(|end_epoch| Round::new(context, mailbox, subscriber, &self.blocked, epochs.start..end_epoch));
             self.has_finished_round |= self.round.is_none() && !mailbox.has_new_holes;
         }
     }

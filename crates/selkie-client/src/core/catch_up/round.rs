@@ -13,10 +13,11 @@ use bytes::Bytes;
 use rand::RngExt;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
-    Epoch, MessageId, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind, TagPrefix, Timestamp,
-    is_prefix_complete,
+    COMPLETE_STORE_QUORUM, Epoch, MessageId, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind, TagPrefix,
+    Timestamp, is_prefix_complete,
 };
 
+use super::blocked::BlockedHoles;
 use super::preview::Preview;
 use crate::NetworkView;
 use crate::core::RequestId;
@@ -69,6 +70,10 @@ struct Hole {
     /// The first store that reported the hole complete.
     first_complete_store: Option<RelayId>,
     is_closed: bool,
+    /// The stores that have listed the hole.
+    answer_count: usize,
+    /// Set if too few custodians are reachable for any to become complete: the answers after which it is blocked.
+    max_answer_count: Option<usize>,
     /// If not, a subscription still serves the epoch. Any two stores then close the hole, and the cursor stays.
     needs_completeness: bool,
 }
@@ -82,8 +87,18 @@ impl Hole {
             asked_mask: 0,
             first_complete_store: None,
             is_closed: false,
+            answer_count: 0,
+            max_answer_count: None,
             needs_completeness,
         }
+    }
+
+    /// Whether the phone has all that its side of a partition can supply.
+    fn is_blocked(&self) -> bool {
+        self.max_answer_count.is_some_and(|count| {
+            // If one store was complete before the partition, a third can still close the hole.
+            self.answer_count >= count && (self.first_complete_store.is_none() || count < COMPLETE_STORE_QUORUM)
+        })
     }
 }
 
@@ -110,7 +125,13 @@ struct Entry {
 
 impl Round {
     /// Collects the holes in `epochs`, newest first.
-    pub fn new(context: &Context, mailbox: &Mailbox, subscriber: &Subscriber, epochs: Range<Epoch>) -> Self {
+    pub fn new(
+        context: &Context,
+        mailbox: &Mailbox,
+        subscriber: &Subscriber,
+        blocked: &BlockedHoles,
+        epochs: Range<Epoch>,
+    ) -> Self {
         let gaps = mailbox.channels.values().flat_map(|channel| channel.list_gaps(epochs.clone()));
         let missing_epochs: rangemap::RangeSet<u64> = gaps.collect();
         let (mut holes, mut remainder_end) = (Vec::new(), None);
@@ -122,6 +143,7 @@ impl Round {
             let channels = mailbox.channels.values().filter(|channel| {
                 channel.needs_epoch(epoch)
                     && !subscriber.covers(epoch, channel)
+                    && !blocked.contains(epoch, channel.id)
                     && !mailbox.disputes.contains(&(epoch, channel.id))
             });
             holes.extend(channels.map(|channel| Hole::new(channel, epoch, true)));
@@ -196,6 +218,10 @@ impl Round {
         self.holes.iter().any(|hole| !hole.is_closed)
     }
 
+    pub fn list_blocked_holes(&self) -> impl Iterator<Item = (Epoch, ChannelId)> {
+        self.holes.iter().filter(|hole| hole.is_blocked()).map(|hole| (hole.epoch, hole.channel_id))
+    }
+
     pub fn handle_reply(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox, reply: Reply) {
         let Some(mut batch) = self.open.remove(&reply.request_id) else { return };
         let result = match reply.body {
@@ -232,6 +258,13 @@ impl Round {
         let mut entries = BTreeMap::<RelayId, (&Arc<RelayInfo>, Vec<Entry>)>::new();
         for (hole_index, hole) in self.holes.iter_mut().enumerate().filter(|(_, hole)| !hole.is_closed) {
             let custodians = view.directory.get_custodians(hole.epoch, hole.prefix, current_epoch);
+            let reachable_count = custodians.iter().filter(|store| view.is_reachable(store.id)).count();
+            let roster = view.directory.get_roster(hole.epoch);
+            let quorum = roster.map_or(0, |roster| roster.get_stores(hole.prefix).completeness_quorum());
+            hole.max_answer_count = (reachable_count < quorum).then(|| reachable_count.min(COMPLETE_STORE_QUORUM));
+            if hole.is_blocked() {
+                continue;
+            }
             let unasked = (0..custodians.len())
                 .filter(|&index| hole.asked_mask & (1 << index) == 0 && view.is_reachable(custodians[index].id));
             let mut candidates: Vec<_> = unasked
@@ -346,11 +379,11 @@ impl Round {
             batch.entries.len()
         };
         for (index, entry) in batch.entries.drain(..final_count).enumerate() {
-            let is_counted =
-                |hole: &&mut Hole| !hole.needs_completeness || is_prefix_complete(&listing.complete, index);
-            let Some(hole) = entry.hole_index.map(|index| &mut self.holes[index]).filter(is_counted) else {
+            let Some(hole) = entry.hole_index.map(|index| &mut self.holes[index]) else { continue };
+            hole.answer_count += 1;
+            if hole.needs_completeness && !is_prefix_complete(&listing.complete, index) {
                 continue;
-            };
+            }
             if *hole.first_complete_store.get_or_insert(batch.store.id) != batch.store.id && !hole.is_closed {
                 hole.is_closed = true;
                 if hole.needs_completeness {

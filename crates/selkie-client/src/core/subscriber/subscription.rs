@@ -34,6 +34,9 @@ const MIN_TAG_COUNT: usize = 4;
 const CONFIRMATION_MARGIN: Duration = Duration::from_secs(1);
 /// An epoch that its fanout or witness has not completed this long after the seal is left to catch-up.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(30);
+/// Added if too few stores are reachable, as in a partition. A fanout keeps trying for 180 s, for all its phones at once,
+/// while their own reads would start together and complete nothing.
+const COMPLETION_EXTENSION: Range<Duration> = Duration::from_secs(80)..Duration::from_secs(140);
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(4);
 const ROLES: [Role; 2] = [Role::Fanout, Role::Witness];
 
@@ -54,6 +57,8 @@ pub struct Subscription {
     confirmation_deadline: Option<Timestamp>,
     /// By when the fanout of a held request must have confirmed. The proxy holds that reply back too.
     held_deadline: Option<Timestamp>,
+    /// Decided once [`COMPLETION_TIMEOUT`] has passed.
+    completion_extension: Option<Duration>,
     has_invalid_delivery: bool,
 }
 
@@ -102,6 +107,7 @@ impl Subscription {
             witness,
             confirmation_deadline,
             held_deadline,
+            completion_extension: None,
             has_invalid_delivery,
         }
     }
@@ -141,7 +147,7 @@ impl Subscription {
 
     /// Leaves a proxy that does not answer, or a fanout that does not confirm. Returns false once the epoch is left to catch-up.
     pub fn check_timeouts(&mut self, context: &mut Context, proxies: &mut Proxies) -> bool {
-        let completion_deadline = context.clock_offset.to_local_time(self.epoch.seal_time() + COMPLETION_TIMEOUT);
+        let completion_deadline = self.update_completion_deadline(context, proxies);
         for request in [&mut self.fanout, &mut self.witness] {
             let Some(request_id) = request.id else { continue };
             if has_missed(context, proxies, request_id, completion_deadline) {
@@ -162,6 +168,22 @@ impl Subscription {
             self.fanout.fail(context, proxies);
         }
         !((self.fanout.is_unsent() || self.witness.is_unsent()) && context.is_network_time_due(self.epoch.seal_time()))
+    }
+
+    /// Returns the local time at which the epoch is left to catch-up.
+    fn update_completion_deadline(&mut self, context: &mut Context, proxies: &Proxies) -> Timestamp {
+        let deadline = context.clock_offset.to_local_time(self.epoch.seal_time() + COMPLETION_TIMEOUT);
+        if self.completion_extension.is_none()
+            && context.now >= deadline
+            && let Some(view) = proxies.get_view()
+        {
+            let roster = view.directory.get_roster(self.epoch);
+            let mut groups = self.padded_tags.iter().filter_map(|tag| Some(roster?.get_stores(tag.prefix())));
+            let lacks_stores = groups.any(|stores| view.count_reachable(stores) < stores.completeness_quorum());
+            self.completion_extension =
+                Some(if lacks_stores { context.draw_duration(COMPLETION_EXTENSION) } else { Duration::ZERO });
+        }
+        deadline + self.completion_extension.unwrap_or_default()
     }
 
     /// Sends the request of `role`, if possible to a relay outside `used_relays`. Returns `None` without a route.

@@ -1,0 +1,64 @@
+//! The holes that were read from the reachable stores, which are too few to complete them.
+//!
+//! In a partition every phone has such holes, and their retries would overload the stores. They wait for a view in which a
+//! relay has returned.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use selkie_protocol::{Epoch, RelayId, Timestamp};
+
+use crate::NetworkView;
+use crate::core::context::Context;
+use crate::core::proxies::Proxies;
+use crate::store::ChannelId;
+
+/// How often an active phone with blocked holes fetches the view.
+const VIEW_INTERVAL: Duration = Duration::from_secs(4);
+/// The holes are read again after this long anyway, because the view can be wrong.
+const BLOCK_DURATION: Range<Duration> = Duration::from_secs(120)..Duration::from_secs(240);
+
+#[derive(Default)]
+pub struct BlockedHoles {
+    holes: BTreeSet<(Epoch, ChannelId)>,
+    end_time: Timestamp,
+    /// Those of the last view.
+    unreachable_relays: Vec<RelayId>,
+    /// Whether one of them has returned since [`Self::take_release`].
+    has_relay_returned: bool,
+}
+
+impl BlockedHoles {
+    pub fn contains(&self, epoch: Epoch, channel_id: ChannelId) -> bool {
+        self.holes.contains(&(epoch, channel_id))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.holes.is_empty()
+    }
+
+    pub fn add_holes(&mut self, context: &mut Context, holes: impl Iterator<Item = (Epoch, ChannelId)>) {
+        let was_empty = self.is_empty();
+        self.holes.extend(holes);
+        if was_empty && !self.is_empty() {
+            self.end_time = context.now + context.draw_duration(BLOCK_DURATION);
+        }
+    }
+
+    pub fn watch_view(&mut self, context: &mut Context, proxies: &mut Proxies, view: &NetworkView) {
+        if self.unreachable_relays != view.unreachable_relays {
+            self.has_relay_returned |= self.unreachable_relays.iter().any(|&relay_id| view.is_reachable(relay_id));
+            self.unreachable_relays.clone_from(&view.unreachable_relays);
+        }
+        if !self.is_empty() && !context.is_idle() {
+            proxies.poll_view(context, VIEW_INTERVAL);
+        }
+    }
+
+    /// Unblocks all holes if it is time to, and returns whether there were any. Call it between rounds.
+    pub fn take_release(&mut self, now: Timestamp) -> bool {
+        let is_due = std::mem::take(&mut self.has_relay_returned) || now >= self.end_time;
+        is_due && !std::mem::take(&mut self.holes).is_empty()
+    }
+}
