@@ -218,19 +218,28 @@ impl World<'_> {
                 let message_id = Ballot::from_wire(cast.ballot.as_ref()).map(|ballot| ballot.compute_message_id());
                 self.observe_votes(message_id.expect("an honest vote names its message"), cast.vote.as_slice(), false);
             }
-            Body::Write(wire::Write { message: Some(message), .. }) => {
-                let envelope = Envelope::from_wire(message.envelope.clone()).expect("a write has an envelope");
-                let roster = self.registry.get_roster(envelope.epoch()).expect("an epoch with writes has a roster");
-                let has_certificate =
-                    CertifiedMessage::from_wire(message.clone(), &roster, &self.oracle.checker).is_ok();
-                self.observe_votes(envelope.id(), &[], has_certificate);
-                self.oracle.envelopes.insert(envelope.id(), envelope);
+            Body::Write(wire::Write { message: Some(message), .. }) => self.observe_message(message.clone()),
+            // A coordinator that is the only store on its side sends no write.
+            Body::Fanout(wire::FanoutMessage { body: Some(wire::fanout_message::Body::Push(push)) }) => {
+                for message in &push.messages {
+                    self.observe_message(
+                        prost::Message::decode(message.clone()).expect("an honest push is well formed"),
+                    );
+                }
             }
             Body::Store(wire::StoreMessage { body: Some(wire::store_message::Body::Receipts(batch)) }) => {
                 self.observe_receipts(sender, batch);
             }
             _ => {}
         }
+    }
+
+    fn observe_message(&mut self, message: wire::CertifiedEnvelope) {
+        let envelope = Envelope::from_wire(message.envelope.clone()).expect("a write has an envelope");
+        let roster = self.registry.get_roster(envelope.epoch()).expect("an epoch with writes has a roster");
+        let has_certificate = CertifiedMessage::from_wire(message, &roster, &self.oracle.checker).is_ok();
+        self.observe_votes(envelope.id(), &[], has_certificate);
+        self.oracle.envelopes.insert(envelope.id(), envelope);
     }
 
     fn observe_receipts(&mut self, store: usize, batch: &wire::SignedBatch) {
