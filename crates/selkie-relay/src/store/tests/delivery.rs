@@ -113,6 +113,7 @@ fn forged_pushes_and_bogus_announcements_displace_nothing_and_soon_stop_passing(
     cluster.filter = Box::new(move |from, _, body| from != liar || !matches!(body, Body::Fanout(_)));
     let (mut ids, mut invalid_counts) = (Vec::new(), Vec::new());
     for _ in 0..2 {
+        stream.invalid_count = Some(0);
         for _ in 0..200 {
             let message = cluster.make_message();
             push_forgery(&mut cluster, liar, fanout, &message);
@@ -121,7 +122,7 @@ fn forged_pushes_and_bogus_announcements_displace_nothing_and_soon_stop_passing(
         }
         cluster.run_for(2 * SECOND);
         assert_eq!(sort_ids(&stream.poll_replies(&cluster).delivered_ids), sort_ids(&ids));
-        invalid_counts.push(std::mem::take(&mut stream.invalid_count));
+        invalid_counts.extend(stream.invalid_count);
     }
     assert!(invalid_counts[0] > 0 && invalid_counts[1] == 0, "{invalid_counts:?}");
 }
@@ -147,7 +148,8 @@ fn message_that_is_being_synced_during_the_registration_is_delivered() {
     let (fanout, stores) = cluster.select_fanout();
     let mut stream = Stream::open(&mut cluster, fanout, RequestKind::Subscribe, &make_subscribe(EPOCH, &[]));
     cluster.run_for(cluster.get_latency(fanout, stores[0]) - Duration::from_millis(1));
-    let message = cluster.make_message();
+    let (message, entry_store) = (cluster.make_message(), stores[0]);
+    cluster.filter = Box::new(move |from, _, body| from == entry_store || !matches!(body, Body::Fanout(_)));
     assert!(measure_delivery(&mut cluster, &mut stream, &message, &stores) < Duration::from_millis(100));
 }
 

@@ -19,8 +19,8 @@ pub struct Stream {
     opener: ReplyOpener,
     received_count: usize,
     pub delivered_ids: Vec<MessageId>,
-    /// Deliveries without a valid certificate, which a phone discards.
-    pub invalid_count: usize,
+    /// Deliveries without a valid certificate, which a phone discards. While this is `None`, one fails the test.
+    pub invalid_count: Option<usize>,
     pub last_reply_time: Timestamp,
     pub is_complete: bool,
     pub digest: Vec<u8>,
@@ -48,7 +48,7 @@ impl Stream {
             opener,
             received_count: cluster.received.len(),
             delivered_ids: Vec::new(),
-            invalid_count: 0,
+            invalid_count: None,
             last_reply_time: Timestamp(0),
             is_complete: false,
             digest: Vec::new(),
@@ -61,7 +61,7 @@ impl Stream {
         cluster.send_frame(TESTER, target, Body::StreamCancel(wire::StreamCancel { stream_id: self.stream_id }));
     }
 
-    /// Takes in the new replies. Every delivery must have a valid certificate.
+    /// Takes in the new replies.
     pub fn poll_replies(&mut self, cluster: &Cluster) -> &mut Self {
         let checker = SignatureChecker::default();
         for (_, time, body) in &cluster.received[self.received_count..] {
@@ -76,7 +76,7 @@ impl Stream {
                 reply::Body::Delivery(message) => {
                     match CertifiedMessage::from_wire(message, cluster.network.roster(), &checker) {
                         Ok(message) => self.delivered_ids.push(message.envelope().id()),
-                        Err(_) => self.invalid_count += 1,
+                        Err(_) => *self.invalid_count.as_mut().expect("every certificate is valid") += 1,
                     }
                 }
                 reply::Body::EpochComplete(reply) => (self.is_complete, self.digest) = (true, reply.digest.into()),

@@ -103,7 +103,7 @@ fn overloaded_store_refuses_explicitly_and_keeps_what_it_signed_for() {
     }
     cluster.run_for(COMMIT_TIME);
     let results = cluster.list_write_results(0);
-    let refused_count = results.iter().filter(|result| result.is_err()).count();
+    let refused_count = results.iter().filter(|&result| *result == Err(RejectionCode::Overloaded)).count();
     assert_eq!(results.len(), 300);
     assert!(refused_count > 0);
     assert_eq!(cluster.list_durable_ids(store).len(), 300 - refused_count);
