@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::seq::SliceRandom;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{
     Ballot, Group, MembershipProof, Rejection, RejectionCode, RelayId, Roster, VALIDATOR_GROUP_SIZE, VoteSet, wire,
@@ -16,6 +17,9 @@ use crate::validator::send_validation;
 /// Each step along the group counts as this much round-trip time. Equally near validators are then always asked in the
 /// same order, which fills their batches.
 const SEAT_DISTANCE: Duration = Duration::from_millis(5);
+/// An attester can delay four votes of five, which would close the coordinator's windows. Above this hedge slack, votes are
+/// slow enough for that, and each attempt draws its attester.
+const FIXED_ATTESTER_MAX_SLACK: Duration = Duration::from_millis(240);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum VoterState {
@@ -136,6 +140,9 @@ impl Voting {
                 self.hedge_time =
                     self.hedge_time.max(Some(context.uptime + context.peers.get_round_trip(*voter) + hedge_slack));
             }
+        }
+        if hedge_slack > FIXED_ATTESTER_MAX_SLACK {
+            asked.shuffle(&mut context.rng);
         }
         if let [nearest, second, ..] = &mut asked[..]
             && self.attester.is_none()

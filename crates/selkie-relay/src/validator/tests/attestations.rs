@@ -170,3 +170,32 @@ fn one_lying_attester_with_slow_pongs_fails_no_attempt() {
     }
     assert_eq!(stored_count, messages.len());
 }
+
+#[test]
+fn one_attester_that_delays_its_attestations_closes_no_window() {
+    let mut cluster = Cluster::start();
+    let make_tag = |id: u16| Tag::from_bytes(&[&TAG[..14], &id.to_le_bytes()].concat()).unwrap();
+    let messages = (0..).map(|id| make_tagged_message(&cluster, EPOCH, id, make_tag(id), b"text"));
+    let validators = list_validators(&cluster, &make_message(&cluster, EPOCH, 0, b"text"));
+    let messages: Vec<_> =
+        messages.filter(|message| list_validators(&cluster, message) == validators).take(800).collect();
+    // The first attester is prompt at first, and then sends everything just before the others would stop waiting.
+    let (held, mut liar, mut frame_count) = (Rc::new(std::cell::RefCell::new(Vec::new())), None, 0);
+    let sink = held.clone();
+    cluster.filter = Box::new(move |from, to, body| {
+        let Body::Validation(wire::ValidationMessage { body: Some(validation) }) = body else { return true };
+        liar = liar.or(matches!(validation, Validation::Attestation(_)).then_some(from));
+        frame_count += usize::from(liar == Some(from));
+        let is_held = liar == Some(from) && frame_count > 50;
+        sink.borrow_mut().extend(is_held.then(|| (from, to, body.clone())));
+        !is_held
+    });
+    let mut delayed = std::collections::VecDeque::from(vec![Vec::new(); 7]);
+    for step in messages.chunks(4).chain([&[][..]; 60]) {
+        publish_within(&mut cluster, &Vec::from_iter(step.iter().map(|message| (message, 0))), Duration::ZERO);
+        cluster.run_for(crate::TICK_INTERVAL);
+        delayed.push_back(held.take());
+        delayed.pop_front().into_iter().flatten().for_each(|(from, to, body)| cluster.send_frame(from, to, body));
+    }
+    assert_eq!(cluster.get_relay(validators[0]).get_counters().accepted_messages, 800);
+}
