@@ -20,30 +20,35 @@ All figures are modelled for `peak.toml`. A message has 4.6 pushes, and a furthe
 | One registration per region | 0.15% | | 2.9 pushes, a hop of 10 ms, and a new role that can lie |
 | The nearest hub with probability 1/4 or 1/2 | 1.44%, 0.53% | 3.44%, 1.73% | The busiest hub does 1.45 or 1.9 times the fanout work |
 | Uniform in the own region and the hub together | 0.32% | 1.20% | 1.87 times |
-| **The same, with a third of the draws in the hub alone** | **0.21%** | **0.91%** | **2.18 times;** 1.65 and 1.29 at the other two |
+| The same, with a third of the draws in the hub alone (`d46e258`) | 0.21% | 0.91% | 2.18 times |
 | The hub alone | 0.08% | 0.51% | 2.8 times |
+| **The own region and the hub, with coordinators at a quarter of the weight** | **0.57%** | **1.80%** | **Coordinators 0.67 to 0.88 times,** other hub relays 2.7 to 3.5 |
 
-Only the chosen one was built. The first assumption was that a fanout abroad must cost latency. But an entry store is next to a
+The first assumption was that a fanout abroad must cost latency. But an entry store is next to a
 coordinator, and the way from there to a remote region passes its nearest hub anyway: from Europe to East Asia is 120 ms with
 a local fanout, and 122 with one in western North America. In a propagation model, p50 and p99 went from 205 and 340 ms to 205 and
 338. Without zones the hubs are the three largest regions, and 313 and 520 ms became 315 and 520.
 
-The uniform pool meets the target for regions. A store also counts messages, and the extra third brings that bound under 1% too.
+Two were built. `d46e258` came first, because it is under 1% with message counts too. It overlooked that the hubs' coordinators limit
+the capacity: at five times the peak they use 93% of a core, and other relays 27%. The chosen rule gives them less delivery work than
+they had without hubs. Excluding them altogether would give the ten other relays of the smallest hub 5.5 times the average.
 
 ## On real processes
 
-`privacy-wide.toml`, one run each on a busy machine, so the latencies show only that nothing large has changed:
+`privacy-wide.toml`, one run each on a busy machine, which makes the latencies unreliable:
 
 | Fanouts | Singled out: audit | Model, same matcher | Two-way guesses | KB per message | Delivery p50, p99 |
 |---|---|---|---|---|---|
 | Own region | 6.89% | 6.85% and 7.26% in two samples | 99% | 34.4 | 274, 438 ms |
-| With hubs | 0.74% | 0.63% | 86% | 34.4 | 272, 422 ms |
+| `d46e258` | 0.74% | 0.63% | 86% | 34.4 | 272, 422 ms |
+| Chosen | 0.72% | 0.87% | 84% | 34.2 | 281, 505 ms, with nearly twice the generator lag |
 
-Among 20 relays nothing changed (2.7% and 2.5%). With 256 channels of one or two subscribers, the few patterns that remain give that much.
+`peak.toml --scale 0.2` on separate machines, with the rule of `d46e258`, gave 0.14 to 0.15% of 28,008 channels in four runs, and the
+model 0.14%. Among 20 relays the hubs gain nothing: 2.7% before and 3.2% after, of 256 channels with one or two subscribers.
 
 ## Left
 
 - The number of fanouts still gives the size of a channel. Only one registration per region would hide that.
-- The hubs are the busiest relays already. Their extra load was not measured at the peak or above it.
+- The chosen rule's load on the hubs is modelled, not measured.
 - A phone outside a hub now also resubscribes when the hub is cut off.
 - Witnesses avoid the phone's region, which tells a listed store a little. The model leaves that out.

@@ -128,6 +128,8 @@ One run each of `privacy.toml` and `privacy-wide.toml`, before fanouts moved to 
 
 Cells make a link two to three times as frequent, and no more certain. The first row also depends on how much of its first epoch a
 run covers. The last row follows the phones per proxy: five among 80 relays. Among 20, few relays are outside the cells, and most phones share them.
+At the peak's load on 80 relays, 150 phones per proxy should give about 92% and 1 in 150. The runs gave 68 to 76% and 1 in 340 to 430,
+so phones there seem to change their proxies more often. The cause was not found.
 
 It is reported as a figure, because as a feature of `unmatchable` it would fail every run. No remedy was built:
 
