@@ -22,6 +22,8 @@ impl RedialPolicy {
     pub(crate) const ARRIVAL: Self = Self { max_count: 48, interval: Duration::from_millis(20) };
     /// For replacing a proxy. All phones of a relay may do that at once, and then more dials help nobody.
     pub(crate) const REPLACEMENT: Self = Self { max_count: 4, interval: Duration::from_millis(200) };
+    /// After a restart of all relays, when the phone competes only with other phones.
+    pub(crate) const NONE: Self = Self { max_count: 0, interval: Duration::ZERO };
 
     /// Returns the first result of `dial` that is not a shed connection, or else the last. Redials overlap, because a
     /// relay sheds a connection only after it has waited for a while.

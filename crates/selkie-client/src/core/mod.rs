@@ -218,8 +218,7 @@ impl ClientCore {
 
     /// Returns how the driver carries out an [`Action::Connect`] at a flooded relay.
     pub(crate) fn get_redial_policy(&self) -> RedialPolicy {
-        let is_arriving = self.online.as_ref().is_some_and(|online| online.proxies.is_arriving(self.context.now));
-        if is_arriving { RedialPolicy::ARRIVAL } else { RedialPolicy::REPLACEMENT }
+        self.online.as_ref().map_or(RedialPolicy::NONE, |online| online.proxies.get_redial_policy(self.context.now))
     }
 
     /// Closes all connections until [`Self::resume`]. Messages can still be queued and read.

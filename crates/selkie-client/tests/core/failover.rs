@@ -145,3 +145,18 @@ fn refusal_for_the_rate_of_a_channel_does_not_hold_back_the_next_message() {
     world.run_for(Duration::from_secs(5));
     assert_eq!(world.list_accepted(&[refused_id]).len(), 1);
 }
+
+#[test]
+fn request_that_replaces_a_lost_one_keeps_its_priority() {
+    for is_proxy_paused in [false, true] {
+        let mut world = World::connect(400, 1);
+        if is_proxy_paused {
+            world.relays.paused.insert(world.get_first_proxy());
+        } else {
+            world.relays.verdicts.push(Verdict::Refuse(RejectionCode::Unreachable));
+        }
+        let id = world.send("hello");
+        world.run_for(Duration::from_secs(1));
+        assert_eq!((world.list_accepted(&[id]).len(), world.relays.low_priority_count), (1, 0));
+    }
+}

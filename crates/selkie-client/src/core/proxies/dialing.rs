@@ -10,6 +10,7 @@ use selkie_protocol::{Group, RelayId, RelayInfo, STORE_GROUP_SIZE, Timestamp};
 use super::{Proxies, Proxy};
 use crate::Result;
 use crate::core::context::Context;
+use crate::redial::RedialPolicy;
 use crate::timing::compute_backoff;
 use crate::view::draw_relay;
 
@@ -87,8 +88,12 @@ impl Proxies {
         };
     }
 
-    pub fn is_arriving(&self, now: Timestamp) -> bool {
-        now < self.arrival_time + ARRIVAL_PERIOD
+    pub(crate) fn get_redial_policy(&self, now: Timestamp) -> RedialPolicy {
+        match &self.outage {
+            _ if now < self.arrival_time + ARRIVAL_PERIOD => RedialPolicy::ARRIVAL,
+            Some(outage) if outage.is_like_restart(now, self.arrival_time + ARRIVAL_PERIOD) => RedialPolicy::NONE,
+            _ => RedialPolicy::REPLACEMENT,
+        }
     }
 
     /// Returns the round trip to the region of `relay`, or zero if that is the phone's own or no view has arrived.

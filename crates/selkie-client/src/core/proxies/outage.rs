@@ -23,6 +23,8 @@ const REGION_FAILURE_COUNT: usize = 3;
 const MAX_LOCAL_OUTAGE_DIALS: u32 = 3;
 /// After such an outage standbys wait this long, so that the relays first admit one connection of every phone.
 const STANDBY_DELAYS: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(12);
+/// By then restarted relays have taken their phones back, and a shed connection points to a flood.
+const RESTART_PERIOD: Duration = Duration::from_secs(30);
 
 pub struct Outage {
     start_time: Timestamp,
@@ -37,6 +39,11 @@ impl Outage {
         }
         let delay = (context.now.duration_since(self.start_time) / 2).clamp(MIN_PAIR_DELAY, max_delay);
         context.now + context.draw_duration(delay / 2..delay)
+    }
+
+    /// Whether the outage began after `min_start_time`, is recent, and has made several relays fail.
+    pub fn is_like_restart(&self, now: Timestamp, min_start_time: Timestamp) -> bool {
+        self.dial_count > MAX_LOCAL_OUTAGE_DIALS && self.start_time >= min_start_time.max(now - RESTART_PERIOD)
     }
 
     fn is_within_pair(&self) -> bool {

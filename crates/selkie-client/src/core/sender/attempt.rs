@@ -93,6 +93,8 @@ pub struct Attempt {
     coordinator_index: usize,
     pub next_send_time: Timestamp,
     failure_count: u32,
+    /// Whether a request has ended as unreachable, and none has replaced it yet.
+    has_lost_request: bool,
     pub no_quorum_count: u32,
     /// Requests that have left and got no confirmed final refusal. Each may still be stored.
     pub unresolved_count: u32,
@@ -113,6 +115,7 @@ impl Attempt {
             coordinator_index: 0,
             next_send_time: Timestamp(0),
             failure_count: 0,
+            has_lost_request: false,
             no_quorum_count: 0,
             unresolved_count: 0,
             suspect_refusal: None,
@@ -235,8 +238,13 @@ impl Attempt {
         if self.requests.len() >= MAX_HEDGED_REQUESTS {
             proxies.cancel_request(context, self.requests.remove(0).id);
         }
+        // A request that replaces a lost one adds no load, and the small windows of retries could not take a failed
+        // relay's messages all at once.
+        let is_replacement = std::mem::take(&mut self.has_lost_request)
+            || self.requests.last().is_some_and(|request| proxies.is_stalled(context.now, request.id));
         let schedule = match turn {
             Turn::First => Schedule::Immediate,
+            Turn::Hedge | Turn::Retry if is_replacement => Schedule::Immediate,
             Turn::Hedge => Schedule::Hedge,
             Turn::Retry | Turn::Paced => Schedule::Retry,
         };
@@ -300,6 +308,7 @@ impl Attempt {
                 self.no_quorum_count += 1;
                 proxies.invalidate_view();
             }
+            RejectionCode::Unreachable => self.has_lost_request = true,
             RejectionCode::WrongRelay | RejectionCode::NotReady => proxies.invalidate_view(),
             code if code == RejectionCode::NullifierUsed || code.retry_class() == RetryClass::Never => {
                 let author_ids: Vec<_> = reply.forwarder.into_iter().chain([reply.target]).collect();
