@@ -1,6 +1,6 @@
 //! Which relays decide a nullifier and store a tag: a pure function of the key and the epoch's roster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use selkie_rln::Nullifier;
@@ -26,6 +26,7 @@ pub struct Roster {
     ring: Vec<Arc<RelayInfo>>,
     /// The members of all cells, one cell after another. Without any, each run of the ring is a cell.
     seats: Vec<Arc<RelayInfo>>,
+    coordinator_ids: BTreeSet<RelayId>,
     positions: BTreeMap<RelayId, usize>,
     hash: Hash,
 }
@@ -57,8 +58,10 @@ impl Roster {
         let seats = layout.map(|layout| layout.place_cells(network_id, epoch, &ring)).unwrap_or_default();
         let public_keys: Vec<u8> = ring.iter().chain(&seats).flat_map(|relay| *relay.public_key.as_bytes()).collect();
         let hash = hash_parts("selkie roster v1", &[&network_id.0, &public_keys]);
+        let coordinators = seats.chunks(VALIDATOR_GROUP_SIZE).flat_map(|cell| cell.iter().take(COORDINATOR_SEATS));
+        let coordinator_ids = coordinators.map(|relay| relay.id).collect();
         let positions = ring.iter().enumerate().map(|(position, relay)| (relay.id, position)).collect();
-        (ring.len() >= MIN_RELAY_COUNT).then_some(Self { ring, seats, positions, hash })
+        (ring.len() >= MIN_RELAY_COUNT).then_some(Self { ring, seats, coordinator_ids, positions, hash })
     }
 
     /// Identifies the network, the ring and the cells. Votes and receipts sign it.
@@ -100,6 +103,11 @@ impl Roster {
     /// Every group of validators.
     pub fn list_cells(&self) -> impl ExactSizeIterator<Item = Group<'_>> {
         (0..self.count_cells()).map(|position| self.get_cell(position))
+    }
+
+    /// Whether `relay_id` has a coordinator's seat, which makes it several times as busy as other relays.
+    pub fn is_coordinator(&self, relay_id: RelayId) -> bool {
+        self.coordinator_ids.contains(&relay_id)
     }
 
     /// The number of relays over which nullifiers spread the first requests.

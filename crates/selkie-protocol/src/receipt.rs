@@ -29,6 +29,13 @@ fn are_receipts_valid(
 }
 
 impl wire::Accepted {
+    /// Whether the receipts have the number and size of valid ones.
+    pub fn is_well_formed(&self) -> bool {
+        const MAX_RECEIPT_BYTES: usize = 340;
+        let is_short = |receipt| prost::Message::encoded_len(receipt) <= MAX_RECEIPT_BYTES;
+        self.receipts.len() == WRITE_QUORUM && self.receipts.iter().all(is_short)
+    }
+
     /// Checks that the receipts are those of [`WRITE_QUORUM`] different stores for `envelope`.
     pub fn verify_receipts(
         &self,

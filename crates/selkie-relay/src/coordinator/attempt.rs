@@ -6,9 +6,10 @@ use std::time::Duration;
 use selkie_protocol::wire::reply;
 use selkie_protocol::{Envelope, MembershipProof, Rejection, RejectionCode, RelayId, Roster, WRITE_QUORUM, wire};
 
+use super::store_order::order_stores;
 use super::voting::Voting;
 use super::window::Priority;
-use super::writing::{Writing, list_stores};
+use super::writing::Writing;
 use crate::context::Context;
 use crate::stream::Responder;
 
@@ -83,11 +84,18 @@ impl Attempt {
     }
 
     /// Starts the vote. `proof` may be that of an earlier attempt for the same message.
-    pub fn handle_proof_verified(&mut self, context: &mut Context, proof: MembershipProof, has_own_vote: bool) {
+    pub fn handle_proof_verified(
+        &mut self,
+        context: &mut Context,
+        proof: MembershipProof,
+        has_own_vote: bool,
+        attempt_count: usize,
+    ) {
         if self.is_verifying() {
             let voting = Voting::new(context, &self.roster, *self.envelope.ballot(), proof, has_own_vote);
-            self.phase = match voting.zip(list_stores(context, self.roster.get_stores(self.envelope.tag().prefix()))) {
-                Some((voting, stores)) => Phase::Voting { voting: voting.into(), stores },
+            let stores = order_stores(context, &self.roster, self.envelope.tag().prefix(), attempt_count);
+            self.phase = match voting.filter(|_| !stores.is_empty()) {
+                Some(voting) => Phase::Voting { voting: voting.into(), stores },
                 None => Phase::Refusing,
             };
         }
@@ -119,7 +127,10 @@ impl Attempt {
         }
         match result {
             wire::write_result::Body::Accepted(accepted) => {
-                if accepted.verify_receipts(&self.envelope, &self.roster, &context.checker).is_err() {
+                // The phone checks the receipts, and repeats its request if they are invalid.
+                let is_first_request = self.priority == Priority::First && self.responders.len() == 1;
+                let is_trusted = is_first_request && accepted.is_well_formed() && !context.needs_spot_check(store);
+                if !is_trusted && accepted.verify_receipts(&self.envelope, &self.roster, &context.checker).is_err() {
                     context.record_lie(store);
                     return writing.record_refusal(store);
                 }

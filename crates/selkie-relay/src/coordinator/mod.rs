@@ -1,6 +1,7 @@
 //! The coordinator: takes a phone's message, collects votes and receipts, and answers the phone.
 
 mod attempt;
+mod store_order;
 mod tag_limiter;
 mod voting;
 mod window;
@@ -132,7 +133,7 @@ impl Coordinator {
     }
 
     pub fn handle_valid_proof(&mut self, context: &mut Context, valid: ValidProof) {
-        let message_id = valid.ballot.compute_message_id();
+        let (message_id, attempt_count) = (valid.ballot.compute_message_id(), self.attempts.len());
         // Forged proofs and replays need no quota, so they must not count toward their channel's rate.
         if let Some(attempt) = self.attempts.get_mut(&message_id)
             && std::mem::take(&mut attempt.has_uncounted_share)
@@ -140,7 +141,7 @@ impl Coordinator {
             self.tag_limiter.record_message(attempt.envelope.tag());
         }
         self.update_attempt(context, message_id, |context, attempt| {
-            attempt.handle_proof_verified(context, valid.proof, valid.will_vote)
+            attempt.handle_proof_verified(context, valid.proof, valid.will_vote, attempt_count)
         });
     }
 

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use rand::RngExt;
 use selkie_protocol::wire::peer_frame::Body;
-use selkie_protocol::{Group, RelayId, WRITE_QUORUM, wire};
+use selkie_protocol::{RelayId, WRITE_QUORUM, wire};
 
 use super::attempt::{Outcome, reject_timeout};
 use crate::context::Context;
@@ -12,20 +11,8 @@ use crate::pacer::WRITE_SLOT;
 use crate::peers::Duty;
 use crate::store::REPLICATION_DEFERRAL;
 
-/// Stores whose round trips differ by less than this share the load at random.
-const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(15);
 /// One entry store that refuses may be lying.
 const MAX_REFUSALS: usize = 2;
-
-/// The stores of `group` that say they write, nearest first and demoted ones last, or `None` if there is none.
-pub fn list_stores(context: &mut Context, group: Group) -> Option<Vec<RelayId>> {
-    let peers = &context.peers;
-    let mut stores: Vec<_> =
-        group.ids().filter(|&id| peers.get_heartbeat(id).is_some_and(|state| state.is_storing)).collect();
-    stores.sort_by_cached_key(|&id| peers.get_round_trip(id) + ROUND_TRIP_TOLERANCE.mul_f32(context.rng.random()));
-    stores.sort_by_key(|&id| context.is_demoted(id, Duty::EntryStore));
-    (!stores.is_empty()).then_some(stores)
-}
 
 pub struct Writing {
     message: wire::CertifiedEnvelope,
@@ -58,9 +45,11 @@ impl Writing {
         for store in [entry_store].into_iter().chain(attester) {
             context.send(store, Body::Write(write.clone()));
         }
-        // The entry store is at most its own distance farther from the others than this relay is.
+        // A store is at most its own distance farther from the others than this relay is.
         let max_round_trip = self.stores.iter().map(|&store| context.peers.get_round_trip(store)).max();
-        let path_time = 2 * context.peers.get_round_trip(entry_store) + max_round_trip.unwrap_or_default();
+        let detour =
+            context.peers.get_round_trip(entry_store) + context.peers.get_round_trip(attester.unwrap_or(entry_store));
+        let path_time = detour + max_round_trip.unwrap_or_default();
         self.hedge_time = Some(context.uptime + path_time + REPLICATION_DEFERRAL + WRITE_SLOT + hedge_slack);
     }
 

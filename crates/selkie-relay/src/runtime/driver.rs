@@ -8,7 +8,7 @@ use selkie_protocol::{Rate, RelayId, RequestKind, TokenBucket};
 use selkie_storage::Storage;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use super::event_loop::set_timeout_delay;
+use super::event_loop::align_wake_ups;
 use super::inbox::{Input, Receivers};
 use super::lanes::Lanes;
 use super::member_credits::CREDIT_PERIOD;
@@ -70,7 +70,6 @@ impl Driver {
             let delay = self.relay.poll_timeout().map(|timeout| timeout.saturating_sub(self.shared.get_uptime()));
             // A later timeout is seen again after the next tick.
             let delay = delay.filter(|&delay| delay < TICK_INTERVAL);
-            set_timeout_delay(delay);
             tokio::select! {
                 biased;
                 _ = ticks.tick() => self.handle_tick(),
@@ -192,6 +191,7 @@ impl Driver {
     }
 
     fn handle_tick(&mut self) {
+        let tick_time = std::time::Instant::now();
         self.handle_event(Event::Tick);
         let uptime = self.shared.get_uptime();
         self.registry.set_network_time(self.relay.get_time(), uptime);
@@ -202,6 +202,7 @@ impl Driver {
         }
         self.update_status();
         if self.is_due(SWEEP_INTERVAL) {
+            align_wake_ups(tick_time, self.relay.get_time());
             self.phones.sweep_phones();
             self.update_metrics();
         }

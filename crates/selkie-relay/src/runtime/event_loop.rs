@@ -9,15 +9,23 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use selkie_protocol::Timestamp;
 use tokio::runtime::{Builder, Runtime};
 
-/// The least time between two wake-ups for sockets. A delivery waits for about eight of them.
-pub(crate) const WAKE_INTERVAL: Duration = Duration::from_millis(4);
-/// Tokio rounds each timer up to this.
-const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+/// The time between two wake-ups for sockets. It divides every slot of [`crate::pacer`], so batches need no others.
+pub(crate) const WAKE_INTERVAL: Duration = Duration::from_millis(5);
+/// The core and Tokio each round a timeout up to a millisecond.
+const TIMER_ROUNDING: Duration = Duration::from_millis(2);
 
 thread_local! {
+    /// Wake-ups are a whole number of intervals after this.
+    static ORIGIN: Cell<Instant> = Cell::new(Instant::now());
     static SLEEP_END_TIME: Cell<Instant> = Cell::new(Instant::now());
+}
+
+fn compute_next_wake_time() -> Instant {
+    let interval_count = ORIGIN.get().elapsed().div_duration_f64(WAKE_INTERVAL).ceil();
+    ORIGIN.get() + WAKE_INTERVAL.mul_f64(interval_count)
 }
 
 /// Builds the current-thread Tokio runtime on which [`run`](super::run) costs the least. While the relay is loaded,
@@ -26,13 +34,11 @@ pub fn build_runtime() -> io::Result<Runtime> {
     Builder::new_current_thread()
         .enable_all()
         .on_thread_park(|| thread::park_timeout(SLEEP_END_TIME.get().saturating_duration_since(Instant::now())))
-        .on_thread_unpark(|| SLEEP_END_TIME.set(Instant::now() + WAKE_INTERVAL))
+        .on_thread_unpark(|| SLEEP_END_TIME.set(compute_next_wake_time()))
         .build()
 }
 
-/// Ends this thread's next sleep in time for a timeout of the core.
-pub(super) fn set_timeout_delay(delay: Option<Duration>) {
-    if let Some(delay) = delay {
-        SLEEP_END_TIME.set(SLEEP_END_TIME.get().min(Instant::now() + delay + TIMER_RESOLUTION));
-    }
+/// Aligns this thread's wake-ups with the slots of the network time, which was `network_time` at `instant`.
+pub(super) fn align_wake_ups(instant: Instant, network_time: Timestamp) {
+    ORIGIN.set(instant + TIMER_ROUNDING - Duration::from_millis(network_time.0 % WAKE_INTERVAL.as_millis() as u64));
 }

@@ -48,6 +48,8 @@ fn run_tasks(lane: Lane, tasks: &flume::Receiver<Task>, shared: &Shared, service
             _ => run_task(),
         };
         _ = shared.inboxes.local.send(result.map_or(Input::TaskPanicked(lane), Input::Completed));
-        event_loop.unpark();
+        if lane != Lane::Messages {
+            event_loop.unpark();
+        }
     }
 }

@@ -40,6 +40,11 @@ impl Receipts {
         Err(Rejection::new(RejectionCode::Overloaded, format!("{MAX_COLLECTIONS} writes wait for receipts")))
     }
 
+    /// Whether `coordinator` already waits for the receipts of `statement`.
+    pub fn is_collecting(&self, statement: &Hash, coordinator: RelayId) -> bool {
+        self.0.get(statement).is_some_and(|collection| collection.coordinators.contains(&coordinator))
+    }
+
     /// Waits for `stores`, given by group index and id, to sign `statement`, and then answers `coordinator`.
     pub fn start_collection(
         &mut self,

@@ -90,9 +90,13 @@ impl Store {
     ) -> Result<(), Rejection> {
         self.sealing.check_open(context, message.envelope().epoch())?;
         self.receipts.check_room()?;
+        let statement = hash_receipt(roster, message.envelope());
+        if self.receipts.is_collecting(&statement, coordinator) {
+            return Ok(());
+        }
         let (own_id, message) = (context.id, message.check(roster, &context.checker)?);
         let notice = self.notifier.push_message(context, &message);
-        let (statement, stores) = (hash_receipt(roster, message.envelope()), list_stores(context, roster, &message));
+        let stores = list_stores(context, roster, &message);
         let write =
             wire::Write { message: Some(message.to_wire()), entry_store: own_id.0, attester: attester.map(|id| id.0) };
         for &(_, store) in stores.iter().filter(|&&(_, id)| id != own_id && Some(id) != attester) {

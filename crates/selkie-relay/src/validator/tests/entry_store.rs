@@ -61,10 +61,16 @@ fn entry_store_that_withholds_refuses_or_forges_receipts_is_replaced() {
         }
         true
     };
-    for falsify in [withhold_writes, refuse, forge_receipts, drop_receipts] {
+    // The phone finds the forged receipts, and the coordinator checks those for its retry.
+    let first_outcomes = [Ok(()), Ok(()), Err(RejectionCode::BadCertificate), Ok(())];
+    for (falsify, first_outcome) in
+        [withhold_writes, refuse, forge_receipts, drop_receipts].into_iter().zip(first_outcomes)
+    {
         let mut cluster = Cluster::start();
         let (message, index) = make_remote_message(&cluster);
         install_liar(&mut cluster, |_, body| Some(RelayId(get_write(body)?.entry_store)), falsify);
+        assert_eq!(publish_within(&mut cluster, &[(&message, index)], FAILOVER_TIME), [first_outcome]);
+        let message = Message { is_low_priority: true, ..message };
         assert_eq!(publish_within(&mut cluster, &[(&message, index)], FAILOVER_TIME), [Ok(())]);
     }
 }
