@@ -110,7 +110,8 @@ fn busiest_relay_lies() {
     let (relay, tampering) = (find_busiest_relay(&network), TamperSettings { seed: 0, excluded_codes: &[] });
     let liar = Liar::new(network.test.network.clone(), network.test.relay_keys[relay].clone().into(), tampering);
     network.misbehaviors.insert(relay, Misbehavior::Lie(liar));
-    assert!(10 * compute_p99(&run_fault(&mut network, 15, |_| {}).concat()) <= 12 * healthy_p99);
+    let p99 = compute_p99(&run_fault(&mut network, 15, |_| {}).concat());
+    assert!(10 * p99 <= 12 * healthy_p99, "p99 = {p99}, healthy_p99 = {healthy_p99}");
 }
 
 #[test]

@@ -163,9 +163,10 @@ impl Attempt {
     pub fn advance(&mut self, context: &mut Context, hedge_slack: Duration) -> Option<Outcome> {
         if let Phase::Voting { voting, .. } = &self.phase
             && let Some(certificate) = voting.votes.build_certificate()
-            && let Phase::Voting { voting, stores } = std::mem::replace(&mut self.phase, Phase::Verifying)
+            && let Phase::Voting { voting, mut stores } = std::mem::replace(&mut self.phase, Phase::Verifying)
         {
             voting.record_late_validators(context, hedge_slack);
+            stores.sort_by_key(|&store| voting.is_awaiting(store));
             let message = wire::CertifiedEnvelope::new(&self.envelope, certificate);
             self.phase =
                 Phase::Writing { voting, writing: Writing::start(context, message, stores, hedge_slack).into() };

@@ -77,6 +77,11 @@ impl Voting {
         self.voters.iter().filter(|(_, state)| *state != VoterState::Unasked).map(|&(id, _)| id).collect()
     }
 
+    /// Whether `relay_id` has been asked and has not answered.
+    pub fn is_awaiting(&self, relay_id: RelayId) -> bool {
+        self.voters.iter().any(|&(id, state)| id == relay_id && matches!(state, VoterState::Asked { .. }))
+    }
+
     /// Counts the answer of a `voter` that has been asked. For a vote, returns how long after its request it came.
     pub fn handle_answer(
         &mut self,

@@ -175,7 +175,8 @@ pub(super) fn wake_relay(model: &mut impl Model, relay: usize) {
 fn run_burst(model: &mut impl Model, relay: usize) {
     let harness = model.get_harness();
     let (now, tick_interval) = (harness.now(), harness.tick_interval);
-    harness.get_process(relay).sleep_end_time = now + harness.wake_interval;
+    let phase_ns = now.as_nanos().checked_rem(harness.wake_interval.as_nanos()).unwrap_or(0);
+    harness.get_process(relay).sleep_end_time = now + harness.wake_interval - Duration::from_nanos(phase_ns as u64);
     for event in harness.get_process(relay).take_burst(now, tick_interval) {
         if let Some(event) = model.intercept_event(relay, event) {
             model.start_work(Work::Event(&event));

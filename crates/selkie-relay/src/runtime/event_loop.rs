@@ -13,7 +13,7 @@ use selkie_protocol::Timestamp;
 use tokio::runtime::{Builder, Runtime};
 
 /// The time between two wake-ups for sockets. It divides every slot of [`crate::pacer`], so batches need no others.
-pub(crate) const WAKE_INTERVAL: Duration = Duration::from_millis(5);
+pub(crate) const WAKE_INTERVAL: Duration = Duration::from_millis(10);
 /// The core and Tokio each round a timeout up to a millisecond.
 const TIMER_ROUNDING: Duration = Duration::from_millis(2);
 

@@ -12,6 +12,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::{Instant, Sleep};
 
 use super::path::{Delay, Path};
+use super::stamp::{StampedStream, WriteTime};
 
 /// The bytes in transit, like a TCP window. Beyond it the sender blocks.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
@@ -22,6 +23,25 @@ const TIMER_ROUNDING: Duration = Duration::from_micros(500);
 
 /// Delays what is read from `stream` as `path` says, and holds it while `is_cut`, as TCP would. Writes pass unchanged.
 pub fn delay_reads(stream: BoxedStream, path: Path, is_cut: impl Fn() -> bool + Send + Unpin + 'static) -> BoxedStream {
+    wrap_stream(stream, path, is_cut, None)
+}
+
+/// The same for one end of a link between relays, where the delay counts from the other end's write.
+pub fn delay_link(stream: BoxedStream, path: Path, is_cut: impl Fn() -> bool + Send + Unpin + 'static) -> BoxedStream {
+    if path.round_trip.is_zero() {
+        return delay_reads(stream, path, is_cut);
+    }
+    let stream = StampedStream::new(stream);
+    let write_time = stream.write_time.clone();
+    wrap_stream(Box::new(stream), path, is_cut, Some(write_time))
+}
+
+fn wrap_stream(
+    stream: BoxedStream,
+    path: Path,
+    is_cut: impl Fn() -> bool + Send + Unpin + 'static,
+    write_time: Option<WriteTime>,
+) -> BoxedStream {
     let (source, writer) = tokio::io::split(stream);
     let timer = Box::pin(tokio::time::sleep(Duration::ZERO));
     let reader = DelayedReader {
@@ -29,6 +49,7 @@ pub fn delay_reads(stream: BoxedStream, path: Path, is_cut: impl Fn() -> bool + 
         path,
         is_cut,
         chunks: VecDeque::new(),
+        write_time,
         last_write: None,
         queued_bytes: 0,
         timer,
@@ -43,6 +64,7 @@ struct DelayedReader<R, F> {
     is_cut: F,
     /// What has been read, and when it arrives. An empty chunk is the end of the stream.
     chunks: VecDeque<(Instant, io::Result<Bytes>)>,
+    write_time: Option<WriteTime>,
     /// When the newest chunk was sent, and its delay.
     last_write: Option<(Instant, Delay)>,
     queued_bytes: usize,
@@ -62,6 +84,7 @@ impl<R: AsyncRead + Unpin, F> DelayedReader<R, F> {
                 self.source = None;
             }
             self.queued_bytes += chunk.len();
+            let now = now - self.write_time.as_ref().map_or(Duration::ZERO, WriteTime::get_age);
             let delay = self.path.draw_delay(chunk.len(), &mut rand::rng());
             if let Some((send_time, last_delay)) = self.last_write.replace((now, delay))
                 && let Some((arrival_time, _)) = self.chunks.back_mut()

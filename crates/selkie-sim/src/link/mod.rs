@@ -2,10 +2,11 @@
 
 mod delay;
 mod path;
+mod stamp;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use delay::delay_reads;
+pub use delay::{delay_link, delay_reads};
 pub use path::{Path, SYN_INTERVAL};
 use serde::{Deserialize, Serialize};
 

@@ -55,7 +55,7 @@ impl Environment for FaultEnvironment {
         let remote = relays.iter().position(|(id, _)| *id == remote_id.0).expect("every relay is in the plan");
         let path = Path::new(network, (relays[remote].1, relays[*local as usize].1));
         let (local, remote, conditions) = (*local, remote as RelayIndex, self.conditions.clone());
-        link::delay_reads(plaintext, path, move || {
+        link::delay_link(plaintext, path, move || {
             conditions.read(|conditions| {
                 let mut partitions = conditions.partitions.values();
                 partitions.any(|cut| cut.is_cut(Node::Relay(remote), Node::Relay(local)))
