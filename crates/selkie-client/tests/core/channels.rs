@@ -78,7 +78,7 @@ fn leaving_stops_the_queued_messages_of_that_channel_only() {
 
 #[test]
 fn phone_that_returns_after_the_retention_reports_the_expired_epochs() {
-    let mut world = World::connect(9, 4);
+    let mut world = World::connect_to_stand_in(9, 4);
     let retention = world.relays.test.network.parameters().retention();
     world.run_for(2 * EPOCH_DURATION);
     world.core.suspend(world.time);

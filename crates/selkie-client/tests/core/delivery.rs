@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use selkie_client::Invite;
+use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::{EPOCH_DURATION, Epoch};
 
 use crate::world::{Costs, World};
@@ -61,7 +62,7 @@ fn idle_subscription_outlives_its_relays() {
 
 #[test]
 fn message_sealed_across_a_partition_arrives_after_the_heal() {
-    let mut world = World::connect(30, 4);
+    let mut world = World::connect_to_stand_in(30, 4);
     world.relays.is_completion_blocked = true;
     let epoch = world.time.epoch();
     world.run_for(4 * EPOCH_DURATION);
@@ -125,7 +126,7 @@ fn catch_up_on_more_known_messages_than_a_request_can_name_downloads_only_the_mi
 
 #[test]
 fn fifty_channels_catch_up_on_a_day_in_few_round_trips() {
-    let mut world = World::new(400, 7, 0);
+    let mut world = World::with_stand_in(TestNetwork::new(400), 7);
     let invites: Vec<_> = (0..49).map(|_| Invite::generate(&mut world.rng)).collect();
     for (index, invite) in invites.iter().enumerate() {
         world.core.join_channel(world.time, &index.to_string(), invite).unwrap();
@@ -153,7 +154,7 @@ fn fifty_channels_catch_up_on_a_day_in_few_round_trips() {
 
 /// Returns a phone with 8 channels that has become idle, with its costs reset.
 fn create_idle_world() -> World {
-    let mut world = World::connect(400, 8);
+    let mut world = World::connect_to_stand_in(400, 8);
     for index in 1..8 {
         world.core.join_channel(world.time, &index.to_string(), &Invite::generate(&mut world.rng)).unwrap();
     }

@@ -149,7 +149,7 @@ fn refusal_for_the_rate_of_a_channel_does_not_hold_back_the_next_message() {
 #[test]
 fn request_that_replaces_a_lost_one_keeps_its_priority() {
     for is_proxy_paused in [false, true] {
-        let mut world = World::connect(400, 1);
+        let mut world = World::connect_to_stand_in(400, 1);
         if is_proxy_paused {
             world.relays.paused.insert(world.get_first_proxy());
         } else {

@@ -26,7 +26,7 @@ fn relay_that_hides_in_every_role_hides_nothing_for_good() {
 
 #[test]
 fn idle_phone_reads_each_withheld_epoch_in_requests_of_its_own() {
-    let mut world = World::connect(400, 2);
+    let mut world = World::connect_to_stand_in(400, 2);
     world.run_for(15 * EPOCH_DURATION);
     let expected: Vec<_> = (0..4).map(|index| index.to_string()).collect();
     for text in &expected {
@@ -42,7 +42,7 @@ fn idle_phone_reads_each_withheld_epoch_in_requests_of_its_own() {
 #[test]
 fn epoch_is_not_complete_without_its_witness() {
     for is_before_seal in [true, false] {
-        let mut world = World::connect(30, 3);
+        let mut world = World::connect_to_stand_in(30, 3);
         let epoch = world.time.epoch();
         let message = world.certify_text(&world.invite.clone(), epoch, "withheld");
         world.relays.store_message(message, false);
@@ -79,7 +79,7 @@ fn no_relay_serves_an_epoch_twice_or_two_neighboring_epochs() {
 
 #[test]
 fn invalid_certificates_displace_no_message_and_cause_few_requests() {
-    let mut world = World::connect(30, 5);
+    let mut world = World::connect_to_stand_in(30, 5);
     world.run_for(30 * SECOND);
     let (epoch, subscribe_count) = (world.time.epoch(), world.relays.subscribes.len());
     let message = world.certify_text(&world.invite.clone(), epoch, "real");

@@ -1,7 +1,9 @@
-//! The client's state machine against a scripted network, in virtual time.
+//! The client's state machine against real relays with scripted lies, in virtual time.
 
+mod backend;
 mod chain;
 mod channels;
+mod cluster;
 mod delivery;
 mod failover;
 mod lying_fanout;
@@ -13,6 +15,7 @@ mod privacy;
 mod quota;
 mod relays;
 mod slow_link;
+mod stand_in;
 mod takeover;
 mod tree_data;
 mod world;

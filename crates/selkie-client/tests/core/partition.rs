@@ -12,7 +12,7 @@ const HEAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A phone at the start of an epoch. In this and the next `epoch_count`, one to three stores of its channel are alive.
 fn cut_off_stores(epoch_count: u64) -> World {
-    let mut world = World::connect(200, 1);
+    let mut world = if epoch_count == 0 { World::connect(200, 1) } else { World::connect_to_stand_in(200, 1) };
     world.run_until(world.time.epoch().end_time());
     let roster = world.relays.test.roster().clone();
     for epoch in world.time.epoch().through((world.time + EPOCH_DURATION * epoch_count as u32).epoch()) {

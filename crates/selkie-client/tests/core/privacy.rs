@@ -53,7 +53,7 @@ fn validators_of_a_message_do_not_depend_on_the_proxies() {
 #[test]
 fn phone_holds_the_proxies_that_its_messages_need_until_it_is_idle() {
     for (relay_count, max_proxy_count) in [(9, 2), (20, 6), (60, 4), (400, 3)] {
-        let mut world = World::connect(relay_count, 6);
+        let mut world = World::connect_to_stand_in(relay_count, 6);
         let proxies = world.relays.proxies.clone();
         assert!(proxies.len() <= max_proxy_count, "{} proxies among {relay_count} relays", proxies.len());
         let ids = world.send_many(60);
@@ -168,7 +168,7 @@ fn fanouts_are_drawn_from_the_own_region_and_the_nearest_hub_and_spare_coordinat
             file.relays.iter_mut().zip(regions).for_each(|(relay, region)| relay.region = region.into());
             file.cells = Some(CellsSection { zones, ..Default::default() });
         });
-        let mut world = World::with_network(test, 3, 0);
+        let mut world = World::with_stand_in(test, 3);
         world.run_for(100 * EPOCH_DURATION);
         let (subscribes, directory) = (&world.relays.subscribes[..100], &world.relays.test.network.genesis);
         let [own_count, hub_count] = ["region-0", "region-1"].map(|region| {

@@ -86,7 +86,7 @@ fn phone_whose_clock_is_five_minutes_off_sends_and_receives() {
 #[test]
 fn prepared_send_takes_one_round_trip_even_across_the_boundary() {
     for offset_s in [30, 59, 119] {
-        let mut world = World::connect(40, 5);
+        let mut world = World::connect_to_stand_in(40, 5);
         world.run_until(world.time.epoch().start_time() + Duration::from_secs(offset_s));
         world.core.prepare(world.time);
         world.run_for(Duration::from_millis(1001));

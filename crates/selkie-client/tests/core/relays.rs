@@ -1,29 +1,25 @@
-//! Everything behind the phone's connections, as one scripted state machine that records what it is sent.
+//! A filter around the relays, which records what the phone sends and tells the scripted lies.
+//!
+//! It has every relay's keys, so it opens each sealed request, and seals it again for its target. It also stands in for
+//! the chain: it answers tree requests, and puts the relays' only root into each proof.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use selkie_client::ConnectionId;
 use selkie_protocol::testing::TestNetwork;
-use selkie_protocol::wire::{self, client_frame, proxy_frame, reply};
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::wire::{self, client_frame, proxy_frame, reply, stream_reply};
 use selkie_protocol::{
-    Envelope, Epoch, Group, MessageId, Rejection, RejectionCode, RelayId, ReplySealer, RequestKind, Tag, TagPrefix,
-    Timestamp, WRITE_QUORUM, compute_epoch_digest, hash_message_ids, open_request,
+    Envelope, Rejection, RejectionCode, RelayId, ReplyOpener, ReplySealer, RequestKind, TagPrefix, Timestamp,
+    WRITE_QUORUM, compute_epoch_digest, hash_message_ids, open_request, seal_request,
 };
-use selkie_rln::MerkleRoot;
+use selkie_rln::{MerkleRoot, UpperTree};
 
+use crate::backend::{Backend, Input, Output, StreamFrame};
 use crate::chain::Chain;
-
-/// After an epoch's seal, stores and fanouts take this long to be complete.
-const COMPLETION_DELAY: Duration = Duration::from_secs(5);
-/// Messages in one reply to a Read.
-const PAGE_MESSAGES: usize = 40;
-/// Ids in one reply to a Read.
-const PAGE_IDS: usize = 8192;
-
-pub type StreamId = (ConnectionId, u64);
 
 /// How a coordinator treats a valid message.
 #[derive(Clone, Copy)]
@@ -48,16 +44,21 @@ pub struct Seen<T> {
 }
 
 struct Stream {
+    proxy: RelayId,
     target: RelayId,
+    /// Toward the phone.
     sealer: ReplySealer,
-    is_held: bool,
-    /// A witness has no tags.
-    subscription: Option<(Epoch, Vec<Tag>)>,
-    witness_prefixes: Vec<TagPrefix>,
+    /// Toward the target, if it has got the request.
+    opener: Option<ReplyOpener>,
+    /// Whether the target's replies are dropped.
+    is_muted: bool,
+    is_fanout: bool,
+    witness_prefix_count: usize,
+    unpushed_envelopes: Vec<Option<wire::Envelope>>,
 }
 
 pub struct Relays {
-    pub test: TestNetwork,
+    pub test: Arc<TestNetwork>,
     pub chain: Chain,
     /// Down, and known to be.
     pub dead: BTreeSet<RelayId>,
@@ -84,18 +85,24 @@ pub struct Relays {
     /// Those of low priority that are no hedges.
     pub retry_count: usize,
     pub proxies: BTreeMap<ConnectionId, RelayId>,
-    pub output: Vec<(ConnectionId, wire::ProxyFrame)>,
-    stored: BTreeMap<(Epoch, TagPrefix), Vec<(MessageId, wire::CertifiedEnvelope)>>,
-    streams: BTreeMap<StreamId, Stream>,
-    held: BTreeMap<StreamId, wire::Forward>,
-    deferred: Vec<(ConnectionId, wire::ProxyFrame)>,
+    /// Frames for the phone. `None` ends the connection.
+    pub output: Vec<(ConnectionId, Option<wire::ProxyFrame>)>,
+    backend: Box<dyn Backend>,
+    /// The value of `dead` that the backend knows.
+    killed: BTreeSet<RelayId>,
+    streams: BTreeMap<u64, Stream>,
     rng: StdRng,
 }
 
+fn replace_root(proof: &mut Option<wire::MembershipProof>) -> MerkleRoot {
+    let empty_root = UpperTree::new().get_root().as_bytes().to_vec().into();
+    MerkleRoot::from_bytes(&std::mem::replace(&mut proof.as_mut().unwrap().root, empty_root)).unwrap()
+}
+
 impl Relays {
-    pub fn new(test: TestNetwork, chain: Chain) -> Self {
+    pub fn new(test: Arc<TestNetwork>, chain: Chain, backend: Box<dyn Backend>) -> Self {
         let (dead, paused, hiding, verdicts, publishes, subscribes, reads) = Default::default();
-        let (proxies, output, stored, streams, held, deferred) = Default::default();
+        let (proxies, output, killed, streams) = Default::default();
         Self {
             test,
             chain,
@@ -117,108 +124,70 @@ impl Relays {
             retry_count: 0,
             proxies,
             output,
-            stored,
+            backend,
+            killed,
             streams,
-            held,
-            deferred,
             rng: StdRng::seed_from_u64(0),
         }
     }
 
-    pub fn handle_frame(&mut self, now: Timestamp, connection_id: ConnectionId, frame: wire::ClientFrame) {
+    pub fn open_connection(&mut self, connection_id: ConnectionId, proxy: RelayId) {
+        self.proxies.insert(connection_id, proxy);
+        self.send_input(Input::Connect(connection_id, proxy));
+    }
+
+    pub fn close_connection(&mut self, connection_id: ConnectionId) {
+        if self.proxies.remove(&connection_id).is_some() {
+            self.send_input(Input::Close(connection_id));
+        }
+    }
+
+    pub fn handle_frame(&mut self, now: Timestamp, connection_id: ConnectionId, mut frame: wire::ClientFrame) {
         if self.proxies.get(&connection_id).is_none_or(|proxy| self.paused.contains(proxy)) {
             return;
         }
         self.chain.advance(&self.test, now);
-        let id = (connection_id, frame.request_id);
-        match frame.body.unwrap() {
-            client_frame::Body::GetView(_) => {
-                self.send_body(id, proxy_frame::Body::View(self.build_view(now, self.proxies[&connection_id])))
-            }
-            client_frame::Body::Admit(_) => self.send_body(id, proxy_frame::Body::Admitted(wire::Admitted {})),
-            client_frame::Body::Keepalive(keepalive) => self.send_body(id, proxy_frame::Body::Keepalive(keepalive)),
-            client_frame::Body::Watch(_) => {}
-            client_frame::Body::Cancel(_) => drop((self.held.remove(&id), self.streams.remove(&id))),
-            client_frame::Body::Forward(forward) if forward.release_time_ms > now.0 => {
-                drop(self.held.insert(id, forward))
-            }
-            client_frame::Body::Forward(forward) => self.forward_request(now, id, &forward),
-            _ => panic!("a phone sends no operator's request"),
+        if let Some(client_frame::Body::Admit(admit)) = &mut frame.body {
+            replace_root(&mut admit.proof);
         }
+        self.send_input(Input::Frame(connection_id, frame));
     }
 
-    /// Releases held requests and completes epochs.
-    pub fn handle_tick(&mut self, now: Timestamp) {
-        for (id, forward) in self.held.extract_if(.., |_, forward| forward.release_time_ms <= now.0).collect::<Vec<_>>()
-        {
-            self.forward_request(now, id, &forward);
-        }
-        for id in self.select_streams(|stream| {
-            stream.subscription.as_ref().is_some_and(|&(epoch, _)| self.is_complete(now, epoch))
-        }) {
-            self.send_reply(id, reply::Body::EpochComplete(wire::EpochComplete { digest: self.compute_digest(id) }));
-        }
+    pub fn send_input(&mut self, input: Input) {
+        self.apply_deaths();
+        self.backend.handle_input(input);
     }
 
-    fn compute_digest(&self, id: StreamId) -> bytes::Bytes {
-        let Stream { target, subscription, witness_prefixes, .. } = &self.streams[&id];
-        let hash_prefix = |&prefix| {
-            let messages = self.list_visible(*target, (subscription.as_ref().unwrap().0, prefix));
-            hash_message_ids(BTreeSet::from_iter(messages.into_iter().map(|(message_id, _)| message_id)))
-        };
-        if witness_prefixes.is_empty() {
-            Default::default()
-        } else {
-            compute_epoch_digest(witness_prefixes.iter().map(hash_prefix))
-        }
-    }
-
-    /// Returns the stored messages of `key`, unless `relay_id` hides them.
-    fn list_visible(&self, relay_id: RelayId, key: (Epoch, TagPrefix)) -> Vec<(MessageId, wire::CertifiedEnvelope)> {
-        self.stored.get(&key).filter(|_| !self.hiding.contains(&relay_id)).cloned().unwrap_or_default()
-    }
-
-    pub fn close_connection(&mut self, connection_id: ConnectionId) {
-        self.proxies.remove(&connection_id);
-        self.held.retain(|id, _| id.0 != connection_id);
-        self.streams.retain(|id, _| id.0 != connection_id);
-    }
-
-    /// Marks `relay_id` as dead, and ends the streams to it.
-    pub fn kill_relay(&mut self, relay_id: RelayId) {
-        self.dead.insert(relay_id);
-        for id in self.select_streams(|stream| stream.target == relay_id) {
-            self.refuse_request(id, RejectionCode::Unreachable);
-        }
-    }
-
-    /// Stores `message`, and pushes it to its subscribers unless `is_pushed` is false.
+    /// Stores `message`. Unless `is_pushed`, no open subscription delivers it.
     pub fn store_message(&mut self, message: wire::CertifiedEnvelope, is_pushed: bool) {
-        let envelope = Envelope::from_wire(message.envelope.clone()).unwrap();
-        let is_subscriber =
-            |(epoch, tags): &(Epoch, Vec<Tag>)| *epoch == envelope.epoch() && tags.contains(&envelope.tag());
-        let is_pushed = |stream: &Stream| is_pushed && !self.hiding.contains(&stream.target);
-        for id in
-            self.select_streams(|stream| is_pushed(stream) && stream.subscription.as_ref().is_some_and(is_subscriber))
-        {
-            self.send_reply(id, reply::Body::Delivery(message.clone()));
+        for stream in self.streams.values_mut().filter(|stream| stream.is_fanout && !is_pushed) {
+            stream.unpushed_envelopes.push(message.envelope.clone());
         }
-        self.stored.entry((envelope.epoch(), envelope.tag().prefix())).or_default().push((envelope.id(), message));
+        self.send_input(Input::Store(message));
     }
 
     /// Sends `message` on every subscription, and stores nothing.
     pub fn push_everywhere(&mut self, message: &wire::CertifiedEnvelope) {
-        for id in self.select_streams(|stream| stream.subscription.is_some() && stream.witness_prefixes.is_empty()) {
+        for id in Vec::from_iter(self.streams.iter().filter(|(_, stream)| stream.is_fanout).map(|(&id, _)| id)) {
             self.send_reply(id, reply::Body::Delivery(message.clone()));
         }
     }
 
-    fn select_streams(&self, is_selected: impl Fn(&Stream) -> bool) -> Vec<StreamId> {
-        self.streams.iter().filter(|(_, stream)| is_selected(stream)).map(|(&id, _)| id).collect()
-    }
-
-    fn is_complete(&self, now: Timestamp, epoch: Epoch) -> bool {
-        !self.is_completion_blocked && now >= epoch.seal_time() + COMPLETION_DELAY
+    /// Runs until there is `output`, or at most until `end_time`, and returns the time.
+    pub fn run_until(&mut self, mut end_time: Timestamp) -> Timestamp {
+        self.apply_deaths();
+        while let (now, outputs) = self.backend.poll_outputs(end_time)
+            && !outputs.is_empty()
+        {
+            for output in outputs {
+                match output {
+                    Output::Phone(connection_id, frame) => self.filter_proxy_frame(now, connection_id, frame),
+                    Output::Stream(frame) => self.filter_stream_frame(now, frame),
+                }
+            }
+            end_time = if self.output.is_empty() { end_time } else { now };
+        }
+        end_time
     }
 
     pub fn build_view(&self, now: Timestamp, proxy: RelayId) -> wire::View {
@@ -235,200 +204,170 @@ impl Relays {
         }
     }
 
-    fn forward_request(&mut self, now: Timestamp, id: StreamId, forward: &wire::Forward) {
-        let target = RelayId(forward.relay_id);
-        if self.dead.contains(&target) {
-            return self.refuse_request(id, RejectionCode::Unreachable);
-        }
-        if self.paused.contains(&target) || self.paused.contains(&self.proxies[&id.0]) {
+    fn apply_deaths(&mut self) {
+        self.dead.difference(&self.killed).for_each(|&relay_id| self.backend.handle_input(Input::Kill(relay_id)));
+        self.killed.difference(&self.dead).for_each(|&relay_id| self.backend.handle_input(Input::Restart(relay_id)));
+        self.killed.clone_from(&self.dead);
+    }
+
+    fn filter_proxy_frame(&mut self, now: Timestamp, connection_id: ConnectionId, mut frame: Option<wire::ProxyFrame>) {
+        let Some(&proxy) = self.proxies.get(&connection_id).filter(|proxy| !self.paused.contains(proxy)) else {
             return;
-        }
-        match forward.kind() {
-            RequestKind::Publish => {
-                self.low_priority_count += usize::from(forward.is_low_priority);
-                self.retry_count += usize::from(forward.is_retry);
-                let seen = self.open_stream(now, id, forward);
-                self.handle_publish(id, seen);
+        };
+        match (frame.as_mut().and_then(|frame| frame.body.as_mut()), self.withholding_proxy) {
+            (Some(proxy_frame::Body::View(view)), _) => *view = self.build_view(now, proxy),
+            (Some(body @ proxy_frame::Body::Reply(_)), Some((liar, code))) if liar == proxy => {
+                let Some(code) = code else { return };
+                *body = proxy_frame::Body::Refusal(Rejection::new(code, "scripted").into());
             }
+            _ => {}
+        }
+        self.output.push((connection_id, frame));
+    }
+
+    fn filter_stream_frame(&mut self, now: Timestamp, mut frame: StreamFrame) {
+        let is_passed = match &mut frame.body {
+            Body::StreamOpen(_) if self.paused.contains(&frame.sender) || self.paused.contains(&frame.receiver) => {
+                false
+            }
+            Body::StreamOpen(open) => {
+                self.filter_request(
+                    &Seen { time: now, proxy: frame.sender, target: frame.receiver, content: () },
+                    open,
+                );
+                self.streams.get(&open.stream_id).is_some_and(|stream| stream.opener.is_some())
+            }
+            Body::StreamReply(reply) => self.filter_reply(reply).is_some(),
+            Body::StreamCancel(cancel) => self.streams.remove(&cancel.stream_id).is_some(),
+            _ => unreachable!("the frame belongs to a stream"),
+        };
+        if is_passed {
+            self.send_input(Input::Stream(frame));
+        }
+    }
+
+    /// Records the request, and either answers it or seals it for its target.
+    fn filter_request(&mut self, route: &Seen<()>, open: &mut wire::StreamOpen) {
+        match open.kind() {
+            RequestKind::Publish => self.filter_publish(route, open),
             RequestKind::Subscribe => {
-                let seen = self.open_stream(now, id, forward);
-                self.handle_subscribe(id, seen);
+                let seen: Seen<wire::Subscribe> = self.open_stream(route, open);
+                let stream = self.reseal_request(open, &seen.content);
+                stream.witness_prefix_count = seen.content.witness_prefixes.len() / TagPrefix::BYTES;
+                stream.is_fanout = stream.witness_prefix_count == 0;
+                if stream.is_fanout { self.subscribes.push(seen) } else { self.witness_requests.push(seen) }
             }
             RequestKind::Read => {
-                let seen = self.open_stream(now, id, forward);
-                self.handle_read(id, seen);
+                let seen: Seen<wire::Read> = self.open_stream(route, open);
+                for prefix in
+                    seen.content.queries.iter().flat_map(|query| TagPrefix::decode_list(&query.prefixes).unwrap())
+                {
+                    assert!(
+                        self.test.roster().get_stores(prefix).contains(seen.target),
+                        "the prefix is another store's"
+                    );
+                }
+                self.reseal_request(open, &seen.content);
+                self.reads.push(seen);
             }
             _ => {
-                let seen = self.open_stream(now, id, forward);
-                self.send_reply(id, reply::Body::Tree(self.chain.answer_request(&self.test, &seen.content)));
+                let seen = self.open_stream(route, open);
+                self.send_reply(
+                    open.stream_id,
+                    reply::Body::Tree(self.chain.answer_request(&self.test, &seen.content)),
+                );
                 self.tree_requests.push(seen);
             }
         }
     }
 
-    fn open_stream<T: prost::Message + Default>(
-        &mut self,
-        time: Timestamp,
-        id: StreamId,
-        forward: &wire::Forward,
-    ) -> Seen<T> {
-        let target = RelayId(forward.relay_id);
-        let (content, sealer) =
-            open_request(self.test.get_keys(target), forward.kind(), &forward.sealed, &mut self.rng).unwrap();
-        self.streams.insert(
-            id,
-            Stream {
-                target,
-                sealer,
-                is_held: forward.release_time_ms > 0,
-                subscription: None,
-                witness_prefixes: Vec::new(),
-            },
-        );
-        Seen { time, proxy: self.proxies[&id.0], target, content }
-    }
-
-    fn handle_publish(&mut self, id: StreamId, Seen { time, proxy, target, content }: Seen<wire::Publish>) {
-        let envelope = Envelope::from_wire(content.envelope).unwrap();
-        let root = MerkleRoot::from_bytes(&content.proof.unwrap().root).unwrap();
+    fn filter_publish(&mut self, route: &Seen<()>, open: &mut wire::StreamOpen) {
+        let Seen { time, proxy, target, content: mut publish } = self.open_stream::<wire::Publish>(route, open);
+        let (envelope, root) =
+            (Envelope::from_wire(publish.envelope.clone()).unwrap(), replace_root(&mut publish.proof));
         let is_second_share = |seen: &Seen<(Envelope, _)>| {
             seen.content.0.ballot().nullifier == envelope.ballot().nullifier && seen.content.0 != envelope
         };
         assert!(!self.publishes.iter().any(is_second_share), "the phone has revealed its secret");
         self.publishes.push(Seen { time, proxy, target, content: (envelope.clone(), root) });
+        self.low_priority_count += usize::from(open.is_low_priority);
+        self.retry_count += usize::from(open.is_retry);
 
-        if let Err(rejection) = envelope.epoch().check_within(&time.open_epochs()) {
-            return self.send_reply(id, reply::Body::Refusal(rejection.into()));
-        }
-        let roster = self.test.roster().clone();
-        let (validators, stores) =
-            (roster.get_validators(&envelope.ballot().nullifier), roster.get_stores(envelope.tag().prefix()));
-        let count_live = |group: Group| group.ids().filter(|id| !self.dead.contains(id)).count();
-        let store_count = count_live(stores).min(WRITE_QUORUM);
-        let has_quorums = count_live(validators) >= validators.vote_quorum() && store_count > 0;
-        let verdict = if has_quorums {
-            self.verdicts.pop().unwrap_or(self.default_verdict)
-        } else {
-            Verdict::Refuse(RejectionCode::NoQuorum)
-        };
-        let verdict = match verdict {
-            _ if self.stale_root == Some(root) => Verdict::Refuse(RejectionCode::StaleRoot),
-            Verdict::AcceptTexts if envelope.payload().len() > 1024 => Verdict::Refuse(RejectionCode::StorageFull),
-            verdict => verdict,
-        };
-        if matches!(verdict, Verdict::Accept | Verdict::AcceptTexts | Verdict::StoreWithoutAnswer) {
-            self.store_message(self.test.certify(envelope.clone()).to_wire(), true);
-        }
-        let receipt_count = match verdict {
-            Verdict::Refuse(code) => {
-                return self.send_reply(id, reply::Body::Refusal(Rejection::new(code, "scripted").into()));
+        let is_open = time.open_epochs().contains(&envelope.epoch());
+        let verdict = if is_open { self.verdicts.pop().unwrap_or(self.default_verdict) } else { Verdict::Accept };
+        let make_refusal = |code| reply::Body::Refusal(Rejection::new(code, "scripted").into());
+        let answer = match verdict {
+            _ if self.stale_root == Some(root) => make_refusal(RejectionCode::StaleRoot),
+            Verdict::Refuse(code) => make_refusal(code),
+            Verdict::AcceptTexts if envelope.payload().len() > 1024 => make_refusal(RejectionCode::StorageFull),
+            Verdict::ForgeAcceptance => reply::Body::Accepted(self.test.sign_receipts(&envelope, WRITE_QUORUM - 1)),
+            Verdict::SignAlone => reply::Body::PartlyStored(wire::PartlyStored {
+                receipts: self.test.sign_receipts(&envelope, 1).receipts,
+            }),
+            Verdict::Accept | Verdict::AcceptTexts | Verdict::StoreWithoutAnswer => {
+                self.reseal_request(open, &publish).is_muted = matches!(verdict, Verdict::StoreWithoutAnswer);
+                return;
             }
-            Verdict::StoreWithoutAnswer => return,
-            Verdict::Accept | Verdict::AcceptTexts => store_count,
-            Verdict::SignAlone => 1,
-            Verdict::ForgeAcceptance => WRITE_QUORUM - 1,
         };
-        let accepted = self.test.sign_receipts(&envelope, receipt_count);
-        if receipt_count == WRITE_QUORUM || matches!(verdict, Verdict::ForgeAcceptance) {
-            self.send_reply(id, reply::Body::Accepted(accepted));
-        } else {
-            self.send_reply(id, reply::Body::PartlyStored(wire::PartlyStored { receipts: accepted.receipts }));
-        }
+        self.send_reply(open.stream_id, answer);
     }
 
-    fn handle_subscribe(&mut self, id: StreamId, seen: Seen<wire::Subscribe>) {
-        let (epoch, tags) = (Epoch(seen.content.epoch), Tag::decode_list(&seen.content.tags).unwrap());
-        if let Err(rejection) = epoch.check_within(&(Epoch(0)..=seen.time.epoch().next())) {
-            return self.send_reply(id, reply::Body::Refusal(rejection.into()));
-        }
-        if !seen.content.witness_prefixes.is_empty() {
-            let stream = self.streams.get_mut(&id).unwrap();
-            stream.witness_prefixes = TagPrefix::decode_list(&seen.content.witness_prefixes).unwrap();
-            stream.subscription = Some((epoch, tags));
-            return self.witness_requests.push(seen);
-        }
-        self.send_reply(id, reply::Body::Subscribed(wire::Subscribed {}));
-        let known_ids = MessageId::decode_list(&seen.content.known_ids).unwrap();
-        tags.iter().for_each(|tag| self.deliver_stored(id, (epoch, tag.prefix()), &known_ids));
-        self.streams.get_mut(&id).unwrap().subscription = Some((epoch, tags));
-        self.subscribes.push(seen);
+    fn open_stream<T: prost::Message + Default>(&mut self, route: &Seen<()>, open: &wire::StreamOpen) -> Seen<T> {
+        let &Seen { time, proxy, target, .. } = route;
+        let (content, sealer) =
+            open_request(self.test.get_keys(target), open.kind(), &open.sealed, &mut self.rng).unwrap();
+        let (opener, is_muted, is_fanout, witness_prefix_count, unpushed_envelopes) = Default::default();
+        let stream =
+            Stream { proxy, target, sealer, opener, is_muted, is_fanout, witness_prefix_count, unpushed_envelopes };
+        self.streams.insert(open.stream_id, stream);
+        Seen { time, proxy, target, content }
     }
 
-    fn handle_read(&mut self, id: StreamId, seen: Seen<wire::Read>) {
-        let known_ids = BTreeSet::from_iter(MessageId::decode_list(&seen.content.known_ids).unwrap());
-        let list_keys = |query: &wire::EpochQuery| {
-            let epoch = Epoch(query.epoch);
-            TagPrefix::decode_list(&query.prefixes).unwrap().into_iter().map(move |prefix| (epoch, prefix))
+    fn reseal_request(&mut self, open: &mut wire::StreamOpen, content: &impl prost::Message) -> &mut Stream {
+        let stream = self.streams.get_mut(&open.stream_id).unwrap();
+        let key = self.test.get_keys(stream.target).sealing_key();
+        let (sealed, opener) = seal_request(&key, open.kind(), content, &mut self.rng).unwrap();
+        (open.sealed, stream.opener) = (sealed, Some(opener));
+        stream
+    }
+
+    /// Applies the lies to a target's reply and seals it for the phone, or returns `None` to drop it.
+    fn filter_reply(&mut self, reply: &mut wire::StreamReply) -> Option<()> {
+        let stream = self.streams.get_mut(&reply.stream_id).filter(|stream| !stream.is_muted)?;
+        let Some(stream_reply::Body::Reply(sealed)) = &mut reply.body else {
+            return self.streams.remove(&reply.stream_id).map(drop);
         };
-        let keys: Vec<_> = seen.content.queries.iter().flat_map(list_keys).collect();
-        let (mut listing, mut complete) = (wire::Listing::default(), vec![0; keys.len().div_ceil(8)]);
-        let (mut ids, mut message_count) = (Vec::new(), 0);
-        let mut first_position = seen.content.cursor.first_chunk().map_or(0, |bytes| usize::from_le_bytes(*bytes));
-        'prefixes: for (index, &(epoch, prefix)) in keys.iter().enumerate() {
-            assert!(self.test.roster().get_stores(prefix).contains(seen.target), "the prefix is another store's");
-            let messages = self.list_visible(seen.target, (epoch, prefix)).into_iter().enumerate();
-            for (position, (message_id, message)) in messages.skip(std::mem::take(&mut first_position)) {
-                if message_count == PAGE_MESSAGES || ids.len() == PAGE_IDS {
-                    (listing.truncated, listing.next_prefix_index) = (true, index as u32);
-                    listing.cursor = position.to_le_bytes().to_vec().into();
-                    break 'prefixes;
-                }
-                ids.push(message_id);
-                listing.prefix_indices.push(index as u32);
-                if !seen.content.ids_only && !known_ids.contains(&message_id) {
-                    self.send_reply(id, reply::Body::Delivery(message));
-                    message_count += 1;
-                }
+        let mut body = stream.opener.as_mut()?.open_reply(&sealed.ciphertext).unwrap();
+        let is_hiding = self.hiding.contains(&stream.target);
+        match &mut body {
+            reply::Body::Delivery(message) if is_hiding || stream.unpushed_envelopes.contains(&message.envelope) => {
+                return None;
             }
-            complete[index / 8] |= u8::from(self.is_complete(seen.time, epoch)) << (index % 8);
+            reply::Body::EpochComplete(_) if self.is_completion_blocked => return None,
+            reply::Body::EpochComplete(complete) if is_hiding && !stream.is_fanout => {
+                complete.digest =
+                    compute_epoch_digest(vec![hash_message_ids(BTreeSet::new()); stream.witness_prefix_count]);
+            }
+            reply::Body::Listing(listing) if self.is_completion_blocked => {
+                listing.complete = vec![0; listing.complete.len()].into()
+            }
+            reply::Body::Listing(listing) if is_hiding => (listing.ids, listing.prefix_indices) = Default::default(),
+            _ => {}
         }
-        let ids = MessageId::encode_list(ids);
-        self.send_reply(id, reply::Body::Listing(wire::Listing { complete: complete.into(), ids, ..listing }));
-        self.reads.push(seen);
+        sealed.ciphertext = stream.sealer.seal_reply(body);
+        if sealed.is_last {
+            self.streams.remove(&reply.stream_id);
+        }
+        Some(())
     }
 
-    fn deliver_stored(&mut self, id: StreamId, key: (Epoch, TagPrefix), known_ids: &[MessageId]) {
-        let messages = self.list_visible(self.streams[&id].target, key);
-        let unknown = messages.into_iter().filter(|(message_id, _)| !known_ids.contains(message_id));
-        unknown.for_each(|(_, message)| self.send_reply(id, reply::Body::Delivery(message)));
-    }
-
-    fn refuse_request(&mut self, id: StreamId, code: RejectionCode) {
-        self.streams.remove(&id);
-        self.send_body(id, proxy_frame::Body::Refusal(Rejection::new(code, "scripted").into()));
-    }
-
-    fn send_reply(&mut self, id: StreamId, body: reply::Body) {
-        let stream = self.streams.get_mut(&id).unwrap();
-        let is_last = !matches!(body, reply::Body::Subscribed(_) | reply::Body::Delivery(_));
-        let is_deferrable =
-            stream.is_held && matches!(body, reply::Body::Subscribed(_) | reply::Body::EpochComplete(_));
-        let body = proxy_frame::Body::Reply(wire::SealedReply {
-            ciphertext: stream.sealer.seal_reply(body),
-            is_last,
-            is_deferrable,
-        });
+    /// Answers in the name of the target.
+    fn send_reply(&mut self, stream_id: u64, body: reply::Body) {
+        let (stream, is_last) = (self.streams.get_mut(&stream_id).unwrap(), !matches!(body, reply::Body::Delivery(_)));
+        let frame = StreamFrame::seal_reply([stream.target, stream.proxy], stream_id, &mut stream.sealer, body);
+        self.send_input(Input::Stream(frame));
         if is_last {
-            self.streams.remove(&id);
-        }
-        if let Some((_, code)) = self.withholding_proxy.filter(|(liar, _)| *liar == self.proxies[&id.0]) {
-            let refusal = code.map(|code| proxy_frame::Body::Refusal(Rejection::new(code, "scripted").into()));
-            return refusal.into_iter().for_each(|refusal| self.send_body(id, refusal));
-        }
-        match is_deferrable {
-            true => self.deferred.push((id.0, wire::ProxyFrame { request_id: id.1, body: Some(body) })),
-            false => self.send_body(id, body),
-        }
-    }
-
-    pub fn send_deferred(&mut self, connection_id: ConnectionId) {
-        self.output.extend(self.deferred.extract_if(.., |(id, _)| *id == connection_id));
-    }
-
-    fn send_body(&mut self, (connection_id, request_id): StreamId, body: proxy_frame::Body) {
-        if !self.paused.contains(&self.proxies[&connection_id]) {
-            self.send_deferred(connection_id);
-            self.output.push((connection_id, wire::ProxyFrame { request_id, body: Some(body) }));
+            self.streams.remove(&stream_id);
         }
     }
 }

@@ -79,7 +79,7 @@ fn outdated_root_from_one_relay_hides_no_takeover() {
 
 #[test]
 fn backup_from_before_a_takeover_receives_at_once_and_takes_over_only_to_send() {
-    let mut world = World::connect(9, 1);
+    let mut world = World::connect_to_stand_in(9, 1);
     let mut backup = world.copy_home();
     world.relays.chain.relocate_member();
     // The backup's admission proofs and its path expire.

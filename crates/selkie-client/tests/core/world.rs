@@ -1,4 +1,4 @@
-//! One phone, its scripted relays, and the event loop between them.
+//! One phone, its relays, and the event loop between them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,9 +16,12 @@ use selkie_protocol::{Envelope, Epoch, RelayId, Timestamp, wire};
 use selkie_rln::{Nullifier, PROOF_BYTES, Proof, PublicInputs, Witness};
 use tempfile::TempDir;
 
+use crate::backend::{Backend, Input};
 use crate::chain::Chain;
+use crate::cluster::Cluster;
 use crate::relays::Relays;
 use crate::slow_link::Link;
+use crate::stand_in::StandIn;
 
 pub const CHANNEL: &str = "friends";
 /// Between the phone and any proxy, in each direction.
@@ -30,7 +33,7 @@ const START_TIME: Timestamp = Timestamp(30_000_000 * 60_000);
 /// Frames and timers that are closer together share one wake-up of the radio.
 const WAKE_UP_LENGTH: Duration = Duration::from_secs(1);
 
-/// The scripted relays verify no proof.
+/// Makes the proofs that the relays accept.
 struct BlankProver;
 
 impl ProofSource for BlankProver {
@@ -84,11 +87,18 @@ pub struct World {
 impl World {
     /// A member of one channel, not yet connected, at the start of an epoch.
     pub fn new(relay_count: usize, seed: u64, clock_skew_ms: i64) -> Self {
-        Self::with_network(TestNetwork::new(relay_count), seed, clock_skew_ms)
+        // The stores would reconcile every earlier epoch of the retention.
+        let test = Arc::new(TestNetwork::with_edit(relay_count, |file| file.first_epoch = START_TIME.epoch().0 - 1));
+        Self::with_backend(Box::new(Cluster::start(test.clone(), START_TIME)), test, seed, clock_skew_ms)
     }
 
-    /// The same in the network `test`.
-    pub fn with_network(test: TestNetwork, seed: u64, clock_skew_ms: i64) -> Self {
+    /// The same with a stand-in for the relays of `test`, whose retention is full of sealed epochs.
+    pub fn with_stand_in(test: TestNetwork, seed: u64) -> Self {
+        let test = Arc::new(test);
+        Self::with_backend(Box::new(StandIn::new(test.clone(), START_TIME)), test, seed, 0)
+    }
+
+    fn with_backend(backend: Box<dyn Backend>, test: Arc<TestNetwork>, seed: u64, clock_skew_ms: i64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let (identity, invite) = (Identity::generate(&mut rng), Invite::generate(&mut rng));
         let environment = Environment {
@@ -102,7 +112,7 @@ impl World {
         core.adopt_identity(now, identity, 0).unwrap();
         core.join_channel(now, CHANNEL, &invite).unwrap();
         let (relays, tasks, costs) =
-            (Relays::new(test, chain), BTreeMap::from([((START_TIME, 0), Task::Tick)]), Costs::default());
+            (Relays::new(test, chain, backend), BTreeMap::from([((START_TIME, 0), Task::Tick)]), Costs::default());
         Self {
             time: START_TIME,
             core,
@@ -121,12 +131,20 @@ impl World {
         }
     }
 
-    /// The same, ten seconds later, with a proxy and a standby.
+    /// Like [`Self::new`], ten seconds later, with a proxy and a standby.
     pub fn connect(relay_count: usize, seed: u64) -> Self {
-        let mut world = Self::new(relay_count, seed, 0);
-        world.run_for(Duration::from_secs(10));
-        assert!(world.core.get_connectivity().is_caught_up);
-        world
+        Self::new(relay_count, seed, 0).wait_until_connected()
+    }
+
+    /// The same with a stand-in for the relays.
+    pub fn connect_to_stand_in(relay_count: usize, seed: u64) -> Self {
+        Self::with_stand_in(TestNetwork::new(relay_count), seed).wait_until_connected()
+    }
+
+    fn wait_until_connected(mut self) -> Self {
+        self.run_for(Duration::from_secs(10));
+        assert!(self.core.get_connectivity().is_caught_up);
+        self
     }
 
     pub fn get_phone_time(&self) -> Timestamp {
@@ -181,7 +199,7 @@ impl World {
     }
 
     pub fn kill_relay(&mut self, relay_id: RelayId) {
-        self.relays.kill_relay(relay_id);
+        self.relays.dead.insert(relay_id);
         for (connection_id, _) in self.relays.proxies.clone().into_iter().filter(|&(_, proxy)| proxy == relay_id) {
             self.end_connection(connection_id);
         }
@@ -234,8 +252,9 @@ impl World {
             let deadline =
                 self.core.get_deadline().map(|deadline| self.time + deadline.duration_since(self.get_phone_time()));
             let task_time = self.tasks.first_key_value().unwrap().0.0;
-            self.time = deadline.unwrap_or(task_time).min(task_time).min(end_time);
+            self.time = self.relays.run_until(deadline.unwrap_or(task_time).min(task_time).min(end_time));
             let task = match deadline {
+                _ if !self.relays.output.is_empty() => continue,
                 _ if self.time == task_time => self.tasks.pop_first().unwrap().1,
                 Some(deadline) if self.time == deadline => Task::Phone(Event::Timeout),
                 _ => return,
@@ -252,13 +271,8 @@ impl World {
                 self.core.handle_event(self.get_phone_time(), event);
             }
             Task::Relay(connection_id, frame) => self.relays.handle_frame(self.time, connection_id, frame),
-            Task::Expiry(connection_id) => {
-                self.relays.send_deferred(connection_id);
-                self.flush();
-                self.end_connection(connection_id);
-            }
+            Task::Expiry(connection_id) => self.relays.send_input(Input::Expire(connection_id)),
             Task::Tick => {
-                self.relays.handle_tick(self.time);
                 self.answer_registry_task();
                 self.schedule(TICK_INTERVAL, Task::Tick);
             }
@@ -278,6 +292,10 @@ impl World {
             self.run_action(action);
         }
         for (connection_id, frame) in std::mem::take(&mut self.relays.output) {
+            let Some(frame) = frame else {
+                self.end_connection(connection_id);
+                continue;
+            };
             self.costs.frame_bytes += frame.encoded_len();
             let delays = self.link.queue_frame(self.time, false, connection_id, frame.encoded_len());
             for delay in self.link.list_packet_delays(delays.clone()) {
@@ -294,7 +312,7 @@ impl World {
             }
             Action::Connect(_, relay) if self.relays.paused.contains(&relay.id) => {}
             Action::Connect(id, relay) => {
-                self.relays.proxies.insert(id, relay.id);
+                self.relays.open_connection(id, relay.id);
                 let expiry_time =
                     Timestamp::from_hour(self.time.hour() + 2) - Duration::from_secs(self.rng.random_range(0..1800));
                 self.schedule(expiry_time.duration_since(self.time), Task::Expiry(id));

@@ -114,8 +114,9 @@ impl<T> Harness<T> {
 
     /// Ticks less often than the runtime, so that a test can skip idle time.
     pub fn set_tick_interval(&mut self, tick_interval: Duration) {
-        self.tick_interval = tick_interval;
-        (0..self.hosts.len()).for_each(|relay| self.schedule_wake_up(relay));
+        if std::mem::replace(&mut self.tick_interval, tick_interval) != tick_interval {
+            (0..self.hosts.len()).for_each(|relay| self.schedule_wake_up(relay));
+        }
     }
 
     /// Adds `event` to the next burst of `relay`, if it is started.

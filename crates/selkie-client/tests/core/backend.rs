@@ -1,0 +1,58 @@
+//! What runs behind the filter of `relays.rs`.
+
+use selkie_client::ConnectionId;
+use selkie_protocol::wire::{self, peer_frame, reply, stream_reply};
+use selkie_protocol::{RelayId, ReplySealer, Timestamp};
+
+/// A frame of a stream between a proxy and its target.
+pub struct StreamFrame {
+    pub sender: RelayId,
+    pub receiver: RelayId,
+    pub body: peer_frame::Body,
+}
+
+impl StreamFrame {
+    pub fn seal_reply(
+        [sender, receiver]: [RelayId; 2],
+        stream_id: u64,
+        sealer: &mut ReplySealer,
+        body: reply::Body,
+    ) -> Self {
+        let is_last = !matches!(body, reply::Body::Subscribed(_) | reply::Body::Delivery(_));
+        let is_deferrable = matches!(body, reply::Body::Subscribed(_) | reply::Body::EpochComplete(_));
+        let sealed = wire::SealedReply { ciphertext: sealer.seal_reply(body), is_last, is_deferrable };
+        let reply =
+            wire::StreamReply { stream_id, body: Some(stream_reply::Body::Reply(sealed)), ..Default::default() };
+        Self { sender, receiver, body: peer_frame::Body::StreamReply(reply) }
+    }
+}
+
+#[allow(clippy::large_enum_variant)]
+pub enum Input {
+    Connect(ConnectionId, RelayId),
+    Frame(ConnectionId, wire::ClientFrame),
+    Close(ConnectionId),
+    /// The connection's admission has ended.
+    Expire(ConnectionId),
+    Stream(StreamFrame),
+    /// Another member's message.
+    Store(wire::CertifiedEnvelope),
+    Kill(RelayId),
+    Restart(RelayId),
+}
+
+#[allow(clippy::large_enum_variant)]
+pub enum Output {
+    /// A frame for the phone, or `None` for the end of the connection.
+    Phone(ConnectionId, Option<wire::ProxyFrame>),
+    /// It reaches its receiver only if it comes back as an input.
+    Stream(StreamFrame),
+}
+
+/// Honest relays between which nothing takes time.
+pub trait Backend {
+    fn handle_input(&mut self, input: Input);
+
+    /// Advances to the next outputs, or to `end_time` if there are none. Returns the time and the outputs.
+    fn poll_outputs(&mut self, end_time: Timestamp) -> (Timestamp, Vec<Output>);
+}
