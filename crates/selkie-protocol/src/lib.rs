@@ -25,6 +25,7 @@ mod receipt;
 mod rejection;
 mod sealing;
 mod signature_checker;
+#[cfg(feature = "testing")]
 pub mod testing;
 mod time;
 mod token_bucket;

@@ -33,5 +33,7 @@ pub use key_file::{KeyFileError, create_secret_file, read_key_file, write_key_fi
 pub use proxy::{ClientAction, ClientEvent, ConnectionId};
 pub use relay::{Relay, RelaySetup};
 pub use runtime::{Environment, RelayStatus, RunError, SystemEnvironment, build_runtime, run};
-pub use store::{compute_sustained_rate, import_complete_epoch, scan_stored_messages};
+#[cfg(any(test, feature = "testing"))]
+pub use store::import_complete_epoch;
+pub use store::{compute_sustained_rate, scan_stored_messages};
 pub use task::{Completion, Lane, ProofVerifier, Services, Task};

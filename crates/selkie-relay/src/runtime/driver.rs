@@ -154,6 +154,12 @@ impl Driver {
         }
     }
 
+    #[cfg(not(feature = "testing"))]
+    fn handle_event(&mut self, event: Event) {
+        self.relay.handle_event(self.shared.read_clocks(), event);
+    }
+
+    #[cfg(feature = "testing")]
     fn handle_event(&mut self, event: Event) {
         let mut extra_actions = Vec::new();
         if let Some(event) = self.shared.environment.intercept_event(event, &mut extra_actions) {
@@ -171,9 +177,9 @@ impl Driver {
     }
 
     fn perform_intercepted_action(&mut self, action: Action) {
-        if let Some(action) = self.shared.environment.intercept_action(action) {
-            self.perform_action(action);
-        }
+        #[cfg(feature = "testing")]
+        let Some(action) = self.shared.environment.intercept_action(action) else { return };
+        self.perform_action(action);
     }
 
     fn perform_action(&mut self, action: Action) {

@@ -7,6 +7,7 @@ use selkie_protocol::{RelayId, Timestamp};
 use selkie_storage::Disk;
 use selkie_transport::BoxedStream;
 
+#[cfg(feature = "testing")]
 use crate::{Action, Event};
 
 /// A relay's state at one tick. It holds nothing about a single member, phone or channel.
@@ -44,11 +45,13 @@ pub trait Environment: Send + Sync + 'static {
     }
 
     /// Sees each event before the relay. It may replace or drop it, and may add actions of its own.
+    #[cfg(feature = "testing")]
     fn intercept_event(&self, event: Event, _extra_actions: &mut Vec<Action>) -> Option<Event> {
         Some(event)
     }
 
     /// Sees each of the relay's actions before it is carried out. It may replace or drop it.
+    #[cfg(feature = "testing")]
     fn intercept_action(&self, action: Action) -> Option<Action> {
         Some(action)
     }

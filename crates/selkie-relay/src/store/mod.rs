@@ -9,6 +9,7 @@ mod completeness;
 mod entry;
 mod fetcher;
 mod holdings;
+#[cfg(any(test, feature = "testing"))]
 mod import;
 mod index;
 mod log;
@@ -43,6 +44,7 @@ pub(crate) use self::capacity::{MAX_PRESSURE, check_room, find_limited_class};
 pub(crate) use self::entry::{Entry, MAX_PAGE_ENTRIES, check_count};
 use self::fetcher::{Fetched, Fetcher, Listing};
 use self::holdings::Holdings;
+#[cfg(any(test, feature = "testing"))]
 pub use self::import::import_complete_epoch;
 pub use self::log::scan_stored_messages;
 pub(crate) use self::lookup::MAX_LIST_PREFIXES;
