@@ -16,7 +16,7 @@ use selkie_sim::world::get_regions;
 
 use crate::Setup;
 use crate::shard::Timer;
-use crate::timeline::{EPOCH_S, PHONE_START_S, WORKLOAD_START_S};
+use crate::timeline::{PHONE_START_S, ROOT_FETCH_S, WORKLOAD_START_S};
 
 /// The app calls `prepare` this long before a send.
 const TYPING_TIME: Duration = Duration::from_secs(2);
@@ -76,8 +76,7 @@ impl<'a> Phones<'a> {
             let mut draw_time =
                 |range: Range<u32>| Duration::from_secs_f64(rng.random_range(range.start.into()..range.end.into()));
             schedule_step(draw_time(PHONE_START_S), phone, Step::Start { channels });
-            // In a short run too, each phone fetches the epoch's root once, and not for its first message.
-            schedule_step(draw_time(EPOCH_S.start..EPOCH_S.start + 30), phone, Step::Prepare);
+            schedule_step(draw_time(ROOT_FETCH_S), phone, Step::Prepare);
         }
         for absence in plan.members.absences.iter().filter(|absence| is_local(&absence.member)) {
             schedule_step(convert_time(absence.start_ms), absence.member, Step::Suspend);

@@ -13,13 +13,14 @@ pub const WORKLOAD_START_S: u32 = 20;
 /// The measured epoch. It has the seal of the previous one, and the subscriptions to the next.
 pub const EPOCH_S: Range<u32> = 40..100;
 pub const END_S: u32 = 105;
-/// A short run's load, and the idle seconds before it, all lie between the first subscriptions to the next epoch and
-/// the fanouts' first registrations for them.
-const SHORT_LOAD_S: Range<u32> = 74..79;
-const SHORT_SAMPLE_S: Range<u32> = 77..79;
-const BASELINE_S: Range<u32> = 72..74;
-/// The load's messages are accepted by the end of these seconds.
-const SHORT_BUSY_S: Range<u32> = 74..80;
+/// Each phone fetches the epoch's root then, so that a short run's messages do not each need a fetch.
+pub const ROOT_FETCH_S: Range<u32> = 40..48;
+/// A short run's load, and the idle seconds before it, precede the seal and the bursts of work that follow it.
+const SHORT_LOAD_S: Range<u32> = 57..62;
+const SHORT_SAMPLE_S: Range<u32> = 59..62;
+const BASELINE_S: Range<u32> = 52..57;
+/// The load's last announcements and listings are over after these seconds.
+const SHORT_BUSY_S: Range<u32> = 57..68;
 
 pub fn get_wall_time(second: u32) -> Timestamp {
     FIRST_EPOCH.next().start_time() + Duration::from_secs(second.into()) - Duration::from_secs(EPOCH_S.start.into())
