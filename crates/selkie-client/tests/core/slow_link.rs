@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use selkie_client::{ConnectionId, Event};
-use selkie_protocol::Timestamp;
+use selkie_protocol::{EPOCH_DURATION, Timestamp};
 
 use crate::world::{ONE_WAY_DELAY, World};
 
@@ -132,4 +132,28 @@ fn wake_replaces_connections_that_have_died_meanwhile() {
     world.publish_text("hello");
     world.run_for(Duration::from_secs(5));
     assert_eq!(world.take_texts(), ["hello"]);
+}
+
+#[test]
+fn catch_up_over_1_mbit_per_s_is_limited_by_the_link_even_after_a_stall() {
+    const MESSAGE_COUNT: usize = 1200;
+    let [expected_bytes, stalled_bytes] = [0, 2000].map(|stall_ms| {
+        let mut world = World::connect(9, 1);
+        world.core.suspend(world.time);
+        (0..MESSAGE_COUNT).for_each(|_| world.publish_text(&"x".repeat(3500)));
+        world.run_for(3 * EPOCH_DURATION);
+        (world.link.bytes_per_ms, world.costs) = (125, Default::default());
+        world.relays.reads.clear();
+        world.core.resume(world.time);
+        while world.relays.reads.is_empty() {
+            world.run_for(ONE_WAY_DELAY);
+        }
+        // Another program's download follows the first page, so the phone asks further stores.
+        let connection_id = *world.relays.proxies.keys().next().unwrap();
+        world.link.queue_frame(world.time, false, connection_id, 125 * stall_ms);
+        world.run_for(Duration::from_secs(55));
+        assert_eq!(world.take_texts().len(), MESSAGE_COUNT, "stall_ms {stall_ms}");
+        world.costs.frame_bytes
+    });
+    assert!(stalled_bytes < expected_bytes * 11 / 10, "{stalled_bytes} bytes, and {expected_bytes} without the stall");
 }

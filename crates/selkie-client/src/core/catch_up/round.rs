@@ -2,6 +2,9 @@
 //!
 //! The first waves each ask one more store per hole and name the ids that have arrived, so each body is downloaded
 //! once. A hole that two stores reported complete is closed. The last wave asks all other stores for the rest.
+//!
+//! A wave that starts while an earlier read is merely slow downloads the same bodies again, which slows both. So a read
+//! that has delivered a duplicate pauses after its page, until the others have ended or stalled.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -58,7 +61,10 @@ pub struct Round {
     wave_deadline: Timestamp,
     queued: VecDeque<Batch>,
     open: BTreeMap<RequestId, Batch>,
+    paused: VecDeque<Batch>,
     resume_time: Timestamp,
+    /// When the last new message arrived.
+    delivery_time: Timestamp,
 }
 
 struct Hole {
@@ -112,7 +118,10 @@ struct Batch {
     is_ids_only: bool,
     preview: Option<Preview>,
     progress_time: Timestamp,
+    request_time: Timestamp,
     refusal_count: u32,
+    /// Whether the current page has a message that the phone had already.
+    has_duplicate: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -169,7 +178,9 @@ impl Round {
             wave_deadline: now,
             queued: VecDeque::new(),
             open: BTreeMap::new(),
+            paused: VecDeque::new(),
             resume_time: now,
+            delivery_time: now,
         }
     }
 
@@ -188,30 +199,36 @@ impl Round {
             }
             !is_expired
         });
-        while self.queued.is_empty() && self.wave_count <= NARROW_WAVE_COUNT {
+        self.paused.retain(|batch| batch.is_needed(&self.holes));
+        while self.queued.is_empty() && self.has_further_reads() {
             if let Some(&late_id) = self.open.keys().next() {
                 if !context.is_timed_out(self.wave_deadline + 2 * view.get_longest_round_trip()) {
                     return true;
                 }
                 proxies.probe_request_proxy(context, late_id);
             }
-            self.plan_wave(context, proxies, view);
+            match self.paused.pop_front() {
+                Some(batch) => self.queued.push_back(Batch { progress_time: context.now, ..batch }),
+                None => self.plan_wave(context, proxies, view),
+            }
         }
         while self.open.len() < MAX_OPEN_READS && !self.queued.is_empty() && context.is_due(self.resume_time) {
             let batch = self.queued.pop_front().expect("the queue is not empty");
             self.send_batch(context, proxies, mailbox, batch);
             context.wake_at(self.wave_deadline);
         }
-        let is_needed = |batch: &Batch| {
-            batch.entries.iter().filter_map(|entry| entry.hole_index).any(|index| !self.holes[index].is_closed)
-        };
-        if self.queued.is_empty() && self.wave_count > NARROW_WAVE_COUNT && !self.open.values().any(is_needed) {
+        let is_needed = |batch: &Batch| batch.is_needed(&self.holes);
+        if self.queued.is_empty() && !self.has_further_reads() && !self.open.values().any(is_needed) {
             for &request_id in self.open.keys() {
                 proxies.cancel_request(context, request_id);
             }
             return false;
         }
         true
+    }
+
+    fn has_further_reads(&self) -> bool {
+        self.wave_count <= NARROW_WAVE_COUNT || !self.paused.is_empty()
     }
 
     pub fn has_open_holes(&self) -> bool {
@@ -302,7 +319,7 @@ impl Round {
             prefixes: TagPrefix::encode_list(entries.iter().map(|entry| entry.prefix)),
         });
         let known_ids = self.select_known_ids(mailbox, &batch);
-        batch.is_ids_only = known_ids.is_none();
+        (batch.is_ids_only, batch.request_time) = (known_ids.is_none(), context.now);
         let request = wire::Read {
             queries: queries.collect(),
             ids_only: batch.is_ids_only,
@@ -356,12 +373,13 @@ impl Round {
             .entries
             .binary_search_by_key(&key, |entry| (entry.epoch, entry.prefix))
             .map_err(|_| reject_unexpected_reply())?;
-        if batch.entries[entry]
-            .hole_index
-            .is_some_and(|index| mailbox.accept_message(self.holes[index].channel_id, &message))
-        {
+        let Some(hole_index) = batch.entries[entry].hole_index else { return Ok(()) };
+        if mailbox.accept_message(self.holes[hole_index].channel_id, &message) {
             batch.progress_time = context.now;
             self.wave_deadline = self.wave_deadline.max(context.now + WAVE_MARGIN);
+            self.delivery_time = context.now;
+        } else {
+            batch.has_duplicate = true;
         }
         Ok(())
     }
@@ -398,12 +416,20 @@ impl Round {
             final_count > 0 || (!listing.cursor.is_empty() && context.now < batch.progress_time + READ_TIMEOUT);
         if !batch.entries.is_empty() && is_advancing {
             batch.cursor = listing.cursor.clone();
-            self.queued.push_front(batch);
+            // A pause renews the batch's timeout, so it needs a new message too, which a lying store cannot make up.
+            match std::mem::take(&mut batch.has_duplicate) && self.delivery_time > batch.request_time {
+                true => self.paused.push_back(batch),
+                false => self.queued.push_front(batch),
+            }
         }
     }
 }
 
 impl Batch {
+    fn is_needed(&self, holes: &[Hole]) -> bool {
+        self.entries.iter().filter_map(|entry| entry.hole_index).any(|index| !holes[index].is_closed)
+    }
+
     /// Pads `entries` with random prefixes of the same store and epochs, to a number with three significant bits.
     fn new(context: &mut Context, view: &NetworkView, store: &Arc<RelayInfo>, entries: &[Entry]) -> Self {
         let padded_count = entries.len().next_multiple_of((entries.len().next_power_of_two() / 8).max(4));
@@ -424,7 +450,9 @@ impl Batch {
             is_ids_only: false,
             preview: None,
             progress_time: context.now,
+            request_time: context.now,
             refusal_count: 0,
+            has_duplicate: false,
         }
     }
 }
