@@ -45,7 +45,7 @@ about ten hours for a rolling upgrade of 400.
 
 Nine real relays on a busy machine took 108 messages of 64 KiB (7.1 MB), and every connection was then limited to 1 Mbit/s. One
 volunteer was stopped, and the other eight were wiped in turn. The check passed 60 to 109 s after each wipe, always with all bytes
-back. A returning phone read only 29 messages in 150 s over those links, for a cause that we have not traced, and the other 79 in
+back. A returning phone read only 29 messages in 150 s over those links, as [slow-links.md](slow-links.md) examines, and the other 79 in
 1 s without the limit.
 
 A false backlog cannot be told from a true one, and tolerating one backlog would pass every wiped relay. The operator decides,

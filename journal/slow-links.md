@@ -29,6 +29,24 @@ includes the download of the phone's own message, behind which the receipts wait
 | Fast, 2.2 s | 8.9 s | 11.4 s | 4.7 s | 68 KB |
 | 8 KB/s, 2.2 s | 10.1 s | 11.5 s | 21.4 s | 69 KB |
 
+## Catch-up of large messages
+
+A store's first message is invisible to the phone until it has reached the proxy. If that takes over 700 ms, the next wave starts, and
+both reads then downloaded the same pages. A read that has delivered a duplicate now pauses until the others end or stall. With scripted
+relays, 108 messages of 64 KiB over 1 Mbit/s took 7.2 MB; after one stall of 2 s they took 9.3 MB before, and 7.7 MB now. After 5 s all seven
+stores have been asked, and both versions take 9.0 MB.
+
+On nine real relays and a busy machine, with every connection limited to 1 Mbit/s, those messages need 57 s of the link:
+
+| Reader | Before | Now |
+|---|---|---|
+| One phone, after the seal, one run | 63 s | 83 s |
+| Six phones at once, three of each version: messages after 130 s | 108, 71, 46 | 107, 106, 86 |
+| One phone, before the seal | 84 messages after 130 s, with 117 MB between all sockets | Not run |
+
+These runs are too few to show a gain. The last row is open. By the source, a fanout asks another store for the same messages after 500 ms, while a
+page takes 2 s on such links, so all seven stores send each page.
+
 ## What failed first
 
 - The first probe shares a TLS record with the upload. Records of 1,400 bytes and 250 ms for a packet still sent 136 KB in

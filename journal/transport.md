@@ -47,6 +47,9 @@ gives the delay beyond propagation, in ms, at a round trip of 150 ms.
 - **A minimum RTO of 20 ms** repeated 1.1 packets per 100 frames without any loss when the remote had default settings, against 0.1 for 50 ms.
   The empty frame doubles a quiet link's packets for 17 ms. We kept neither.
 
+On 80 relays with real delays and no loss, p99 was 431 ms before these options, against 443 ms with injected delays: that
+run no longer showed the gap. A later build with the options, and other changes, gave 423 and 424 ms.
+
 What remains under loss is one round trip for the lost frame and all frames behind it: 16% of a busy link's frames wait for over 20 ms
 at 1% loss. No socket option changes that. Unordered delivery or redundancy between relays would, and was not built.
 
