@@ -45,10 +45,25 @@ every reachable store every 5 to 10 s, with one more epoch each minute.
 The second also fixed a late delivery. A round used the view of the round before it, so a phone could need two retries to
 notice the heal: seed 26 of `selkie-dst --zone-cut` missed the 10 s.
 
+## Results
+
+One run each, with simulated proofs. The runs on one machine used a debug build at a load average of about 100. Those after the
+change to catch-up also had a higher scheduling priority and the faster failover, so the gain is not that change's alone.
+
+| Run | Result |
+|---|---|
+| `zone-cuts.toml`, 80 relays on a cluster | 21,657 of 25,173 cut-off deliveries within 2 s (86%). Each backlog took about 4 s, at an unchanged median for new messages. No violation |
+| The same on 24 relays and one machine | 7,191 of 7,831 (92%). The backlogs took 7 and 16 s. No violation |
+| `partition.toml`, 9 relays | No violation, and the slowest registration took 3.8 s. Before the change to catch-up, 12 of 99 missed P1, by up to 5.4 s |
+| `selkie-dst --zone-cut`, seeds 2 to 33 | 1,532 of 1,533 deliveries with a usable id and a store within 2 s, all 895 catch-ups, and all 1,536 deliveries within 10 s of the heal |
+
+The late delivery (seed 15) was sent 2 s into the cut. In earlier traces of such seeds, the phone took 1 to 4 s to reach a proxy on its side.
+Seed 28 exposed a gap in the oracle: it saw certificates only in writes, and a coordinator that is the only store sends none.
+
 ## The backlog
 
 On real relays a vote arrives 25 to 40 ms later than the fastest at half of the capacity, because it waits for the slots of two
-batches. The retries' window had a target of 35 ms, and stayed at 8 to 10 attempts. A backlog drained at 51 to 52% of the best rate.
+batches. The retries' window had a target of 35 ms, and stayed at 8 to 10 attempts. A backlog drained at about half of the best rate.
 
 Runs of `overload.toml` with other settings were useless on the busy machine: one lost three quarters of its rate to a starved
 generator. The table is therefore from a **model**: nine real relay state machines and 600 phones in virtual time, where a relay
@@ -70,6 +85,10 @@ A backoff of 4 s sends more requests under a lasting overload than the client's 
 wake-up interval and no gain from larger batches, which is why 35 ms looks better here than on real relays.
 **Missed:** no setting leaves new messages their latency. They share queues with the retries, and pay about 30%.
 
+**Missed on real relays too.** `overload.toml --scale 0.4` accepted 1,616 per second under the load, or 96% of its best 10 s. But in the
+next periods of 5 s it drained at 65%, 49% and 23% of that best. The cause was not measured; the machine's other processes delay votes too.
+
 Concentrated coordinators need no other window. One of 150 has about 60 attempts under way at the peak and 300 at five times the
 peak, against a margin of 128 and a maximum of 2,048. A larger minimum only costs latency, as above. The tag limiter divides by the
 number of coordinators. On 80 real relays, 20,000 offered messages per second gave 16,700 accepted, or 92% of the best 10 s.
+That run preceded these changes and the faster failover. One with both fell to 2,200 per second, with slow reconnections.
