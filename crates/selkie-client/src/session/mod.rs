@@ -69,6 +69,8 @@ impl Session {
     }
 
     /// Tries the relays of `avoided_ids` last, and takes an isolated relay only if no other answers.
+    ///
+    /// A region's relays fail together, so after two attempts in the environment's region the order is round-robin.
     pub(crate) async fn connect_among(
         environment: &Environment,
         directory: &Directory,
@@ -76,16 +78,18 @@ impl Session {
         avoided_ids: &[RelayId],
     ) -> Result<Self> {
         let epoch = environment.clock.get_time().epoch();
-        let (mut attempts, mut tried_ids) = (JoinSet::new(), Vec::new());
+        let (mut attempts, mut tried) = (JoinSet::new(), Vec::<Arc<RelayInfo>>::new());
         let (mut last_error, mut isolated_session) = (Error::Timeout(REQUEST_TIMEOUT), None);
         loop {
             let rank = |relay: &RelayInfo| {
-                let is_allowed = tried_ids.len() < MAX_CONNECT_ATTEMPTS && !tried_ids.contains(&relay.id);
-                is_allowed
-                    .then(|| (avoided_ids.contains(&relay.id), environment.region.as_ref() != Some(&relay.region)))
+                let is_allowed = tried.len() < MAX_CONNECT_ATTEMPTS && tried.iter().all(|other| other.id != relay.id);
+                let is_home = environment.region.as_ref() == Some(&relay.region);
+                let attempt_count = tried.iter().filter(|other| other.region == relay.region).count();
+                let round = attempt_count.saturating_sub(is_home.into());
+                is_allowed.then(|| (avoided_ids.contains(&relay.id), round, !is_home))
             };
             if let Some(relay) = draw_relay(directory, epoch, &mut rand::rng(), rank) {
-                tried_ids.push(relay.id);
+                tried.push(relay.clone());
                 let (environment, downloads) = (environment.clone(), downloads.clone());
                 attempts.spawn(async move { Self::connect_with(&environment, relay, downloads).await });
             }
@@ -279,5 +283,43 @@ impl Session {
 
     fn lock_view(&self) -> MutexGuard<'_, (NetworkView, ClockOffset)> {
         self.view.lock().expect("no panic occurs while the view is locked")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+    use crate::environment::{DialFuture, Dialer};
+
+    #[derive(Default)]
+    struct RefusingDialer(Mutex<Vec<RelayId>>);
+
+    impl Dialer for RefusingDialer {
+        fn dial(&self, relay_id: RelayId, _: &str) -> DialFuture {
+            self.0.lock().unwrap().push(relay_id);
+            Box::pin(async { Err(io::ErrorKind::ConnectionRefused.into()) })
+        }
+    }
+
+    #[tokio::test]
+    async fn connection_attempts_leave_a_large_region_that_is_down() {
+        let (test, dialer) = (TestNetwork::new(3 * (MAX_CONNECT_ATTEMPTS + 1)), Arc::new(RefusingDialer::default()));
+        let environment = Environment {
+            dialer: dialer.clone(),
+            region: Some("region-1".into()),
+            ..Environment::new(test.network.clone())
+        };
+        assert!(Session::connect_any(&environment).await.is_err());
+
+        let mut dialed_ids = dialer.0.lock().unwrap().clone();
+        dialed_ids.dedup();
+        let get_region = |&relay_id| test.network.genesis.get_relay(relay_id).unwrap().region.as_str();
+        let mut regions: Vec<_> = dialed_ids.iter().take(4).map(get_region).collect();
+        regions[2..].sort_unstable();
+        assert_eq!(regions, ["region-1", "region-1", "region-0", "region-2"]);
     }
 }
