@@ -276,12 +276,12 @@ impl Follower {
     /// Asks the claimant that was asked longest ago. A peer that always claims a greater height and delivers nothing
     /// is therefore asked last.
     fn fetch_updates(&mut self, context: &mut Context) {
-        let mut claimants: Vec<_> = list_peers_above(context, self.get_height()).collect();
+        let mut claimants: Vec<_> = context.peers.list_above(self.get_height()).collect();
         if claimants.is_empty() {
             self.fetch_time = None;
             return;
         }
-        let is_far_behind = self.ledger.is_none() || list_peers_above(context, self.get_height() + 1).next().is_some();
+        let is_far_behind = self.ledger.is_none() || context.peers.list_above(self.get_height() + 1).next().is_some();
         let first_delay = if is_far_behind { Duration::ZERO } else { FETCH_INTERVAL };
         if context.uptime >= *self.fetch_time.get_or_insert(context.uptime + first_delay) {
             self.fetch_time = None;
@@ -340,11 +340,6 @@ impl Follower {
     fn get_gap_height(&self) -> Option<u64> {
         self.ledger()?.history.get_gap_height()
     }
-}
-
-/// The reachable peers whose last heartbeat claims a height above `height`.
-pub fn list_peers_above(context: &Context, height: u64) -> impl Iterator<Item = RelayId> {
-    context.peers.list_heartbeats().filter(move |(_, heartbeat)| heartbeat.chain_height > height).map(|(peer, _)| peer)
 }
 
 /// Decodes a checkpoint without verifying it.

@@ -32,7 +32,7 @@ use selkie_storage::{Storage, StorageError};
 use self::blocklist::{Blocklist, HashedBatch, OffenderId};
 use self::bucket_cache::BucketLeaves;
 use self::evidence_pool::EvidencePool;
-use self::follower::{Follower, list_peers_above};
+use self::follower::Follower;
 use self::gateway::Gateway;
 use self::ledger::Ledger;
 use self::peer_budget::PeerBudgets;
@@ -253,8 +253,8 @@ impl Chain {
     /// Heights in heartbeats are unproven, so it takes over a third of the reachable peers to hold a relay back. Liars
     /// are at most one in a group of seven.
     fn compute_is_caught_up(&self, context: &Context) -> bool {
-        let peer_count = context.peers.list_reachable().count();
-        let is_behind = |height| list_peers_above(context, height).count() > (peer_count / 3).max(1);
+        let peer_count = context.peers.count_reachable();
+        let is_behind = |height| context.peers.list_above(height).count() > (peer_count / 3).max(1);
         if self.is_caught_up {
             !is_behind(self.get_height() + MAX_LAG_HEIGHT)
         } else {

@@ -5,10 +5,10 @@
 
 mod lateness;
 mod peer;
+mod table;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
@@ -22,6 +22,7 @@ use self::peer::{
     ANSWER_DELAY, Capabilities, MONITOR_INTERVAL, NEIGHBOR_INTERVAL, PROBE_INTERVAL, Peer, REFRESH_INTERVAL,
     UNKNOWN_ROUND_TRIP,
 };
+use self::table::PeerTable;
 use crate::clock::ClockSample;
 
 /// A relay monitors this many reachable relays: those whose ids follow its own.
@@ -60,7 +61,11 @@ pub(crate) struct Peers {
     own_id: RelayId,
     /// What this relay says about itself.
     pub own_heartbeat: wire::Heartbeat,
-    linked: BTreeMap<RelayId, Peer>,
+    linked: PeerTable,
+    /// Those of `own_heartbeat` at the last tick.
+    capabilities: Capabilities,
+    /// The last peer that had its turn for an idle ping, and the time of that turn.
+    idle_turn: (RelayId, Duration),
     /// Peers and sequence numbers of the pings to send.
     due_pings: Vec<(RelayId, u64)>,
     /// Draws sequence numbers. A peer that could predict one could answer early, and seem near.
@@ -76,7 +81,9 @@ impl Peers {
         Self {
             own_id,
             own_heartbeat: wire::Heartbeat::default(),
-            linked: BTreeMap::new(),
+            linked: PeerTable::default(),
+            capabilities: Capabilities::default(),
+            idle_turn: (own_id, Duration::ZERO),
             due_pings: Vec::new(),
             rng,
             unreported_ids: Vec::new(),
@@ -107,9 +114,14 @@ impl Peers {
         self.linked.iter().filter(|(_, peer)| peer.is_reachable).map(|(&relay_id, _)| relay_id)
     }
 
-    /// The other relays that answer pings, with their last heartbeats.
-    pub fn list_heartbeats(&self) -> impl Iterator<Item = (RelayId, &wire::Heartbeat)> {
-        self.linked.iter().filter(|(_, peer)| peer.is_reachable).map(|(&relay_id, peer)| (relay_id, &peer.heartbeat))
+    /// The number of other relays that answer pings.
+    pub fn count_reachable(&self) -> usize {
+        self.linked.list_heights().len()
+    }
+
+    /// The reachable peers whose last heartbeat claims a chain height above `height`.
+    pub fn list_above(&self, height: u64) -> impl Iterator<Item = RelayId> {
+        self.linked.list_heights().map_while(move |(peer_height, relay_id)| (peer_height > height).then_some(relay_id))
     }
 
     /// The last heartbeat of `relay_id`, if it is reachable.
@@ -133,40 +145,33 @@ impl Peers {
     }
 
     pub fn handle_link_up(&mut self, relay_id: RelayId, uptime: Duration) {
-        self.linked.insert(relay_id, Peer::default());
+        self.linked.insert_peer(relay_id);
         self.start_ping(relay_id, uptime);
     }
 
     pub fn handle_link_down(&mut self, relay_id: RelayId) {
-        self.linked.remove(&relay_id);
+        self.linked.remove_peer(relay_id);
     }
 
     /// Notes a frame for `relay_id`, and returns whether there is a link to carry it.
     pub fn record_send(&mut self, relay_id: RelayId, body: &Body, uptime: Duration) -> bool {
-        let Some(peer) = self.linked.get_mut(&relay_id) else { return false };
-        if is_request(relay_id, body) {
-            peer.request_time.get_or_insert(uptime);
-        }
-        true
+        let request_time = is_request(relay_id, body).then_some(uptime);
+        self.linked.update_peer(relay_id, |peer| peer.request_time = peer.request_time.or(request_time)).is_some()
     }
 
     pub fn record_frame(&mut self, relay_id: RelayId) {
-        if let Some(peer) = self.linked.get_mut(&relay_id) {
-            peer.record_frame();
-        }
+        self.linked.update_peer(relay_id, Peer::record_frame);
     }
 
     /// The caller answers with `own_heartbeat`.
     pub fn handle_ping(&mut self, relay_id: RelayId, heartbeat: wire::Heartbeat) {
-        if let Some(peer) = self.linked.get_mut(&relay_id) {
-            (peer.heartbeat, peer.sent_capabilities) = (heartbeat, Capabilities::from(&self.own_heartbeat));
-        }
+        let capabilities = Capabilities::from(&self.own_heartbeat);
+        self.linked.update_peer(relay_id, |peer| (peer.heartbeat, peer.sent_capabilities) = (heartbeat, capabilities));
     }
 
     pub fn handle_pong(&mut self, relay_id: RelayId, heartbeat: wire::Heartbeat, uptime: Duration) {
-        let Some(peer) = self.linked.get_mut(&relay_id) else { return };
-        let has_time_jumped = peer.handle_pong(relay_id, heartbeat, uptime);
-        if has_time_jumped {
+        let has_time_jumped = self.linked.update_peer(relay_id, |peer| peer.handle_pong(relay_id, heartbeat, uptime));
+        if has_time_jumped == Some(true) {
             self.request_pings(REFRESH_INTERVAL);
         }
     }
@@ -174,9 +179,9 @@ impl Peers {
     /// Pings the relays that `reporter` has lost.
     pub fn handle_report(&mut self, reporter: RelayId, report: &wire::FailureReport) {
         let (uptime, relay_count) = (self.last_tick_time, report.relay_ids.len());
-        if self.linked.get_mut(&reporter).is_some_and(|peer| peer.take_report_budget(uptime, relay_count)) {
+        if self.linked.update_peer(reporter, |peer| peer.take_report_budget(uptime, relay_count)) == Some(true) {
             for &relay_id in &report.relay_ids {
-                self.linked.entry(RelayId(relay_id)).and_modify(|peer| peer.record_report(reporter));
+                self.linked.update_peer(RelayId(relay_id), |peer| peer.record_report(reporter));
             }
         }
     }
@@ -190,33 +195,25 @@ impl Peers {
         is_near: impl Fn(RelayId) -> bool,
     ) -> Vec<RelayId> {
         let tick_gap = (uptime - std::mem::replace(&mut self.last_tick_time, uptime)).min(MAX_TICK_GAP);
-        let (monitored, idle_interval) = (self.list_monitored(is_near), self.get_idle_interval());
-        let capabilities = Capabilities::from(&self.own_heartbeat);
-        let max_height = self.own_heartbeat.chain_height + MAX_HEIGHT_LEAD;
-        let (mut to_ping, mut unreachable, mut leading_count) = (Vec::new(), Vec::new(), 0);
-        for (&relay_id, peer) in &mut self.linked {
-            if peer.advance_ping(tick_gap) {
-                unreachable.push(relay_id);
+        self.request_routine_pings(uptime);
+        let (monitored, mut unreachable) = (self.list_monitored(is_near), Vec::new());
+        let mut relay_ids =
+            Vec::from_iter(self.linked.list_pending().chain(neighbors.iter().chain(&monitored).copied()));
+        relay_ids.sort();
+        relay_ids.dedup();
+        for relay_id in relay_ids {
+            let neighbor_interval = neighbors.binary_search(&relay_id).is_ok().then_some(NEIGHBOR_INTERVAL);
+            let interval = neighbor_interval.or(monitored.contains(&relay_id).then_some(MONITOR_INTERVAL));
+            let is_ping_due = self.linked.update_peer(relay_id, |peer| {
+                unreachable.extend(peer.advance_ping(tick_gap).then_some(relay_id));
+                peer.is_ping_due(uptime, interval)
+            });
+            if is_ping_due == Some(true) {
+                self.start_ping(relay_id, uptime);
             }
-            leading_count += usize::from(peer.is_reachable && peer.heartbeat.chain_height > max_height);
-            let interval = if neighbors.binary_search(&relay_id).is_ok() {
-                NEIGHBOR_INTERVAL
-            } else if monitored.contains(&relay_id) {
-                MONITOR_INTERVAL
-            } else if peer.sent_capabilities != capabilities {
-                PROBE_INTERVAL.min(idle_interval)
-            } else {
-                idle_interval
-            };
-            if peer.is_ping_due(uptime, interval) {
-                to_ping.push(relay_id);
-            }
-        }
-        for relay_id in to_ping {
-            self.start_ping(relay_id, uptime);
         }
         // The chain needs a third of the heights to tell that it lags. One peer may lie about its own.
-        if leading_count > 1 {
+        if self.list_above(self.own_heartbeat.chain_height + MAX_HEIGHT_LEAD).nth(1).is_some() {
             self.request_pings(REFRESH_INTERVAL);
         }
         // It may be a partition, in which most of the other side has no monitor on this one.
@@ -232,10 +229,8 @@ impl Peers {
 
     /// Takes the peers and sequence numbers of the pings to send now, with `own_heartbeat`.
     pub fn take_due_pings(&mut self) -> Vec<(RelayId, u64)> {
-        for (relay_id, _) in &self.due_pings {
-            if let Some(peer) = self.linked.get_mut(relay_id) {
-                peer.sent_capabilities = Capabilities::from(&self.own_heartbeat);
-            }
+        for &(relay_id, _) in &self.due_pings {
+            self.linked.update_peer(relay_id, |peer| peer.record_sent_ping(Capabilities::from(&self.own_heartbeat)));
         }
         std::mem::take(&mut self.due_pings)
     }
@@ -251,27 +246,43 @@ impl Peers {
     }
 
     fn list_monitored(&self, is_near: impl Fn(RelayId) -> bool) -> Vec<RelayId> {
-        let successors = self.linked.range(self.own_id..).chain(self.linked.range(..self.own_id));
+        let successors = self.linked.list_successors(self.own_id);
         let reachable = successors.filter(|(_, peer)| peer.is_reachable).map(|(&id, _)| id);
         let near: Vec<_> = reachable.clone().filter(|&id| is_near(id)).take(NEAR_MONITORED_PEER_COUNT).collect();
         near.iter().copied().chain(reachable.filter(|id| !near.contains(id))).take(MONITORED_PEER_COUNT).collect()
     }
 
-    fn get_idle_interval(&self) -> Duration {
-        match self.own_heartbeat.is_clock_checked {
-            true => (IDLE_PING_SPACING * self.linked.len() as u32).max(REFRESH_INTERVAL),
-            false => NEIGHBOR_INTERVAL,
+    /// Requests the pings for clock samples and for a change of this relay's state, and pings the next peer in turn.
+    fn request_routine_pings(&mut self, uptime: Duration) {
+        let capabilities = Capabilities::from(&self.own_heartbeat);
+        if std::mem::replace(&mut self.capabilities, capabilities) != capabilities {
+            self.linked.update_all(|peer| {
+                if peer.sent_capabilities != capabilities {
+                    peer.request_ping(PROBE_INTERVAL);
+                }
+            });
+        }
+        if !self.own_heartbeat.is_clock_checked {
+            self.request_pings(NEIGHBOR_INTERVAL);
+        }
+        let (last_id, last_time) = self.idle_turn;
+        let Some((&relay_id, peer)) = self.linked.list_successors(last_id).next() else { return };
+        let turn_time = last_time + IDLE_PING_SPACING.max(REFRESH_INTERVAL / self.linked.len() as u32);
+        if uptime >= turn_time {
+            self.idle_turn = (relay_id, turn_time.max(uptime - MAX_TICK_GAP));
+            if peer.is_ping_due(uptime, Some(REFRESH_INTERVAL / 2)) {
+                self.start_ping(relay_id, uptime);
+            }
         }
     }
 
     fn request_pings(&mut self, interval: Duration) {
-        self.linked.values_mut().for_each(|peer| peer.request_ping(interval));
+        self.linked.update_all(|peer| peer.request_ping(interval));
     }
 
     fn start_ping(&mut self, relay_id: RelayId, uptime: Duration) {
-        let Some(peer) = self.linked.get_mut(&relay_id) else { return };
         let sequence = self.rng.next_u32().into();
-        peer.start_ping(sequence, uptime);
+        self.linked.update_peer(relay_id, |peer| peer.start_ping(sequence, uptime));
         self.due_pings.push((relay_id, sequence));
     }
 }

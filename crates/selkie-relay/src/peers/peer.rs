@@ -80,13 +80,25 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    pub fn is_ping_due(&self, uptime: Duration, interval: Duration) -> bool {
+    /// Whether a tick can start a ping without being given an interval, or time one out.
+    pub fn is_pending(&self) -> bool {
+        self.ping.is_some() || self.list_intervals(Duration::MAX).next().is_some()
+    }
+
+    pub fn is_ping_due(&self, uptime: Duration, interval: Option<Duration>) -> bool {
+        let mut intervals = self.list_intervals(uptime).chain(interval);
+        self.ping.is_none() && intervals.any(|interval| uptime >= self.last_ping_time + interval)
+    }
+
+    /// The intervals between pings that the peer's state calls for.
+    fn list_intervals(&self, uptime: Duration) -> impl Iterator<Item = Duration> {
         let is_overdue = self.request_time.is_some_and(|time| uptime >= time + ANSWER_DELAY);
         let lacks_sample = !self.clock_sample.is_some_and(|sample| sample.is_checked);
-        let intervals =
-            [self.requested_interval, is_overdue.then_some(ANSWER_DELAY), lacks_sample.then_some(REFRESH_INTERVAL)];
-        self.ping.is_none()
-            && uptime >= self.last_ping_time + intervals.into_iter().flatten().fold(interval, Duration::min)
+        // Each pong halves a past delay, which would otherwise slow the detection of a failure for minutes.
+        let needs_refresh = lacks_sample || self.queue_delay > PONG_SLACK / 4;
+        [self.requested_interval, is_overdue.then_some(ANSWER_DELAY), needs_refresh.then_some(REFRESH_INTERVAL)]
+            .into_iter()
+            .flatten()
     }
 
     /// Has the peer pinged as soon as its last ping is `interval` old.
@@ -101,7 +113,12 @@ impl Peer {
 
     pub fn start_ping(&mut self, sequence: u64, uptime: Duration) {
         self.ping = Some(Ping { sequence, send_time: uptime, waited: Duration::ZERO, silence: Duration::ZERO });
-        (self.last_ping_time, self.requested_interval) = (uptime, None);
+        self.last_ping_time = uptime;
+    }
+
+    /// The ping leaves now, so it also serves the requests since its start.
+    pub fn record_sent_ping(&mut self, capabilities: Capabilities) {
+        (self.sent_capabilities, self.requested_interval) = (capabilities, None);
     }
 
     pub fn record_frame(&mut self) {
@@ -143,13 +160,7 @@ impl Peer {
 
     /// Counts `elapsed` against the open ping, and returns whether the peer has just become unreachable.
     pub fn advance_ping(&mut self, elapsed: Duration) -> bool {
-        let Some(ping) = &mut self.ping else {
-            // Each pong halves a past delay, which would otherwise slow the detection of a failure for minutes.
-            if self.queue_delay > PONG_SLACK / 4 {
-                self.request_ping(REFRESH_INTERVAL);
-            }
-            return false;
-        };
+        let Some(ping) = &mut self.ping else { return false };
         ping.waited += elapsed;
         ping.silence += elapsed;
         let round_trip = self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP);

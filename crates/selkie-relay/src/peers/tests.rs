@@ -109,6 +109,15 @@ fn pings_per_relay_do_not_grow_with_the_roster() {
 }
 
 #[test]
+fn no_tick_of_an_idle_relay_visits_or_pings_more_than_a_few_peers() {
+    let mut network = Network::start(150);
+    for _ in 0..800 {
+        assert!(network.run_for(TICK_INTERVAL) * TICK_INTERVAL.as_secs_f64() < 5.0);
+        assert!(network.relays.iter().all(|peers| peers.linked.list_pending().count() < 8));
+    }
+}
+
+#[test]
 fn answered_requests_cause_no_pings() {
     let [idle_rate, busy_rate] = [None, Some((0, 10))].map(|traffic| {
         let mut network = Network { traffic, ..Network::start(20) };
@@ -153,7 +162,7 @@ fn lagging_relay_renews_every_height() {
     let mut network = Network::start(100);
     network.relays[1..].iter_mut().for_each(|peers| peers.own_heartbeat.chain_height = 10);
     network.run_for(REFRESH_INTERVAL);
-    assert!(network.relays[0].list_heartbeats().all(|(_, heartbeat)| heartbeat.chain_height == 10));
+    assert_eq!([9, 10].map(|height| network.relays[0].list_above(height).count()), [99, 0]);
 }
 
 #[test]
