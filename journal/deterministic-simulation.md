@@ -15,6 +15,10 @@ Proofs are hashes of their public inputs, because pairings would take most of th
 SQLite and the segment format are real. The registry is a model with one state, so Raft is not covered here; it has its
 own seeded tests in `selkie-registry`.
 
+The event queue is now [the shared harness](harness.md). A relay used to be flushed after every event, and never at its own
+timeout, so the simulation saw neither bursts nor the real timing of batches. A seed draws the same faults as before, but other
+delays. The quick seeds passed unchanged.
+
 Random faults almost never make a validator vote, lose its disk and vote again within one epoch. So every seed with a
 liar also stages that: it collects votes for one signal, crashes one or two of the voters, and asks them and half of the
 rest for another signal. The oracle does not wait for a delivery. It keeps every vote that was ever sent, adds the

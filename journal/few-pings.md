@@ -53,3 +53,14 @@ than before. Reporting a pong that is merely late was rejected on paper: at 0.5%
 - A link closed after 10 s of silence. Now that counts only while a ping is unanswered.
 - A relay tells from a third of the heights that it lags. Two peers that are ahead make it renew all of them.
 - Clock samples are up to 40 s old among 400 relays, so wall clocks steer by about 2 ms per second, still far above any drift.
+
+## The cost of a tick
+
+Each tick scanned all peers three times, and the directory once. In a profile of 1,000 starting relays on [the harness](harness.md), the
+detector's scan took 24% and the directory's 9%. A tick now visits the neighbors and the peers with something pending, and heights
+have an index. Idle pings take turns, so a relay no longer sends all of them in one tick.
+
+The first version gave a turn to a peer that had been pinged a second ago, which delayed the news of a state change. A turn now
+skips a peer for 2.5 s. The change also moved `busiest_relay_lies` over its limit of 1.2 times the healthy p99. Seeds 1 to 5 gave
+1.13, 1.30, 1.16, 1.27 and 1.15 without it, and 1.22, 1.31, 1.39, 1.20 and 1.12 with it, so the limit was met by chance. After the
+coordinators' changes up to `5abb922` the test's seed gives 1.15. The liar still delays about 1% of the messages after 10 s.

@@ -1,0 +1,41 @@
+# One in-memory harness
+
+## Problem
+
+Five drivers ran the relay's state machine, each with a schedule of its own. Only one honored `poll_timeout`, and none had the
+event loop's wake interval, so none formed the batches and packets that decide a message's cost. The client's tests had a
+scripted relay, which had to be taught each new frame.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A crate with everything | The relay's unit tests could not use it without a second copy of the relay's types. |
+| Everything in the relay, with the client as an optional dependency | Every edit of the client would rebuild the relay. |
+| Hosts and connections in the relay, phones and the registry's model in `selkie-harness` | **Chosen.** The relay's tests passed with their assertions unchanged. |
+
+## The client's tests
+
+Real relays cannot serve all of them: one keeps a phone online for six hours among 400 relays, and 200 relays took a minute for
+eleven simulated ones. So the lies became a filter, with real relays or an honest stand-in behind it. The 90 tests then took 225 s
+of CPU time. With a tick a second 15 failed, nearly all because acceptance waits for ticks, so the relays now tick normally
+after a publish. Three tests stay on the stand-in because they assert an acceptance after one round trip, or a completion 5 s after
+the seal, where a real fanout takes 5 to 8. The move found no defect in the client. The filter still answers tree requests.
+
+## What a message costs
+
+`message_cost` runs real clients, on threads that exchange packets every 10 ms, the shortest latency. It measures the thread CPU
+time of the roles, signatures included, and prices the rest.
+
+| Unit | µs | Source |
+|---|---|---|
+| A packet, at each relay | 13.5 | Half of `selkie-transport`'s 27 |
+| A kilobyte, at each relay | 3 | A guess from [the profile](cost.md#what-remains) |
+| A wake-up of the event loop or a worker | 40 | A guess |
+| An fsync | 270 | [Measured](cost.md#what-failed-or-was-not-built) |
+| A batch of n proofs | 330 + 90 n | A fit of [the verifier's best times](verifier.md) |
+
+It leaves out Raft, TLS handshakes and the tree data of a large membership. `--short` adds the increase during 3 s of load to an
+epoch without messages, so it also leaves out what the seal costs for each message. The first two choices of those seconds were
+wrong: they held the fanouts' first registrations, and then the listings after the seal, which gave 3.90 ms at 400 relays.
+
