@@ -77,6 +77,14 @@ fn tenth_of_the_relays_are_isolated_while_phones_arrive() {
 }
 
 #[test]
+fn tenth_of_the_relays_crash() {
+    let seconds = run_fault(&mut start_network(), 5, |network| {
+        draw_tenth(network).into_iter().for_each(|relay| drop(network.harness.stop_relay(relay)));
+    });
+    assert!(compute_p99(&seconds.concat()) <= 600);
+}
+
+#[test]
 fn hub_region_crashes() {
     check_worst_second(&mut start_network(), |network| {
         let region = find_region("eu-west").unwrap();
