@@ -51,16 +51,16 @@ impl Proxies {
         Ok(())
     }
 
-    /// Makes sure that a proxy outside `groups`, other than `excluded`, is open or being dialed.
+    /// Makes sure that a proxy outside `groups`, for which `is_excluded` does not hold, is open or being dialed.
     /// Returns false if no relay qualifies.
     pub fn require_proxy_outside(
         &mut self,
         context: &mut Context,
         groups: [Group; 2],
-        excluded: Option<RelayId>,
+        is_excluded: impl Fn(&Proxy) -> bool,
     ) -> Result<bool> {
         let is_outside = |relay_id| groups.iter().all(|group| !group.contains(relay_id));
-        let is_usable = |proxy: &Proxy| Some(proxy.relay.id) != excluded && !proxy.is_overdue(context.now);
+        let is_usable = |proxy: &Proxy| !is_excluded(proxy) && !proxy.is_overdue(context.now);
         if self.proxies.iter().any(|proxy| is_outside(proxy.relay.id) && is_usable(proxy)) {
             return Ok(true);
         }

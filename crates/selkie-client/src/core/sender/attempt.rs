@@ -213,12 +213,16 @@ impl Attempt {
         coordinator_id: RelayId,
     ) -> Result<Option<&'a Proxy>> {
         let groups = self.get_groups();
+        let withholder = self.unanswered.filter(|&(_, count)| count >= MAX_UNANSWERED_REQUESTS).map(|(id, _)| id);
         // An isolated proxy answers probes. Another proxy's word against it counts only after an unanswered request.
-        let isolated = self.unanswered.map(|(id, _)| id).filter(|&id| !view.is_reachable(id));
-        let withholder =
-            self.unanswered.filter(|&(_, count)| count >= MAX_UNANSWERED_REQUESTS).map(|(id, _)| id).or(isolated);
+        let (now, last_proxy) = (context.now, self.unanswered.map(|(id, _)| id));
+        let is_isolated = |proxy: &Proxy| {
+            !view.is_reachable(proxy.relay.id)
+                && (last_proxy == Some(proxy.relay.id) || proxy.get_recent_failure(now).is_some())
+        };
+        let needs_replacement = |proxy: &Proxy| withholder == Some(proxy.relay.id) || is_isolated(proxy);
         let needs_outside_proxy = groups.is_strict
-            && proxies.require_proxy_outside(context, [groups.validators, groups.stores], withholder)?;
+            && proxies.require_proxy_outside(context, [groups.validators, groups.stores], needs_replacement)?;
         let late_proxy =
             self.requests.last().and_then(|request| proxies.find_request_proxy(request.id)).map(|proxy| proxy.relay.id);
         Ok(proxies.choose_proxy(context.now, |proxy| {
@@ -226,7 +230,7 @@ impl Attempt {
             let is_suspect = [late_proxy, withholder].contains(&Some(proxy.relay.id));
             // The proxy yields to the coordinator, because skipped coordinators would hint at the phone's proxy.
             let rank = (is_suspect, proxy.relay.id == coordinator_id, overlap_count);
-            let is_excluded = needs_outside_proxy && (overlap_count > 0 || isolated == Some(proxy.relay.id));
+            let is_excluded = needs_outside_proxy && (overlap_count > 0 || is_isolated(proxy));
             (proxy.is_admitted() && !proxy.is_overdue(context.now) && !is_excluded).then_some(rank)
         }))
     }
