@@ -69,3 +69,46 @@ up to 221 s. The inferred cause, which a scripted test reproduces: a time severa
 has pruned, so it has no usable id, sends nothing, and gets no refusal that would correct it. The phone now distrusts a time
 that is over 15 s behind a signed checkpoint. That helps less in a network whose checkpoints are minutes apart. The workload
 was not run again.
+
+## Failing over within a second
+
+The figures come from `selkie-dst`'s `failover` tests: 80 real relays and 400 phones in virtual time, without CPU time.
+
+| Fault | Before, seed 1 | After, seed 1 | Seeds 1 to 5 |
+|---|---|---|---|
+| A tenth pause, worst second's p99 | 3.0 s | 1.1 s | 1.1 to 2.0 s |
+| A tenth are isolated | Undelivered after 12 s | 1.3 s | 1.2 to 3.9 s |
+| The hub eu-west crashes | Undelivered after 10 s | 0.8 s | 0.7 to 1.0 s |
+| Idle phones' relays pause, slowest | Undelivered after 11 s | 0.6 s | |
+| Every relay restarts, slowest | 5.5 s | 5.6 s | 5.0 to 5.7 s |
+| The busiest relay lies, p99 over the healthy one | 1.44 | 1.09 | 1.13 to 1.30 on an earlier commit |
+| It withholds, slowest | 1.6 s | 1.3 s | |
+
+| Cause | Decision | Rejected |
+|---|---|---|
+| A sender noticed a paused proxy only at its first hedge. The guess, two paused coordinators, was wrong. | A probe follows each new message. | An earlier hedge, which healthy messages would trigger |
+| A subscriber cannot tell a paused proxy from a quiet channel. | Its other proxies watch a block of relays around it, for 130 bytes an hour. | Probes every 0.7 s, for the radio. Naming the relay, which links an address to a proxy's requests. |
+| Both of two proxies fail for 1% of the phones, which is the p99. | Three for an active phone: 1.7 to 1.35 s. | |
+| Far monitors time out late. | Two of three are in the region, and a second report shortens the ping's timeout. | Pinging every fanout, which grows with the region |
+| Phones dialed a crashed region's relays one by one, and believed their isolated proxies' views. | Dials in pairs, which ignore the view. | |
+| A paused coordinator's messages overflowed the next one's retry window. | A replacement keeps its priority: 7.6 to 1.5 s on nine real relays, one run each on a busy host. | |
+| After a restart, redials multiplied shed connections. | None for 30 s. With 555 phones per real relay: 4.4 connections each, and the slowest message 10.4 s. | |
+| A late voter, attester or entry store was chosen again. | It goes last for 30 s. | Phones remembering a bad coordinator, which could then recognize its victim |
+
+### Congestion
+
+On 80 real relays with saturated links, five times the peak collapsed to 2,200 messages/s amid subscriptions and replays. With a CPU
+clock, the harness slowed as much without the probes, alerts, short timeouts and demotions. With one queue of 100 KB/s per relay, 400
+phones sent 2,285 subscriptions in 20 s, and 1,817 with the phone's failover budget. Most came from proxies ending the streams of
+a fanout whose frames still arrived, which they no longer do: 506. Throughput in that model stays near zero, so the collapse is not
+shown to be fixed.
+
+### Misses
+
+| Miss | Cause |
+|---|---|
+| On 80 real relays, before the priority, redial and congestion changes: pause 2.7 s, region 13 s, restart 17.7 s | In the region's crash, a third of the messages were refused as overload. The others were not traced. |
+| Seed 4 | Four seats of one cell fail, and the phone takes another id only after several requests. |
+| Seed 5 of `isolate` | Requests alternated between two isolated proxies. Both are now left out; the seeds were not run again. |
+| A proxy or fanout that silently drops deliveries | Only the witness shows it, after the epoch. |
+| An idle phone whose two proxies pause together | Nobody alerts it. |

@@ -9,6 +9,7 @@ use rand::rngs::StdRng;
 use selkie_protocol::Timestamp;
 use selkie_rln::IdentitySecret;
 
+use super::failover::FailoverBudget;
 use super::{Action, ProofId};
 use crate::proof::Claim;
 use crate::timing::{MAX_TIMEOUT_EXTENSION, compute_backoff};
@@ -48,6 +49,7 @@ pub struct Context {
     /// When a relay last refused a message as overload.
     pub overload_time: Timestamp,
     pub busy_period: BusyPeriod,
+    pub failover_budget: FailoverBudget,
     /// Counts the changes that a waiting caller can observe.
     pub revision: u64,
     pub running_proof_count: usize,

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod context;
+mod failover;
 mod mailbox;
 mod online;
 mod operations;
@@ -133,6 +134,7 @@ impl ClientCore {
             deadline: None,
             last_activity_time: now,
             overload_time: Timestamp(0),
+            failover_budget: Default::default(),
             busy_period: Default::default(),
             revision: 0,
             running_proof_count: 0,

@@ -186,3 +186,13 @@ fn backlog_uses_the_spare_capacity_beside_new_messages() {
     println!("utilization {utilization:.2}, p99 {draining_p99} ms against {healthy_p99} ms");
     assert!(utilization >= 0.85 && draining_p99 <= healthy_p99 * 3 / 2);
 }
+
+#[test]
+fn saturated_links_cause_no_storm_of_subscriptions() {
+    let mut network = Network::start(24, PHONE_COUNT, 1);
+    (network.uplink_bytes_per_ms, network.subscription_count) = (Some(100), 0);
+    network.start_traffic(0..PHONE_COUNT, 300, 20);
+    network.advance_time(20 * SECOND);
+    println!("{} subscriptions and {} deliveries overall", network.subscription_count, network.count_deliveries());
+    assert!(network.subscription_count <= 3 * PHONE_COUNT);
+}

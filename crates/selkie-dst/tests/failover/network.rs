@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use prost::Message;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use selkie_client::{ClientCore, Environment, Identity, Invite, MessageUid, Store};
@@ -13,7 +14,7 @@ use selkie_harness::{
 };
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{chain_message, client_frame, peer_frame::Body};
-use selkie_protocol::{Epoch, wire};
+use selkie_protocol::{Epoch, RequestKind, wire};
 use selkie_relay::{Action, Event, Lane, Services};
 use selkie_rln::IdentitySecret;
 use selkie_sim::relay::{Liar, LieMode};
@@ -69,6 +70,11 @@ pub struct Network {
     pub busy_durations: Vec<Duration>,
     /// When each relay will have sent its queued packets.
     idle_times: Vec<Duration>,
+    pub subscription_count: usize,
+    /// If set, all of a relay's frames to other relays pass one queue at this rate.
+    pub uplink_bytes_per_ms: Option<u32>,
+    /// When each relay's queue is empty.
+    uplink_idle_times: BTreeMap<Node, Duration>,
     registry: Registry,
     disks: Vec<Arc<MemoryDisk>>,
     phones: Vec<Phone>,
@@ -112,6 +118,12 @@ impl Model for Network {
         }
         if let Packet::Client(wire::ClientFrame { body: Some(client_frame::Body::Forward(forward)), .. }) = packet {
             self.hedge_count += usize::from(forward.is_low_priority && !forward.is_retry);
+            self.subscription_count += usize::from(forward.kind() == RequestKind::Subscribe);
+        }
+        if let (Packet::Peer(frame), Some(rate)) = (&packet, self.uplink_bytes_per_ms) {
+            let (now, idle_time) = (self.harness.now(), self.uplink_idle_times.entry(route.sender).or_default());
+            *idle_time = now.max(*idle_time) + Duration::from_millis(frame.encoded_len() as u64) / rate;
+            return Some(*idle_time - now + delay);
         }
         let (Node::Relay(relay), Node::Phone(_), Packet::Open) = (route.sender, route.receiver, &packet) else {
             return Some(delay);
@@ -193,6 +205,9 @@ impl Network {
             connection_count: 0,
             withheld_count: 0,
             hedge_count: 0,
+            subscription_count: 0,
+            uplink_bytes_per_ms: None,
+            uplink_idle_times: BTreeMap::new(),
             packet_duration: Duration::ZERO,
             busy_durations: vec![Duration::ZERO; relay_count],
             idle_times: vec![Duration::ZERO; relay_count],
@@ -257,6 +272,10 @@ impl Network {
             self.harness.schedule_after(SECOND * index / rate + PREPARE_LEAD, Timer::Send(phone));
         }
         self.advance_time(PREPARE_LEAD);
+    }
+
+    pub fn count_deliveries(&self) -> usize {
+        self.messages.values().map(|(_, latencies)| latencies.len()).sum()
     }
 
     /// Returns the latencies in milliseconds, by the second of sending. Every message must have reached all subscribers.

@@ -98,6 +98,11 @@ impl Peers {
         relay_id == self.own_id || self.linked.get(&relay_id).is_some_and(|peer| peer.is_reachable)
     }
 
+    /// Whether the frames of `relay_id` arrive, but not its pong.
+    pub fn is_congested(&self, relay_id: RelayId) -> bool {
+        self.linked.get(&relay_id).is_some_and(Peer::is_congested)
+    }
+
     /// Whether a link to `relay_id` is open.
     pub fn is_linked(&self, relay_id: RelayId) -> bool {
         self.linked.contains_key(&relay_id)

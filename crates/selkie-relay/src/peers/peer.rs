@@ -158,6 +158,11 @@ impl Peer {
         samples.is_some_and(|(old, new)| old.is_checked && old.offset_ms.abs_diff(new.offset_ms) > MAX_DISAGREEMENT_MS)
     }
 
+    /// Whether its pong is overdue although its other frames still arrive.
+    pub fn is_congested(&self) -> bool {
+        self.ping.as_ref().is_some_and(|ping| ping.waited > BUSY_PONG_TIMEOUT && ping.silence < ping.waited / 2)
+    }
+
     /// Counts `elapsed` against the open ping, and returns whether the peer has just become unreachable.
     pub fn advance_ping(&mut self, elapsed: Duration) -> bool {
         let Some(ping) = &mut self.ping else { return false };

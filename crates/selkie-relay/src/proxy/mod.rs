@@ -207,7 +207,10 @@ impl Role for Proxy {
 
     fn handle_unreachable(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {
         self.cached_view = None;
-        self.end_streams_to(context, peer);
-        self.queue_alert(context, peer);
+        // A congested fanout still delivers, and its subscriptions' replays would add to the congestion.
+        if !context.peers.is_congested(peer) {
+            self.end_streams_to(context, peer);
+            self.queue_alert(context, peer);
+        }
     }
 }

@@ -57,9 +57,9 @@ impl CatchUp {
                 if self.blocked.take_release(context.now) {
                     self.retry_time = Some(context.now + context.draw_duration(RELEASE_DELAYS));
                 }
-                if std::mem::take(&mut mailbox.has_new_holes)
-                    || self.retry_time.is_some_and(|time| context.is_due(time))
-                {
+                let may_start = mailbox.has_new_holes && (!self.has_finished_round || context.try_failover());
+                mailbox.has_new_holes &= !may_start;
+                if may_start || self.retry_time.is_some_and(|time| context.is_due(time)) {
                     self.round = Some(Round::new(context, mailbox, subscriber, &self.blocked, epochs.clone()));
                     self.retry_time = None;
                 } else if let Some(&(epoch, _)) = mailbox.disputes.first()

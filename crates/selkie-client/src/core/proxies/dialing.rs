@@ -43,6 +43,9 @@ impl Proxies {
         if !is_needed || self.proxies.len() >= MAX_PROXIES || !context.is_due(self.redial_time) {
             return Ok(());
         }
+        if self.outage.is_some() && self.is_admitted() && !context.try_failover() {
+            return Ok(());
+        }
         if self.proxies.is_empty() && self.home_region.is_none() {
             return self.dial_each_region(context);
         }
@@ -70,6 +73,9 @@ impl Proxies {
         };
         if !self.directory.relays().any(is_candidate) {
             return Ok(false);
+        }
+        if self.proxies.iter().any(|proxy| is_outside(proxy.relay.id)) && !context.try_failover() {
+            return Ok(true);
         }
         self.close_unused_proxies(context, MAX_PROXIES - 1);
         if self.proxies.len() < MAX_PROXIES && context.is_due(self.redial_time) {

@@ -80,6 +80,10 @@ impl Request {
         self.id.is_none() && self.completion.is_none()
     }
 
+    fn is_due(&self, context: &mut Context) -> bool {
+        self.is_unsent() && context.is_due(self.retry_time) && (self.failure_count == 0 || context.try_failover())
+    }
+
     fn fail(&mut self, context: &mut Context, proxies: &mut Proxies) {
         if let Some(request_id) = self.id.take() {
             proxies.cancel_request(context, request_id);
@@ -132,11 +136,10 @@ impl Subscription {
 
     /// Returns a role whose request is to be sent now. A phone that is awake anyway holds the witness's request itself.
     pub fn find_due_role(&self, context: &mut Context) -> Option<Role> {
-        if self.fanout.is_unsent() && context.is_due(self.fanout.retry_time) {
+        if self.fanout.is_due(context) {
             return Some(Role::Fanout);
         }
-        let is_due = self.witness.is_unsent()
-            && context.is_due(self.witness.retry_time)
+        let is_due = self.witness.is_due(context)
             && (context.is_idle() || context.is_network_time_due(self.witness.release_time));
         is_due.then_some(Role::Witness)
     }
