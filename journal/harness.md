@@ -39,3 +39,21 @@ It leaves out Raft, TLS handshakes and the tree data of a large membership. `--s
 epoch without messages, so it also leaves out what the seal costs for each message. The first two choices of those seconds were
 wrong: they held the fanouts' first registrations, and then the listings after the seal, which gave 3.90 ms at 400 relays.
 
+One run each of `peak.toml` with `--short`, on a busy host, while the wake interval was 4 ms. The 80 relays have a fifth of the
+traffic, and the 1,000 the same as the 400. Every message was accepted and delivered once.
+
+| | 80 real relays, two runs | 80 | 400 | 1,000 |
+|---|---|---|---|---|
+| CPU time per message, ms | 4.36, 4.28 | 3.13 | 3.55 | 4.68 |
+| Packets, wake-ups | | 27, 6.4 | 31, 6.5 | 40, 14.9 |
+| KB, proofs | 30.5, 2.12 | 29.1, 2.09 | 31.2, 2.10 | 31.4, 2.09 |
+| Delivery p50 / p99, ms | 294 / 443, 296 / 444 | 254 / 426 | 256 / 425 | 253 / 425 |
+| Acceptance p50 / p99, ms | 513 / 741, 512 / 740 | 468 / 703 | 475 / 708 | 477 / 711 |
+| Busiest relay, Mbit/s | 24.8, 27.9 | 23.4 | 40.1 | 39.1 |
+
+No unit cost was fitted to the real runs, and 1.2 ms of theirs is unexplained. Those relays also ran the simulator's delays and audit.
+
+1,000 relays cost **1.32 times** as much as 400, against a goal of 1.15. Of the 1.13 ms, wake-ups are 0.38, ticks 0.16, the stores'
+fsyncs 0.11 and pings 0.07; most of the rest is frames that no longer share a packet. A relay wakes about 300 times a second and syncs
+its store 10 times at either size. Cells bound the validators' work, but every relay is still a store, a fanout and a proxy. Longer
+intervals, or fewer relays in those roles, would lower the ratio. Neither was run at this size.
