@@ -40,3 +40,28 @@ not changed. 400 relays were not tried.
 
 The phone does not compare a store's listed ids with what it delivered. A store that lies can as well list nothing, so
 the check would catch nothing that the second store does not.
+
+## Runs on real processes
+
+The last row is from the work on 0.2.0, and the others are from `6a3a3ed`.
+
+These come from `selkie-sim catch-up workloads/catch-up.toml`, and from a copy with `relays = 200` and `seed = 8`: relay
+processes under the world's latencies, on 10 virtual AMD EPYC cores, one run each. Sixteen phones return one after another
+from a day offline, each with 35 to 60 channels and 700 to 1,250 messages. The times run from `resume` and include a real
+admission proof. The links have no bandwidth limit, and the relays have no other load and hold only these messages.
+
+| Relays | Admitted, at most | Has every message, p50 and max | Every epoch complete, p50 and max | Sent, received |
+|---|---|---|---|---|
+| 40 | 1.0 s | 1.6 s, 1.9 s | 1.7 s, 1.9 s | 1.5 MB, 1.2 MB |
+| 200 | 1.1 s | 1.5 s, 1.7 s | 1.8 s, 2.0 s | 2.0 MB, 1.2 MB |
+
+On an uplink of 10 Mbit/s, those requests alone take 1.2 to 1.6 s to send.
+
+These come from a release build against `selkie devnet` (9 relays, loopback) on a 32-vCPU AMD EPYC virtual machine that
+was busy with other work.
+
+| Case | Cost |
+|---|---|
+| One `selkie send` process, with its proof (`time`, 5 runs) | 0.47 to 0.56 s, 22 to 30 MB |
+| `selkie listen` reads 72,000 empty channel epochs, a day of 50 channels (4 runs) | 0.36 to 0.41 s |
+| With a million messages: 50 entries of history, `peek`, `leave_channel` (test build, one run of `cargo test -p selkie-client --lib -- --ignored --nocapture million`) | 0.5 ms, 0.05 ms, 3.3 s |
