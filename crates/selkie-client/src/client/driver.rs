@@ -95,6 +95,7 @@ impl Driver {
                 Request::Reload => {}
                 Request::Connect => state.core.request_connection(now),
                 Request::Prepare => state.core.prepare(now),
+                Request::CatchUp => state.core.request_catch_up(now),
             }
         }
         state.core.handle_event(now, Event::Timeout);
@@ -108,6 +109,12 @@ impl Driver {
         self.update_registry_task(state.core.get_registry_task());
         while self.tasks.try_join_next().is_some() {}
         self.announce_changes(state);
+        // The follower has cleared `is_caught_up` in the lock file. It repeats `Connect`, in case `CatchUp` is lost.
+        if let (Some(Request::CatchUp | Request::Connect), Some(ownership)) = (request, &shared.ownership)
+            && state.role == Role::Owner
+        {
+            ownership.publish_connectivity(state.connectivity);
+        }
         match state.role {
             Role::Follower => FOLLOWER_POLL_INTERVAL,
             _ => state.core.get_deadline().map_or(Duration::MAX, |deadline| deadline.duration_since(shared.get_time())),

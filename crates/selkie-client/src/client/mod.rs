@@ -151,10 +151,8 @@ impl Client {
     /// Subscribes to a channel under a local `name`. It delivers every retained message since `invite` was made.
     pub fn join_channel(&self, name: &str, invite: &Invite) -> Result<()> {
         self.update_core(Request::Reload, |core, now| core.join_channel(now, name, invite))?;
-        // Otherwise `wait_until_caught_up` could return before the driver has seen the channel.
-        self.update_state(|state, _| {
-            (state.connectivity.is_subscribed, state.connectivity.is_caught_up) = (false, false)
-        });
+        // Otherwise `get_status` could report a subscription before the driver has seen the channel.
+        self.update_state(|state, _| state.connectivity.is_subscribed = false);
         Ok(())
     }
 
@@ -253,8 +251,17 @@ impl Client {
         self.wait_for_connectivity(|connectivity| connectivity.is_connected).await
     }
 
-    /// Waits until every channel is subscribed and the stores were asked for every missing epoch.
+    /// Waits until every channel is subscribed, and the inbox has every message that was accepted before the call, as
+    /// far as its stores answer. Each call reads the open epochs from the stores, so do not poll with it.
     pub async fn wait_until_caught_up(&self) -> Result<()> {
+        self.update_state(|state, now| {
+            state.core.request_catch_up(now);
+            state.connectivity.is_caught_up = false;
+            if let Some(ownership) = self.shared.ownership.as_ref().filter(|_| state.role != Role::Owner) {
+                ownership.publish_connectivity(Connectivity { is_caught_up: false, ..ownership.read_connectivity() });
+                ownership.send_request(Request::CatchUp);
+            }
+        });
         self.wait_for_connectivity(|connectivity| connectivity.is_caught_up).await
     }
 

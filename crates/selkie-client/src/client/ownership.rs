@@ -31,6 +31,7 @@ pub enum Request {
     Reload,
     Connect,
     Prepare,
+    CatchUp,
 }
 
 /// The owner's socket.
@@ -51,7 +52,7 @@ impl RequestReceiver {
         let mut datagram = [0; size_of::<Address>() + 1];
         while self.socket.recv(&mut datagram).await? != datagram.len() || !datagram.starts_with(&self.address) {}
         let [.., byte] = datagram;
-        Ok([Request::Connect, Request::Prepare]
+        Ok([Request::Connect, Request::Prepare, Request::CatchUp]
             .into_iter()
             .find(|&request| request as u8 == byte)
             .unwrap_or(Request::Reload))

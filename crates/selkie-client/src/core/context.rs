@@ -52,6 +52,8 @@ pub struct Context {
     pub failover_budget: FailoverBudget,
     /// Counts the changes that a waiting caller can observe.
     pub revision: u64,
+    /// Set from [`ClientCore::request_catch_up`](super::ClientCore::request_catch_up) until a round has served it.
+    pub is_catch_up_requested: bool,
     pub running_proof_count: usize,
     pub last_id: u64,
 }

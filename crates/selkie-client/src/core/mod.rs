@@ -87,7 +87,7 @@ pub struct Connectivity {
     pub is_connected: bool,
     /// Fanouts serve every channel, too.
     pub is_subscribed: bool,
-    /// And the stores were asked for every past epoch that is missing.
+    /// And the stores were asked for every past epoch that is missing, and no [`ClientCore::request_catch_up`] is pending.
     pub is_caught_up: bool,
 }
 
@@ -137,6 +137,7 @@ impl ClientCore {
             failover_budget: Default::default(),
             busy_period: Default::default(),
             revision: 0,
+            is_catch_up_requested: false,
             running_proof_count: 0,
             last_id: 0,
         };
@@ -234,6 +235,17 @@ impl ClientCore {
     pub fn resume(&mut self, now: Timestamp) {
         self.is_suspended = false;
         self.reload(now);
+    }
+
+    /// Clears [`Connectivity::is_caught_up`] until the stores were asked for every message accepted before `now`.
+    ///
+    /// A fanout's replay has no end marker, so this also reads the epochs that subscriptions serve.
+    pub fn request_catch_up(&mut self, now: Timestamp) {
+        self.set_time(now);
+        (self.context.is_catch_up_requested, self.connectivity.is_caught_up) = (true, false);
+        if let Some(online) = &mut self.online {
+            online.catch_up.is_serving_request = false;
+        }
     }
 
     /// Replaces all connections, because the phone has another address now.

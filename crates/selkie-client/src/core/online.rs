@@ -50,7 +50,8 @@ impl Online {
         let is_connected = self.proxies.is_admitted();
         let is_subscribed =
             is_connected && !mailbox.is_stale && self.subscriber.is_subscribed(context.get_network_time());
-        Connectivity { is_connected, is_subscribed, is_caught_up: is_subscribed && self.catch_up.has_finished_round }
+        let is_caught_up = is_subscribed && self.catch_up.has_finished_round && !context.is_catch_up_requested;
+        Connectivity { is_connected, is_subscribed, is_caught_up }
     }
 
     pub fn handle_event(&mut self, context: &mut Context, roots: &mut Roots, event: Event) -> Result<()> {

@@ -67,7 +67,6 @@ async fn connect_phone(testbed: Arc<Testbed>, member: MemberIndex, channels: Vec
     for channel in channels {
         client.join_channel(&channel.to_string(), &testbed.keys.derive_invite(channel))?;
     }
-    client.wait_until_connected().await?;
     client.wait_until_caught_up().await?;
     Ok(Phone { client, dialer, is_online: AtomicBool::new(true) })
 }
@@ -137,10 +136,14 @@ async fn follow_absences(run: Arc<Run>, member: MemberIndex, absences: Vec<Absen
         run.clock.sleep_until(returned_ms).await;
         is_online.store(true, Ordering::Relaxed);
         client.resume();
-        let catch_up = async {
+        let reconnection = async {
             client.wait_until_connected().await?;
             run.record_now(|time_ms| Event::Reconnected { member, returned_ms, time_ms });
-            client.wait_until_caught_up().await?;
+            Ok(())
+        };
+        let catch_up = async {
+            // A request before the admission shares the first catch-up round.
+            tokio::try_join!(reconnection, client.wait_until_caught_up())?;
             run.record_now(|time_ms| Event::CaughtUp { member, returned_ms, time_ms });
             anyhow::Ok(())
         };

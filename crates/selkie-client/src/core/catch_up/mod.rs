@@ -34,6 +34,8 @@ pub struct CatchUp {
     next_dispute_time: Timestamp,
     /// Whether every hole was asked for since the phone came online.
     pub has_finished_round: bool,
+    /// Whether the current rounds have started after the application's latest catch-up request.
+    pub is_serving_request: bool,
 }
 
 /// Returns the epochs that are sealed and still retained.
@@ -57,11 +59,16 @@ impl CatchUp {
                 if self.blocked.take_release(context.now) {
                     self.retry_time = Some(context.now + context.draw_duration(RELEASE_DELAYS));
                 }
-                let may_start = mailbox.has_new_holes && (!self.has_finished_round || context.try_failover());
+                self.is_serving_request = context.is_catch_up_requested && !mailbox.is_stale;
+                let may_start = self.is_serving_request
+                    || (mailbox.has_new_holes && (!self.has_finished_round || context.try_failover()));
                 mailbox.has_new_holes &= !may_start;
                 if may_start || self.retry_time.is_some_and(|time| context.is_due(time)) {
-                    self.round = Some(Round::new(context, mailbox, subscriber, &self.blocked, epochs.clone()));
-                    self.retry_time = None;
+                    let mut round = Round::new(context, mailbox, subscriber, &self.blocked, epochs.clone());
+                    if self.is_serving_request {
+                        round.add_live_epochs(context, mailbox, subscriber);
+                    }
+                    (self.round, self.retry_time) = (Some(round), None);
                 } else if let Some(&(epoch, _)) = mailbox.disputes.first()
                     && context.is_due(self.next_dispute_time)
                 {
@@ -87,6 +94,7 @@ impl CatchUp {
                 .remainder_end
                 .map(|end_epoch| Round::new(context, mailbox, subscriber, &self.blocked, epochs.start..end_epoch));
             self.has_finished_round |= self.round.is_none() && !mailbox.has_new_holes;
+            context.is_catch_up_requested &= self.round.is_some() || !self.is_serving_request;
         }
     }
 

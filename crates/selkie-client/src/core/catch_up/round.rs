@@ -7,7 +7,7 @@
 //! that has delivered a duplicate pauses after its page, until the others have ended or stalled.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use rand::RngExt;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
     COMPLETE_STORE_QUORUM, Epoch, MessageId, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind, TagPrefix,
-    Timestamp, is_prefix_complete,
+    Timestamp, WRITE_QUORUM, is_prefix_complete,
 };
 
 use super::blocked::BlockedHoles;
@@ -67,6 +67,17 @@ pub struct Round {
     delivery_time: Timestamp,
 }
 
+/// Which answers close a hole.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Quorum {
+    /// Two complete stores. No other quorum moves the cursor.
+    Complete,
+    /// Any two stores, because a subscription still serves the epoch.
+    AnyTwo,
+    /// So many stores that every write quorum includes one of them.
+    Intersecting,
+}
+
 struct Hole {
     channel_id: ChannelId,
     epoch: Epoch,
@@ -80,12 +91,13 @@ struct Hole {
     answer_count: usize,
     /// Set if too few custodians are reachable for any to become complete: the answers after which it is blocked.
     max_answer_count: Option<usize>,
-    /// If not, a subscription still serves the epoch. Any two stores then close the hole, and the cursor stays.
-    needs_completeness: bool,
+    /// Set by the first wave.
+    custodian_count: usize,
+    quorum: Quorum,
 }
 
 impl Hole {
-    fn new(channel: &Channel, epoch: Epoch, needs_completeness: bool) -> Self {
+    fn new(channel: &Channel, epoch: Epoch, quorum: Quorum) -> Self {
         Self {
             channel_id: channel.id,
             epoch,
@@ -95,8 +107,14 @@ impl Hole {
             is_closed: false,
             answer_count: 0,
             max_answer_count: None,
-            needs_completeness,
+            custodian_count: 0,
+            quorum,
         }
+    }
+
+    /// Returns how many further answers [`Quorum::Intersecting`] needs.
+    fn count_missing_answers(&self) -> usize {
+        (self.custodian_count.saturating_sub(WRITE_QUORUM) + 1).saturating_sub(self.answer_count)
     }
 
     /// Whether the phone has all that its side of a partition can supply.
@@ -155,7 +173,7 @@ impl Round {
                     && !blocked.contains(epoch, channel.id)
                     && !mailbox.disputes.contains(&(epoch, channel.id))
             });
-            holes.extend(channels.map(|channel| Hole::new(channel, epoch, true)));
+            holes.extend(channels.map(|channel| Hole::new(channel, epoch, Quorum::Complete)));
         }
         Self { remainder_end, ..Self::from_holes(context, holes) }
     }
@@ -165,8 +183,19 @@ impl Round {
     pub fn from_disputes(context: &Context, mailbox: &mut Mailbox, subscriber: &Subscriber, epoch: Epoch) -> Self {
         let disputes = mailbox.disputes.extract_if(.., |&(disputed_epoch, _)| disputed_epoch == epoch);
         let channels = disputes.filter_map(|(_, channel_id)| mailbox.channels.get(&channel_id));
-        let holes = channels.map(|channel| Hole::new(channel, epoch, !subscriber.covers(epoch, channel)));
+        let holes = channels.map(|channel| {
+            Hole::new(channel, epoch, if subscriber.covers(epoch, channel) { Quorum::AnyTwo } else { Quorum::Complete })
+        });
         Self::from_holes(context, holes.collect())
+    }
+
+    /// Adds the started epochs that [`Self::new`] leaves to subscriptions and disputes. Call it before the first wave.
+    pub fn add_live_epochs(&mut self, context: &Context, mailbox: &Mailbox, subscriber: &Subscriber) {
+        let keys = BTreeSet::from_iter(subscriber.list_covered().chain(mailbox.disputes.iter().copied()));
+        for (epoch, channel_id) in keys.into_iter().filter(|&(epoch, _)| epoch <= context.get_network_time().epoch()) {
+            let channel = mailbox.channels.get(&channel_id);
+            self.holes.extend(channel.map(|channel| Hole::new(channel, epoch, Quorum::Intersecting)));
+        }
     }
 
     fn from_holes(context: &Context, holes: Vec<Hole>) -> Self {
@@ -269,7 +298,6 @@ impl Round {
 
     /// Assigns each open hole to its next stores. All holes rank the stores alike, which makes the batches few.
     fn plan_wave(&mut self, context: &mut Context, proxies: &Proxies, view: &NetworkView) {
-        let store_count = if self.wave_count < NARROW_WAVE_COUNT { 1 } else { usize::MAX };
         self.wave_count += 1;
         let (current_epoch, mut ranks) = (context.get_network_time().epoch(), BTreeMap::new());
         let mut entries = BTreeMap::<RelayId, (&Arc<RelayInfo>, Vec<Entry>)>::new();
@@ -278,10 +306,17 @@ impl Round {
             let reachable_count = custodians.iter().filter(|store| view.is_reachable(store.id)).count();
             let roster = view.directory.get_roster(hole.epoch);
             let quorum = roster.map_or(0, |roster| roster.get_stores(hole.prefix).completeness_quorum());
-            hole.max_answer_count = (reachable_count < quorum).then(|| reachable_count.min(COMPLETE_STORE_QUORUM));
+            let can_block = reachable_count < quorum && hole.quorum != Quorum::Intersecting;
+            hole.max_answer_count = can_block.then(|| reachable_count.min(COMPLETE_STORE_QUORUM));
             if hole.is_blocked() {
                 continue;
             }
+            hole.custodian_count = custodians.len();
+            let store_count = match (self.wave_count, hole.quorum) {
+                (2..=NARROW_WAVE_COUNT, Quorum::Intersecting) => hole.count_missing_answers(),
+                (..=NARROW_WAVE_COUNT, _) => 1,
+                _ => usize::MAX,
+            };
             let unasked = (0..custodians.len())
                 .filter(|&index| hole.asked_mask & (1 << index) == 0 && view.is_reachable(custodians[index].id));
             let mut candidates: Vec<_> = unasked
@@ -399,12 +434,16 @@ impl Round {
         for (index, entry) in batch.entries.drain(..final_count).enumerate() {
             let Some(hole) = entry.hole_index.map(|index| &mut self.holes[index]) else { continue };
             hole.answer_count += 1;
-            if hole.needs_completeness && !is_prefix_complete(&listing.complete, index) {
+            if hole.quorum == Quorum::Intersecting {
+                hole.is_closed = hole.count_missing_answers() == 0;
+                continue;
+            }
+            if hole.quorum == Quorum::Complete && !is_prefix_complete(&listing.complete, index) {
                 continue;
             }
             if *hole.first_complete_store.get_or_insert(batch.store.id) != batch.store.id && !hole.is_closed {
                 hole.is_closed = true;
-                if hole.needs_completeness {
+                if hole.quorum == Quorum::Complete {
                     mailbox.mark_complete(hole.channel_id, hole.epoch);
                 }
             }

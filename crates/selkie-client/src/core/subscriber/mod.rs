@@ -14,7 +14,7 @@ use super::context::Context;
 use super::mailbox::Mailbox;
 use super::proxies::{Proxies, Reply};
 use crate::NetworkView;
-use crate::store::Channel;
+use crate::store::{Channel, ChannelId};
 
 /// How long before an epoch the phone hands its subscription to the proxy.
 const PLAN_LEAD: Range<Duration> = Duration::from_secs(32)..Duration::from_secs(58);
@@ -46,6 +46,11 @@ impl Subscriber {
     pub fn covers(&self, epoch: Epoch, channel: &Channel) -> bool {
         (self.subscriptions.iter())
             .any(|other| other.epoch == epoch && other.channels.contains_key(&channel.invite.derive_tag(epoch)))
+    }
+
+    /// Returns the epochs and channels for which a subscription is still responsible.
+    pub fn list_covered(&self) -> impl Iterator<Item = (Epoch, ChannelId)> {
+        self.subscriptions.iter().flat_map(|other| other.channels.values().map(|&channel_id| (other.epoch, channel_id)))
     }
 
     /// Cancels every subscription, so that the next pass plans them again.

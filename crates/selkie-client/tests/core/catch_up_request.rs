@@ -1,0 +1,89 @@
+//! What the inbox holds when a catch-up request has been served.
+
+use std::time::Duration;
+
+use selkie_client::Invite;
+use selkie_protocol::RelayId;
+
+use crate::world::World;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Does what `Client::wait_until_caught_up` does, and fails after `timeout`.
+fn wait_until_caught_up(world: &mut World, timeout: Duration) {
+    let deadline = world.time + timeout;
+    world.core.request_catch_up(world.time);
+    while !world.core.get_connectivity().is_caught_up {
+        assert!(world.time < deadline, "not caught up after {timeout:?}");
+        world.run_for(Duration::from_millis(1));
+    }
+}
+
+/// Returns a suspended phone that has missed one message of the current epoch, and that message's stores.
+fn create_suspended_world(seed: u64) -> (World, Vec<RelayId>) {
+    let mut world = World::connect(15, seed);
+    world.core.suspend(world.time);
+    world.run_for(SECOND);
+    world.publish_text("missed");
+    world.run_for(SECOND);
+    let prefix = world.invite.derive_tag(world.time.epoch()).prefix();
+    let stores = world.relays.test.roster().get_stores(prefix).ids().collect();
+    (world, stores)
+}
+
+#[test]
+fn open_epoch_is_read_without_a_replay_and_with_three_stores_that_lack_the_message() {
+    // With 55 s, the message's epoch has ended and is not sealed.
+    for (seed, offline_time) in (0..4).zip([SECOND, 55 * SECOND].into_iter().cycle()) {
+        let (mut world, stores) = create_suspended_world(seed);
+        world.run_for(offline_time);
+        world.relays.hiding = world.relays.test.list_relay_ids().filter(|id| !stores[3..].contains(id)).collect();
+        world.core.resume(world.time);
+        wait_until_caught_up(&mut world, SECOND);
+        assert_eq!(world.take_texts(), ["missed"], "seed {seed}");
+    }
+}
+
+#[test]
+fn silent_store_delays_the_request_by_one_wave() {
+    for store_index in 0..7 {
+        let mut world = World::connect_to_stand_in(30, 1);
+        let (invite, epoch) = (world.invite.clone(), world.time.epoch());
+        let message = world.certify_text(&invite, epoch, "not pushed");
+        world.relays.store_message(message, false);
+        let stores = world.relays.test.roster().get_stores(invite.derive_tag(epoch).prefix());
+        world.relays.paused.insert(stores.get_member(store_index).unwrap().id);
+        wait_until_caught_up(&mut world, 2 * SECOND);
+        assert_eq!(world.take_texts(), ["not pushed"], "store {store_index}");
+    }
+}
+
+#[test]
+fn request_covers_a_channel_that_was_just_joined() {
+    let mut world = World::connect_to_stand_in(30, 2);
+    let invite = Invite::generate(&mut world.rng);
+    let message = world.certify_text(&invite, world.time.epoch(), "earlier");
+    world.relays.store_message(message, false);
+    let stores = world.relays.test.roster().get_stores(invite.derive_tag(world.time.epoch()).prefix());
+    world.relays.hiding = world.relays.test.list_relay_ids().filter(|&id| !stores.contains(id)).collect();
+    world.core.join_channel(world.time, "new", &invite).unwrap();
+    wait_until_caught_up(&mut world, SECOND);
+    assert_eq!(world.take_texts(), ["earlier"]);
+}
+
+#[test]
+fn only_a_request_reads_the_open_epoch_and_later_messages_still_arrive() {
+    let (mut world, _) = create_suspended_world(3);
+    world.core.resume(world.time);
+    world.run_for(SECOND);
+    assert_eq!(world.relays.reads.len(), 0);
+    wait_until_caught_up(&mut world, SECOND);
+    world.core.suspend(world.time);
+    world.publish_text("later");
+    world.run_for(SECOND);
+    world.core.resume(world.time);
+    world.run_for(10 * SECOND);
+    let queries = world.relays.reads.iter().flat_map(|seen| &seen.content.queries);
+    let query_count = queries.filter(|query| query.epoch == world.time.epoch().0).count();
+    assert_eq!((query_count, world.take_texts()), (4, vec!["later".into(), "missed".into()]));
+}
