@@ -183,6 +183,12 @@ impl Client {
         self.0.resume();
     }
 
+    /// Waits until the inbox has every message that was accepted before the call, as far as its stores answer. A
+    /// background task calls it between `go_online` and `go_offline`. It keeps waiting while the phone is offline.
+    pub async fn wait_until_caught_up(&self) -> Result<()> {
+        self.run_in_background(async move |client| client.wait_until_caught_up().await).await
+    }
+
     /// Reconnects at once. Call it when the device changes its network.
     pub fn handle_network_change(&self) {
         self.0.handle_network_change();

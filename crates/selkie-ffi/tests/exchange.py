@@ -76,6 +76,8 @@ async def exchange_messages(network_file: str, directory: str) -> None:
     receiver.go_offline()
     await sender.wait_until_settled(sender.send("friends", bytes(65536)))
     receiver.go_online()
+    await receiver.wait_until_caught_up()
+    assert receiver.get_status().unread_count == 1
     assert (await receiver.receive("friends")).payload == bytes(65536)
     [_, newest_entry] = receiver.list_history("friends", 10)
     assert newest_entry.cursor is not None
