@@ -51,3 +51,14 @@ The design made the coordinator hand off a share that got no certificate. Two sc
 - A share is handed off before the second share exists, and the second gets a certificate from five other validators,
   which therefore hand off nothing. Now receivers remember handed-off shares while the epoch is open. Those shares are
   unverified, so they never block a vote: otherwise one liar could kill every message that it sees.
+
+## Records that a liar forges
+
+A restarted validator took its peers' merge records on trust. One forged record made coordinators refuse an honest message as
+`nullifier_used`, and could take the place of an offender's real share. Unrequested pages and handed-off shares also filled
+tables that all peers shared.
+
+Signing the records would not help, because the liar signs too. The rule is now that a share counts as evidence only if it
+yields, with a second one, the secret behind the nullifier. Any other conflict costs that validator's vote, and the quorum goes
+on without it. Pages count only when requested, handed-off shares are bounded for each peer, and only a share's coordinator can
+report its certificate. The five tests of `validator/tests/lying_peer.rs` all failed before `13f4843`.

@@ -1,5 +1,7 @@
 # The route of votes
 
+This is the decision of 0.1.0. [Cells](cells.md) have since replaced the direct route.
+
 ## Problem
 
 A message cannot be delivered before some store has its certificate. If the votes return to the coordinator, the path is
