@@ -89,9 +89,14 @@ impl Context {
         self.now >= self.last_activity_time + IDLE_TIMEOUT
     }
 
+    /// Whether a message was recently deferred for overload.
+    pub fn is_overloaded(&self) -> bool {
+        self.now < self.overload_time + OVERLOAD_MEMORY
+    }
+
     /// Returns the shortest delay before a hedge. In an overloaded network, hedges and their probes only add load.
     pub fn get_min_hedge_delay(&self) -> Duration {
-        if self.now < self.overload_time + OVERLOAD_MEMORY { SLOW_ANSWER_TIMEOUT } else { Duration::ZERO }
+        if self.is_overloaded() { SLOW_ANSWER_TIMEOUT } else { Duration::ZERO }
     }
 
     /// Returns a number that no connection, request or proof of this core has had.

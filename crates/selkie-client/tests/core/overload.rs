@@ -88,8 +88,22 @@ fn refused_and_held_messages_are_deferred_until_they_are_accepted() {
 
     world.relays.default_verdict = Verdict::Accept;
     world.run_for(Duration::from_secs(3));
-    assert_eq!((world.list_accepted(&ids).len(), world.relays.retry_count), (2, 2));
+    assert_eq!((world.list_accepted(&ids).len(), world.relays.retry_count), (2, 3));
     assert_eq!(ids.map(|id| world.core.is_deferred(id).unwrap()), [false; 2]);
+}
+
+#[test]
+fn one_full_coordinator_defers_nothing() {
+    let mut world = World::connect(9, 4);
+    world.relays.verdicts = vec![Verdict::Refuse(RejectionCode::Overloaded)];
+    let id = world.send("hello");
+    while world.relays.publishes.is_empty() {
+        world.run_for(ONE_WAY_DELAY);
+    }
+    world.run_for(2 * ONE_WAY_DELAY);
+    assert_eq!((world.relays.publishes.len(), world.core.is_deferred(id).unwrap()), (2, false));
+    world.run_for(Duration::from_millis(500));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
 }
 
 #[test]

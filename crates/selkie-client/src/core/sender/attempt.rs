@@ -95,6 +95,8 @@ pub struct Attempt {
     failure_count: u32,
     /// Whether a request has ended as unreachable, and none has replaced it yet.
     has_lost_request: bool,
+    /// Whether the first request was refused as overload, and no other coordinator has confirmed that yet.
+    is_diverted: bool,
     pub no_quorum_count: u32,
     /// Requests that have left and got no confirmed final refusal. Each may still be stored.
     pub unresolved_count: u32,
@@ -116,6 +118,7 @@ impl Attempt {
             next_send_time: Timestamp(0),
             failure_count: 0,
             has_lost_request: false,
+            is_diverted: false,
             no_quorum_count: 0,
             unresolved_count: 0,
             suspect_refusal: None,
@@ -254,7 +257,7 @@ impl Attempt {
         };
         let id = proxies.send_request(context, route, RequestKind::Publish, &self.publish, schedule);
         // The probe shares the request's packet, and exposes a silent proxy long before an acceptance is late.
-        if turn != Turn::Paced && context.get_min_hedge_delay().is_zero() {
+        if turn != Turn::Paced && !context.is_overloaded() {
             proxies.probe_request_proxy(context, id);
         }
         self.requests.push(Request { id, sent_time: context.now, turn });
@@ -356,8 +359,12 @@ impl Attempt {
             // Hedges are refused well below the capacity, and the earlier request is still under way.
             return Outcome::Undecided;
         }
+        if turn == Turn::First && backlog.take_diversion(context) {
+            self.is_diverted = true;
+            return Outcome::Undecided;
+        }
         context.overload_time = context.now;
-        backlog.record_overload(context, turn);
+        backlog.record_overload(context, if std::mem::take(&mut self.is_diverted) { Turn::First } else { turn });
         Outcome::Deferred
     }
 

@@ -47,6 +47,7 @@ pub struct Backlog {
     is_failing: bool,
     shed_end_time: Timestamp,
     hold_end_time: Timestamp,
+    next_diversion_time: Timestamp,
 }
 
 impl Backlog {
@@ -92,6 +93,13 @@ impl Backlog {
             let (permit_count, delay_count) = ((self.permit_count + 2).min(MAX_PERMITS), self.delay_count / 2);
             *self = Self { permit_count, delay_count, ..Self::default() };
         }
+    }
+
+    /// Returns whether a new message that was refused as overload may go to its next coordinator at once. A single refusal
+    /// shows only that one coordinator is full, and the diversion moves its excess to the rest of its cell.
+    pub fn take_diversion(&mut self, context: &Context) -> bool {
+        let allowed_time = std::mem::replace(&mut self.next_diversion_time, context.now + SHED_PERIOD);
+        context.now >= allowed_time && !context.is_overloaded()
     }
 
     pub fn record_overload(&mut self, context: &mut Context, turn: Turn) {
