@@ -41,6 +41,20 @@ not changed. 400 relays were not tried.
 The phone does not compare a store's listed ids with what it delivered. A store that lies can as well list nothing, so
 the check would catch nothing that the second store does not.
 
+## The open epochs
+
+In 1 of 5 resumes on a devnet, `wait_until_caught_up` returned up to 1 s before the fanout had replayed a message of the
+open epoch. The counts below are computed for 8 channels and one open epoch.
+
+| Option | Cost | Decision |
+|---|---|---|
+| Stores and the fanout mark the end of a replay | Up to 56 frames between relays for every reconnection | Rejected: the answer would also rest on one relay |
+| Every first round reads the open epochs | Up to 32 reads for every resume | Rejected: a store would see the proxy of a phone that is about to send under the tag |
+| Each call reads the open epochs | Up to 32 reads for each call | Chosen |
+
+No store is complete before the seal, so a call asks four of the seven, which intersect every write quorum. After the change,
+15 of 15 resumes through the Python bindings had the message, 59 to 88 ms after `go_online` (test build, busy machine).
+
 ## Runs on real processes
 
 The last row is from the work on 0.2.0, and the others are from `6a3a3ed`.
