@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::fmt;
+use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_rln::{Nullifier, Signal};
@@ -144,6 +145,12 @@ pub struct Envelope {
 }
 
 impl Envelope {
+    /// What a hedge adds for the payload: the time in which an entry store sends 8 copies at 2 Mbit/s. Without it, a slow
+    /// link makes every hedge due, and each sends all the copies again.
+    pub fn estimate_transfer_time(&self) -> Duration {
+        Duration::from_micros(32 * self.payload.len() as u64)
+    }
+
     /// Refuses a `payload` whose length is not a size class.
     pub fn new(epoch: Epoch, tag: Tag, payload: Bytes, nullifier: Nullifier) -> Result<Self, Rejection> {
         let size_class = get_size_class(payload.len().saturating_sub(PAYLOAD_OVERHEAD_BYTES))?;

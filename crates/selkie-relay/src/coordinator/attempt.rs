@@ -161,6 +161,7 @@ impl Attempt {
 
     /// Sends whatever is due, and returns the outcome once there is one. A hedge waits for a round trip plus `hedge_slack`.
     pub fn advance(&mut self, context: &mut Context, hedge_slack: Duration) -> Option<Outcome> {
+        let write_slack = hedge_slack + self.envelope.estimate_transfer_time();
         if let Phase::Voting { voting, .. } = &self.phase
             && let Some(certificate) = voting.votes.build_certificate()
             && let Phase::Voting { voting, mut stores } = std::mem::replace(&mut self.phase, Phase::Verifying)
@@ -169,14 +170,14 @@ impl Attempt {
             stores.sort_by_key(|&store| voting.is_awaiting(store));
             let message = wire::CertifiedEnvelope::new(&self.envelope, certificate);
             self.phase =
-                Phase::Writing { voting, writing: Writing::start(context, message, stores, hedge_slack).into() };
+                Phase::Writing { voting, writing: Writing::start(context, message, stores, write_slack).into() };
         }
         let is_overdue = context.uptime >= self.deadline;
         let outcome = match &mut self.phase {
             Phase::Verifying | Phase::Refusing => None,
             Phase::Voting { voting, .. } if is_overdue => Some(Err(voting.describe_failure())),
             Phase::Voting { voting, .. } => voting.ask_voters(context, hedge_slack).err().map(Err),
-            Phase::Writing { writing, .. } => writing.advance(context, hedge_slack),
+            Phase::Writing { writing, .. } => writing.advance(context, write_slack),
             Phase::Finished(outcome) => Some(outcome.clone()),
         };
         outcome.or_else(|| is_overdue.then(|| Err(reject_timeout())))

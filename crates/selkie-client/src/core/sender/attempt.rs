@@ -196,8 +196,10 @@ impl Attempt {
         self.open_request(context, proxies, &route, turn);
 
         // The votes and the write take up to three more one-way trips.
-        let path_time =
-            proxy_round_trip + view.get_round_trip(&route.target.region) + view.get_longest_round_trip() * 3 / 2;
+        let path_time = proxy_round_trip
+            + view.get_round_trip(&route.target.region)
+            + view.get_longest_round_trip() * 3 / 2
+            + self.envelope.estimate_transfer_time();
         // A paced request's hedge would displace another phone's retry.
         let min_delay = if turn == Turn::Paced { SLOW_ANSWER_TIMEOUT } else { context.get_min_hedge_delay() };
         let margin = if self.requests.len() == 1 { HEDGE_MARGIN + REPLICATION_MARGIN } else { HEDGE_MARGIN };

@@ -1,6 +1,7 @@
 //! The way from a certificate to four receipts, while one relay on it fails or lies.
 
 use super::*;
+use crate::test_cluster::Downlink;
 
 const FAILOVER_TIME: Duration = Duration::from_millis(1500);
 
@@ -73,6 +74,17 @@ fn entry_store_that_withholds_refuses_or_forges_receipts_is_replaced() {
         let message = Message { is_low_priority: true, ..message };
         assert_eq!(publish_within(&mut cluster, &[(&message, index)], FAILOVER_TIME), [Ok(())]);
     }
+}
+
+#[test]
+fn large_message_on_slow_links_is_written_to_each_store_once() {
+    let mut cluster = Cluster::start();
+    let message = make_message(&cluster, EPOCH, 0, &[0; selkie_protocol::MAX_PAYLOAD_BYTES]);
+    cluster.downlinks.extend(cluster.list_relays().into_iter().map(|id| (id, Downlink::new(2_000_000))));
+    let write_count = count_frames(&mut cluster, |body| get_write(body).is_some());
+    let outcomes = publish_within(&mut cluster, &[(&message, 0)], 2 * FAILOVER_TIME);
+    assert!(write_count.get() <= 7, "{} writes", write_count.get());
+    assert_eq!(outcomes, [Ok(())]);
 }
 
 #[test]
