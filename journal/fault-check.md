@@ -332,3 +332,65 @@ registry requests, the members' tier, the tree prefixes or the migration. The ve
 | `overload.toml` offers more, to three cores instead of nine; `tree-data.toml` sends more and reconnects; withdrawals come in random order | Harsher. Their figures do not compare with earlier ones. |
 | Phones count their own tree data, in place of a probe | Stricter: it includes arrivals and hedges. |
 | The nextest profile is gone; tests of the windows, the inbox, scores, votes and the mock store follow their new designs | As strict. |
+
+## The check of 0.2.0: slow links and operating procedures
+
+A new recorder and checker drove the `selkie` program and the Python bindings, with real proofs, in the dev profile. Each
+relay and phone had its own network namespace, so partitions were real and `tbf` limited the links; no latency was added.
+The checker decrypts the stores' files by the documented format, and found seven of seven planted faults. All scenarios ran
+at once, one run each, on a busy 32-vCPU machine. The code is `129e124` with the change of `def68eb`. The table's
+first three runs and the plain restore were repeated at `faa9ee6`, and passed all 77 rows.
+
+The fault schedule has kills, pauses, two wipes, a rolling restart, a 40 s partition, two rollbacks and a complete stop.
+Twelve phones send at their quota, one message in 15 of 64 KiB, while other members join, exceed it or send invalid proofs.
+
+| Scenario, on 9 relays unless stated | Rows passed | Figures |
+|---|---|---|
+| The fault schedule; at 10 Mbit/s; on 16 relays | 18 of 18 each | 900 to 1,005 messages each |
+| The fault schedule at 1 Mbit/s | **14 of 18** | See below |
+| Nine wipes with `--check` between, at 10 and 1 Mbit/s | 30 of 30 each | The check passed after 52 to 64 s, each time with all 7 copies |
+| A phone's catch-up of 4.9 MB at 10, 1 and 0.25 Mbit/s | 13 of 13 | 6, 44 and 198 s |
+| A catch-up of 2.6 MB with the relays at 1 Mbit/s too | 11 of 11 | 185 s; the link needs 21 |
+| Single 64 KiB messages at 100, 10, 5, 2 and 1 Mbit/s | 25 of 25 | At most 18, 23, 45, 77 and 367 copies sent; 50 s at 1 Mbit/s |
+| Starts with two clocks at +8 days, +8 hours and -8 days | 23 of 23 | No copy deleted |
+| Registry restore; with three keys lost | 23 of 23; 26 of 26 | |
+| 1, 3 and 9 relays change their address | **34 of 35** | A running app ignores the newly installed network file. The guide now says to restart it |
+| Import and two kinds of copy, while the old homes send | 15 of 15 | |
+| Full disk, `channel leave`, withdrawal, expiry | 18 of 18 | |
+
+Not covered: lying relays, CPU overload, latency, power loss, relays' full disks, zones, an upgrade, and frames between relays.
+
+### The failure: congestion collapse at 1 Mbit/s
+
+Three minutes after the load, messages were still pending and five deliveries were missing, and `--check` kept failing. Every
+accepted message had at least five copies. The P1 row failed for one member whose probe apparently held a path from before
+its registration; at `75d21e9` it failed with 20 s. The cause is inferred from byte counts, socket queues and the code:
+
+- An entry store needs longer than the attempt's 3 s for its copies of 64 KiB, so each retry sends them all again.
+- A catch-up soon asks every store. Their pages fill the proxy's link, cancelled replies stay queued, and new reads expire
+  behind them. In two earlier runs a catch-up of 2.6 MB missed the limit of 400 s, and no fix addresses that.
+
+`def68eb` adds the payload's transfer time to the hedges, which cut the copies at 10 Mbit/s from 35-55 to 21-24. A read window
+that halves at each loss, with longer waves, gave 65, 191 and 205 s for the catch-up, against 185 s without, and was dropped.
+The likely cure is flow control between relays. Until then the guide asks for 10 Mbit/s.
+
+### Earlier runs and reading
+
+The first run misread the bindings' enum names and was discarded. Three rows were then wrong, and were corrected: an unlisted
+member's message is rightly rejected, a copied home's refund gives the same identity, and an offender counts only after relays
+have examined both shares.
+
+Reading found no way for one liar to get an invalid certificate stored, fake an acceptance or hide a message. But an attester
+that was 175 ms late closed its coordinator's window, which refused 305 of 800 messages. `110e1f8` fixes that.
+
+| Change to a test or check since `6a3a3ed` | Verdict |
+|---|---|
+| The store tests' phone ignored invalid certificates; any refusal counted as overload; any store could deliver the message being synced | **Weaker;** restored |
+| `proxy_avoidance` leaves out coordinators | The alarm was false: an uncaptured coordinator counts for one side only. But it is **weaker:** no feature compares coordinators with proxies now |
+| An idle phone's 20 and 25 KB became 33 and 40; three voucher answers in 10 s; a ban needs three coordinators; a fetch after a silent entry store may take 1 s, not 350 ms; forged receipts cost a retry; a silent peer is detected later; one replica's files need `force-recovery` | **Weaker,** each by design |
+| Deliveries are observed 3 s longer; root probes restart when a lie ends | Slightly weaker. A lost message or late root is still a violation |
+| `a_member_chats…` waits for a checkpoint before the refused send | The old test raced; stricter otherwise |
+| `wait_until_healthy` no longer calls `--check` | It keeps the old condition, and a new function waits for the stricter check |
+| Tests of the pacer, congestion, deferred frames, the node cache and votes at stores | Removed with their code. `Context::defer` and the new pacer have no unit test |
+| The simulator's loss model, and link delays that count from the write | Sound, but they change latencies, which no longer compare with earlier runs |
+| `copied_database_skips…`, `store_message_at_seal`, `unreachable_stores…`, clock, format, protocol, validator, window and registration tests, the retry count, the oracle | As strict, or stricter |
