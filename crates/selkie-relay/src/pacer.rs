@@ -37,3 +37,24 @@ impl Pacer {
         is_unused
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::Timestamp;
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+    use crate::Now;
+
+    #[test]
+    fn first_batch_starts_at_once_and_later_ones_at_boundaries_of_network_time() {
+        let (network, now) = (TestNetwork::new(5), Now { uptime: Duration::ZERO, wall_time: Timestamp(1007) });
+        let mut context = Context::new(network.network.clone(), network.relay_keys[0].clone().into(), [0; 32], now);
+        let mut pacer = Pacer::new(Duration::from_millis(20));
+        let start_times = (1007..1050).chain(1093..1110).filter(|&time_ms| {
+            (context.now, context.uptime) = (Timestamp(time_ms), Duration::from_millis(time_ms - 1007));
+            pacer.take_slot(&mut context)
+        });
+        assert_eq!(Vec::from_iter(start_times), [1007, 1020, 1040, 1093, 1100]);
+    }
+}
