@@ -105,3 +105,10 @@ The unscaled workloads were not run again.
   registry stalled for reasons of its own. Hashing the offenders' nullifiers takes another 17% of the relays' CPU time then, and was left.
 - **That the slow verification queue was RSA.** The arithmetic was under 1% of the profile.
 - **That a longer retry delay is free.** It was first set to 500 ms, which made each refusal by the lease cost more. It is 200 ms.
+
+## With cells
+
+One run of `starved-partition.toml` at `07edcdd`, on 32 vCPUs with IFMA beside other tests, **still broke P1**: 710 of 2,757
+registrations were late, and the slowest took 11.8 s. The count is higher than before because all requests of the partition share
+one relay's delay: the 20 that were printed took 10.6 or 11.1 s, all at relay 19. The generator lagged by at most 0.2 s. The
+delay was not traced. 768 of 99,235 messages were still pending at the end of the drain.

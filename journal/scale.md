@@ -115,8 +115,20 @@ One run each, on three relay machines and two phone machines. All offered messag
 
 ## 400 machines, with congestion control
 
-`736dc97`: a machine of 2 vCPUs for each relay, 48 of 4 for the phones, 28 of 8 for the bots. The figures are in
-[the documentation](../docs/performance.md#the-peak). No history is missing this time.
+`736dc97`: a machine of 2 vCPUs for each relay, 48 of 4 for the phones, 28 of 8 for the bots. No history is missing this time.
+
+| | `peak.toml` | `crashes.toml` | `partition.toml` | `botnet.toml` | Goal |
+|---|---|---|---|---|---|
+| Accepted and delivered once | All 3,573,048 | All 3,569,551 | All 3,254,371 | All 3,470,921 | 99.9% |
+| Accepted within 2 s | 99.9% | 99.5% | 73% | 77% | |
+| Delivery p50 | 420 ms | 429 ms | 760 ms | 767 ms | |
+| Delivery p99 | **781 ms** | **1,245 ms** | 116 s | **68 s** | 450 ms; 900 ms with crashes |
+| From a request to register until every relay accepts the root, at worst | 3.7 s | 6.5 s | **16.5 s** | **14.4 s** | 10 s |
+| Registrations over 10 s, of 4,433 | 0 | 0 | **658** | **145** | 0 |
+| An offender blocked at every relay, at worst | | 4.9 s | 10.4 s | 13.8 s | 30 s |
+| Busiest relay's CPU, limited by the tunnel | 48% | 49% | 51% | 48% | 50% |
+| Busiest relay's bandwidth | **26.9 Mbit/s** | 28.2 | 31.2 | 29.4 | 20 Mbit/s |
+| Largest relay / replica | 78 / 265 MB | 96 / 295 MB | 169 / 331 MB | 133 / 319 MB | 256 MB / 1 GB |
 
 | Workload | Delivery p99, before and now | Late registrations | Slowest | Largest replica |
 |---|---|---|---|---|
@@ -154,3 +166,21 @@ priority from then on.
 - Five times the peak was run only on nine relays (`five-times-peak.toml`): all accepted within 3.4 s. The run of 80 relays that
   had collapsed was not repeated.
 - Open-epoch backfill and link-time optimization came after these runs.
+
+## With cells and an entry store
+
+[The documentation](../docs/performance.md) has the last run of each workload. These came before them, on 80 relays:
+
+| Run | Result | Cause |
+|---|---|---|
+| `single-faults`, `3fe62c3` | **17 registrations took up to 22 s** while eu-west was down. | A session made all 16 of its connection attempts in its own region, which no small network shows. Fixed in `e8cb440`: 3.8 s. |
+| `partition`, `e8cb440`, phones on 5 machines | **22 registrations took up to 15.6 s** after the heal. | The phones' machines, which each had 30,000 pending messages, lagged by up to 2.2 s. Every relay accepted each root within 0.7 s. With the phones on 30 machines, and a build that also had the failover budget and the second coordinator, the slowest took 3.3 s. |
+| `ramp`, `3fe62c3`, MTU 1,500 | **Collapsed, with 59 late registrations.** | [Saturated links](message-path.md#beyond-the-peak) |
+| `botnet` | Delivery p99 440 ms, as without bots | |
+
+At full size the bots raised the p99 by 42%. That run had up to four relays on a machine where `peak` had three, and we did not
+separate the machines' share from the relays'. Two of the 3.6 million acceptances of `peak` took over 2 s, one of them 31 s,
+though no delivery took over 1.1 s. They were not traced.
+
+In `crashes` the slow seconds are 69 to 76, when a tenth of the relays die. The slowest deliveries took 36 s, which suggests that they
+came only after their epoch's seal, and one acceptance took 72 s. The same workload on 80 relays had a p99 of 447 ms, at an earlier commit.
