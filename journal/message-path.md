@@ -67,6 +67,10 @@ In the second run the mean relay used 53% of a core and the busiest 92%. Half of
 refused those messages: one refusal had made their phone hold everything for seconds. The third build also has the phones' failover
 budget and cheaper ticks, and we did not separate their shares.
 
+The last build failed `backlog_uses_the_spare_capacity_beside_new_messages`. In a real overload the first refusal comes late, the
+second request waits for the backlog, and its refusal held up new messages after the load had ended. Only a refusal that arrives before
+the first hedge is now diverted. The ramp was not run again after that change.
+
 With delays applied to the packets at an MTU of 1,500, the tunnel between the machines saturated at this load. `3fe62c3` then
 **collapsed** to 2,200 messages/s, and 59 registrations took up to 26 s. [Failover amplified the congestion](client-failover.md#congestion).
 That run was not repeated.

@@ -355,18 +355,22 @@ impl Attempt {
     }
 
     fn handle_overload(&mut self, context: &mut Context, backlog: &mut Backlog, turn: Turn) -> Outcome {
+        // A refusal that takes longer than an acceptance should has waited in other queues too.
+        let is_prompt = self.request_count == 1 && context.now < self.next_send_time;
+        if turn == Turn::First && is_prompt && backlog.take_diversion(context) {
+            (self.next_send_time, self.is_diverted) = (Timestamp(0), true);
+            return Outcome::Undecided;
+        }
+        // A diverted request that had to wait for the backlog says nothing about new messages.
+        let turn = if std::mem::take(&mut self.is_diverted) && turn == Turn::Retry { Turn::First } else { turn };
         if self.requests.is_empty() {
             self.next_send_time = Timestamp(0);
         } else if turn == Turn::Hedge {
             // Hedges are refused well below the capacity, and the earlier request is still under way.
             return Outcome::Undecided;
         }
-        if turn == Turn::First && backlog.take_diversion(context) {
-            self.is_diverted = true;
-            return Outcome::Undecided;
-        }
         context.overload_time = context.now;
-        backlog.record_overload(context, if std::mem::take(&mut self.is_diverted) { Turn::First } else { turn });
+        backlog.record_overload(context, turn);
         Outcome::Deferred
     }
 
