@@ -43,4 +43,4 @@ largest process 49, 55, 60, 61 and 59 MB. That is a third of the 64 MB: large me
 three epochs for expiry, which doubles a retention of 180 s.
 
 A second run, with cells and entry stores, was as level, but failed the privacy audit: `proxy_avoidance` made 369 right and
-1,162 wrong assignments. That feature has since been changed to leave coordinators out, and the soak was not repeated.
+1,162 wrong assignments. That feature has since been changed to leave coordinators out. At `07edcdd` the soak passed every check, with at most 21.8 MB of disk and 60 MB of memory.
