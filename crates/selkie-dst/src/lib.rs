@@ -3,6 +3,10 @@
 //! One seed decides the topology, the traffic, the faults and every delay, so a failing seed replays exactly. Two parts
 //! are stand-ins: proofs are hashes of their public inputs, and the registry is one model instead of five replicas.
 //! [`run_replicas`] runs the real replicas by themselves.
+//!
+//! Beside safety, a run requires that no honest phone is banned, and that honest relays' memory, disks and frames stay
+//! bounded. If a liar is the only fault, a message must be accepted within 30 s and a checkpoint must spread within 10
+//! s.
 
 mod attacker;
 mod faults;

@@ -56,6 +56,7 @@ fn an_epoch_is_open_from_5_s_before_it_to_15_s_after_it() {
     assert_eq!(rejection.to_string(), "bad_epoch: epoch 18446744073709551615 is outside accepted_epochs 999..=1000");
 }
 
+/// Pitfall test (delivery): Each cause of refusal has its code and retry class.
 #[test]
 fn each_rejection_says_whether_to_retry() {
     use RejectionCode::*;
@@ -79,6 +80,7 @@ fn a_payload_must_have_a_size_class_and_at_most_64_kib() {
     assert_eq!(get_code(65_601), Some(RejectionCode::PayloadTooLarge));
 }
 
+/// Pitfall test (proofs): No envelope field can be edited or shifted into its neighbor.
 #[test]
 fn changing_any_envelope_field_voids_the_certificate() {
     let test = TestNetwork::new(9);
@@ -92,6 +94,7 @@ fn changing_any_envelope_field_voids_the_certificate() {
     }
 }
 
+/// Pitfall test (nullifiers): A proof holds for one network, epoch and envelope.
 #[test]
 fn a_proof_is_checked_against_its_network_and_every_envelope_field() {
     let test = TestNetwork::new(9);

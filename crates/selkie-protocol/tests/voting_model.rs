@@ -223,6 +223,7 @@ fn check_model(group_size: usize, weakening: Weakening) -> impl Checker<VotingMo
     checker
 }
 
+/// Pitfall test (schedules): Two lost disks, votes in flight and a liar yield at most one certificate.
 #[test]
 fn no_nullifier_gets_two_certificates_in_a_small_group() {
     (5..=6).for_each(|group_size| check_model(group_size, Weakening::None).assert_properties());

@@ -1,4 +1,7 @@
 //! The file of members that a test network starts with: a header, then a commitment and an owner key for each.
+//!
+//! A replica with a different file does not become a voter. Delete its `registry-*.seg` files and its `bulk_load_file`
+//! setting, and restart it.
 
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Write};

@@ -53,6 +53,7 @@ mod tests {
 
     use super::*;
 
+    /// Pitfall test (phones): Only the owner can read keys.
     #[test]
     fn key_file_is_owner_only_and_never_overwritten() {
         let directory = tempfile::tempdir().unwrap();

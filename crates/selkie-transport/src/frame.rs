@@ -134,6 +134,7 @@ mod tests {
         }
     }
 
+    /// Pitfall test (proofs): A truncated or oversized frame is an error and allocates nothing.
     #[test]
     fn claimed_length_allocates_nothing() {
         let mut decoder = FrameDecoder::default();

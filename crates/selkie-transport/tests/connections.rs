@@ -76,6 +76,7 @@ async fn relay_with_another_key_is_refused() {
     assert!(accepted.is_err());
 }
 
+/// Pitfall test (proofs): A truncated or oversized frame is an error and allocates nothing.
 #[tokio::test]
 async fn bad_frames_give_typed_errors() {
     assert!(matches!(receive_raw_bytes(b"").await, Ok(None)));

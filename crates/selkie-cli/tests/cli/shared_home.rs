@@ -13,6 +13,7 @@ use crate::harness::{Workspace, poll_until, reserve_machine};
 const SEND_COUNT: usize = 30;
 const KILLED_SEND_COUNT: u64 = 6;
 
+/// Pitfall test (quota): Concurrent senders on one identity share its quota, and the excess waits.
 #[tokio::test]
 async fn concurrent_and_killed_senders_stay_within_the_quota_and_lose_nothing() {
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());

@@ -64,6 +64,7 @@ fn copied_database_skips_every_epoch_that_the_original_may_use() {
     assert_eq!(store.get_quota(TIME).unwrap().remaining, 0);
 }
 
+/// Pitfall test (quota): A restored phone binds no id twice.
 #[test]
 fn backup_that_is_written_over_the_original_files_is_detected() {
     for names in [&["client.sqlite"][..], &["client.sqlite", "client.sqlite.stamp"]] {
@@ -157,6 +158,7 @@ fn full_outbox_refuses_by_name() {
     assert!(matches!(enqueue(MAX_PENDING_MESSAGES), Err(Error::LimitReached { name: "MAX_PENDING_MESSAGES", .. })));
 }
 
+/// Pitfall test (phones): Only the owner can read keys.
 #[test]
 fn files_are_owner_only() {
     let directory = tempfile::tempdir().unwrap();

@@ -13,6 +13,7 @@ fn count_missing_epochs(world: &World) -> u64 {
     world.core.get_status(world.time).unwrap().missing_epoch_count
 }
 
+/// Pitfall test (delivery): Changing relays loses and repeats nothing, for an idle phone too.
 #[test]
 fn resuming_at_another_relay_shows_no_gap_and_no_duplicate() {
     let mut world = World::connect(30, 1);
@@ -45,6 +46,7 @@ fn dead_proxy_delays_a_delivery_by_one_resubscription() {
     assert_eq!(world.take_texts(), ["hello"]);
 }
 
+/// Pitfall test (delivery): Changing relays loses and repeats nothing, for an idle phone too.
 #[test]
 fn idle_subscription_outlives_its_relays() {
     let mut world = World::connect(30, 3);
@@ -60,6 +62,7 @@ fn idle_subscription_outlives_its_relays() {
     }
 }
 
+/// Pitfall test (schedules): A connected phone gets what was sealed beyond a partition.
 #[test]
 fn message_sealed_across_a_partition_arrives_after_the_heal() {
     let mut world = World::connect_to_stand_in(30, 4);
@@ -172,6 +175,7 @@ fn idle_phone_reads_from_no_store_between_reconnections() {
     assert_eq!(world.relays.reads.len(), 0);
 }
 
+/// Pitfall test (phones): An idle phone keeps to 40 KB and 14 wake-ups an hour.
 #[test]
 fn idle_phone_stays_within_its_budget_under_full_churn() {
     let mut world = create_idle_world();

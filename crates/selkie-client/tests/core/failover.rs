@@ -26,6 +26,7 @@ fn every_send_is_accepted_within_two_seconds_with_a_tenth_of_the_relays_dead_or_
     }
 }
 
+/// Pitfall test (delivery): A retry delivers once, and `Rejected` means never.
 #[test]
 fn lost_acknowledgement_and_a_retry_elsewhere_give_one_delivery() {
     let mut world = World::connect(9, 1);
@@ -66,6 +67,7 @@ fn one_lying_coordinator_neither_accepts_nor_rejects_a_message() {
     }
 }
 
+/// Pitfall test (delivery): A retry delivers once, and `Rejected` means never.
 #[test]
 fn final_rejection_is_reported_only_if_no_attempt_can_be_stored() {
     let mut world = World::connect(9, 4);

@@ -1,4 +1,7 @@
 //! The client's state machine against real relays with scripted lies, in virtual time.
+//!
+//! `World::connect_to_stand_in` replaces the relays, for tests that span a day, have hundreds of relays, or assert the
+//! exact time of an answer.
 
 mod backend;
 mod catch_up_request;

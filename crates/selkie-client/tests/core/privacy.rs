@@ -141,6 +141,7 @@ fn newest_root_is_not_taken_into_the_next_epoch() {
     assert_ne!(first.content.1, second.content.1);
 }
 
+/// Pitfall test (schedules): A channel's tag and fanouts change with each epoch.
 #[test]
 fn each_epoch_has_a_new_nearby_fanout_at_a_new_moment_with_padded_tags() {
     let mut world = World::connect(30, 3);
@@ -185,6 +186,7 @@ fn fanouts_are_drawn_from_the_own_region_and_the_nearest_hub_and_spare_coordinat
     }
 }
 
+/// Pitfall test (phones): Channel keys stay on the phone.
 #[test]
 fn no_request_carries_a_channel_key() {
     let mut world = World::connect(9, 4);
@@ -203,6 +205,7 @@ fn no_request_carries_a_channel_key() {
     assert!(plaintexts.into_iter().all(|plaintext| plaintext.windows(5).all(|window| !secrets.contains(&window))));
 }
 
+/// Pitfall test (phones): Trace logs hold no private value.
 #[test]
 fn log_at_the_most_verbose_level_holds_no_private_value() {
     let log_file = tempfile::NamedTempFile::new().unwrap();

@@ -14,6 +14,7 @@ fn count_nullifiers(world: &World) -> usize {
     world.relays.publishes.iter().map(|seen| seen.content.0.ballot().nullifier).collect::<BTreeSet<_>>().len()
 }
 
+/// Pitfall test (quota): Concurrent senders on one identity share its quota, and the excess waits.
 #[test]
 fn thirty_sends_at_once_leave_as_twenty_and_ten() {
     let mut world = World::connect(9, 1);
@@ -28,6 +29,7 @@ fn thirty_sends_at_once_leave_as_twenty_and_ten() {
     assert_eq!((world.get_remaining_quota(), world.take_texts().len()), (10, 30));
 }
 
+/// Pitfall test (quota): Two full quotas fit around an epoch boundary.
 #[test]
 fn twenty_before_and_twenty_after_the_boundary_are_accepted() {
     let mut world = World::connect(9, 2);
@@ -40,6 +42,7 @@ fn twenty_before_and_twenty_after_the_boundary_are_accepted() {
     assert_eq!(world.list_accepted(&ids), [[epoch; 20], [epoch.next(); 20]].concat());
 }
 
+/// Pitfall test (quota): A killed and restarted phone binds no id twice.
 #[test]
 fn phone_killed_at_random_points_never_reuses_or_wastes_an_id() {
     for seed in 0..8 {
@@ -58,6 +61,7 @@ fn phone_killed_at_random_points_never_reuses_or_wastes_an_id() {
     }
 }
 
+/// Pitfall test (quota): Proving again on a newer root reveals no second share.
 #[test]
 fn retries_on_newer_roots_keep_one_share() {
     let mut world = World::connect(9, 3);
@@ -71,6 +75,7 @@ fn retries_on_newer_roots_keep_one_share() {
     assert_eq!((world.list_accepted(&[id]).len(), count_nullifiers(&world)), (1, 1));
 }
 
+/// Pitfall test (quota): A wrong phone clock blocks nothing.
 #[test]
 fn phone_whose_clock_is_five_minutes_off_sends_and_receives() {
     for clock_skew_ms in [-300_000, 300_000] {

@@ -80,6 +80,7 @@ fn each_vector_alone_gets_its_verdict() {
     }
 }
 
+/// Pitfall test (proofs): An invalid point fails its own proof, in a batch too.
 #[test]
 fn each_invalid_vector_inside_a_batch_fails_alone() {
     let valid = load_cases("valid");

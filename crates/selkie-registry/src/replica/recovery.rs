@@ -2,7 +2,19 @@
 //!
 //! It asks its peers what they hold. Once enough have answered to include one holder of every acknowledged entry and
 //! vote, it adopts the highest vote, and the snapshot and entries that need no trust in one follower. For the entries
-//! that it cannot adopt, it votes as if it had them. `docs/registry.md` gives the argument.
+//! that it cannot adopt, it votes as if it had them.
+//!
+//! It adopts the entries that an elected leader or two replicas hold. It then votes for no candidate whose log is
+//! behind another answer's, for 10 s if only one replica claims that log. Any of these sets of answers is enough:
+//!
+//! - All four other replicas, in any state. Nobody else can hold anything. This is the first boot, or a power cut.
+//! - After 1 s, three running replicas, including the one that their highest vote names. Three of four include a second
+//!   member of every majority. The leader's log covers the acknowledgements that it still counts, and a vote counts for
+//!   only 1 s.
+//! - After 3 s, three replicas with non-empty logs, if fewer than three of them are running. With at most two replicas
+//!   unreachable, wiped or rolled back, one intact copy of every committed entry is among these or on its own disk.
+//!
+//! The log must also reach the newest checkpoint that the replica's relay knows, because going on would fork the chain.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

@@ -1,4 +1,11 @@
 //! A replica's upkeep of its snapshots: saving, installing, scrubbing and repairing them, and purging the log.
+//!
+//! All replicas save the same snapshot after the same entry: every 10,000 entries, or less often for a large state.
+//!
+//! - `registry-log-0.seg` has the vote, and the log from 30,000 entries before the snapshot.
+//! - `registry-state-0.seg` has the hash of the snapshot's manifest, which has the hash of every block.
+//! - Each `registry-block-N.seg` has up to 254 KiB of the tree or of the member tables. Snapshots share the blocks that
+//!   have not changed.
 
 use std::convert::Infallible;
 use std::io;

@@ -1,6 +1,12 @@
 //! The fanout: takes a phone's tags for one epoch, and sends it each of their messages once.
 //!
-//! `docs/storage.md` describes pushes, announcements and completion.
+//! It registers each tag's prefix with the tag's stores, which replay the epoch's stored messages. The entry store
+//! pushes a new message before its fsync. Any other store that has checked the certificate announces the message within
+//! 500 ms of its fsync, and the fanout fetches it after 200 ms without the push. An unchecked push counts as delivered
+//! only once a second store has announced the same bytes.
+//!
+//! After the seal, the fanout lists each tag at its nearest stores and fetches what it lacks, until two complete stores
+//! list nothing new.
 
 mod backlog;
 mod epochs;

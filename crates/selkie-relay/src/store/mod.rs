@@ -1,6 +1,19 @@
 //! The store: writes certified messages, tells fanouts about them, and keeps sealed epochs complete and readable.
 //!
-//! `docs/storage.md` describes the life of an epoch.
+//! # The life of an epoch
+//!
+//! Times count from the epoch's end.
+//!
+//! - From -240 s, stores take registrations, and fanouts take subscriptions.
+//! - From -70 s, stores take writes, and push or announce them.
+//! - At 30 s, a store *seals* the epoch: it refuses writes, writes the index, and reconciles with its group. Fanouts
+//!   refuse new subscriptions with `BAD_EPOCH`.
+//! - At 35 to 38 s, a fanout lists each tag at two stores, and sends `EpochComplete`.
+//! - At 210 s, a fanout ends incomplete subscriptions with `NO_QUORUM`, and the phone reads the epoch itself.
+//! - At `retention_s`, by the network time, a store deletes the epoch's files.
+//!
+//! A repeated write gets a receipt again and no second copy. A `lost-EPOCH` segment has one empty record, and says that
+//! the disk was wiped or rolled back in that epoch.
 
 mod archive;
 mod backfill;

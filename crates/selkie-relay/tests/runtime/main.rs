@@ -61,6 +61,7 @@ async fn start_errors_name_the_configuration_key() {
     running.stop().unwrap();
 }
 
+/// Pitfall test (phones): Trace logs hold no private value.
 #[tokio::test]
 async fn bad_input_closes_its_connection_and_no_phone_address_is_recorded() {
     let cluster = Cluster::create(Ipv4Addr::new(127, 77, 0, 3));

@@ -122,6 +122,7 @@ fn a_false_output_is_unsatisfiable() {
     assert!(!is_accepted(&CircuitInputs { nullifier: inputs.nullifier + Fr::ONE, ..inputs }));
 }
 
+/// Pitfall test (proofs): The circuit bounds `message_id`, and a path node must be one of the children.
 #[test]
 fn message_id_must_be_below_limit() {
     let inputs = create_inputs(3);
@@ -152,6 +153,8 @@ fn a_non_boolean_bit_cannot_bring_message_id_into_range() {
 
 /// A circuit with path selectors is broken by a selector outside its range, which lets a node be a linear combination
 /// of the children. This one has no selectors; the same forgery must fail at every level.
+///
+/// Pitfall test (proofs): The circuit bounds `message_id`, and a path node must be one of the children.
 #[test]
 fn a_node_that_is_only_a_combination_of_the_children_is_unsatisfiable() {
     let inputs = create_inputs(0);
@@ -167,6 +170,7 @@ fn a_node_that_is_only_a_combination_of_the_children_is_unsatisfiable() {
     }
 }
 
+/// Pitfall test (roots): Empty leaves and non-canonical values are not members.
 #[test]
 fn a_stranger_cannot_claim_an_empty_or_occupied_leaf() {
     let inputs = create_inputs(5);

@@ -13,6 +13,7 @@ fn compute_share(secret: &IdentitySecret, message_id: u16, text: &str) -> Share 
     Share { x, y: secret.compute_share(&ExternalNullifier::derive("test", &[]), message_id, x).1 }
 }
 
+/// Pitfall test (proofs): A field element has one encoding.
 #[test]
 fn only_canonical_encodings_decode() {
     type Decoder = fn(&[u8]) -> Option<DecodeError>;
@@ -39,12 +40,14 @@ fn only_canonical_encodings_decode() {
     }
 }
 
+/// Pitfall test (proofs): A zero signal is refused, and a repeated share is no evidence.
 #[test]
 fn the_zero_signal_and_the_empty_commitment_are_refused() {
     assert_eq!(Signal::from_bytes(&[0; 32]), Err(DecodeError::Zero { name: "signal" }));
     assert_eq!(Commitment::from_bytes(TreeNode::EMPTY_LEAF.as_bytes()), Err(DecodeError::Zero { name: "commitment" }));
 }
 
+/// Pitfall test (proofs): No envelope field can be edited or shifted into its neighbor.
 #[test]
 fn moving_bytes_between_parts_changes_a_derived_value() {
     let cases: [(&str, &[&[u8]]); 6] = [
@@ -93,6 +96,7 @@ fn shares_with_one_signal_reveal_nothing() {
     assert_eq!(recover_secret(share, compute_share(&secret, 1, "only")), Err(RecoveryError::EqualSignals));
 }
 
+/// Pitfall test (phones): Trace logs hold no private value.
 #[test]
 fn debug_output_does_not_depend_on_private_values() {
     let [first, second] = [1, 2].map(|seed| {

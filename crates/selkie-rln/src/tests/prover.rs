@@ -61,6 +61,7 @@ fn the_prover_refuses_a_message_id_at_the_limit() {
     assert_eq!(PROVER.prepare(&witness, rng).err(), expected);
 }
 
+/// Pitfall test (nullifiers): A proof holds for one network, epoch and envelope.
 #[test]
 fn changing_any_public_input_fails_that_proof_alone() {
     let ((inputs, proof), (other, _)) = (prove_message(5), prove_message(6));
@@ -78,6 +79,7 @@ fn changing_any_public_input_fails_that_proof_alone() {
     assert_eq!(VERIFIER.verify_batch(&statements.map(|statement| (statement, proof.clone()))), expected);
 }
 
+/// Pitfall test (proofs): An invalid point fails its own proof, in a batch too.
 #[test]
 fn points_off_the_curve_or_outside_the_subgroup_are_refused_alone_and_in_a_batch() {
     let (inputs, proof) = prove_message(7);

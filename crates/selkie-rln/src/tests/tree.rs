@@ -10,6 +10,7 @@ fn sample_leaves(count: u32, seed: u64) -> Vec<TreeNode> {
     (0..count).map(|_| sample_node(rng)).collect()
 }
 
+/// Pitfall test (roots): The root does not depend on how changes are batched.
 #[test]
 fn a_batch_gives_the_root_of_its_changes_applied_singly() {
     let rng = &mut create_rng(1);

@@ -2,7 +2,39 @@
 //!
 //! [`start_audit`] picks the members and channels to follow. Each relay's [`Tap`] captures its part. [`Audit`]
 //! reduces one machine's captures, metrics and disks to a [`Sample`] in the history, and [`judge_samples`] compares the
-//! samples of all machines. `docs/privacy.md` describes the checks.
+//! samples of all machines.
+//!
+//! # What is captured
+//!
+//! The audit follows 128 members, whose secrets it knows, through the first 12 epochs. A production relay has no
+//! capture code.
+//!
+//! - Every vote request, vote and write about a followed message, forwarded ones too, and every registration of a tag.
+//! - A sample of each other kind of frame between relays, except Raft's.
+//! - Sealed requests, opened with the relay's key, and their proxies: each relay's first 16,383 publishes, 2,047 fanout
+//!   or witness requests, 511 reads and 511 registry requests (`Locate` among them), and then a sample.
+//! - A sample of each log statement at level `trace`, those of dependencies included.
+//! - The last page of metrics, and the first 4 MiB of each file in the data directory, up to 64 MiB.
+//!
+//! # What each check reports as a violation
+//!
+//! - `private_logs` and `private_metrics`: a line holds a secret, commitment, address, routing key, tag, nullifier,
+//!   signal or message id.
+//! - `private_disks` and `private_frames`: a file, frame or request holds a secret, routing key or address, or a
+//!   commitment as well as a message or tag. Or a fanout or witness request has tags of two epochs.
+//! - `no_sender_beside`: a member's leaf index or address is beside most of its messages: in a frame, within 512 bytes
+//!   in a file, or in the coordinator's log within 250 ms. Addresses are tested only on loopback.
+//! - `no_shared_value`: any field of one member's messages, read by reflection, has eight bytes in common in two
+//!   epochs.
+//! - `no_personal_root`: a member keeps a root into another epoch, and no other member uses it then.
+//! - `unmatchable`: one feature matches messages across epochs better than size class and time do.
+//!
+//! The features are the root, tag, stores, entry store, attesters, signers, the signers' overlap with the member's
+//! proxies, coordinator, `message_id`, the first `message_id`, relay ids beside the message, and the clock offset. A
+//! feature fails if chance gives its result with a probability below 10⁻¹⁰, such as 607 right of 1,000. A weaker bias
+//! passes. Partitions and the 75 s after them are left out, and so are a phone's roots for 75 s after it returns.
+//!
+//! The last three checks need a run that spans two epochs. The tests plant a leak for each check and feature.
 
 mod capture;
 mod fields;

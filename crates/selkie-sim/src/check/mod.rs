@@ -1,4 +1,47 @@
 //! Judges a history against each promise. The checks read what clients saw and what is on disk, never relay metrics.
+//!
+//! # What each check reports as a violation
+//!
+//! - `registration_visible` (P1): a relay does not accept a proof against a root with the new member within 10 s of its
+//!   request to register.
+//! - `checkpoint_spreads` (P1): the same within 10 s of the answer, while the relay reaches any relay that held the
+//!   checkpoint, with or without a registry.
+//! - `registration_kept` (P1): an acknowledged member is not in the final tree, or no relay serves its leaf when no
+//!   fault is in force.
+//! - `checkpoint_unique` (P1): two signed checkpoints have one height.
+//! - `rate_cap` (P2): more than 20 messages of one member and epoch are delivered over all subscribers, or two in one
+//!   slot, also during a partition.
+//! - `offender_blocked` (P3): a relay blocks an offender neither by checkpoint nor by evidence within 30 s of the
+//!   offense or the heal.
+//! - `offender_slashed` (P3): no checkpoint slashes the offender in that time.
+//! - `stored_on_three` (P4): an accepted, unexpired message can be decrypted from fewer than three disks after all
+//!   relays were killed.
+//! - `delivered_to_all` (P4): a subscriber, online or returned, lacks an accepted message at the end. The message is
+//!   *lost* if no disk has it or the phone counts its epoch as read, and otherwise *still awaited*.
+//! - `delivered_once` (P4): an app received a message twice.
+//! - `rejected_not_delivered` (P4): a message is delivered after a final rejection.
+//! - `send_resolved` (P4): an honest send is pending at the end, after 90 s without a fault.
+//! - `honest_not_slashed`: a member that reused no slot is slashed.
+//! - `removed_cannot_send`: a message is accepted or delivered that was sent after its member was reported removed, or
+//!   while every running relay blocked it.
+//! - `invalid_not_delivered`: a delivered message has no valid proof, an altered payload, or another channel.
+//! - `invalid_not_stored`: such a message is on the disk of a relay that never lied.
+//! - `disk_level` and `memory_level` (soak): a relay exceeds its maximum of the first three retention periods by 10%
+//!   for the disk, or 20% for memory.
+//! - `accepted_without_gap` (soak): of the messages scheduled in 2 s, none is accepted within 2 s.
+//! - `relay_running`: a relay process ended by itself.
+//! - `memory_bounded`: in a run with a liar, another relay has over 1 GB resident.
+//!
+//! Probes observe each relay through the public protocol. A deadline's clock restarts when a killed, paused or lying
+//! relay returns, when a relay or phone regains a majority of the replicas (P1), and at a heal (P3).
+//!
+//! # Gaps
+//!
+//! - Disks are read once, after repair. An acceptance with too few copies is found only if a fault then destroys them.
+//! - Like P4 itself, `delivered_to_all` has no deadline. It and P3 are not judged across a partition that never heals.
+//! - A relay that accepts the slashing checkpoint's root counts as blocking the offender, even if no probe was refused.
+//! - `lie` forges no `slashed`, `nullifier_used` or `no_quorum` refusal, because the checks identify offenders by
+//!   those.
 
 mod deadline;
 mod delivery;

@@ -1,4 +1,7 @@
-//! The JSON report of a run. `docs/simulator.md` defines each key.
+//! The JSON report of a run.
+//!
+//! Each field of [`Report`] and its parts is a key. Latency runs from a message's scheduled time and includes retries.
+//! A simulated app calls `prepare` 2 s earlier, so proving counts only beyond that. Percentiles are exact.
 
 mod absences;
 mod cut_off;
@@ -35,18 +38,24 @@ pub struct Report {
     pub version: u32,
     /// The workload after scaling.
     pub workload: Workload,
+    /// At most 20 are listed in full for each check.
     pub violations: Vec<Violation>,
     pub checks: Vec<Check>,
     #[serde(flatten)]
     pub counts: CheckCounts,
-    /// Zero if no message was accepted.
+    /// The fewest disks that hold any one accepted message. Zero if no message was accepted.
     pub min_replicas: u32,
+    /// Until the last reachable relay accepts a root with the new member.
     pub registration_visible_ms: Percentiles,
+    /// Until the last reachable relay blocks the offender.
     pub removal_ms: Percentiles,
     /// From a new member's request to register until its first message is accepted.
     pub join_to_accept_ms: Percentiles,
+    /// From a phone's return until it is admitted.
     pub connect_ms: Percentiles,
+    /// From a phone's return until it has read what it missed.
     pub catch_up_ms: Percentiles,
+    /// The tree answers that a subscriber received in an epoch, if any, without its first download during the setup.
     #[serde(default)]
     pub tree_bytes_per_epoch: Percentiles,
     pub faults: Vec<FaultRecord>,

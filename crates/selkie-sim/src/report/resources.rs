@@ -14,6 +14,7 @@ pub struct RelayLoad {
     pub relay_cpu_ms_per_message: f64,
     /// The same for the bytes that they sent.
     pub relay_bytes_per_message: f64,
+    /// This and the two rates are means over the period, of the busiest or the median relay.
     pub relay_max_cpu_percent: f64,
     pub relay_median_mbit_s: f64,
     pub relay_max_mbit_s: f64,
@@ -39,6 +40,7 @@ impl RelayLoad {
 /// Resource figures over the measured time.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct ResourceFigures {
+    /// As the kernel reports it. The relays count `relay_bytes_sent` and `verifications` themselves.
     pub relay_cpu_s: f64,
     pub relay_bytes_sent: u64,
     pub verifications: u64,
@@ -49,7 +51,7 @@ pub struct ResourceFigures {
     pub ordinary_relay_max_rss_mb: f64,
     pub real_proofs: u64,
     pub simulated_proofs: u64,
-    /// The latest that a send was handed to the client library.
+    /// The latest that a send was handed to the client library. If it is large, the machine was too small.
     pub generator_lag_ms: i64,
     pub generator_lag_percentiles_ms: Percentiles,
     pub generator_cpu_s: f64,

@@ -17,6 +17,7 @@ const BEST_PERIOD_S: usize = 10;
 /// What became of honest messages.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct TrafficFigures {
+    /// The sum of `accepted`, `rejected` and `unresolved`.
     pub offered: u64,
     pub accepted: u64,
     /// Final rejections by reason.
@@ -26,6 +27,7 @@ pub struct TrafficFigures {
     pub accepted_per_s: f64,
     /// The messages that were accepted within 2 s of their scheduled time.
     pub accepted_within_2_s: u64,
+    /// A sender that subscribes receives its own message too.
     pub deliveries: u64,
     /// To subscribers other than the sender that were online from the scheduled time until the delivery.
     pub delivery_ms: Percentiles,

@@ -1,4 +1,6 @@
-//! The workload file: its schema, validation and scaling. `docs/simulator.md` describes each key.
+//! The workload file: its schema, validation and scaling.
+//!
+//! Each field of [`Workload`] and its parts is a TOML key. Keys with a default are optional.
 
 mod describe;
 mod scale;
@@ -20,6 +22,7 @@ pub use target::Target;
 #[serde(deny_unknown_fields)]
 pub struct Workload {
     pub name: String,
+    /// Determines keys, regions, channels, arrivals and random targets.
     #[serde(default)]
     pub seed: u64,
     /// The measured time, which starts after all phones have connected.
@@ -28,8 +31,10 @@ pub struct Workload {
     pub members: MemberSpec,
     #[serde(default)]
     pub traffic: TrafficSpec,
+    /// The checks cover attackers' messages, but the report's counts and latencies do not.
     #[serde(default)]
     pub attacks: Vec<Attack>,
+    /// Faults may overlap.
     #[serde(default)]
     pub faults: Vec<Fault>,
 }
@@ -39,20 +44,29 @@ pub struct Workload {
 #[serde(deny_unknown_fields)]
 pub struct NetworkSpec {
     pub relays: u32,
+    /// The first relays are the replicas. The default is 5.
     #[serde(default = "get_default_replica_count")]
     pub registry_replicas: u32,
     #[serde(default)]
     pub latency: Latency,
+    /// A lost 1,448-byte segment stalls its connection until a round trip after the next one, or for a round trip plus
+    /// 60 ms if none follows. A lost SYN costs 1 s. The mean delay is within 40% of Linux's with BBR.
     #[serde(default)]
     pub loss_percent: f64,
+    /// The cores of each relay. By default a relay may use all.
     pub relay_cores: Option<u32>,
+    /// The cores of all relays of a machine together, in place of `relay_cores`.
     pub shared_cores: Option<u32>,
-    /// For messages and shares.
+    /// For messages and shares. Setting it adds the soak checks and the report's `retention_periods`.
     pub retention_s: Option<u32>,
+    /// The default is that of `relay.toml`.
     pub disk_budget_mb: Option<NonZeroU32>,
-    /// The regions that relays and phones take in turn, as they do the machines of a split run. Empty: by the shares.
+    /// The regions that relays take in turn, as they do the machines of a split run. If it is empty, relays follow the
+    /// shares of `workloads/world-rtt.csv`. With one entry for each machine and `latency = "none"`, the machines' real
+    /// delays replace the simulated ones.
     #[serde(default)]
     pub relay_regions: Vec<String>,
+    /// The same for phones.
     #[serde(default)]
     pub phone_regions: Vec<String>,
 }
@@ -63,7 +77,8 @@ pub struct NetworkSpec {
 pub enum Latency {
     #[default]
     None,
-    /// The round-trip times of [`crate::world`].
+    /// The round-trip times of [`crate::world`]. A delay counts from the write, so up to 10 ms of real transit are part
+    /// of it.
     World,
 }
 
@@ -71,12 +86,17 @@ pub enum Latency {
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct MemberSpec {
+    /// The members of the bulk load.
     pub registered: u32,
+    /// The phones that subscribe and send.
     pub online: u32,
+    /// A new member registers, sends one message and leaves.
     #[serde(default)]
     pub joins_per_s: f64,
+    /// A member withdraws, and then tries to send every 10 s under a root that held it.
     #[serde(default)]
     pub withdrawals_per_s: f64,
+    /// A subscriber goes offline for `offline_s` (by default 30), returns and catches up.
     #[serde(default)]
     pub reconnects_per_s: f64,
     #[serde(default = "get_default_offline_s")]
@@ -87,9 +107,11 @@ pub struct MemberSpec {
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct TrafficSpec {
-    /// Pairs of a size and its share of the messages.
+    /// Pairs of a size from 8 to 65,536 and its share of the messages. By default every message has 200 bytes.
     pub payload_bytes: Vec<(u32, f64)>,
+    /// The phones that run the real prover. The others use the setup trapdoor, whose proofs cost relays the same.
     pub real_provers: u32,
+    /// Arrivals are open-loop, and come from phones that have quota left.
     pub phases: Vec<Phase>,
     pub channel_classes: Vec<ChannelClass>,
 }
@@ -115,8 +137,11 @@ pub struct Phase {
 pub struct ChannelClass {
     pub name: String,
     pub channels: u32,
+    /// Of each channel.
     pub subscribers: u32,
+    /// The class's part of all messages.
     pub share: f64,
+    /// The skew of the traffic among the class's channels.
     #[serde(default)]
     pub zipf: f64,
 }
@@ -130,8 +155,11 @@ pub struct Attack {
     pub at_s: f64,
     /// If unset, the attack lasts until the measured time ends.
     pub for_s: Option<f64>,
-    /// Distinct source addresses, or members if [`AttackKind::needs_members`].
+    /// Distinct source addresses, or members if [`AttackKind::needs_members`]. On loopback each bot has its own
+    /// address, and every fourth new member shares one with a bot.
     pub sources: u32,
+    /// The turns of all sources together. A core makes about 3,000 per second, and the report counts those that could
+    /// not start as `skipped`.
     pub rate_per_s: f64,
     #[serde(default)]
     pub target: Target,
@@ -157,20 +185,35 @@ impl Attack {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AttackKind {
+    /// A bot sends a well-formed proof that does not verify.
     InvalidProof,
+    /// A bot sends invalid TLS, frames, field elements, points or seals.
     Malformed,
+    /// A bot opens a connection, and drops it or holds it for 5 s.
     ConnectionFlood,
+    /// A bot sends eight requests at once.
     SubscriptionFlood,
+    /// A member sends an accepted message again, every second one with a re-randomized proof.
     Replay,
+    /// A member sends a message in which only the proof is wrong.
     MemberInvalidProof,
+    /// A member sends three or more messages under one nullifier, on every side of a partition.
     DoubleSignal,
+    /// A member sends 100 messages in one epoch. `rate_per_s` counts messages.
     OverLimit,
+    /// A member sends a message in which only the epoch is wrong.
     WrongEpoch,
+    /// A bot offers a forged or spent voucher.
     RegistrationFlood,
+    /// A `double_signal`, and then messages against older roots, also through an accomplice.
     RemovedMember,
+    /// A member subscribes to the 64 busiest channels and never reads.
     SlowSubscriber,
+    /// A member sends a valid message to the busiest channel.
     BusyChannel,
+    /// A member reads every epoch of the 4,096 busiest channels.
     HistoryReader,
+    /// A member sends a valid message of 64 KiB.
     LargeMessage,
 }
 
@@ -193,7 +236,7 @@ pub struct Fault {
     pub for_s: Option<f64>,
     /// Set for every action but `join`.
     pub target: Option<Target>,
-    /// For `partition`: only what the targets send is lost.
+    /// For `partition`: only what the targets send stalls.
     #[serde(default)]
     pub one_way: bool,
     /// For `lie`: the seed also decides which frames are dropped, repeated, delayed, padded and mutated.
@@ -209,16 +252,28 @@ pub struct Fault {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FaultAction {
+    /// SIGKILL, and then a restart on the same disk. The page cache survives, so this does not test fsync.
     Kill,
+    /// SIGSTOP, and then SIGCONT.
     Pause,
+    /// SIGKILL, and then a restart on an empty data directory.
     Wipe,
+    /// SIGKILL, and then a restart on a copy of the data directory from before the measured time.
     Rollback,
+    /// The targets and their phones are cut off from the rest. Bytes in transit stall as on TCP.
     Partition,
+    /// The wall clock is off by `skew_s`.
     ClockSkew,
+    /// Writes to the data directory fail.
     DiskFull,
+    /// The relay votes for everything, signs receipts without storing, and forges pushes, listings, verdicts, replies
+    /// and views.
     Lie,
+    /// The operator admits `count` new relays. This shortens the lease to 40 s, and ignores `for_s`.
     Join,
+    /// The operator removes the target. This shortens the lease to 40 s, and ignores `for_s`.
     Leave,
+    /// Each target is cut off from every other relay, while all phones still reach it.
     Isolate,
 }
 

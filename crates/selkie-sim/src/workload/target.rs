@@ -12,15 +12,20 @@ use crate::world::{self, RegionIndex};
 #[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Target {
+    /// `all`.
     #[default]
     All,
+    /// `random:N`.
     Random(u32),
+    /// `random:N%`.
     RandomPercent(f64),
+    /// `region:NAME[,NAME]`.
     Regions(Vec<RegionIndex>),
+    /// `registry_leader`.
     RegistryLeader,
-    /// This many registry replicas.
+    /// `registry:N`: this many registry replicas.
     Registry(u32),
-    /// This many relays with the most traffic at that moment.
+    /// `busiest:N`: this many relays with the most traffic at that moment.
     Busiest(u32),
 }
 

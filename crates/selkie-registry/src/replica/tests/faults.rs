@@ -98,6 +98,7 @@ async fn power_cut_loses_nothing_and_an_expired_lease_is_renewed() {
     assert_eq!(cluster.get_chain().iter().map(|checkpoint| checkpoint.slashed_secrets.len()).sum::<usize>(), 1);
 }
 
+/// Pitfall test (schedules): The registry keeps every entry when one replica is lost and two restart.
 #[tokio::test(start_paused = true)]
 async fn registry_resumes_with_one_replica_gone_and_two_restarted() {
     let cluster = Cluster::start().await;

@@ -39,6 +39,7 @@ async fn slashing_is_published_without_waiting_for_the_checkpoint_interval() {
     assert!(start_time.elapsed() < Duration::from_millis(1500), "took {:?}", start_time.elapsed());
 }
 
+/// Pitfall test (schedules): `removed` waits for relays that are cut off from the registry.
 #[tokio::test(start_paused = true)]
 async fn withdrawal_waits_for_a_cut_off_side_and_ends_in_a_refund_certificate() {
     let cluster = Cluster::start().await;

@@ -1,5 +1,10 @@
-//! Measures one replica with many former members, on a real disk and in real time (Linux only). `docs/registry.md` has
-//! the commands.
+//! Measures one replica with many former members, on a real disk and in real time (Linux only).
+//!
+//! ```text
+//! export REGISTRY_DIRECTORY=old-registry
+//! cargo test -p selkie-registry --lib -- --ignored --nocapture create_old_registry
+//! cargo test -p selkie-registry --lib -- --ignored --nocapture measure_old_registry
+//! ```
 
 use std::ops::RangeInclusive;
 use std::path::Path;

@@ -27,6 +27,7 @@ fn make_registration(number: u64) -> Request {
     Request::Register { commitment, owner_key }
 }
 
+/// Pitfall test (roots): The root does not depend on how changes are batched.
 #[test]
 fn any_batching_of_joins_and_removals_gives_the_same_root_and_exact_deltas() {
     let rng = &mut ChaCha20Rng::seed_from_u64(1);

@@ -47,6 +47,7 @@ fn forged_and_stolen_vouchers_are_refused() {
     }
 }
 
+/// Pitfall test (roots): Empty leaves and non-canonical values are not members.
 #[test]
 fn empty_leaf_and_values_from_the_modulus_up_cannot_be_registered() {
     let (mut fixture, member) = (Fixture::new(9), TestMember::new(1));
@@ -124,6 +125,7 @@ fn unconfirmed_withdrawal_lasts_until_the_lease_before_it_expires() {
     assert!(matches!(fixture.apply_request(&withdrawal), Ok(Outcome::Removed { .. })));
 }
 
+/// Pitfall test (roots): A slashing outlasts snapshots and withdrawals, and pays nobody.
 #[test]
 fn offender_recovers_no_stake_at_any_stage_of_a_withdrawal_and_stays_banned() {
     let unbonding = Fixture::new(9).network.parameters().unbonding();
@@ -150,6 +152,7 @@ fn offender_recovers_no_stake_at_any_stage_of_a_withdrawal_and_stays_banned() {
     }
 }
 
+/// Pitfall test (proofs): A zero signal is refused, and a repeated share is no evidence.
 #[test]
 fn invalid_evidence_removes_nobody() {
     let mut fixture = Fixture::new(9);

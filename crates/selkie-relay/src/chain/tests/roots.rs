@@ -35,6 +35,7 @@ fn an_epoch_accepts_its_root_and_every_later_one() {
     assert_eq!(verdicts(epoch.next()), [STALE, STALE, ACCEPTED]);
 }
 
+/// Pitfall test (roots): Registrations evict no root, however old the current one is.
 #[test]
 fn a_root_that_was_current_for_hours_survives_a_burst_of_registrations() {
     let mut cluster = Cluster::start(5);
@@ -57,6 +58,7 @@ fn a_root_that_returns_is_current_again() {
     assert_eq!([1, 2].map(|height| judge_root(&cluster, 0, START_EPOCH.next(), height)), [ACCEPTED, STALE]);
 }
 
+/// Pitfall test (roots): Only signed roots count, also when a relay has none.
 #[test]
 fn a_home_made_tree_is_unknown_and_a_relay_without_checkpoints_accepts_nothing() {
     let mut cluster = Cluster::start(6);
@@ -71,6 +73,7 @@ fn a_home_made_tree_is_unknown_and_a_relay_without_checkpoints_accepts_nothing()
     assert!(cluster.nodes[5].chain.get_roster(START_EPOCH).is_err());
 }
 
+/// Pitfall test (roots): A lagging relay asks for a retry and bans nobody.
 #[test]
 fn a_lagging_relay_gives_a_retryable_refusal() {
     let mut cluster = Cluster::start(6);
@@ -103,6 +106,7 @@ fn a_roster_is_known_only_within_the_lease() {
     assert_eq!(chain.get_roster(Epoch(START_EPOCH.0 + 60)).unwrap_err().code, RejectionCode::NotReady);
 }
 
+/// Pitfall test (roots): A restart changes no verdict on a root.
 #[test]
 fn restarted_rolled_back_and_wiped_relays_accept_the_same_roots_as_their_peers() {
     let mut cluster = Cluster::start(9);

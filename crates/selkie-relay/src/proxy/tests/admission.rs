@@ -155,6 +155,7 @@ fn bad_message_proofs_at_three_coordinators_ban_the_member_even_after_it_disconn
     assert_eq!(harness.send_request(phone, make_admit(1, |_| {})), [Refusal(RejectionCode::Banned)]);
 }
 
+/// Pitfall test (roots): A lagging relay asks for a retry and bans nobody.
 #[test]
 fn lagging_target_or_another_relay_bans_nobody() {
     let mut harness = Harness::new();

@@ -297,6 +297,7 @@ fn one_proxy_cannot_take_all_of_a_fanouts_tags() {
     assert_eq!(refusals, [&[None; 128][..], &[Some(RejectionCode::Overloaded); 2]].concat());
 }
 
+/// Pitfall test (schedules): A store's false receipt and false completeness hide nothing.
 #[test]
 fn store_that_signs_without_storing_and_claims_completeness_hides_nothing() {
     let mut cluster = Cluster::start();
@@ -337,6 +338,7 @@ fn one_complete_store_does_not_complete_a_subscription() {
     assert_eq!((stream.poll_replies(&cluster).refusal, stream.is_complete), (Some(RejectionCode::NoQuorum), false));
 }
 
+/// Pitfall test (schedules): A connected phone gets what was sealed beyond a partition.
 #[test]
 fn message_accepted_and_sealed_across_a_partition_arrives_after_the_heal() {
     let mut cluster = Cluster::start();

@@ -1,4 +1,4 @@
-//! The figures in `docs/storage.md`, on real files. These run only on request:
+//! The figures in `journal/storage-runs.md`, on real files. These run only on request:
 //! `cargo test --release -p selkie-relay --lib store::tests::measurements -- --ignored --nocapture --test-threads 1`
 
 use std::collections::BTreeMap;

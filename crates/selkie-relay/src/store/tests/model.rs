@@ -213,6 +213,7 @@ fn assert_unsafe(rules: Rules) {
     println!("{:?}", checker.assert_any_discovery(SAFETY).into_actions());
 }
 
+/// Pitfall test (schedules): A store's false receipt and false completeness hide nothing.
 #[test]
 fn production_rule_is_safe_with_a_liar_restarts_and_two_lost_disks() {
     for member_count in [5, 6, 7] {

@@ -205,6 +205,7 @@ fn epoch_that_waits_for_dead_stores_completes_once_they_are_dropped() {
     assert_eq!(cluster.count_copies(id), 7);
 }
 
+/// Pitfall test (proofs): Writing and repair verify the certificate.
 #[test]
 fn repair_takes_no_message_without_a_valid_certificate() {
     let mut cluster = Cluster::start();

@@ -109,6 +109,7 @@ fn overloaded_store_refuses_explicitly_and_keeps_what_it_signed_for() {
     assert_eq!(cluster.list_durable_ids(store).len(), 300 - refused_count);
 }
 
+/// Pitfall test (proofs): Writing and repair verify the certificate.
 #[test]
 fn write_needs_a_certificate_the_right_store_and_an_open_epoch() {
     let mut cluster = Cluster::start();
@@ -153,6 +154,7 @@ fn write_in_flight_at_the_seal_is_indexed() {
     cluster.assert_complete(&stores, EPOCH, &[message.envelope().id(), other_message.envelope().id()]);
 }
 
+/// Pitfall test (delivery): Expiry bounds the disk and spares younger messages.
 #[test]
 fn disk_use_levels_off_at_the_retention_and_nothing_younger_is_lost() {
     let retention = Duration::from_secs(180);

@@ -59,6 +59,7 @@ fn validators_rely_on_an_attester_again_once_it_attests_in_time() {
     assert!(verified_count < 140, "{verified_count} verifications");
 }
 
+/// Pitfall test (proofs): Publishing and voting verify the proof, at any load.
 #[test]
 fn one_lying_validator_gets_no_vote_for_an_invalid_proof() {
     let mut cluster = Cluster::start();

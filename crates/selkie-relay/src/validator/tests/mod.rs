@@ -159,6 +159,7 @@ fn a_second_signal_blocks_all_of_the_offenders_nullifiers() {
     assert_eq!(cluster.count_copies(second.envelope.id()), 0);
 }
 
+/// Pitfall test (nullifiers): A second signal is caught until the epoch closes.
 #[test]
 fn reuse_at_the_last_instant_of_an_epoch_is_caught() {
     let mut cluster = Cluster::start();
@@ -170,6 +171,7 @@ fn reuse_at_the_last_instant_of_an_epoch_is_caught() {
     assert!(evidence_count.get() > 0);
 }
 
+/// Pitfall test (nullifiers): A replay is harmless after restarts, with other proof bytes, or late.
 #[test]
 fn a_replay_is_stored_once_and_slashes_nobody() {
     let mut cluster = Cluster::start();
@@ -191,6 +193,7 @@ fn a_replay_is_stored_once_and_slashes_nobody() {
     assert_eq!(evidence_count.get(), 0);
 }
 
+/// Pitfall test (nullifiers): Forged proofs for 2,000 epochs create no record.
 #[test]
 fn bad_proofs_for_any_epoch_leave_no_record_and_displace_none() {
     let mut cluster = Cluster::start();
@@ -207,6 +210,7 @@ fn bad_proofs_for_any_epoch_leave_no_record_and_displace_none() {
     assert_eq!(publish_all(&mut cluster, &[(&forged, 0), (&original, 0)]), [Err(RejectionCode::BadProof), Ok(())]);
 }
 
+/// Pitfall test (proofs): Publishing and voting verify the proof, at any load.
 #[test]
 fn a_validator_verifies_what_a_lying_coordinator_sends() {
     let mut cluster = Cluster::start();
@@ -279,6 +283,7 @@ fn requests_without_a_valid_proof_do_not_use_up_a_channel_rate() {
     }
 }
 
+/// Pitfall test (proofs): Publishing and voting verify the proof, at any load.
 #[test]
 fn overload_admits_no_bad_proof() {
     let mut cluster = Cluster::start();
@@ -299,6 +304,7 @@ fn overload_admits_no_bad_proof() {
     assert!(messages.iter().step_by(4).all(|forged| !stored_ids.contains(&forged.envelope.id())));
 }
 
+/// Pitfall test (roots): Only signed roots count, also when a relay has none.
 #[test]
 fn a_message_under_a_home_made_root_leaves_no_record() {
     let mut cluster = Cluster::start();
@@ -310,6 +316,7 @@ fn a_message_under_a_home_made_root_leaves_no_record() {
     assert_eq!((count_records(&cluster), cluster.count_copies(message.envelope.id())), (0, 0));
 }
 
+/// Pitfall test (delivery): Full disks cause a refusal, never too few copies.
 #[test]
 fn with_full_disks_a_message_is_refused_or_on_four_other_stores() {
     for full_count in 1..=4 {
@@ -340,6 +347,7 @@ fn silent_and_full_validators_cost_one_hedge() {
     assert_eq!(publish(&mut cluster, &message, 0), Ok(()));
 }
 
+/// Pitfall test (schedules): Shares on two sides without a quorum meet after the heal.
 #[test]
 fn shares_on_two_sides_without_a_quorum_meet_an_hour_later_despite_restarts() {
     let mut cluster = Cluster::start();

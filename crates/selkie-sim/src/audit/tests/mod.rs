@@ -63,6 +63,7 @@ fn size_class_and_time_of_a_member_are_not_findings() {
     assert_eq!(list_violations(model.build_history()), [""; 0]);
 }
 
+/// Pitfall test (schedules): A channel's tag and fanouts change with each epoch.
 #[test]
 fn fixed_tag_is_found() {
     let model = plant_leak(|send| send.tag = [send.member as u8; 16]);

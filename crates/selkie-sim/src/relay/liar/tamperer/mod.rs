@@ -3,6 +3,8 @@
 //!
 //! It covers what the relay sends to relays and phones, the plaintext of its sealed replies, and frames that it has
 //! received, which it passes on as its own.
+//!
+//! `selkie-dst` uses it too. It signs nothing that it has edited, and edits no Raft message while it leads.
 
 mod strategy;
 #[cfg(test)]
