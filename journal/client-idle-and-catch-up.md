@@ -79,3 +79,14 @@ was busy with other work.
 | One `selkie send` process, with its proof (`time`, 5 runs) | 0.47 to 0.56 s, 22 to 30 MB |
 | `selkie listen` reads 72,000 empty channel epochs, a day of 50 channels (4 runs) | 0.36 to 0.41 s |
 | With a million messages: 50 entries of history, `peek`, `leave_channel` (test build, one run of `cargo test -p selkie-client --lib -- --ignored --nocapture million`) | 0.5 ms, 0.05 ms, 3.3 s |
+
+## Figures in virtual time at `f1f8b4d`
+
+These count frames without TLS and TCP, among 400 scripted relays 50 ms from the phone, in virtual time:
+`cargo test -p selkie-client --test core -- --nocapture idle_phone fifty_channels thousand_channels`.
+
+| Case | Cost |
+|---|---|
+| Idle with 8 channels, mean of 6 hours | 36 KB and 14 wake-ups per hour, and at most 2 admission proofs |
+| Catch-up of 50 channels after a day, 500 messages | 203 reads, 2.7 MB, 0.65 s from `resume` |
+| Joining 1,000 channels in 10 s, among 30 real relays | 97 KB |

@@ -52,3 +52,29 @@ model 0.14%. Among 20 relays the hubs gain nothing: 2.7% before and 3.2% after, 
 - The chosen rule's load on the hubs is modelled, not measured.
 - A phone outside a hub now also resubscribes when the hub is cut off.
 - Witnesses avoid the phone's region, which tells a listed store a little. The model leaves that out.
+
+## Residual leaks at `f1f8b4d`
+
+The measured figures come from one run each of `workloads/privacy.toml` (20 relays, 128 phones, 256 channels) and
+`workloads/privacy-wide.toml` (80 relays, 400 phones, 2,800 channels) on a busy machine. The report has them under `privacy`.
+
+| | 20 relays | 80 relays | `peak.toml --scale 0.2`, four runs of 60 s |
+|---|---|---|---|
+| Messages that repeat a coordinator and proxy of their sender's previous epoch | 32% | 16% | 15 to 28% |
+| Right choices between the sender's earlier message and another member's | 71% | 92% | 68 to 76% |
+| Matching pairs that have the same sender | 1 in 36 | 1 in 5.8 | 1 in 340 to 430 |
+
+| Channels singled out | 20 relays | 80 relays | 80 relays, model | Peak, model |
+|---|---|---|---|---|
+| By equal numbers in the previous epoch | 3.2% | 0.72% | 0.87% | 0.15% |
+| At most, given the regions of every channel's subscribers | | | 7.0% | 0.57% |
+| At most, given also every channel's constant message rate | | | 9.4% | 1.8% |
+
+The model is `scripts/channel_anonymity.py WORKLOAD`. A channel with an unusual number of subscribers or messages remains
+recognizable, as all 40 broadcast channels of the peak are. Between just two channels, a store still chooses right 78% of the time among
+20 relays, and 84% among 80.
+
+| | 20 relays | 80 relays |
+|---|---|---|
+| Fanouts and witnesses that got the same channels from the same proxy in the previous epoch | 1 of 994 | 0 of 2,784 |
+| Catch-up reads that ask one store for one channel in two epochs | 15 of 87 | No phone was offline |

@@ -36,3 +36,17 @@ frequent snapshots; it was not built.
 
 With the log retention forced to its maximum of 200,000 entries, peak memory was 734 MB and writes 17.6 GB a day. The
 measured withdrawals are of recent members, whose records are still in memory. Old members would add about 2.5 GB of merges.
+
+## Figures at `f1f8b4d`
+
+A replica keeps 40 bytes on disk for every commitment ever registered, a 64th of that in memory, and about 50 in memory for
+every leaf. These are single runs of one replica, in the dev profile on a busy 32-vCPU AMD EPYC.
+
+| Members | Former members | Bulk load | Loading the snapshot | Peak memory | On disk |
+|---|---|---|---|---|---|
+| 2 million | 0 | 13 s | 0.8 s | 192 MB | 137 MB |
+| 10 million | 0 | 62 s | 3.5 s | 864 MB | 689 MB |
+| 2 million | 100 million | | 0.6 s | 483 MB | 4.3 GB |
+
+Extrapolated from the last row's 187,000 changes, a day at 50 a second writes 15 GB, and a restart replays the log in 40 to 85 s.
+The headers of `examples/capacity.rs` and `replica/tests/old_registry.rs` in `selkie-registry` have the commands.

@@ -25,3 +25,14 @@ cargo test --release -p selkie-relay --lib store::tests::measurements -- --ignor
 `selkie-sim run workloads/soak.toml` runs 9 relays with 64 MB each through five retentions of 180 s, with simulated proofs. In one
 run of a development build, at a load average of about 100, all 27,847 texts were accepted, the slowest in 1.3 s, and 947 of
 13,500 messages of 64 KiB. In the last three periods the largest disk held 22 MB, and the largest process 56 to 59 MB.
+
+## Repair over a slow link, at `f1f8b4d`
+
+Repair of a wiped store among nine relays over a link of 1 Mbit/s, in simulated time with round trips of 10 to 90 ms
+(`cargo test -p selkie-relay --lib slow_links -- --include-ignored --nocapture`):
+
+| Data | Time | Longest queue |
+|---|---|---|
+| 1.3 MB of texts | 14 s | 0.48 s |
+| 2.6 MB of 64 KiB messages | 24 s | 0.53 s |
+| A week with one message per epoch | 230 s | 0.23 s |
