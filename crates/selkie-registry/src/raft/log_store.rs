@@ -41,11 +41,25 @@ impl Log {
         self.entries.back().map(|entry| entry.log_id).or(self.purged)
     }
 
+    /// Returns the id of the entry at `index`, unless the log ends before it or has purged a later one.
+    pub fn get_log_id(&self, index: u64) -> Option<LogId> {
+        match index.checked_sub(self.purged.next_index()) {
+            Some(offset) => Some(self.entries.get(usize::try_from(offset).ok()?)?.log_id),
+            None => self.purged.filter(|purged| purged.index == index),
+        }
+    }
+
+    /// Returns whether no log that has the entry `committed` can also have the entry `log_id`.
+    pub fn is_contradiction(&self, log_id: LogId, committed: LogId) -> bool {
+        let has_other_entry = self.get_log_id(committed.index) == Some(committed)
+            && self.get_log_id(log_id.index).is_some_and(|own| own != log_id);
+        log_id.index <= committed.index && (log_id.leader_id > committed.leader_id || has_other_entry)
+    }
+
     /// Returns the entries that follow `previous`, or `None` if the log does not have it or starts after it.
     pub fn list_entries_after(&self, previous: Option<LogId>) -> Option<impl Iterator<Item = &Entry>> {
         let count = usize::try_from(previous.next_index().checked_sub(self.purged.next_index())?).ok()?;
-        let found = if count == 0 { self.purged } else { Some(self.entries.get(count - 1)?.log_id) };
-        (found == previous).then(|| self.entries.range(count..))
+        (previous.and_then(|previous| self.get_log_id(previous.index)) == previous).then(|| self.entries.range(count..))
     }
 
     /// Returns one message's worth of [`Self::list_entries_after`].

@@ -89,6 +89,8 @@ pub struct Heartbeat {
     /// Absent while Raft runs and the replica has recovered.
     pub recovery_id: Option<u64>,
     pub vote: Option<Vote>,
+    /// The last entry that the sender has applied.
+    pub applied_end: Option<LogId>,
     /// The snapshot that the sender is downloading, or else has. The others keep it, and the log after it.
     pub snapshot_number: Option<u64>,
     pub signed_height: u64,

@@ -175,10 +175,12 @@ impl Node {
     /// Tells the other replicas this one's state.
     pub fn send_heartbeat(&self) {
         let vote = self.log.read_log().vote;
+        let applied_end = self.machine.applied.borrow().meta.last_log_id;
         let heartbeat = Heartbeat {
             time_ms: self.host.get_time().0,
             recovery_id: (!self.has_recovered()).then_some(self.recovery.id),
             vote,
+            applied_end,
             snapshot_number: self.machine.snapshots.get_target_or_current().map(|snapshot| snapshot.get_number()),
             signed_height: self.get_signed_height(),
             unsigned_height: self.signer.lock().get_unsigned_height(),

@@ -85,11 +85,26 @@ impl Node {
             && (votes.values().any(|other| *other == Some(vote)) || self.is_majority(is_supporter))
     }
 
-    /// Returns whether the entries of `request` are in order, and change the voters only as handovers have.
+    /// Returns whether the entries of `request` are in order, replace no committed entry, and change the voters only as
+    /// handovers have.
     pub fn is_valid_append(&self, request: &AppendEntriesRequest<Types>) -> bool {
         is_log_continuation(request.prev_log_id, &request.entries, request.vote)
             && is_log_continuation(request.leader_commit, &[], request.vote)
             && request.entries.iter().all(|entry| self.is_valid_entry(entry))
+            && !self.contradicts_committed_log(request)
+    }
+
+    /// A candidate can win by claiming a log that it lacks, and openraft would truncate committed entries for it. An entry
+    /// is known to be committed once this replica has applied it, or two others have, because one may lie.
+    fn contradicts_committed_log(&self, request: &AppendEntriesRequest<Types>) -> bool {
+        let own_end = self.machine.applied.borrow().meta.last_log_id;
+        let (heartbeats, log) = (self.peers.list_reachable(), self.log.read_log());
+        let is_contradicted = |committed: &LogId| {
+            let mut log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
+            log_ids.any(|log_id| log.is_contradiction(log_id, *committed))
+        };
+        own_end.as_ref().is_some_and(is_contradicted)
+            || heartbeats.values().filter_map(|heartbeat| heartbeat.applied_end).filter(is_contradicted).count() >= 2
     }
 
     /// Returns whether `entry` is valid as far as that can be known before it is applied.

@@ -163,3 +163,39 @@ async fn burst_of_requests_for_the_log_gets_a_bounded_number_of_answers() {
     expect_progress(&cluster, followers).await;
     assert!((1..100).contains(&answer_count.load(Ordering::Relaxed)), "got {answer_count:?} answers");
 }
+
+#[tokio::test(start_paused = true)]
+async fn winner_of_an_election_cannot_replace_committed_entries() {
+    let (cluster, leader, liar_index, followers) = start_cluster().await;
+    let liar = cluster.get_node(liar_index);
+    let vote = Vote::new(get_vote(&liar).leader_id.term + 100, liar.host.id.0);
+    let fork = make_append(&liar, Vote { committed: true, ..vote });
+    // This follower knows of the next registration only from the others' heartbeats.
+    cluster.isolate_relays([followers[2]]);
+    cluster.register_member(&TestMember::new(1)).await;
+    sleep(Duration::from_secs(1)).await;
+    let list_log_ends =
+        || Vec::from_iter(followers.iter().map(|&index| cluster.get_node(index).make_report().last_log_id));
+    let expected_ends = list_log_ends();
+
+    cluster.kill_relay(leader);
+    sleep(Duration::from_secs(1)).await;
+    cluster.isolate_relays([]);
+    for &index in followers.iter().chain([&liar_index]) {
+        cluster.edit_messages(index, |message| {
+            if let Message::Request { request: request @ PeerRequest::PreVote(_), .. } = message {
+                *request = PeerRequest::GetReport;
+            }
+        });
+    }
+    sleep(Duration::from_secs(5)).await;
+    broadcast_request(&liar, PeerRequest::Vote(VoteRequest::new(vote, expected_ends[0])));
+    sleep(Duration::from_secs(1)).await;
+    assert!(followers.iter().all(|&index| get_vote(&cluster.get_node(index)) == vote));
+    broadcast_request(&liar, PeerRequest::Append(fork));
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(list_log_ends(), expected_ends);
+
+    followers.iter().for_each(|&index| cluster.edit_messages(index, |_| {}));
+    expect_progress(&cluster, followers).await;
+}
