@@ -6,6 +6,7 @@
 mod blocks;
 mod bulk_load;
 mod codec;
+mod genesis_check;
 pub mod issuer;
 mod raft;
 mod replica;
@@ -17,6 +18,7 @@ mod state;
 mod testing;
 
 pub use bulk_load::write_bulk_load_file;
+pub use genesis_check::has_edited_genesis;
 pub use replica::{Clock, Outbound, Replica, ReplicaConfig};
 pub use request::{Request, sign_command, verify_request};
 pub use restore::{RestoreOrder, Restored, restore_backup};

@@ -78,6 +78,11 @@ pub struct SnapshotStore {
 }
 
 impl SnapshotStore {
+    /// Returns whether `storage` has a snapshot of any format.
+    pub fn exists(storage: &Storage) -> io::Result<bool> {
+        Ok(storage.get_length(SEGMENT) > 0 || snapshot_v1::list_segments(storage)?.next().is_some())
+    }
+
     /// Returns the store and the state in its snapshot. A damaged snapshot counts as none, like an empty disk.
     pub fn open(storage: Storage, network: Arc<Network>) -> io::Result<(Self, Option<Applied>)> {
         let store = Self { blocks: BlockStore::new(storage.clone()), storage, catalog: Arc::default() };

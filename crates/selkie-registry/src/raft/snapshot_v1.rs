@@ -46,7 +46,8 @@ pub fn remove_snapshots(storage: &Storage) -> io::Result<()> {
     list_segments(storage)?.try_for_each(|segment| storage.remove(segment)).map_err(io::Error::other)
 }
 
-fn list_segments(storage: &Storage) -> io::Result<impl DoubleEndedIterator<Item = SegmentId>> {
+/// Returns the snapshots of this format, oldest first.
+pub fn list_segments(storage: &Storage) -> io::Result<impl DoubleEndedIterator<Item = SegmentId>> {
     let numbers = storage.list(SEGMENT_KIND).map_err(io::Error::other)?;
     Ok(numbers.into_iter().map(|number| SegmentId { kind: SEGMENT_KIND, number }))
 }

@@ -158,7 +158,8 @@ impl StateMachine {
         .await
     }
 
-    fn execute_entry(&self, Entry { log_id, payload }: Entry) -> io::Result<Result<Outcome, Rejection>> {
+    /// Like [`Self::apply_entry`], but it neither checks the order nor saves a snapshot.
+    pub fn execute_entry(&self, Entry { log_id, payload }: Entry) -> io::Result<Result<Outcome, Rejection>> {
         let command = match payload {
             EntryPayload::Normal(command) => command,
             EntryPayload::Blank => return Ok(self.modify_state(log_id, |_| Ok(Outcome::Done))),

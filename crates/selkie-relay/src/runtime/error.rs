@@ -19,6 +19,11 @@ pub enum RunError {
          set allow_test_key = true only for a test network"
     )]
     TestKey(PathBuf),
+    #[error(
+        "the [[relays]] or [cells] of network_file {0} differ from those that the registry started with, and this replica \
+         has no snapshot yet; run all replicas once with the original file, and edit it afterwards"
+    )]
+    EditedGenesis(PathBuf),
     #[error("cannot load key_file: {0}")]
     KeyFile(KeyFileError),
     #[error("cannot use data_directory {path}: {cause}")]

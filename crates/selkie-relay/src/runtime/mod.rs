@@ -77,6 +77,7 @@ pub async fn run(
     let shared = Arc::new(Shared::new(&setup.keys, environment, inboxes, bandwidth));
     let (network, keys, verifier_threads) = (setup.network.clone(), setup.keys.clone(), setup.verifier_threads);
     let mut relay = Relay::new(setup, &storage, shared.read_clocks()).map_err(to_storage_error)?;
+    registry::check_network_file(&config, &network, &storage)?;
     if config.trust_wall_clock {
         warn!("trust_wall_clock is set; remove it once the network runs");
         relay.trust_wall_clock();

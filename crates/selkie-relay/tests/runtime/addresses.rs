@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 
 use selkie_protocol::Network;
+use selkie_relay::RunError;
 use selkie_transport::{connect_as_phone, connect_tcp};
 
 use crate::cluster::{Cluster, RELAY_COUNT, RunningRelay};
@@ -22,6 +23,26 @@ async fn relays_that_have_all_moved_link_through_the_corrected_network_file() {
         (cluster.configs[index].listen_address, file.relays[index].address) = (address, address.to_string());
     }
     std::fs::write(&cluster.configs[0].network_file, Network::new(file).unwrap().to_toml()).unwrap();
+    stop_relays(cluster.start_relays().await);
+}
+
+#[tokio::test]
+async fn replica_without_a_snapshot_refuses_an_edited_network_file() {
+    let cluster = Cluster::create(Ipv4Addr::new(127, 77, 1, 4));
+    let config = &cluster.configs[0];
+    stop_relays(cluster.start_relays().await);
+    // Version 0.1.0 left a young registry with a log only.
+    for config in &cluster.configs {
+        _ = std::fs::remove_file(config.data_directory.join("registry-state-0.seg"));
+    }
+
+    let mut file = cluster.network.network.file.clone();
+    file.relays[1].address = "127.77.1.5:7400".into();
+    std::fs::write(&config.network_file, Network::new(file).unwrap().to_toml()).unwrap();
+    let outcomes = cluster.configs.iter().map(|config| RunningRelay::start(config).stop());
+    // A majority has the entry of the first checkpoint.
+    assert!(outcomes.filter(|outcome| matches!(outcome, Err(RunError::EditedGenesis(_)))).count() > RELAY_COUNT / 2);
+    std::fs::write(&config.network_file, cluster.network.network.to_toml()).unwrap();
     stop_relays(cluster.start_relays().await);
 }
 
