@@ -42,6 +42,7 @@ impl NetworkView {
                 Directory::decode(&environment.network, view.directory.clone()).map(Arc::new)
             })?,
         };
+        directory.replicas().check_unrevoked(environment.network.get_restore_time(held_directory))?;
         let checkpoint = verify_checkpoint(environment, &directory, view.checkpoint.as_ref())?;
         if checkpoint.directory_hash != *directory.hash() {
             return Err(Rejection::new(RejectionCode::BadCertificate, "the checkpoint names another directory"));
@@ -59,6 +60,12 @@ impl NetworkView {
     /// Returns the roster of `epoch`, if the registry has fixed it.
     pub fn get_roster(&self, epoch: Epoch) -> Result<&Arc<Roster>, Rejection> {
         self.directory.get_leased_roster(&self.checkpoint, epoch)
+    }
+
+    /// Whether this view has the later checkpoint. A restored chain replaces the former one at any height.
+    pub(crate) fn is_ahead_of(&self, other: &Self) -> bool {
+        let get_position = |view: &Self| (view.directory.replicas().restore_time(), view.checkpoint.height);
+        get_position(self) > get_position(other)
     }
 
     /// Whether the proxy reaches `relay_id`.
@@ -103,7 +110,8 @@ pub(crate) fn verify_checkpoint(
 ) -> Result<Arc<Checkpoint>, Rejection> {
     let signed = require_field("checkpoint", signed)?;
     let verify = || directory.verify_checkpoint(signed).map(Arc::new);
-    environment.cache.checkpoints.get_or_insert_with(&hash_bytes(&signed.encode_to_vec()), verify)
+    let key = hash_bytes(&[&directory.hash()[..], &signed.encode_to_vec()].concat());
+    environment.cache.checkpoints.get_or_insert_with(&key, verify)
 }
 
 /// Checks a delivered message's certificate.
@@ -154,5 +162,42 @@ impl ClockOffset {
 
     pub fn get_distance(self, other: Self) -> Duration {
         Duration::from_millis(self.0.abs_diff(other.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::sign_restore;
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn phone_that_knows_of_a_restore_believes_no_former_replica() {
+        let test = TestNetwork::new(9);
+        let (environment, genesis) = (Environment::new(test.network.clone()), &test.network.genesis);
+        let public_keys = test.relay_keys[4..].iter().map(|keys| keys.public_key().as_bytes().to_vec().into());
+        let mut restored = wire::Directory::decode(genesis.encoded().clone()).unwrap();
+        restored.handovers.push(sign_restore(
+            &test.operator_keys,
+            genesis.replicas(),
+            public_keys.collect(),
+            Timestamp(1),
+        ));
+        let restored = Arc::new(Directory::decode(&test.network, restored.encode_to_vec().into()).unwrap());
+        let checkpoint = test.sign_checkpoint(&wire::Checkpoint {
+            height: u64::MAX,
+            previous_hash: vec![0; 32].into(),
+            root: vec![0; 32].into(),
+            directory_hash: genesis.hash().to_vec().into(),
+            delta_hash: vec![0; 32].into(),
+            ..Default::default()
+        });
+        let view =
+            wire::View { checkpoint: Some(checkpoint), directory: genesis.encoded().clone(), ..Default::default() };
+        for (directory, expected) in [(genesis, true), (&restored, false)] {
+            assert_eq!(NetworkView::verify(&environment, &view, directory).is_ok(), expected);
+            assert_eq!(verify_checkpoint(&environment, directory, view.checkpoint.as_ref()).is_ok(), expected);
+        }
     }
 }

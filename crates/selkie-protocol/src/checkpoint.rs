@@ -129,6 +129,15 @@ impl ReplicaSet {
         self.restore_time
     }
 
+    /// Refuses a set that the restore at `restore_time` has replaced, because its keys may be stolen.
+    pub fn check_unrevoked(&self, restore_time: Timestamp) -> Result<(), Rejection> {
+        if self.restore_time < restore_time {
+            let detail = format!("a restore of the registry has revoked replica set {}", self.version);
+            return Err(Rejection::new(RejectionCode::NotReady, detail));
+        }
+        Ok(())
+    }
+
     /// The number of handovers before this set.
     pub fn version(&self) -> u32 {
         self.version

@@ -208,13 +208,14 @@ impl Directory {
         })
     }
 
-    /// Authenticates a checkpoint that a majority of any of this directory's replica sets has signed.
+    /// Authenticates a checkpoint that a majority of any replica set since the last restore has signed.
     pub fn verify_checkpoint(&self, signed: &wire::SignedCheckpoint) -> Result<Checkpoint, Rejection> {
         let checkpoint = Checkpoint::decode(&signed.checkpoint)?;
         let replicas = self.replica_sets.get(checkpoint.replica_set_version as usize).ok_or_else(|| {
             let detail = format!("replica_set_version {} is not in the directory", checkpoint.replica_set_version);
             Rejection::new(RejectionCode::NotReady, detail)
         })?;
+        replicas.check_unrevoked(self.replicas().restore_time())?;
         replicas.verify_checkpoint(signed)?;
         Ok(checkpoint)
     }

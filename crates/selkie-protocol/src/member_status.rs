@@ -3,7 +3,7 @@
 use prost::Message;
 
 use crate::wire::{self, MemberState};
-use crate::{Hash, Network, NetworkId, Rejection, hash_parts, to_array};
+use crate::{Directory, Hash, Network, NetworkId, Rejection, hash_parts, to_array};
 
 /// What a [`wire::MemberCertificate`] attests about its owner key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,11 +25,13 @@ impl StatusStatement {
     }
 
     /// Checks that the certificate `encoded` attests this statement, and returns the owner key that it is about.
-    pub fn verify_certificate(&self, network: &Network, encoded: &[u8]) -> Result<[u8; 32], Rejection> {
+    /// `directory` is the newest one that the caller holds.
+    pub fn verify_certificate(&self, network: &Network, directory: &Directory, encoded: &[u8]) -> Result<[u8; 32], Rejection> {
         let certificate = wire::MemberCertificate::decode(encoded)?;
         let owner_key = to_array("owner_key", &certificate.owner_key)?;
         let replicas = (certificate.handovers.iter())
             .try_fold(network.genesis.replicas().clone(), |replicas, handover| replicas.apply_handover(handover))?;
+        replicas.check_unrevoked(network.get_restore_time(directory))?;
         let digest = self.compute_digest(&network.id, &owner_key);
         replicas.verify_majority("member certificate", &digest, &certificate.signatures)?;
         Ok(owner_key)
@@ -39,10 +41,10 @@ impl StatusStatement {
 impl wire::MemberStatus {
     /// Checks that the replicas attest this answer to a withdrawal by `owner_key`. [`MemberState::Leaving`] needs no
     /// certificate: it promises nothing, and the phone asks again.
-    pub fn verify(&self, network: &Network, owner_key: &[u8; 32]) -> Result<(), Rejection> {
+    pub fn verify(&self, network: &Network, directory: &Directory, owner_key: &[u8; 32]) -> Result<(), Rejection> {
         let statement = StatusStatement { state: self.state(), refund_time_ms: self.refund_time_ms };
         if statement.state == MemberState::Leaving
-            || statement.verify_certificate(network, &self.certificate)? == *owner_key
+            || statement.verify_certificate(network, directory, &self.certificate)? == *owner_key
         {
             return Ok(());
         }

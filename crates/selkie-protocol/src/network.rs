@@ -10,7 +10,7 @@ use selkie_rln::{PublicInputs, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CellsSection, Directory, Epoch, Hash, MIN_RELAY_COUNT, PublicKey, Rejection, RelayKeys, ReplicaSet, hash_parts,
+    CellsSection, Directory, Epoch, Hash, MIN_RELAY_COUNT, PublicKey, Rejection, RelayKeys, ReplicaSet, Timestamp, hash_parts,
     parse_toml, to_array, wire,
 };
 
@@ -35,6 +35,8 @@ pub struct NetworkFile {
     pub first_epoch: u64,
     /// The Ed25519 key that authorizes roster and replica changes.
     pub operator_key: String,
+    /// The time of the registry's last restore. Phones and the issuer believe no replica set from before it.
+    pub restore_time_ms: Option<u64>,
     /// The proof system and its keys.
     pub proof: ProofSection,
     /// The service that sells stake.
@@ -272,6 +274,11 @@ impl Network {
     /// The periods that all relays agree on.
     pub fn parameters(&self) -> &Parameters {
         &self.file.parameters
+    }
+
+    /// The time of the last restore that this file or `directory` names.
+    pub fn get_restore_time(&self, directory: &Directory) -> Timestamp {
+        directory.replicas().restore_time().max(Timestamp(self.file.restore_time_ms.unwrap_or(0)))
     }
 
     /// The text of the network file.

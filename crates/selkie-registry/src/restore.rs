@@ -24,12 +24,16 @@ pub struct RestoreOrder {
     pub replicas: Vec<wire::RelayEntry>,
     /// The operator's clock, which only orders this restore after earlier ones.
     pub now: Timestamp,
+    /// Accepts a backup that is older than the unbonding period, although refunded stakes may then be valid again.
+    pub allow_old_backup: bool,
 }
 
 /// The result of [`restore_backup`].
 pub struct Restored {
     /// The successor of the chain's head, signed by the operator.
     pub update: wire::ChainUpdate,
+    /// The network file's next `restore_time_ms`.
+    pub restore_time: Timestamp,
     /// The height of the backup's last checkpoint.
     pub backup_height: u64,
     /// The members that are active after the restore.
@@ -40,7 +44,7 @@ pub struct Restored {
 
 /// Replaces the copy of a backup in `storage` with the state from which `order.replicas` continue `chain`. Blocks.
 pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storage: &Storage) -> io::Result<Restored> {
-    let RestoreOrder { network, operator_keys, replicas, now } = order;
+    let RestoreOrder { network, operator_keys, replicas, now, allow_old_backup } = order;
     if operator_keys.public_key() != network.operator_key {
         return Err(to_invalid_data("the key is not the network's operator_key"));
     }
@@ -52,6 +56,9 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
         let detail = format!("the chain ends at height {}, below the backup's {backup_height}", chain.head.height);
         return Err(to_invalid_data(detail));
     };
+    if !allow_old_backup {
+        registry.check_backup_age(chain)?;
+    }
     let known = chain.history.iter().filter(|(checkpoint, delta)| checkpoint.height > backup_height && delta.is_some());
     let unknown_checkpoint_count = missed_count - known.count() as u64;
 
@@ -78,7 +85,7 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
         delta: cut.delta.clone(),
         directory: cut.directory.encoded().clone(),
     };
-    Ok(Restored { update, backup_height, member_count, unknown_checkpoint_count })
+    Ok(Restored { update, restore_time, backup_height, member_count, unknown_checkpoint_count })
 }
 
 /// Applies every entry, committed or not, except the cuts above `max_height`, which no relay has seen.

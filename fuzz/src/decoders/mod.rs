@@ -81,7 +81,7 @@ define_decoders! {
     "refund-request": |input| issuer::post_body(REFUNDS_PATH, input), issuer::build_refund_request();
     "issuer-response": issuer::decode_response, issuer::build_response();
     "issuer-ledger": |input| issuer::open_issuer(&[input]).is_ok(), [1; 33];
-    "member-certificate": |input| StatusStatement::REFUNDED.verify_certificate(&TEST.network, input).is_ok(), TEST.certify_status(StatusStatement::REFUNDED, &[1; 32], 3);
+    "member-certificate": |input| StatusStatement::REFUNDED.verify_certificate(&TEST.network, &TEST.network.genesis, input).is_ok(), TEST.certify_status(StatusStatement::REFUNDED, &[1; 32], 3);
     "history": simulator::decode_history, simulator::read_history_content();
     "report": |input| decode_text(input, simulator::render_report), simulator::build_report();
     "tls-key": tls::present_key, tls::build_key_info();

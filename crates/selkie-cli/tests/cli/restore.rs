@@ -45,6 +45,9 @@ impl Deployment {
             }
             self.copy_segments("restored", &format!("{name}/data"));
         }
+        let network_file = fs::read_to_string(self.workspace.join("restored/network.toml")).unwrap();
+        assert!(network_file.contains("restore_time_ms"));
+        fs::write(self.workspace.join("net/network.toml"), network_file).unwrap();
         fs::remove_dir_all(self.workspace.join("restored")).unwrap();
         self.start_relays(names);
     }

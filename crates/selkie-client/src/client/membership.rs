@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::wire::{self, MemberState, registry_request, registry_response};
-use selkie_protocol::{Network, Rejection, Timestamp};
+use selkie_protocol::{Directory, Network, Rejection, Timestamp};
 use selkie_voucher::{IssuerClient, Statement, Voucher};
 
 use super::Client;
@@ -179,7 +179,7 @@ impl Client {
         });
         let (network, owner_key) = (&self.environment().network, member.identity.owner_key.get_public_key());
         let (membership, certificate) =
-            self.call_registry(request, |_, response| verify_status(network, owner_key.as_bytes(), response)).await?;
+            self.call_registry(request, |session, response| verify_status(network, &session.get_view().directory, owner_key.as_bytes(), response)).await?;
         self.update_store(|store| {
             // The cached root still holds the member, and the next start must not take it for the newest.
             store.remove_cached(CacheKey::NewestRootPeriod)?;
@@ -214,6 +214,7 @@ impl Client {
         let mut session = Session::connect_among(self.environment(), &directory, downloads, &avoided_ids).await?;
         let route = [session.proxy().id, session.pin_gateway(&avoided_ids)];
         routes.record_attempt(route);
+        session.get_view().directory.replicas().check_unrevoked(directory.replicas().restore_time())?;
         // The core's proxies check each other's time.
         if !self.shared.lock_state().connectivity.is_connected {
             self.update_store(|store| store.save_clock_offset(session.get_clock_offset()))?;
@@ -235,11 +236,12 @@ impl Client {
 /// Returns the state and certificate in the answer to a withdrawal, which one relay has passed on.
 pub(super) fn verify_status(
     network: &Network,
+    directory: &Directory,
     owner_key: &[u8; 32],
     response: registry_response::Body,
 ) -> Result<(Membership, Bytes), Rejection> {
     let registry_response::Body::MemberStatus(status) = response else { return Err(reject_unexpected_reply()) };
-    status.verify(network, owner_key)?;
+    status.verify(network, directory, owner_key)?;
     let membership = match status.state() {
         MemberState::Leaving => Membership::Leaving,
         MemberState::Removed => Membership::Removed { refund_time: Timestamp(status.refund_time_ms) },
@@ -267,7 +269,7 @@ mod tests {
         let (test, owner_key) = (TestNetwork::new(5), [1; 32]);
         let verify = |StatusStatement { state, refund_time_ms }, certificate: Vec<u8>| {
             let status = wire::MemberStatus { state: state.into(), refund_time_ms, certificate: certificate.into() };
-            let result = verify_status(&test.network, &owner_key, registry_response::Body::MemberStatus(status));
+            let result = verify_status(&test.network, &test.network.genesis, &owner_key, registry_response::Body::MemberStatus(status));
             result.ok().map(|(membership, _)| membership)
         };
         let cases = [

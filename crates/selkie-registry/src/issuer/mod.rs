@@ -191,7 +191,8 @@ impl Issuer {
     }
 
     fn verify_refund(&self, request: &RefundRequest) -> Result<Hash, Failure> {
-        let owner_key = StatusStatement::REFUNDED.verify_certificate(&self.network, &request.certificate);
+        let owner_key =
+            StatusStatement::REFUNDED.verify_certificate(&self.network, &self.network.genesis, &request.certificate);
         let owner_key = OwnerPublicKey::from_bytes(&owner_key.map_err(Failure::forbid)?).map_err(Failure::forbid)?;
         let statement = Statement::Refund { blinded_message: &request.blinded_message };
         owner_key.verify_statement(&self.network.id.0, statement, &request.signature).map_err(Failure::forbid)?;

@@ -3,9 +3,9 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use axum::{Json, Router};
-use selkie_protocol::StatusStatement;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire;
+use selkie_protocol::{Network, NetworkFile, StatusStatement};
 use selkie_storage::{Disk, DiskFault, MemoryDisk, Storage};
 use selkie_voucher::{IssuerClient, IssuerError, OwnerKey, Voucher};
 use tokio::net::TcpListener;
@@ -25,7 +25,11 @@ async fn bind_loopback() -> (TcpListener, String) {
 }
 
 async fn start_issuer(policy: Policy, disk: &Arc<MemoryDisk>) -> IssuerClient {
-    let (network, (listener, url)) = (make_network(5).network, bind_loopback().await);
+    start_issuer_of(make_network(5).network, policy, disk).await
+}
+
+async fn start_issuer_of(network: Arc<Network>, policy: Policy, disk: &Arc<MemoryDisk>) -> IssuerClient {
+    let (listener, url) = bind_loopback().await;
     let issuer =
         Issuer::open(network.clone(), ISSUER_KEY.clone(), Storage::new(disk.clone()).unwrap(), policy).unwrap();
     tokio::spawn(issuer.serve(listener, std::future::pending()));
@@ -161,6 +165,15 @@ async fn refund_needs_a_majority_and_the_owner_key_and_is_paid_once() {
             client.request_refund(&make_key(signer_seed), &make_certificate(signer_count), &make_key(new_seed)).await;
         assert_eq!(get_status(result), status);
     }
+}
+
+#[tokio::test]
+async fn replicas_from_before_a_restore_cannot_certify_a_refund() {
+    let (keys, owner_key) = (make_network(5), make_key(1));
+    let network = Network::new(NetworkFile { restore_time_ms: Some(1), ..keys.network.file.clone() }).unwrap();
+    let client = start_issuer_of(Arc::new(network), Policy::Invitations, &Arc::default()).await;
+    let certificate = keys.certify_status(StatusStatement::REFUNDED, owner_key.get_public_key().as_bytes(), 5);
+    assert_eq!(get_status(client.request_refund(&owner_key, &certificate, &make_key(2)).await), 403);
 }
 
 const FIXTURE: &str = "issuer-v1";

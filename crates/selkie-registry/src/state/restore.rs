@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
-use selkie_protocol::{Checkpoint, Directory, RelayKeys, Timestamp, sign_restore, wire};
+use selkie_protocol::{Checkpoint, Directory, Epoch, RelayKeys, Timestamp, sign_restore, wire};
 use selkie_rln::{BUCKET_LEAF_COUNT, Commitment, IdentitySecret, TreeNode};
 use selkie_voucher::OwnerPublicKey;
 
@@ -26,6 +26,22 @@ pub struct PublishedChain {
 }
 
 impl Registry {
+    /// Fails if a stake can have been both withdrawn and refunded between this state and the head of `chain`.
+    pub fn check_backup_age(&self, chain: &PublishedChain) -> io::Result<()> {
+        let first_time = Epoch(self.network.file.first_epoch).start_time();
+        let age = chain.head.time.duration_since(self.cuts.back().map_or(first_time, |cut| cut.checkpoint.time));
+        let parameters = self.network.parameters();
+        if age >= parameters.unbonding() {
+            return Err(to_invalid_data(format!(
+                "the backup is {} s older than the chain, and unbonding_s is {}: a member that was refunded meanwhile \
+                 could regain its stake. Use a newer backup, or pass --allow-old-backup",
+                age.as_secs(),
+                parameters.unbonding_s
+            )));
+        }
+        Ok(())
+    }
+
     /// Applies the slashings, withdrawals and relocations that `chain` has above this state. A delta names no owner key,
     /// so it cannot restore a registration; that member's voucher is unspent again.
     pub fn replay_chain(&mut self, chain: &PublishedChain) -> io::Result<()> {

@@ -215,6 +215,7 @@ impl VerifiedUpdate {
         } else {
             Arc::new(Directory::decode(network, update.directory.clone())?)
         };
+        directory.replicas().check_unrevoked(previous_directory.replicas().restore_time())?;
         let checkpoint = Arc::new(directory.verify_head(&signed)?);
         if checkpoint.previous_hash != *previous_hash {
             return Err(refuse_mismatch("the head", &checkpoint));

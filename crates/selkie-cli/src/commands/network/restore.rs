@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use fs_err::File;
 use futures_util::future::join_all;
 use selkie_client::{Environment, Session};
+use selkie_protocol::{Network, NetworkFile};
 use selkie_registry::{PublishedChain, RestoreOrder, Restored};
 use selkie_relay::read_key_file;
 use selkie_storage::Storage;
@@ -36,9 +37,12 @@ pub struct Arguments {
     /// The entry.toml files of the five relays that take over the registry: former replicas, other relays or new ones
     #[arg(long, value_name = "ENTRY", num_args = 1.., required = true)]
     replicas: Vec<PathBuf>,
-    /// Is created, with the files for those relays' data directories
+    /// Is created, with the files for those relays' data directories, and the next network.toml
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
+    /// Accept a backup that is older than the unbonding period; members that were refunded since can regain their stake
+    #[arg(long)]
+    allow_old_backup: bool,
 }
 
 pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<()> {
@@ -51,6 +55,7 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
         operator_keys: read_key_file(&arguments.key)?,
         replicas: arguments.replicas.iter().map(|path| Ok(read_entry_file(path)?.to_wire()?)).collect::<Result<_>>()?,
         now: environment.clock.get_time(),
+        allow_old_backup: arguments.allow_old_backup,
     };
 
     let spinner = start_spinner("Restoring the registry");
@@ -62,6 +67,8 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
     copy_files(&arguments.chain, "chain-", staging_directory.path()).context("cannot read --chain")?;
     let (chain, restored) = selkie_relay::restore_registry(&order, &Storage::open(staging_directory.path())?).await?;
     let relay_count = check_head(&environment, &chain).await?;
+    let file = NetworkFile { restore_time_ms: Some(restored.restore_time.0), ..environment.network.file.clone() };
+    fs_err::write(staging_directory.path().join("network.toml"), Network::new(file)?.to_toml())?;
     fs_err::rename(staging_directory.path(), &arguments.dir)?;
     drop(spinner);
 
@@ -71,7 +78,8 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
         "The backup is at height {backup_height} and the chain at {height}; {relay_count} relay(s) answered, and none is \
          ahead.\nRestored {member_count} member(s). The removals of {unknown_checkpoint_count} checkpoint(s) are unknown.\n\
          Stop the five replicas, delete their data/registry-* files, copy {output_directory}/*.seg into each data/, and \
-         start them."
+         start them.\nThen publish {output_directory}/network.toml, and restart the issuer with it: it revokes the former \
+         replicas' keys."
     );
     let json = json!({
         "backup_height": backup_height,

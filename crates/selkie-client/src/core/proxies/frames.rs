@@ -122,7 +122,7 @@ impl Proxies {
     /// Combines the newest checkpoint with the recent view that reaches the most relays, so that one proxy's false
     /// report of failures blocks no message.
     fn adopt_view(&mut self, context: &mut Context, view: NetworkView, answer: wire::View) -> Result<()> {
-        let head = self.view.take().filter(|held| held.checkpoint.height > view.checkpoint.height).unwrap_or(view);
+        let head = self.view.take().filter(|held| held.is_ahead_of(&view)).unwrap_or(view);
         if head.directory.hash() != self.directory.hash() && context.store.is_persistent() {
             let directory = head.directory.encoded().clone();
             context.store.save_cached(CacheKey::View, &wire::View { directory, ..answer })?;

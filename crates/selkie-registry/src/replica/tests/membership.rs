@@ -49,7 +49,9 @@ async fn withdrawal_waits_for_a_cut_off_side_and_ends_in_a_refund_certificate() 
         cluster.advance_clock(duration);
         sleep(Duration::from_secs(4)).await;
         let status = cluster.get_member_status(&withdrawal).await;
-        status.verify(&cluster.network, member.owner_key.get_public_key().as_bytes()).unwrap();
+        status
+            .verify(&cluster.network, &cluster.get_directory(), member.owner_key.get_public_key().as_bytes())
+            .unwrap();
         status
     };
     cluster.register_member(&member).await;
@@ -72,7 +74,10 @@ async fn slashed_member_that_withdraws_gets_a_certificate_of_its_slashing() {
     cluster.get_member_status(&member.make_slashing(&cluster.network)).await;
     let status = cluster.get_member_status(&member.make_withdrawal(&cluster.network)).await;
     assert_eq!(status.state(), MemberState::Slashed);
-    assert_eq!(status.verify(&cluster.network, member.owner_key.get_public_key().as_bytes()), Ok(()));
+    assert_eq!(
+        status.verify(&cluster.network, &cluster.get_directory(), member.owner_key.get_public_key().as_bytes()),
+        Ok(())
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -116,3 +116,18 @@ fn restore_keeps_the_leased_rosters_and_no_later_command_can_be_replayed() {
     assert_eq!(fixture.registry.get_directory().get_newest_cell_layout().unwrap().max_count, 1);
     fixture.expect_refusal(&commands[0], RejectionCode::Conflict);
 }
+
+#[test]
+fn backup_is_refused_once_a_later_member_can_have_been_refunded() {
+    let (mut fixture, member) = (Fixture::new(9), TestMember::new(1));
+    let (backup, withdrawal) = (fixture.registry.clone(), member.make_withdrawal(&fixture.network));
+    fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
+    let mut accepted_count = 0;
+    while fixture.apply_request(&withdrawal).unwrap() != Outcome::Refunded {
+        fixture.cut_after(3600 * SECOND);
+        accepted_count += usize::from(backup.check_backup_age(&fixture.describe_chain()).is_ok());
+    }
+    assert_eq!(accepted_count, 47);
+    let error = backup.check_backup_age(&fixture.describe_chain()).unwrap_err();
+    assert!(error.to_string().contains("unbonding_s is 172800"), "{error}");
+}

@@ -71,6 +71,19 @@ fn restored_chain_replaces_the_former_replicas_chain_only_with_the_operators_sig
     // Relay 0 keeps offering the longer chain.
     cluster.run_for(15 * SECOND);
     cluster.deliver_chain_message(1, 1, chain_message::Body::Snapshot(cluster.registry.make_snapshot()));
+    // The former replicas' keys sign a successor of the restored checkpoint, with a directory that omits the restore.
+    let (genesis, head) = (&cluster.network.network.genesis, restored.checkpoint.clone().unwrap().checkpoint);
+    let successor = wire::Checkpoint {
+        height: cluster.nodes[3].chain.get_height() + 1,
+        previous_hash: hash_bytes(&head).to_vec().into(),
+        directory_hash: genesis.hash().to_vec().into(),
+        delta_hash: hash_bytes(&[]).to_vec().into(),
+        replica_set_version: 0,
+        ..wire::Checkpoint::decode(head).unwrap()
+    };
+    let checkpoint = Some(cluster.network.sign_checkpoint(&successor));
+    let update = wire::ChainUpdate { checkpoint, directory: genesis.encoded().clone(), delta: Bytes::new() };
+    cluster.deliver_chain_message(0, 3, chain_message::Body::Update(update));
     cluster.restart_node(2);
     assert!(cluster.nodes[1..].iter().all(|node| node.chain.get_signed_head() == restored.checkpoint.as_ref()));
 }
