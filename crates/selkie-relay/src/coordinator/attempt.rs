@@ -42,6 +42,8 @@ pub struct Attempt {
     pub responders: Vec<Responder>,
     /// Whether the share is new to this relay, and has not yet counted toward its channel's rate.
     pub has_uncounted_share: bool,
+    /// The share of the limit on a channel's rate that the disks of the stores allow.
+    pub rate_share: f64,
     pub phase: Phase,
     /// The validators that were asked, once receipts show that the certificate is valid.
     pub settled_voters: Vec<RelayId>,
@@ -55,13 +57,14 @@ pub fn reject_timeout() -> Rejection {
 }
 
 impl Attempt {
-    pub fn new(context: &Context, roster: Arc<Roster>, envelope: Envelope, priority: Priority) -> Self {
+    pub fn new(context: &Context, roster: Arc<Roster>, envelope: Envelope, priority: Priority, rate_share: f64) -> Self {
         let deadline = context.uptime + ATTEMPT_TIMEOUT;
         Self {
             envelope,
             priority,
             responders: Vec::new(),
             has_uncounted_share: false,
+            rate_share,
             phase: Phase::Verifying,
             settled_voters: Vec::new(),
             roster,

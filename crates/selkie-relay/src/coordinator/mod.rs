@@ -138,7 +138,7 @@ impl Coordinator {
         if let Some(attempt) = self.attempts.get_mut(&message_id)
             && std::mem::take(&mut attempt.has_uncounted_share)
         {
-            self.tag_limiter.record_message(attempt.envelope.tag());
+            self.tag_limiter.record_message(attempt.envelope.tag(), attempt.rate_share);
         }
         self.update_attempt(context, message_id, |context, attempt| {
             attempt.handle_proof_verified(context, valid.proof, valid.will_vote, attempt_count)
@@ -228,8 +228,8 @@ fn plan_attempt(
         envelope.epoch().check_within(&context.now.open_epochs())?;
     }
     let roster = chain.get_roster(envelope.epoch())?.clone();
-    crate::store::check_room(context, &roster, &envelope)?;
-    Ok((Attempt::new(context, roster, envelope, priority), proof))
+    let rate_share = crate::store::check_room(context, &roster, &envelope)?;
+    Ok((Attempt::new(context, roster, envelope, priority, rate_share), proof))
 }
 
 impl Role for Coordinator {

@@ -19,12 +19,21 @@ const MIN_BURST_MESSAGES: f64 = 12.0;
 /// The time constant of the average rate of other messages.
 const AVERAGING_PERIOD: Duration = Duration::from_secs(5);
 
+#[derive(Clone, Copy)]
+struct Bucket {
+    /// The messages that the tag has sent beyond its rate.
+    excess_count: f64,
+    /// The share of the limit that the disks of the tag's stores allow.
+    rate_share: f64,
+}
+
+const EMPTY_BUCKET: Bucket = Bucket { excess_count: 0.0, rate_share: 1.0 };
+
 /// A leaky bucket for each tag.
 #[derive(Default)]
 pub struct TagLimiter {
-    /// The messages that each tag has sent beyond its rate. A tag without any has no entry, so the messages of the last
-    /// few seconds bound the size.
-    excess_counts: HashMap<Tag, f64>,
+    /// An empty bucket has no entry, so the recent messages bound the size.
+    buckets: HashMap<Tag, Bucket>,
     /// The moving average of this coordinator's messages per second, without those of tags that are at their limit.
     background_rate: f64,
     /// A channel's limit, as of the last tick.
@@ -40,21 +49,22 @@ impl TagLimiter {
     /// `count_unverified` returns the tag's messages whose proofs are being verified. They count only against the second
     /// half of the burst, so forged proofs cannot lower a channel's sustained rate.
     pub fn check_rate(&self, tag: Tag, count_unverified: impl FnOnce() -> usize) -> Result<(), Rejection> {
-        let burst_count = (self.local_rate * BURST_DURATION.as_secs_f64()).max(MIN_BURST_MESSAGES);
-        let excess_count = self.excess_counts.get(&tag).copied().unwrap_or(0.0);
+        let Bucket { excess_count, rate_share } = self.buckets.get(&tag).copied().unwrap_or(EMPTY_BUCKET);
+        let burst_count = (self.local_rate * rate_share * BURST_DURATION.as_secs_f64()).max(MIN_BURST_MESSAGES);
         if excess_count < burst_count / 2.0 || excess_count + (count_unverified() as f64) < burst_count {
             return Ok(());
         }
-        let detail = format!("the channel exceeds {:.0} messages per second", self.channel_rate);
+        let detail = format!("the channel exceeds {:.0} messages per second", self.channel_rate * rate_share);
         Err(Rejection::new(RejectionCode::QuotaExceeded, detail))
     }
 
-    pub fn record_message(&mut self, tag: Tag) {
-        let excess_count = self.excess_counts.entry(tag).or_default();
-        if *excess_count < 1.0 {
+    /// Counts a message of `tag`, whose stores allow `rate_share` of the limit.
+    pub fn record_message(&mut self, tag: Tag, rate_share: f64) {
+        let bucket = self.buckets.entry(tag).or_insert(EMPTY_BUCKET);
+        if bucket.excess_count < 1.0 {
             self.background_rate += AVERAGING_PERIOD.as_secs_f64().recip();
         }
-        *excess_count += 1.0;
+        *bucket = Bucket { excess_count: bucket.excess_count + 1.0, rate_share };
     }
 
     pub fn handle_tick(&mut self, uptime: Duration, relay_count: usize, coordinator_count: usize) {
@@ -63,9 +73,9 @@ impl TagLimiter {
         self.channel_rate = MIN_CHANNEL_RATE.max(STORE_LOAD_FACTOR * store_rate);
         self.local_rate = self.channel_rate / coordinator_count as f64;
         let allowed_count = self.local_rate * elapsed.as_secs_f64();
-        self.excess_counts.retain(|_, count| {
-            *count -= allowed_count;
-            *count > 0.0
+        self.buckets.retain(|_, bucket| {
+            bucket.excess_count -= allowed_count * bucket.rate_share;
+            bucket.excess_count > 0.0
         });
         self.background_rate *= (-elapsed.div_duration_f64(AVERAGING_PERIOD)).exp();
     }
@@ -92,12 +102,12 @@ mod tests {
             if rng.random_bool(background_rate / 1000.0) {
                 let tag = rng.random::<[u8; Tag::BYTES]>().into();
                 limiter.check_rate(tag, || 0).unwrap();
-                limiter.record_message(tag);
+                limiter.record_message(tag, 1.0);
             }
             if uptime > 4 * AVERAGING_PERIOD && rng.random_bool(channel_rate / coordinator_count as f64 / 1000.0) {
                 offered_count += 1;
                 if limiter.check_rate(busy_tag, || 0).is_ok() {
-                    limiter.record_message(busy_tag);
+                    limiter.record_message(busy_tag, 1.0);
                     passed_count += 1;
                 }
             }
@@ -105,7 +115,7 @@ mod tests {
                 limiter.handle_tick(uptime, relay_count, coordinator_count);
             }
         }
-        assert!(limiter.excess_counts.len() < 200);
+        assert!(limiter.buckets.len() < 200);
         f64::from(passed_count) / f64::from(offered_count)
     }
 
@@ -121,7 +131,7 @@ mod tests {
         for (unverified_count, expected_count) in [(0, 12), (2, 10), (1000, 6)] {
             let (mut limiter, tag, mut passed_count) = (TagLimiter::default(), Tag::from([0; Tag::BYTES]), 0);
             while limiter.check_rate(tag, || unverified_count).is_ok() {
-                limiter.record_message(tag);
+                limiter.record_message(tag, 1.0);
                 passed_count += 1;
             }
             assert_eq!(passed_count, expected_count, "unverified_count = {unverified_count}");

@@ -2,11 +2,13 @@
 //!
 //! Stored bytes fill a leaky bucket, which drains at the rate that the disk sustains for ever. Its level is the store's
 //! *disk pressure*, which heartbeats carry. The larger a size class, the lower the pressure at which it is refused, so
-//! it gets only the rate that smaller classes leave.
+//! it gets only the rate that smaller classes leave. Before any text is refused for its size, the busiest channels are
+//! slowed down.
 //!
 //! The coordinator decides, before the vote: a certified message is delivered, and copied to all stores of its group,
 //! whichever of them refuse it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -30,6 +32,11 @@ const PRESSURE_RAMP: u32 = 100_000;
 /// A store itself refuses this far above a limit, which only a coordinator that ignores heartbeats reaches.
 const PRESSURE_TOLERANCE: u32 = 50_000;
 const MAX_TEXT_BYTES: usize = 1024;
+/// Over this range, which ends where the refusals of texts begin, the limit on a channel's rate falls geometrically. The
+/// pressure settles where the busiest channels get the rate that the others leave.
+const RATE_LIMITING_PRESSURES: Range<u32> = PRESSURE_LIMITS[3]..PRESSURE_LIMITS[1] - PRESSURE_RAMP;
+/// About one message per second.
+const MIN_RATE_SHARE: f64 = 1.0 / 400.0;
 
 /// The shares of the disk that the drain rate fills in one retention, and that the bucket holds. The remaining eighth
 /// is for the relay's other roles and for repair.
@@ -126,27 +133,42 @@ pub(crate) fn find_limited_class(pressure: u32) -> Option<usize> {
     PRESSURE_LIMITS.iter().position(|&limit| pressure > limit - PRESSURE_RAMP).map(|index| SIZE_CLASSES[index])
 }
 
-/// Refuses a new message whose stores lack the room for its size class.
-pub(crate) fn check_room(context: &mut Context, roster: &Roster, envelope: &Envelope) -> Result<(), Rejection> {
+/// Refuses a new message whose stores lack the room for its size class. Returns the share of the usual limit on a channel's
+/// rate that they allow.
+pub(crate) fn check_room(context: &mut Context, roster: &Roster, envelope: &Envelope) -> Result<f64, Rejection> {
     let (stores, class_index) = (roster.get_stores(envelope.tag().prefix()), get_class_index(envelope.payload().len()));
-    let heartbeats = stores.ids().filter_map(|store| context.peers.get_heartbeat(store));
-    if has_room(heartbeats, class_index, &mut context.rng) { Ok(()) } else { Err(reject_class(class_index)) }
+    let pressure = GroupPressure::new(stores.ids().filter_map(|store| context.peers.get_heartbeat(store)));
+    let has_room = pressure.has_room(class_index, &mut context.rng);
+    if has_room { Ok(pressure.compute_rate_share()) } else { Err(reject_class(class_index)) }
 }
 
-/// One store may lie, so a refusal takes two. For a text they must also leave no write quorum: a few small disks then
-/// fill up, but do not limit their groups.
-fn has_room<'a>(
-    heartbeats: impl Iterator<Item = &'a wire::Heartbeat>,
-    class_index: usize,
-    rng: &mut impl RngExt,
-) -> bool {
-    let limit = PRESSURE_LIMITS[class_index] - rng.random_range(0..PRESSURE_RAMP);
-    let (mut full_count, mut available_count) = (0, 0);
-    for heartbeat in heartbeats {
-        full_count += usize::from(heartbeat.disk_pressure >= limit);
-        available_count += usize::from(heartbeat.disk_pressure < limit && heartbeat.is_storing);
+/// The pressures by which a group of stores is judged.
+struct GroupPressure {
+    /// The second highest, because one store may lie.
+    for_large_messages: u32,
+    /// At most that of the best write quorum: a few small disks fill up, but do not limit their groups.
+    for_texts: u32,
+}
+
+impl GroupPressure {
+    fn new<'a>(heartbeats: impl Iterator<Item = &'a wire::Heartbeat>) -> Self {
+        let mut stores = Vec::from_iter(heartbeats.map(|heartbeat| (heartbeat.disk_pressure, heartbeat.is_storing)));
+        stores.sort_unstable();
+        let for_large_messages = stores.iter().nth_back(1).map_or(0, |&(pressure, _)| pressure);
+        let last_of_quorum = stores.iter().filter(|(_, is_storing)| *is_storing).nth(WRITE_QUORUM - 1);
+        let for_texts = last_of_quorum.map_or(u32::MAX, |&(pressure, _)| pressure).min(for_large_messages);
+        Self { for_large_messages, for_texts }
     }
-    full_count < 2 || (is_text(class_index) && available_count >= WRITE_QUORUM)
+
+    fn has_room(&self, class_index: usize, rng: &mut impl RngExt) -> bool {
+        let pressure = if is_text(class_index) { self.for_texts } else { self.for_large_messages };
+        pressure < PRESSURE_LIMITS[class_index] - rng.random_range(0..PRESSURE_RAMP)
+    }
+
+    fn compute_rate_share(&self) -> f64 {
+        let Range { start, end } = RATE_LIMITING_PRESSURES;
+        MIN_RATE_SHARE.powf(f64::from(self.for_texts.clamp(start, end) - start) / f64::from(end - start))
+    }
 }
 
 fn is_text(class_index: usize) -> bool {
@@ -201,7 +223,7 @@ mod tests {
             let (mut counts, mut total) = ([(0, 0); SIZE_CLASSES.len()], totals[step]);
             for (position, class_index, bytes) in list_offers(step) {
                 let group = (position..position + STORE_GROUP_SIZE).map(|index| index % STORE_COUNT);
-                if has_room(group.clone().map(|index| &heartbeats[index]), class_index, &mut rng) {
+                if GroupPressure::new(group.clone().map(|index| &heartbeats[index])).has_room(class_index, &mut rng) {
                     for index in group {
                         total[index] += bytes;
                         stores[index].record_write(SIZE_CLASSES[class_index], bytes as usize);
@@ -267,7 +289,7 @@ mod tests {
             let heartbeats =
                 [0, 1, 2, 3, 4, 5, 6].map(|index| make_heartbeat(u32::MAX * u32::from(index < full_count)));
             for class_index in 0..SIZE_CLASSES.len() {
-                let is_admitted = has_room(heartbeats.iter(), class_index, &mut SmallRng::seed_from_u64(1));
+                let is_admitted = GroupPressure::new(heartbeats.iter()).has_room(class_index, &mut SmallRng::seed_from_u64(1));
                 assert_eq!(is_admitted, class_index < admitted_class_count, "{full_count} full, class {class_index}");
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use selkie_protocol::{MAX_PAYLOAD_BYTES, RejectionCode};
 use selkie_storage::Disk;
 
-use super::{count_records, make_message, publish, publish_all};
+use super::{count_records, make_message, make_tagged_message, publish, publish_all};
 use crate::test_cluster::{Cluster, ClusterPlan, EPOCH, TAG};
 
 const LARGE_PAYLOAD: &[u8] = &[0; MAX_PAYLOAD_BYTES];
@@ -44,6 +44,35 @@ fn large_messages_beyond_the_capacity_get_no_text_refused_and_leave_no_copy() {
         assert!(cluster.list_stores().into_iter().all(|store| cluster.is_storing(store)));
     }
     assert!((9..14).contains(&accepted_count), "{accepted_count}");
+}
+
+#[test]
+fn flood_of_texts_on_one_tag_gets_no_other_text_of_its_stores_refused() {
+    const ROUND_COUNT: u16 = 60;
+    const FLOOD_COUNT: u16 = 30;
+    let (mut cluster, mut flood_tag, text) = (start_with_small_disks(), TAG, [0; 1000]);
+    cluster.disk_budget_bytes *= 2;
+    restart_relays(&mut cluster);
+    *flood_tag.last_mut().unwrap() ^= 1;
+    let mut accepted_counts = Vec::new();
+    for round in 0..ROUND_COUNT {
+        let (epoch, first_id) = (cluster.get_time().epoch(), round * (FLOOD_COUNT + 1));
+        let make_text = |index| {
+            make_tagged_message(
+                &cluster,
+                epoch,
+                first_id + index,
+                if index == 0 { TAG } else { flood_tag }.into(),
+                &text,
+            )
+        };
+        let messages = Vec::from_iter((0..=FLOOD_COUNT).map(make_text));
+        let outcomes = publish_all(&mut cluster, &Vec::from_iter(messages.iter().zip((0..3).cycle())));
+        assert_eq!(outcomes[0], Ok(()), "round {round}");
+        accepted_counts.push(outcomes[1..].iter().flatten().count());
+    }
+    // The stores sustain about eight texts in a round.
+    assert!((60..100).contains(&accepted_counts.iter().rev().take(10).sum::<usize>()), "{accepted_counts:?}");
 }
 
 #[test]
