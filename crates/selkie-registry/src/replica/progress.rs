@@ -50,6 +50,12 @@ impl Node {
         self.get_raft()?.server_metrics().borrow_watched().current_leader.map(RelayId)
     }
 
+    /// Returns the leader, if its heartbeats arrive. A silent one is `election.rs`'s case: complaints about it would
+    /// outlast a partition, and depose a leader that has worked throughout.
+    fn get_reachable_leader_id(&self) -> Option<RelayId> {
+        self.get_leader_id().filter(|id| self.peers.list_reachable().contains_key(id))
+    }
+
     /// Returns the leader that this replica complains about.
     pub fn get_stalled_leader_id(&self) -> Option<RelayId> {
         self.progress
@@ -80,7 +86,9 @@ impl Node {
         if self.compute_heartbeat_floor(|heartbeat| heartbeat.signed_height) > Some(self.get_signed_height()) {
             return;
         }
-        if let Some(leader_id) = leader_id.filter(|&id| id != self.host.id && Some(id) == self.get_leader_id()) {
+        if let Some(leader_id) =
+            leader_id.filter(|&id| id != self.host.id && Some(id) == self.get_reachable_leader_id())
+        {
             self.progress.lock().complaint = Some((leader_id, Instant::now() + COMPLAINT_LIFETIME));
         }
     }
@@ -117,7 +125,7 @@ impl Node {
     async fn monitor_duty(&self, duty_timeout: Duration, find_due_work: impl Fn() -> Option<u64>) -> Infallible {
         let (mut last_state, mut repeat_count) = (None, 0);
         loop {
-            let state = self.get_leader_id().zip(find_due_work());
+            let state = self.get_reachable_leader_id().zip(find_due_work());
             repeat_count = if std::mem::replace(&mut last_state, state) == state { repeat_count + 1 } else { 0 };
             if DUTY_CHECK_INTERVAL * repeat_count >= duty_timeout {
                 self.report_stalled_leader(state.map(|(leader_id, _)| leader_id));

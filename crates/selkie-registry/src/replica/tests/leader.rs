@@ -232,6 +232,18 @@ async fn two_lagging_followers_depose_no_leader() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn two_followers_that_return_from_a_partition_depose_no_leader() {
+    let cluster = Cluster::start().await;
+    let (leader, followers) = cluster.find_leader().await;
+    let vote = cluster.get_node(leader).make_report().vote;
+    cluster.isolate_relays([followers[0], followers[1]]);
+    sleep(15 * SECOND).await;
+    cluster.isolate_relays([]);
+    sleep(10 * SECOND).await;
+    assert_eq!(cluster.get_node(leader).make_report().vote, vote);
+}
+
+#[tokio::test(start_paused = true)]
 async fn flood_of_heartbeats_gets_few_signatures() {
     let (cluster, answer_count) = (Cluster::start().await, Arc::new(AtomicUsize::new(0)));
     let (node, sender_id, count) = (cluster.get_node(0), cluster.get_keys(1).relay_id(), answer_count.clone());
