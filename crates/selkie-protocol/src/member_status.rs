@@ -26,7 +26,12 @@ impl StatusStatement {
 
     /// Checks that the certificate `encoded` attests this statement, and returns the owner key that it is about.
     /// `directory` is the newest one that the caller holds.
-    pub fn verify_certificate(&self, network: &Network, directory: &Directory, encoded: &[u8]) -> Result<[u8; 32], Rejection> {
+    pub fn verify_certificate(
+        &self,
+        network: &Network,
+        directory: &Directory,
+        encoded: &[u8],
+    ) -> Result<[u8; 32], Rejection> {
         let certificate = wire::MemberCertificate::decode(encoded)?;
         let owner_key = to_array("owner_key", &certificate.owner_key)?;
         let replicas = (certificate.handovers.iter())

@@ -10,8 +10,8 @@ use selkie_rln::{PublicInputs, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CellsSection, Directory, Epoch, Hash, MIN_RELAY_COUNT, PublicKey, Rejection, RelayKeys, ReplicaSet, Timestamp, hash_parts,
-    parse_toml, to_array, wire,
+    CellsSection, Directory, Epoch, Hash, MIN_RELAY_COUNT, PublicKey, Rejection, RelayKeys, ReplicaSet, Timestamp,
+    hash_parts, parse_toml, to_array, wire,
 };
 
 /// The `version` of the network files that this release reads and writes.

@@ -59,7 +59,7 @@ impl TestNetwork {
             first_epoch: 0,
             operator_key: HEXLOWER.encode(operator_keys.public_key().as_bytes()),
             restore_time_ms: None,
-proof: ProofSection::new(&make_placeholder_key(), &[], Path::new("proving.key"), true),
+            proof: ProofSection::new(&make_placeholder_key(), &[], Path::new("proving.key"), true),
             issuer: IssuerSection { url: "http://issuer.invalid".into(), public_key: String::new() },
             parameters: Parameters::default(),
             cells: Some(CellsSection::default()),

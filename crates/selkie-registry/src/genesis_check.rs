@@ -15,12 +15,17 @@ use crate::raft::state_machine::StateMachine;
 
 /// Returns whether the replica in `storage` would derive another checkpoint from `network` than the one that
 /// `find_published` returns. Blocks.
-pub fn has_edited_genesis(network: &Arc<Network>, storage: &Storage, find_published: impl FnOnce() -> Option<Checkpoint>) -> io::Result<bool> {
+pub fn has_edited_genesis(
+    network: &Arc<Network>,
+    storage: &Storage,
+    find_published: impl FnOnce() -> Option<Checkpoint>,
+) -> io::Result<bool> {
     if !LogStore::exists(storage) || SnapshotStore::exists(storage)? {
         return Ok(false);
     }
     let Some(published) = find_published() else { return Ok(false) };
-    let (log, machine) = (LogStore::open(storage.clone())?, StateMachine::open(network.clone(), storage.clone(), None)?);
+    let (log, machine) =
+        (LogStore::open(storage.clone())?, StateMachine::open(network.clone(), storage.clone(), None)?);
     for entry in log.read_log().list_entries_after(None).into_iter().flatten() {
         machine.execute_entry(entry.clone())?.ok();
         let applied = machine.applied.borrow();

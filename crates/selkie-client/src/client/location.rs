@@ -134,7 +134,13 @@ impl Client {
         });
         let location = self.call_registry(request, |session, response| match response {
             registry_response::Body::Location(location) => Ok(Ok(location)),
-            response => verify_status(&self.environment().network, &session.get_view().directory, owner_key.as_bytes(), response).map(Err),
+            response => verify_status(
+                &self.environment().network,
+                &session.get_view().directory,
+                owner_key.as_bytes(),
+                response,
+            )
+            .map(Err),
         });
         let wire::Location { leaf_index, is_relocated } = match location.await? {
             Ok(location) => location,

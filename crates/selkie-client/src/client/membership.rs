@@ -178,8 +178,11 @@ impl Client {
             owner_key: Bytes::copy_from_slice(member.identity.owner_key.get_public_key().as_bytes()),
         });
         let (network, owner_key) = (&self.environment().network, member.identity.owner_key.get_public_key());
-        let (membership, certificate) =
-            self.call_registry(request, |session, response| verify_status(network, &session.get_view().directory, owner_key.as_bytes(), response)).await?;
+        let (membership, certificate) = self
+            .call_registry(request, |session, response| {
+                verify_status(network, &session.get_view().directory, owner_key.as_bytes(), response)
+            })
+            .await?;
         self.update_store(|store| {
             // The cached root still holds the member, and the next start must not take it for the newest.
             store.remove_cached(CacheKey::NewestRootPeriod)?;
@@ -269,7 +272,12 @@ mod tests {
         let (test, owner_key) = (TestNetwork::new(5), [1; 32]);
         let verify = |StatusStatement { state, refund_time_ms }, certificate: Vec<u8>| {
             let status = wire::MemberStatus { state: state.into(), refund_time_ms, certificate: certificate.into() };
-            let result = verify_status(&test.network, &test.network.genesis, &owner_key, registry_response::Body::MemberStatus(status));
+            let result = verify_status(
+                &test.network,
+                &test.network.genesis,
+                &owner_key,
+                registry_response::Body::MemberStatus(status),
+            );
             result.ok().map(|(membership, _)| membership)
         };
         let cases = [

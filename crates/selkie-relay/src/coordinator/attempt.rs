@@ -57,7 +57,13 @@ pub fn reject_timeout() -> Rejection {
 }
 
 impl Attempt {
-    pub fn new(context: &Context, roster: Arc<Roster>, envelope: Envelope, priority: Priority, rate_share: f64) -> Self {
+    pub fn new(
+        context: &Context,
+        roster: Arc<Roster>,
+        envelope: Envelope,
+        priority: Priority,
+        rate_share: f64,
+    ) -> Self {
         let deadline = context.uptime + ATTEMPT_TIMEOUT;
         Self {
             envelope,

@@ -289,7 +289,8 @@ mod tests {
             let heartbeats =
                 [0, 1, 2, 3, 4, 5, 6].map(|index| make_heartbeat(u32::MAX * u32::from(index < full_count)));
             for class_index in 0..SIZE_CLASSES.len() {
-                let is_admitted = GroupPressure::new(heartbeats.iter()).has_room(class_index, &mut SmallRng::seed_from_u64(1));
+                let is_admitted =
+                    GroupPressure::new(heartbeats.iter()).has_room(class_index, &mut SmallRng::seed_from_u64(1));
                 assert_eq!(is_admitted, class_index < admitted_class_count, "{full_count} full, class {class_index}");
             }
         }
