@@ -36,8 +36,8 @@ pub fn run_bounded(model: &mut impl Model, duration: Duration) {
 impl Cluster {
     pub fn start() -> Self {
         let mut harness = Harness::new(TEST.list_relay_ids(), FIRST_EPOCH.start_time() + Duration::from_secs(40));
-        harness.wake_interval = Duration::ZERO;
-        harness.set_tick_interval(TICK_INTERVAL);
+        harness.paces_reads = false;
+        harness.set_timer_resolution(TICK_INTERVAL);
         let disks = TEST.relay_keys.iter().map(|_| Arc::default()).collect();
         let mut cluster = Self { harness, disks, registry: Registry::new(&TEST, &*MEMBERS) };
         (0..cluster.disks.len()).for_each(|index| cluster.restart_relay(index));

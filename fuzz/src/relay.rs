@@ -89,9 +89,9 @@ impl Script<'_> {
         let input = std::mem::replace(&mut self.mutator.input, Unstructured::new(&[]));
         let publish = self.build_publish(FIRST_EPOCH).unwrap();
         self.send_request(LIAR, RequestKind::Publish, &publish).unwrap();
-        self.cluster.harness.set_tick_interval(Duration::from_millis(100));
+        self.cluster.harness.set_timer_resolution(Duration::from_millis(100));
         run_bounded(self, Duration::from_millis(500));
-        self.cluster.harness.set_tick_interval(TICK_INTERVAL);
+        self.cluster.harness.set_timer_resolution(TICK_INTERVAL);
         self.mutator.input = input;
         let coordinator = self.cluster.harness.get_relay(LIAR).unwrap();
         assert_eq!(coordinator.get_counters().accepted_messages, 1);

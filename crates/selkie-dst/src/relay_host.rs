@@ -153,7 +153,7 @@ impl World<'_> {
     pub fn falsify_event(&mut self, relay: usize, event: Event) -> Option<Event> {
         let Some(liar) = &mut self.relays[relay].liar else { return Some(event) };
         let mut lies = Vec::new();
-        let event = liar.intercept_event(event, self.scenario.lie_mode, &mut lies);
+        let event = liar.intercept_event(self.harness.now(), event, self.scenario.lie_mode, &mut lies);
         lies.into_iter().for_each(|action| self.perform_action(relay, action));
         event
     }

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
@@ -12,7 +13,7 @@ use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, chain_message, registry_message, registry_response};
 use selkie_registry::{Replica, ReplicaConfig};
-use selkie_relay::{Action, Event, TICK_INTERVAL};
+use selkie_relay::{Action, Event};
 use selkie_rln::IdentitySecret;
 use selkie_sim::phones::build_registration;
 use selkie_sim::plan::derive_rng;
@@ -27,6 +28,7 @@ use crate::resources::{MAX_DISK_BYTES, MAX_FRAME_BYTES};
 use crate::scenario::REPLICA_COUNT;
 use crate::world::{FIRST_EPOCH, describe_frame};
 
+const TICK_INTERVAL: Duration = Duration::from_millis(25);
 /// One member registers in each second, from the end of the first election.
 const MEMBER_COUNT: u64 = 60;
 const FIRST_REGISTRATION_S: u64 = 10;
@@ -56,6 +58,7 @@ struct Cluster {
     replicas: BTreeMap<RelayId, (Replica, Storage)>,
     liar_id: RelayId,
     liar: Liar,
+    start_time: Instant,
     /// The frames that the replicas have sent, with their senders. They arrive at the next tick.
     outbound: mpsc::UnboundedReceiver<(RelayId, Action)>,
     /// The second at which each unanswered member first asked to register.
@@ -100,12 +103,13 @@ impl Cluster {
             };
             let send_frame = move |target, frame| _ = sender.send((id, Action::Send(target, frame)));
             replicas.insert(id, (Replica::start(config, Arc::new(send_frame)), storage));
-            liar.intercept_event(Event::LinkUp(id), LieMode::Honest, &mut Vec::new());
+            liar.intercept_event(Duration::ZERO, Event::LinkUp(id), LieMode::Honest, &mut Vec::new());
         }
         Self {
             replicas,
             liar_id: liar_keys.relay_id(),
             liar,
+            start_time,
             outbound,
             pending_members: BTreeMap::new(),
             checkpoints: BTreeMap::new(),
@@ -133,7 +137,7 @@ impl Cluster {
     fn deliver_frames(&mut self, mode: LieMode) {
         let (mut lies, mut honest_actions) = (Vec::new(), Vec::new());
         self.liar.set_registry_leader(self.replicas[&self.liar_id].0.is_leader());
-        self.liar.intercept_event(Event::Tick, mode, &mut lies);
+        self.liar.advance_time(self.start_time.elapsed(), mode, &mut lies);
         while let Ok((sender, action)) = self.outbound.try_recv() {
             match sender == self.liar_id {
                 true => lies.extend(self.liar.falsify_action(action)),

@@ -10,6 +10,7 @@ use std::time::Duration;
 use selkie_protocol::{Hash, RelayId};
 
 use crate::context::Context;
+use crate::timers::Timer;
 
 /// An item waits for its attestation, or an attestation for its item, for a round trip to the attester plus this.
 const MATCH_TIMEOUT: Duration = Duration::from_millis(200);
@@ -52,20 +53,27 @@ impl<T> Attester<T> {
     }
 }
 
-fn compute_deadline(context: &Context, attester: RelayId) -> Duration {
-    context.uptime + context.peers.get_round_trip(attester).min(MAX_ROUND_TRIP) + MATCH_TIMEOUT
+pub(crate) struct Attestations<T> {
+    attesters: BTreeMap<RelayId, Attester<T>>,
+    /// The timer whose handler calls [`Self::take_expired`].
+    timer: Timer,
 }
 
-pub(crate) struct Attestations<T>(BTreeMap<RelayId, Attester<T>>);
-
 impl<T> Attestations<T> {
-    pub fn new() -> Self {
-        Self(BTreeMap::new())
+    pub fn new(timer: Timer) -> Self {
+        Self { attesters: BTreeMap::new(), timer }
     }
 
     fn get_attester(&mut self, attester_id: RelayId) -> &mut Attester<T> {
         let create_attester = || Attester { statements: HashMap::new(), expiries: VecDeque::new(), is_silent: false };
-        self.0.entry(attester_id).or_insert_with(create_attester)
+        self.attesters.entry(attester_id).or_insert_with(create_attester)
+    }
+
+    /// Returns the deadline of a statement that starts to wait now.
+    fn start_timeout(&self, context: &mut Context, attester_id: RelayId) -> Duration {
+        let deadline = context.uptime + context.peers.get_round_trip(attester_id).min(MAX_ROUND_TRIP) + MATCH_TIMEOUT;
+        context.set_timer(self.timer, deadline);
+        deadline
     }
 
     /// Takes an `item` whose `sender` and attester are different members of its group.
@@ -80,7 +88,7 @@ impl<T> Attestations<T> {
         if context.needs_spot_check(sender) {
             return Decision::Check(item);
         }
-        let (attester, deadline) = (self.get_attester(attester_id), compute_deadline(context, attester_id));
+        let (deadline, attester) = (self.start_timeout(context, attester_id), self.get_attester(attester_id));
         match attester.statements.get(&digest) {
             Some(Statement::Attested) => Decision::Accept(item),
             Some(_) => Decision::Check(item),
@@ -97,9 +105,9 @@ impl<T> Attestations<T> {
     }
 
     /// Returns the waiting items that `attester_id` has attested with `digests`.
-    pub fn match_digests(&mut self, context: &Context, attester_id: RelayId, digests: &[Hash]) -> Vec<T> {
+    pub fn match_digests(&mut self, context: &mut Context, attester_id: RelayId, digests: &[Hash]) -> Vec<T> {
+        let deadline = self.start_timeout(context, attester_id);
         let (attester, mut attested) = (self.get_attester(attester_id), Vec::new());
-        let deadline = compute_deadline(context, attester_id);
         for &digest in digests {
             match attester.statements.get_mut(&digest).map(|known| std::mem::replace(known, Statement::Attested)) {
                 Some(Statement::Waiting(item)) => attested.push(*item),
@@ -112,9 +120,10 @@ impl<T> Attestations<T> {
     }
 
     /// Returns the items that have timed out, or whose attester is unreachable.
-    pub fn take_expired(&mut self, context: &Context) -> Vec<T> {
+    pub fn take_expired(&mut self, context: &mut Context) -> Vec<T> {
         let mut expired = Vec::new();
-        for (&attester_id, attester) in self.0.iter_mut().filter(|(_, attester)| !attester.expiries.is_empty()) {
+        for (&attester_id, attester) in self.attesters.iter_mut().filter(|(_, attester)| !attester.expiries.is_empty())
+        {
             let is_reachable = context.peers.is_reachable(attester_id);
             let is_expired = |(deadline, _): &mut (Duration, Hash)| *deadline <= context.uptime || !is_reachable;
             while let Some((_, digest)) = attester.expiries.pop_front_if(is_expired) {
@@ -122,6 +131,12 @@ impl<T> Attestations<T> {
                     attester.is_silent = true;
                     expired.push(*item);
                 }
+            }
+            // Nothing waits for the removal of an attested statement.
+            let is_waiting = |digest| !matches!(attester.statements.get(digest), Some(Statement::Attested) | None);
+            let first_waiting = attester.expiries.iter().find(|(_, digest)| is_waiting(digest));
+            if let Some(&(deadline, _)) = first_waiting.or(attester.expiries.back()) {
+                context.set_timer(self.timer, deadline.max(context.uptime));
             }
         }
         expired

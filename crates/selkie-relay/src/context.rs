@@ -11,6 +11,7 @@ use selkie_protocol::{Network, RejectionCode, RelayId, RelayKeys, SignatureCheck
 
 use crate::peers::{Duty, Lateness, Peers};
 use crate::task::RoleCompletion;
+use crate::timers::{Timer, Timers};
 use crate::{Action, ClientAction, Completion, Lane, Now, Services};
 
 /// One item in this many is checked although something else vouches for it, which exposes a relay that lies.
@@ -47,7 +48,7 @@ pub(crate) struct Context {
     pub is_clock_checked: bool,
     /// Set once a peer has shown a start of this relay that its disk does not know of.
     pub has_lost_disk: bool,
-    /// The store's [`crate::Relay::get_repair_backlog`] at the last tick.
+    /// The store's [`crate::Relay::get_repair_backlog`] at its last timeout.
     pub repair_backlog_epochs: u64,
     /// Monotonic time, for timeouts.
     pub uptime: Duration,
@@ -60,8 +61,7 @@ pub(crate) struct Context {
     pub loopback: VecDeque<Body>,
     /// For each peer, the frames that wait for another frame, and the uptime at which they leave without one.
     deferred: BTreeMap<RelayId, (Vec<Body>, Duration)>,
-    /// The earliest uptime for which [`Self::is_due`] has been false during this flush.
-    pub timeout: Option<Duration>,
+    pub timers: Timers,
     /// The relays that have passed off something invalid as valid.
     liars: BTreeSet<RelayId>,
     lateness: Lateness,
@@ -86,7 +86,7 @@ impl Context {
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
             deferred: BTreeMap::new(),
-            timeout: None,
+            timers: Timers::new(),
             liars: BTreeSet::new(),
             lateness: Lateness::default(),
         }
@@ -98,11 +98,12 @@ impl Context {
         deferred.into_iter().chain([body]).for_each(|body| self.queue_frame(relay_id, body));
     }
 
-    /// Sends a frame in the packet of the next one to the same relay, or at the first tick after `max_delay`.
+    /// Sends a frame in the packet of the next one to the same relay, or after `max_delay`.
     pub fn defer(&mut self, relay_id: RelayId, body: Body, max_delay: Duration) {
         let (frames, deadline) = self.deferred.entry(relay_id).or_insert((Vec::new(), Duration::MAX));
         frames.push(body);
         *deadline = (self.uptime + max_delay).min(*deadline);
+        self.set_timer(Timer::DeferredFrames, self.uptime + max_delay);
     }
 
     pub fn send_overdue_frames(&mut self) {
@@ -110,6 +111,8 @@ impl Context {
         for (relay_id, (frames, _)) in overdue {
             frames.into_iter().for_each(|body| self.queue_frame(relay_id, body));
         }
+        let next_deadline = self.deferred.values().map(|&(_, deadline)| deadline).min();
+        self.set_timer(Timer::DeferredFrames, next_deadline.unwrap_or(Duration::MAX));
     }
 
     fn queue_frame(&mut self, relay_id: RelayId, body: Body) {
@@ -120,12 +123,36 @@ impl Context {
         }
     }
 
-    /// Whether the uptime has reached `time`. If not, the relay is flushed again by then.
+    /// Has `timer` expire by the uptime `deadline`.
+    pub fn set_timer(&mut self, timer: Timer, deadline: Duration) {
+        self.timers.set_deadline(timer, deadline);
+    }
+
+    /// Has `timer` expire at the next opportunity, for an event that may have given its handler work.
+    pub fn trigger_timer(&mut self, timer: Timer) {
+        self.set_timer(timer, self.uptime);
+    }
+
+    /// Returns whether `timer` has expired, and if so clears it for its handler.
+    pub fn take_timer(&mut self, timer: Timer) -> bool {
+        let has_expired = self.timers.has_expired(timer, self.uptime, self.now);
+        if has_expired {
+            self.timers.activate(timer);
+        }
+        has_expired
+    }
+
+    /// Whether the uptime has reached `time`. If not, the calling `handle_timeout` or `flush` runs again then.
     pub fn is_due(&mut self, time: Duration) -> bool {
         if self.uptime < time {
-            self.timeout = Some(self.timeout.map_or(time, |timeout| timeout.min(time)));
+            self.set_timer(self.timers.active, time);
         }
         self.uptime >= time
+    }
+
+    /// Like [`Self::is_due`], for a network time.
+    pub fn has_reached(&mut self, time: Timestamp) -> bool {
+        self.now >= time || self.is_due(self.uptime + time.duration_since(self.now))
     }
 
     /// Whether to check an item from `sender` that another relay or a phone checks too.

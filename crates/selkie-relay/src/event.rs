@@ -6,9 +6,6 @@ use selkie_protocol::{RelayId, Timestamp, wire};
 
 use crate::{ClientAction, ClientEvent, Completion, Lane, Task};
 
-/// How often the driver sends [`Event::Tick`].
-pub const TICK_INTERVAL: Duration = Duration::from_millis(25);
-
 /// A reading of the machine's two clocks.
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
@@ -21,8 +18,6 @@ pub struct Now {
 /// Something that happened to the relay.
 #[allow(clippy::large_enum_variant)]
 pub enum Event {
-    /// [`TICK_INTERVAL`] has passed.
-    Tick,
     /// A link to the relay is up. Frames arrive on it without loss until [`Event::LinkDown`], and in order, except
     /// that those of failure detection, the chain and the registry overtake the others.
     LinkUp(RelayId),

@@ -51,7 +51,7 @@ impl<K: Ord + Copy, T> FairQueue<K, T> {
     }
 
     /// Takes, from the front of each source's queue, the items for which `is_expired` holds.
-    pub fn take_expired(&mut self, is_expired: impl Fn(&T) -> bool) -> Vec<T> {
+    pub fn take_expired(&mut self, mut is_expired: impl FnMut(&T) -> bool) -> Vec<T> {
         let mut expired = Vec::new();
         self.queues.retain(|_, queue| {
             expired.extend(queue.drain(..queue.iter().take_while(|item| is_expired(item)).count()));

@@ -23,12 +23,13 @@ mod stream;
 mod task;
 #[cfg(test)]
 mod test_cluster;
+mod timers;
 mod validator;
 
 pub use chain::{list_stored_checkpoints, restore_registry};
 pub use config::{Config, ConfigError, DEFAULT_DISK_BUDGET_MB};
 pub use context::Counters;
-pub use event::{Action, Event, Now, TICK_INTERVAL};
+pub use event::{Action, Event, Now};
 pub use key_file::{KeyFileError, create_secret_file, read_key_file, write_key_file};
 pub use proxy::{ClientAction, ClientEvent, ConnectionId};
 pub use relay::{Relay, RelaySetup};
@@ -37,3 +38,4 @@ pub use runtime::{Environment, RelayStatus, RunError, SystemEnvironment, build_r
 pub use store::import_complete_epoch;
 pub use store::{compute_sustained_rate, scan_stored_messages};
 pub use task::{Completion, Lane, ProofVerifier, Services, Task};
+pub use timers::TIMER_RESOLUTION;

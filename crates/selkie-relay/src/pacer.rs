@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use crate::context::Context;
+use crate::timers::find_slot;
 
 /// A delivery waits for two batches of proofs.
 pub(crate) const PROOF_SLOT: Duration = Duration::from_millis(20);
@@ -18,21 +19,21 @@ pub(crate) const VOTE_SLOT: Duration = Duration::from_millis(10);
 pub(crate) const WRITE_SLOT: Duration = Duration::from_millis(100);
 
 pub(crate) struct Pacer {
-    slot_ms: u64,
+    slot: Duration,
     /// The uptime at which the slot of the last batch ends.
     slot_end_time: Duration,
 }
 
 impl Pacer {
     pub fn new(slot: Duration) -> Self {
-        Self { slot_ms: slot.as_millis() as u64, slot_end_time: Duration::ZERO }
+        Self { slot, slot_end_time: Duration::ZERO }
     }
 
     /// Uses up the current slot, and returns whether it was unused. Call it in each flush while work waits.
     pub fn take_slot(&mut self, context: &mut Context) -> bool {
         let is_unused = context.is_due(self.slot_end_time);
         if is_unused {
-            self.slot_end_time = context.uptime + Duration::from_millis(self.slot_ms - context.now.0 % self.slot_ms);
+            self.slot_end_time = find_slot(context.uptime, context.now, self.slot).1;
         }
         is_unused
     }

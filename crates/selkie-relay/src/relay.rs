@@ -20,6 +20,7 @@ use crate::role::Role;
 use crate::store::Store;
 use crate::stream::{SealedRequest, StreamKey};
 use crate::task::RoleCompletion;
+use crate::timers::{TIMER_RESOLUTION, Timer, find_slot};
 use crate::validator::{Validator, ValidatorEvent};
 use crate::{Action, Counters, Event, Now};
 
@@ -37,18 +38,29 @@ pub struct RelaySetup {
     pub max_member_connections: usize,
 }
 
-/// The protocol logic of a relay. Its driver passes in events, calls [`Relay::flush`] when none is waiting, and
-/// carries out the actions.
+/// The protocol logic of a relay. Its driver passes in events, calls [`Relay::flush`] when none is waiting or
+/// [`Relay::poll_timeout`] has passed, and carries out the actions.
 pub struct Relay {
     context: Context,
     clock: NetworkClock,
     local_time: Now,
+    /// As of the last flush.
+    conditions: Conditions,
     chain: Chain,
     proxy: Proxy,
     coordinator: Coordinator,
     validator: Validator,
     store: Store,
     fanout: Fanout,
+}
+
+/// What the roles' timeouts depend on, besides their own state.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Conditions {
+    network_second: u64,
+    is_clock_checked: bool,
+    chain_height: u64,
+    reachability_version: u64,
 }
 
 fn log_refused_frame(result: Result<(), Rejection>) {
@@ -65,6 +77,7 @@ impl Relay {
         Ok(Self {
             clock: NetworkClock::new(context.id, now),
             local_time: now,
+            conditions: Conditions::default(),
             proxy: Proxy::new(&setup),
             coordinator: Coordinator::new(),
             validator: Validator::load(&mut context, storage, setup.verifier_threads)?,
@@ -122,8 +135,19 @@ impl Relay {
     }
 
     /// The uptime at which [`Relay::flush`] has work to do, even if no event comes before.
-    pub fn poll_timeout(&self) -> Option<Duration> {
-        self.context.timeout
+    pub fn poll_timeout(&self) -> Duration {
+        self.context.timers.find_next_expiry(self.context.uptime, self.context.now)
+    }
+
+    /// The uptime until which the driver lets frames accumulate after a flush, so that they share a wake-up, and their
+    /// answers a packet. It is never later than [`Relay::poll_timeout`].
+    pub fn get_next_read_time(&self) -> Duration {
+        find_slot(self.context.uptime, self.context.now, TIMER_RESOLUTION).1
+    }
+
+    #[cfg(any(test, feature = "testing"))]
+    pub(crate) fn set_timer_resolution(&mut self, resolution: Duration) {
+        self.context.timers.resolution = resolution;
     }
 
     /// Takes the next action.
@@ -140,7 +164,6 @@ impl Relay {
     pub fn handle_event(&mut self, now: Now, event: Event) {
         self.set_time(now);
         match event {
-            Event::Tick => self.handle_tick(),
             Event::LinkUp(peer) => {
                 self.context.peers.handle_link_up(peer, now.uptime);
                 self.chain.handle_link_up(&mut self.context, peer);
@@ -153,7 +176,7 @@ impl Relay {
                 self.for_each_role(|role, context, chain| role.handle_unreachable(context, chain, peer));
             }
             Event::Frame(peer, frame) => {
-                self.context.peers.record_frame(peer);
+                self.context.peers.record_frame(peer, now.uptime);
                 if let Some(body) = frame.body {
                     self.handle_frame(peer, body);
                 }
@@ -168,8 +191,9 @@ impl Relay {
     /// the relay is busy. Only under load do they wait for a later call.
     pub fn flush(&mut self, now: Now) {
         self.set_time(now);
+        self.run_expired_timers();
         loop {
-            self.context.timeout = None;
+            self.context.timers.activate(Timer::Flush);
             while let Some(body) = self.context.loopback.pop_front() {
                 self.handle_frame(self.context.id, body);
             }
@@ -182,16 +206,19 @@ impl Relay {
                 self.validator.submit(&mut self.context, &self.chain, request);
             }
             self.for_each_role(|role, context, chain| role.flush(context, chain));
+            self.route_validator_events();
             if self.context.loopback.is_empty() {
                 break;
             }
         }
+        self.update_heartbeat();
         for (peer, sequence) in self.context.peers.take_due_pings() {
             self.context.send(peer, Body::Ping(self.make_heartbeat(sequence)));
         }
         for (peer, report) in self.context.peers.take_due_reports() {
             self.context.send(peer, report);
         }
+        self.context.set_timer(Timer::Peers, self.context.peers.poll_timeout());
     }
 
     fn set_time(&mut self, now: Now) {
@@ -218,24 +245,59 @@ impl Relay {
             (self.chain.get_height(), self.chain.get_head_time(), self.chain.get_directory());
         let roster_epoch = time.epoch().max(Epoch(self.context.network.file.first_epoch));
         let head = ChainHead { height, time, directory, roster_epoch };
-        self.clock.handle_tick(self.local_time, &head, self.context.peers.list_clock_samples());
+        self.clock.handle_timeout(self.local_time, &head, self.context.peers.list_clock_samples());
         self.set_time(self.local_time);
+        let (_, next_second) = find_slot(self.context.uptime, self.context.now, Duration::from_secs(1));
+        self.context.set_timer(Timer::Clock, self.clock.poll_timeout().min(next_second));
     }
 
-    fn handle_tick(&mut self) {
-        self.update_clock();
+    fn run_expired_timers(&mut self) {
+        if self.context.take_timer(Timer::Clock) {
+            self.update_clock();
+        }
+        if self.context.take_timer(Timer::Peers) {
+            self.detect_failures();
+        }
+        let conditions = Conditions {
+            network_second: self.context.now.0 / 1000,
+            is_clock_checked: self.context.is_clock_checked,
+            chain_height: self.chain.get_height(),
+            reachability_version: self.context.peers.get_reachability_version(),
+        };
+        let (context, chain) = (&mut self.context, &mut self.chain);
+        if std::mem::replace(&mut self.conditions, conditions) != conditions {
+            context.timers.expire_all();
+        }
+        if context.take_timer(Timer::DeferredFrames) {
+            context.send_overdue_frames();
+        }
+        if context.take_timer(Timer::Chain) {
+            chain.handle_timeout(context);
+        }
+        let roles: [(Timer, &mut dyn Role); 5] = [
+            (Timer::Proxy, &mut self.proxy),
+            (Timer::Coordinator, &mut self.coordinator),
+            (Timer::Validator, &mut self.validator),
+            (Timer::Store, &mut self.store),
+            (Timer::Fanout, &mut self.fanout),
+        ];
+        for (timer, role) in roles {
+            if context.take_timer(timer) {
+                role.handle_timeout(context, chain);
+            }
+        }
+    }
+
+    fn detect_failures(&mut self) {
         let get_region = |relay_id| self.chain.get_directory().get_relay(relay_id).map(|relay| &relay.region);
         let own_region = get_region(self.context.id);
         let is_near = |relay_id| get_region(relay_id) == own_region;
-        for peer in self.context.peers.handle_tick(self.context.uptime, self.validator.get_neighbors(), is_near) {
+        for peer in self.context.peers.handle_timeout(self.context.uptime, self.validator.get_neighbors(), is_near) {
             self.for_each_role(|role, context, chain| role.handle_unreachable(context, chain, peer));
         }
-        self.context.send_overdue_frames();
-        self.chain.handle_tick(&mut self.context);
-        for nullifier in self.chain.take_blocked_admissions() {
-            self.proxy.handle_slashed_admission(&mut self.context, nullifier);
-        }
-        self.for_each_role(|role, context, chain| role.handle_tick(context, chain));
+    }
+
+    fn update_heartbeat(&mut self) {
         self.context.peers.own_heartbeat = wire::Heartbeat {
             is_clock_checked: self.clock.is_checked(),
             chain_height: self.chain.get_height(),
@@ -254,9 +316,12 @@ impl Relay {
                 context.peers.handle_ping(peer, heartbeat);
                 self.context.send(peer, Body::Pong(self.make_heartbeat(heartbeat.sequence)));
             }
-            Body::FailureReport(report) => context.peers.handle_report(peer, &report),
+            Body::FailureReport(report) => context.peers.handle_report(peer, &report, context.uptime),
             Body::Pong(heartbeat) => {
                 context.peers.handle_pong(peer, heartbeat, context.uptime);
+                if !context.is_clock_checked {
+                    context.trigger_timer(Timer::Clock);
+                }
             }
             Body::StreamOpen(open) => self.handle_request(peer, open),
             Body::StreamCancel(wire::StreamCancel { stream_id }) => {
@@ -313,7 +378,12 @@ impl Relay {
     fn handle_completion(&mut self, completion: RoleCompletion) {
         let (context, chain) = (&mut self.context, &mut self.chain);
         match completion {
-            RoleCompletion::Chain(completion) => chain.handle_completion(context, completion),
+            RoleCompletion::Chain(completion) => {
+                chain.handle_completion(context, completion);
+                for nullifier in chain.take_blocked_admissions() {
+                    self.proxy.handle_slashed_admission(context, nullifier);
+                }
+            }
             RoleCompletion::Proxy(completion) => self.proxy.handle_completion(context, chain, completion),
             RoleCompletion::Store(completion) => self.store.handle_completion(context, chain, completion),
             RoleCompletion::Validator(completion) => self.validator.handle_completion(context, chain, completion),

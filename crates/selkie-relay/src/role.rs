@@ -8,8 +8,9 @@ use crate::stream::StreamKey;
 
 /// One of a relay's jobs. Messages and task results reach a role through its own methods.
 pub(crate) trait Role {
-    /// Runs timers.
-    fn handle_tick(&mut self, context: &mut Context, chain: &Chain);
+    /// Runs when the role's timer expires, and checks each deadline with [`Context::is_due`]. All timers also expire when
+    /// the chain's height, the reachable peers or the second of network time changes, which covers the epochs' boundaries.
+    fn handle_timeout(&mut self, context: &mut Context, chain: &Chain);
 
     /// Starts batches for the work that the last events have queued.
     fn flush(&mut self, _context: &mut Context, _chain: &Chain) {}

@@ -17,7 +17,7 @@ use selkie_storage::{MemoryDisk, Storage};
 
 use crate::harness::{FirstByteVerifier, Harness, Model, Node, Packet, Route, create_setup};
 use crate::pacer::WRITE_SLOT;
-use crate::{Action, Event, Lane, Relay, Services, TICK_INTERVAL, scan_stored_messages};
+use crate::{Action, Event, Lane, Relay, Services, TIMER_RESOLUTION, scan_stored_messages};
 
 /// The relays start 20 s before this epoch, so they are intact for it.
 pub const EPOCH: Epoch = Epoch(1000);
@@ -28,7 +28,7 @@ pub const TAG: [u8; 16] = [7; 16];
 pub const TASK_TIME: Duration = Duration::from_millis(4);
 
 /// A store has answered a write after this long.
-pub const COMMIT_TIME: Duration = WRITE_SLOT.saturating_add(TICK_INTERVAL);
+pub const COMMIT_TIME: Duration = WRITE_SLOT.saturating_add(Duration::from_millis(25));
 
 /// Edits or drops (by returning false) a frame from the first relay to the second.
 type FrameFilter = Box<dyn FnMut(RelayId, RelayId, &mut Body) -> bool>;
@@ -150,7 +150,7 @@ impl Cluster {
             wire::Directory { relays: relays.collect(), handovers: Vec::new(), cell_layouts }.encode_to_vec();
         let start_time = EPOCH.start_time() - Duration::from_secs(20);
         let mut harness = Harness::new(network.list_relay_ids().chain([TESTER]), start_time);
-        harness.wake_interval = Duration::ZERO;
+        harness.paces_reads = false;
         let mut cluster = Self {
             directory: Directory::decode(&network.network, directory.into()).unwrap(),
             disks: network.relay_keys.iter().map(|keys| (keys.relay_id(), Arc::default())).collect(),
@@ -255,12 +255,12 @@ impl Cluster {
         self.harness.send_frame(self.get_index(from), self.get_index(to), wire::PeerFrame { body: Some(body) });
     }
 
-    /// Ticks as a runtime does for the last 10 s, and every 250 ms before that, to save time.
+    /// Runs timers as a runtime does for the last 10 s, and every 250 ms before that, to save time.
     pub fn run_for(&mut self, duration: Duration) {
         let skipped = duration.saturating_sub(Duration::from_secs(10));
         self.apply_skews();
-        for (tick_interval, duration) in [(10 * TICK_INTERVAL, skipped), (TICK_INTERVAL, duration - skipped)] {
-            self.harness.set_tick_interval(tick_interval);
+        for (resolution, duration) in [(25 * TIMER_RESOLUTION, skipped), (TIMER_RESOLUTION, duration - skipped)] {
+            self.harness.set_timer_resolution(resolution);
             self.advance_time(duration);
         }
     }

@@ -9,7 +9,7 @@ use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, peer_frame::Body};
 use selkie_protocol::{Envelope, RelayId, RequestKind, Timestamp};
 use selkie_relay::harness::{ConnectionNumber, FirstByteVerifier, Harness, Model, Node, Packet, Route, create_setup};
-use selkie_relay::{Action, Event, Services, TICK_INTERVAL};
+use selkie_relay::{Action, Event, Services, TIMER_RESOLUTION};
 use selkie_storage::{MemoryDisk, Storage};
 
 use crate::backend::{Backend, Input, Output, StreamFrame};
@@ -19,9 +19,9 @@ const PHONE: Node = Node::Phone(0);
 const COORDINATOR: RelayId = RelayId(0);
 /// The relays start before the phone's first epoch opens, so they are intact for it.
 const STARTUP_TIME: Duration = Duration::from_secs(20);
-/// Ticks and the pings that they cause are most of a test's time.
-const IDLE_TICK_INTERVAL: Duration = Duration::from_secs(1);
-/// After each publish and restart, the relays tick as in the runtime for this long.
+/// Timers and the pings that they cause are most of a test's time.
+const IDLE_TIMER_RESOLUTION: Duration = Duration::from_secs(1);
+/// After each publish and restart, the relays' timers run as in the runtime for this long.
 const BUSY_TIME: Duration = Duration::from_secs(2);
 
 pub struct Cluster {
@@ -37,8 +37,8 @@ impl Cluster {
     /// Starts the relays, and runs them until `time`.
     pub fn start(test: Arc<TestNetwork>, time: Timestamp) -> Self {
         let mut harness = Harness::new(test.list_relay_ids().chain([COORDINATOR]), time - STARTUP_TIME);
-        harness.wake_interval = Duration::ZERO;
-        harness.set_tick_interval(IDLE_TICK_INTERVAL);
+        harness.paces_reads = false;
+        harness.set_timer_resolution(IDLE_TIMER_RESOLUTION);
         let disks = test.relay_keys.iter().map(|_| Arc::default()).collect();
         let mut cluster = Self {
             test,
@@ -133,7 +133,7 @@ impl Backend for Cluster {
     fn poll_outputs(&mut self, end_time: Timestamp) -> (Timestamp, Vec<Output>) {
         let now = self.harness.get_time();
         let is_busy = now < self.busy_start_time + BUSY_TIME;
-        self.harness.set_tick_interval(if is_busy { TICK_INTERVAL } else { IDLE_TICK_INTERVAL });
+        self.harness.set_timer_resolution(if is_busy { TIMER_RESOLUTION } else { IDLE_TIMER_RESOLUTION });
         let end_time = self.harness.now() + end_time.duration_since(now);
         while self.outputs.is_empty() && self.run_step(end_time) {}
         (self.harness.get_time(), std::mem::take(&mut self.outputs))

@@ -160,7 +160,7 @@ impl Model for Network {
         }
         let Some(Misbehavior::Lie(liar)) = self.misbehaviors.get_mut(&relay) else { return Some(event) };
         let mut lies = Vec::new();
-        let event = liar.intercept_event(event, LieMode::Scripted, &mut lies);
+        let event = liar.intercept_event(self.harness.now(), event, LieMode::Scripted, &mut lies);
         lies.into_iter().for_each(|action| self.perform_action(relay, action));
         event
     }

@@ -22,7 +22,7 @@ pub const PROOF_US: f64 = 90.0;
 
 #[derive(Clone, Copy, Default)]
 pub struct Row {
-    /// Frames, ticks, wake-ups or tasks.
+    /// Frames, wake-ups or tasks.
     pub count: f64,
     pub packets: f64,
     pub bytes: f64,
@@ -94,7 +94,7 @@ pub fn price_work(work: &Work) -> (&'static str, Row) {
         Work::Event(Event::Frame(_, frame)) => (name_frame(frame), 0.0, 0.0),
         Work::Event(Event::Client(_)) => ("frame from a phone", 1.0, 0.0),
         Work::Event(Event::Completed(_)) => ("result of a task", 1.0, 0.0),
-        Work::Event(_) => ("tick", 1.0, 0.0),
+        Work::Event(_) => ("link event", 1.0, 0.0),
         Work::Flush => ("wake-up and flush", 1.0, WAKE_UP_US),
         Work::Task(Lane::MessageProofs | Lane::AdmissionProofs) => {
             ("batch of proofs", 1.0, WAKE_UP_US + PROOF_BATCH_US)

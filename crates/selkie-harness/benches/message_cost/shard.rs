@@ -12,7 +12,10 @@ use selkie_harness::{
 };
 use selkie_protocol::REPLICA_COUNT;
 use selkie_protocol::wire::chain_message;
-use selkie_relay::{Event, Lane, Services, TICK_INTERVAL};
+use selkie_relay::{Event, Lane, Services};
+
+/// The relays start within this time, so their pings are out of phase.
+const START_PERIOD: Duration = Duration::from_millis(25);
 use selkie_rln::IdentitySecret;
 use selkie_sim::plan::derive_rng;
 use selkie_sim::world::get_regions;
@@ -90,12 +93,11 @@ impl<'a> Shard<'a> {
     pub fn new(setup: &'a Setup, index: usize) -> Self {
         let (mut harness, relay_count) =
             (Harness::new(setup.test.list_relay_ids(), get_wall_time(0)), setup.test.relay_keys.len());
-        // The starts are spread over a tick, and so are the relays' ticks.
         for relay in (0..relay_count).filter(|&relay| setup.find_shard(Node::Relay(relay)) == index) {
-            harness.schedule_at(TICK_INTERVAL * relay as u32 / relay_count as u32, Timer::StartRelay(relay));
+            harness.schedule_at(START_PERIOD * relay as u32 / relay_count as u32, Timer::StartRelay(relay));
         }
-        harness.schedule_at(TICK_INTERVAL, Timer::LinkRelays);
-        harness.schedule_at(TICK_INTERVAL, Timer::Checkpoint);
+        harness.schedule_at(START_PERIOD, Timer::LinkRelays);
+        harness.schedule_at(START_PERIOD, Timer::Checkpoint);
         Self {
             costs: Costs::default(),
             phones: Phones::new(setup, index, &mut harness),

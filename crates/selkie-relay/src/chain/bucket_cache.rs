@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lru::LruCache;
@@ -21,8 +22,8 @@ use crate::context::Context;
 
 /// 32 MiB: every bucket of a million members.
 const MAX_CACHED_COUNT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
-/// How many ticks a bucket from a source that is ahead on the chain waits for its checkpoint.
-const MAX_AHEAD_TICK_COUNT: u32 = 60;
+/// How long a bucket from a source that is ahead on the chain waits for its checkpoint.
+const MAX_CHECKPOINT_DELAY: Duration = Duration::from_millis(1500);
 
 /// A bucket's leaves at one height, without trailing empty ones.
 pub struct BucketLeaves {
@@ -49,8 +50,8 @@ struct Fetch {
     targets: Vec<Target>,
     /// Who gave the answer that is being checked.
     source: Option<RelayId>,
-    /// An answer that has not been checked, and for how many ticks it has waited.
-    answer: Option<(BucketLeaves, u32)>,
+    /// An answer that has not been checked, and the uptime until which it may wait for its checkpoint.
+    answer: Option<(BucketLeaves, Duration)>,
 }
 
 pub struct BucketCache {
@@ -104,11 +105,8 @@ impl BucketCache {
         self.calls.handle_reply(context, peer, reply);
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context) {
-        self.calls.handle_tick(context);
-        for (_, tick_count) in self.fetches.values_mut().filter_map(|fetch| fetch.answer.as_mut()) {
-            *tick_count += 1;
-        }
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        self.calls.handle_timeout(context);
     }
 
     /// Advances the fetches, and returns the buckets whose fetch has ended.
@@ -120,11 +118,10 @@ impl BucketCache {
             }
         }
         let height = ledger.checkpoint().height;
-        let is_due = |(bucket, tick_count): &mut (BucketLeaves, u32)| {
-            bucket.height <= height || *tick_count > MAX_AHEAD_TICK_COUNT
-        };
+        let mut is_due =
+            |(bucket, deadline): &mut (BucketLeaves, Duration)| bucket.height <= height || context.is_due(*deadline);
         let answers =
-            self.fetches.iter_mut().filter_map(|(&index, fetch)| Some((index, fetch.answer.take_if(is_due)?.0)));
+            self.fetches.iter_mut().filter_map(|(&index, fetch)| Some((index, fetch.answer.take_if(&mut is_due)?.0)));
         for (bucket_index, bucket) in answers.collect::<Vec<_>>() {
             if start_verification(context, ledger, bucket_index, bucket).is_none() {
                 self.call_remaining_targets(context, bucket_index);
@@ -145,7 +142,7 @@ impl BucketCache {
         if let registry_response::Body::Bucket(wire::Bucket { height, leaves, .. }) = body
             && let Ok(leaves) = decode_nodes("leaves", &leaves)
         {
-            fetch.answer = Some((BucketLeaves { height, leaves }, 0));
+            fetch.answer = Some((BucketLeaves { height, leaves }, context.uptime + MAX_CHECKPOINT_DELAY));
         } else {
             self.call_remaining_targets(context, bucket_index);
         }

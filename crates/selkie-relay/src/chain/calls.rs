@@ -127,10 +127,10 @@ impl<C> Calls<C> {
         self.continue_call(context, reply.call_id, call);
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context) {
+    pub fn handle_timeout(&mut self, context: &mut Context) {
         let is_due = |_: &u64, call: &mut Call<C>| {
             let has_lost_target = call.asked.last().is_some_and(|&target| !context.peers.is_reachable(target));
-            has_lost_target || context.uptime >= call.hedge_time.min(call.deadline)
+            has_lost_target || context.is_due(call.hedge_time.min(call.deadline))
         };
         for (call_id, mut call) in self.calls.extract_if(.., is_due).collect::<Vec<_>>() {
             call.asked.retain(|&target| context.peers.is_reachable(target));

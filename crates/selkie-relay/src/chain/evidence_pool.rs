@@ -22,6 +22,7 @@ use super::calls::{Calls, Outcome, list_replicas};
 use super::log_writer::LogWriter;
 use super::{Completion, send_chain_message};
 use crate::context::Context;
+use crate::timers::Timer;
 
 const SEGMENT: SegmentId = SegmentId { kind: "evidence", number: 0 };
 /// The most reports that one other relay can make this one hold.
@@ -32,6 +33,8 @@ const MAX_REPORT_COUNT: usize = 16_384;
 const MAX_PAGE_REPORT_COUNT: usize = 256;
 /// Stretched by the same again for each [`IDS_PER_PULL_INTERVAL`] ids in the request, which bounds the bandwidth.
 const PULL_INTERVAL: Duration = Duration::from_millis(500);
+/// The time between two pages of this relay's own reports.
+const PUSH_INTERVAL: Duration = Duration::from_millis(25);
 const IDS_PER_PULL_INTERVAL: usize = 1024;
 const MAX_CALL_COUNT: usize = 128;
 /// Before a report is submitted again. A checkpoint normally ends it sooner.
@@ -218,14 +221,14 @@ impl EvidencePool {
         self.calls.handle_reply(context, peer, reply);
     }
 
-    pub fn handle_tick(
+    pub fn handle_timeout(
         &mut self,
         context: &mut Context,
         directory: &Directory,
         blocklist: &mut Blocklist,
         head_time: Timestamp,
     ) {
-        self.calls.handle_tick(context);
+        self.calls.handle_timeout(context);
         while let Some((id, outcome)) = self.calls.poll_finished() {
             self.handle_outcome(context, id, outcome);
         }
@@ -252,15 +255,19 @@ impl EvidencePool {
                 reports.push(self.entries[id].report.clone());
                 *sent_count = sequence + 1;
             }
+            if reports.len() == MAX_PAGE_REPORT_COUNT {
+                context.set_timer(Timer::Chain, context.uptime + PUSH_INTERVAL);
+            }
             send_reports(context, peer, reports);
         }
     }
 
     fn pull_reports(&mut self, context: &mut Context) {
-        if context.uptime >= self.pull_time
+        if context.is_due(self.pull_time)
             && let Some(peer) = context.peers.list_reachable().choose(&mut context.rng)
         {
             self.pull_time = context.uptime + PULL_INTERVAL * (1 + self.entries.len() / IDS_PER_PULL_INTERVAL) as u32;
+            context.set_timer(Timer::Chain, self.pull_time);
             let known_ids = self.entries.keys().flat_map(|id| id.0).collect();
             send_chain_message(context, peer, Body::GetEvidence(wire::GetEvidence { known_ids }));
         }
@@ -268,11 +275,11 @@ impl EvidencePool {
 
     fn submit_reports(&mut self, context: &mut Context, directory: &Directory) {
         while self.calls.len() < MAX_CALL_COUNT
-            && let Some(id) = pop_due(&mut self.submissions, context.uptime)
+            && let Some(id) = pop_due(&mut self.submissions, context)
         {
             self.submit_report(context, directory, id);
         }
-        if context.uptime >= self.takeover_time {
+        if context.is_due(self.takeover_time) {
             self.takeover_time = context.uptime + TAKEOVER_INTERVAL;
             if let Some(id) = self.select_takeover(context) {
                 self.submit_report(context, directory, id);
@@ -325,8 +332,8 @@ impl EvidencePool {
     }
 }
 
-fn pop_due(schedule: &mut BTreeSet<(Duration, OffenderId)>, uptime: Duration) -> Option<OffenderId> {
-    schedule.first().filter(|(due_time, _)| *due_time <= uptime)?;
+fn pop_due(schedule: &mut BTreeSet<(Duration, OffenderId)>, context: &mut Context) -> Option<OffenderId> {
+    schedule.first().filter(|(due_time, _)| context.is_due(*due_time))?;
     schedule.pop_first().map(|(_, id)| id)
 }
 

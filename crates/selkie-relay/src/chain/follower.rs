@@ -16,6 +16,7 @@ use super::log_writer::LogWriter;
 use super::paging::take_page;
 use super::{Completion, send_chain_message, send_registry_message};
 use crate::context::Context;
+use crate::timers::Timer;
 
 pub const SEGMENT: SegmentId = SegmentId { kind: "chain", number: 0 };
 /// How long the broadcast tree, or the last peer asked, gets to deliver an update before the next peer is asked.
@@ -259,15 +260,14 @@ impl Follower {
         send_chain_message(context, peer, Body::History(wire::ChainHistory { checkpoints }));
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context) {
-        self.fetch_updates(context);
-        if let Some(gap_height) = self.get_gap_height().filter(|_| context.uptime >= self.history_fetch_time)
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        if let Some(gap_height) = self.get_gap_height().filter(|_| context.is_due(self.history_fetch_time))
             && let Some(peer) = context.peers.list_reachable().choose(&mut context.rng)
         {
             self.history_fetch_time = context.uptime + HISTORY_FETCH_INTERVAL;
             send_chain_message(context, peer, Body::GetHistoryBefore(gap_height));
         }
-        if context.uptime >= self.report_time {
+        if context.is_due(self.report_time) {
             self.request_updates(context, context.id);
             self.report_height(context);
         }
@@ -275,16 +275,17 @@ impl Follower {
 
     /// Asks the claimant that was asked longest ago. A peer that always claims a greater height and delivers nothing
     /// is therefore asked last.
-    fn fetch_updates(&mut self, context: &mut Context) {
-        let mut claimants: Vec<_> = context.peers.list_above(self.get_height()).collect();
-        if claimants.is_empty() {
+    pub fn fetch_updates(&mut self, context: &mut Context) {
+        if context.peers.list_above(self.get_height()).next().is_none() {
             self.fetch_time = None;
             return;
         }
         let is_far_behind = self.ledger.is_none() || context.peers.list_above(self.get_height() + 1).next().is_some();
         let first_delay = if is_far_behind { Duration::ZERO } else { FETCH_INTERVAL };
-        if context.uptime >= *self.fetch_time.get_or_insert(context.uptime + first_delay) {
+        if context.is_due(*self.fetch_time.get_or_insert(context.uptime + first_delay)) {
             self.fetch_time = None;
+            context.set_timer(Timer::Flush, context.uptime + FETCH_INTERVAL);
+            let mut claimants: Vec<_> = context.peers.list_above(self.get_height()).collect();
             claimants.shuffle(&mut context.rng);
             if let Some(peer) = claimants.into_iter().min_by_key(|peer| self.ask_times.get(peer)) {
                 self.request_updates(context, peer);

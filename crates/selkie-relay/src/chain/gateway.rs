@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::stream::{Responder, SealedRequest};
 
 /// 960 requests per second that are refused here, or 190 that reach a replica.
-const CREDIT_PER_TICK: i64 = 24;
+const CREDIT_PER_SECOND: f64 = 960.0;
 const CALL_COST: usize = 4;
 const MAX_CALL_COUNT: usize = 512;
 const MAX_USED_VOUCHER_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
@@ -49,7 +49,7 @@ pub struct Gateway {
 impl Gateway {
     pub fn new(network: &Network) -> Self {
         Self {
-            queue: RequestQueue::new(CREDIT_PER_TICK),
+            queue: RequestQueue::new(CREDIT_PER_SECOND),
             calls: Calls::new(),
             issuer_key: network.file.issuer.public_key.parse().ok(),
             used_vouchers: LruCache::new(MAX_USED_VOUCHER_COUNT),
@@ -64,20 +64,20 @@ impl Gateway {
         self.calls.handle_reply(context, peer, reply);
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context) {
-        self.queue.handle_tick(context);
-        self.calls.handle_tick(context);
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        self.queue.refuse_expired(context);
+        self.calls.handle_timeout(context);
     }
 
     pub fn flush(&mut self, context: &mut Context, directory: &Directory) {
         while self.calls.len() < MAX_CALL_COUNT
-            && let Some(request) = self.queue.pop_request()
+            && let Some(request) = self.queue.pop_request(context)
         {
             let Some((request, responder)) = request.open::<wire::RegistryRequest>(context) else { continue };
             match self.check_request(context, &request).and_then(|key| Ok((require_field("body", request.body)?, key)))
             {
                 Ok((body, owner_key)) => {
-                    self.queue.charge_credit(CALL_COST);
+                    self.queue.charge_credit(context, CALL_COST);
                     let replicas = list_replicas(context, directory);
                     self.calls.start_call(context, Caller { responder, owner_key }, body, replicas);
                 }

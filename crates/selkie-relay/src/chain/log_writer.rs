@@ -61,7 +61,7 @@ impl<M: Message + Default + 'static> LogWriter<M> {
         export_state: impl FnOnce() -> Vec<M>,
         make_completion: impl FnOnce(bool) -> Completion + Send + 'static,
     ) {
-        if self.is_writing || context.uptime < self.retry_time || !self.needs_rewrite && self.unwritten.is_empty() {
+        if self.is_writing || !context.is_due(self.retry_time) || !self.needs_rewrite && self.unwritten.is_empty() {
             return;
         }
         self.is_writing = true;

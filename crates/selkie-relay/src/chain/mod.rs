@@ -42,6 +42,7 @@ use self::tree_service::TreeService;
 use crate::Lane;
 use crate::context::Context;
 use crate::stream::SealedRequest;
+use crate::timers::Timer;
 
 /// A relay that has caught up may trail its peers by this many checkpoints, which are normally on their way to it.
 /// Slashings make up to five in a second.
@@ -152,6 +153,7 @@ impl Chain {
     /// The validator has checked that the secret reproduces the nullifier of the two shares.
     pub fn report_evidence(&mut self, context: &mut Context, evidence: Evidence) {
         self.evidence.report_evidence(context, &mut self.blocklist, &evidence);
+        context.trigger_timer(Timer::Chain);
     }
 
     pub fn handle_link_up(&mut self, context: &mut Context, peer: RelayId) {
@@ -171,6 +173,7 @@ impl Chain {
     }
 
     pub fn handle_message(&mut self, context: &mut Context, peer: RelayId, message: wire::ChainMessage) {
+        context.trigger_timer(Timer::Chain);
         let restore_time = self.get_directory().replicas().restore_time();
         if let Some(Err(error)) = message.body.map(|body| self.dispatch_message(context, peer, body)) {
             tracing::debug!(%peer, %error, "refused chain message");
@@ -226,22 +229,23 @@ impl Chain {
         }
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context) {
+    pub fn handle_timeout(&mut self, context: &mut Context) {
         let head_time = self.get_head_time();
-        self.follower.handle_tick(context);
+        self.follower.handle_timeout(context);
         if context.is_clock_checked {
             self.blocklist.advance_time(context.now);
         }
-        self.evidence.handle_tick(context, self.follower.get_directory(), &mut self.blocklist, head_time);
-        self.trees.handle_tick(context);
-        self.gateway.handle_tick(context);
-        self.is_caught_up = self.compute_is_caught_up(context);
+        self.evidence.handle_timeout(context, self.follower.get_directory(), &mut self.blocklist, head_time);
+        self.trees.cache.handle_timeout(context);
+        self.gateway.handle_timeout(context);
     }
 
     pub fn flush(&mut self, context: &mut Context) {
         if let Some(batch) = self.blocklist.start_batch() {
             context.spawn(Lane::Chain, |_| Completion::Hashing(batch.compute_nullifiers()));
         }
+        self.is_caught_up = self.compute_is_caught_up(context);
+        self.follower.fetch_updates(context);
         self.follower.start_write(context);
         self.evidence.start_write(context);
         self.gateway.flush(context, self.follower.get_directory());

@@ -1,28 +1,29 @@
-//! Phones' requests, served fairly among proxies and within a budget of work per tick.
+//! Phones' requests, served fairly among proxies and within a budget of work per second.
 
 use std::time::Duration;
 
-use selkie_protocol::{Rejection, RejectionCode, RelayId};
+use selkie_protocol::{Rate, Rejection, RejectionCode, RelayId, TokenBucket};
 
 use crate::context::Context;
 use crate::fair_queue::FairQueue;
 use crate::stream::SealedRequest;
+use crate::timers::Timer;
 
 const MAX_QUEUED_COUNT: usize = 512;
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(900);
-/// An idle queue saves up the credit of this many ticks.
-const MAX_SAVED_TICK_COUNT: i64 = 8;
+/// An idle queue saves up the credit of this many seconds.
+const MAX_SAVED_SECONDS: f64 = 0.2;
 
 /// One unit of credit pays for opening and answering one request, about 0.1 ms.
 pub struct RequestQueue {
     queue: FairQueue<RelayId, SealedRequest>,
-    credit: i64,
-    credit_per_tick: i64,
+    credit: TokenBucket,
 }
 
 impl RequestQueue {
-    pub fn new(credit_per_tick: i64) -> Self {
-        Self { queue: FairQueue::new(MAX_QUEUED_COUNT), credit: credit_per_tick, credit_per_tick }
+    pub fn new(credit_per_second: f64) -> Self {
+        let rate = Rate { per_second: credit_per_second, burst: credit_per_second * MAX_SAVED_SECONDS };
+        Self { queue: FairQueue::new(MAX_QUEUED_COUNT), credit: TokenBucket::new(rate) }
     }
 
     pub fn push_request(&mut self, context: &mut Context, request: SealedRequest) {
@@ -31,23 +32,24 @@ impl RequestQueue {
         }
     }
 
-    /// Takes the next request and charges one unit for it, unless the credit is used up.
-    pub fn pop_request(&mut self) -> Option<SealedRequest> {
-        if self.credit <= 0 {
+    /// Takes the next request and charges one unit for it. Once the credit is used up, refuses the expired ones instead.
+    pub fn pop_request(&mut self, context: &mut Context) -> Option<SealedRequest> {
+        if let Some(delay) = self.credit.get_refill_delay(context.uptime) {
+            context.set_timer(Timer::Flush, context.uptime + delay);
+            self.refuse_expired(context);
             return None;
         }
         let request = self.queue.pop()?;
-        self.charge_credit(1);
+        self.charge_credit(context, 1);
         Some(request)
     }
 
-    pub fn charge_credit(&mut self, units: usize) {
-        self.credit -= units as i64;
+    pub fn charge_credit(&mut self, context: &Context, units: usize) {
+        self.credit.charge(context.uptime, units as f64);
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context) {
-        self.credit = (self.credit + self.credit_per_tick).min(self.credit_per_tick * MAX_SAVED_TICK_COUNT);
-        for request in self.queue.take_expired(|request| request.arrival_time + MAX_QUEUE_DELAY <= context.uptime) {
+    pub fn refuse_expired(&mut self, context: &mut Context) {
+        for request in self.queue.take_expired(|request| context.is_due(request.arrival_time + MAX_QUEUE_DELAY)) {
             refuse_as_overloaded(context, request);
         }
     }

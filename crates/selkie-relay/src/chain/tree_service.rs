@@ -16,9 +16,9 @@ use crate::context::Context;
 use crate::stream::{Responder, SealedRequest};
 
 /// Per second, 2,560 deltas or 280 whole buckets. The peak needs 50 deltas.
-const MEMBER_CREDIT_PER_TICK: i64 = 64;
+const MEMBER_CREDIT_PER_SECOND: f64 = 2560.0;
 /// Per second, 70 whole buckets (18 Mbit/s) from the cache or 12 that must be fetched.
-const GUEST_CREDIT_PER_TICK: i64 = 16;
+const GUEST_CREDIT_PER_SECOND: f64 = 640.0;
 const LEAF_BYTES_PER_CREDIT: usize = 4096;
 /// Verifying a fetched bucket takes 13 ms on another thread.
 const FETCH_COST: usize = 48;
@@ -41,7 +41,7 @@ pub struct TreeService {
 
 impl TreeService {
     pub fn new() -> Self {
-        let queues = [MEMBER_CREDIT_PER_TICK, GUEST_CREDIT_PER_TICK].map(RequestQueue::new);
+        let queues = [MEMBER_CREDIT_PER_SECOND, GUEST_CREDIT_PER_SECOND].map(RequestQueue::new);
         Self { queues, cache: BucketCache::new(), waiters: BTreeMap::new(), waiter_count: 0 }
     }
 
@@ -66,19 +66,12 @@ impl TreeService {
         }
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context) {
-        for queue in &mut self.queues {
-            queue.handle_tick(context);
-        }
-        self.cache.handle_tick(context);
-    }
-
     pub fn flush(&mut self, context: &mut Context, ledger: &mut Ledger) {
         for queue_index in 0..self.queues.len() {
-            while let Some(request) = self.queues[queue_index].pop_request() {
+            while let Some(request) = self.queues[queue_index].pop_request(context) {
                 let Some((request, responder)) = request.open::<wire::GetTree>(context) else { continue };
                 let cost = self.serve_or_wait(context, ledger, request.bucket_index, Waiter::Phone(request, responder));
-                self.queues[queue_index].charge_credit(cost);
+                self.queues[queue_index].charge_credit(context, cost);
             }
         }
         for bucket_index in self.cache.flush(context, ledger) {

@@ -89,8 +89,13 @@ impl NetworkClock {
         add_offset(now.uptime, self.get_reported_offset(now))
     }
 
+    /// The uptime of the next update.
+    pub fn poll_timeout(&self) -> Duration {
+        self.update_time + UPDATE_INTERVAL
+    }
+
     /// Checks or corrects the clock. `peer_samples` are those of the reachable peers.
-    pub fn handle_tick(&mut self, now: Now, head: &ChainHead<'_>, peer_samples: impl Iterator<Item = ClockSample>) {
+    pub fn handle_timeout(&mut self, now: Now, head: &ChainHead<'_>, peer_samples: impl Iterator<Item = ClockSample>) {
         if self.is_checked() && now.uptime < self.update_time + UPDATE_INTERVAL {
             return;
         }

@@ -36,7 +36,7 @@ impl Fixture {
         });
         let roster_epoch = Epoch(network.file.first_epoch);
         let head = ChainHead { height: 1, time: self.head_time, directory: &network.genesis, roster_epoch };
-        self.clock.handle_tick(now, &head, samples);
+        self.clock.handle_timeout(now, &head, samples);
         self.clock.is_checked().then(|| compute_offset(self.clock.read_time(now), uptime) - TRUE_OFFSET_MS)
     }
 }

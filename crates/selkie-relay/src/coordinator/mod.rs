@@ -26,6 +26,7 @@ use crate::context::Context;
 use crate::fair_queue::FairQueue;
 use crate::role::Role;
 use crate::stream::{Responder, SealedRequest};
+use crate::timers::Timer;
 use crate::validator::{ValidProof, VoteRequest};
 
 const MAX_QUEUED_REQUESTS: usize = 1024;
@@ -68,6 +69,7 @@ impl Coordinator {
     }
 
     pub fn handle_request(&mut self, context: &mut Context, request: SealedRequest, priority: Priority) {
+        context.set_timer(Timer::Coordinator, request.arrival_time + MAX_QUEUE_DELAY);
         if let Some(shed) = self.queues[priority as usize].push(request.key.proxy, request) {
             shed.refuse(context, reject_overload());
         }
@@ -202,6 +204,7 @@ impl Coordinator {
         let Ballot { epoch, nullifier, .. } = *attempt.envelope.ballot();
         for voter in attempt.settled_voters {
             self.notices.entry((voter, epoch)).or_default().extend(nullifier.as_bytes());
+            context.set_timer(Timer::Coordinator, self.notice_time);
         }
         context.counters.accepted_messages += u64::from(matches!(outcome, Ok(reply::Body::Accepted(_))));
         for responder in attempt.responders {
@@ -233,17 +236,17 @@ fn plan_attempt(
 }
 
 impl Role for Coordinator {
-    fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {
+    fn handle_timeout(&mut self, context: &mut Context, chain: &Chain) {
         let uptime = context.uptime;
         if let Ok(roster) = chain.get_roster(context.now.epoch()) {
-            self.tag_limiter.handle_tick(uptime, roster.relays().len(), roster.count_coordinators());
+            self.tag_limiter.advance_time(uptime, roster.relays().len(), roster.count_coordinators());
         }
-        self.windows.handle_tick(uptime);
-        let is_expired = |request: &SealedRequest| uptime > request.arrival_time + MAX_QUEUE_DELAY;
-        for request in self.queues.iter_mut().flat_map(|queue| queue.take_expired(is_expired)) {
-            request.refuse(context, reject_overload());
+        for queue in &mut self.queues {
+            for request in queue.take_expired(|request| context.is_due(request.arrival_time + MAX_QUEUE_DELAY)) {
+                request.refuse(context, reject_overload());
+            }
         }
-        if uptime >= self.notice_time {
+        if !self.notices.is_empty() && context.is_due(self.notice_time) {
             self.notice_time = uptime + NOTICE_INTERVAL;
             for ((voter, epoch), nullifiers) in std::mem::take(&mut self.notices) {
                 let notice = wire::CertifiedNotice { epoch: epoch.0, nullifiers: nullifiers.into() };
@@ -270,6 +273,9 @@ impl Role for Coordinator {
             && context.is_due(timeout)
         {
             self.update_attempt(context, message_id, |_, _| {});
+            // An attempt that has ended makes room for a queued request.
+            context.trigger_timer(Timer::Flush);
         }
+        self.windows.advance_time(context.uptime);
     }
 }

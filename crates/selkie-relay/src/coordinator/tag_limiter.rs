@@ -36,11 +36,11 @@ pub struct TagLimiter {
     buckets: HashMap<Tag, Bucket>,
     /// The moving average of this coordinator's messages per second, without those of tags that are at their limit.
     background_rate: f64,
-    /// A channel's limit, as of the last tick.
+    /// A channel's limit, as of `update_time`.
     channel_rate: f64,
     /// This coordinator's share of it.
     local_rate: f64,
-    last_tick_time: Duration,
+    update_time: Duration,
 }
 
 impl TagLimiter {
@@ -67,8 +67,8 @@ impl TagLimiter {
         *bucket = Bucket { excess_count: bucket.excess_count + 1.0, rate_share };
     }
 
-    pub fn handle_tick(&mut self, uptime: Duration, relay_count: usize, coordinator_count: usize) {
-        let elapsed = uptime - std::mem::replace(&mut self.last_tick_time, uptime);
+    pub fn advance_time(&mut self, uptime: Duration, relay_count: usize, coordinator_count: usize) {
+        let elapsed = uptime - std::mem::replace(&mut self.update_time, uptime);
         let store_rate = self.background_rate * (coordinator_count * STORE_GROUP_SIZE) as f64 / relay_count as f64;
         self.channel_rate = MIN_CHANNEL_RATE.max(STORE_LOAD_FACTOR * store_rate);
         self.local_rate = self.channel_rate / coordinator_count as f64;
@@ -87,7 +87,7 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
-    use crate::TICK_INTERVAL;
+    use crate::coordinator::MAX_QUEUE_DELAY;
 
     const RUN_SECONDS: u32 = 200;
 
@@ -111,8 +111,8 @@ mod tests {
                     passed_count += 1;
                 }
             }
-            if uptime.as_millis().is_multiple_of(TICK_INTERVAL.as_millis()) {
-                limiter.handle_tick(uptime, relay_count, coordinator_count);
+            if uptime.as_millis().is_multiple_of(MAX_QUEUE_DELAY.as_millis()) {
+                limiter.advance_time(uptime, relay_count, coordinator_count);
             }
         }
         assert!(limiter.buckets.len() < 200);

@@ -141,7 +141,7 @@ impl Windows {
         }
     }
 
-    pub fn handle_tick(&mut self, uptime: Duration) {
+    pub fn advance_time(&mut self, uptime: Duration) {
         let margin_share = if self.are_votes_late() { CONGESTED_MARGIN_SHARE } else { 1.0 };
         for (size, attempt_count) in self.sizes.iter_mut().zip(self.attempt_counts.map(f64::from)) {
             *size = size.min(MAX_ATTEMPTS).min(attempt_count + (attempt_count + IDLE_ATTEMPTS) * margin_share);
@@ -174,7 +174,7 @@ mod tests {
             for voter in (0..attempt_count).flat_map(|_| 0..5) {
                 windows.record_vote(RelayId(voter), ROUND_TRIP + get_delay(voter, attempt_count), ROUND_TRIP);
             }
-            windows.handle_tick(ROUND_TRIP * round);
+            windows.advance_time(ROUND_TRIP * round);
         }
         windows.attempt_counts
     }

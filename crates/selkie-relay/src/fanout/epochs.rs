@@ -86,10 +86,10 @@ impl Epochs {
     /// Starts the rounds that are due, and returns the prefixes to list at each store.
     ///
     /// The first round asks the two nearest stores of each prefix. Later rounds ask every store that has not confirmed.
-    pub fn start_rounds(&mut self, context: &Context, chain: &Chain) -> BTreeMap<(Epoch, RelayId), Vec<TagPrefix>> {
+    pub fn start_rounds(&mut self, context: &mut Context, chain: &Chain) -> BTreeMap<(Epoch, RelayId), Vec<TagPrefix>> {
         let mut listings = BTreeMap::<_, Vec<_>>::new();
         for (&epoch, state) in &mut self.0 {
-            let is_waiting = state.round_time.is_some_and(|time| context.uptime < time + ROUND_INTERVAL);
+            let is_waiting = state.round_time.is_some_and(|time| !context.is_due(time + ROUND_INTERVAL));
             if is_waiting || context.now < epoch.seal_time() + ROUND_INTERVAL {
                 continue;
             }

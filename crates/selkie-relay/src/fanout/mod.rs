@@ -37,6 +37,7 @@ use crate::fair_queue::FairQueue;
 use crate::role::Role;
 use crate::store::{CLOCK_SLACK, Entry, MAX_PAGE_ENTRIES, check_count};
 use crate::stream::{SealedRequest, StreamKey};
+use crate::timers::Timer;
 
 const MAX_QUEUED_REQUESTS: usize = 512;
 /// Each request costs an HPKE decryption, so a burst of them is spread over several flushes.
@@ -140,6 +141,8 @@ impl Fanout {
     }
 
     fn handle_response(&mut self, context: &mut Context, chain: &Chain, store: RelayId, response: wire::StoreResponse) {
+        // The response can complete another store's listing, or a witness request.
+        context.trigger_timer(Timer::Fanout);
         let mut page = None;
         match response.body {
             Some(store_response::Body::Messages(push)) => {
@@ -219,7 +222,7 @@ fn decode_witness_request(request: &wire::Subscribe) -> Result<Vec<TagPrefix>, R
 }
 
 impl Role for Fanout {
-    fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {
+    fn handle_timeout(&mut self, context: &mut Context, chain: &Chain) {
         self.epochs.list_witnesses().for_each(|witness| witness.send_digests(context));
         self.epochs.remove_finished(context);
         for ((epoch, store), prefixes) in self.epochs.start_rounds(context, chain) {
@@ -237,6 +240,9 @@ impl Role for Fanout {
         for _ in 0..MAX_REQUESTS_PER_FLUSH {
             let Some(request) = self.requests.pop() else { break };
             self.subscribe(context, chain, request);
+        }
+        if self.requests.len() > 0 {
+            context.trigger_timer(Timer::Flush);
         }
         for (_, subscriptions) in self.epochs.list_subscriptions() {
             subscriptions.shed_largest(context);

@@ -9,6 +9,7 @@ use selkie_protocol::{Epoch, RelayId, TagPrefix, Timestamp};
 use super::epochs::Epochs;
 use crate::context::Context;
 use crate::store::send_to_store;
+use crate::timers::Timer;
 
 /// A registration for a future epoch waits up to this long for others to the same store.
 const MAX_BATCH_DELAY: Duration = Duration::from_secs(10);
@@ -44,7 +45,7 @@ impl Registrar {
     /// Sends the batches that are due.
     pub fn send_batches(&mut self, context: &mut Context, epochs: &mut Epochs) {
         let now = context.now;
-        if now < self.next_send_time {
+        if !context.has_reached(self.next_send_time) {
             return;
         }
         for ((epoch, store), mut batch) in self.batches.extract_if(.., |_, batch| now >= batch.send_time) {
@@ -62,5 +63,6 @@ impl Registrar {
             }
         }
         self.next_send_time = self.batches.values().map(|batch| batch.send_time).min().unwrap_or(Timestamp(u64::MAX));
+        context.set_timer(Timer::Flush, context.uptime + self.next_send_time.duration_since(now));
     }
 }

@@ -16,6 +16,7 @@ use super::backlog::{Backlog, FETCH_RATE};
 use super::epochs::Epochs;
 use crate::context::Context;
 use crate::store::{Entry, MAX_LIST_PREFIXES, MAX_PAGE_ENTRIES, ShortDigest, send_to_store};
+use crate::timers::Timer;
 
 /// How long an announced message may take to arrive by push.
 const PUSH_TIMEOUT: Duration = Duration::from_millis(200);
@@ -96,7 +97,7 @@ type NextRequest = (Epoch, store_request::Body, Request);
 
 /// Draws from `offers` until `max_count` can be fetched now. Returns those, and the ones that must wait.
 fn select_offers(
-    context: &Context,
+    context: &mut Context,
     store: RelayId,
     epochs: &mut Epochs,
     fetches: &mut Fetches,
@@ -108,10 +109,10 @@ fn select_offers(
         && waiting.len() < MAX_SCANNED_OFFERS
         && let Some(offer) = offers.find(|offer| offer.is_needed(epochs, store))
     {
-        let expects_push = offer.push.is_some_and(|(_, time)| context.uptime < time);
-        let request_time = fetches.request_times.get(&offer.entry.id);
-        let is_requested = request_time.is_some_and(|&time| context.uptime < time + FETCH_HEDGE_DELAY);
-        if expects_push || is_requested || fetched.first().is_some_and(|first| first.epoch != offer.epoch) {
+        let hedge_time = fetches.request_times.get(&offer.entry.id).map(|&time| time + FETCH_HEDGE_DELAY);
+        let fetch_time = hedge_time.max(offer.push.map(|(_, time)| time)).filter(|&time| context.uptime < time);
+        if fetch_time.is_some() || fetched.first().is_some_and(|first| first.epoch != offer.epoch) {
+            context.set_timer(Timer::Fanout, fetch_time.unwrap_or(Duration::MAX));
             waiting.push(offer);
         } else {
             fetches.request_times.insert(offer.entry.id, context.uptime);
@@ -176,7 +177,7 @@ impl Source {
         }
         let next_request = self
             .start_fetch(context, epochs, fetches)
-            .or_else(|| self.start_listing(context.uptime, epochs))
+            .or_else(|| self.start_listing(context, epochs))
             .or_else(|| self.start_backlog_fetch(context, epochs, fetches));
         let Some((epoch, body, request)) = next_request else { return };
         let request_id = context.rng.random();
@@ -199,7 +200,12 @@ impl Source {
         }
     }
 
-    fn start_fetch(&mut self, context: &Context, epochs: &mut Epochs, fetches: &mut Fetches) -> Option<NextRequest> {
+    fn start_fetch(
+        &mut self,
+        context: &mut Context,
+        epochs: &mut Epochs,
+        fetches: &mut Fetches,
+    ) -> Option<NextRequest> {
         let offers = iter::from_fn(|| self.offers.pop_front());
         let (fetched, waiting) = select_offers(context, self.store, epochs, fetches, offers, FETCH_ENTRIES);
         for offer in waiting.into_iter().rev() {
@@ -210,11 +216,12 @@ impl Source {
 
     fn start_backlog_fetch(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         epochs: &mut Epochs,
         fetches: &mut Fetches,
     ) -> Option<NextRequest> {
-        if fetches.budget.get_refill_delay(context.uptime).is_some() {
+        if let Some(delay) = fetches.budget.get_refill_delay(context.uptime) {
+            context.set_timer(Timer::Fanout, context.uptime + delay);
             return None;
         }
         let entries = iter::from_fn(|| self.backlog.pop()).take(MAX_SCANNED_OFFERS);
@@ -226,12 +233,16 @@ impl Source {
         build_fetch(fetched)
     }
 
-    fn start_listing(&mut self, uptime: Duration, epochs: &Epochs) -> Option<NextRequest> {
+    fn start_listing(&mut self, context: &mut Context, epochs: &Epochs) -> Option<NextRequest> {
         self.listings.retain(|&epoch, _| epochs.contains(epoch));
         if self.confirmation.is_some() {
             return None;
         }
-        let (&epoch, listing) = self.listings.iter().rev().find(|(_, listing)| uptime >= listing.start_time)?;
+        let due_listing = self.listings.iter().rev().find(|(_, listing)| context.uptime >= listing.start_time);
+        let Some((&epoch, listing)) = due_listing else {
+            context.set_timer(Timer::Fanout, self.listings.values().map(|listing| listing.start_time).min()?);
+            return None;
+        };
         let prefixes = TagPrefix::encode_list(listing.prefixes.iter().copied().take(MAX_LIST_PREFIXES));
         let list = wire::ListPrefixes { prefixes, cursor: listing.cursor.clone() };
         Some((epoch, store_request::Body::ListPrefixes(list), Request::List(epoch)))

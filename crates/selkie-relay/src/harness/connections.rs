@@ -220,7 +220,7 @@ fn pass_to_node(model: &mut impl Model, route: Route, packet: Packet) {
     match route.receiver {
         Node::Relay(relay) if harness.get_relay(relay).is_some() => {
             harness.pass_to_relay(relay, route.number, route.sender, packet);
-            if harness.wake_interval.is_zero() {
+            if !harness.paces_reads {
                 hosts::wake_relay(model, relay);
             }
         }

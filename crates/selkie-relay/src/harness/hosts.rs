@@ -19,31 +19,22 @@ struct Process {
     worker_end_times: BTreeMap<Lane, Vec<Duration>>,
     /// In the order of their end times.
     tasks: VecDeque<(Duration, Lane, Task)>,
-    last_tick_time: Duration,
-    /// Until then the event loop notices neither frames nor its tick.
+    /// Until then the event loop does not notice frames.
     sleep_end_time: Duration,
+    /// The relay's [`Relay::poll_timeout`] after its last flush.
+    timeout: Duration,
 }
 
 impl Process {
-    fn get_wake_time(&self, tick_interval: Duration) -> Duration {
-        let input_time = if self.inbox.is_empty() { self.last_tick_time + tick_interval } else { Duration::ZERO };
-        // Tokio rounds timers up to milliseconds.
-        let round_up = |time: Duration| Duration::from_millis(time.as_nanos().div_ceil(1_000_000) as u64);
-        let interrupt_times = [self.relay.poll_timeout().map(round_up), self.tasks.front().map(|(time, ..)| *time)];
-        interrupt_times.into_iter().flatten().fold(input_time.max(self.sleep_end_time), Duration::min)
+    fn get_wake_time(&self, paces_reads: bool) -> Duration {
+        let read_time = (!self.inbox.is_empty()).then_some(self.sleep_end_time * u32::from(paces_reads));
+        [read_time, self.tasks.front().map(|(time, ..)| *time)].into_iter().flatten().fold(self.timeout, Duration::min)
     }
 
     fn submit_task(&mut self, lane: Lane, task: Task, start_time: Duration, duration: Duration) {
         let end_time = self.worker_end_times.get_mut(&lane).into_iter().flatten().min().expect("a lane has a worker");
         *end_time = start_time.max(*end_time) + duration;
         self.tasks.insert(self.tasks.partition_point(|(time, ..)| time <= end_time), (*end_time, lane, task));
-    }
-
-    /// Takes the waiting events, behind a tick if one is due.
-    fn take_burst(&mut self, now: Duration, tick_interval: Duration) -> impl Iterator<Item = Event> + use<> {
-        let tick_count = ((now - self.last_tick_time).as_nanos() / tick_interval.as_nanos()) as u32;
-        self.last_tick_time += tick_interval * tick_count;
-        (tick_count > 0).then_some(Event::Tick).into_iter().chain(std::mem::take(&mut self.inbox))
     }
 }
 
@@ -71,13 +62,15 @@ impl<T> Harness<T> {
     pub fn start_relay(&mut self, setup: RelaySetup, services: Services) -> Result<(), StorageError> {
         let (index, verifier_threads) = (self.indices[&setup.keys.relay_id()], setup.verifier_threads);
         let count_workers = |lane| if lane == Lane::MessageProofs { verifier_threads } else { 1 };
+        let mut relay = Relay::new(setup, &services.storage, self.read_clocks(index))?;
+        relay.set_timer_resolution(self.timer_resolution);
         self.hosts[index].process = Some(Process {
-            relay: Relay::new(setup, &services.storage, self.read_clocks(index))?,
+            relay,
             services,
-            inbox: vec![Event::Tick],
+            inbox: Vec::new(),
             worker_end_times: Lane::ALL.map(|lane| (lane, vec![Duration::ZERO; count_workers(lane)])).into(),
             tasks: VecDeque::new(),
-            last_tick_time: self.now(),
+            timeout: Duration::ZERO,
             sleep_end_time: Duration::ZERO,
         });
         self.schedule_wake_up(index);
@@ -112,10 +105,18 @@ impl<T> Harness<T> {
         self.hosts[relay].skew_ms = skew_ms;
     }
 
-    /// Ticks less often than the runtime, so that a test can skip idle time.
-    pub fn set_tick_interval(&mut self, tick_interval: Duration) {
-        if std::mem::replace(&mut self.tick_interval, tick_interval) != tick_interval {
-            (0..self.hosts.len()).for_each(|relay| self.schedule_wake_up(relay));
+    /// Rounds the roles' deadlines up further than the runtime does, so that a test can skip idle time.
+    pub fn set_timer_resolution(&mut self, resolution: Duration) {
+        let resolution = Duration::from_millis(resolution.as_millis() as u64);
+        if std::mem::replace(&mut self.timer_resolution, resolution) == resolution {
+            return;
+        }
+        for relay in 0..self.hosts.len() {
+            if let Some(process) = &mut self.hosts[relay].process {
+                process.relay.set_timer_resolution(resolution);
+                process.timeout = process.timeout.min(process.relay.poll_timeout());
+            }
+            self.schedule_wake_up(relay);
         }
     }
 
@@ -145,7 +146,7 @@ impl<T> Harness<T> {
     fn schedule_wake_up(&mut self, relay: usize) {
         let (idle_time, host) = (self.get_cpu_idle_time(relay), &mut self.hosts[relay]);
         let process = host.process.as_ref().filter(|_| !host.is_paused);
-        let wake_time = process.map(|process| process.get_wake_time(self.tick_interval).max(idle_time));
+        let wake_time = process.map(|process| process.get_wake_time(self.paces_reads).max(idle_time));
         if wake_time != host.wake_up.map(|(time, _)| time) {
             host.wake_up.inspect(|&key| self.scheduler.cancel_item(key));
             host.wake_up = wake_time.map(|time| self.scheduler.schedule_at(time, Item::WakeUp(relay)));
@@ -174,18 +175,17 @@ pub(super) fn wake_relay(model: &mut impl Model, relay: usize) {
 }
 
 fn run_burst(model: &mut impl Model, relay: usize) {
-    let harness = model.get_harness();
-    let (now, tick_interval) = (harness.now(), harness.tick_interval);
-    let phase_ns = now.as_nanos().checked_rem(harness.wake_interval.as_nanos()).unwrap_or(0);
-    harness.get_process(relay).sleep_end_time = now + harness.wake_interval - Duration::from_nanos(phase_ns as u64);
-    for event in harness.get_process(relay).take_burst(now, tick_interval) {
+    for event in std::mem::take(&mut model.get_harness().get_process(relay).inbox) {
         if let Some(event) = model.intercept_event(relay, event) {
             model.start_work(Work::Event(&event));
             run_work(model, relay, |process, now| process.relay.handle_event(now, event));
         }
     }
     model.start_work(Work::Flush);
-    run_work(model, relay, |process, now| process.relay.flush(now));
+    run_work(model, relay, |process, now| {
+        process.relay.flush(now);
+        (process.sleep_end_time, process.timeout) = (process.relay.get_next_read_time(), process.relay.poll_timeout());
+    });
 }
 
 /// Runs and charges `work`, and carries out the actions that it has queued.

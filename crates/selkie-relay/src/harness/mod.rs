@@ -23,8 +23,7 @@ use self::connections::Connections;
 pub use self::connections::{ConnectionNumber, Node, Packet, Route};
 use self::hosts::Host;
 use self::scheduler::Scheduler;
-use crate::runtime::event_loop::WAKE_INTERVAL;
-use crate::{Action, Event, Lane, ProofVerifier, RelaySetup, TICK_INTERVAL};
+use crate::{Action, Event, Lane, ProofVerifier, RelaySetup, TIMER_RESOLUTION};
 
 #[allow(clippy::large_enum_variant)]
 enum Item<T> {
@@ -45,10 +44,9 @@ pub enum Work<'a> {
 
 /// Simulated hosts, connections and time. A relay is named by its index, and `T` is the type of the model's timers.
 pub struct Harness<T> {
-    /// The least time between two wake-ups of an event loop for its sockets. It defaults to the runtime's. With zero,
-    /// each frame is a burst of its own.
-    pub wake_interval: Duration,
-    tick_interval: Duration,
+    /// Whether frames wait for [`crate::Relay::get_next_read_time`], as in the runtime. If not, each is a burst of its own.
+    pub paces_reads: bool,
+    timer_resolution: Duration,
     start_time: Timestamp,
     scheduler: Scheduler<Item<T>>,
     hosts: Vec<Host>,
@@ -61,8 +59,8 @@ impl<T> Harness<T> {
     pub fn new(relay_ids: impl IntoIterator<Item = RelayId>, start_time: Timestamp) -> Self {
         let hosts: Vec<_> = relay_ids.into_iter().map(Host::new).collect();
         Self {
-            wake_interval: WAKE_INTERVAL,
-            tick_interval: TICK_INTERVAL,
+            paces_reads: true,
+            timer_resolution: TIMER_RESOLUTION,
             start_time,
             scheduler: Scheduler::new(),
             indices: hosts.iter().map(|host| host.relay_id).zip(0..).collect(),

@@ -16,6 +16,7 @@ struct Pinger {
     harness: Harness<()>,
     work_time: Duration,
     is_stalled: bool,
+    flush_count: usize,
     /// The sequence number of each pong, and its arrival time since [`START_TIME`].
     pongs: Vec<(u64, Duration)>,
 }
@@ -28,8 +29,9 @@ impl Pinger {
         let services = Services { storage, verifier: Box::new(FirstByteVerifier(0)) };
         harness.start_relay(create_setup(&test, RELAY, 0), services).unwrap();
         harness.link_relays(RELAY, PEER);
-        harness.set_tick_interval(Duration::from_secs(10));
-        let mut pinger = Self { harness, work_time: Duration::ZERO, is_stalled: false, pongs: Vec::new() };
+        harness.set_timer_resolution(Duration::from_secs(10));
+        let mut pinger =
+            Self { harness, work_time: Duration::ZERO, is_stalled: false, flush_count: 0, pongs: Vec::new() };
         pinger.advance_time(START_TIME);
         pinger
     }
@@ -62,6 +64,10 @@ impl Model for Pinger {
         }
     }
 
+    fn start_work(&mut self, work: Work<'_>) {
+        self.flush_count += usize::from(matches!(work, Work::Flush));
+    }
+
     fn finish_work(&mut self, _: usize) -> Duration {
         self.work_time
     }
@@ -71,7 +77,15 @@ impl Model for Pinger {
 fn frames_that_follow_a_wake_up_share_the_next_one() {
     let mut pinger = Pinger::start();
     pinger.send_pings(3);
-    assert_eq!(pinger.pongs, [(0, Duration::ZERO), (1, WAKE_INTERVAL), (2, WAKE_INTERVAL)]);
+    assert_eq!(pinger.pongs, [(0, Duration::ZERO), (1, TIMER_RESOLUTION), (2, TIMER_RESOLUTION)]);
+}
+
+#[test]
+fn idle_relay_wakes_only_for_its_deadlines() {
+    let mut pinger = Pinger::start();
+    pinger.harness.set_timer_resolution(TIMER_RESOLUTION);
+    pinger.advance_time(Duration::from_secs(10));
+    assert!((10..80).contains(&pinger.flush_count), "{} flushes in 10 s", pinger.flush_count);
 }
 
 #[test]
@@ -92,7 +106,7 @@ fn pause_and_stall_delay_frames_without_loss() {
         pinger.harness.set_paused(RELAY, false);
         pinger.is_stalled = false;
         pinger.resume_connections();
-        pinger.advance_time(WAKE_INTERVAL);
+        pinger.advance_time(TIMER_RESOLUTION);
         assert!(matches!(pinger.pongs[..], [(0, time), (1, _)] if time >= 1000 * MILLISECOND), "{:?}", pinger.pongs);
     }
 }

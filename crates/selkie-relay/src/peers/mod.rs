@@ -36,8 +36,8 @@ const REPORTING_PERIOD: Duration = Duration::from_secs(4);
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// Checkpoints by which a peer can be ahead while they are on their way to this relay.
 const MAX_HEIGHT_LEAD: u64 = 2;
-/// A tick counts for at most this long against a ping, so that a stall of this relay blames no peer.
-const MAX_TICK_GAP: Duration = Duration::from_millis(75);
+/// A timeout that runs this late shows a stall of this relay, which counts for only this long against a ping.
+const MAX_TIMEOUT_DELAY: Duration = Duration::from_millis(75);
 
 /// Whether something at the sender waits for the receiver of `body`.
 fn is_request(receiver: RelayId, body: &Body) -> bool {
@@ -62,7 +62,7 @@ pub(crate) struct Peers {
     /// What this relay says about itself.
     pub own_heartbeat: wire::Heartbeat,
     linked: PeerTable,
-    /// Those of `own_heartbeat` at the last tick.
+    /// Those of `own_heartbeat` at the last timeout.
     capabilities: Capabilities,
     /// The last peer that had its turn for an idle ping, and the time of that turn.
     idle_turn: (RelayId, Duration),
@@ -73,7 +73,9 @@ pub(crate) struct Peers {
     unreported_ids: Vec<u32>,
     reporting_end_time: Duration,
     next_report_time: Duration,
-    last_tick_time: Duration,
+    /// The uptimes of the last and the next call of [`Self::handle_timeout`].
+    update_time: Duration,
+    timeout: Duration,
 }
 
 impl Peers {
@@ -89,7 +91,8 @@ impl Peers {
             unreported_ids: Vec::new(),
             reporting_end_time: Duration::ZERO,
             next_report_time: Duration::ZERO,
-            last_tick_time: Duration::ZERO,
+            update_time: Duration::ZERO,
+            timeout: Duration::ZERO,
         }
     }
 
@@ -151,6 +154,7 @@ impl Peers {
 
     pub fn handle_link_up(&mut self, relay_id: RelayId, uptime: Duration) {
         self.linked.insert_peer(relay_id);
+        self.set_timeout(uptime);
         self.start_ping(relay_id, uptime);
     }
 
@@ -161,11 +165,12 @@ impl Peers {
     /// Notes a frame for `relay_id`, and returns whether there is a link to carry it.
     pub fn record_send(&mut self, relay_id: RelayId, body: &Body, uptime: Duration) -> bool {
         let request_time = is_request(relay_id, body).then_some(uptime);
+        self.set_timeout(uptime + ANSWER_DELAY);
         self.linked.update_peer(relay_id, |peer| peer.request_time = peer.request_time.or(request_time)).is_some()
     }
 
-    pub fn record_frame(&mut self, relay_id: RelayId) {
-        self.linked.update_peer(relay_id, Peer::record_frame);
+    pub fn record_frame(&mut self, relay_id: RelayId, uptime: Duration) {
+        self.linked.update_peer(relay_id, |peer| peer.record_frame(uptime));
     }
 
     /// The caller answers with `own_heartbeat`.
@@ -175,31 +180,51 @@ impl Peers {
     }
 
     pub fn handle_pong(&mut self, relay_id: RelayId, heartbeat: wire::Heartbeat, uptime: Duration) {
+        let was_reachable = self.is_reachable(relay_id);
         let has_time_jumped = self.linked.update_peer(relay_id, |peer| peer.handle_pong(relay_id, heartbeat, uptime));
         if has_time_jumped == Some(true) {
             self.request_pings(REFRESH_INTERVAL);
         }
+        let is_ping_due =
+            self.linked.get(&relay_id).is_some_and(|peer| peer.is_ping_due(uptime, Some(MONITOR_INTERVAL)));
+        if is_ping_due || !was_reachable || has_time_jumped == Some(true) {
+            self.set_timeout(uptime);
+        }
     }
 
     /// Pings the relays that `reporter` has lost.
-    pub fn handle_report(&mut self, reporter: RelayId, report: &wire::FailureReport) {
-        let (uptime, relay_count) = (self.last_tick_time, report.relay_ids.len());
+    pub fn handle_report(&mut self, reporter: RelayId, report: &wire::FailureReport, uptime: Duration) {
+        let relay_count = report.relay_ids.len();
         if self.linked.update_peer(reporter, |peer| peer.take_report_budget(uptime, relay_count)) == Some(true) {
             for &relay_id in &report.relay_ids {
                 self.linked.update_peer(RelayId(relay_id), |peer| peer.record_report(reporter));
             }
+            self.set_timeout(uptime);
         }
+    }
+
+    /// A number that changes whenever the set of reachable peers does.
+    pub fn get_reachability_version(&self) -> u64 {
+        self.linked.reachability_version
+    }
+
+    /// The uptime at which [`Self::handle_timeout`] is due.
+    pub fn poll_timeout(&self) -> Duration {
+        if Capabilities::from(&self.own_heartbeat) == self.capabilities { self.timeout } else { self.update_time }
     }
 
     /// Starts the pings that are due, and returns the peers that have just become unreachable. `neighbors` is sorted,
     /// and `is_near` holds for the relays of this one's region.
-    pub fn handle_tick(
+    pub fn handle_timeout(
         &mut self,
         uptime: Duration,
         neighbors: &[RelayId],
         is_near: impl Fn(RelayId) -> bool,
     ) -> Vec<RelayId> {
-        let tick_gap = (uptime - std::mem::replace(&mut self.last_tick_time, uptime)).min(MAX_TICK_GAP);
+        let has_stalled =
+            uptime.saturating_sub(std::mem::replace(&mut self.timeout, Duration::MAX)) > MAX_TIMEOUT_DELAY;
+        let elapsed = uptime - std::mem::replace(&mut self.update_time, uptime);
+        let elapsed = if has_stalled { elapsed.min(MAX_TIMEOUT_DELAY) } else { elapsed };
         self.request_routine_pings(uptime);
         let (monitored, mut unreachable) = (self.list_monitored(is_near), Vec::new());
         let mut relay_ids =
@@ -210,21 +235,21 @@ impl Peers {
             let neighbor_interval = neighbors.binary_search(&relay_id).is_ok().then_some(NEIGHBOR_INTERVAL);
             let interval = neighbor_interval.or(monitored.contains(&relay_id).then_some(MONITOR_INTERVAL));
             let is_ping_due = self.linked.update_peer(relay_id, |peer| {
-                unreachable.extend(peer.advance_ping(tick_gap).then_some(relay_id));
+                unreachable.extend(peer.advance_ping(uptime, elapsed).then_some(relay_id));
                 peer.is_ping_due(uptime, interval)
             });
             if is_ping_due == Some(true) {
                 self.start_ping(relay_id, uptime);
             }
-        }
-        // The chain needs a third of the heights to tell that it lags. One peer may lie about its own.
-        if self.list_above(self.own_heartbeat.chain_height + MAX_HEIGHT_LEAD).nth(1).is_some() {
-            self.request_pings(REFRESH_INTERVAL);
+            self.set_timeout(
+                self.linked.get(&relay_id).map_or(Duration::MAX, |peer| peer.get_timeout(uptime, interval)),
+            );
         }
         // It may be a partition, in which most of the other side has no monitor on this one.
         if unreachable.iter().any(|relay_id| monitored.contains(relay_id)) {
             self.request_pings(ANSWER_DELAY);
             self.reporting_end_time = uptime + REPORTING_PERIOD;
+            self.set_timeout(uptime);
         }
         if uptime < self.reporting_end_time {
             self.unreported_ids.extend(unreachable.iter().map(|relay_id| relay_id.0));
@@ -242,10 +267,14 @@ impl Peers {
 
     /// Takes the reports to send now, with their recipients.
     pub fn take_due_reports(&mut self) -> Vec<(RelayId, Body)> {
-        if self.unreported_ids.is_empty() || self.last_tick_time < self.next_report_time {
+        if self.unreported_ids.is_empty() {
             return Vec::new();
         }
-        self.next_report_time = self.last_tick_time + REPORT_INTERVAL;
+        if self.update_time < self.next_report_time {
+            self.set_timeout(self.next_report_time);
+            return Vec::new();
+        }
+        self.next_report_time = self.update_time + REPORT_INTERVAL;
         let report = wire::FailureReport { relay_ids: std::mem::take(&mut self.unreported_ids) };
         self.list_reachable().map(|relay_id| (relay_id, Body::FailureReport(report.clone()))).collect()
     }
@@ -257,7 +286,7 @@ impl Peers {
         near.iter().copied().chain(reachable.filter(|id| !near.contains(id))).take(MONITORED_PEER_COUNT).collect()
     }
 
-    /// Requests the pings for clock samples and for a change of this relay's state, and pings the next peer in turn.
+    /// Requests the pings for clock samples, heights and a change of this relay's state, and pings the next peer in turn.
     fn request_routine_pings(&mut self, uptime: Duration) {
         let capabilities = Capabilities::from(&self.own_heartbeat);
         if std::mem::replace(&mut self.capabilities, capabilities) != capabilities {
@@ -270,15 +299,25 @@ impl Peers {
         if !self.own_heartbeat.is_clock_checked {
             self.request_pings(NEIGHBOR_INTERVAL);
         }
+        // The chain needs a third of the heights to tell that it lags. One peer may lie about its own.
+        if self.list_above(self.own_heartbeat.chain_height + MAX_HEIGHT_LEAD).nth(1).is_some() {
+            self.request_pings(REFRESH_INTERVAL);
+        }
         let (last_id, last_time) = self.idle_turn;
         let Some((&relay_id, peer)) = self.linked.list_successors(last_id).next() else { return };
-        let turn_time = last_time + IDLE_PING_SPACING.max(REFRESH_INTERVAL / self.linked.len() as u32);
+        let spacing = IDLE_PING_SPACING.max(REFRESH_INTERVAL / self.linked.len() as u32);
+        let turn_time = last_time + spacing;
         if uptime >= turn_time {
-            self.idle_turn = (relay_id, turn_time.max(uptime - MAX_TICK_GAP));
+            self.idle_turn = (relay_id, turn_time.max(uptime - MAX_TIMEOUT_DELAY));
             if peer.is_ping_due(uptime, Some(REFRESH_INTERVAL / 2)) {
                 self.start_ping(relay_id, uptime);
             }
         }
+        self.set_timeout(self.idle_turn.1 + spacing);
+    }
+
+    fn set_timeout(&mut self, time: Duration) {
+        self.timeout = self.timeout.min(time);
     }
 
     fn request_pings(&mut self, interval: Duration) {

@@ -77,10 +77,11 @@ pub(super) struct Peer {
     has_second_reporter: bool,
     ping: Option<Ping>,
     last_ping_time: Duration,
+    last_frame_time: Duration,
 }
 
 impl Peer {
-    /// Whether a tick can start a ping without being given an interval, or time one out.
+    /// Whether a ping can start without a given interval, or time out.
     pub fn is_pending(&self) -> bool {
         self.ping.is_some() || self.list_intervals(Duration::MAX).next().is_some()
     }
@@ -88,6 +89,14 @@ impl Peer {
     pub fn is_ping_due(&self, uptime: Duration, interval: Option<Duration>) -> bool {
         let mut intervals = self.list_intervals(uptime).chain(interval);
         self.ping.is_none() && intervals.any(|interval| uptime >= self.last_ping_time + interval)
+    }
+
+    /// The first uptime after `uptime` at which a ping can become due, or the open one can time out.
+    pub fn get_timeout(&self, uptime: Duration, interval: Option<Duration>) -> Duration {
+        let ping_times = self.list_intervals(uptime).chain(interval).map(|interval| self.last_ping_time + interval);
+        let pong_deadline = self.get_remaining_wait().map(|wait| uptime + wait);
+        let times = ping_times.chain(self.request_time.map(|time| time + ANSWER_DELAY)).chain(pong_deadline);
+        times.filter(|&time| time > uptime).min().unwrap_or(Duration::MAX)
     }
 
     /// The intervals between pings that the peer's state calls for.
@@ -121,8 +130,8 @@ impl Peer {
         (self.sent_capabilities, self.requested_interval) = (capabilities, None);
     }
 
-    pub fn record_frame(&mut self) {
-        self.request_time = None;
+    pub fn record_frame(&mut self, uptime: Duration) {
+        (self.request_time, self.last_frame_time) = (None, uptime);
         if let Some(ping) = &mut self.ping {
             ping.silence = Duration::ZERO;
         }
@@ -164,14 +173,19 @@ impl Peer {
     }
 
     /// Counts `elapsed` against the open ping, and returns whether the peer has just become unreachable.
-    pub fn advance_ping(&mut self, elapsed: Duration) -> bool {
+    pub fn advance_ping(&mut self, uptime: Duration, elapsed: Duration) -> bool {
         let Some(ping) = &mut self.ping else { return false };
-        ping.waited += elapsed;
-        ping.silence += elapsed;
-        let round_trip = self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP);
+        ping.waited = (ping.waited + elapsed).min(uptime - ping.send_time);
+        ping.silence = (ping.silence + elapsed).min(uptime - self.last_frame_time).min(ping.waited);
+        self.get_remaining_wait() == Some(Duration::ZERO) && std::mem::take(&mut self.is_reachable)
+    }
+
+    /// How much longer the open ping may wait.
+    fn get_remaining_wait(&self) -> Option<Duration> {
+        let (ping, round_trip) = (self.ping.as_ref()?, self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP));
         let slack = if self.has_second_reporter { REPORTED_PONG_SLACK } else { round_trip + PONG_SLACK };
         let timeout = round_trip + 2 * self.queue_delay + slack;
-        let is_late = ping.silence > timeout || ping.waited > BUSY_PONG_TIMEOUT + 2 * self.queue_delay;
-        is_late && std::mem::take(&mut self.is_reachable)
+        let busy_timeout = BUSY_PONG_TIMEOUT + 2 * self.queue_delay;
+        Some(timeout.saturating_sub(ping.silence).min(busy_timeout.saturating_sub(ping.waited)))
     }
 }

@@ -1,4 +1,4 @@
-//! The linked relays, with the indexes that keep the cost of a tick independent of their number.
+//! The linked relays, with the indexes that keep the cost of a timeout independent of their number.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Deref};
@@ -14,6 +14,8 @@ pub(super) struct PeerTable {
     pending_ids: BTreeSet<RelayId>,
     /// The reachable peers, by the chain height of their last heartbeat.
     heights: BTreeSet<(u64, RelayId)>,
+    /// Changes whenever the set of reachable peers does.
+    pub reachability_version: u64,
 }
 
 impl Deref for PeerTable {
@@ -36,6 +38,7 @@ impl PeerTable {
         if let Some(peer) = self.peers.remove(&relay_id) {
             self.heights.remove(&(peer.heartbeat.chain_height, relay_id));
             self.pending_ids.remove(&relay_id);
+            self.reachability_version += 1;
         }
     }
 
@@ -48,6 +51,7 @@ impl PeerTable {
         if get_height(peer) != old_height {
             old_height.inspect(|height| _ = self.heights.remove(height));
             self.heights.extend(get_height(peer));
+            self.reachability_version += u64::from(peer.is_reachable != old_height.is_some());
         }
         match (was_pending, peer.is_pending()) {
             (false, true) => _ = self.pending_ids.insert(relay_id),

@@ -6,8 +6,8 @@ use rand::SeedableRng;
 
 use super::peer::PONG_SLACK;
 use super::*;
-use crate::TICK_INTERVAL;
 
+const TICK_INTERVAL: Duration = Duration::from_millis(25);
 const SECOND: Duration = Duration::from_secs(1);
 const ROUND_TRIP: Duration = TICK_INTERVAL.saturating_mul(2);
 /// How long a ping waits for its pong, rounded up to a tick.
@@ -44,8 +44,8 @@ impl Network {
 
     fn run_tick(&mut self) {
         self.uptime += TICK_INTERVAL;
-        for peers in &mut self.relays {
-            peers.handle_tick(self.uptime, &[], |_| false);
+        for peers in self.relays.iter_mut().filter(|peers| peers.poll_timeout() <= self.uptime) {
+            peers.handle_timeout(self.uptime, &[], |_| false);
         }
         for (from, to, body) in std::mem::take(&mut self.frames) {
             if self.isolated_ids.contains(&from) == self.isolated_ids.contains(&to) {
@@ -69,7 +69,7 @@ impl Network {
 
     fn deliver_frame(&mut self, from: RelayId, to: u32, body: Body) -> Option<Body> {
         let (peers, time_ms) = (&mut self.relays[to as usize], self.uptime.as_millis() as u64);
-        peers.record_frame(from);
+        peers.record_frame(from, self.uptime);
         match body {
             Body::Ping(ping) => {
                 peers.handle_ping(from, ping);
@@ -77,7 +77,7 @@ impl Network {
             }
             Body::StreamOpen(_) => return Some(Body::StreamReply(Default::default())),
             Body::Pong(pong) => peers.handle_pong(from, pong, self.uptime),
-            Body::FailureReport(report) => peers.handle_report(from, &report),
+            Body::FailureReport(report) => peers.handle_report(from, &report, self.uptime),
             _ => {}
         }
         None
@@ -171,7 +171,7 @@ fn false_reports_cost_few_pings_and_no_reachability() {
     let idle_count = network.run_for(20 * SECOND) * 20.0 * 20.0;
     let (first_count, report) = (network.ping_count, wire::FailureReport { relay_ids: (0..20).collect() });
     for _ in 0..800 {
-        network.relays[0].handle_report(RelayId(1), &report);
+        network.relays[0].handle_report(RelayId(1), &report, network.uptime);
         network.run_tick();
         assert!(network.is_partition_detected());
     }

@@ -87,7 +87,7 @@ impl Proxy {
     }
 
     pub(super) fn verify_queued_admissions(&mut self, context: &mut Context) {
-        if self.is_verifying || self.is_filling_batch(context.uptime) {
+        if self.is_verifying || self.is_filling_batch(context) {
             return;
         }
         let queued = std::iter::from_fn(|| self.admission_queue.pop_front());
@@ -104,13 +104,13 @@ impl Proxy {
     }
 
     /// Forged proofs are checked in SIMD lanes, and an empty lane costs as much as a full one.
-    fn is_filling_batch(&self, uptime: Duration) -> bool {
+    fn is_filling_batch(&self, context: &mut Context) -> bool {
         self.has_forged_admissions
             && self.admission_queue.len() < MIN_FORGED_ADMISSION_BATCH
             && self
                 .admission_queue
                 .front()
-                .is_some_and(|oldest| uptime < oldest.arrival_time + MAX_ADMISSION_BATCH_DELAY)
+                .is_some_and(|oldest| !context.is_due(oldest.arrival_time + MAX_ADMISSION_BATCH_DELAY))
     }
 
     pub fn handle_completion(&mut self, context: &mut Context, chain: &Chain, Completion(verdicts): Completion) {

@@ -73,9 +73,9 @@ impl HeldRequests {
         self.requests.remove(key).inspect(|forward| self.sealed_bytes -= forward.sealed.len())
     }
 
-    fn pop_due(&mut self, now: Timestamp) -> Option<(ConnectionId, u64, wire::Forward)> {
+    fn pop_due(&mut self, context: &mut Context) -> Option<(ConnectionId, u64, wire::Forward)> {
         let &key @ (_, id, request_id) =
-            self.requests.keys().next().filter(|(release_time, ..)| *release_time <= now)?;
+            self.requests.keys().next().filter(|(release_time, ..)| context.has_reached(*release_time))?;
         Some((id, request_id, self.remove(&key)?))
     }
 }
@@ -113,7 +113,7 @@ impl Proxy {
     }
 
     pub(super) fn release_held_requests(&mut self, context: &mut Context) {
-        while let Some((id, request_id, forward)) = self.held_requests.pop_due(context.now) {
+        while let Some((id, request_id, forward)) = self.held_requests.pop_due(context) {
             match check_reachable(context, RelayId(forward.relay_id)) {
                 Ok(()) => self.open_stream(context, id, request_id, forward),
                 Err(rejection) => self.refuse_request(context, id, request_id, rejection),

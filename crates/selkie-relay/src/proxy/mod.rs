@@ -74,7 +74,7 @@ pub(crate) struct Proxy {
     /// By target and stream id.
     streams: BTreeMap<(RelayId, u64), Stream>,
     held_requests: HeldRequests,
-    /// The part of a view that is the same for every phone. Dropped at each tick.
+    /// The part of a view that is the same for every phone. Dropped at each timeout.
     cached_view: Option<wire::View>,
     alerts: Alerts,
     totals: EpochTotals,
@@ -190,17 +190,17 @@ impl Proxy {
 }
 
 impl Role for Proxy {
-    fn handle_tick(&mut self, context: &mut Context, _chain: &Chain) {
+    fn handle_timeout(&mut self, context: &mut Context, _chain: &Chain) {
         self.cached_view = None;
-        self.totals.handle_tick(context.now.epoch(), &context.counters, &context.peers.own_heartbeat);
-        self.release_held_requests(context);
-        if context.uptime >= self.next_sweep_time {
+        self.totals.advance_epoch(context.now.epoch(), &context.counters, &context.peers.own_heartbeat);
+        if context.is_due(self.next_sweep_time) {
             self.next_sweep_time = context.uptime + SWEEP_INTERVAL;
             self.remove_expired_state(context);
         }
     }
 
     fn flush(&mut self, context: &mut Context, _chain: &Chain) {
+        self.release_held_requests(context);
         self.verify_queued_admissions(context);
         self.send_alerts(context);
     }

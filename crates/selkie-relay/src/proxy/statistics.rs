@@ -17,7 +17,7 @@ pub(super) struct EpochTotals {
 }
 
 impl EpochTotals {
-    pub(super) fn handle_tick(&mut self, epoch: Epoch, counters: &Counters, heartbeat: &wire::Heartbeat) {
+    pub(super) fn advance_epoch(&mut self, epoch: Epoch, counters: &Counters, heartbeat: &wire::Heartbeat) {
         if epoch != self.epoch {
             (self.epoch, self.heartbeat) = (epoch, *heartbeat);
             self.previous = std::mem::replace(&mut self.current, counters.clone());
@@ -52,7 +52,7 @@ mod tests {
     fn totals_change_only_when_an_epoch_ends() {
         let mut totals = EpochTotals::default();
         let published = [(1, 0), (1, 5), (2, 7), (2, 8), (3, 9)].map(|(epoch, accepted_messages)| {
-            totals.handle_tick(
+            totals.advance_epoch(
                 Epoch(epoch),
                 &Counters { accepted_messages, ..Counters::default() },
                 &wire::Heartbeat::default(),

@@ -6,9 +6,9 @@ use std::time::Duration;
 use selkie_protocol::wire::{ClientFrame, PeerFrame, client_frame, peer_frame};
 use selkie_protocol::{Rate, RelayId, RequestKind, TokenBucket};
 use selkie_storage::Storage;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::sleep;
 
-use super::event_loop::align_wake_ups;
+use super::event_loop::run_ready_tasks;
 use super::inbox::{Input, Receivers};
 use super::lanes::Lanes;
 use super::member_credits::CREDIT_PERIOD;
@@ -18,11 +18,13 @@ use super::phone_table::PhoneTable;
 use super::registry::RegistryHandle;
 use super::usage::USAGE_HALF_LIFE;
 use super::{RelayStatus, RunError, Shared};
-use crate::{Action, ClientAction, ClientEvent, ConnectionId, Event, Relay, TICK_INTERVAL};
+use crate::{Action, ClientAction, ClientEvent, ConnectionId, Event, Relay};
 
 /// How often the metrics are refreshed and closed connections are swept.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const CLOCK_WARNING_INTERVAL: Duration = Duration::from_secs(30);
+/// After this many inputs a connection may have stopped reading, because its queue or Tokio's task budget ran out.
+const MIN_FULL_BURST: usize = 100;
 
 pub(super) struct Driver {
     shared: Arc<Shared>,
@@ -35,7 +37,7 @@ pub(super) struct Driver {
     /// Bytes sent to relays and phones.
     bandwidth_budget: TokenBucket,
     status: RelayStatus,
-    tick_count: u128,
+    maintenance_count: u128,
 }
 
 impl Driver {
@@ -52,7 +54,7 @@ impl Driver {
             phones: PhoneTable::default(),
             bandwidth_budget: TokenBucket::new(bandwidth),
             status: RelayStatus::default(),
-            tick_count: 0,
+            maintenance_count: 0,
             shared,
             relay,
             storage,
@@ -63,25 +65,30 @@ impl Driver {
 
     /// Runs until a worker fails.
     pub(super) async fn drive_relay(mut self, mut receivers: Receivers) -> Result<(), RunError> {
-        let mut ticks = interval(TICK_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut buffer = Vec::new();
+        let (mut buffer, mut maintenance_time) = (Vec::new(), Duration::ZERO);
         loop {
-            let delay = self.relay.poll_timeout().map(|timeout| timeout.saturating_sub(self.shared.get_uptime()));
-            // A later timeout is seen again after the next tick.
-            let delay = delay.filter(|&delay| delay < TICK_INTERVAL);
-            tokio::select! {
+            let delay = self.relay.poll_timeout().min(maintenance_time).saturating_sub(self.shared.get_uptime());
+            let input_count = tokio::select! {
                 biased;
-                _ = ticks.tick() => self.handle_tick(),
-                mut burst = receivers.receive_burst(&mut buffer) => burst.try_for_each(|input| self.handle_input(input))?,
-                () = sleep(delay.unwrap_or_default()), if delay.is_some() => {}
+                mut burst = receivers.receive_burst(&mut buffer) => {
+                    burst.try_fold(0, |count, input| self.handle_input(input).map(|()| count + 1))?
+                }
+                () = async { if !delay.is_zero() { sleep(delay).await } } => 0,
+            };
+            if self.shared.get_uptime() >= maintenance_time {
+                maintenance_time = self.shared.get_uptime() + MAINTENANCE_INTERVAL;
+                self.run_maintenance();
             }
-            self.relay.flush(self.shared.read_clocks());
+            let now = self.shared.read_clocks();
+            self.relay.flush(now);
+            self.registry.set_network_time(self.relay.get_time(), now.uptime);
             self.perform_queued_actions();
-            if receivers.has_backlog() {
-                // Lets the connections write this burst's frames and read new control frames.
-                tokio::task::yield_now().await;
+            run_ready_tasks().await;
+            if input_count < MIN_FULL_BURST && !receivers.has_backlog() {
+                // The sockets are not watched meanwhile. A worker's result unparks the thread.
+                std::thread::park_timeout(self.relay.get_next_read_time().saturating_sub(self.shared.get_uptime()));
             }
+            tokio::task::yield_now().await;
         }
     }
 
@@ -196,23 +203,18 @@ impl Driver {
         self.bandwidth_budget.charge(self.shared.get_uptime(), sent_bytes as f64);
     }
 
-    fn handle_tick(&mut self) {
-        let tick_time = std::time::Instant::now();
-        self.handle_event(Event::Tick);
+    fn run_maintenance(&mut self) {
         let uptime = self.shared.get_uptime();
         self.registry.set_network_time(self.relay.get_time(), uptime);
-        if self.is_due(MAINTENANCE_INTERVAL) {
-            let events = self.mesh.maintain_links(self.relay.get_directory(), uptime);
-            self.handle_events(events);
-            self.status.linked_peer_count = self.mesh.count_links();
-        }
+        let events = self.mesh.maintain_links(self.relay.get_directory(), uptime);
+        self.handle_events(events);
+        self.status.linked_peer_count = self.mesh.count_links();
         self.update_status();
         if self.is_due(SWEEP_INTERVAL) {
-            align_wake_ups(tick_time, self.relay.get_time());
             self.phones.sweep_phones();
             self.update_metrics();
         }
-        if self.is_due(CLOCK_WARNING_INTERVAL) && self.tick_count > 0 && !self.relay.is_clock_checked() {
+        if self.is_due(CLOCK_WARNING_INTERVAL) && self.maintenance_count > 0 && !self.relay.is_clock_checked() {
             tracing::warn!(
                 linked_peer_count = self.status.linked_peer_count,
                 "no network time yet: it takes two peers that have it, or a majority of the roster whose clocks agree"
@@ -224,11 +226,11 @@ impl Driver {
         if self.is_due(CREDIT_PERIOD) {
             self.shared.member_credits.lock().start_generation();
         }
-        self.tick_count += 1;
+        self.maintenance_count += 1;
     }
 
     fn is_due(&self, period: Duration) -> bool {
-        self.tick_count.is_multiple_of(period.as_millis() / TICK_INTERVAL.as_millis())
+        self.maintenance_count.is_multiple_of(period.as_millis() / MAINTENANCE_INTERVAL.as_millis())
     }
 
     fn update_status(&mut self) {

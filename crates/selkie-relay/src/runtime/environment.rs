@@ -10,7 +10,7 @@ use selkie_transport::BoxedStream;
 #[cfg(feature = "testing")]
 use crate::{Action, Event};
 
-/// A relay's state at one tick. It holds nothing about a single member, phone or channel.
+/// A relay's state at one instant. It holds nothing about a single member, phone or channel.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RelayStatus {
     /// The relay has a checkpoint, votes and stores.
@@ -56,7 +56,7 @@ pub trait Environment: Send + Sync + 'static {
         Some(action)
     }
 
-    /// Is called at every tick.
+    /// Is called ten times a second.
     fn observe_status(&self, _status: &RelayStatus) {}
 }
 

@@ -1,6 +1,6 @@
 //! Runs a [`Relay`] on real sockets, threads and clocks.
 //!
-//! The core and all sockets share the caller's thread, so a frame is read, handled and answered without a thread
+//! The core and all sockets share one thread, so a frame is read, handled and answered without a thread
 //! switch. Proofs, disk access and the registry replica run on threads of their own.
 
 #[cfg(target_os = "linux")]
@@ -9,7 +9,7 @@ mod cpu_meter;
 mod driver;
 mod environment;
 mod error;
-pub(crate) mod event_loop;
+mod event_loop;
 mod frame_class;
 mod gate;
 mod inbox;
@@ -37,6 +37,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use selkie_protocol::{Network, Rate};
 use selkie_storage::{FileDisk, Storage, StorageError};
 use tokio::net::TcpListener;
+use tokio::sync::oneshot;
+use tokio::task::JoinError;
 use tracing::{info, warn};
 
 use self::driver::Driver;
@@ -58,13 +60,31 @@ const BANDWIDTH_BURST_SECONDS: f64 = 10.0;
 /// File descriptors for links and segments.
 const RESERVED_FILE_DESCRIPTORS: usize = 2048;
 
-/// Runs a relay until `shutdown` resolves. Any Tokio runtime will do, but that of [`build_runtime`] costs the least.
+/// Runs a relay on threads of its own until `shutdown` resolves. Any Tokio runtime will do.
 ///
-/// It blocks its thread while it loads the data directory, and raises the process's soft limit on open files.
+/// It raises the process's soft limit on open files.
 pub async fn run(
     config: Config,
     environment: Arc<dyn Environment>,
     shutdown: impl Future<Output = ()>,
+) -> Result<(), RunError> {
+    let (stop_sender, stop_signal) = oneshot::channel();
+    let mut thread = tokio::task::spawn_blocking(|| {
+        build_runtime().map_err(RunError::Thread)?.block_on(run_event_loop(config, environment, stop_signal))
+    });
+    unwrap_outcome(tokio::select! {
+        outcome = &mut thread => outcome,
+        () = shutdown => {
+            drop(stop_sender);
+            thread.await
+        }
+    })
+}
+
+async fn run_event_loop(
+    config: Config,
+    environment: Arc<dyn Environment>,
+    stop_signal: oneshot::Receiver<()>,
 ) -> Result<(), RunError> {
     let setup = load_setup(&config)?;
     let to_storage_error = |cause| RunError::Storage { path: config.data_directory.clone(), cause };
@@ -98,7 +118,7 @@ pub async fn run(
     let mut driver = tokio::spawn(driver.drive_relay(receivers));
     let outcome = tokio::select! {
         outcome = &mut driver => outcome,
-        () = shutdown => {
+        _ = stop_signal => {
             driver.abort();
             driver.await
         }
@@ -111,6 +131,11 @@ pub async fn run(
         }
     })
     .await;
+    unwrap_outcome(outcome)
+}
+
+/// Resumes a task's panic. A cancelled task has succeeded.
+fn unwrap_outcome(outcome: Result<Result<(), RunError>, JoinError>) -> Result<(), RunError> {
     outcome.unwrap_or_else(|error| error.try_into_panic().map_or(Ok(()), |panic| resume_unwind(panic)))
 }
 

@@ -17,7 +17,7 @@ pub(super) struct Backfill {
 
 impl Backfill {
     /// Follows the log of each neighbor in each open epoch, and no other.
-    pub fn handle_tick(&mut self, context: &Context, chain: &Chain, sealing: &Sealing, fetcher: &mut Fetcher) {
+    pub fn handle_timeout(&mut self, context: &Context, chain: &Chain, sealing: &Sealing, fetcher: &mut Fetcher) {
         let is_open = |epoch| sealing.check_open(context, epoch).is_ok();
         if self.followed_epochs.extract_if(.., |epoch| !is_open(*epoch)).count() > 0 {
             fetcher

@@ -103,10 +103,10 @@ impl Capacity {
         if has_room { Ok(()) } else { Err(reject_class(class_index)) }
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context) {
+    pub fn handle_timeout(&mut self, context: &mut Context) {
         let previous_time = std::mem::replace(&mut self.drain_time, context.uptime);
         self.drain_bucket(context.uptime - previous_time);
-        if context.uptime >= self.measurement_time {
+        if context.is_due(self.measurement_time) {
             self.measurement_time = context.uptime + MEASUREMENT_INTERVAL;
             context.spawn(Lane::Archive, |services| Completion::CapacityMeasured(services.storage.measure_capacity()));
         }

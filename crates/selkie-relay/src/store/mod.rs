@@ -80,6 +80,7 @@ use crate::chain::Chain;
 use crate::context::Context;
 use crate::role::Role;
 use crate::stream::{SealedRequest, StreamKey};
+use crate::timers::Timer;
 
 /// A phone can subscribe this many epochs ahead.
 pub(crate) const MAX_FUTURE_EPOCHS: u64 = 3;
@@ -136,7 +137,7 @@ impl Store {
             capacity: Capacity::load(context, storage)?,
             sealing: Sealing::load(context, storage, indexed_numbers.last().copied().map(Epoch))?,
             writer: Writer::load(storage, open_epochs)?,
-            attestations: Attestations::new(),
+            attestations: Attestations::new(Timer::Store),
             receipts: Receipts::default(),
             notifier: Notifier::default(),
             phone_reads: PhoneReads::new(),
@@ -160,6 +161,7 @@ impl Store {
             Some(store_message::Body::StoreRequest(request)) => (RequesterRole::Store, request),
             Some(store_message::Body::Register(request)) => return self.handle_register(context, chain, peer, request),
             Some(store_message::Body::Response(response)) => {
+                context.trigger_timer(Timer::Store);
                 let holdings =
                     Holdings { store_id: context.id, chain, writer: &self.writer, reconciler: &self.reconciler };
                 return self.fetcher.handle_response(context, chain, peer, response, &holdings);
@@ -203,6 +205,13 @@ impl Store {
     }
 
     pub fn handle_completion(&mut self, context: &mut Context, chain: &Chain, completion: Completion) {
+        let is_routine = matches!(
+            completion,
+            Completion::BatchWritten(_) | Completion::PhoneSliceRead(_, None) | Completion::PeerSliceRead(_, None)
+        );
+        if !is_routine {
+            context.trigger_timer(Timer::Store);
+        }
         match completion {
             Completion::BatchWritten(result) => {
                 let messages = self.writer.finish_batch(context, result);
@@ -323,23 +332,23 @@ fn can_register(context: &Context, epoch: Epoch) -> bool {
 }
 
 impl Role for Store {
-    fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {
+    fn handle_timeout(&mut self, context: &mut Context, chain: &Chain) {
         self.sealing.record_loss(context);
         if let Some(step) = self.sealing.advance(context, chain) {
             self.apply_sealing_step(context, step);
         }
-        self.capacity.handle_tick(context);
+        self.capacity.handle_timeout(context);
         self.writer.start_probe(context);
         self.check_unattested(context, chain);
-        self.receipts.remove_expired(context.uptime);
+        self.receipts.remove_expired(context);
         self.notifier.retain_epochs(|epoch| can_register(context, epoch));
-        self.notifier.handle_tick(context, &self.writer.indexes);
-        self.backfill.handle_tick(context, chain, &self.sealing, &mut self.fetcher);
-        self.reconciler.schedule.handle_tick(context);
+        self.notifier.handle_timeout(context, &self.writer.indexes);
+        self.backfill.handle_timeout(context, chain, &self.sealing, &mut self.fetcher);
+        self.reconciler.schedule.handle_timeout(context);
         self.reconciler.advance_jobs(context, &mut self.fetcher);
         self.reconcile_epochs(context, chain);
         let holdings = Holdings { store_id: context.id, chain, writer: &self.writer, reconciler: &self.reconciler };
-        self.fetcher.handle_tick(context, &holdings);
+        self.fetcher.handle_timeout(context, &holdings);
         self.scrubber.start_check(context, self.sealing.get_retained_epochs());
         context.repair_backlog_epochs = self.count_backlog_epochs(context);
     }

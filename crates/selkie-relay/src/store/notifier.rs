@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use super::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, check_count};
 use super::open_index::OpenIndexes;
 use crate::context::Context;
+use crate::timers::Timer;
 
 /// Registrations in one epoch. Each relay of the roster gets an equal share.
 const MAX_EPOCH_REGISTRATIONS: usize = 1 << 20;
@@ -21,8 +22,9 @@ const MAX_EPOCH_REGISTRATIONS: usize = 1 << 20;
 const MAX_REGISTERED_EPOCHS: usize = 8;
 /// An announcement of a pushed message matters only if the push fails, so it waits this long for a packet to share.
 const ANNOUNCE_DEFERRAL: Duration = Duration::from_millis(500);
-/// A replay sends each fanout this many entries per tick.
-const REPLAY_ENTRIES_PER_TICK: usize = 1024;
+/// A replay sends each fanout one page in this interval.
+const REPLAY_INTERVAL: Duration = Duration::from_millis(20);
+const REPLAY_PAGE_ENTRIES: usize = 1024;
 
 /// The start of [`selkie_protocol::UncheckedMessage::compute_digest`].
 pub(crate) type ShortDigest = [u8; 16];
@@ -78,6 +80,7 @@ pub(super) struct Notifier {
     pushes: BTreeMap<RelayId, PushBatch>,
     /// For each unfinished replay, the location at which it continues.
     replays: BTreeMap<(Epoch, RelayId), BTreeMap<TagPrefix, Location>>,
+    next_replay_time: Duration,
 }
 
 pub(super) fn send_to_fanout(context: &mut Context, fanout: RelayId, body: fanout_message::Body) {
@@ -105,8 +108,8 @@ fn continue_replay(
     let mut entries = Vec::new();
     while let Some((prefix, location)) = replay.pop_first() {
         let first = Entry::make_lower_bound(prefix, location);
-        entries.extend(index.list_entries(first, REPLAY_ENTRIES_PER_TICK + 1 - entries.len()));
-        if let Some(&next) = entries.get(REPLAY_ENTRIES_PER_TICK) {
+        entries.extend(index.list_entries(first, REPLAY_PAGE_ENTRIES + 1 - entries.len()));
+        if let Some(&next) = entries.get(REPLAY_PAGE_ENTRIES) {
             entries.pop();
             replay.insert(prefix, next.location);
             break;
@@ -158,6 +161,7 @@ impl Notifier {
         continue_replay(context, indexes, (epoch, fanout), &mut replay);
         if !replay.is_empty() {
             self.replays.entry((epoch, fanout)).or_default().append(&mut replay);
+            context.set_timer(Timer::Store, context.uptime + REPLAY_INTERVAL);
         }
         Ok(())
     }
@@ -211,9 +215,14 @@ impl Notifier {
     }
 
     /// Sends the next page of each replay.
-    pub fn handle_tick(&mut self, context: &mut Context, indexes: &OpenIndexes) {
+    pub fn handle_timeout(&mut self, context: &mut Context, indexes: &OpenIndexes) {
+        if self.replays.is_empty() || !context.is_due(self.next_replay_time) {
+            return;
+        }
+        self.next_replay_time = context.uptime + REPLAY_INTERVAL;
         self.replays.retain(|&key, replay| {
             if context.peers.is_reachable(key.1) {
+                context.set_timer(Timer::Store, self.next_replay_time);
                 continue_replay(context, indexes, key, replay);
             }
             !replay.is_empty() && indexes.contains_key(&key.0)

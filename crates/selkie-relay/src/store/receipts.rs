@@ -103,7 +103,7 @@ impl Receipts {
         self.0.remove(statement);
     }
 
-    pub fn remove_expired(&mut self, uptime: Duration) {
-        self.0.retain(|_, collection| uptime < collection.deadline);
+    pub fn remove_expired(&mut self, context: &mut Context) {
+        self.0.retain(|_, collection| !context.is_due(collection.deadline));
     }
 }

@@ -51,12 +51,13 @@ impl Schedule {
     }
 
     /// Ends the delays that are over.
-    pub fn handle_tick(&mut self, context: &Context) {
+    pub fn handle_timeout(&mut self, context: &mut Context) {
         if self.awaited_peers.extract_if(.., |&peer| context.peers.is_reachable(peer)).count() > 0 {
             self.add_epochs(self.retries.keys().copied().collect::<Vec<_>>());
         }
-        let ended = self.delayed.extract_if(..=(context.uptime, Epoch(u64::MAX)), |_| true);
-        self.due.extend(ended.map(|(_, epoch)| epoch));
+        while self.delayed.first().is_some_and(|&(retry_time, _)| context.is_due(retry_time)) {
+            self.due.extend(self.delayed.pop_first().map(|(_, epoch)| epoch));
+        }
     }
 
     /// Takes the newest epoch from `oldest_epoch` on for which `can_start` holds, and returns it with its last delay.

@@ -30,7 +30,7 @@ pub(super) struct Scrubber {
 impl Scrubber {
     /// Starts to check the next of `sealed_epochs`, if it is time to.
     pub fn start_check(&mut self, context: &mut Context, sealed_epochs: Range<Epoch>) {
-        if context.uptime < self.due_time || sealed_epochs.is_empty() {
+        if !context.is_due(self.due_time) || sealed_epochs.is_empty() {
             return;
         }
         (self.due_time, self.is_suspect_turn) = (Duration::MAX, !self.is_suspect_turn);

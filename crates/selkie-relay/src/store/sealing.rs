@@ -20,7 +20,7 @@ const FIRST_START_DELAY: Duration = Duration::from_secs(5);
 
 pub(super) struct Sealing {
     start_uptime: Duration,
-    /// The uptime of the first tick with a checked clock.
+    /// The uptime of the first timeout with a checked clock.
     check_uptime: Option<Duration>,
     was_disk_empty: bool,
     /// The last epoch that was open when the disk was wiped or rolled back.

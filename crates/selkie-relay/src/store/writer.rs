@@ -187,7 +187,7 @@ impl Writer {
 
     /// Tests a failed disk, if it is time to.
     pub fn start_probe(&mut self, context: &mut Context) {
-        if matches!(self.disk_state, DiskState::Failed { probe_time } if context.uptime >= probe_time) {
+        if matches!(self.disk_state, DiskState::Failed { probe_time } if context.is_due(probe_time)) {
             self.disk_state = DiskState::Probing;
             context.spawn(Lane::Messages, |services| {
                 let storage = log::limit_to_message_budget(&services.storage);

@@ -64,17 +64,21 @@ impl Handoff {
         self.undecided.push_back((context.uptime + HANDOFF_DELAY, epoch, record));
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context, chain: &Chain, epochs: &BTreeMap<Epoch, EpochRecords>) {
+    pub fn handle_timeout(&mut self, context: &mut Context, chain: &Chain, epochs: &BTreeMap<Epoch, EpochRecords>) {
         let mut uncertified = BTreeMap::<Epoch, Vec<Record>>::new();
-        while let Some((_, epoch, record)) = self.undecided.pop_front_if(|(due_time, ..)| *due_time <= context.uptime) {
+        while let Some(&(due_time, epoch, record)) = self.undecided.front() {
             if !epochs.get(&epoch).is_some_and(|records| records.is_certified(&record.nullifier)) {
+                if !context.is_due(due_time) {
+                    break;
+                }
                 uncertified.entry(epoch).or_default().push(record);
             }
+            self.undecided.pop_front();
         }
         for (epoch, records) in uncertified {
             self.add_records(context, chain, epoch, records);
         }
-        self.pages.retain(|_, page| context.uptime < page.deadline);
+        self.pages.retain(|_, page| !context.is_due(page.deadline));
         self.manage_backlogs(context);
         self.send_pages(context, chain);
     }

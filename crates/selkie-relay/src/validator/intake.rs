@@ -14,6 +14,7 @@ use crate::chain::Chain;
 use crate::context::Context;
 use crate::fair_queue::FairQueue;
 use crate::pacer::{PROOF_SLOT, Pacer};
+use crate::timers::Timer;
 
 const MAX_QUEUED_REQUESTS: usize = 2048;
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
@@ -88,7 +89,7 @@ impl Intake {
             queue,
             held,
             held_height: 0,
-            attestations: Attestations::new(),
+            attestations: Attestations::new(Timer::Validator),
             attested: Vec::new(),
             verifier_threads,
             running_batches: 0,
@@ -125,20 +126,19 @@ impl Intake {
         self.attested.drain(..).map(VerifiedRequest).collect()
     }
 
-    pub fn handle_attestation(&mut self, context: &Context, attester: RelayId, digests: &[Hash]) {
+    pub fn handle_attestation(&mut self, context: &mut Context, attester: RelayId, digests: &[Hash]) {
         self.attested.append(&mut self.attestations.match_digests(context, attester, digests));
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {
+    pub fn handle_timeout(&mut self, context: &mut Context, chain: &Chain) {
         for request in self.attestations.take_expired(context) {
             // The wait must not use up the request's time in the verifier's queue.
             queue_request(context, chain, &mut self.queue, VoteRequest { arrival_time: context.uptime, ..request });
         }
-        let uptime = context.uptime;
-        for request in self.queue.take_expired(|request| uptime > request.arrival_time + MAX_QUEUE_DELAY) {
+        for request in self.queue.take_expired(|request| context.is_due(request.arrival_time + MAX_QUEUE_DELAY)) {
             request.refuse(context, reject_overload());
         }
-        for request in self.held.take_expired(|request| uptime > request.arrival_time + MAX_ROOT_DELAY) {
+        for request in self.held.take_expired(|request| context.is_due(request.arrival_time + MAX_ROOT_DELAY)) {
             let detail = format!("no checkpoint up to height {} has the root", self.held_height);
             request.refuse(context, Rejection::new(RejectionCode::UnknownRoot, detail));
         }

@@ -144,7 +144,7 @@ impl Ledger {
         let Waiters { votes, page_requests, merge_answers } = &self.waiters;
         let has_waiters = votes.len() + page_requests.len() + merge_answers.len() > 0;
         let is_due = match self.retry_time {
-            Some(retry_time) => context.uptime >= retry_time,
+            Some(retry_time) => context.is_due(retry_time),
             None => has_waiters || incarnations.is_dirty || self.epochs.values().any(has_unwritten),
         };
         if self.is_writing || !is_due || !self.pacer.take_slot(context) {

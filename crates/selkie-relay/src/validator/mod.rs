@@ -32,6 +32,7 @@ use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::role::Role;
+use crate::timers::Timer;
 
 pub(crate) enum Completion {
     Loaded(Timestamp, Result<StoredState, StorageError>),
@@ -169,6 +170,7 @@ impl Validator {
                 self.is_loading = false;
                 if let Some(stored) = log_failure(stored) {
                     self.start(context, stored, load_time);
+                    context.trigger_timer(Timer::Validator);
                 }
             }
             Completion::Verified(verdicts) => {
@@ -181,6 +183,7 @@ impl Validator {
             }
             Completion::UncertifiedLoaded(epoch, records) => {
                 self.handoff.handle_backlog(context, chain, epoch, log_failure(records).unwrap_or_default());
+                context.trigger_timer(Timer::Validator);
             }
             Completion::Matched { peer, handoff_id, evidence } => {
                 self.matching_peers.remove(&peer);
@@ -283,12 +286,12 @@ impl Validator {
 }
 
 impl Role for Validator {
-    fn handle_tick(&mut self, context: &mut Context, chain: &Chain) {
+    fn handle_timeout(&mut self, context: &mut Context, chain: &Chain) {
         self.update_neighbors(context, chain);
-        self.intake.handle_tick(context, chain);
+        self.intake.handle_timeout(context, chain);
         if let Some(ledger) = &mut self.ledger {
             ledger.expire_epochs(context);
-            self.handoff.handle_tick(context, chain, &ledger.epochs);
+            self.handoff.handle_timeout(context, chain, &ledger.epochs);
             self.recovery.send_requests(context, chain, &self.neighbors);
         } else if context.is_clock_checked
             && chain.get_roster(context.now.epoch()).is_ok()

@@ -10,6 +10,7 @@ use super::{Completion, Validator, ValidatorEvent, VoteRequest, send_validation}
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
+use crate::timers::Timer;
 
 /// A peer merges at most three epochs at once, and announces its incarnation in a fourth.
 const MAX_PAGE_REQUESTS: usize = 4;
@@ -61,6 +62,7 @@ impl Validator {
             }
             Validation::Handoff(handoff) => self.handle_handoff(context, chain, peer, &handoff)?,
             Validation::HandoffAck(acknowledgement) => {
+                context.trigger_timer(Timer::Validator);
                 self.handoff.handle_acknowledgement(peer, acknowledgement.handoff_id)
             }
             Validation::MergeRequest(request) => self.handle_merge_request(context, chain, peer, request)?,
@@ -155,6 +157,7 @@ impl Validator {
             decode_shared_records(context, chain, peer, epoch, &page.records)
         };
         let merged = decode_page()?;
+        context.trigger_timer(Timer::Validator);
         let Some(ledger) = &mut self.ledger else { return Ok(()) };
         let Some(answer) = self.recovery.handle_page(context, chain, &self.neighbors, peer, page) else {
             return Ok(());

@@ -112,7 +112,7 @@ impl Recovery {
             return;
         }
         let merge = self.merges.entry((epoch, peer)).or_default();
-        if context.uptime >= merge.next_request_time && merge.full_page_count < MAX_MERGE_PAGES {
+        if context.is_due(merge.next_request_time) && merge.full_page_count < MAX_MERGE_PAGES {
             (merge.is_requested, merge.next_request_time) = (true, context.uptime + REQUEST_TIMEOUT);
             let cursor = if Some(epoch) > self.last_merge_epoch { END_CURSOR } else { merge.cursor };
             let incarnation = self.incarnations.get_claim(context.id).cloned();

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use anyhow::Result;
 use selkie_protocol::{Network, RejectionCode, RelayId, Timestamp};
@@ -18,7 +18,8 @@ use crate::audit::Tap;
 use crate::history::RelayIndex;
 use crate::link::{self, Node, Path};
 
-const TICKS_PER_STATUS: u32 = 8;
+/// The parent gets one status in this many.
+const STATUS_SAMPLING_INTERVAL: u32 = 2;
 /// The checks take an attacker's report of these refusals as evidence.
 const EVIDENCE_CODES: [RejectionCode; 3] =
     [RejectionCode::Slashed, RejectionCode::NullifierUsed, RejectionCode::NoQuorum];
@@ -28,7 +29,8 @@ pub(super) struct FaultEnvironment {
     conditions: SharedConditions,
     liar: Option<Mutex<Liar>>,
     tap: Tap,
-    tick_count: AtomicU32,
+    status_count: AtomicU32,
+    start_time: Instant,
 }
 
 impl FaultEnvironment {
@@ -36,7 +38,7 @@ impl FaultEnvironment {
         let (network, keys) = (Network::load(&config.network_file)?, selkie_relay::read_key_file(&config.key_file)?);
         let tampering = TamperSettings { seed: settings.seed, excluded_codes: &EVIDENCE_CODES };
         let liar = settings.may_lie.then(|| Mutex::new(Liar::new(network.into(), keys.into(), tampering)));
-        Ok(Self { settings, conditions, liar, tap, tick_count: AtomicU32::new(0) })
+        Ok(Self { settings, conditions, liar, tap, status_count: AtomicU32::new(0), start_time: Instant::now() })
     }
 }
 
@@ -69,7 +71,12 @@ impl Environment for FaultEnvironment {
         }
         let Some(liar) = &self.liar else { return Some(event) };
         let mode = self.conditions.read(|conditions| conditions.lie_mode);
-        liar.lock().expect("only the core thread takes the lock").intercept_event(event, mode, extra_actions)
+        liar.lock().expect("only the core thread takes the lock").intercept_event(
+            self.start_time.elapsed(),
+            event,
+            mode,
+            extra_actions,
+        )
     }
 
     fn intercept_action(&self, action: Action) -> Option<Action> {
@@ -86,7 +93,7 @@ impl Environment for FaultEnvironment {
         if let Some(liar) = &self.liar {
             liar.lock().expect("only the core thread takes the lock").set_registry_leader(status.is_registry_leader);
         }
-        if self.tick_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(TICKS_PER_STATUS) {
+        if self.status_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(STATUS_SAMPLING_INTERVAL) {
             self.tap.synchronize();
             let RelayStatus { is_ready, sent_bytes, verified_proofs, .. } = *status;
             let line =

@@ -16,7 +16,10 @@ use crate::chain::Chain;
 use crate::context::Context;
 use crate::stream::{SealedRequest, StreamKey};
 use crate::task::RoleCompletion;
-use crate::{Action, Now, ProofVerifier, Services, TICK_INTERVAL};
+use crate::{Action, Now, ProofVerifier, Services};
+
+/// The step of the simulated time.
+pub const TICK_INTERVAL: Duration = Duration::from_millis(25);
 
 pub const START_EPOCH: Epoch = Epoch(30_000_000);
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -188,8 +191,8 @@ impl Cluster {
         neighbors.sort();
         let Node { context, chain, .. } = &mut self.nodes[index];
         context.peers.own_heartbeat = make_heartbeat(context, chain, 0);
-        context.peers.handle_tick(self.uptime, &neighbors, |_| false);
-        chain.handle_tick(context);
+        context.peers.handle_timeout(self.uptime, &neighbors, |_| false);
+        chain.handle_timeout(context);
         chain.flush(context);
         for (peer, sequence) in context.peers.take_due_pings() {
             context.send(peer, Body::Ping(make_heartbeat(context, chain, sequence)));
@@ -224,13 +227,13 @@ impl Cluster {
     fn deliver_frame(&mut self, from: usize, to: usize, body: Body) {
         let peer = self.nodes[from].context.id;
         let Node { context, chain, .. } = &mut self.nodes[to];
-        context.peers.record_frame(peer);
+        context.peers.record_frame(peer, self.uptime);
         match body {
             Body::Ping(heartbeat) => {
                 context.peers.handle_ping(peer, heartbeat);
                 context.send(peer, Body::Pong(make_heartbeat(context, chain, heartbeat.sequence)));
             }
-            Body::FailureReport(report) => context.peers.handle_report(peer, &report),
+            Body::FailureReport(report) => context.peers.handle_report(peer, &report, self.uptime),
             Body::Pong(heartbeat) => context.peers.handle_pong(peer, heartbeat, self.uptime),
             Body::Chain(message) => chain.handle_message(context, peer, message),
             Body::StreamReply(reply) => _ = self.replies.insert(reply.stream_id, reply.body.unwrap()),

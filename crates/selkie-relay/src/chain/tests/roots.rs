@@ -26,7 +26,7 @@ fn an_epoch_accepts_its_root_and_every_later_one() {
     let epoch = START_EPOCH.next();
     let mut heights = Vec::new();
     for (number, age_ms) in [(1, 20_000), (2, 10_000), (3, 9_975)] {
-        cluster.skip_to(epoch.start_time() - Duration::from_millis(age_ms) - crate::TICK_INTERVAL);
+        cluster.skip_to(epoch.start_time() - Duration::from_millis(age_ms) - super::cluster::TICK_INTERVAL);
         heights.push(cluster.add_member(number));
     }
     let verdicts = |epoch| heights.iter().map(|&height| judge_root(&cluster, 0, epoch, height)).collect::<Vec<_>>();
@@ -42,7 +42,7 @@ fn a_root_that_was_current_for_hours_survives_a_burst_of_registrations() {
     cluster.skip_to(cluster.get_time() + 5 * HOUR);
     for number in 1..300 {
         cluster.add_member(number);
-        cluster.run_for(crate::TICK_INTERVAL);
+        cluster.run_for(super::cluster::TICK_INTERVAL);
     }
     let epoch = cluster.get_time().epoch();
     assert!((1..=300).all(|height| judge_root(&cluster, 0, epoch, height) == ACCEPTED));

@@ -17,7 +17,7 @@ use selkie_storage::{MemoryDisk, Storage};
 
 use super::{ClientAction, ClientEvent, ConnectionId};
 use crate::harness::{self, FirstByteVerifier, Model, Node, Packet, Route, create_setup};
-use crate::{Action, Event, Relay, RelaySetup, Services, TICK_INTERVAL};
+use crate::{Action, Event, Relay, RelaySetup, Services, TIMER_RESOLUTION};
 
 const PROXY: usize = 0;
 const HOUR: u64 = 500_000;
@@ -85,7 +85,7 @@ impl Harness {
         let storage = Storage::new(Arc::new(MemoryDisk::new())).unwrap();
         let setup = RelaySetup { max_member_connections: MAX_MEMBER_CONNECTIONS, ..create_setup(&network, PROXY, 0) };
         let mut inner = harness::Harness::new(network.list_relay_ids(), start_time);
-        inner.wake_interval = Duration::ZERO;
+        inner.paces_reads = false;
         inner.start_relay(setup, Services { storage, verifier: Box::new(FirstByteVerifier(VALID_PROOF[0])) }).unwrap();
         (1..5).for_each(|peer| inner.link_relays(PROXY, peer));
         let mut harness = Self {
@@ -147,9 +147,9 @@ impl Harness {
         self.advance_time(Duration::ZERO);
     }
 
-    /// Advances time in ticks, but in at most 200 of them.
+    /// Advances time, and runs each timer at most 200 times.
     fn run_for(&mut self, duration: Duration) {
-        self.inner.set_tick_interval(TICK_INTERVAL.max(duration / 200));
+        self.inner.set_timer_resolution(TIMER_RESOLUTION.max(duration / 200));
         self.advance_time(duration);
     }
 

@@ -23,6 +23,7 @@ use super::{Completion, send_to_store};
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
+use crate::timers::Timer;
 
 /// A transfer that has brought no message for this long counts as failed, and a request as lost. The largest message
 /// takes this long at 4.4 kbit/s, which is less than a relay's heartbeats need.
@@ -76,7 +77,7 @@ struct Claims {
 #[derive(Default)]
 pub(crate) struct Fetcher {
     sources: BTreeMap<RelayId, Source>,
-    /// The sources that may have a request to send before the next tick.
+    /// The sources that may have a request to send before the next timeout.
     changed_sources: BTreeSet<RelayId>,
     claims: Claims,
     request_count: u64,
@@ -127,7 +128,7 @@ impl Fetcher {
         transfers.filter(|transfer| transfer.is_behind()).count()
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context, destination: &impl Destination) {
+    pub fn handle_timeout(&mut self, context: &mut Context, destination: &impl Destination) {
         // One liar cannot raise the second longest duration.
         let mut durations: Vec<_> = self.sources.values().map(|source| source.fetch_duration).collect();
         durations.sort_unstable();
@@ -142,7 +143,7 @@ impl Fetcher {
         }
     }
 
-    /// Sends the requests that the last events have made possible. Oversized fetches start only at a tick, in turn.
+    /// Sends the requests that the last events have made possible. Oversized fetches start only at a timeout, in turn.
     pub fn send_requests(&mut self, context: &mut Context, destination: &impl Destination) {
         while let Some(source_id) = self.changed_sources.pop_first() {
             self.send_source_requests(context, source_id, destination, false);
@@ -163,7 +164,11 @@ impl Fetcher {
         let is_reachable = context.peers.is_reachable(source_id);
         let missing_count: usize = source.transfers.values().map(|transfer| transfer.missing.len()).sum();
         for (&listing, transfer) in source.transfers.iter_mut().rev() {
-            if transfer.request_id.is_some() || uptime < transfer.due_time {
+            if transfer.request_id.is_some() {
+                continue;
+            }
+            if uptime < transfer.due_time {
+                context.set_timer(Timer::Store, transfer.due_time);
                 continue;
             }
             transfer.remove_stored(listing, destination);
@@ -180,6 +185,9 @@ impl Fetcher {
             if !is_reachable || (entries.is_empty() && !can_list) {
                 if can_fetch || allows_oversized {
                     transfer.due_time = uptime + RECHECK_INTERVAL;
+                }
+                if is_reachable {
+                    context.set_timer(Timer::Store, transfer.due_time.max(uptime));
                 }
                 continue;
             }

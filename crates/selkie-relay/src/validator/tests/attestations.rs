@@ -2,6 +2,9 @@
 
 use super::*;
 
+/// The step of the tests that hold frames back.
+const TICK_INTERVAL: Duration = Duration::from_millis(25);
+
 pub fn send_validation(cluster: &mut Cluster, from: RelayId, to: RelayId, body: Validation) {
     cluster.send_frame(from, to, Body::Validation(wire::ValidationMessage { body: Some(body) }));
 }
@@ -148,7 +151,7 @@ fn one_lying_attester_with_slow_pongs_fails_no_attempt() {
     }
     let run_ticks = |cluster: &mut Cluster, tick_count| {
         for _ in 0..tick_count {
-            cluster.run_for(crate::TICK_INTERVAL);
+            cluster.run_for(TICK_INTERVAL);
             for &other in validators.iter().filter(|&&id| id != liar) {
                 send_validation(cluster, liar, other, Validation::Attestation(Default::default()));
             }
@@ -194,7 +197,7 @@ fn one_attester_that_delays_its_attestations_closes_no_window() {
     let mut delayed = std::collections::VecDeque::from(vec![Vec::new(); 7]);
     for step in messages.chunks(4).chain([&[][..]; 60]) {
         publish_within(&mut cluster, &Vec::from_iter(step.iter().map(|message| (message, 0))), Duration::ZERO);
-        cluster.run_for(crate::TICK_INTERVAL);
+        cluster.run_for(TICK_INTERVAL);
         delayed.push_back(held.take());
         delayed.pop_front().into_iter().flatten().for_each(|(from, to, body)| cluster.send_frame(from, to, body));
     }

@@ -8,6 +8,7 @@ mod tamperer;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use prost::Message;
 use rand::rngs::ChaCha8Rng;
@@ -69,11 +70,23 @@ impl Liar {
         &self.tamperer.lie_counts
     }
 
-    /// Returns `event`, unless the liar has answered it.
-    pub fn intercept_event(&mut self, event: Event, mode: LieMode, actions: &mut Vec<Action>) -> Option<Event> {
-        self.tamperer.is_active = mode == LieMode::General;
+    /// Sets the liar's time and mode, and appends the delayed lies that are due to `actions`.
+    pub fn advance_time(&mut self, uptime: Duration, mode: LieMode, actions: &mut Vec<Action>) {
+        (self.tamperer.uptime, self.tamperer.is_active) = (uptime, mode == LieMode::General);
         self.has_scripted_lies =
             mode == LieMode::Scripted || (self.tamperer.is_active && self.tamperer.has_scripted_lies());
+        self.tamperer.release_actions(actions);
+    }
+
+    /// Advances the time, and returns `event` unless the liar has answered it.
+    pub fn intercept_event(
+        &mut self,
+        uptime: Duration,
+        event: Event,
+        mode: LieMode,
+        actions: &mut Vec<Action>,
+    ) -> Option<Event> {
+        self.advance_time(uptime, mode, actions);
         let mut event = self.answer_event(event, actions)?;
         self.tamperer.intercept_event(&mut event, actions);
         Some(event)

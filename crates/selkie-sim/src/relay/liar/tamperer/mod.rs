@@ -21,7 +21,7 @@ use rand::rngs::ChaCha8Rng;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, stream_reply};
 use selkie_protocol::{Rate, RejectionCode, RelayId, RelayKeys, ReplyOpener, ReplySealer, Timestamp, TokenBucket};
-use selkie_relay::{Action, ClientAction, Event, TICK_INTERVAL};
+use selkie_relay::{Action, ClientAction, Event};
 use selkie_transport::FrameLimits;
 use strategy::{Lie, Schedule};
 
@@ -57,7 +57,7 @@ pub(super) struct Tamperer {
     schedule: Schedule,
     excluded_codes: &'static [RejectionCode],
     rng: ChaCha8Rng,
-    uptime: Duration,
+    pub uptime: Duration,
     network_time: Timestamp,
     peers: BTreeSet<RelayId>,
     /// By kind of frame.
@@ -97,7 +97,6 @@ impl Tamperer {
     /// Sees `event` on its way to the relay, and appends the queued actions that are due to `actions`.
     pub fn intercept_event(&mut self, event: &mut Event, actions: &mut Vec<Action>) {
         match event {
-            Event::Tick => self.uptime += TICK_INTERVAL,
             Event::LinkUp(peer) => _ = self.peers.insert(*peer),
             Event::LinkDown(peer) => {
                 self.peers.remove(peer);
@@ -106,6 +105,11 @@ impl Tamperer {
             Event::Frame(sender, frame) if self.is_active => self.intercept_frame(*sender, frame),
             _ => {}
         }
+        self.release_actions(actions);
+    }
+
+    /// Appends the queued actions that are due to `actions`.
+    pub fn release_actions(&mut self, actions: &mut Vec<Action>) {
         if !self.is_active {
             self.queued_actions.retain(|(due_time, _), _| *due_time <= self.uptime);
         }

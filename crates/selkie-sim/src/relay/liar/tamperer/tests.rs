@@ -17,11 +17,12 @@ fn start_tamperer(seed: u64, excluded_codes: &'static [RejectionCode]) -> Tamper
     tamperer
 }
 
-/// Returns what leaves by the next tick when the relay sends `bodies` to its first peer.
+/// Returns what leaves within 25 ms when the relay sends `bodies` to its first peer.
 fn send_frames(tamperer: &mut Tamperer, bodies: impl IntoIterator<Item = Body>) -> Vec<(RelayId, Body)> {
     let actions = bodies.into_iter().map(|body| Action::Send(PEERS[0], wire::PeerFrame { body: Some(body) }));
     let mut actions = actions.filter_map(|action| tamperer.falsify_action(action)).collect();
-    tamperer.intercept_event(&mut Event::Tick, &mut actions);
+    tamperer.uptime += Duration::from_millis(25);
+    tamperer.release_actions(&mut actions);
     let get_frame = |action| if let Action::Send(target, frame) = action { Some((target, frame.body?)) } else { None };
     actions.into_iter().filter_map(get_frame).collect()
 }
