@@ -22,16 +22,20 @@ use crate::run::Run;
 pub const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Starts everything that this machine's honest phones do.
-pub fn start_phones(run: &Arc<Run>) {
+pub fn start_phones(run: &Arc<Run>) -> Result<()> {
     let (members, shard) = (&run.get_plan().members, &run.testbed.shard);
     subscribers::start_subscribers(run);
     run.spawn_task(traffic::send_schedule(run.clone()));
-    for &(member, time_ms) in members.joins.iter().filter(|(member, _)| shard.has_phone(*member)) {
-        run.spawn_task(joiner::join_network(run.clone(), member, time_ms));
-    }
     for &(member, time_ms) in members.withdrawals.iter().filter(|(member, _)| shard.has_phone(*member)) {
         run.spawn_task(withdrawer::withdraw_and_keep_sending(run.clone(), member, time_ms));
     }
+    // P1 counts from a new member's request, which must not queue behind thousands of other phones' tasks.
+    let joiner_runtime = run.start_runtime()?;
+    let _context = joiner_runtime.enter();
+    for &(member, time_ms) in members.joins.iter().filter(|(member, _)| shard.has_phone(*member)) {
+        run.spawn_task(joiner::join_network(run.clone(), member, time_ms));
+    }
+    Ok(())
 }
 
 /// Repeats `attempt` until it succeeds.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use anyhow::{Error, Result};
+use tokio::runtime::{Handle, Runtime};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
@@ -45,6 +46,14 @@ impl Run {
                 let _ = errors.try_send(error);
             }
         });
+    }
+
+    /// Starts another Tokio runtime, with its own threads and task queues, which ends with the run.
+    pub fn start_runtime(&self) -> Result<Handle> {
+        let (runtime, cancellation) = (Runtime::new()?, self.cancellation.clone());
+        let handle = runtime.handle().clone();
+        std::thread::spawn(move || runtime.block_on(cancellation.cancelled()));
+        Ok(handle)
     }
 
     /// Records the event that `build` makes from the current time.

@@ -82,7 +82,7 @@ fn get_wall_time() -> Timestamp {
 async fn drive_run(run: &Arc<Run>, options: &RunOptions) -> Result<History> {
     let audit = audit::start_audit(run);
     probes::start_probes(run);
-    phones::start_phones(run);
+    phones::start_phones(run)?;
     match options.is_resuming() {
         true => faults::record_restart(run),
         false => faults::start_faults(run),
