@@ -133,6 +133,13 @@ impl Workspace {
         invite
     }
 
+    pub fn copy_home(&self, source: &str, target: &str) {
+        std::fs::create_dir(self.join(target)).unwrap();
+        for entry in std::fs::read_dir(self.join(source)).unwrap().map(Result::unwrap) {
+            std::fs::copy(entry.path(), self.join(target).join(entry.file_name())).unwrap();
+        }
+    }
+
     /// Sends SIGKILL to the devnet's relay `name`.
     pub fn kill_relay(&self, name: &str) {
         let pid = std::fs::read_to_string(self.join(format!("net/{name}/pid"))).unwrap();

@@ -146,6 +146,9 @@ async fn relays_and_phones_recover_after_every_address_has_changed() {
     workspace.run("channel create chat").await;
     workspace.run("send chat before").await;
     workspace.run(&admit("f")).await;
+    workspace.copy_home(".selkie", "running");
+    let mut listener = workspace.spawn("--home running listen chat");
+    assert_eq!(listener.read_line().await, "before");
 
     for (name, relay) in NAMES.into_iter().zip(relays) {
         relay.stop(Signal::TERM).await;
@@ -164,6 +167,9 @@ async fn relays_and_phones_recover_after_every_address_has_changed() {
     wait_until_healthy(&workspace).await;
     workspace.run("register --network net/network.toml").await;
     workspace.run("send chat after").await;
+    workspace.run("--home running register --network net/network.toml").await;
+    assert_eq!(listener.read_line().await, "after");
+    drop(listener);
     // Each command returns only once the relays have accepted a checkpoint with the new address.
     for name in NAMES {
         workspace.run(&admit(name)).await;

@@ -7,13 +7,6 @@ use rustix::process::Signal;
 
 use crate::harness::{Workspace, assert_failure, get_stdout, poll_until, reserve_machine};
 
-fn copy_home(workspace: &Workspace, source: &str, target: &str) {
-    fs::create_dir(workspace.join(target)).unwrap();
-    for entry in fs::read_dir(workspace.join(source)).unwrap().map(Result::unwrap) {
-        fs::copy(entry.path(), workspace.join(target).join(entry.file_name())).unwrap();
-    }
-}
-
 /// Returns the first state other than `active` that `status` shows.
 async fn wait_until_inactive(workspace: &Workspace, home: &str) -> String {
     poll_until(async || {
@@ -30,7 +23,7 @@ async fn one_home_at_a_time_sends_and_each_reports_its_true_state() {
     workspace.register_members(&["old", "leaver"]).await;
     workspace.share_channel(&["old", "leaver"]).await;
     workspace.run("--home old send chat before").await;
-    copy_home(&workspace, "old", "backup");
+    workspace.copy_home("old", "backup");
 
     let code = workspace.run("--home old identity export").await;
     for (home, displaced_home) in [("first", "old"), ("second", "first")] {
@@ -55,7 +48,7 @@ async fn one_home_at_a_time_sends_and_each_reports_its_true_state() {
     assert_failure(&command.stdout(full_device).output().unwrap(), 7, "has taken effect");
     workspace.run("--home leaver channel invite unprinted").await;
 
-    copy_home(&workspace, "leaver", "leaver-copy");
+    workspace.copy_home("leaver", "leaver-copy");
     workspace.run("--home leaver withdraw").await;
     assert_eq!(wait_until_inactive(&workspace, "leaver-copy").await, "leaving");
 

@@ -71,14 +71,14 @@ impl Driver {
                 }
             };
             tokio::select! {
-                            _ = input_receiver.recv_many(&mut inputs, MAX_QUEUED_EVENTS) => {}
-                            () = driver.shared.wake.notified() => {}
-                            result = receive_request => match result {
-            Ok(received) => request = Some(received),
-            Err(error) => driver.replace_socket(&error),
-            },
-                            () = tokio::time::sleep(timeout) => {}
-                        }
+                _ = input_receiver.recv_many(&mut inputs, MAX_QUEUED_EVENTS) => {}
+                () = driver.shared.wake.notified() => {}
+                result = receive_request => match result {
+                    Ok(received) => request = Some(received),
+                    Err(error) => driver.replace_socket(&error),
+                },
+                () = tokio::time::sleep(timeout) => {}
+            }
         }
     }
 
@@ -104,7 +104,7 @@ impl Driver {
             state.core.handle_event(now, event);
         }
         while let Some(action) = state.core.poll_action() {
-            self.run_action(action, state.core.get_redial_policy());
+            self.run_action(state, now, action);
         }
         self.update_registry_task(state.core.get_registry_task());
         while self.tasks.try_join_next().is_some() {}
@@ -209,11 +209,12 @@ impl Driver {
         }
     }
 
-    fn run_action(&mut self, action: Action, redial_policy: RedialPolicy) {
+    fn run_action(&mut self, state: &mut State, now: Timestamp, action: Action) {
         let (environment, inputs) = (&self.shared.environment, &self.input_sender);
         match action {
             Action::Connect(connection_id, relay) => {
-                let task = run_connection(environment.clone(), connection_id, relay, redial_policy, inputs.clone());
+                let (environment, redial_policy) = (state.reload_environment(now), state.core.get_redial_policy());
+                let task = run_connection(environment, connection_id, relay, redial_policy, inputs.clone());
                 self.connections.insert(connection_id, (self.tasks.spawn(task), None));
             }
             Action::Send(connection_id, frame) => {

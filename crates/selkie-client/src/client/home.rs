@@ -2,8 +2,9 @@
 
 use std::fs::DirBuilder;
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use selkie_protocol::Network;
 
@@ -18,11 +19,13 @@ pub fn create_directory(home: &Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(home).map_err(|error| Error::from_io(home, error))
 }
 
-/// Copies a network file and its proving key into `home`, unless it belongs to another network.
-pub fn install_network(home: &Path, network_file: &Path) -> Result<()> {
+/// Copies a network file and its proving key into `home`, unless it belongs to another network. Returns the file that it
+/// has replaced.
+pub fn install_network(home: &Path, network_file: &Path) -> Result<Option<Network>> {
     let mut network = Network::load(network_file)?;
     let installed_file = home.join(NETWORK_FILE);
-    if installed_file.exists() && Network::load(&installed_file)?.id != network.id {
+    let previous = installed_file.exists().then(|| Network::load(&installed_file)).transpose()?;
+    if previous.as_ref().is_some_and(|previous| previous.id != network.id) {
         return Err(Error::WrongNetwork);
     }
     let key_file = network_file.with_file_name("").join(&network.file.proof.proving_key_file);
@@ -30,7 +33,38 @@ pub fn install_network(home: &Path, network_file: &Path) -> Result<()> {
     network.file.proof.proving_key_file = PROVING_KEY_FILE.into();
     create_directory(home)?;
     replace_file(&home.join(PROVING_KEY_FILE), &proving_key)?;
-    replace_file(&installed_file, network.to_toml().as_bytes())
+    replace_file(&installed_file, network.to_toml().as_bytes())?;
+    Ok(previous)
+}
+
+/// Detects that any process has replaced or edited a home's network file.
+pub struct NetworkFileWatcher {
+    path: PathBuf,
+    /// The inode and modification time at the last call.
+    version: Option<(u64, SystemTime)>,
+}
+
+impl NetworkFileWatcher {
+    pub fn new(path: PathBuf) -> Self {
+        Self { version: read_version(&path), path }
+    }
+
+    /// Returns the file if it has changed and is valid.
+    pub fn poll_change(&mut self) -> Option<Network> {
+        let version = read_version(&self.path);
+        if version == self.version {
+            return None;
+        }
+        let result = Network::load(&self.path);
+        let network = result.inspect_err(|error| tracing::warn!(%error, "cannot reload the network file")).ok()?;
+        self.version = version;
+        Some(network)
+    }
+}
+
+fn read_version(path: &Path) -> Option<(u64, SystemTime)> {
+    let metadata = path.metadata().ok()?;
+    Some((metadata.ino(), metadata.modified().ok()?))
 }
 
 /// Writes `path` atomically, with owner-only permissions.

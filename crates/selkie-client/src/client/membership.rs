@@ -212,9 +212,10 @@ impl Client {
 
     /// Connects by the next of `routes`, and stores the network time that the proxy reports.
     pub(super) async fn open_session(&self, downloads: &Downloads, routes: &RouteHistory) -> Result<(Session, Route)> {
+        let environment = self.reload_environment();
         let directory = self.shared.lock_state().core.directory().clone();
         let avoided_ids = routes.list_avoided_ids();
-        let mut session = Session::connect_among(self.environment(), &directory, downloads, &avoided_ids).await?;
+        let mut session = Session::connect_among(&environment, &directory, downloads, &avoided_ids).await?;
         let route = [session.proxy().id, session.pin_gateway(&avoided_ids)];
         routes.record_attempt(route);
         session.get_view().directory.replicas().check_unrevoked(directory.replicas().restore_time())?;
@@ -231,7 +232,7 @@ impl Client {
     }
 
     fn create_issuer_client(&self) -> Result<IssuerClient> {
-        let network = &self.environment().network;
+        let network = self.reload_environment().network;
         Ok(IssuerClient::new(&network.file.issuer.url, &network.file.issuer.public_key, &network.id.0)?)
     }
 }

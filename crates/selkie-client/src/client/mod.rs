@@ -19,7 +19,7 @@ use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
 use self::driver::Driver;
-use self::home::{DATABASE_FILE, NETWORK_FILE};
+use self::home::{DATABASE_FILE, NETWORK_FILE, NetworkFileWatcher};
 use self::ownership::{Ownership, Request};
 use crate::{
     ClientCore, Connectivity, Environment, Error, Invite, MessageUid, Quota, Result, SendState, Status, Store,
@@ -70,6 +70,20 @@ struct State {
     connectivity: Connectivity,
     lock_error: Option<Error>,
     dial_error: Option<Error>,
+    /// `None` if the application has supplied the environment.
+    network_file: Option<NetworkFileWatcher>,
+}
+
+impl State {
+    /// Returns the environment with the home's current network file. Call it before each dial.
+    fn reload_environment(&mut self, now: Timestamp) -> Environment {
+        let previous = self.core.environment().network.clone();
+        let changed = self.network_file.as_mut().and_then(NetworkFileWatcher::poll_change);
+        if let Some(network) = changed.filter(|network| network.id == previous.id) {
+            self.core.replace_network_file(now, &previous, Arc::new(network));
+        }
+        self.core.environment().clone()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,9 +106,16 @@ impl Shared {
 
 impl Client {
     /// Sets up `home` for the network that `network_file` describes, and opens it. Repeating the call is harmless.
+    ///
+    /// A corrected file of the same network replaces the old one, also for the clients that have `home` open.
     pub fn create(home: &Path, network_file: &Path) -> Result<Self> {
-        home::install_network(home, network_file)?;
-        Self::open(home)
+        let previous = home::install_network(home, network_file)?;
+        let client = Self::open(home)?;
+        if let Some(previous) = previous {
+            let network = client.environment().network.clone();
+            client.update_state(|state, now| state.core.replace_network_file(now, &previous, network));
+        }
+        Ok(client)
     }
 
     /// Opens a home directory that [`Self::create`] has set up.
@@ -107,7 +128,10 @@ impl Client {
         if !network_file.exists() {
             return Err(Error::NoHome(home.into()));
         }
-        Self::open_with(Some(home), Environment::load(&network_file)?)
+        let watcher = NetworkFileWatcher::new(network_file.clone());
+        let client = Self::open_with(Some(home), Environment::load(&network_file)?)?;
+        client.shared.lock_state().network_file = Some(watcher);
+        Ok(client)
     }
 
     /// Opens a client that keeps its state in `home`, or in memory, and takes everything else from `environment`.
@@ -129,6 +153,7 @@ impl Client {
             connectivity: Connectivity::default(),
             lock_error: None,
             dial_error: None,
+            network_file: None,
         });
         let shared =
             Arc::new(Shared { environment, ownership, state, wake: Notify::new(), changes: watch::Sender::new(()) });
@@ -137,7 +162,7 @@ impl Client {
         Ok(Self { _driver: Some(Arc::new(DriverGuard { shared: shared.clone(), _task: driver })), shared })
     }
 
-    /// The network and the injected parts, for example to open a [`Session`](crate::Session).
+    /// The network file as of the opening and the injected parts, for example to open a [`Session`](crate::Session).
     pub fn environment(&self) -> &Environment {
         &self.shared.environment
     }
@@ -291,6 +316,10 @@ impl Client {
             state.connectivity = Connectivity::default();
             state.core.handle_network_change(now);
         });
+    }
+
+    fn reload_environment(&self) -> Environment {
+        self.update_state(State::reload_environment)
     }
 
     fn read_store<T>(&self, read: impl FnOnce(&Store) -> Result<T>) -> Result<T> {

@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use selkie_protocol::{Directory, RelayInfo, Timestamp, wire};
+use selkie_protocol::{Directory, Network, RelayInfo, Timestamp, wire};
 use selkie_rln::Witness;
 
 use self::context::Context;
@@ -266,6 +266,21 @@ impl ClientCore {
             online.proxies.close_all(&mut self.context);
         }
         self.connectivity = Connectivity::default();
+    }
+
+    /// Takes `network` in place of `previous`, another file of the same network. If it adds a relay that the phone's
+    /// directory lacks, it is newer than that directory, whose relays may all have left.
+    pub(crate) fn replace_network_file(&mut self, now: Timestamp, previous: &Network, network: Arc<Network>) {
+        self.set_time(now);
+        let is_known = |relay_id| previous.genesis.get_relay(relay_id).or(self.directory.get_relay(relay_id)).is_some();
+        if !network.genesis.relays().all(|relay| is_known(relay.id)) {
+            self.go_offline();
+            self.directory = network.genesis.clone();
+            if let Err(error) = self.context.store.remove_cached(CacheKey::View) {
+                self.handle_failure(error);
+            }
+        }
+        self.context.environment.network = network;
     }
 
     /// Reads the store again, after another process has changed it.

@@ -10,7 +10,7 @@ use super::catch_up::get_readable_epochs;
 use crate::identity::derive_uid;
 use crate::store::Member;
 use crate::{
-    Error, Identity, Invite, Membership, Message, MessageUid, Quota, RegistryAnswer, Result, SendState, Status, Store,
+    Environment, Error, Identity, Invite, Membership, Message, MessageUid, Quota, RegistryAnswer, Result, SendState, Status, Store,
 };
 
 impl ClientCore {
@@ -151,6 +151,10 @@ impl ClientCore {
 
     pub(crate) fn store(&self) -> &Store {
         &self.context.store
+    }
+
+    pub(crate) fn environment(&self) -> &Environment {
+        &self.context.environment
     }
 
     pub(crate) fn directory(&self) -> &Arc<Directory> {
