@@ -1,5 +1,6 @@
 //! The async client on a real home directory, without a network.
 
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -108,4 +109,30 @@ async fn device_sleep_closes_no_connection() {
     client.prepare();
     let end = tokio::time::timeout(Duration::from_secs(1), pipe.read_to_end(&mut Vec::new())).await;
     assert!(end.is_err(), "the client has closed the connection");
+}
+
+#[tokio::test]
+async fn owner_that_caught_up_before_the_call_does_not_end_the_wait_of_another_process() {
+    let (home, client) = create_member();
+    let owner_lock = fs::OpenOptions::new().write(true).open(home.path().join("owner.lock")).unwrap();
+    let owner_socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let [port_low, port_high] = owner_socket.local_addr().unwrap().port().to_le_bytes();
+    let content = [&[u8::MAX, port_low, port_high][..], &[7; 16]].concat();
+    owner_lock.lock().unwrap();
+    let mut wait = std::pin::pin!(client.wait_until_caught_up());
+    for _ in 0..3 {
+        owner_lock.write_all_at(&content, 0).unwrap();
+        assert!(tokio::time::timeout(Duration::from_millis(60), &mut wait).await.is_err());
+    }
+    let answer_requests = async {
+        let mut datagram = [0; 64];
+        loop {
+            let (length, source) = owner_socket.recv_from(&mut datagram).await.unwrap();
+            owner_socket.send_to(&datagram[..length], source).await.unwrap();
+        }
+    };
+    tokio::select! {
+        result = wait => result.unwrap(),
+        _ = tokio::time::timeout(Duration::from_secs(60), answer_requests) => panic!("the answer was ignored"),
+    }
 }

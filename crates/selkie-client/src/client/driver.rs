@@ -65,7 +65,7 @@ impl Driver {
         loop {
             let timeout = driver.run_step(std::mem::take(&mut inputs), request.take());
             let receive_request = async {
-                match &driver.requests {
+                match &mut driver.requests {
                     Some(requests) => requests.receive_request().await,
                     None => pending().await,
                 }
@@ -109,11 +109,8 @@ impl Driver {
         self.update_registry_task(state.core.get_registry_task());
         while self.tasks.try_join_next().is_some() {}
         self.announce_changes(state);
-        // The follower has cleared `is_caught_up` in the lock file. It repeats `Connect`, in case `CatchUp` is lost.
-        if let (Some(Request::CatchUp | Request::Connect), Some(ownership)) = (request, &shared.ownership)
-            && state.role == Role::Owner
-        {
-            ownership.publish_connectivity(state.connectivity);
+        if let Some(requests) = self.requests.as_mut().filter(|_| state.connectivity.is_caught_up) {
+            requests.answer_waiters();
         }
         match state.role {
             Role::Follower => FOLLOWER_POLL_INTERVAL,

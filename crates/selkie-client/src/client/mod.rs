@@ -11,7 +11,6 @@ mod routes;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 use rand::RngExt;
 use selkie_protocol::Timestamp;
@@ -20,13 +19,10 @@ use tokio::task::JoinSet;
 
 use self::driver::Driver;
 use self::home::{DATABASE_FILE, NETWORK_FILE, NetworkFileWatcher};
-use self::ownership::{Ownership, Request};
+use self::ownership::{Ownership, REQUEST_INTERVAL, Request};
 use crate::{
     ClientCore, Connectivity, Environment, Error, Invite, MessageUid, Quota, Result, SendState, Status, Store,
 };
-
-/// A process that waits for the owner's connection repeats its request, because the owner can change.
-const CONNECT_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A phone: one identity, its channels, and a background task that sends and receives for them.
 ///
@@ -276,18 +272,19 @@ impl Client {
         self.wait_for_connectivity(|connectivity| connectivity.is_connected).await
     }
 
-    /// Waits until every channel is subscribed, and the inbox has every message that was accepted before the call, as
-    /// far as its stores answer. Each call reads the open epochs from the stores, so do not poll with it.
+    /// Waits until every channel is subscribed, and the inbox has every message that was accepted before the call. It keeps
+    /// waiting while too few stores answer to tell. Each call reads the open epochs from the stores, so do not poll with it.
     pub async fn wait_until_caught_up(&self) -> Result<()> {
         self.update_state(|state, now| {
             state.core.request_catch_up(now);
             state.connectivity.is_caught_up = false;
-            if let Some(ownership) = self.shared.ownership.as_ref().filter(|_| state.role != Role::Owner) {
-                ownership.publish_connectivity(Connectivity { is_caught_up: false, ..ownership.read_connectivity() });
-                ownership.send_request(Request::CatchUp);
-            }
         });
-        self.wait_for_connectivity(|connectivity| connectivity.is_caught_up).await
+        let own_catch_up = self.wait_for_connectivity(|connectivity| connectivity.is_caught_up);
+        let Some(ownership) = &self.shared.ownership else { return own_catch_up.await };
+        tokio::select! {
+            result = own_catch_up => result,
+            result = ownership.wait_for_catch_up(|| self.shared.lock_state().role != Role::Owner) => result,
+        }
     }
 
     /// Closes all connections and lets another process take over, until [`Self::resume`]. Sends still queue.
@@ -351,7 +348,7 @@ impl Client {
         self.update_core(Request::Connect, ClientCore::request_connection);
         loop {
             let wait = self.wait_for(|state| Ok(is_reached(state.connectivity).then_some(())));
-            match tokio::time::timeout(CONNECT_REQUEST_INTERVAL, wait).await {
+            match tokio::time::timeout(REQUEST_INTERVAL, wait).await {
                 Ok(result) => return result,
                 Err(_) if self.shared.lock_state().role == Role::Follower => {
                     self.update_core(Request::Connect, |_, _| ())

@@ -31,6 +31,7 @@ use rand::rngs::StdRng;
 use selkie_protocol::{Directory, Network, RelayInfo, Timestamp, wire};
 use selkie_rln::Witness;
 
+use self::catch_up::RequestProgress;
 use self::context::Context;
 use self::mailbox::Mailbox;
 use self::online::Online;
@@ -248,14 +249,14 @@ impl ClientCore {
         self.reload(now);
     }
 
-    /// Clears [`Connectivity::is_caught_up`] until the stores were asked for every message accepted before `now`.
+    /// Clears [`Connectivity::is_caught_up`] until the phone has every message accepted before `now`.
     ///
     /// A fanout's replay has no end marker, so this also reads the epochs that subscriptions serve.
     pub fn request_catch_up(&mut self, now: Timestamp) {
         self.set_time(now);
         (self.context.is_catch_up_requested, self.connectivity.is_caught_up) = (true, false);
         if let Some(online) = &mut self.online {
-            online.catch_up.is_serving_request = false;
+            online.catch_up.request_progress = RequestProgress::NotStarted;
         }
     }
 

@@ -1,5 +1,6 @@
 //! What the inbox holds when a catch-up request has been served.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selkie_client::Invite;
@@ -9,14 +10,19 @@ use crate::world::World;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-/// Does what `Client::wait_until_caught_up` does, and fails after `timeout`.
-fn wait_until_caught_up(world: &mut World, timeout: Duration) {
+/// Returns whether the phone has caught up within `timeout`.
+fn run_until_caught_up(world: &mut World, timeout: Duration) -> bool {
     let deadline = world.time + timeout;
-    world.core.request_catch_up(world.time);
-    while !world.core.get_connectivity().is_caught_up {
-        assert!(world.time < deadline, "not caught up after {timeout:?}");
+    while !world.core.get_connectivity().is_caught_up && world.time < deadline {
         world.run_for(Duration::from_millis(1));
     }
+    world.core.get_connectivity().is_caught_up
+}
+
+/// Does what `Client::wait_until_caught_up` does, and fails after `timeout`.
+fn wait_until_caught_up(world: &mut World, timeout: Duration) {
+    world.core.request_catch_up(world.time);
+    assert!(run_until_caught_up(world, timeout), "not caught up after {timeout:?}");
 }
 
 /// Returns a suspended phone that has missed one message of the current epoch, and that message's stores.
@@ -55,6 +61,28 @@ fn silent_store_delays_the_request_by_one_wave() {
         world.relays.paused.insert(stores.get_member(store_index).unwrap().id);
         wait_until_caught_up(&mut world, 2 * SECOND);
         assert_eq!(world.take_texts(), ["not pushed"], "store {store_index}");
+    }
+}
+
+#[test]
+fn request_stays_pending_until_a_store_of_every_write_quorum_has_answered() {
+    // With 80 s, the message's epoch is sealed.
+    for (offline_time, is_detected) in [(SECOND, false), (SECOND, true), (80 * SECOND, false), (80 * SECOND, true)] {
+        let (mut world, stores) = create_suspended_world(5);
+        world.run_for(offline_time);
+        let holders = BTreeSet::from_iter(stores[3..].iter().copied());
+        world.relays.hiding = world.relays.test.list_relay_ids().filter(|id| !holders.contains(id)).collect();
+        world.relays.is_completion_blocked = true;
+        *(if is_detected { &mut world.relays.dead } else { &mut world.relays.paused }) = holders;
+        world.core.resume(world.time);
+        world.core.request_catch_up(world.time);
+        assert!(!run_until_caught_up(&mut world, 30 * SECOND), "{offline_time:?}, is_detected = {is_detected}");
+        assert!(world.relays.reads.len() <= 60, "{} reads", world.relays.reads.len());
+
+        world.relays.dead.remove(&stores[3]);
+        world.relays.paused.remove(&stores[3]);
+        assert!(run_until_caught_up(&mut world, 45 * SECOND), "{offline_time:?}, is_detected = {is_detected}");
+        assert_eq!(world.take_texts(), ["missed"]);
     }
 }
 

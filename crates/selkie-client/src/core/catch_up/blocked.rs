@@ -38,6 +38,10 @@ impl BlockedHoles {
         self.holes.is_empty()
     }
 
+    pub fn clear(&mut self) {
+        self.holes.clear();
+    }
+
     pub fn add_holes(&mut self, context: &mut Context, holes: impl Iterator<Item = (Epoch, ChannelId)>) {
         let was_empty = self.is_empty();
         self.holes.extend(holes);

@@ -34,8 +34,18 @@ pub struct CatchUp {
     next_dispute_time: Timestamp,
     /// Whether every hole was asked for since the phone came online.
     pub has_finished_round: bool,
-    /// Whether the current rounds have started after the application's latest catch-up request.
-    pub is_serving_request: bool,
+    pub request_progress: RequestProgress,
+}
+
+/// How far the rounds have come with the application's latest catch-up request.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum RequestProgress {
+    #[default]
+    NotStarted,
+    /// The current rounds have started after the request, and enough stores have answered so far.
+    Serving,
+    /// Too few stores have answered, so the request waits for the next retry.
+    Failed,
 }
 
 /// Returns the epochs that are sealed and still retained.
@@ -59,14 +69,21 @@ impl CatchUp {
                 if self.blocked.take_release(context.now) {
                     self.retry_time = Some(context.now + context.draw_duration(RELEASE_DELAYS));
                 }
-                self.is_serving_request = context.is_catch_up_requested && !mailbox.is_stale;
-                let may_start = self.is_serving_request
+                let is_requested = context.is_catch_up_requested && !mailbox.is_stale;
+                let is_new_request = is_requested && self.request_progress == RequestProgress::NotStarted;
+                if is_new_request {
+                    self.blocked.clear();
+                }
+                let may_start = is_new_request
                     || (mailbox.has_new_holes && (!self.has_finished_round || context.try_failover()));
                 mailbox.has_new_holes &= !may_start;
                 if may_start || self.retry_time.is_some_and(|time| context.is_due(time)) {
                     let mut round = Round::new(context, mailbox, subscriber, &self.blocked, epochs.clone());
-                    if self.is_serving_request {
+                    if is_requested {
+                        round.is_requested = true;
                         round.add_live_epochs(context, mailbox, subscriber);
+                        self.request_progress =
+                            if self.blocked.is_empty() { RequestProgress::Serving } else { RequestProgress::Failed };
                     }
                     (self.round, self.retry_time) = (Some(round), None);
                 } else if let Some(&(epoch, _)) = mailbox.disputes.first()
@@ -82,7 +99,10 @@ impl CatchUp {
                 return;
             };
             self.blocked.add_holes(context, round.list_blocked_holes());
-            if round.has_open_holes() || !self.blocked.is_empty() {
+            if self.request_progress == RequestProgress::Serving && round.lacks_answers() {
+                self.request_progress = RequestProgress::Failed;
+            }
+            if round.has_open_holes() || !self.blocked.is_empty() || self.request_progress == RequestProgress::Failed {
                 self.failure_count += 1;
                 let delays = if context.is_idle() { IDLE_RETRY_DELAYS } else { RETRY_DELAYS };
                 self.retry_time = Some(context.get_retry_time(self.failure_count + 1, delays));
@@ -90,11 +110,12 @@ impl CatchUp {
             } else if self.retry_time.is_none() {
                 self.failure_count = 0;
             }
-            self.round = round
-                .remainder_end
-                .map(|end_epoch| Round::new(context, mailbox, subscriber, &self.blocked, epochs.start..end_epoch));
+            if let Some(end_epoch) = round.remainder_end {
+                let next = Round::new(context, mailbox, subscriber, &self.blocked, epochs.start..end_epoch);
+                self.round.insert(next).is_requested = round.is_requested;
+            }
             self.has_finished_round |= self.round.is_none() && !mailbox.has_new_holes;
-            context.is_catch_up_requested &= self.round.is_some() || !self.is_serving_request;
+            context.is_catch_up_requested &= self.round.is_some() || self.request_progress != RequestProgress::Serving;
         }
     }
 

@@ -56,6 +56,8 @@ pub struct Round {
     holes: Vec<Hole>,
     /// The holes before this epoch did not fit, and get the next round.
     pub remainder_end: Option<Epoch>,
+    /// Whether it serves a catch-up request of the application.
+    pub is_requested: bool,
     wave_count: u32,
     /// When the wave stops waiting for its open reads.
     wave_deadline: Timestamp,
@@ -112,9 +114,13 @@ impl Hole {
         }
     }
 
-    /// Returns how many further answers [`Quorum::Intersecting`] needs.
+    /// Returns the size of [`Quorum::Intersecting`].
+    fn get_intersecting_count(&self) -> usize {
+        self.custodian_count.saturating_sub(WRITE_QUORUM) + 1
+    }
+
     fn count_missing_answers(&self) -> usize {
-        (self.custodian_count.saturating_sub(WRITE_QUORUM) + 1).saturating_sub(self.answer_count)
+        self.get_intersecting_count().saturating_sub(self.answer_count)
     }
 
     /// Whether the phone has all that its side of a partition can supply.
@@ -203,6 +209,7 @@ impl Round {
         Self {
             holes,
             remainder_end: None,
+            is_requested: false,
             wave_count: 0,
             wave_deadline: now,
             queued: VecDeque::new(),
@@ -264,6 +271,11 @@ impl Round {
         self.holes.iter().any(|hole| !hole.is_closed)
     }
 
+    /// Whether the stores that have not answered for some hole can be the only ones with an accepted message.
+    pub fn lacks_answers(&self) -> bool {
+        self.holes.iter().any(|hole| !hole.is_closed && hole.count_missing_answers() > 0)
+    }
+
     pub fn list_blocked_holes(&self) -> impl Iterator<Item = (Epoch, ChannelId)> {
         self.holes.iter().filter(|hole| hole.is_blocked()).map(|hole| (hole.epoch, hole.channel_id))
     }
@@ -307,11 +319,14 @@ impl Round {
             let roster = view.directory.get_roster(hole.epoch);
             let quorum = roster.map_or(0, |roster| roster.get_stores(hole.prefix).completeness_quorum());
             let can_block = reachable_count < quorum && hole.quorum != Quorum::Intersecting;
-            hole.max_answer_count = can_block.then(|| reachable_count.min(COMPLETE_STORE_QUORUM));
-            if hole.is_blocked() {
+            hole.custodian_count = custodians.len();
+            let can_intersect = reachable_count >= hole.get_intersecting_count();
+            let answer_count =
+                if can_intersect && self.is_requested { hole.get_intersecting_count() } else { COMPLETE_STORE_QUORUM };
+            hole.max_answer_count = can_block.then(|| reachable_count.min(answer_count));
+            if hole.is_blocked() || (hole.quorum == Quorum::Intersecting && !can_intersect) {
                 continue;
             }
-            hole.custodian_count = custodians.len();
             let store_count = match (self.wave_count, hole.quorum) {
                 (2..=NARROW_WAVE_COUNT, Quorum::Intersecting) => hole.count_missing_answers(),
                 (..=NARROW_WAVE_COUNT, _) => 1,
