@@ -30,16 +30,31 @@ sed -i.bak '/^public interface ClientInterface {/r /dev/stdin' target/bindings/k
     /** Waits for the oldest unread message and marks it as read. Cancelling the call loses nothing. */
     @Throws(SelkieException::class)
     suspend fun receive(channel: String?): Message =
-        startReceive().use { call ->
-            try {
-                call.takeMessage(channel)
-            } catch (error: kotlinx.coroutines.CancellationException) {
-                withContext(kotlinx.coroutines.NonCancellable) { call.cancel() }
-                throw error
+        kotlin.coroutines.intrinsics.suspendCoroutineUninterceptedOrReturn { caller ->
+            val call = startReceive()
+            val takeMessage = suspend {
+                try {
+                    call.takeMessage(channel)
+                } catch (error: kotlinx.coroutines.CancellationException) {
+                    kotlinx.coroutines.withContext(kotlinx.coroutines.NonCancellable) { call.cancel() }
+                    throw error
+                }
             }
+            // `withTimeout` drops its block's result if the timeout expires before the block returns. `resumeWith` runs
+            // the caller until it returns or suspends, so a timeout that completes the job meanwhile puts the message back.
+            takeMessage.createCoroutineUnintercepted(kotlin.coroutines.Continuation(caller.context) { result ->
+                val thread = Thread.currentThread()
+                val handler = caller.context[kotlinx.coroutines.Job]?.invokeOnCompletion { cause ->
+                    val isTimeout = cause is kotlinx.coroutines.TimeoutCancellationException
+                    if (isTimeout && result.isSuccess && Thread.currentThread() === thread) call.markUnread()
+                }
+                call.use { caller.resumeWith(result) }
+                handler?.dispose()
+            }).resumeWith(Result.success(Unit))
+            kotlin.coroutines.intrinsics.COROUTINE_SUSPENDED
         }
 END
-sed -i.bak '/^package /r /dev/stdin' target/bindings/kotlin/selkie/selkie.kt <<<'import kotlinx.coroutines.withContext'
+sed -i.bak '/^package /r /dev/stdin' target/bindings/kotlin/selkie/selkie.kt <<<'import kotlin.coroutines.intrinsics.createCoroutineUnintercepted'
 cat >>target/bindings/swift/Selkie.swift <<'END'
 
 extension ClientProtocol {

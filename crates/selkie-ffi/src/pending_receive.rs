@@ -38,12 +38,12 @@ impl PendingReceive {
     }
 
     /// Marks the message as unread again, if `take_message` took one. It finishes even if it is cancelled itself.
-    pub async fn cancel(&self) -> Result<()> {
-        let (client, message) = (self.client.0.clone(), self.message.clone());
-        let task =
-            tokio::spawn(
-                async move { message.lock().await.take().map_or(Ok(()), |message| client.mark_unread(&message)) },
-            );
-        Ok(task.await.expect("the client does not panic")?)
+    pub async fn cancel(self: Arc<Self>) -> Result<()> {
+        tokio::task::spawn_blocking(move || self.mark_unread()).await.expect("the client does not panic")
+    }
+
+    /// The same on the caller's thread.
+    pub fn mark_unread(&self) -> Result<()> {
+        Ok(self.message.blocking_lock().take().map_or(Ok(()), |message| self.client.0.mark_unread(&message))?)
     }
 }

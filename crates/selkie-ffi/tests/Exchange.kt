@@ -1,6 +1,8 @@
 import kotlinx.coroutines.cancelAndJoin
+import kotlinx.coroutines.isActive
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
+import kotlinx.coroutines.withTimeoutOrNull
 import kotlinx.coroutines.yield
 import selkie.Client
 import selkie.Membership
@@ -24,6 +26,10 @@ fun main(arguments: Array<String>) =
         check(sender.waitUntilSettled(id) is SendState.Accepted)
         check(receiver.peek("friends").id.contentEquals(id))
 
+        // The timeout expires after `receive` has returned, so `withTimeoutOrNull` drops the result.
+        check(withTimeoutOrNull(500) { receiver.receive("friends").also { while (isActive) Thread.sleep(1) } } == null)
+        check(receiver.getStatus().unreadCount == 1uL) { "the timeout has lost a message" }
+
         // The call is cancelled after the library has taken the message, and before its coroutine can resume.
         var earlyMessage: Message? = null
         val job = launch { earlyMessage = receiver.receive("friends") }
@@ -32,6 +38,19 @@ fun main(arguments: Array<String>) =
         job.cancelAndJoin()
         val message = earlyMessage ?: receiver.receive("friends")
         check(message.id.contentEquals(id) && message.payload.decodeToString() == "grüß dich")
+
+        // A message that the block has handled before its next call stays read.
+        sender.send("friends", ByteArray(1))
+        receiver.peek("friends")
+        var handledCount = 0uL
+        withTimeoutOrNull(500) {
+            repeat(2) {
+                receiver.receive("friends")
+                handledCount++
+                while (isActive) Thread.sleep(1)
+            }
+        }
+        check(handledCount + receiver.getStatus().unreadCount == 1uL) { "the timeout has repeated a message" }
 
         val error = runCatching { sender.send("unknown", ByteArray(0)) }.exceptionOrNull()
         check(error is SelkieException.Invalid) { "expected SelkieException.Invalid, got $error" }
