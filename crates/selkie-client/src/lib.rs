@@ -34,6 +34,7 @@ mod progress;
 mod proof;
 mod redial;
 mod session;
+mod shared_ids;
 mod store;
 mod timing;
 mod tree;

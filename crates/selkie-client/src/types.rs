@@ -89,7 +89,7 @@ pub struct ExpiredPeriod {
 pub struct Quota {
     /// The current epoch, by network time.
     pub epoch: Epoch,
-    /// Messages per epoch.
+    /// Messages per epoch. It is halved for one lease after an exported identity was taken over.
     pub limit: u16,
     /// `limit`, less the ids that are used and those that pending messages will take.
     pub remaining: u16,
@@ -167,8 +167,8 @@ pub enum RegistryTask {
 pub enum RegistryAnswer {
     /// The checkpoint at `height` has the member at `leaf_index`.
     Located { leaf_index: u32, height: u64 },
-    /// The same, as the result of this home's request. `time` is the checkpoint's.
-    Relocated { leaf_index: u32, height: u64, time: Timestamp },
+    /// The same, as the result of this home's request. The other fields are the checkpoint's.
+    Relocated { leaf_index: u32, height: u64, time: Timestamp, lease_end_epoch: Epoch },
     /// The member has no leaf.
     Inactive(Membership),
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use selkie_protocol::wire::{self, registry_request, registry_response};
-use selkie_protocol::{Rejection, RejectionCode};
+use selkie_protocol::{Checkpoint, Rejection, RejectionCode};
 use selkie_voucher::Statement;
 use tokio::time::sleep;
 
@@ -153,7 +153,8 @@ impl Client {
         });
         let checkpoint = confirmation.await?.checkpoint;
         Ok(if is_relocated && vacated_leaf_index.is_some_and(|vacated| vacated != leaf_index) {
-            RegistryAnswer::Relocated { leaf_index, height: checkpoint.height, time: checkpoint.time }
+            let Checkpoint { height, time, lease_end_epoch, .. } = *checkpoint;
+            RegistryAnswer::Relocated { leaf_index, height, time, lease_end_epoch }
         } else {
             RegistryAnswer::Located { leaf_index, height: checkpoint.height }
         })

@@ -69,10 +69,12 @@ impl Client {
 
     /// Returns the identity and the channels as a secret code for [`Self::import_identity`].
     ///
-    /// This home keeps working until another imports the code, and then becomes [`Membership::Moved`].
+    /// This home keeps working until another imports the code, and then becomes [`Membership::Moved`]. From now on it
+    /// has half of the quota whenever it is cut off from the registry, and so could miss an import.
     pub fn export_identity(&self) -> Result<String> {
-        self.read_store(|store| {
+        self.update_store(|store| {
             let Member { identity, leaf_index, included_height, .. } = store.load_registered_member()?;
+            store.mark_exported()?;
             let channels = store.export_channels()?.into();
             Ok(Backup { network_id: self.environment().network.id.0, identity, leaf_index, included_height, channels }
                 .to_code())
@@ -80,6 +82,8 @@ impl Client {
     }
 
     /// Stores an exported identity, joins its channels, and starts to [take it over](Self::take_over).
+    ///
+    /// For one lease, an hour by default, half of the quota is left to the old home, which may be cut off.
     pub fn import_identity(&self, code: &str) -> Result<()> {
         let Backup { network_id, identity, leaf_index, included_height, channels } = Backup::from_code(code)?;
         if network_id != self.environment().network.id.0 {
@@ -88,6 +92,7 @@ impl Client {
         self.update_store(|store| {
             store.save_member(&Member { identity, membership: Membership::Active, leaf_index, included_height })?;
             store.invalidate_bindings()?;
+            store.mark_exported()?;
             store.request_takeover()?;
             channels.iter().try_for_each(|channel| store.import_channel(channel, self.shared.get_time()))
         })?;

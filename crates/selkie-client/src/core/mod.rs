@@ -351,6 +351,9 @@ impl ClientCore {
                 self.member = stored.zip(roots);
             }
         }
+        if let Some((_, roots)) = &mut self.member {
+            roots.first_exclusive_epoch = self.context.store.load_first_exclusive_epoch()?;
+        }
         self.mailbox.is_stale = true;
         if let Some(online) = &mut self.online {
             online.sender.drop_deleted_messages(&mut self.context, &mut online.proxies)?;

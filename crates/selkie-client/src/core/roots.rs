@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, reply};
-use selkie_protocol::{Directory, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Rejection, RequestKind, Timestamp};
+use selkie_protocol::{Checkpoint, Directory, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, MESSAGE_LIMIT, Rejection, RequestKind, Timestamp};
 use selkie_rln::TreeNode;
 
 use super::RequestId;
 use super::context::Context;
 use super::proxies::{Proxies, Reply, Schedule};
 use crate::error::reject_unexpected_reply;
+use crate::shared_ids::list_own_ids;
 use crate::store::{CacheKey, Member};
 use crate::tree::{BucketVersion, check_epoch_root, check_newest_root};
 use crate::{MemberPath, Result};
@@ -31,6 +32,8 @@ const MAX_HEDGED_REQUESTS: usize = 3;
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(2);
 /// After this many failures to fetch an epoch root, the epoch's proofs use the newest root.
 const MAX_EPOCH_ROOT_FAILURES: u32 = 4;
+/// How often a sender that lacks a recent checkpoint asks for one.
+const CONFIRMATION_VIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The epoch whose root is asked for, or `None` for the newest root.
 type Target = Option<Epoch>;
@@ -45,6 +48,10 @@ pub struct Roots {
     version: Option<BucketVersion>,
     /// The last path that held the member, and the network time up to which it counts as recent.
     latest: Option<(Arc<MemberPath>, Timestamp)>,
+    /// The newest checkpoint that is known to hold the member.
+    confirmation: Option<Arc<Checkpoint>>,
+    /// See [`Store::load_first_exclusive_epoch`](crate::Store::load_first_exclusive_epoch).
+    pub first_exclusive_epoch: Option<Epoch>,
     /// The period in which `latest` counts as the newest root.
     newest_period: Option<u64>,
     epoch_paths: BTreeMap<Epoch, Arc<MemberPath>>,
@@ -79,6 +86,8 @@ impl Roots {
             included_height: member.included_height,
             is_removed: false,
             latest: latest.map(|version| (version.path.clone(), version.path.checkpoint.time)),
+            confirmation: latest.map(|version| version.path.checkpoint.clone()),
+            first_exclusive_epoch: None,
             version,
             newest_period: context.store.load_cached(CacheKey::NewestRootPeriod)?,
             epoch_paths: BTreeMap::new(),
@@ -125,6 +134,28 @@ impl Roots {
         }
         let newest = self.latest.as_ref().filter(|_| self.newest_period == Some(get_period(context)));
         self.require(None, newest.map(|(path, _)| path.clone()))
+    }
+
+    /// Returns the ids of `epoch` that this home may bind, and fetches any checkpoint that would allow more.
+    pub fn require_ids(&mut self, context: &mut Context, proxies: &mut Proxies, head: &Arc<Checkpoint>, epoch: Epoch) -> Range<u16> {
+        if self.confirmation.as_ref().is_some_and(|held| held.root == head.root) {
+            self.record_confirmation(head);
+        }
+        let ids = list_own_ids(epoch, self.first_exclusive_epoch, self.confirmation.as_deref());
+        // Unless the registry is nearly idle, the root of the epoch's proofs is recent enough.
+        if ids.end < MESSAGE_LIMIT && self.require_message_path(context, epoch).is_some() {
+            match self.confirmation.as_ref().is_some_and(|held| held.height >= head.height) {
+                true => proxies.poll_view(context, CONFIRMATION_VIEW_INTERVAL),
+                false => _ = self.missing.get_or_insert(None),
+            }
+        }
+        ids
+    }
+
+    fn record_confirmation(&mut self, checkpoint: &Arc<Checkpoint>) {
+        if self.confirmation.as_ref().is_none_or(|held| held.height < checkpoint.height) {
+            self.confirmation = Some(checkpoint.clone());
+        }
     }
 
     /// Returns a path for an admission proof, or has one fetched.
@@ -266,6 +297,11 @@ impl Roots {
             self.included_height = Some(height);
         }
         self.failure_count = 0;
+        // A relay can lag behind the proxy, and `require_ids` then asks again.
+        if self.confirmation.as_ref().is_some_and(|held| held.height >= height) && self.first_exclusive_epoch.is_some() {
+            self.retry_time = context.now + HEDGE_MARGIN;
+        }
+        self.record_confirmation(&path.checkpoint);
         // Within such a period only the next epoch's root is fetched. It is as recent, and then serves instead.
         if target.is_none() {
             let period = self.newest_period.insert(get_period(context));

@@ -4,6 +4,7 @@ use selkie_protocol::{Epoch, MESSAGE_LIMIT, Timestamp};
 use selkie_rln::Signal;
 
 use super::Store;
+use crate::shared_ids::get_first_id;
 use crate::{MessageUid, Quota, Result};
 
 impl Store {
@@ -63,6 +64,7 @@ impl Store {
         let used_count = if self.is_usable_epoch(epoch)? { self.query_value(sql, [epoch.0])? } else { MESSAGE_LIMIT };
         let first_usable_epoch = Epoch(self.query_value("SELECT ifnull(first_usable_epoch, 0) FROM device", [])?);
         let resets_in = epoch.next().max(first_usable_epoch).start_time().duration_since(network_time);
-        Ok(Quota { epoch, limit: MESSAGE_LIMIT, remaining: MESSAGE_LIMIT.saturating_sub(used_count), resets_in })
+        let limit = MESSAGE_LIMIT - get_first_id(epoch, self.load_first_exclusive_epoch()?);
+        Ok(Quota { epoch, limit, remaining: limit.saturating_sub(used_count), resets_in })
     }
 }

@@ -3,10 +3,10 @@
 //! One home at a time sends for a member: the one that got the member's current leaf. An imported or copied home *takes
 //! over* by having the member relocated. Every sender fetches its leaf for each epoch, so the others then stop.
 
-use selkie_protocol::EPOCH_ROOT_AGE;
+use selkie_protocol::Epoch;
 
 use super::{CacheKey, Store};
-use crate::tree::MAX_CHECKPOINT_LAG;
+use crate::shared_ids::get_takeover_epoch;
 use crate::{Membership, RegistryAnswer, RegistryTask, Result};
 
 impl Store {
@@ -20,6 +20,17 @@ impl Store {
         let sql = "UPDATE device SET is_takeover_requested = TRUE
                    WHERE first_usable_epoch IS NULL AND NOT is_takeover_requested";
         Ok(self.execute(sql, [])? > 0)
+    }
+
+    /// Records that an identity code exists, with which another home can take over at any time.
+    pub(crate) fn mark_exported(&self) -> Result<()> {
+        self.execute("UPDATE device SET first_exclusive_epoch = 0 WHERE first_exclusive_epoch IS NULL", [])?;
+        Ok(())
+    }
+
+    /// Returns the first epoch in which no earlier home can send, or `None` if the identity was never exported.
+    pub(crate) fn load_first_exclusive_epoch(&self) -> Result<Option<Epoch>> {
+        Ok(self.query_value::<Option<u64>>("SELECT first_exclusive_epoch FROM device", [])?.map(Epoch))
     }
 
     /// Records that the tree no longer holds the member at `leaf_index`.
@@ -62,12 +73,12 @@ impl Store {
                 }
                 self.save_location(Membership::Active, leaf_index, height)
             }
-            RegistryAnswer::Relocated { leaf_index, height, time } => {
-                // The first epoch whose root every other home fetches after the relocation has reached its relays.
-                let first_epoch = (time + MAX_CHECKPOINT_LAG + EPOCH_ROOT_AGE).epoch().next();
+            RegistryAnswer::Relocated { leaf_index, height, time, lease_end_epoch } => {
+                // SQLite's `max` keeps a NULL.
                 self.execute(
-                    "UPDATE device SET first_usable_epoch = ?, is_takeover_requested = FALSE",
-                    [first_epoch.0],
+                    "UPDATE device SET first_usable_epoch = ?, is_takeover_requested = FALSE,
+                                       first_exclusive_epoch = max(first_exclusive_epoch, ?)",
+                    [get_takeover_epoch(time).0, lease_end_epoch.0],
                 )?;
                 self.remove_cached(CacheKey::NewestRootPeriod)?;
                 self.save_location(Membership::Active, leaf_index, height)

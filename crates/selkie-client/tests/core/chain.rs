@@ -19,6 +19,10 @@ pub struct Chain {
     pub has_prefix_collision: bool,
     /// The next tree answer pretends that the chain ends at this time.
     pub false_end_time: Cell<Option<Timestamp>>,
+    /// While set, the phone's side of a partition has no later checkpoint.
+    pub cut_time: Option<Timestamp>,
+    /// An idle registry cuts one checkpoint per epoch.
+    pub is_idle: bool,
     /// The member's leaf index, or the state that it has ended in.
     location: Result<u32, Membership>,
     checkpoints: Vec<(wire::Checkpoint, MerkleTree)>,
@@ -38,6 +42,8 @@ impl Chain {
         Self {
             has_prefix_collision: false,
             false_end_time: Cell::new(None),
+            cut_time: None,
+            is_idle: false,
             location: Ok(0),
             checkpoints: Vec::new(),
             tree: MerkleTree::from_leaves(&leaves).unwrap(),
@@ -64,7 +70,7 @@ impl Chain {
                 ..Default::default()
             };
             self.checkpoints.push((checkpoint, self.tree.clone()));
-            self.next_time = self.next_time + CHECKPOINT_INTERVAL;
+            self.next_time = if self.is_idle { self.next_time.epoch().end_time() } else { self.next_time + CHECKPOINT_INTERVAL };
         }
     }
 
@@ -88,11 +94,12 @@ impl Chain {
         let (leaf_index, leaf) = (LEAF_COUNT.max(old_index + 1), self.tree.get_leaf(old_index).unwrap());
         self.tree.apply_changes(&[(old_index, TreeNode::EMPTY_LEAF), (leaf_index, leaf)]).unwrap();
         self.location = Ok(leaf_index);
-        RegistryAnswer::Relocated { leaf_index, height: self.checkpoints.len() as u64 + 1, time: self.next_time }
+        let (height, time) = (self.checkpoints.len() as u64 + 1, self.next_time);
+        RegistryAnswer::Relocated { leaf_index, height, time, lease_end_epoch: Epoch(time.epoch().0 + LEASE_EPOCHS) }
     }
 
     pub fn sign_head(&self, test: &TestNetwork) -> wire::SignedCheckpoint {
-        test.sign_checkpoint(&self.checkpoints.last().unwrap().0)
+        test.sign_checkpoint(&self.list_checkpoints(self.cut_time).last().unwrap().0)
     }
 
     pub fn get_epoch_root(&self, epoch: Epoch) -> MerkleRoot {
@@ -106,9 +113,7 @@ impl Chain {
 
     pub fn answer_request(&self, test: &TestNetwork, request: &wire::GetTree) -> wire::Tree {
         let index = request.epoch.map_or(self.checkpoints.len() - 1, |epoch| self.find_epoch_index(Epoch(epoch)));
-        let end_time = self.false_end_time.take().unwrap_or(self.next_time);
-        let shown =
-            &self.checkpoints[..self.checkpoints.partition_point(|(checkpoint, _)| checkpoint.time_ms <= end_time.0)];
+        let shown = self.list_checkpoints(self.false_end_time.take().or(self.cut_time));
         let index = index.min(shown.len() - 1);
         let (checkpoint, tree) = &shown[index];
         let upper_path = tree.get_upper_path(request.bucket_index).unwrap().to_bytes();
@@ -135,6 +140,11 @@ impl Chain {
             answer.changes = changed.map(|(index, leaf)| wire::NodeChange::new(index, leaf.as_bytes())).collect();
         }
         answer
+    }
+
+    fn list_checkpoints(&self, end_time: Option<Timestamp>) -> &[(wire::Checkpoint, MerkleTree)] {
+        let end_time = end_time.unwrap_or(self.next_time);
+        &self.checkpoints[..self.checkpoints.partition_point(|(checkpoint, _)| checkpoint.time_ms <= end_time.0)]
     }
 
     fn find_epoch_index(&self, epoch: Epoch) -> usize {

@@ -12,7 +12,7 @@ use crate::world::{CHANNEL, World};
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
 
-struct FixedClock(Timestamp);
+pub struct FixedClock(pub Timestamp);
 
 impl Clock for FixedClock {
     fn get_time(&self) -> Timestamp {

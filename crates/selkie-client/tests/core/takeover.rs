@@ -59,6 +59,40 @@ fn connected_phone_stops_before_the_new_homes_first_epoch() {
 }
 
 #[test]
+fn exported_home_that_is_cut_off_from_the_registry_and_its_successor_use_different_ids() {
+    let mut world = World::connect(9, 1);
+    let (mut other_home, cut_time) = (world.import_into_new_home(), world.time);
+    world.swap_home(&mut other_home);
+    // The last epoch of the old home's lease, and the first after it.
+    for (epoch_offset, expected_counts) in [(2, [10, 10]), (59, [10, 10]), (60, [20, 0])] {
+        world.run_until((cut_time + epoch_offset * EPOCH_DURATION).epoch().start_time() + Duration::from_secs(1));
+        let counts = [Some(cut_time), None].map(|next_cut_time| {
+            let ids = world.send_many(20);
+            world.run_for(Duration::from_secs(20));
+            let accepted_count = world.list_accepted(&ids).len();
+            world.execute_sql("DELETE FROM outbox");
+            world.relays.chain.cut_time = next_cut_time;
+            world.swap_home(&mut other_home);
+            accepted_count
+        });
+        assert_eq!(counts, expected_counts, "epoch {epoch_offset}");
+    }
+}
+
+#[test]
+fn exported_home_keeps_its_whole_quota_while_it_reaches_the_registry() {
+    for is_idle in [false, true] {
+        let mut world = World::connect(9, 1);
+        world.relays.chain.is_idle = is_idle;
+        world.import_into_new_home();
+        world.run_for(2 * EPOCH_DURATION);
+        let ids = world.send_many(40);
+        world.run_for(EPOCH_DURATION);
+        assert_eq!(world.list_accepted(&ids).len(), 40, "is_idle = {is_idle}");
+    }
+}
+
+#[test]
 fn outdated_root_from_one_relay_hides_no_takeover() {
     for is_restarted in [false, true] {
         let mut world = World::connect(9, 1);

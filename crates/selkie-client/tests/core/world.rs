@@ -8,7 +8,7 @@ use prost::Message;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use selkie_client::{
-    Action, ClientCore, ConnectionId, Environment, Event, Identity, Invite, MessageUid, PreparedProof, ProofSource,
+    Action, Client, ClientCore, ConnectionId, Environment, Event, Identity, Invite, MessageUid, PreparedProof, ProofSource,
     RegistryTask, Result, SendState, Store,
 };
 use selkie_protocol::testing::TestNetwork;
@@ -18,6 +18,7 @@ use tempfile::TempDir;
 
 use crate::backend::{Backend, Input};
 use crate::chain::Chain;
+use crate::channels::FixedClock;
 use crate::cluster::Cluster;
 use crate::relays::Relays;
 use crate::slow_link::Link;
@@ -221,6 +222,18 @@ impl World {
         let copy = tempfile::tempdir().unwrap();
         self.execute_sql(&format!("VACUUM INTO '{}'", copy.path().join(DATABASE_FILE).display()));
         copy
+    }
+
+    /// Exports the identity, and returns a new home that has imported it.
+    pub fn import_into_new_home(&mut self) -> TempDir {
+        // The runtime is never polled, so the clients use no network.
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let (_guard, new_home) = (runtime.enter(), tempfile::tempdir().unwrap());
+        let environment = Environment { clock: Arc::new(FixedClock(self.time)), ..self.environment.clone() };
+        let [old, new] = [&self.home, &new_home].map(|home| Client::open_with(Some(home.path()), environment.clone()));
+        new.unwrap().import_identity(&old.unwrap().export_identity().unwrap()).unwrap();
+        self.core.reload(self.get_phone_time());
+        new_home
     }
 
     /// Stops the phone and starts the one in `home`, which then holds the stopped one.

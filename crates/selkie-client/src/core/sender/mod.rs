@@ -99,6 +99,7 @@ impl Sender {
         if !self.queue.is_empty() || !self.prepare_expiry_times.is_empty() {
             self.rotate_tables(context)?;
             let current = self.current.as_mut().expect("rotate_tables has loaded the table");
+            current.own_ids = roots.require_ids(context, proxies, &view.checkpoint, current.epoch);
             let (repeats, others): (Vec<_>, Vec<_>) =
                 self.queue.iter_mut().partition(|sending| sending.outgoing.has_receipt);
             let count_waiting =

@@ -1,5 +1,7 @@
 //! One epoch's 20 message ids: which are bound, which have a proof, and which suits a message best.
 
+use std::ops::Range;
+
 use rand::seq::SliceRandom;
 use selkie_protocol::{Epoch, MESSAGE_LIMIT};
 use selkie_rln::{ExternalNullifier, IdentitySecret, Nullifier, Signal};
@@ -15,6 +17,8 @@ pub struct SlotTable {
     external_nullifier: ExternalNullifier,
     /// In random order, which breaks every tie. Empty if the epoch is skipped after an import or restore.
     pub slots: Vec<Slot>,
+    /// The ids that no other home of the member can use.
+    pub own_ids: Range<u16>,
 }
 
 pub struct Slot {
@@ -53,7 +57,7 @@ impl SlotTable {
         };
         let mut slots: Vec<_> = (0..slot_count).map(create_slot).collect();
         slots.shuffle(&mut context.rng);
-        Ok(Self { epoch, external_nullifier, slots })
+        Ok(Self { epoch, external_nullifier, slots, own_ids: 0..0 })
     }
 
     pub fn count_unbound(&self) -> usize {
@@ -62,7 +66,8 @@ impl SlotTable {
 
     /// Returns the index of the unreserved slot that `rank` allows and puts first.
     pub fn choose_slot<K: Ord>(&self, rank: impl Fn(&Slot) -> Option<K>) -> Option<usize> {
-        let candidates = self.slots.iter().enumerate().filter(|(_, slot)| !slot.is_reserved);
+        let is_own = |slot: &Slot| slot.binding.is_some() || self.own_ids.contains(&slot.message_id);
+        let candidates = self.slots.iter().enumerate().filter(|(_, slot)| is_own(slot) && !slot.is_reserved);
         candidates.filter_map(|(index, slot)| Some((rank(slot)?, index))).min().map(|(_, index)| index)
     }
 
