@@ -25,7 +25,11 @@ pub fn get_first_id(epoch: Epoch, first_exclusive_epoch: Option<Epoch>) -> u16 {
 
 /// Returns the ids of `epoch` that no other home can use. `confirmation` is the newest checkpoint known to hold the
 /// member at this home's leaf.
-pub fn list_own_ids(epoch: Epoch, first_exclusive_epoch: Option<Epoch>, confirmation: Option<&Checkpoint>) -> Range<u16> {
+pub fn list_own_ids(
+    epoch: Epoch,
+    first_exclusive_epoch: Option<Epoch>,
+    confirmation: Option<&Checkpoint>,
+) -> Range<u16> {
     let end_id = match confirmation {
         _ if first_exclusive_epoch.is_none() => MESSAGE_LIMIT,
         Some(checkpoint) if epoch < get_takeover_epoch(checkpoint.time) => MESSAGE_LIMIT,

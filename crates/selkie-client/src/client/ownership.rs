@@ -134,7 +134,8 @@ impl Ownership {
     pub async fn wait_for_catch_up(&self, is_follower: impl Fn() -> bool) -> Result<()> {
         let id: [u8; 8] = rand::rng().random();
         let exchange = async {
-            let (socket, mut answer) = (tokio::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await?, Datagram::default());
+            let (socket, mut answer) =
+                (tokio::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await?, Datagram::default());
             while !answer.ends_with(&id) {
                 if let Some((target, datagram)) = self.build_datagram(Request::CatchUp, id)?.filter(|_| is_follower()) {
                     socket.send_to(&datagram, target).await?;

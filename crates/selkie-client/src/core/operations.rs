@@ -10,7 +10,8 @@ use super::catch_up::get_readable_epochs;
 use crate::identity::derive_uid;
 use crate::store::Member;
 use crate::{
-    Environment, Error, Identity, Invite, Membership, Message, MessageUid, Quota, RegistryAnswer, Result, SendState, Status, Store,
+    Environment, Error, Identity, Invite, Membership, Message, MessageUid, Quota, RegistryAnswer, Result, SendState,
+    Status, Store,
 };
 
 impl ClientCore {

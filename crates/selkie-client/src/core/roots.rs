@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, reply};
-use selkie_protocol::{Checkpoint, Directory, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, MESSAGE_LIMIT, Rejection, RequestKind, Timestamp};
+use selkie_protocol::{
+    Checkpoint, Directory, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, MESSAGE_LIMIT, Rejection, RequestKind, Timestamp,
+};
 use selkie_rln::TreeNode;
 
 use super::RequestId;
@@ -137,7 +139,13 @@ impl Roots {
     }
 
     /// Returns the ids of `epoch` that this home may bind, and fetches any checkpoint that would allow more.
-    pub fn require_ids(&mut self, context: &mut Context, proxies: &mut Proxies, head: &Arc<Checkpoint>, epoch: Epoch) -> Range<u16> {
+    pub fn require_ids(
+        &mut self,
+        context: &mut Context,
+        proxies: &mut Proxies,
+        head: &Arc<Checkpoint>,
+        epoch: Epoch,
+    ) -> Range<u16> {
         if self.confirmation.as_ref().is_some_and(|held| held.root == head.root) {
             self.record_confirmation(head);
         }
@@ -298,7 +306,8 @@ impl Roots {
         }
         self.failure_count = 0;
         // A relay can lag behind the proxy, and `require_ids` then asks again.
-        if self.confirmation.as_ref().is_some_and(|held| held.height >= height) && self.first_exclusive_epoch.is_some() {
+        if self.confirmation.as_ref().is_some_and(|held| held.height >= height) && self.first_exclusive_epoch.is_some()
+        {
             self.retry_time = context.now + HEDGE_MARGIN;
         }
         self.record_confirmation(&path.checkpoint);

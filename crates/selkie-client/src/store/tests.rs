@@ -59,7 +59,14 @@ fn copied_database_skips_every_epoch_that_the_original_may_use() {
         .save_member(&Member { identity, membership: Membership::Active, leaf_index: 0, included_height: None })
         .unwrap();
     let time = EPOCH.end_time() - Duration::from_secs(20);
-    store.record_registry_answer(RegistryAnswer::Relocated { leaf_index: 1, height: 2, time, lease_end_epoch: Epoch(EPOCH.0 + 60) }).unwrap();
+    store
+        .record_registry_answer(RegistryAnswer::Relocated {
+            leaf_index: 1,
+            height: 2,
+            time,
+            lease_end_epoch: Epoch(EPOCH.0 + 60),
+        })
+        .unwrap();
     assert_eq!([0, 1, 2].map(|offset| can_bind(Epoch(EPOCH.0 + offset))), [false, false, true]);
     assert_eq!(store.get_quota(TIME).unwrap().remaining, 0);
 }

@@ -70,7 +70,8 @@ impl Chain {
                 ..Default::default()
             };
             self.checkpoints.push((checkpoint, self.tree.clone()));
-            self.next_time = if self.is_idle { self.next_time.epoch().end_time() } else { self.next_time + CHECKPOINT_INTERVAL };
+            self.next_time =
+                if self.is_idle { self.next_time.epoch().end_time() } else { self.next_time + CHECKPOINT_INTERVAL };
         }
     }
 

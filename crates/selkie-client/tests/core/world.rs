@@ -8,8 +8,8 @@ use prost::Message;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use selkie_client::{
-    Action, Client, ClientCore, ConnectionId, Environment, Event, Identity, Invite, MessageUid, PreparedProof, ProofSource,
-    RegistryTask, Result, SendState, Store,
+    Action, Client, ClientCore, ConnectionId, Environment, Event, Identity, Invite, MessageUid, PreparedProof,
+    ProofSource, RegistryTask, Result, SendState, Store,
 };
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::{Envelope, Epoch, RelayId, Timestamp, wire};

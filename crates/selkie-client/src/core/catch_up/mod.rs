@@ -74,8 +74,8 @@ impl CatchUp {
                 if is_new_request {
                     self.blocked.clear();
                 }
-                let may_start = is_new_request
-                    || (mailbox.has_new_holes && (!self.has_finished_round || context.try_failover()));
+                let may_start =
+                    is_new_request || (mailbox.has_new_holes && (!self.has_finished_round || context.try_failover()));
                 mailbox.has_new_holes &= !may_start;
                 if may_start || self.retry_time.is_some_and(|time| context.is_due(time)) {
                     let mut round = Round::new(context, mailbox, subscriber, &self.blocked, epochs.clone());
