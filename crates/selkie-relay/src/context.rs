@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::{Network, RejectionCode, RelayId, RelayKeys, SignatureChecker, Timestamp, wire};
 
+use crate::flow::{Flow, Subject};
 use crate::peers::{Duty, Lateness, Peers};
 use crate::task::RoleCompletion;
 use crate::timers::{Timer, Timers};
@@ -54,6 +55,7 @@ pub(crate) struct Context {
     pub uptime: Duration,
     pub rng: ChaCha12Rng,
     pub peers: Peers,
+    pub flow: Flow,
     pub checker: Arc<SignatureChecker>,
     pub counters: Counters,
     pub actions: VecDeque<Action>,
@@ -81,6 +83,7 @@ impl Context {
             uptime: now.uptime,
             rng: ChaCha12Rng::from_seed(random_seed),
             peers: Peers::new(id, ChaCha12Rng::from_seed(selkie_protocol::hash_bytes(&random_seed))),
+            flow: Flow::new(),
             checker: Arc::default(),
             counters: Counters::default(),
             actions: VecDeque::new(),
@@ -96,6 +99,26 @@ impl Context {
     pub fn send(&mut self, relay_id: RelayId, body: Body) {
         let (deferred, _) = self.deferred.remove(&relay_id).unwrap_or_default();
         deferred.into_iter().chain([body]).for_each(|body| self.queue_frame(relay_id, body));
+    }
+
+    /// Like [`Self::send`], for a frame that can hold a payload or must follow one of the same `subject`.
+    pub fn send_payload(&mut self, relay_id: RelayId, subject: Subject, body: Body) {
+        if let Some(body) = self.queue_large_frame(relay_id, subject, body) {
+            self.send(relay_id, body);
+        }
+    }
+
+    /// Passes `body` to flow control, which needs the link's round trip, or returns it.
+    pub fn queue_large_frame(&mut self, relay_id: RelayId, subject: Subject, body: Body) -> Option<Body> {
+        if self.peers.get_min_round_trip(relay_id).is_none() {
+            return Some(body);
+        }
+        self.flow.queue_frame(self.uptime, relay_id, subject, body)
+    }
+
+    /// Whether a frame of `subject` is on its way here over a slow link.
+    pub fn is_in_transit(&self, subject: Subject) -> bool {
+        self.peers.are_links_slow() && self.flow.notices.is_announced(self.uptime, subject)
     }
 
     /// Sends a frame in the packet of the next one to the same relay, or after `max_delay`.

@@ -20,6 +20,10 @@ impl<K: Ord + Copy, T> FairQueue<K, T> {
         self.length
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.queues.values().flatten()
+    }
+
     /// Queues `item`. If that exceeds the capacity, returns the newest item of the longest queue, which the caller
     /// must refuse.
     #[must_use]

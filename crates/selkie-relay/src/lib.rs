@@ -9,6 +9,7 @@ mod coordinator;
 mod event;
 mod fair_queue;
 mod fanout;
+mod flow;
 #[cfg(any(test, feature = "testing"))]
 pub mod harness;
 mod key_file;

@@ -1,5 +1,7 @@
 //! Routes events to the roles.
 
+mod large_frames;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +17,7 @@ use crate::clock::{ChainHead, NetworkClock};
 use crate::context::Context;
 use crate::coordinator::{Coordinator, Priority};
 use crate::fanout::Fanout;
+use crate::flow::Subject;
 use crate::proxy::Proxy;
 use crate::role::Role;
 use crate::store::Store;
@@ -171,6 +174,7 @@ impl Relay {
             }
             Event::LinkDown(peer) => {
                 self.context.peers.handle_link_down(peer);
+                self.context.flow.handle_link_down(peer);
                 self.chain.handle_link_down(peer);
                 self.for_each_role(|role, context, chain| role.handle_link_down(context, chain, peer));
                 self.for_each_role(|role, context, chain| role.handle_unreachable(context, chain, peer));
@@ -207,6 +211,7 @@ impl Relay {
             }
             self.for_each_role(|role, context, chain| role.flush(context, chain));
             self.route_validator_events();
+            self.flush_large_frames();
             if self.context.loopback.is_empty() {
                 break;
             }
@@ -323,8 +328,12 @@ impl Relay {
                     context.trigger_timer(Timer::Clock);
                 }
             }
+            Body::Fragment(fragment) => log_refused_frame(self.handle_fragment(peer, &fragment)),
+            Body::Acknowledgement(acknowledgement) => self.handle_acknowledgement(peer, acknowledgement),
+            Body::DelayNotice(notice) => self.handle_delay_notice(peer, notice),
             Body::StreamOpen(open) => self.handle_request(peer, open),
             Body::StreamCancel(wire::StreamCancel { stream_id }) => {
+                context.flow.cancel_frames(peer, Subject::Stream(stream_id));
                 self.for_each_role(|role, context, _| {
                     role.handle_cancel(context, StreamKey { proxy: peer, stream_id })
                 });

@@ -9,6 +9,7 @@ use selkie_protocol::{EncodedReply, Rejection, RelayId, ReplySealer, RequestKind
 use selkie_transport::FrameLimits;
 
 use crate::context::Context;
+use crate::flow::Subject;
 
 /// Above the largest Publish. Only lists of tags, prefixes and ids make a request larger.
 pub(crate) const MAX_REGULAR_REQUEST_BYTES: usize = 68 << 10;
@@ -21,15 +22,23 @@ pub(crate) struct StreamKey {
 }
 
 impl StreamKey {
-    fn send(self, context: &mut Context, body: stream_reply::Body, is_from_registry: bool) {
-        let reply = wire::StreamReply { stream_id: self.stream_id, body: Some(body), is_from_registry };
-        context.send(self.proxy, Body::StreamReply(reply));
+    fn wrap_reply(self, body: stream_reply::Body, is_from_registry: bool) -> Body {
+        Body::StreamReply(wire::StreamReply { stream_id: self.stream_id, body: Some(body), is_from_registry })
+    }
+
+    fn send(self, context: &mut Context, body: stream_reply::Body) {
+        context.send_payload(self.proxy, Subject::Stream(self.stream_id), self.wrap_reply(body, false));
+    }
+
+    /// Tells the phone to keep waiting.
+    pub fn report_delay(self, context: &mut Context) {
+        context.flow.notices.report_delay(self.proxy, Subject::Stream(self.stream_id));
     }
 
     /// Ends the stream with a refusal that the proxy can read.
     fn refuse_openly(self, context: &mut Context, rejection: Rejection) {
         context.counters.count_rejection(rejection.code);
-        self.send(context, stream_reply::Body::Refusal(rejection.into()), false);
+        self.send(context, stream_reply::Body::Refusal(rejection.into()));
     }
 }
 
@@ -95,7 +104,7 @@ impl Responder {
     pub fn send_delivery(&mut self, context: &mut Context, delivery: &EncodedReply) {
         context.counters.deliveries += 1;
         let reply = wire::SealedReply { ciphertext: self.sealer.seal_encoded(delivery), ..Default::default() };
-        self.key.send(context, stream_reply::Body::Reply(reply), false);
+        self.key.send(context, stream_reply::Body::Reply(reply));
     }
 
     /// Sends the last reply.
@@ -118,8 +127,13 @@ impl Responder {
         context.counters.deliveries += u64::from(matches!(body, reply::Body::Delivery(_)));
         let is_deferrable = matches!(body, reply::Body::Subscribed(_) | reply::Body::EpochComplete(_));
         let is_from_registry = matches!(body, reply::Body::Registry(_));
+        // These are their streams' only replies, and a new member must not wait for them behind large messages.
+        let is_urgent = is_from_registry || matches!(body, reply::Body::Tree(_));
         let reply = wire::SealedReply { ciphertext: self.sealer.seal_reply(body), is_last, is_deferrable };
-        self.key.send(context, stream_reply::Body::Reply(reply), is_from_registry);
+        match stream_reply::Body::Reply(reply) {
+            body if is_urgent => context.send(self.key.proxy, self.key.wrap_reply(body, is_from_registry)),
+            body => self.key.send(context, body),
+        }
     }
 }
 

@@ -29,6 +29,8 @@ pub struct Cluster {
     harness: Harness<()>,
     disks: Vec<Arc<MemoryDisk>>,
     connections: BTreeMap<ConnectionId, ConnectionNumber>,
+    /// By sender and receiver.
+    partial_frames: BTreeMap<(usize, RelayId), Vec<u8>>,
     outputs: Vec<Output>,
     busy_start_time: Timestamp,
 }
@@ -45,6 +47,7 @@ impl Cluster {
             harness,
             disks,
             connections: BTreeMap::new(),
+            partial_frames: BTreeMap::new(),
             outputs: Vec::new(),
             busy_start_time: Timestamp(0),
         };
@@ -98,6 +101,18 @@ impl Model for Cluster {
 
     fn intercept_action(&mut self, relay: usize, action: Action) -> Option<Action> {
         let Action::Send(receiver, mut frame) = action else { return Some(action) };
+        // The test edits whole stream frames, so the receiver gets each fragment without its data, and then the frame.
+        if let Some(Body::Fragment(fragment)) = &mut frame.body {
+            let empty_fragment = wire::Fragment { sequence: fragment.sequence, ..Default::default() };
+            let wire::Fragment { data, is_first, is_last, .. } = std::mem::replace(fragment, empty_fragment);
+            self.perform_action(relay, Action::Send(receiver, frame));
+            let bytes = self.partial_frames.entry((relay, receiver)).or_default();
+            if is_first {
+                bytes.clear();
+            }
+            bytes.extend(data);
+            frame = is_last.then(|| prost::Message::decode(&bytes[..]).unwrap())?;
+        }
         let is_stream =
             |body: &mut _| matches!(body, Body::StreamOpen(_) | Body::StreamReply(_) | Body::StreamCancel(_));
         let Some(body) = frame.body.take_if(is_stream) else { return Some(Action::Send(receiver, frame)) };

@@ -1,6 +1,8 @@
 //! How long messages take while relays fail. `--nocapture` prints each second's p99, and `FAILOVER_SEED` draws other faults.
 
+mod bottlenecks;
 mod network;
+mod slow_links;
 
 use rand::seq::index::sample;
 use selkie_client::ClientCore;
@@ -10,6 +12,7 @@ use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_sim::relay::{Liar, TamperSettings};
 use selkie_sim::world::find_region;
 
+use crate::bottlenecks::Bottlenecks;
 use crate::network::{Misbehavior, Network, SECOND};
 
 const RELAY_COUNT: usize = 80;
@@ -18,8 +21,12 @@ const PHONE_COUNT: usize = 400;
 const RATE: u32 = 100;
 const MAX_P99_MS: u128 = 1500;
 
+fn get_seed() -> u64 {
+    std::env::var("FAILOVER_SEED").map_or(1, |seed| seed.parse().unwrap())
+}
+
 fn start_network() -> Network {
-    Network::start(RELAY_COUNT, PHONE_COUNT, std::env::var("FAILOVER_SEED").map_or(1, |seed| seed.parse().unwrap()))
+    Network::start(RELAY_COUNT, PHONE_COUNT, get_seed())
 }
 
 fn compute_p99(latencies: &[u128]) -> u128 {
@@ -190,7 +197,7 @@ fn backlog_uses_the_spare_capacity_beside_new_messages() {
 #[test]
 fn saturated_links_cause_no_storm_of_subscriptions() {
     let mut network = Network::start(24, PHONE_COUNT, 1);
-    (network.uplink_bytes_per_ms, network.subscription_count) = (Some(100), 0);
+    (network.bottlenecks, network.subscription_count) = (Bottlenecks::limit_uplinks(100), 0);
     network.start_traffic(0..PHONE_COUNT, 300, 20);
     network.advance_time(20 * SECOND);
     println!("{} subscriptions and {} deliveries overall", network.subscription_count, network.count_deliveries());

@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use prost::Message;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use selkie_client::{ClientCore, Environment, Identity, Invite, MessageUid, Store};
@@ -21,12 +20,14 @@ use selkie_sim::relay::{Liar, LieMode};
 use selkie_sim::world::{RegionIndex, apportion_regions, get_regions, plan_cells};
 use selkie_storage::{MemoryDisk, Storage};
 
+use crate::bottlenecks::Bottlenecks;
+
 pub const SECOND: Duration = Duration::from_secs(1);
 const FIRST_EPOCH: Epoch = Epoch(30_000_000);
 /// How long before a send the app calls `prepare`.
 const PREPARE_LEAD: Duration = SECOND;
 /// Each channel has this many subscribers.
-const CHANNEL_SIZE: usize = 4;
+pub const CHANNEL_SIZE: usize = 4;
 
 #[allow(clippy::large_enum_variant)]
 pub enum Timer {
@@ -71,10 +72,9 @@ pub struct Network {
     /// When each relay will have sent its queued packets.
     idle_times: Vec<Duration>,
     pub subscription_count: usize,
-    /// If set, all of a relay's frames to other relays pass one queue at this rate.
-    pub uplink_bytes_per_ms: Option<u32>,
-    /// When each relay's queue is empty.
-    uplink_idle_times: BTreeMap<Node, Duration>,
+    pub bottlenecks: Bottlenecks,
+    /// Messages take these lengths in turn.
+    pub payload_lengths: Vec<usize>,
     registry: Registry,
     disks: Vec<Arc<MemoryDisk>>,
     phones: Vec<Phone>,
@@ -101,7 +101,8 @@ impl Model for Network {
             Timer::Prepare(phone) => self.update_phone(phone, ClientCore::prepare),
             Timer::Send(phone) => {
                 let invite = self.invites[self.rng.random_range(0..self.invites.len())].clone();
-                let uid = self.update_phone(phone, |core, now| core.send_to(now, &invite, b"hello").unwrap());
+                let payload = vec![0; self.payload_lengths[self.messages.len() % self.payload_lengths.len()]];
+                let uid = self.update_phone(phone, |core, now| core.send_to(now, &invite, &payload).unwrap());
                 self.messages.insert(uid, (self.harness.now(), Vec::new()));
             }
         }
@@ -120,11 +121,7 @@ impl Model for Network {
             self.hedge_count += usize::from(forward.is_low_priority && !forward.is_retry);
             self.subscription_count += usize::from(forward.kind() == RequestKind::Subscribe);
         }
-        if let (Packet::Peer(frame), Some(rate)) = (&packet, self.uplink_bytes_per_ms) {
-            let (now, idle_time) = (self.harness.now(), self.uplink_idle_times.entry(route.sender).or_default());
-            *idle_time = now.max(*idle_time) + Duration::from_millis(frame.encoded_len() as u64) / rate;
-            return Some(*idle_time - now + delay);
-        }
+        delay += self.bottlenecks.queue_packet(self.harness.now(), route, packet);
         let (Node::Relay(relay), Node::Phone(_), Packet::Open) = (route.sender, route.receiver, &packet) else {
             return Some(delay);
         };
@@ -206,8 +203,8 @@ impl Network {
             withheld_count: 0,
             hedge_count: 0,
             subscription_count: 0,
-            uplink_bytes_per_ms: None,
-            uplink_idle_times: BTreeMap::new(),
+            bottlenecks: Bottlenecks::default(),
+            payload_lengths: vec![5],
             packet_duration: Duration::ZERO,
             busy_durations: vec![Duration::ZERO; relay_count],
             idle_times: vec![Duration::ZERO; relay_count],

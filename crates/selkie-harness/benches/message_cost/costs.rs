@@ -62,6 +62,7 @@ fn name_frame(frame: &wire::PeerFrame) -> &'static str {
             Some(validation_message::Body::Attestation(_)) => "proof attestation",
             _ => "other validation",
         },
+        Some(Body::Fragment(_) | Body::Acknowledgement(_) | Body::DelayNotice(_)) => "flow control",
         Some(Body::Write(_)) => "write",
         Some(Body::WriteResult(_)) => "receipts",
         Some(Body::Store(message)) => match message.body {

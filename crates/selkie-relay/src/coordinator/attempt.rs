@@ -11,9 +11,10 @@ use super::voting::Voting;
 use super::window::Priority;
 use super::writing::Writing;
 use crate::context::Context;
+use crate::flow::{MAX_TRANSFER_TIME, MIN_LARGE_BYTES};
 use crate::stream::Responder;
 
-pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How an attempt ends: with receipts, which are a quorum only in an `Accepted`, or without any.
 pub type Outcome = Result<reply::Body, Rejection>;
@@ -47,8 +48,14 @@ pub struct Attempt {
     pub phase: Phase,
     /// The validators that were asked, once receipts show that the certificate is valid.
     pub settled_voters: Vec<RelayId>,
+    pub start_time: Duration,
     roster: Arc<Roster>,
     deadline: Duration,
+}
+
+/// While links are slow, the votes, the write and one hedge each take longer.
+pub(crate) fn compute_attempt_timeout(context: &Context) -> Duration {
+    ATTEMPT_TIMEOUT + 3 * context.peers.get_timeout_slack()
 }
 
 /// The code says that the message may still be stored.
@@ -73,6 +80,7 @@ impl Attempt {
             rate_share,
             phase: Phase::Verifying,
             settled_voters: Vec::new(),
+            start_time: context.uptime,
             roster,
             deadline,
         }
@@ -80,6 +88,24 @@ impl Attempt {
 
     pub fn is_verifying(&self) -> bool {
         matches!(self.phase, Phase::Verifying)
+    }
+
+    /// The payload's size if its frames are large, and otherwise 0.
+    pub fn count_large_bytes(&self) -> usize {
+        Some(self.envelope.payload().len()).filter(|&byte_count| byte_count >= MIN_LARGE_BYTES).unwrap_or(0)
+    }
+
+    /// Keeps waiting for a copy that is queued on its way to `store` or from there, and tells the phone.
+    pub fn handle_delay(&mut self, context: &mut Context, store: RelayId) {
+        if self.count_large_bytes() > 0
+            && context.uptime < self.start_time + MAX_TRANSFER_TIME
+            && let Phase::Writing { writing, .. } = &mut self.phase
+            && writing.is_awaiting(store)
+        {
+            writing.postpone_hedge(context.uptime);
+            self.deadline = context.uptime + compute_attempt_timeout(context);
+            self.responders.iter().for_each(|responder| responder.key.report_delay(context));
+        }
     }
 
     /// The uptime at which [`Self::advance`] has something to do without an event.
@@ -170,6 +196,9 @@ impl Attempt {
 
     /// Sends whatever is due, and returns the outcome once there is one. A hedge waits for a round trip plus `hedge_slack`.
     pub fn advance(&mut self, context: &mut Context, hedge_slack: Duration) -> Option<Outcome> {
+        let slack = context.peers.get_timeout_slack();
+        self.deadline = self.deadline.max(self.start_time + compute_attempt_timeout(context));
+        let hedge_slack = hedge_slack + slack;
         let write_slack = hedge_slack + self.envelope.estimate_transfer_time();
         if let Phase::Voting { voting, .. } = &self.phase
             && let Some(certificate) = voting.votes.build_certificate()
@@ -178,8 +207,10 @@ impl Attempt {
             voting.record_late_validators(context, hedge_slack);
             stores.sort_by_key(|&store| voting.is_awaiting(store));
             let message = wire::CertifiedEnvelope::new(&self.envelope, certificate);
-            self.phase =
-                Phase::Writing { voting, writing: Writing::start(context, message, stores, write_slack).into() };
+            self.phase = Phase::Writing {
+                voting,
+                writing: Writing::start(context, self.envelope.id(), message, stores, write_slack).into(),
+            };
         }
         let is_overdue = context.uptime >= self.deadline;
         let outcome = match &mut self.phase {

@@ -1,6 +1,7 @@
 //! The coordinator: takes a phone's message, collects votes and receipts, and answers the phone.
 
 mod attempt;
+mod byte_window;
 mod store_order;
 mod tag_limiter;
 mod voting;
@@ -13,17 +14,20 @@ use std::time::Duration;
 use selkie_protocol::wire::reply;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{
-    Ballot, Envelope, Epoch, MembershipProof, MessageId, Rejection, RejectionCode, RelayId, require_field, wire,
+    Ballot, Envelope, Epoch, MembershipProof, MessageId, Rejection, RejectionCode, RelayId, WRITE_QUORUM,
+    require_field, wire,
 };
 
-pub(crate) use self::attempt::{ATTEMPT_TIMEOUT, reject_timeout};
 use self::attempt::{Attempt, Outcome};
+pub(crate) use self::attempt::{compute_attempt_timeout, reject_timeout};
+use self::byte_window::ByteWindow;
 use self::tag_limiter::TagLimiter;
 pub(crate) use self::window::Priority;
 use self::window::Windows;
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::fair_queue::FairQueue;
+use crate::flow::MIN_LARGE_BYTES;
 use crate::role::Role;
 use crate::stream::{Responder, SealedRequest};
 use crate::timers::Timer;
@@ -32,6 +36,9 @@ use crate::validator::{ValidProof, VoteRequest};
 const MAX_QUEUED_REQUESTS: usize = 1024;
 /// A request that has waited this long is refused unopened.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// While links are slow, a large request waits this long instead, because a refusal costs them its bytes once more.
+const MAX_LARGE_QUEUE_DELAY: Duration = Duration::from_secs(20);
+const MAX_QUEUED_LARGE_REQUESTS: usize = 128;
 const MAX_ATTEMPT_PAYLOAD_BYTES: usize = 24 << 20;
 const MAX_RESPONDERS_PER_ATTEMPT: usize = 4;
 const NOTICE_INTERVAL: Duration = Duration::from_millis(200);
@@ -39,11 +46,14 @@ const NOTICE_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) struct Coordinator {
     /// One for each [`Priority`].
     queues: [FairQueue<RelayId, SealedRequest>; Priority::COUNT],
+    /// The large requests that have arrived while links were slow.
+    large_queue: FairQueue<RelayId, (SealedRequest, Priority)>,
     attempts: HashMap<MessageId, Box<Attempt>>,
     /// The [`Attempt::get_timeout`] of each attempt.
     timeouts: BTreeSet<(Duration, MessageId)>,
     attempt_payload_bytes: usize,
     windows: Windows,
+    byte_window: ByteWindow,
     tag_limiter: TagLimiter,
     /// Certified nullifiers to report to each voter.
     notices: BTreeMap<(RelayId, Epoch), Vec<u8>>,
@@ -58,10 +68,12 @@ impl Coordinator {
     pub fn new() -> Self {
         Self {
             queues: std::array::from_fn(|_| FairQueue::new(MAX_QUEUED_REQUESTS)),
+            large_queue: FairQueue::new(MAX_QUEUED_LARGE_REQUESTS),
             attempts: HashMap::new(),
             timeouts: BTreeSet::new(),
             attempt_payload_bytes: 0,
             windows: Windows::new(),
+            byte_window: ByteWindow::new(),
             tag_limiter: TagLimiter::default(),
             notices: BTreeMap::new(),
             notice_time: Duration::ZERO,
@@ -70,7 +82,12 @@ impl Coordinator {
 
     pub fn handle_request(&mut self, context: &mut Context, request: SealedRequest, priority: Priority) {
         context.set_timer(Timer::Coordinator, request.arrival_time + MAX_QUEUE_DELAY);
-        if let Some(shed) = self.queues[priority as usize].push(request.key.proxy, request) {
+        let shed = if request.sealed.len() >= MIN_LARGE_BYTES && context.peers.are_links_slow() {
+            self.large_queue.push(request.key.proxy, (request, priority)).map(|(request, _)| request)
+        } else {
+            self.queues[priority as usize].push(request.key.proxy, request)
+        };
+        if let Some(shed) = shed {
             shed.refuse(context, reject_overload());
         }
     }
@@ -103,6 +120,9 @@ impl Coordinator {
     /// [`MAX_QUEUE_DELAY`], and every accepted message would take that much longer.
     fn pop_request(&mut self) -> Option<(SealedRequest, Priority)> {
         let has_memory = self.attempt_payload_bytes < MAX_ATTEMPT_PAYLOAD_BYTES;
+        if has_memory && self.byte_window.has_room() && self.large_queue.len() > 0 {
+            return self.large_queue.pop();
+        }
         let mut open_classes =
             Priority::ALL.into_iter().filter(|&priority| has_memory && self.windows.has_room(priority));
         open_classes.find_map(|priority| Some((self.queues[priority as usize].pop_newest()?, priority)))
@@ -128,6 +148,7 @@ impl Coordinator {
         }
         attempt.responders.push(responder);
         self.windows.add_attempt(attempt.priority);
+        self.byte_window.add_attempt(attempt.count_large_bytes());
         self.attempt_payload_bytes += attempt.envelope.payload().len();
         self.timeouts.insert((attempt.get_timeout(), message_id));
         self.attempts.insert(message_id, Box::new(attempt));
@@ -176,6 +197,10 @@ impl Coordinator {
         Ok(())
     }
 
+    pub fn handle_delay(&mut self, context: &mut Context, store: RelayId, message_id: MessageId) {
+        self.update_attempt(context, message_id, |context, attempt| attempt.handle_delay(context, store));
+    }
+
     fn update_attempt(
         &mut self,
         context: &mut Context,
@@ -200,6 +225,7 @@ impl Coordinator {
     fn finish_attempt(&mut self, context: &mut Context, message_id: MessageId, outcome: Outcome) {
         let Some(attempt) = self.attempts.remove(&message_id) else { return };
         self.windows.remove_attempt(attempt.priority);
+        self.byte_window.remove_attempt(attempt.count_large_bytes(), context.uptime - attempt.start_time);
         self.attempt_payload_bytes -= attempt.envelope.payload().len();
         let Ballot { epoch, nullifier, .. } = *attempt.envelope.ballot();
         for voter in attempt.settled_voters {
@@ -232,6 +258,10 @@ fn plan_attempt(
     }
     let roster = chain.get_roster(envelope.epoch())?.clone();
     let rate_share = crate::store::check_room(context, &roster, &envelope)?;
+    let stores = roster.get_stores(envelope.tag().prefix());
+    if stores.ids().filter(|&store| context.peers.is_backlogged(store)).count() > stores.size() - WRITE_QUORUM {
+        return Err(Rejection::new(RejectionCode::Overloaded, "the links to the stores have a backlog"));
+    }
     Ok((Attempt::new(context, roster, envelope, priority, rate_share), proof))
 }
 
@@ -246,6 +276,12 @@ impl Role for Coordinator {
                 request.refuse(context, reject_overload());
             }
         }
+        for (request, _) in
+            self.large_queue.take_expired(|(request, _)| uptime > request.arrival_time + MAX_LARGE_QUEUE_DELAY)
+        {
+            request.refuse(context, reject_overload());
+        }
+        self.large_queue.iter().for_each(|(request, _)| request.key.report_delay(context));
         if !self.notices.is_empty() && context.is_due(self.notice_time) {
             self.notice_time = uptime + NOTICE_INTERVAL;
             for ((voter, epoch), nullifiers) in std::mem::take(&mut self.notices) {
@@ -258,6 +294,7 @@ impl Role for Coordinator {
 
     fn handle_link_down(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {
         self.queues.iter_mut().for_each(|queue| queue.remove_source(peer));
+        self.large_queue.remove_source(peer);
         let rejection = Rejection::new(RejectionCode::Unreachable, "the link is down");
         self.update_attempts(context, |context, attempt| {
             _ = attempt.handle_answer(context, peer, Err(rejection.clone()))

@@ -17,6 +17,8 @@ const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(15);
 const MAX_UNLOADED_ATTEMPTS: usize = 64;
 /// For each further attempt here, a store that is a coordinator counts as this much farther away.
 const DISTANCE_PER_ATTEMPT: Duration = Duration::from_micros(700);
+/// A store counts as this much farther away for each large frame that it reports as delayed.
+const DISTANCE_PER_DELAYED_FRAME: Duration = Duration::from_millis(500);
 
 /// The stores of `prefix` that say they write: the entry store, the attester, and then their replacements.
 /// `attempt_count` is the number of attempts that this relay has under way.
@@ -27,7 +29,9 @@ pub fn order_stores(context: &mut Context, roster: &Roster, prefix: TagPrefix, a
     let mut stores: Vec<_> = roster.get_stores(prefix).ids().filter(is_storing).collect();
     stores.sort_by_cached_key(|&id| {
         let load_distance = (ROUND_TRIP_TOLERANCE + penalty) * u32::from(roster.is_coordinator(id));
-        peers.get_round_trip(id) + load_distance + ROUND_TRIP_TOLERANCE.mul_f32(context.rng.random())
+        let backlog_distance = peers.get_standing_delay(id)
+            + DISTANCE_PER_DELAYED_FRAME * context.flow.notices.count_announced(context.uptime, id) as u32;
+        peers.get_round_trip(id) + load_distance + backlog_distance + ROUND_TRIP_TOLERANCE.mul_f32(context.rng.random())
     });
     stores.sort_by_key(|&id| context.is_demoted(id, Duty::EntryStore));
     // No delivery waits for the attester.

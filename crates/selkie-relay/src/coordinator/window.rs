@@ -6,6 +6,7 @@
 //! how much later votes arrive than they can. `journal/overload.md` has the measurements.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use selkie_protocol::{RelayId, wire};
@@ -17,6 +18,13 @@ const IDLE_ATTEMPTS: f64 = 128.0;
 const CONGESTED_MARGIN_SHARE: f64 = 0.125;
 /// The most that one vote changes a window. With five votes for each attempt, that is half of it in a round trip.
 const GAIN: f64 = 0.1;
+/// While most votes are late, no liar has caused it, and a vote that is very late weighs up to this many times as much.
+const MAX_LATE_VOTE_WEIGHT: f64 = 10.0;
+/// On a slow link even the smallest windows build a queue. They shrink further where votes queue for this long, which is
+/// longer than large frames make them.
+const MIN_SIZE_TARGET_DELAY: Duration = Duration::from_millis(500);
+/// That leaves one attempt of each class.
+const MIN_SIZE_FACTORS: RangeInclusive<f64> = 0.125..=1.0;
 /// A validator's fastest vote is remembered for one to two of these periods, so that a slower route stops counting as
 /// a queue.
 const BASELINE_PERIOD: Duration = Duration::from_secs(30);
@@ -76,6 +84,8 @@ impl From<&wire::StreamOpen> for Priority {
 pub struct Windows {
     sizes: [f64; Priority::COUNT],
     attempt_counts: [u32; Priority::COUNT],
+    /// Scales [`Priority::get_min_size`].
+    min_size_factor: f64,
     /// Each validator's shortest latency, in the current and the previous period.
     min_latencies: [BTreeMap<RelayId, Duration>; 2],
     period_end_time: Duration,
@@ -91,6 +101,7 @@ impl Windows {
         Self {
             sizes: [IDLE_ATTEMPTS; Priority::COUNT],
             attempt_counts,
+            min_size_factor: 1.0,
             min_latencies,
             period_end_time,
             late_share: 0.0,
@@ -135,9 +146,15 @@ impl Windows {
         // A vote on a slow disk waits for the running fsync before its own, whatever the load.
         let (delay, tolerance) = (latency - baseline, baseline.saturating_sub(round_trip));
         self.late_share += (f64::from(delay > CONGESTION_DELAY + tolerance) - self.late_share) * SMOOTHING_FACTOR;
+        let max_weight = if self.are_votes_late() { MAX_LATE_VOTE_WEIGHT } else { 1.0 };
+        let compute_step =
+            |target: Duration| GAIN * (1.0 - delay.div_duration_f64(target + tolerance)).max(-max_weight);
+        let (min_factor, max_factor) = MIN_SIZE_FACTORS.into_inner();
+        let factor_step = compute_step(MIN_SIZE_TARGET_DELAY).max(-GAIN) * min_factor;
+        self.min_size_factor = (self.min_size_factor + factor_step).clamp(min_factor, max_factor);
         for (size, priority) in self.sizes.iter_mut().zip(Priority::ALL) {
-            let headroom = (1.0 - delay.div_duration_f64(priority.get_target_delay() + tolerance)).max(-1.0);
-            *size = (*size + GAIN * headroom).max(priority.get_min_size());
+            *size =
+                (*size + compute_step(priority.get_target_delay())).max(priority.get_min_size() * self.min_size_factor);
         }
     }
 

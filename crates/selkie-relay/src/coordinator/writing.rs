@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use selkie_protocol::wire::peer_frame::Body;
-use selkie_protocol::{RelayId, WRITE_QUORUM, wire};
+use selkie_protocol::{DELAY_NOTICE_VALIDITY, MessageId, RelayId, WRITE_QUORUM, wire};
 
 use super::attempt::{Outcome, reject_timeout};
 use crate::context::Context;
+use crate::flow::Subject;
 use crate::pacer::WRITE_SLOT;
 use crate::peers::Duty;
 use crate::store::REPLICATION_DEFERRAL;
@@ -15,6 +16,7 @@ use crate::store::REPLICATION_DEFERRAL;
 const MAX_REFUSALS: usize = 2;
 
 pub struct Writing {
+    message_id: MessageId,
     message: wire::CertifiedEnvelope,
     /// In the order in which they become the entry store.
     stores: Vec<RelayId>,
@@ -27,23 +29,28 @@ pub struct Writing {
 impl Writing {
     pub fn start(
         context: &mut Context,
+        message_id: MessageId,
         message: wire::CertifiedEnvelope,
         stores: Vec<RelayId>,
         hedge_slack: Duration,
     ) -> Self {
         let attester = stores.get(1).copied();
-        let mut writing = Self { message, stores, entry_count: 0, refusing_stores: Vec::new(), hedge_time: None };
+        let mut writing =
+            Self { message_id, message, stores, entry_count: 0, refusing_stores: Vec::new(), hedge_time: None };
         writing.send_write(context, attester, hedge_slack);
         writing
     }
 
     fn send_write(&mut self, context: &mut Context, attester: Option<RelayId>, hedge_slack: Duration) {
         let Some(&entry_store) = self.stores.get(self.entry_count) else { return };
+        if context.peers.are_links_slow() || self.entry_count > 0 {
+            self.stores[..=self.entry_count].iter().for_each(|&store| context.peers.probe_link(store));
+        }
         self.entry_count += 1;
         let message = Some(self.message.clone());
         let write = wire::Write { message, entry_store: entry_store.0, attester: attester.map(|id| id.0) };
         for store in [entry_store].into_iter().chain(attester) {
-            context.send(store, Body::Write(write.clone()));
+            context.send_payload(store, Subject::Write(self.message_id), Body::Write(write.clone()));
         }
         // A store is at most its own distance farther from the others than this relay is.
         let max_round_trip = self.stores.iter().map(|&store| context.peers.get_round_trip(store)).max();
@@ -70,17 +77,23 @@ impl Writing {
         }
     }
 
+    /// Gives the entry store the time that a notice asks for.
+    pub fn postpone_hedge(&mut self, uptime: Duration) {
+        self.hedge_time = self.hedge_time.max(Some(uptime + DELAY_NOTICE_VALIDITY));
+    }
+
     pub fn record_refusal(&mut self, store: RelayId) {
         self.refusing_stores.push(store);
     }
 
     /// Tries the next store if the last has refused, is unreachable or is late. Then every store checks for itself.
+    /// A store behind a backlog would be no faster.
     pub fn advance(&mut self, context: &mut Context, hedge_slack: Duration) -> Option<Outcome> {
         if self.refusing_stores.len() >= MAX_REFUSALS.min(self.stores.len()) {
             return Some(Err(reject_timeout()));
         }
         let mut is_late = self.hedge_time.take_if(|time| *time <= context.uptime).is_some();
-        while self.entry_count < self.stores.len() {
+        while self.stores.get(self.entry_count).is_some_and(|&store| !context.peers.is_backlogged(store)) {
             let last_store = self.stores[self.entry_count - 1];
             if !std::mem::take(&mut is_late) && self.is_awaiting(last_store) && context.peers.is_reachable(last_store) {
                 break;

@@ -229,7 +229,7 @@ impl Role for Fanout {
             let start_time = context.uptime + LISTING_SPREAD.mul_f64(context.rng.random());
             self.get_source(store).add_listing(epoch, prefixes, start_time);
         }
-        self.fetches.remove_expired(context.uptime);
+        self.fetches.remove_expired(context);
         self.sources.retain(|_, source| {
             source.advance(context, &mut self.epochs, &mut self.fetches);
             !source.is_idle()

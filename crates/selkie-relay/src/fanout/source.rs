@@ -15,6 +15,7 @@ use selkie_protocol::{Epoch, MessageId, RelayId, TagPrefix, TokenBucket, is_pref
 use super::backlog::{Backlog, FETCH_RATE};
 use super::epochs::Epochs;
 use crate::context::Context;
+use crate::flow::Subject;
 use crate::store::{Entry, MAX_LIST_PREFIXES, MAX_PAGE_ENTRIES, ShortDigest, send_to_store};
 use crate::timers::Timer;
 
@@ -31,16 +32,29 @@ const BACKLOG_FETCH_ENTRIES: usize = 32;
 /// Enough to pass over the fetches in flight at a group's other stores.
 const MAX_SCANNED_OFFERS: usize = 8 * FETCH_ENTRIES;
 
+/// Leaves a message to one fetch.
+#[derive(Clone, Copy)]
+struct Claim {
+    request_id: u64,
+    hedge_time: Duration,
+}
+
+impl Claim {
+    fn is_valid(self, context: &Context) -> bool {
+        context.uptime < self.hedge_time || context.is_in_transit(Subject::Response(self.request_id))
+    }
+}
+
 /// What the sources share.
 pub(super) struct Fetches {
-    /// The uptime at which each message was last requested from any store.
-    request_times: HashMap<MessageId, Duration>,
+    /// The last request for each message, to any store.
+    claims: HashMap<MessageId, Claim>,
     budget: TokenBucket,
 }
 
 impl Fetches {
     pub fn new() -> Self {
-        Self { request_times: HashMap::new(), budget: TokenBucket::new(FETCH_RATE) }
+        Self { claims: HashMap::new(), budget: TokenBucket::new(FETCH_RATE) }
     }
 
     /// Only messages with a valid certificate count, so a store cannot use up the budget with false offers.
@@ -48,8 +62,8 @@ impl Fetches {
         self.budget.charge(uptime, message_count as f64);
     }
 
-    pub fn remove_expired(&mut self, uptime: Duration) {
-        self.request_times.retain(|_, &mut time| uptime < time + FETCH_HEDGE_DELAY);
+    pub fn remove_expired(&mut self, context: &Context) {
+        self.claims.retain(|_, claim| claim.is_valid(context));
     }
 }
 
@@ -109,13 +123,16 @@ fn select_offers(
         && waiting.len() < MAX_SCANNED_OFFERS
         && let Some(offer) = offers.find(|offer| offer.is_needed(epochs, store))
     {
-        let hedge_time = fetches.request_times.get(&offer.entry.id).map(|&time| time + FETCH_HEDGE_DELAY);
-        let fetch_time = hedge_time.max(offer.push.map(|(_, time)| time)).filter(|&time| context.uptime < time);
-        if fetch_time.is_some() || fetched.first().is_some_and(|first| first.epoch != offer.epoch) {
+        let claim = fetches.claims.get(&offer.entry.id).filter(|claim| claim.is_valid(context));
+        let push_deadline = offer.push.map(|(_, time)| time + context.peers.get_timeout_slack());
+        let fetch_time = claim.map(|claim| claim.hedge_time).max(push_deadline).filter(|&time| context.uptime < time);
+        let is_under_way = claim.is_some() || context.is_in_transit(Subject::Push(offer.entry.id));
+        let fits_request =
+            || fetched.iter().all(|other| other.epoch == offer.epoch && other.entry.id != offer.entry.id);
+        if fetch_time.is_some() || is_under_way || !fits_request() {
             context.set_timer(Timer::Fanout, fetch_time.unwrap_or(Duration::MAX));
             waiting.push(offer);
         } else {
-            fetches.request_times.insert(offer.entry.id, context.uptime);
             fetched.push(offer);
         }
     }
@@ -181,6 +198,13 @@ impl Source {
             .or_else(|| self.start_backlog_fetch(context, epochs, fetches));
         let Some((epoch, body, request)) = next_request else { return };
         let request_id = context.rng.random();
+        if let Request::Fetch(offers) = &request {
+            let claim = Claim {
+                request_id,
+                hedge_time: context.uptime + FETCH_HEDGE_DELAY + context.peers.get_timeout_slack(),
+            };
+            fetches.claims.extend(offers.iter().map(|offer| (offer.entry.id, claim)));
+        }
         self.request = Some((request_id, request));
         let request = wire::StoreRequest { request_id, epoch: epoch.0, max_bytes: None, body: Some(body) };
         send_to_store(context, self.store, store_message::Body::FanoutRequest(request));
@@ -269,7 +293,7 @@ impl Source {
 
     fn finish_fetch(&mut self, epochs: &Epochs, fetches: &mut Fetches, offers: Vec<Offer>) {
         for offer in &offers {
-            fetches.request_times.remove(&offer.entry.id);
+            fetches.claims.remove(&offer.entry.id);
         }
         if offers.first().is_some_and(|first| epochs.is_needed(first.epoch, &first.entry)) {
             // The store has failed to supply what it offered, so its listing no longer counts.

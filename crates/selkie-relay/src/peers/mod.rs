@@ -9,6 +9,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
@@ -39,10 +40,21 @@ const MAX_HEIGHT_LEAD: u64 = 2;
 /// A timeout that runs this late shows a stall of this relay, which counts for only this long against a ping.
 const MAX_TIMEOUT_DELAY: Duration = Duration::from_millis(75);
 
+/// A link counts as slow for this long after it has held up a large frame.
+const DELAYED_FRAME_MEMORY: Duration = Duration::from_secs(120);
+/// The same after slow pongs, which keep coming while the queue lasts.
+const SLOW_PONG_MEMORY: Duration = Duration::from_secs(10);
+const MAX_STANDING_DELAY: Duration = Duration::from_secs(1);
+/// What timeouts add while links are slow.
+const SLOW_LINK_SLACK: Duration = Duration::from_secs(2);
+/// One slow link in this many shows that the relay's own connection or much of the network is slow.
+const SLOW_LINK_DIVISOR: usize = 5;
+
 /// Whether something at the sender waits for the receiver of `body`.
 fn is_request(receiver: RelayId, body: &Body) -> bool {
     match body {
         Body::Ping(_) | Body::Pong(_) | Body::FailureReport(_) => false,
+        Body::Acknowledgement(_) | Body::DelayNotice(_) => false,
         Body::StreamReply(_) | Body::StreamCancel(_) | Body::WriteResult(_) | Body::Fanout(_) => false,
         Body::Store(message) => {
             matches!(message.body, Some(store_message::Body::FanoutRequest(_) | store_message::Body::StoreRequest(_)))
@@ -62,6 +74,8 @@ pub(crate) struct Peers {
     /// What this relay says about itself.
     pub own_heartbeat: wire::Heartbeat,
     linked: PeerTable,
+    /// Until when each slow link counts as such.
+    slow_link_times: BTreeMap<RelayId, Duration>,
     /// Those of `own_heartbeat` at the last timeout.
     capabilities: Capabilities,
     /// The last peer that had its turn for an idle ping, and the time of that turn.
@@ -84,6 +98,7 @@ impl Peers {
             own_id,
             own_heartbeat: wire::Heartbeat::default(),
             linked: PeerTable::default(),
+            slow_link_times: BTreeMap::new(),
             capabilities: Capabilities::default(),
             idle_turn: (own_id, Duration::ZERO),
             due_pings: Vec::new(),
@@ -104,6 +119,48 @@ impl Peers {
     /// Whether the frames of `relay_id` arrive, but not its pong.
     pub fn is_congested(&self, relay_id: RelayId) -> bool {
         self.linked.get(&relay_id).is_some_and(Peer::is_congested)
+    }
+
+    /// The round trip without queues, once another relay has answered a ping on its present link.
+    pub fn get_min_round_trip(&self, relay_id: RelayId) -> Option<Duration> {
+        self.linked.get(&relay_id)?.get_min_round_trip()
+    }
+
+    /// How long frames queue on the link to `relay_id`, in both directions together. Zero on a link that keeps up.
+    pub fn get_standing_delay(&self, relay_id: RelayId) -> Duration {
+        self.linked.get(&relay_id).map_or(Duration::ZERO, Peer::get_standing_delay)
+    }
+
+    /// Whether new work for `relay_id` is refused, so that the work under way finishes.
+    pub fn is_backlogged(&self, relay_id: RelayId) -> bool {
+        self.get_standing_delay(relay_id) > MAX_STANDING_DELAY
+    }
+
+    /// Pings `relay_id` soon, because its answer is late.
+    pub fn probe_link(&mut self, relay_id: RelayId) {
+        self.linked.update_peer(relay_id, |peer| peer.request_ping(NEIGHBOR_INTERVAL));
+    }
+
+    /// Whether so many links are slow that a second request would be no faster than the first. One liar cannot cause it.
+    pub fn are_links_slow(&self) -> bool {
+        self.slow_link_times.len() >= (self.linked.len() / SLOW_LINK_DIVISOR).max(2)
+    }
+
+    /// How much longer to wait for an answer before its request is repeated.
+    pub fn get_timeout_slack(&self) -> Duration {
+        if self.are_links_slow() { SLOW_LINK_SLACK } else { Duration::ZERO }
+    }
+
+    /// Notes that the link to `relay_id` is holding up a large frame, in either direction.
+    pub fn record_delayed_frame(&mut self, relay_id: RelayId, uptime: Duration) {
+        self.record_slow_link(relay_id, uptime + DELAYED_FRAME_MEMORY);
+        self.linked.update_peer(relay_id, Peer::extend_pong_timeout);
+    }
+
+    fn record_slow_link(&mut self, relay_id: RelayId, end_time: Duration) {
+        if relay_id != self.own_id && self.is_reachable(relay_id) {
+            self.slow_link_times.entry(relay_id).and_modify(|time| *time = end_time.max(*time)).or_insert(end_time);
+        }
     }
 
     /// Whether a link to `relay_id` is open.
@@ -170,7 +227,14 @@ impl Peers {
     }
 
     pub fn record_frame(&mut self, relay_id: RelayId, uptime: Duration) {
-        self.linked.update_peer(relay_id, |peer| peer.record_frame(uptime));
+        let standing_delay = self.linked.update_peer(relay_id, |peer| {
+            let standing_delay = peer.get_standing_delay();
+            peer.record_frame(uptime);
+            standing_delay
+        });
+        if standing_delay > Some(Duration::ZERO) {
+            self.record_slow_link(relay_id, uptime + SLOW_PONG_MEMORY);
+        }
     }
 
     /// The caller answers with `own_heartbeat`.
@@ -182,6 +246,10 @@ impl Peers {
     pub fn handle_pong(&mut self, relay_id: RelayId, heartbeat: wire::Heartbeat, uptime: Duration) {
         let was_reachable = self.is_reachable(relay_id);
         let has_time_jumped = self.linked.update_peer(relay_id, |peer| peer.handle_pong(relay_id, heartbeat, uptime));
+        self.slow_link_times.retain(|_, &mut time| uptime < time);
+        if self.are_links_slow() || self.slow_link_times.contains_key(&relay_id) {
+            self.linked.update_peer(relay_id, Peer::extend_pong_timeout);
+        }
         if has_time_jumped == Some(true) {
             self.request_pings(REFRESH_INTERVAL);
         }

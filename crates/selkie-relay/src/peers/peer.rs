@@ -27,6 +27,10 @@ const BUSY_PONG_TIMEOUT: Duration = Duration::from_secs(2);
 /// A slower round trip measures a pause, not the path or the peer's clock.
 const MAX_SAMPLE_ROUND_TRIP: Duration = Duration::from_secs(1);
 pub(super) const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(300);
+/// A link is slow if two pongs in a row take this much longer than its shortest round trip. One can be a lost packet.
+const SLOW_PONG_DELAY: Duration = Duration::from_millis(200);
+/// The shortest round trip rises by 1 ms each second, so that a slower route stops counting as a queue.
+const ROUND_TRIP_AGING_DIVISOR: u32 = 1000;
 /// Relays that one peer's reports can have probed.
 const REPORT_RATE: Rate = Rate { per_second: 5.0, burst: 1024.0 };
 const PRESSURE_STEP: u32 = MAX_PRESSURE / 64;
@@ -60,6 +64,10 @@ struct Ping {
 pub(super) struct Peer {
     pub is_reachable: bool,
     pub round_trip: Option<Duration>,
+    /// The shortest recent round trip, which no standing queue raises, and the uptime of the last pong.
+    min_round_trip: Option<(Duration, Duration)>,
+    /// By how much the last two pongs exceeded it, the newer first.
+    pong_delays: [Duration; 2],
     /// The recent peak of a pong's delay beyond `round_trip`. Declaring a congested peer unreachable ends its streams,
     /// and their retries add to the congestion.
     queue_delay: Duration,
@@ -148,6 +156,13 @@ impl Peer {
         (self.is_reachable, self.heartbeat) = (true, heartbeat);
         (self.reporter, self.has_second_reporter) = (None, false);
         let sample = uptime - ping.send_time;
+        let aged = self.min_round_trip.map(|(min, time)| min + (uptime - time) / ROUND_TRIP_AGING_DIVISOR);
+        let min_round_trip = sample.min(aged.unwrap_or(MAX_SAMPLE_ROUND_TRIP));
+        self.min_round_trip = Some((min_round_trip, uptime));
+        self.pong_delays = [sample - min_round_trip, self.pong_delays[0]];
+        if self.pong_delays[0] > SLOW_PONG_DELAY {
+            self.request_ping(NEIGHBOR_INTERVAL);
+        }
         let delay = sample.saturating_sub(self.round_trip.unwrap_or(sample));
         self.queue_delay = delay.min(MAX_SAMPLE_ROUND_TRIP).max(self.queue_delay / 2);
         if sample > MAX_SAMPLE_ROUND_TRIP {
@@ -165,6 +180,27 @@ impl Peer {
         });
         let samples = std::mem::replace(&mut self.clock_sample, clock_sample).zip(clock_sample);
         samples.is_some_and(|(old, new)| old.is_checked && old.offset_ms.abs_diff(new.offset_ms) > MAX_DISAGREEMENT_MS)
+    }
+
+    /// `None` before the first pong.
+    pub fn get_min_round_trip(&self) -> Option<Duration> {
+        self.min_round_trip.map(|(round_trip, _)| round_trip)
+    }
+
+    /// The delay of a queue that two pings in a row have met, or zero. An open ping counts while other frames arrive.
+    pub fn get_standing_delay(&self) -> Duration {
+        let ping_age = self.ping.as_ref().map_or(Duration::ZERO, |ping| ping.waited - ping.silence);
+        let open_delay = ping_age.saturating_sub(self.get_min_round_trip().unwrap_or_default());
+        match self.pong_delays {
+            [last, previous] if last.min(previous.max(open_delay)) > SLOW_PONG_DELAY => last.max(open_delay),
+            _ if open_delay > 2 * SLOW_PONG_DELAY => open_delay,
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// Allows for the longest queue delay, which any burst can cause on a slow link.
+    pub fn extend_pong_timeout(&mut self) {
+        self.queue_delay = MAX_SAMPLE_ROUND_TRIP;
     }
 
     /// Whether its pong is overdue although its other frames still arrive.
@@ -185,7 +221,9 @@ impl Peer {
         let (ping, round_trip) = (self.ping.as_ref()?, self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP));
         let slack = if self.has_second_reporter { REPORTED_PONG_SLACK } else { round_trip + PONG_SLACK };
         let timeout = round_trip + 2 * self.queue_delay + slack;
-        let busy_timeout = BUSY_PONG_TIMEOUT + 2 * self.queue_delay;
+        // A queue that has delayed the last pong may still be growing.
+        let busy_timeout =
+            BUSY_PONG_TIMEOUT + 2 * self.queue_delay + 4 * self.pong_delays[0].min(MAX_SAMPLE_ROUND_TRIP);
         Some(timeout.saturating_sub(ping.silence).min(busy_timeout.saturating_sub(ping.waited)))
     }
 }

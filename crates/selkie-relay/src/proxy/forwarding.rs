@@ -17,6 +17,7 @@ use super::limits::{
 };
 use super::{ConnectionId, Proxy};
 use crate::context::Context;
+use crate::flow::{MIN_LARGE_BYTES, NOTICE_INTERVAL, Subject};
 
 /// Unsealed, these concern the phone's admission, which a target knows nothing about.
 const ADMISSION_CODES: [RejectionCode; 4] =
@@ -30,6 +31,10 @@ pub(super) struct Stream {
     member: Option<Nullifier>,
     kind: RequestKind,
     deadline: Duration,
+    /// Whether the request or its replies can be large frames.
+    can_be_delayed: bool,
+    /// The earliest uptime at which the phone is told of a delay again.
+    next_notice_time: Duration,
     reply_bytes: usize,
     /// The phone is idle: replies that can wait do not wake it.
     defers_replies: bool,
@@ -95,6 +100,9 @@ impl Proxy {
             // Before the quota: a phone's search for a live target costs it nothing.
             check_reachable(context, RelayId(forward.relay_id))?;
         }
+        if kind == RequestKind::Publish && context.peers.is_backlogged(RelayId(forward.relay_id)) {
+            return Err(Rejection::new(RejectionCode::Overloaded, "the link to the coordinator has a backlog"));
+        }
         if let Some(member) = self.get_member_mut(id) {
             let target = RelayId(forward.relay_id);
             if kind == RequestKind::Publish && member.accusers.contains(&target) {
@@ -147,6 +155,19 @@ impl Proxy {
         }
     }
 
+    /// Renews the timeout of a stream that a slow link is holding up, and tells the phone. The phone bounds the wait.
+    pub fn handle_delay(&mut self, context: &mut Context, target: RelayId, stream_id: u64) {
+        if let Some(stream) = self.streams.get_mut(&(target, stream_id))
+            && stream.can_be_delayed
+            && context.uptime >= stream.next_notice_time
+            && let Some((id, request_id)) = stream.requester
+        {
+            stream.deadline = context.uptime + get_request_limits(stream.kind).timeout;
+            stream.next_notice_time = context.uptime + NOTICE_INTERVAL / 2;
+            self.send_frame(context, id, request_id, proxy_frame::Body::Delayed(wire::Delayed {}));
+        }
+    }
+
     pub(super) fn cancel_request(&mut self, context: &mut Context, id: ConnectionId, request_id: u64) {
         let request = self.connections.get_mut(&id).and_then(|connection| connection.requests.remove(&request_id));
         if let Some(request) = request {
@@ -165,12 +186,15 @@ impl Proxy {
         match request.route {
             Route::Held { release_time } => _ = self.held_requests.remove(&(release_time, id, request_id)),
             // The stream stays open for its verdict, so that disconnecting does not avoid the ban for a bad proof.
-            Route::Forwarded { target, stream_id } if request.kind == RequestKind::Publish => {
+            Route::Forwarded { target, stream_id }
+                if request.kind == RequestKind::Publish
+                    && !context.flow.is_queued(target, Subject::Stream(stream_id)) =>
+            {
                 self.streams.entry((target, stream_id)).and_modify(|stream| stream.requester = None);
             }
             Route::Forwarded { target, stream_id } => {
                 self.streams.remove(&(target, stream_id));
-                context.send(target, peer_frame::Body::StreamCancel(wire::StreamCancel { stream_id }));
+                cancel_stream(context, target, stream_id);
             }
         }
     }
@@ -193,7 +217,7 @@ impl Proxy {
     ) {
         let ended: Vec<_> = self.streams.extract_if(keys, |_, stream| is_ended(stream)).collect();
         for ((target, stream_id), stream) in ended {
-            context.send(target, peer_frame::Body::StreamCancel(wire::StreamCancel { stream_id }));
+            cancel_stream(context, target, stream_id);
             if let Some((id, request_id)) = stream.requester {
                 self.refuse_request(context, id, request_id, rejection.clone());
             }
@@ -227,6 +251,9 @@ impl Proxy {
             member: self.connections.get(&id).and_then(|connection| connection.member),
             kind,
             deadline: context.uptime + get_request_limits(kind).timeout,
+            can_be_delayed: kind == RequestKind::Read
+                || (kind == RequestKind::Publish && forward.sealed.len() >= MIN_LARGE_BYTES),
+            next_notice_time: Duration::ZERO,
             reply_bytes: 0,
             defers_replies: forward.release_time_ms != 0,
         };
@@ -244,7 +271,7 @@ impl Proxy {
             is_low_priority,
             is_retry,
         };
-        context.send(target, peer_frame::Body::StreamOpen(open));
+        context.send_payload(target, Subject::Stream(stream_id), peer_frame::Body::StreamOpen(open));
     }
 
     fn set_route(&mut self, id: ConnectionId, request_id: u64, kind: RequestKind, route: Route) {
@@ -292,6 +319,11 @@ impl Proxy {
             self.record_accusation(context, nullifier, target);
         }
     }
+}
+
+fn cancel_stream(context: &mut Context, target: RelayId, stream_id: u64) {
+    context.flow.cancel_frames(target, Subject::Stream(stream_id));
+    context.send(target, peer_frame::Body::StreamCancel(wire::StreamCancel { stream_id }));
 }
 
 fn check_reachable(context: &Context, target: RelayId) -> Result<(), Rejection> {

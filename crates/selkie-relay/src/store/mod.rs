@@ -78,6 +78,7 @@ use crate::Lane;
 use crate::attestations::Attestations;
 use crate::chain::Chain;
 use crate::context::Context;
+use crate::flow::Subject;
 use crate::role::Role;
 use crate::stream::{SealedRequest, StreamKey};
 use crate::timers::Timer;
@@ -198,6 +199,11 @@ impl Store {
                 tracing::debug!(%rejection, "registration ignored");
             }
         }
+    }
+
+    /// Keeps waiting for the receipts of the messages among `subjects`, whose copies are queued at a slow link.
+    pub fn handle_delays(&mut self, context: &mut Context, subjects: &[Subject]) {
+        self.receipts.extend_collections(context, |id| subjects.contains(&Subject::Write(id)));
     }
 
     pub fn handle_request(&mut self, context: &mut Context, request: SealedRequest) {

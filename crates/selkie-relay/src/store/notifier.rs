@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use super::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, check_count};
 use super::open_index::OpenIndexes;
 use crate::context::Context;
+use crate::flow::{MIN_LARGE_BYTES, Subject};
 use crate::timers::Timer;
 
 /// Registrations in one epoch. Each relay of the roster gets an equal share.
@@ -83,18 +84,18 @@ pub(super) struct Notifier {
     next_replay_time: Duration,
 }
 
-pub(super) fn send_to_fanout(context: &mut Context, fanout: RelayId, body: fanout_message::Body) {
-    context.send(fanout, Body::Fanout(wire::FanoutMessage { body: Some(body) }));
+pub(super) fn wrap_fanout_message(body: fanout_message::Body) -> Body {
+    Body::Fanout(wire::FanoutMessage { body: Some(body) })
 }
 
-fn send_push(context: &mut Context, fanout: RelayId, batch: PushBatch) {
-    send_to_fanout(context, fanout, fanout_message::Body::Push(wire::Push { messages: batch.messages }));
+fn build_push(messages: Vec<Bytes>) -> Body {
+    wrap_fanout_message(fanout_message::Body::Push(wire::Push { messages }))
 }
 
 fn build_announce(epoch: Epoch, entries: &[Entry], digests: &[ShortDigest]) -> Body {
     let digests = Bytes::copy_from_slice(digests.as_flattened());
     let announce = wire::Announce { epoch: epoch.0, entries: Entry::encode_list(entries), digests };
-    Body::Fanout(wire::FanoutMessage { body: Some(fanout_message::Body::Announce(announce)) })
+    wrap_fanout_message(fanout_message::Body::Announce(announce))
 }
 
 /// Announces the next entries of `replay`, and removes the prefixes that it finishes.
@@ -174,9 +175,13 @@ impl Notifier {
         let fanouts = if is_first { list_fanouts(&self.registrations, epoch, prefix) } else { &[] };
         let encoded = Bytes::from(message.to_wire().encode_to_vec());
         for &fanout in fanouts {
+            if encoded.len() >= MIN_LARGE_BYTES {
+                context.send_payload(fanout, Subject::Push(envelope.id()), build_push(vec![encoded.clone()]));
+                continue;
+            }
             let batch = self.pushes.entry(fanout).or_default();
             if batch.byte_count >= MAX_PAGE_BYTES {
-                send_push(context, fanout, std::mem::take(batch));
+                context.send(fanout, build_push(std::mem::take(batch).messages));
             }
             batch.messages.push(encoded.clone());
             batch.byte_count += encoded.len();
@@ -210,7 +215,7 @@ impl Notifier {
 
     pub fn send_pushes(&mut self, context: &mut Context) {
         for (fanout, batch) in std::mem::take(&mut self.pushes) {
-            send_push(context, fanout, batch);
+            context.send(fanout, build_push(batch.messages));
         }
     }
 

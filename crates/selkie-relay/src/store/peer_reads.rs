@@ -10,12 +10,13 @@ use selkie_storage::{Location, Storage, StorageError};
 use super::entry::{Entry, MAX_FETCH_ENTRIES, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES};
 use super::index::{IndexReader, read_index};
 use super::lookup::{LogGeneration, Lookup, StoreView};
-use super::notifier::send_to_fanout;
-use super::{Completion, log, send_to_store};
+use super::notifier::wrap_fanout_message;
+use super::{Completion, log, wrap_store_message};
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::fair_queue::FairQueue;
+use crate::flow::Subject;
 
 /// An honest relay has at most 64 requests outstanding as a store, and one as a fanout.
 const MAX_QUEUED_REQUESTS: usize = 1024;
@@ -76,10 +77,11 @@ pub(super) struct PeerReads {
 impl Requester {
     fn respond(self, context: &mut Context, body: store_response::Body) {
         let response = wire::StoreResponse { request_id: self.request_id, body: Some(body) };
-        match self.role {
-            RequesterRole::Fanout => send_to_fanout(context, self.relay_id, fanout_message::Body::Response(response)),
-            RequesterRole::Store => send_to_store(context, self.relay_id, store_message::Body::Response(response)),
-        }
+        let body = match self.role {
+            RequesterRole::Fanout => wrap_fanout_message(fanout_message::Body::Response(response)),
+            RequesterRole::Store => wrap_store_message(store_message::Body::Response(response)),
+        };
+        context.send_payload(self.relay_id, Subject::Response(self.request_id), body);
     }
 }
 
@@ -178,7 +180,7 @@ fn validate_request(
             roster: chain.get_roster(epoch)?.clone(),
             generation,
             previous: generation.decode_cursor(&cursor),
-            end_time: context.uptime.saturating_sub(MIN_LISTED_AGE),
+            end_time: context.uptime.saturating_sub(MIN_LISTED_AGE + context.peers.get_timeout_slack()),
             needs_entries,
         }),
         store_request::Body::Fetch(fetch) => Operation::Fetch(Entry::decode_list(&fetch.entries, MAX_FETCH_ENTRIES)?),

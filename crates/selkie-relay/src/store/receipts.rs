@@ -10,7 +10,8 @@ use selkie_protocol::{Hash, MessageId, Rejection, RejectionCode, RelayId, RelayI
 use smallvec::SmallVec;
 
 use crate::context::Context;
-use crate::coordinator::{ATTEMPT_TIMEOUT, reject_timeout};
+use crate::coordinator::{compute_attempt_timeout, reject_timeout};
+use crate::flow::Subject;
 
 const MAX_COLLECTIONS: usize = 16_384;
 
@@ -61,7 +62,17 @@ impl Receipts {
         }
         let is_awaited = |&(index, _): &_| collection.receipts.iter().all(|receipt| receipt.signer_index != index);
         collection.awaited_stores = stores.iter().copied().filter(is_awaited).collect();
-        collection.deadline = context.uptime + ATTEMPT_TIMEOUT;
+        collection.deadline = context.uptime + compute_attempt_timeout(context);
+    }
+
+    /// Renews the deadlines of the messages for which `is_delayed` holds, and tells their coordinators.
+    pub fn extend_collections(&mut self, context: &mut Context, is_delayed: impl Fn(MessageId) -> bool) {
+        for collection in self.0.values_mut().filter(|collection| is_delayed(collection.id)) {
+            collection.deadline = context.uptime + compute_attempt_timeout(context);
+            for &coordinator in &collection.coordinators {
+                context.flow.notices.report_delay(coordinator, Subject::Write(collection.id));
+            }
+        }
     }
 
     pub fn handle_batch(&mut self, context: &mut Context, store: &RelayInfo, batch: &wire::SignedBatch) {

@@ -21,6 +21,7 @@ use super::{Store, wrap_store_message};
 use crate::attestations::Decision;
 use crate::chain::Chain;
 use crate::context::Context;
+use crate::flow::Subject;
 
 /// How long a write or an attestation waits for other frames to the same store.
 pub(crate) const REPLICATION_DEFERRAL: Duration = Duration::from_millis(75);
@@ -99,8 +100,13 @@ impl Store {
         let stores = list_stores(context, roster, &message);
         let write =
             wire::Write { message: Some(message.to_wire()), entry_store: own_id.0, attester: attester.map(|id| id.0) };
+        let subject = Subject::Write(message.envelope().id());
         for &(_, store) in stores.iter().filter(|&&(_, id)| id != own_id && Some(id) != attester) {
-            context.defer(store, Body::Write(write.clone()), REPLICATION_DEFERRAL);
+            if !context.flow.is_queued(store, subject)
+                && let Some(body) = context.queue_large_frame(store, subject, Body::Write(write.clone()))
+            {
+                context.defer(store, body, REPLICATION_DEFERRAL);
+            }
         }
         self.receipts.start_collection(context, (statement, message.envelope().id()), coordinator, &stores);
         self.write_for_receipt(context, &message, notice, (own_id, statement));

@@ -65,10 +65,12 @@ impl Handoff {
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context, chain: &Chain, epochs: &BTreeMap<Epoch, EpochRecords>) {
+        // On slow links the certificates' notices come late, and handoffs would exceed all other traffic.
+        let slack = 3 * context.peers.get_timeout_slack();
         let mut uncertified = BTreeMap::<Epoch, Vec<Record>>::new();
         while let Some(&(due_time, epoch, record)) = self.undecided.front() {
             if !epochs.get(&epoch).is_some_and(|records| records.is_certified(&record.nullifier)) {
-                if !context.is_due(due_time) {
+                if !context.is_due(due_time + slack) {
                     break;
                 }
                 uncertified.entry(epoch).or_default().push(record);
@@ -78,7 +80,7 @@ impl Handoff {
         for (epoch, records) in uncertified {
             self.add_records(context, chain, epoch, records);
         }
-        self.pages.retain(|_, page| !context.is_due(page.deadline));
+        self.pages.retain(|_, page| !context.is_due(page.deadline + slack));
         self.manage_backlogs(context);
         self.send_pages(context, chain);
     }

@@ -59,6 +59,7 @@ impl Proxies {
                 }
                 self.is_spread_stale = true;
             }
+            proxy_frame::Body::Delayed(_) => self.handle_delay(context.now, connection_id, request_id),
             proxy_frame::Body::Alert(_) => self.invalidate_view(),
             proxy_frame::Body::Refusal(refusal) if proxy.admission.is_awaiting(request_id) => {
                 return proxy.handle_admission_refusal(context, roots, &refusal.into());
@@ -150,6 +151,7 @@ impl Proxies {
             return;
         };
         let (kind, target) = (request.kind, request.target);
+        let is_delayed_upload = kind == RequestKind::Publish && request.first_delay_time.is_some();
         let (opened, has_ended) = match body {
             proxy_frame::Body::Reply(sealed) => {
                 (request.opener.open_reply(&sealed.ciphertext).map_err(make_retryable), sealed.is_last)
@@ -174,7 +176,11 @@ impl Proxies {
         } else if body.is_err() {
             self.cancel_request(context, request_id);
         }
-        match body.as_ref().map_err(|rejection| rejection.code) {
+        let result = body.as_ref().map_err(|rejection| rejection.code);
+        if is_delayed_upload {
+            self.upload_backoff.record_result(context, matches!(result, Err(RejectionCode::Overloaded)));
+        }
+        match result {
             Err(RejectionCode::Unreachable) => {
                 self.avoid_relay(context.now, target);
                 self.invalidate_view();

@@ -2,6 +2,7 @@
 
 mod admission;
 mod cover;
+mod delays;
 mod dialing;
 mod frames;
 mod outage;
@@ -74,6 +75,7 @@ pub struct Proxies {
     standby_time: Timestamp,
     /// When the phone went online, or last changed its network.
     arrival_time: Timestamp,
+    upload_backoff: delays::UploadBackoff,
 }
 
 struct OpenRequest {
@@ -81,6 +83,8 @@ struct OpenRequest {
     target: RelayId,
     kind: RequestKind,
     opener: ReplyOpener,
+    /// When the proxy first reported the request as delayed.
+    first_delay_time: Option<Timestamp>,
 }
 
 /// Where a sealed request goes.
@@ -132,6 +136,7 @@ impl Proxies {
             outage: None,
             standby_time: Timestamp(0),
             arrival_time: now,
+            upload_backoff: Default::default(),
         }
     }
 
@@ -227,8 +232,10 @@ impl Proxies {
                     is_retry: schedule == Schedule::Retry,
                 };
                 proxy.send_forward(context, request_id, forward);
-                self.requests
-                    .insert(request_id, OpenRequest { connection_id: route.connection_id, target, kind, opener });
+                self.requests.insert(
+                    request_id,
+                    OpenRequest { connection_id: route.connection_id, target, kind, opener, first_delay_time: None },
+                );
             }
             _ => {
                 self.avoid_relay(context.now, target);

@@ -38,6 +38,13 @@ pub struct Transfers {
     drain_time: Timestamp,
 }
 
+impl Transfers {
+    /// Postpones the timeouts until `time`.
+    pub(super) fn expect_answers(&mut self, time: Timestamp) {
+        self.drain_time = self.drain_time.max(time);
+    }
+}
+
 impl Proxy {
     pub(super) fn send_forward(&mut self, context: &mut Context, request_id: RequestId, forward: wire::Forward) {
         let (byte_count, body) = (forward.sealed.len(), client_frame::Body::Forward(forward));
@@ -60,7 +67,7 @@ impl Proxy {
         let upload = transfers.uploads.pop_front_if(|(probe_id, _)| *probe_id == request_id);
         let upload_start_time = upload.map(|_| std::mem::replace(&mut transfers.upload_start_time, now));
         if let Some(start_time) = upload_start_time.or(transfers.download_times.take().map(|times| times.start)) {
-            self.transfers.drain_time = self.transfers.drain_time.max(self.estimate_next_arrival(start_time..now));
+            self.transfers.expect_answers(self.estimate_next_arrival(start_time..now));
         }
     }
 
@@ -100,11 +107,14 @@ impl Proxies {
     /// Whether a message of `byte_count` bytes may leave now.
     pub fn has_upload_capacity(&self, now: Timestamp, byte_count: usize) -> bool {
         let responsive = self.proxies.iter().filter(|proxy| !proxy.is_overdue(now));
-        byte_count < MIN_UPLOAD_BYTES || responsive.map(Proxy::count_upload_bytes).sum::<usize>() < UPLOAD_WINDOW_BYTES
+        byte_count < MIN_UPLOAD_BYTES
+            || (now >= self.upload_backoff.resume_time
+                && responsive.map(Proxy::count_upload_bytes).sum::<usize>() < UPLOAD_WINDOW_BYTES)
     }
 
     /// Runs before a pass checks any timeout.
     pub fn update_busy_period(&mut self, context: &mut Context) {
+        context.is_due(self.upload_backoff.resume_time);
         let upload_bytes = self.proxies.iter().map(Proxy::count_upload_bytes).sum();
         let end_time = self.proxies.iter().map(|proxy| proxy.get_busy_end_time(upload_bytes)).max();
         context.busy_period = BusyPeriod(end_time.unwrap_or_default());

@@ -33,6 +33,7 @@ enum Output {
     Refusal(RejectionCode),
     Keepalive,
     Alert,
+    Delayed,
     Closed,
 }
 
@@ -243,6 +244,7 @@ fn describe_frame(frame: wire::ProxyFrame) -> Output {
         proxy_frame::Body::Refusal(refusal) => Output::Refusal(refusal.code()),
         proxy_frame::Body::Keepalive(_) => Output::Keepalive,
         proxy_frame::Body::Alert(_) => Output::Alert,
+        proxy_frame::Body::Delayed(_) => Output::Delayed,
         proxy_frame::Body::Statistics(_) => unreachable!("no test requests statistics"),
     }
 }

@@ -23,6 +23,7 @@ use super::{Completion, send_to_store};
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
+use crate::flow::Subject;
 use crate::timers::Timer;
 
 /// A transfer that has brought no message for this long counts as failed, and a request as lost. The largest message
@@ -86,8 +87,10 @@ pub(crate) struct Fetcher {
 }
 
 impl Claims {
-    fn is_free(&self, claim: Option<&(u64, Duration)>, uptime: Duration) -> bool {
-        claim.is_none_or(|&(_, claim_time)| uptime >= claim_time + self.timeout)
+    fn is_free(&self, claim: Option<&(u64, Duration)>, context: &Context) -> bool {
+        claim.is_none_or(|&(request_id, claim_time)| {
+            context.uptime >= claim_time + self.timeout && !context.is_in_transit(Subject::Response(request_id))
+        })
     }
 
     fn release_request(&mut self, request: &Request) {
@@ -175,10 +178,12 @@ impl Fetcher {
             let Some(desired_bytes) = transfer.get_desired_bytes(message_bytes) else { continue };
             let Some(max_bytes) = source.window.get_allowance(desired_bytes) else { break };
             let can_fetch = uptime >= source.fetch_time
-                && (!is_oversized || (allows_oversized && claims.is_free(claims.oversized_fetch.as_ref(), uptime)));
+                && (!is_oversized || (allows_oversized && claims.is_free(claims.oversized_fetch.as_ref(), context)));
             let max_count = if can_fetch { max_bytes.div_ceil(message_bytes).min(MAX_FETCH_ENTRIES) } else { 0 };
             let is_available = |entry: &Entry| {
-                claims.is_free(claims.messages.get(&entry.id), uptime) && destination.can_take(listing, entry)
+                claims.is_free(claims.messages.get(&entry.id), context)
+                    && !context.is_in_transit(Subject::Write(entry.id))
+                    && destination.can_take(listing, entry)
             };
             let entries: Vec<_> = transfer.missing.iter().copied().filter(is_available).take(max_count).collect();
             let can_list = transfer.missing.is_empty() && missing_count < MAX_MISSING_ENTRIES;

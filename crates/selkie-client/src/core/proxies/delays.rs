@@ -1,0 +1,46 @@
+//! Requests that a slow link between relays is holding up, according to their proxy.
+//!
+//! Their timeouts wait, as for a transfer on the phone's own link. A large message costs those links its bytes even if it
+//! is refused, so the phone sends none while one is delayed, and waits ever longer after each such refusal.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use selkie_protocol::{DELAY_NOTICE_VALIDITY, RequestKind, Timestamp};
+
+use super::Proxies;
+use crate::core::context::Context;
+use crate::core::{ConnectionId, RequestId};
+use crate::timing::MAX_TIMEOUT_EXTENSION;
+
+const REFUSAL_DELAYS: Range<Duration> = Duration::from_secs(16)..Duration::from_secs(64);
+
+/// When the next large message may leave.
+#[derive(Default)]
+pub struct UploadBackoff {
+    pub resume_time: Timestamp,
+    refusal_count: u32,
+}
+
+impl UploadBackoff {
+    /// Notes the end of a delayed upload.
+    pub fn record_result(&mut self, context: &mut Context, is_overloaded: bool) {
+        self.refusal_count = if is_overloaded { self.refusal_count + 1 } else { 0 };
+        self.resume_time = context.get_retry_time(self.refusal_count + 1, REFUSAL_DELAYS);
+    }
+}
+
+impl Proxies {
+    pub(super) fn handle_delay(&mut self, now: Timestamp, connection_id: ConnectionId, request_id: RequestId) {
+        if let Some(request) = self.requests.get_mut(&request_id)
+            && request.connection_id == connection_id
+            && now < *request.first_delay_time.get_or_insert(now) + MAX_TIMEOUT_EXTENSION
+        {
+            let end_time = now + DELAY_NOTICE_VALIDITY;
+            if request.kind == RequestKind::Publish {
+                self.upload_backoff.resume_time = self.upload_backoff.resume_time.max(end_time);
+            }
+            self.find_proxy_mut(connection_id).into_iter().for_each(|proxy| proxy.transfers.expect_answers(end_time));
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! A slow link is only slow: nothing is sent twice, and an overload leaves the links busy with useful work.
+
+use std::time::Duration;
+
+use selkie_client::ClientCore;
+use selkie_harness::Model;
+use selkie_protocol::MAX_PAYLOAD_BYTES;
+
+use crate::bottlenecks::Bottlenecks;
+use crate::network::{CHANNEL_SIZE, Network, SECOND};
+
+fn start_network(phone_count: usize, payload_lengths: Vec<usize>) -> Network {
+    let mut network = Network::start(9, phone_count, crate::get_seed());
+    network.payload_lengths = payload_lengths;
+    network
+}
+
+/// Returns how long it takes until `message_count` messages have reached all subscribers.
+fn wait_for_deliveries(network: &mut Network, message_count: usize) -> Duration {
+    let is_delivered = |_: &u32| {
+        network.advance_time(SECOND);
+        network.count_deliveries() == message_count * CHANNEL_SIZE
+    };
+    let duration = SECOND * (1..200).find(is_delivered).expect("all messages are delivered within 200 s");
+    let Bottlenecks { sent_bytes, max_delay, .. } = network.bottlenecks;
+    println!("{}: {duration:?}, {sent_bytes} bytes, {max_delay:?} of queue", std::thread::current().name().unwrap());
+    duration
+}
+
+#[test]
+fn large_messages_cost_about_as_much_at_1_as_at_100_mbit_s() {
+    let [fast_bytes, slow_bytes] = [100, 1].map(|mbit_per_s| {
+        let mut network = start_network(12, vec![MAX_PAYLOAD_BYTES]);
+        network.bottlenecks = Bottlenecks::limit_links(mbit_per_s);
+        for phone in 0..3 {
+            network.start_traffic(phone..phone + 1, 1, 1);
+            network.advance_time(20 * SECOND);
+        }
+        assert_eq!(wait_for_deliveries(&mut network, 3), SECOND);
+        assert!(network.bottlenecks.max_delay < SECOND);
+        network.bottlenecks.sent_bytes
+    });
+    assert!(4 * slow_bytes <= 5 * fast_bytes);
+}
+
+#[test]
+fn catch_up_at_1_mbit_s_takes_at_most_twice_the_time_of_the_link() {
+    // A fanout replays an open epoch, and the stores serve a sealed one.
+    for offline_s in [15, 130] {
+        let mut network = start_network(CHANNEL_SIZE, vec![MAX_PAYLOAD_BYTES]);
+        network.update_phone(0, ClientCore::suspend);
+        network.start_traffic(1..CHANNEL_SIZE, 4, 10);
+        network.advance_time(offline_s * SECOND);
+        network.bottlenecks = Bottlenecks::limit_links(1);
+        network.update_phone(0, ClientCore::resume);
+        assert!(wait_for_deliveries(&mut network, 40) <= 2 * 21 * SECOND);
+    }
+}
+
+#[test]
+fn overload_of_large_messages_drains_and_keeps_the_queues_short() {
+    let mut network = start_network(40, [vec![5; 4], vec![MAX_PAYLOAD_BYTES]].concat());
+    network.bottlenecks = Bottlenecks::limit_links(1);
+    // With 17 copies of each of the 40 large messages, the nine uplinks need 40 s.
+    network.start_traffic(0..40, 20, 10);
+    assert!(wait_for_deliveries(&mut network, 200) <= 120 * SECOND);
+    assert!(network.bottlenecks.max_delay < 2 * SECOND);
+}
+
+#[test]
+fn overload_of_texts_drains() {
+    let mut network = start_network(200, vec![5]);
+    network.bottlenecks = Bottlenecks::limit_links(1);
+    // At 22 KB each, the nine uplinks need 20 s.
+    network.start_traffic(0..200, 200, 5);
+    assert!(wait_for_deliveries(&mut network, 1000) <= 50 * SECOND);
+}

@@ -1,0 +1,177 @@
+//! Flow control between relays, so that a slow link is only slow.
+//!
+//! Large frames wait here instead of in sockets and routers, and leave as fast as the peer acknowledges them. All other
+//! frames overtake them, and a cancelled one is never sent. While one waits, notices postpone the timeouts that would send
+//! its payload again. On a link that keeps up, frames leave whole and at once. `journal/flow-control.md` has the
+//! measurements.
+
+mod link;
+mod notices;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message;
+use selkie_protocol::wire::{self, peer_frame::Body};
+use selkie_protocol::{Rate, Rejection, RelayId, TokenBucket, require_field};
+use selkie_transport::FrameLimits;
+
+use self::link::{Allowance, Link, QueuedFrame};
+use self::notices::Notices;
+pub(crate) use self::notices::{MAX_TRANSFER_TIME, NOTICE_INTERVAL, Subject, decode_notice};
+use self::window::INITIAL_WINDOW_BYTES;
+
+/// Smaller frames are not worth an acknowledgement. The coordinators' windows bound them.
+pub(crate) const MIN_LARGE_BYTES: usize = 4096;
+/// Of all links together. Beyond it, each keeps an equal share.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// A frame that has waited this long is reported.
+const MIN_REPORTED_DELAY: Duration = Duration::from_millis(150);
+/// Bursts that are acknowledged only to show whether their links have become slower.
+const SAMPLE_RATE: Rate = Rate { per_second: 2.0, burst: 16.0 };
+
+pub(crate) struct Flow {
+    links: BTreeMap<RelayId, Link>,
+    /// The links that are not idle.
+    busy_ids: BTreeSet<RelayId>,
+    /// Whether a frame or an acknowledgement has come since [`Self::take_frames`].
+    has_changed: bool,
+    common_window_bytes: usize,
+    sample_budget: TokenBucket,
+    /// The fragments so far of the frame that each peer is sending.
+    partial_frames: BTreeMap<RelayId, Vec<u8>>,
+    pub notices: Notices,
+    next_notice_time: Duration,
+}
+
+impl Flow {
+    pub fn new() -> Self {
+        Self {
+            links: BTreeMap::new(),
+            busy_ids: BTreeSet::new(),
+            has_changed: false,
+            common_window_bytes: INITIAL_WINDOW_BYTES,
+            sample_budget: TokenBucket::new(SAMPLE_RATE),
+            partial_frames: BTreeMap::new(),
+            notices: Notices::default(),
+            next_notice_time: Duration::ZERO,
+        }
+    }
+
+    /// Whether a frame of `subject` waits to be sent to `peer`.
+    pub fn is_queued(&self, peer: RelayId, subject: Subject) -> bool {
+        self.busy_ids.contains(&peer) && self.links[&peer].contains(subject)
+    }
+
+    /// Queues `body` if it is large or must follow a queued frame. Otherwise returns it, to be sent at once.
+    pub fn queue_frame(&mut self, uptime: Duration, peer: RelayId, subject: Subject, body: Body) -> Option<Body> {
+        let byte_count = body.encoded_len();
+        if byte_count < MIN_LARGE_BYTES && !self.is_queued(peer, subject) {
+            return Some(body);
+        }
+        self.links.entry(peer).or_default().push_frame(QueuedFrame { subject, body, byte_count, queue_time: uptime });
+        self.busy_ids.insert(peer);
+        self.has_changed = true;
+        None
+    }
+
+    pub fn cancel_frames(&mut self, peer: RelayId, subject: Subject) {
+        if self.is_queued(peer, subject) {
+            self.links.entry(peer).and_modify(|link| link.cancel_frames(subject));
+            self.has_changed = true;
+        }
+    }
+
+    /// Takes the frames that the windows allow now, with their recipients.
+    pub fn take_frames(&mut self, uptime: Duration) -> Vec<(RelayId, Body)> {
+        let mut frames = Vec::new();
+        if !std::mem::take(&mut self.has_changed) {
+            return frames;
+        }
+        self.busy_ids.retain(|peer| !self.links[peer].is_idle());
+        let link_count = self.busy_ids.len();
+        let is_full = self.count_queued_bytes() > MAX_QUEUED_BYTES;
+        let max_queued_bytes = if is_full { MAX_QUEUED_BYTES / link_count } else { usize::MAX };
+        let allowance =
+            Allowance { uptime, common_window_bytes: self.common_window_bytes, link_count, max_queued_bytes };
+        self.busy_ids.retain(|&peer| {
+            let link = self.links.entry(peer).or_default();
+            link.send_frames(allowance, || self.sample_budget.try_take(uptime, 1.0), |body| frames.push((peer, body)));
+            !link.is_idle()
+        });
+        frames
+    }
+
+    fn count_queued_bytes(&self) -> usize {
+        self.busy_ids.iter().map(|peer| self.links[peer].get_queued_bytes()).sum()
+    }
+
+    /// `round_trip` is that of the pings to `peer`.
+    pub fn handle_acknowledgement(
+        &mut self,
+        uptime: Duration,
+        peer: RelayId,
+        acknowledgement: wire::Acknowledgement,
+        round_trip: Duration,
+    ) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.handle_acknowledgement(uptime, acknowledgement, round_trip, &mut self.common_window_bytes);
+            self.has_changed = true;
+        }
+    }
+
+    /// Spares the other links a burst of their own to learn what the slow link to `peer` has.
+    pub fn limit_common_window(&mut self, peer: RelayId) {
+        if let Some(link) = self.links.get(&peer) {
+            self.common_window_bytes = link.window.get_bytes(usize::MAX).min(self.common_window_bytes);
+        }
+    }
+
+    /// Returns the frame that `fragment` completes, if any.
+    pub fn handle_fragment(&mut self, peer: RelayId, fragment: &wire::Fragment) -> Result<Option<Body>, Rejection> {
+        let mut bytes = self.partial_frames.remove(&peer).filter(|_| !fragment.is_first).unwrap_or_default();
+        let max_bytes = FrameLimits::PEER.max_inbound_frame_bytes;
+        if bytes.len() + fragment.data.len() > max_bytes {
+            return Err(Rejection::malformed(format!("a fragmented frame exceeds {max_bytes} bytes")));
+        }
+        bytes.extend_from_slice(&fragment.data);
+        if !fragment.is_last {
+            self.partial_frames.insert(peer, bytes);
+            return Ok(None);
+        }
+        // Retained fields keep the whole allocation alive.
+        match require_field("body", wire::PeerFrame::decode(Bytes::from(bytes.into_boxed_slice()))?.body)? {
+            Body::Fragment(_) => Err(Rejection::malformed("a fragmented frame is itself a fragment")),
+            body => Ok(Some(body)),
+        }
+    }
+
+    /// The uptime of the next round of notices, if anything may need one.
+    pub fn get_notice_time(&self) -> Option<Duration> {
+        (self.notices.has_unsent() || self.count_queued_bytes() > 0).then_some(self.next_notice_time)
+    }
+
+    /// Starts a round of notices, and returns the subjects that each slow link is holding up.
+    pub fn report_delays(&mut self, uptime: Duration) -> Vec<(RelayId, Vec<Subject>)> {
+        self.next_notice_time = uptime + NOTICE_INTERVAL;
+        let end_time = uptime.saturating_sub(MIN_REPORTED_DELAY);
+        let delays = self.busy_ids.iter().map(|&peer| (peer, Vec::from_iter(self.links[&peer].list_delayed(end_time))));
+        let delays = Vec::from_iter(delays.filter(|(_, subjects)| !subjects.is_empty()));
+        for (peer, subjects) in &delays {
+            subjects.iter().for_each(|&subject| self.notices.report_delay(*peer, subject));
+        }
+        delays
+    }
+
+    /// Drops the frames of a link that is gone. Its window remains, because the next link takes the same path.
+    pub fn handle_link_down(&mut self, peer: RelayId) {
+        self.links.entry(peer).and_modify(Link::clear);
+        self.busy_ids.remove(&peer);
+        self.partial_frames.remove(&peer);
+        self.has_changed = true;
+    }
+}

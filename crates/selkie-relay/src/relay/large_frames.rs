@@ -1,0 +1,66 @@
+//! Connects [`crate::flow`] to the links and the roles.
+
+use selkie_protocol::wire::{self, peer_frame::Body};
+use selkie_protocol::{Rejection, RelayId};
+
+use super::Relay;
+use crate::flow::{Subject, decode_notice};
+
+impl Relay {
+    pub(super) fn handle_fragment(&mut self, peer: RelayId, fragment: &wire::Fragment) -> Result<(), Rejection> {
+        let (sequence, uptime_ms) = (fragment.sequence, self.context.uptime.as_millis() as u64);
+        self.context.send(peer, Body::Acknowledgement(wire::Acknowledgement { sequence, uptime_ms }));
+        if let Some(body) = self.context.flow.handle_fragment(peer, fragment)? {
+            self.handle_frame(peer, body);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_acknowledgement(&mut self, peer: RelayId, acknowledgement: wire::Acknowledgement) {
+        if let Some(round_trip) = self.context.peers.get_min_round_trip(peer) {
+            self.context.flow.handle_acknowledgement(self.context.uptime, peer, acknowledgement, round_trip);
+        }
+    }
+
+    pub(super) fn handle_delay_notice(&mut self, peer: RelayId, notice: wire::DelayNotice) {
+        let subjects = decode_notice(notice);
+        self.context.flow.notices.record_received(self.context.uptime, peer, &subjects);
+        self.handle_delays(peer, &subjects);
+    }
+
+    /// Sends what the links' windows allow, and reports what has to wait.
+    pub(super) fn flush_large_frames(&mut self) {
+        for (peer, body) in self.context.flow.take_frames(self.context.uptime) {
+            self.context.send(peer, body);
+        }
+        if !self.context.flow.get_notice_time().is_some_and(|time| self.context.is_due(time)) {
+            return;
+        }
+        for (peer, subjects) in self.context.flow.report_delays(self.context.uptime) {
+            self.store.handle_delays(&mut self.context, &subjects);
+            self.handle_delays(peer, &subjects);
+        }
+        for (relay_id, notice) in self.context.flow.notices.take_unsent() {
+            self.context.send(relay_id, Body::DelayNotice(notice));
+        }
+        // Arms the timer of the next round.
+        self.context.flow.get_notice_time().inspect(|&time| _ = self.context.is_due(time));
+    }
+
+    /// Postpones the timeouts that wait for `subjects` on the link to `peer`, in either direction. If few links are slow,
+    /// the timeouts stay: another relay is then faster, or `peer` lies.
+    fn handle_delays(&mut self, peer: RelayId, subjects: &[Subject]) {
+        self.context.peers.record_delayed_frame(peer, self.context.uptime);
+        if !self.context.peers.are_links_slow() {
+            return;
+        }
+        self.context.flow.limit_common_window(peer);
+        for &subject in subjects {
+            match subject {
+                Subject::Stream(stream_id) => self.proxy.handle_delay(&mut self.context, peer, stream_id),
+                Subject::Write(message_id) => self.coordinator.handle_delay(&mut self.context, peer, message_id),
+                Subject::Response(_) | Subject::Push(_) => {}
+            }
+        }
+    }
+}
