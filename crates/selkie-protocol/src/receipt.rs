@@ -1,10 +1,15 @@
 //! Receipts: a store's signed statement that a message is on its disk.
 
+use std::time::Duration;
+
 use crate::batch_signature::hash_root;
 use crate::batch_tree::compute_root;
 use crate::certificate::reject_certificate;
 use crate::ed25519::SignedDigest;
 use crate::{Envelope, Hash, Rejection, Roster, SignatureChecker, WRITE_QUORUM, hash_parts, wire};
+
+/// The longest that stores delay a receipt to fill their packets and commits. Coordinators and phones hedge only after it.
+pub const MAX_STORE_BATCH_DELAY: Duration = Duration::from_millis(175);
 
 /// The statement that a store of `envelope` signs, with [`crate::sign_batches`], once it is on its disk.
 pub fn hash_receipt(roster: &Roster, envelope: &Envelope) -> Hash {

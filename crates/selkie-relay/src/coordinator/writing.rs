@@ -3,14 +3,12 @@
 use std::time::Duration;
 
 use selkie_protocol::wire::peer_frame::Body;
-use selkie_protocol::{DELAY_NOTICE_VALIDITY, MessageId, RelayId, WRITE_QUORUM, wire};
+use selkie_protocol::{DELAY_NOTICE_VALIDITY, MAX_STORE_BATCH_DELAY, MessageId, RelayId, WRITE_QUORUM, wire};
 
 use super::attempt::{Outcome, reject_timeout};
 use crate::context::Context;
 use crate::flow::Subject;
-use crate::pacer::WRITE_SLOT;
 use crate::peers::Duty;
-use crate::store::REPLICATION_DEFERRAL;
 
 /// One entry store that refuses may be lying.
 const MAX_REFUSALS: usize = 2;
@@ -57,7 +55,7 @@ impl Writing {
         let detour =
             context.peers.get_round_trip(entry_store) + context.peers.get_round_trip(attester.unwrap_or(entry_store));
         let path_time = detour + max_round_trip.unwrap_or_default();
-        self.hedge_time = Some(context.uptime + path_time + REPLICATION_DEFERRAL + WRITE_SLOT + hedge_slack);
+        self.hedge_time = Some(context.uptime + path_time + MAX_STORE_BATCH_DELAY + hedge_slack);
     }
 
     pub fn is_awaiting(&self, store: RelayId) -> bool {

@@ -72,7 +72,6 @@ use self::scrubber::Scrubber;
 pub(crate) use self::sealing::CLOCK_SLACK;
 use self::sealing::{Sealing, SealingStep};
 use self::writer::{BatchResult, Writer};
-pub(crate) use self::writes::REPLICATION_DEFERRAL;
 use self::writes::Replica;
 use crate::Lane;
 use crate::attestations::Attestations;

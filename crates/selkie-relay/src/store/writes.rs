@@ -9,7 +9,7 @@ use bytes::Bytes;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, store_message, write_result};
 use selkie_protocol::{
-    CertifiedMessage, Hash, Rejection, RejectionCode, RelayId, Roster, UncheckedMessage, hash_receipt, require_field,
+    CertifiedMessage, Hash, MAX_STORE_BATCH_DELAY, Rejection, RejectionCode, RelayId, Roster, UncheckedMessage, hash_receipt, require_field,
     take_prefix,
 };
 
@@ -22,9 +22,10 @@ use crate::attestations::Decision;
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::flow::Subject;
+use crate::pacer::WRITE_SLOT;
 
 /// How long a write or an attestation waits for other frames to the same store.
-pub(crate) const REPLICATION_DEFERRAL: Duration = Duration::from_millis(75);
+const REPLICATION_DEFERRAL: Duration = MAX_STORE_BATCH_DELAY.checked_sub(WRITE_SLOT).unwrap();
 
 /// A message whose receipt goes to another store.
 pub(super) struct Replica {

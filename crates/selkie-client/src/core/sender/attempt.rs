@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
-    Envelope, Epoch, Group, Rejection, RejectionCode, RelayId, RequestKind, RetryClass, Roster, Timestamp, WRITE_QUORUM,
+    Envelope, Epoch, Group, MAX_STORE_BATCH_DELAY, Rejection, RejectionCode, RelayId, RequestKind, RetryClass, Roster, Timestamp, WRITE_QUORUM,
 };
 
 use super::backlog::{Backlog, Turn};
@@ -20,8 +20,6 @@ use crate::{NetworkView, Result};
 
 /// Added to the round trips for verification and two fsyncs, before the message also goes to the next coordinator.
 const HEDGE_MARGIN: Duration = Duration::from_millis(150);
-/// Stores wait this long for their batches. Only the first hedge allows for it, since later ones follow a failure.
-const REPLICATION_MARGIN: Duration = Duration::from_millis(150);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
 const MAX_HEDGED_REQUESTS: usize = 3;
 /// After this many requests in a row through one proxy without a sealed answer, the next takes another, even a new one.
@@ -93,10 +91,8 @@ pub struct Attempt {
     coordinator_index: usize,
     pub next_send_time: Timestamp,
     failure_count: u32,
-    /// Whether a request has ended as unreachable, and none has replaced it yet.
-    has_lost_request: bool,
-    /// Whether the first request was refused as overload, and no other coordinator has confirmed that yet.
-    is_diverted: bool,
+    /// The next request's turn, unless the backlog paces it. Without one, it is a hedge or a retry.
+    planned_turn: Option<Turn>,
     pub no_quorum_count: u32,
     /// Requests that have left and got no confirmed final refusal. Each may still be stored.
     pub unresolved_count: u32,
@@ -117,8 +113,7 @@ impl Attempt {
             coordinator_index: 0,
             next_send_time: Timestamp(0),
             failure_count: 0,
-            has_lost_request: false,
-            is_diverted: false,
+            planned_turn: Some(Turn::First),
             no_quorum_count: 0,
             unresolved_count: 0,
             suspect_refusal: None,
@@ -153,9 +148,15 @@ impl Attempt {
         backlog: &Backlog,
         is_in_backlog: bool,
     ) -> Option<Turn> {
-        let turn = backlog.get_turn(is_in_backlog, self.request_count, self.requests.len());
-        let is_due =
-            proxies.is_request_due(context, self.requests.last().map(|request| request.id), self.next_send_time)
+        let open_id = self.requests.last().map(|request| request.id);
+        let turn = match (self.planned_turn, open_id) {
+            _ if is_in_backlog || backlog.is_paced(self.request_count) => Turn::Paced,
+            (Some(turn), _) => turn,
+            (None, Some(request_id)) if proxies.is_stalled(context.now, request_id) => Turn::Replacement,
+            (None, Some(_)) => Turn::Hedge,
+            (None, None) => Turn::Retry,
+        };
+        let is_due = proxies.is_request_due(context, open_id, self.next_send_time)
                 && proxies.has_upload_capacity(context.now, self.envelope.payload().len());
         (is_due && (turn != Turn::Paced || backlog.is_send_due(context))).then_some(turn)
     }
@@ -202,7 +203,8 @@ impl Attempt {
             + self.envelope.estimate_transfer_time();
         // A paced request's hedge would displace another phone's retry.
         let min_delay = if turn == Turn::Paced { SLOW_ANSWER_TIMEOUT } else { context.get_min_hedge_delay() };
-        let margin = if self.requests.len() == 1 { HEDGE_MARGIN + REPLICATION_MARGIN } else { HEDGE_MARGIN };
+        // Later hedges follow a failure, and do not wait for the stores' batches.
+        let margin = if self.requests.len() == 1 { HEDGE_MARGIN + MAX_STORE_BATCH_DELAY } else { HEDGE_MARGIN };
         let hedge_delay = (path_time + margin).max(usual_latency).max(min_delay) * self.requests.len() as u32;
         self.next_send_time = context.now + hedge_delay.min(MAX_HEDGE_DELAY.max(2 * path_time));
         context.wake_at(self.next_send_time);
@@ -247,15 +249,12 @@ impl Attempt {
         if self.requests.len() >= MAX_HEDGED_REQUESTS {
             proxies.cancel_request(context, self.requests.remove(0).id);
         }
-        // A request that replaces a lost one adds no load, and the small windows of retries could not take a failed
-        // relay's messages all at once.
-        let is_replacement = std::mem::take(&mut self.has_lost_request)
-            || self.requests.last().is_some_and(|request| proxies.is_stalled(context.now, request.id));
+        self.planned_turn = None;
         let schedule = match turn {
-            Turn::First => Schedule::Immediate,
-            Turn::Hedge | Turn::Retry if is_replacement => Schedule::Immediate,
+            // A replacement adds no load, and the small windows of retries could not take a failed relay's messages.
+            Turn::First | Turn::Replacement => Schedule::Immediate,
             Turn::Hedge => Schedule::Hedge,
-            Turn::Retry | Turn::Paced => Schedule::Retry,
+            Turn::Diversion | Turn::Retry | Turn::Paced => Schedule::Retry,
         };
         let id = proxies.send_request(context, route, RequestKind::Publish, &self.publish, schedule);
         // The probe shares the request's packet, and exposes a silent proxy long before an acceptance is late.
@@ -317,7 +316,7 @@ impl Attempt {
                 self.no_quorum_count += 1;
                 proxies.invalidate_view();
             }
-            RejectionCode::Unreachable => self.has_lost_request = true,
+            RejectionCode::Unreachable => self.planned_turn = Some(Turn::Replacement),
             RejectionCode::WrongRelay | RejectionCode::NotReady => proxies.invalidate_view(),
             code if code == RejectionCode::NullifierUsed || code.retry_class() == RetryClass::Never => {
                 let author_ids: Vec<_> = reply.forwarder.into_iter().chain([reply.target]).collect();
@@ -358,11 +357,9 @@ impl Attempt {
         // A refusal that takes longer than an acceptance should has waited in other queues too.
         let is_prompt = self.request_count == 1 && context.now < self.next_send_time;
         if turn == Turn::First && is_prompt && backlog.take_diversion(context) {
-            (self.next_send_time, self.is_diverted) = (Timestamp(0), true);
+            (self.next_send_time, self.planned_turn) = (Timestamp(0), Some(Turn::Diversion));
             return Outcome::Undecided;
         }
-        // A diverted request that had to wait for the backlog says nothing about new messages.
-        let turn = if std::mem::take(&mut self.is_diverted) && turn == Turn::Retry { Turn::First } else { turn };
         if self.requests.is_empty() {
             self.next_send_time = Timestamp(0);
         } else if turn == Turn::Hedge {

@@ -28,6 +28,10 @@ const MAX_UNPACED_REQUESTS: u32 = 4;
 pub enum Turn {
     /// A new message's first request.
     First,
+    /// Its second, because the first coordinator is full.
+    Diversion,
+    /// One of its next few, instead of one whose proxy or coordinator is unreachable.
+    Replacement,
     /// One of its next few, while an earlier one is open.
     Hedge,
     /// One of its next few, after the earlier ones have failed.
@@ -66,15 +70,9 @@ impl Backlog {
         !context.is_due(self.hold_end_time)
     }
 
-    /// Classifies the next request of an attempt that has made `request_count`, of which `open_count` are open.
-    pub fn get_turn(&self, is_in_backlog: bool, request_count: u32, open_count: usize) -> Turn {
-        match (request_count, open_count) {
-            _ if is_in_backlog => Turn::Paced,
-            (0, _) => Turn::First,
-            _ if request_count >= MAX_UNPACED_REQUESTS || self.is_failing => Turn::Paced,
-            (_, 0) => Turn::Retry,
-            _ => Turn::Hedge,
-        }
+    /// Whether a new message's next request is paced, after its attempt has made `request_count`.
+    pub fn is_paced(&self, request_count: u32) -> bool {
+        request_count >= MAX_UNPACED_REQUESTS || (request_count > 0 && self.is_failing)
     }
 
     pub fn record_paced_request(&mut self, context: &mut Context) {
@@ -103,7 +101,7 @@ impl Backlog {
     }
 
     pub fn record_overload(&mut self, context: &mut Context, turn: Turn) {
-        if turn == Turn::First {
+        if matches!(turn, Turn::First | Turn::Diversion) {
             self.shed_end_time = context.now + SHED_PERIOD;
         }
         // A new message's refusal prolongs no delay: a user who keeps sending must not starve the older messages.
