@@ -69,6 +69,8 @@ pub(crate) struct Validator {
     /// `None` until the clock is checked and the open epochs are read.
     ledger: Option<Ledger>,
     is_loading: bool,
+    /// The merge requests that wait for `ledger`. After a restart of a whole cell, nobody votes before all have answered.
+    early_merge_requests: Vec<(RelayId, wire::MergeRequest)>,
     recovery: Recovery,
     handoff: Handoff,
     /// The relays that share a group with this one in an open epoch or the next, sorted by id.
@@ -98,6 +100,7 @@ impl Validator {
             intake: Intake::new(verifier_threads),
             ledger: None,
             is_loading: false,
+            early_merge_requests: Vec::new(),
             recovery: Recovery::new(Incarnations::load(context, storage)?),
             handoff: Handoff::default(),
             neighbors: Vec::new(),
@@ -309,6 +312,7 @@ impl Role for Validator {
         for request in self.intake.take_attested() {
             self.handle_verified(context, chain, request);
         }
+        self.handle_early_merge_requests(context, chain);
         if let Some(ledger) = &mut self.ledger {
             ledger.start_commit(context, &mut self.recovery.incarnations);
         }

@@ -125,13 +125,25 @@ impl Validator {
             require_field("incarnation", request.incarnation.as_ref().filter(|claim| claim.relay_id == peer.0))?;
         // The page echoes the request.
         to_array::<64>("signature", &claim.signature)?;
-        if let Some(ledger) = self.ledger.as_mut().filter(|ledger| !ledger.is_disk_failing())
-            && ledger.waiters.page_requests.iter().filter(|&&(id, _)| id == peer).count() < MAX_PAGE_REQUESTS
-        {
-            self.recovery.incarnations.merge_claim(context, chain.get_directory(), claim);
-            ledger.waiters.page_requests.push((peer, request));
+        let has_room =
+            |requests: &[(RelayId, _)]| requests.iter().filter(|(id, _)| *id == peer).count() < MAX_PAGE_REQUESTS;
+        match &mut self.ledger {
+            Some(ledger) if !ledger.is_disk_failing() && has_room(&ledger.waiters.page_requests) => {
+                self.recovery.incarnations.merge_claim(context, chain.get_directory(), claim);
+                ledger.waiters.page_requests.push((peer, request));
+            }
+            None if has_room(&self.early_merge_requests) => self.early_merge_requests.push((peer, request)),
+            _ => {}
         }
         Ok(())
+    }
+
+    pub(super) fn handle_early_merge_requests(&mut self, context: &mut Context, chain: &Chain) {
+        if self.ledger.is_some() {
+            for (peer, request) in std::mem::take(&mut self.early_merge_requests) {
+                _ = self.handle_merge_request(context, chain, peer, request);
+            }
+        }
     }
 
     pub(super) fn send_page(&self, context: &mut Context, chain: &Chain, peer: RelayId, request: wire::MergeRequest) {

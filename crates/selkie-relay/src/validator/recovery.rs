@@ -8,18 +8,21 @@ use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{Epoch, Group, RelayId, Roster, wire};
 
 use super::incarnations::{ClaimOutcome, Incarnations};
-use super::records::{MAX_PAGE_RECORDS, Record};
+use super::records::{MAX_MERGE_PAGE_RECORDS, Record};
 use super::send_validation;
 use crate::chain::Chain;
 use crate::context::Context;
 
 /// How soon a peer is asked again while its answer does not complete a quorum.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// It doubles twice, because a slow link would otherwise fill with copies of one page.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// An earlier start may have voted by a clock that was this far ahead.
 const CLOCK_MARGIN: Duration = Duration::from_secs(5);
 /// Bounds the records that one peer can make this validator hold for one epoch. It is above what a core can vote on.
-const MAX_MERGE_PAGES: usize = 256;
+const MAX_MERGE_PAGES: usize = 64;
+/// Bounds the work for one page, which leaves out the records of the cells that the requester is not in.
+const MAX_SCANNED_RECORDS: usize = 4 * MAX_MERGE_PAGE_RECORDS;
 /// The cursor of a request that only announces an incarnation.
 const END_CURSOR: u64 = u64::MAX;
 
@@ -40,8 +43,8 @@ struct Merge {
     /// The peer's incarnation that `cursor` belongs to.
     peer_number: u64,
     full_page_count: usize,
-    /// Whether a request is unanswered.
-    is_requested: bool,
+    /// The requests since the last page.
+    unanswered_count: u32,
     next_request_time: Duration,
     answer: Option<Answer>,
 }
@@ -113,7 +116,8 @@ impl Recovery {
         }
         let merge = self.merges.entry((epoch, peer)).or_default();
         if context.is_due(merge.next_request_time) && merge.full_page_count < MAX_MERGE_PAGES {
-            (merge.is_requested, merge.next_request_time) = (true, context.uptime + REQUEST_TIMEOUT);
+            merge.next_request_time = context.uptime + REQUEST_TIMEOUT * (1 << merge.unanswered_count.min(2));
+            merge.unanswered_count += 1;
             let cursor = if Some(epoch) > self.last_merge_epoch { END_CURSOR } else { merge.cursor };
             let incarnation = self.incarnations.get_claim(context.id).cloned();
             let request = wire::MergeRequest { incarnation, epoch: epoch.0, cursor };
@@ -139,14 +143,15 @@ impl Recovery {
         records: &[Record],
     ) -> wire::MergePage {
         let unread = usize::try_from(request.cursor).ok().and_then(|cursor| records.get(cursor..)).unwrap_or_default();
-        let page = &unread[..unread.len().min(MAX_PAGE_RECORDS)];
-        let shared = page.iter().filter(|record| roster.get_validators(&record.nullifier).contains(peer));
+        let mut scanned_count = 0;
+        let scanned = unread.iter().take(MAX_SCANNED_RECORDS).inspect(|_| scanned_count += 1);
+        let shared = scanned.filter(|record| roster.get_validators(&record.nullifier).contains(peer));
         let groups = roster.list_cells_of(own_id);
         let recovered_groups = groups.filter(|&group| self.is_recovered(Epoch(request.epoch), group));
         wire::MergePage {
-            records: Record::encode_list(shared),
-            next_cursor: request.cursor.saturating_add(page.len() as u64),
-            is_last: page.len() == unread.len(),
+            records: Record::encode_list(shared.take(MAX_MERGE_PAGE_RECORDS)),
+            next_cursor: request.cursor.saturating_add(scanned_count as u64),
+            is_last: scanned_count == unread.len(),
             incarnations: self.incarnations.list_claims(),
             recovered_groups: recovered_groups.map(|group| group.position() as u32).collect(),
             request: Some(request),
@@ -165,7 +170,7 @@ impl Recovery {
     ) -> Option<Option<Answer>> {
         let request = page.request.as_ref()?;
         let epoch = Epoch(request.epoch);
-        self.merges.get(&(epoch, peer)).filter(|merge| merge.is_requested)?;
+        self.merges.get(&(epoch, peer)).filter(|merge| merge.unanswered_count > 0)?;
         let find_claim = |relay_id: RelayId| page.incarnations.iter().find(|claim| claim.relay_id == relay_id.0);
         for claim in neighbors.iter().copied().chain([context.id]).filter_map(find_claim) {
             if self.incarnations.merge_claim(context, chain.get_directory(), claim) == ClaimOutcome::Renumbered {
@@ -186,7 +191,7 @@ impl Recovery {
             *merge = Merge { full_page_count: merge.full_page_count, ..Merge::default() };
             return None;
         }
-        (merge.is_requested, merge.cursor) = (false, page.next_cursor);
+        (merge.unanswered_count, merge.cursor) = (0, page.next_cursor);
         if !page.is_last {
             merge.full_page_count += 1;
             merge.next_request_time = Duration::ZERO;
