@@ -15,6 +15,9 @@ use crate::timers::Timer;
 const MAX_BATCH_DELAY: Duration = Duration::from_secs(10);
 /// It leaves at least this long before validators open the epoch.
 const MIN_LEAD_TIME: Duration = Duration::from_secs(2);
+/// The least time between two rounds of registrations for open epochs. A subscription reaches about a hundred stores, and
+/// a fault moves thousands of subscriptions at once, whose packets would otherwise congest every relay.
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(150);
 /// 192 KiB.
 const MAX_FRAME_PREFIXES: usize = 16_384;
 
@@ -29,11 +32,18 @@ pub(super) struct Registrar {
     batches: BTreeMap<(Epoch, RelayId), Batch>,
     /// No batch is due before this time.
     next_send_time: Timestamp,
+    /// The time of the last or next round for open epochs.
+    round_time: Timestamp,
 }
 
 impl Registrar {
     pub fn queue_prefix(&mut self, now: Timestamp, epoch: Epoch, store: RelayId, prefix: TagPrefix) {
-        let send_time = (now + MAX_BATCH_DELAY).min(epoch.open_time() - MIN_LEAD_TIME);
+        let mut send_time = (now + MAX_BATCH_DELAY).min(epoch.open_time() - MIN_LEAD_TIME);
+        if send_time <= now {
+            let interval = if self.round_time < now { MIN_ROUND_INTERVAL } else { Duration::ZERO };
+            self.round_time = (self.round_time + interval).clamp(now, now + MIN_ROUND_INTERVAL);
+            send_time = self.round_time;
+        }
         let batch = self.batches.entry((epoch, store)).or_insert(Batch { prefixes: BTreeSet::new(), send_time });
         batch.prefixes.insert(prefix);
         if batch.prefixes.len() >= MAX_FRAME_PREFIXES {

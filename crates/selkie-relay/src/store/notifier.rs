@@ -237,7 +237,10 @@ impl Notifier {
     /// Drops the registrations of `fanout`, which sends those that it still needs on its next link.
     pub fn remove_fanout(&mut self, fanout: RelayId) {
         for registrations in self.registrations.values_mut().filter(|epoch| epoch.counts.contains_key(&fanout)) {
-            registrations.release_prefixes(fanout, registrations.fanouts.keys().copied().collect());
+            registrations.fanouts.retain(|_, fanouts| {
+                fanouts.retain(|other| *other != fanout);
+                !fanouts.is_empty()
+            });
             registrations.counts.remove(&fanout);
         }
     }

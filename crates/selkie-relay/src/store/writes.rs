@@ -9,8 +9,8 @@ use bytes::Bytes;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, store_message, write_result};
 use selkie_protocol::{
-    CertifiedMessage, Hash, MAX_STORE_BATCH_DELAY, Rejection, RejectionCode, RelayId, Roster, UncheckedMessage, hash_receipt, require_field,
-    take_prefix,
+    CertifiedMessage, Hash, MAX_STORE_BATCH_DELAY, Rejection, RejectionCode, RelayId, Roster, UncheckedMessage,
+    hash_receipt, require_field, take_prefix,
 };
 
 use super::log::Record;
