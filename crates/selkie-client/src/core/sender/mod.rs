@@ -102,9 +102,8 @@ impl Sender {
             current.own_ids = roots.require_ids(context, proxies, &view.checkpoint, current.epoch);
             let (repeats, others): (Vec<_>, Vec<_>) =
                 self.queue.iter_mut().partition(|sending| sending.outgoing.has_receipt);
-            let count_waiting =
-                |queue: &[&mut Sending]| queue.iter().filter(|sending| sending.attempt.is_none()).count();
-            let spare_id_count = current.count_unbound().saturating_sub(count_waiting(&others));
+            let unbound = others.iter().filter(|sending| sending.attempt.is_none() && !sending.has_id(current));
+            let spare_id_count = current.count_unbound().saturating_sub(unbound.count());
             let (backlog, secret) = (&mut self.backlog, &self.secret);
             let pass = &mut Pass {
                 context,
@@ -120,7 +119,8 @@ impl Sender {
             for sending in others {
                 sending.renew_attempt(pass, current, self.previous.as_mut())?;
             }
-            pass.allot_repeat_ids(current, count_waiting(&repeats), self.root_prefetch_lead);
+            let repeat_count = repeats.iter().filter(|sending| sending.attempt.is_none()).count();
+            pass.allot_repeat_ids(current, repeat_count, self.root_prefetch_lead);
             for sending in repeats {
                 sending.renew_attempt(pass, current, None)?;
             }

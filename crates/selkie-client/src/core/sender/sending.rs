@@ -62,7 +62,7 @@ pub struct Pass<'a> {
     pub backlog: &'a mut Backlog,
     pub view: &'a NetworkView,
     pub secret: &'a IdentitySecret,
-    /// The current epoch's unbound ids, less one for each message that has neither an attempt nor a receipt.
+    /// The current epoch's unbound ids, less one for each message that has no attempt, id or receipt.
     pub spare_id_count: usize,
     /// The unbound ids that repeats may still take.
     pub repeat_id_count: usize,
@@ -92,6 +92,13 @@ impl Sending {
             context.revision += 1;
         }
         Ok(())
+    }
+
+    /// Whether an id of `table` is bound to this message.
+    pub fn has_id(&self, table: &SlotTable) -> bool {
+        self.draft
+            .as_ref()
+            .is_some_and(|draft| table.slots.iter().any(|slot| slot.binding == Some(*draft.x.as_bytes())))
     }
 
     fn is_in_backlog(&self, now: Timestamp) -> bool {
@@ -137,7 +144,6 @@ impl Sending {
             && self.abandoned.is_none_or(|(epoch, _)| epoch != current.epoch)
             && pass.spare_id_count > usize::from(MESSAGE_LIMIT / 2)
         {
-            pass.spare_id_count -= 1;
             self.abandoned = Some((attempt.envelope.epoch(), attempt.message_id));
             self.end_attempt(pass.context, pass.proxies);
         }
@@ -153,7 +159,10 @@ impl Sending {
             pass.wait_for_view(&self.outgoing);
             return Ok(());
         };
-        let can_take_id = !self.outgoing.has_receipt || pass.repeat_id_count > 0;
+        // A second id must not be the one that a later message needs, which would then wait for the next epoch.
+        let has_id = self.has_id(table);
+        let can_take_id =
+            if self.outgoing.has_receipt { pass.repeat_id_count > 0 } else { !has_id || pass.spare_id_count > 0 };
         let is_usable = |slot: &Slot| {
             slot.can_carry(&draft.x)
                 && (can_take_id || slot.binding.is_some())
@@ -166,7 +175,10 @@ impl Sending {
             }
             return Ok(());
         };
-        pass.repeat_id_count -= usize::from(self.outgoing.has_receipt && table.slots[index].binding.is_none());
+        if table.slots[index].binding.is_none() {
+            pass.repeat_id_count -= usize::from(self.outgoing.has_receipt);
+            pass.spare_id_count -= usize::from(!self.outgoing.has_receipt && has_id);
+        }
         if !is_prepared_only {
             table.reserve_slot(pass.context, pass.roots, pass.secret, index)?;
         }
