@@ -1,6 +1,7 @@
-//! Limits how often the phone replaces fanouts, witnesses and slow proxies, and reads what they have missed.
+//! Limits how often the phone leaves a slow proxy or fanout, and reads what a subscription has missed.
 //!
-//! Congestion looks like a failure, and every replacement adds subscriptions, replays or an admission to it.
+//! Congestion looks like a failure, and every replacement adds subscriptions, replays or an admission to it. While the
+//! budget is empty, requests stay where they are. One that has ended never waits for the budget.
 
 use std::time::Duration;
 

@@ -23,6 +23,8 @@ pub struct Mailbox {
     pub disputes: BTreeSet<(Epoch, ChannelId)>,
     /// Whether an epoch may have become a hole since catch-up last looked.
     pub has_new_holes: bool,
+    /// The same for holes whose messages a fanout has delivered, and that lack only the confirmation.
+    pub has_unconfirmed_epochs: bool,
     /// The messages received in epochs that are not complete yet, which relays need not send again.
     known_ids: BTreeSet<(Epoch, ChannelId, MessageId)>,
     unsaved_deliveries: Vec<Delivery>,

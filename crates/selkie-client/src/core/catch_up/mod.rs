@@ -21,6 +21,8 @@ const RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::from_sec
 const IDLE_RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(600);
 /// Spreads the reads after a partition, and lets the stores reconcile first.
 const RELEASE_DELAYS: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(3);
+/// Spreads the reads that only confirm an epoch. After a restart of all relays, they would compete with the recovery.
+const CONFIRMATION_DELAYS: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(30);
 /// The time between two rounds for disputes. It bounds the reads that a lying relay can cause.
 const DISPUTE_INTERVAL: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(15);
 
@@ -66,8 +68,12 @@ impl CatchUp {
         self.blocked.watch_view(context, proxies, &view);
         loop {
             if self.round.is_none() {
+                if std::mem::take(&mut mailbox.has_unconfirmed_epochs) {
+                    self.retry_time.get_or_insert(context.now + context.draw_duration(CONFIRMATION_DELAYS));
+                }
                 if self.blocked.take_release(context.now) {
                     self.retry_time = Some(context.now + context.draw_duration(RELEASE_DELAYS));
+                    self.failure_count = 0;
                 }
                 let is_requested = context.is_catch_up_requested && !mailbox.is_stale;
                 let is_new_request = is_requested && self.request_progress == RequestProgress::NotStarted;

@@ -76,7 +76,9 @@ impl Subscriber {
             if !is_live {
                 subscription.cancel_requests(context, proxies);
                 self.recent_relays.extend(subscription.list_relays());
-                mailbox.has_new_holes = true;
+                let is_urgent = !subscription.was_served_until_close || context.is_idle();
+                mailbox.has_new_holes |= is_urgent;
+                mailbox.has_unconfirmed_epochs |= !is_urgent;
             }
             is_live
         });

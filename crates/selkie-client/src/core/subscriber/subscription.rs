@@ -30,7 +30,7 @@ const FANOUT_RELEASE_LEAD: Range<Duration> = Duration::from_secs(8)..Duration::f
 const WITNESS_RELEASE_LEAD: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(70);
 /// The fewest tags in a request. Above it, the number is a power of two.
 const MIN_TAG_COUNT: usize = 4;
-/// Added to the round trips before a fanout that has not confirmed is replaced. It doubles with each failure.
+/// Added to the round trips before a fanout that has not confirmed is replaced. It doubles with each timeout.
 const CONFIRMATION_MARGIN: Duration = Duration::from_secs(1);
 /// An epoch that its fanout or witness has not completed this long after the seal is left to catch-up.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -38,6 +38,10 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(30);
 /// while their own reads would start together and complete nothing.
 const COMPLETION_EXTENSION: Range<Duration> = Duration::from_secs(80)..Duration::from_secs(140);
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(4);
+/// A failure that follows the previous retry within this time prolongs the backoff, even if the fanout had confirmed.
+const FAILURE_MEMORY: Duration = Duration::from_secs(10);
+/// No delivery waits for a witness, so replacements are spread over this period, or half of the time until the seal.
+const WITNESS_RETRY_SPREAD: Duration = Duration::from_secs(10);
 const ROLES: [Role; 2] = [Role::Fanout, Role::Witness];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,9 +61,13 @@ pub struct Subscription {
     confirmation_deadline: Option<Timestamp>,
     /// By when the fanout of a held request must have confirmed. The proxy holds that reply back too.
     held_deadline: Option<Timestamp>,
+    /// The fanouts in a row that have missed one of these deadlines.
+    timeout_count: u32,
     /// Decided once [`COMPLETION_TIMEOUT`] has passed.
     completion_extension: Option<Duration>,
     has_invalid_delivery: bool,
+    /// Whether a working fanout has failed only after the epoch's close. A read then finds nothing new.
+    pub was_served_until_close: bool,
 }
 
 #[derive(Default)]
@@ -81,15 +89,7 @@ impl Request {
     }
 
     fn is_due(&self, context: &mut Context) -> bool {
-        self.is_unsent() && context.is_due(self.retry_time) && (self.failure_count == 0 || context.try_failover())
-    }
-
-    fn fail(&mut self, context: &mut Context, proxies: &mut Proxies) {
-        if let Some(request_id) = self.id.take() {
-            proxies.cancel_request(context, request_id);
-        }
-        self.failure_count += 1;
-        self.retry_time = context.get_retry_time(self.failure_count, RETRY_DELAYS);
+        self.is_unsent() && context.is_due(self.retry_time)
     }
 }
 
@@ -111,8 +111,10 @@ impl Subscription {
             witness,
             confirmation_deadline,
             held_deadline,
+            timeout_count: 0,
             completion_extension: None,
             has_invalid_delivery,
+            was_served_until_close: false,
         }
     }
 
@@ -151,26 +153,46 @@ impl Subscription {
     /// Leaves a proxy that does not answer, or a fanout that does not confirm. Returns false once the epoch is left to catch-up.
     pub fn check_timeouts(&mut self, context: &mut Context, proxies: &mut Proxies) -> bool {
         let completion_deadline = self.update_completion_deadline(context, proxies);
-        for request in [&mut self.fanout, &mut self.witness] {
-            let Some(request_id) = request.id else { continue };
+        for role in ROLES {
+            let Some(request_id) = self.get_request(role).id else { continue };
             if has_missed(context, proxies, request_id, completion_deadline) {
                 proxies.expire_request(context, request_id);
                 return false;
             }
-            if proxies.is_stalled(context.now, request_id) {
-                request.fail(context, proxies);
+            if proxies.is_stalled(context.now, request_id) && context.try_failover() {
+                self.fail_request(role, context, proxies);
             }
         }
         if let Some((request_id, fanout)) = self.fanout.id.zip(self.fanout.target)
             && (self.confirmation_deadline.is_some_and(|time| context.is_timed_out(time))
                 || self.held_deadline.is_some_and(|deadline| has_missed(context, proxies, request_id, deadline)))
+            && context.try_failover()
         {
             proxies.probe_request_proxy(context, request_id);
             proxies.avoid_relay(context.now, fanout);
             proxies.expire_request(context, request_id);
-            self.fanout.fail(context, proxies);
+            self.timeout_count += 1;
+            self.fail_request(Role::Fanout, context, proxies);
         }
         !((self.fanout.is_unsent() || self.witness.is_unsent()) && context.is_network_time_due(self.epoch.seal_time()))
+    }
+
+    /// Ends the request of `role`, and plans its replacement.
+    fn fail_request(&mut self, role: Role, context: &mut Context, proxies: &mut Proxies) {
+        self.was_served_until_close |=
+            role == Role::Fanout && self.has_fanout() && context.get_network_time() >= self.epoch.close_time();
+        let spread = WITNESS_RETRY_SPREAD.min(self.epoch.seal_time().duration_since(context.get_network_time()) / 2);
+        let request = self.get_request(role);
+        if let Some(request_id) = request.id.take() {
+            proxies.cancel_request(context, request_id);
+        }
+        let is_repeated = context.now < request.retry_time + FAILURE_MEMORY;
+        request.failure_count = if is_repeated { request.failure_count + 1 } else { 1 };
+        request.retry_time = context.get_retry_time(request.failure_count, RETRY_DELAYS);
+        if role == Role::Witness {
+            let spread_time = context.get_network_time() + spread.mul_f64(context.rng.random());
+            request.release_time = request.release_time.max(spread_time);
+        }
     }
 
     /// Returns the local time at which the epoch is left to catch-up.
@@ -215,8 +237,8 @@ impl Subscription {
                 let round_trip = proxy.round_trip.get_mean()
                     + view.get_round_trip(&route.target.region)
                     + view.get_longest_round_trip();
-                let timeout = round_trip
-                    + compute_backoff(self.fanout.failure_count, CONFIRMATION_MARGIN..8 * CONFIRMATION_MARGIN);
+                let timeout =
+                    round_trip + compute_backoff(self.timeout_count, CONFIRMATION_MARGIN..8 * CONFIRMATION_MARGIN);
                 self.confirmation_deadline = release_time.is_none().then_some(context.now + timeout);
                 self.held_deadline = release_time.map(|time| context.clock_offset.to_local_time(time) + timeout);
                 self.confirmation_deadline.inspect(|&time| context.wake_at(time));
@@ -254,7 +276,7 @@ impl Subscription {
             }
             Ok(_) if reply.is_last || role == Role::Witness => Err(reject_unexpected_reply()),
             Ok(reply::Body::Subscribed(_)) => {
-                (self.confirmation_deadline, self.held_deadline, self.fanout.failure_count) = (None, None, 0);
+                (self.confirmation_deadline, self.held_deadline, self.timeout_count) = (None, None, 0);
                 Ok(())
             }
             Ok(reply::Body::Delivery(message)) => self.handle_delivery(context, proxies, mailbox, message),
@@ -267,7 +289,7 @@ impl Subscription {
                 proxies.avoid_relay(context.now, reply.target);
                 proxies.invalidate_view();
             }
-            self.get_request(role).fail(context, proxies);
+            self.fail_request(role, context, proxies);
         }
     }
 
