@@ -1,6 +1,6 @@
 //! What all roles share: identity, time, randomness, peer health and the queue of actions.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::{Network, RejectionCode, RelayId, RelayKeys, SignatureChecker, Timestamp, wire};
 
 use crate::flow::{Flow, Subject};
-use crate::peers::{Duty, Lateness, Peers};
+use crate::peers::{Duty, Lateness, Liars, Peers};
 use crate::task::RoleCompletion;
 use crate::timers::{Timer, Timers};
 use crate::{Action, ClientAction, Completion, Lane, Now, Services};
@@ -64,8 +64,7 @@ pub(crate) struct Context {
     /// For each peer, the frames that wait for another frame, and the uptime at which they leave without one.
     deferred: BTreeMap<RelayId, (Vec<Body>, Duration)>,
     pub timers: Timers,
-    /// The relays that have passed off something invalid as valid.
-    liars: BTreeSet<RelayId>,
+    pub liars: Liars,
     lateness: Lateness,
 }
 
@@ -90,7 +89,7 @@ impl Context {
             loopback: VecDeque::new(),
             deferred: BTreeMap::new(),
             timers: Timers::new(),
-            liars: BTreeSet::new(),
+            liars: Liars::default(),
             lateness: Lateness::default(),
         }
     }
@@ -183,13 +182,18 @@ impl Context {
         sender != self.id && (self.has_lied(sender) || self.rng.random_ratio(1, SPOT_CHECK_INTERVAL))
     }
 
-    pub fn has_lied(&self, relay_id: RelayId) -> bool {
-        self.liars.contains(&relay_id)
+    fn has_lied(&self, relay_id: RelayId) -> bool {
+        self.liars.is_caught(relay_id) || self.liars.is_confirmed(self.uptime, relay_id)
     }
 
-    /// Has everything from `relay_id` checked from now on.
+    /// Has everything from `relay_id` checked from now on, and tells the other relays.
     pub fn record_lie(&mut self, relay_id: RelayId) {
-        self.liars.insert(relay_id);
+        if relay_id != self.id && self.liars.record_lie(self.uptime, relay_id) {
+            let report = wire::FailureReport { relay_ids: Vec::new(), liar_id: Some(relay_id.0) };
+            for peer in Vec::from_iter(self.peers.list_reachable().chain([self.id])) {
+                self.send(peer, Body::FailureReport(report.clone()));
+            }
+        }
     }
 
     /// Notes that a message has waited for `relay_id`, and has then succeeded without its part.

@@ -321,7 +321,12 @@ impl Relay {
                 context.peers.handle_ping(peer, heartbeat);
                 self.context.send(peer, Body::Pong(self.make_heartbeat(heartbeat.sequence)));
             }
-            Body::FailureReport(report) => context.peers.handle_report(peer, &report, context.uptime),
+            Body::FailureReport(report) => {
+                context.peers.handle_report(peer, &report, context.uptime);
+                if let Some((liar_id, roster)) = report.liar_id.zip(chain.get_roster(context.now.epoch()).ok()) {
+                    context.liars.handle_report(context.uptime, roster, peer, RelayId(liar_id));
+                }
+            }
             Body::Pong(heartbeat) => {
                 context.peers.handle_pong(peer, heartbeat, context.uptime);
                 if !context.is_clock_checked {

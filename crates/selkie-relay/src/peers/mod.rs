@@ -4,6 +4,7 @@
 //! reported it, or when its own state changes. A report only causes a ping, so nobody is unreachable on another's word.
 
 mod lateness;
+mod liars;
 mod peer;
 mod table;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use selkie_protocol::wire::{chain_message, store_message};
 use selkie_protocol::{RelayId, wire};
 
 pub(crate) use self::lateness::{Duty, Lateness};
+pub(crate) use self::liars::Liars;
 use self::peer::{
     ANSWER_DELAY, Capabilities, MONITOR_INTERVAL, NEIGHBOR_INTERVAL, PROBE_INTERVAL, Peer, REFRESH_INTERVAL,
     UNKNOWN_ROUND_TRIP,
@@ -78,6 +80,8 @@ pub(crate) struct Peers {
     slow_link_times: BTreeMap<RelayId, Duration>,
     /// Those of `own_heartbeat` at the last timeout.
     capabilities: Capabilities,
+    /// All abilities that this relay has had since its start.
+    past_capabilities: Capabilities,
     /// The last peer that had its turn for an idle ping, and the time of that turn.
     idle_turn: (RelayId, Duration),
     /// Peers and sequence numbers of the pings to send.
@@ -100,6 +104,7 @@ impl Peers {
             linked: PeerTable::default(),
             slow_link_times: BTreeMap::new(),
             capabilities: Capabilities::default(),
+            past_capabilities: Capabilities::default(),
             idle_turn: (own_id, Duration::ZERO),
             due_pings: Vec::new(),
             rng,
@@ -343,7 +348,7 @@ impl Peers {
             return Vec::new();
         }
         self.next_report_time = self.update_time + REPORT_INTERVAL;
-        let report = wire::FailureReport { relay_ids: std::mem::take(&mut self.unreported_ids) };
+        let report = wire::FailureReport { relay_ids: std::mem::take(&mut self.unreported_ids), liar_id: None };
         self.list_reachable().map(|relay_id| (relay_id, Body::FailureReport(report.clone()))).collect()
     }
 
@@ -358,9 +363,12 @@ impl Peers {
     fn request_routine_pings(&mut self, uptime: Duration) {
         let capabilities = Capabilities::from(&self.own_heartbeat);
         if std::mem::replace(&mut self.capabilities, capabilities) != capabilities {
+            // The steps of a start cannot flap, and after a restart of all relays every message waits for them.
+            let interval =
+                if self.past_capabilities.add_abilities(capabilities) { Duration::ZERO } else { PROBE_INTERVAL };
             self.linked.update_all(|peer| {
                 if peer.sent_capabilities != capabilities {
-                    peer.request_ping(PROBE_INTERVAL);
+                    peer.request_ping(interval);
                 }
             });
         }

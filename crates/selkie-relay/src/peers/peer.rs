@@ -52,6 +52,17 @@ impl From<&wire::Heartbeat> for Capabilities {
     }
 }
 
+impl Capabilities {
+    /// Adds the abilities of `other`, and returns whether one is new.
+    pub fn add_abilities(&mut self, other: Self) -> bool {
+        let previous = *self;
+        self.is_clock_checked |= other.is_clock_checked;
+        self.is_voting |= other.is_voting;
+        self.is_storing |= other.is_storing;
+        *self != previous
+    }
+}
+
 struct Ping {
     sequence: u64,
     send_time: Duration,

@@ -169,7 +169,8 @@ fn lagging_relay_renews_every_height() {
 fn false_reports_cost_few_pings_and_no_reachability() {
     let mut network = Network::start(20);
     let idle_count = network.run_for(20 * SECOND) * 20.0 * 20.0;
-    let (first_count, report) = (network.ping_count, wire::FailureReport { relay_ids: (0..20).collect() });
+    let (first_count, report) =
+        (network.ping_count, wire::FailureReport { relay_ids: (0..20).collect(), liar_id: None });
     for _ in 0..800 {
         network.relays[0].handle_report(RelayId(1), &report, network.uptime);
         network.run_tick();

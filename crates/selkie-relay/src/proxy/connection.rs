@@ -34,10 +34,11 @@ pub(super) struct Connection {
     pub(super) backlog: Option<Vec<wire::ClientFrame>>,
     /// By request id.
     pub(super) requests: BTreeMap<u64, OpenRequest>,
-    /// The relays of the last `Watch`.
-    pub(super) watched_ids: Vec<u32>,
+    pub(super) watch: wire::Watch,
     pub(super) frame_count: usize,
     pub(super) last_activity_time: Duration,
+    /// From this uptime on, the proxy may warn of a liar again.
+    pub(super) next_warning_time: Duration,
     open_time: Duration,
     deferred_frames: Vec<wire::ProxyFrame>,
     deferred_bytes: usize,
@@ -51,9 +52,10 @@ impl Connection {
             admission_end_time: Timestamp(0),
             backlog: None,
             requests: BTreeMap::new(),
-            watched_ids: Vec::new(),
+            watch: wire::Watch::default(),
             frame_count: 0,
             last_activity_time: uptime,
+            next_warning_time: uptime,
             open_time: uptime,
             deferred_frames: Vec::new(),
             deferred_bytes: 0,

@@ -23,6 +23,8 @@ use crate::flow::{MIN_LARGE_BYTES, NOTICE_INTERVAL, Subject};
 const ADMISSION_CODES: [RejectionCode; 4] =
     [RejectionCode::NotAdmitted, RejectionCode::Banned, RejectionCode::Slashed, RejectionCode::QuotaExceeded];
 
+const LIAR_WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
 /// A request that its target has not ended.
 #[derive(Clone, Copy)]
 pub(super) struct Stream {
@@ -99,6 +101,7 @@ impl Proxy {
         if !is_held {
             // Before the quota: a phone's search for a live target costs it nothing.
             check_reachable(context, RelayId(forward.relay_id))?;
+            self.warn_of_liar(context, id, &forward)?;
         }
         if kind == RequestKind::Publish && context.peers.is_backlogged(RelayId(forward.relay_id)) {
             return Err(Rejection::new(RejectionCode::Overloaded, "the link to the coordinator has a backlog"));
@@ -222,6 +225,24 @@ impl Proxy {
                 self.refuse_request(context, id, request_id, rejection.clone());
             }
         }
+    }
+
+    /// Refuses a message for a confirmed liar, so that the phone takes the next coordinator without the detour. A phone
+    /// that asks again within [`LIAR_WARNING_INTERVAL`] gets through.
+    fn warn_of_liar(&mut self, context: &Context, id: ConnectionId, forward: &wire::Forward) -> Result<(), Rejection> {
+        let target = RelayId(forward.relay_id);
+        if forward.kind() == RequestKind::Publish
+            && context.liars.is_confirmed(context.uptime, target)
+            && let Some(connection) = self.connections.get_mut(&id)
+            && context.uptime >= connection.next_warning_time
+        {
+            connection.next_warning_time = context.uptime + LIAR_WARNING_INTERVAL;
+            return Err(Rejection::new(
+                RejectionCode::Unreachable,
+                format!("other relays have caught relay {target} lying"),
+            ));
+        }
+        Ok(())
     }
 
     fn check_open_requests(&self, id: ConnectionId, kind: RequestKind) -> Result<(), Rejection> {

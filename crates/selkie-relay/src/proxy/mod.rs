@@ -190,12 +190,13 @@ impl Proxy {
 }
 
 impl Role for Proxy {
-    fn handle_timeout(&mut self, context: &mut Context, _chain: &Chain) {
+    fn handle_timeout(&mut self, context: &mut Context, chain: &Chain) {
         self.cached_view = None;
         self.totals.advance_epoch(context.now.epoch(), &context.counters, &context.peers.own_heartbeat);
         if context.is_due(self.next_sweep_time) {
             self.next_sweep_time = context.uptime + SWEEP_INTERVAL;
             self.remove_expired_state(context);
+            self.send_return_alerts(context, chain);
         }
     }
 

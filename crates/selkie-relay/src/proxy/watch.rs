@@ -1,4 +1,4 @@
-//! Alerts phones when a relay falls silent that may be another of their proxies.
+//! Alerts phones when a relay falls silent that may be another of their proxies, or when a partition heals.
 //!
 //! A phone cannot tell a silent proxy from a quiet channel without waking its radio, but this relay knows within a second.
 
@@ -9,6 +9,7 @@ use selkie_protocol::{Rate, Rejection, RejectionCode, RelayId, TokenBucket, wire
 
 use super::limits::MAX_WATCHED_RELAYS;
 use super::{ConnectionId, Proxy};
+use crate::chain::Chain;
 use crate::context::Context;
 use crate::store::check_count;
 
@@ -28,7 +29,7 @@ impl Proxy {
         let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.member.is_some()) else {
             return Err(Rejection::new(RejectionCode::NotAdmitted, "a Watch needs an admission"));
         };
-        connection.watched_ids = watch.relay_ids;
+        connection.watch = watch;
         Ok(())
     }
 
@@ -40,13 +41,25 @@ impl Proxy {
         }
     }
 
+    /// Alerts the phones that wait for an unreachable relay to return.
+    pub(super) fn send_return_alerts(&mut self, context: &mut Context, chain: &Chain) {
+        let unreachable_count =
+            chain.get_directory().relays().filter(|relay| !context.peers.is_reachable(relay.id)).count();
+        for connection in self.connections.values_mut() {
+            if unreachable_count < connection.watch.unreachable_count as usize {
+                connection.watch.unreachable_count = 0;
+                connection.send_frame(context, 0, Body::Alert(wire::Alert {}));
+            }
+        }
+    }
+
     pub(super) fn send_alerts(&mut self, context: &mut Context) {
         if self.alerts.silent_ids.is_empty() {
             return;
         }
         let silent_ids = std::mem::take(&mut self.alerts.silent_ids);
         for connection in self.connections.values_mut() {
-            if silent_ids.iter().any(|relay_id| connection.watched_ids.contains(relay_id)) {
+            if silent_ids.iter().any(|relay_id| connection.watch.relay_ids.contains(relay_id)) {
                 connection.send_frame(context, 0, Body::Alert(wire::Alert {}));
             }
         }

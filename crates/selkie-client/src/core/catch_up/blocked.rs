@@ -55,6 +55,7 @@ impl BlockedHoles {
             self.has_relay_returned |= self.unreachable_relays.iter().any(|&relay_id| view.is_reachable(relay_id));
             self.unreachable_relays.clone_from(&view.unreachable_relays);
         }
+        proxies.awaits_returning_relay = !self.is_empty();
         if !self.is_empty() && !context.is_idle() {
             proxies.poll_view(context, VIEW_INTERVAL);
         }

@@ -24,6 +24,9 @@ const MAX_RACING_DIALS: usize = 8;
 const ARRIVAL_PERIOD: Duration = Duration::from_secs(10);
 /// It doubles once `MAX_PROXIES` dials have failed and no connection shows how long the round trip is.
 const CONNECT_TIMEOUTS: Range<Duration> = Duration::from_secs(6)..Duration::from_secs(12);
+/// When a region fails, its phones spread their first connections over all relays within this round trip. The nearest region alone would take
+/// seconds for their handshakes.
+const EVACUATION_DISTANCE: Duration = Duration::from_millis(100);
 const REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(4);
 const IDLE_REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(30);
 
@@ -128,6 +131,8 @@ impl Proxies {
             groups.any(|group| self.proxies.iter().any(|proxy| group.contains(proxy.relay.id)))
         };
         let skipped_regions = self.list_skipped_regions(now);
+        let is_evacuating = !self.is_admitted() && self.has_home_region_failed(now);
+        let min_distance = if is_evacuating { EVACUATION_DISTANCE } else { Duration::ZERO };
         let rank = |relay: &RelayInfo| {
             (is_allowed(relay) && !self.is_proxy(relay.id)).then(|| {
                 let (is_avoided, distance) = self.rank_relay(now, relay);
@@ -135,7 +140,7 @@ impl Proxies {
                     // During an outage the view is that of a proxy that has failed, perhaps by losing its links.
                     if self.outage.is_some() { self.has_failed(now, relay.id) } else { is_avoided },
                     skipped_regions.contains(&relay.region.as_str()),
-                    distance,
+                    distance.map(|distance| distance.max(min_distance)),
                     !admitting_ids.contains(&relay.id),
                     distance.is_none() && shares_stores(relay.id),
                 )

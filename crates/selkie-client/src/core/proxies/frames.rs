@@ -104,6 +104,9 @@ impl Proxies {
         };
         let offset = proxy.measure_offset(&answer, probe.sent_time, context.now);
         proxy.view_time = context.now;
+        if proxy.view.as_ref().is_some_and(|last| 2 * last.unreachable_relays.len() < view.unreachable_relays.len()) {
+            proxy.peer_loss_time = context.now;
+        }
         proxy.record_time(context.now, offset, &view.checkpoint, known_time);
         if proxy.view.replace(view.clone()).is_none() {
             let (region, now) = (proxy.relay.region.clone(), context.now);

@@ -37,6 +37,8 @@ use crate::{NetworkView, Result};
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
 /// A proxy that answers probes, but refuses this many requests in a row, is replaced.
 const MAX_UNSEALED_REFUSALS: u32 = 32;
+/// A proxy counts as losing its peers for this long after a sudden rise of the unreachable relays in its view.
+const PEER_LOSS_PERIOD: Duration = Duration::from_secs(2);
 /// The shortest time between two requests for a view.
 const VIEW_INTERVAL: Duration = Duration::from_millis(250);
 /// A tree request that finds its proxy's view older than this asks for a new one.
@@ -76,6 +78,8 @@ pub struct Proxies {
     /// When the phone went online, or last changed its network.
     arrival_time: Timestamp,
     upload_backoff: delays::UploadBackoff,
+    /// Whether the proxies are to alert the phone when an unreachable relay returns.
+    pub awaits_returning_relay: bool,
 }
 
 struct OpenRequest {
@@ -137,6 +141,7 @@ impl Proxies {
             standby_time: Timestamp(0),
             arrival_time: now,
             upload_backoff: Default::default(),
+            awaits_returning_relay: false,
         }
     }
 
@@ -153,6 +158,10 @@ impl Proxies {
         self.proxies.iter().any(Proxy::is_admitted)
     }
 
+    pub fn list_proxies(&self) -> impl Iterator<Item = &Proxy> {
+        self.proxies.iter()
+    }
+
     pub fn is_proxy(&self, relay_id: RelayId) -> bool {
         self.proxies.iter().any(|proxy| proxy.relay.id == relay_id)
     }
@@ -166,7 +175,7 @@ impl Proxies {
     pub fn choose_proxy<K: Ord>(&self, now: Timestamp, rank: impl Fn(&Proxy) -> Option<K>) -> Option<&Proxy> {
         (self.proxies.iter().filter(|proxy| proxy.view.is_some()))
             .filter_map(|proxy| {
-                let health = (proxy.is_overdue(now), proxy.is_suspected(now));
+                let health = (proxy.is_overdue(now), self.is_cut_off(now, proxy), proxy.is_suspected(now));
                 Some(((health, rank(proxy)?, proxy.get_recent_failure(now), self.get_distance(&proxy.relay)), proxy))
             })
             .min_by(|left, right| left.0.cmp(&right.0))
@@ -268,11 +277,26 @@ impl Proxies {
         self.find_proxy(self.requests.get(&request_id)?.connection_id)
     }
 
-    /// Whether the proxy of an open request has stopped answering, while another could take the request. A congested
+    /// Whether `proxy` is losing its peers, and another that has lost under half as many has lost `proxy`. Its own
+    /// view must show the loss, so that a lying proxy cannot keep the phone away from the others.
+    pub fn is_cut_off(&self, now: Timestamp, proxy: &Proxy) -> bool {
+        let Some(own_view) = proxy.view.as_ref().filter(|_| now < proxy.peer_loss_time + PEER_LOSS_PERIOD) else {
+            return false;
+        };
+        self.proxies.iter().filter_map(|other| other.view.as_ref()).any(|view| {
+            !view.is_reachable(proxy.relay.id) && 2 * view.unreachable_relays.len() < own_view.unreachable_relays.len()
+        })
+    }
+
+    /// Whether the proxy of an open request is cut off or silent, while another could take the request. A congested
     /// path delays all proxies alike, so the other must have answered a later probe, in half of the time or less.
     pub fn is_stalled(&self, now: Timestamp, request_id: RequestId) -> bool {
-        let overdue = self.find_request_proxy(request_id).filter(|proxy| proxy.is_overdue(now));
-        overdue.and_then(Proxy::get_silence_start).is_some_and(|silence_start| {
+        let Some(proxy) = self.find_request_proxy(request_id) else { return false };
+        if self.is_cut_off(now, proxy) {
+            let best = self.choose_proxy(now, |other| other.is_admitted().then_some(()));
+            return best.is_some_and(|best| !self.is_cut_off(now, best) && !best.is_overdue(now));
+        }
+        proxy.get_silence_start().filter(|_| proxy.is_overdue(now)).is_some_and(|silence_start| {
             self.proxies.iter().any(|other| {
                 other.is_admitted()
                     && other.flush_time >= silence_start

@@ -75,6 +75,12 @@ impl Proxies {
         }
     }
 
+    /// Whether several relays of the phone's own region are unreachable or have just failed.
+    pub(super) fn has_home_region_failed(&self, now: Timestamp) -> bool {
+        self.directory.relays().filter(|relay| self.rank_relay(now, relay) == (true, None)).count()
+            >= REGION_FAILURE_COUNT
+    }
+
     /// Returns the regions that the next dial should leave out.
     pub(super) fn list_skipped_regions(&self, now: Timestamp) -> Vec<&str> {
         let mut failure_counts = BTreeMap::<&str, usize>::new();

@@ -1,13 +1,12 @@
 //! One connection to a proxy: its view, its admission and whether it still answers.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::wire::{self, client_frame};
-use selkie_protocol::{Directory, RelayId, RelayInfo, Timestamp};
+use selkie_protocol::{Directory, RelayInfo, Timestamp};
 
 use super::admission::Admission;
 use super::transfers::Transfers;
@@ -52,6 +51,8 @@ pub struct Proxy {
     pub view_request_time: Timestamp,
     /// When `view` arrived.
     pub view_time: Timestamp,
+    /// When a view last had over twice as many unreachable relays as the one before.
+    pub peer_loss_time: Timestamp,
     /// Until then its network time is distrusted, because it contradicted a checkpoint or led to a refused epoch.
     pub distrust_end_time: Timestamp,
     /// What its last view says about the network time.
@@ -65,8 +66,8 @@ pub struct Proxy {
     pub unanswered_bytes: u64,
     /// How often it has refused its first view as not ready.
     pub unready_count: u32,
-    /// The relays that it watches for the phone.
-    pub watched_ids: BTreeSet<RelayId>,
+    /// The last one that it was sent.
+    pub watch: wire::Watch,
 }
 
 /// A request that the proxy answers itself, at once.
@@ -95,6 +96,7 @@ impl Proxy {
             flush_time: context.now,
             view_request_time: context.now,
             view_time: Timestamp(0),
+            peer_loss_time: Timestamp(0),
             distrust_end_time: context.now,
             clock_offset: None,
             request_failure_time: None,
@@ -102,7 +104,7 @@ impl Proxy {
             probe: None,
             unanswered_bytes: 0,
             unready_count: 0,
-            watched_ids: BTreeSet::new(),
+            watch: wire::Watch::default(),
         }
     }
 

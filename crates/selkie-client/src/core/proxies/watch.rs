@@ -15,18 +15,22 @@ use crate::core::context::Context;
 const MIN_BLOCK_SIZE: usize = 8;
 
 impl Proxies {
-    /// Renews the watch of each proxy that does not cover all the others.
+    /// Renews the watch of each proxy that does not cover all the others, or has an outdated `unreachable_count`.
     pub(super) fn advance_watches(&mut self, context: &mut Context) {
         for index in 0..self.proxies.len() {
             let watcher = &self.proxies[index];
             let others = self.proxies.iter().filter(|other| other.is_admitted() && other.relay.id != watcher.relay.id);
-            if !watcher.is_admitted() || others.clone().all(|other| watcher.watched_ids.contains(&other.relay.id)) {
+            let view = watcher.view.as_ref().filter(|_| self.awaits_returning_relay);
+            let unreachable_count = view.map_or(0, |view| view.unreachable_relays.len() as u32);
+            let is_current = watcher.watch.unreachable_count == unreachable_count
+                && others.clone().all(|other| watcher.watch.relay_ids.contains(&other.relay.id.0));
+            if !watcher.is_admitted() || is_current {
                 continue;
             }
             let watched_ids = BTreeSet::from_iter(others.flat_map(|other| list_block(&self.directory, &other.relay)));
-            let watch = wire::Watch { relay_ids: watched_ids.iter().map(|relay_id| relay_id.0).collect() };
-            self.proxies[index].start_request(context, client_frame::Body::Watch(watch));
-            self.proxies[index].watched_ids = watched_ids;
+            let watch = wire::Watch { relay_ids: watched_ids.iter().map(|id| id.0).collect(), unreachable_count };
+            self.proxies[index].start_request(context, client_frame::Body::Watch(watch.clone()));
+            self.proxies[index].watch = watch;
         }
     }
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
-    Envelope, Epoch, Group, MAX_STORE_BATCH_DELAY, Rejection, RejectionCode, RelayId, RequestKind, RetryClass, Roster, Timestamp, WRITE_QUORUM,
+    Envelope, Epoch, Group, MAX_STORE_BATCH_DELAY, Rejection, RejectionCode, RelayId, RequestKind, RetryClass, Roster,
+    Timestamp, WRITE_QUORUM,
 };
 
 use super::backlog::{Backlog, Turn};
@@ -157,7 +158,7 @@ impl Attempt {
             (None, None) => Turn::Retry,
         };
         let is_due = proxies.is_request_due(context, open_id, self.next_send_time)
-                && proxies.has_upload_capacity(context.now, self.envelope.payload().len());
+            && proxies.has_upload_capacity(context.now, self.envelope.payload().len());
         (is_due && (turn != Turn::Paced || backlog.is_send_due(context))).then_some(turn)
     }
 
@@ -221,12 +222,14 @@ impl Attempt {
     ) -> Result<Option<&'a Proxy>> {
         let groups = self.get_groups();
         let withholder = self.unanswered.filter(|&(_, count)| count >= MAX_UNANSWERED_REQUESTS).map(|(id, _)| id);
-        // An isolated proxy answers probes. Another proxy's word against it counts only after an unanswered request.
+        // An isolated proxy answers probes. One other proxy's word against it counts only after an unanswered request.
         let (now, last_proxy) = (context.now, self.unanswered.map(|(id, _)| id));
-        let is_isolated = |proxy: &Proxy| {
-            !view.is_reachable(proxy.relay.id)
-                && (last_proxy == Some(proxy.relay.id) || proxy.get_recent_failure(now).is_some())
-        };
+        let isolated = proxies.list_proxies().filter(|proxy| {
+            let has_failed = last_proxy == Some(proxy.relay.id) || proxy.get_recent_failure(now).is_some();
+            proxies.is_cut_off(now, proxy) || (has_failed && !view.is_reachable(proxy.relay.id))
+        });
+        let isolated_ids = Vec::from_iter(isolated.map(|proxy| proxy.relay.id));
+        let is_isolated = |proxy: &Proxy| isolated_ids.contains(&proxy.relay.id);
         let needs_replacement = |proxy: &Proxy| withholder == Some(proxy.relay.id) || is_isolated(proxy);
         let needs_outside_proxy = groups.is_strict
             && proxies.require_proxy_outside(context, [groups.validators, groups.stores], needs_replacement)?;
@@ -281,7 +284,7 @@ impl Attempt {
                     return self.handle_partial_result(context, proxies, backlog, turn, &partial);
                 }
                 (Ok(()), _) => {
-                    backlog.record_progress(turn);
+                    backlog.record_progress(context, turn);
                     return Outcome::Accepted(context.now.duration_since(sent_time));
                 }
                 (Err(rejection), _) => {
@@ -302,13 +305,13 @@ impl Attempt {
         self.next_send_time = context.get_retry_time(self.failure_count, RETRY_DELAYS);
         match rejection.code {
             RejectionCode::StaleRoot if reply.forwarder.is_none() => {
-                backlog.record_progress(turn);
+                backlog.record_progress(context, turn);
                 if self.failure_count > 1 {
                     return Outcome::StaleRoot;
                 }
             }
             RejectionCode::StorageFull if reply.forwarder.is_none() => {
-                backlog.record_progress(turn);
+                backlog.record_progress(context, turn);
                 self.next_send_time = context.get_retry_time(self.failure_count, STORAGE_FULL_DELAYS);
                 return Outcome::StorageFull;
             }
@@ -342,7 +345,7 @@ impl Attempt {
         let store_count = proxies.get_view().map_or(stores.size(), |view| view.count_reachable(stores));
         let is_sufficient = partial.is_sufficient(store_count);
         if is_sufficient && store_count < WRITE_QUORUM {
-            backlog.record_progress(turn);
+            backlog.record_progress(context, turn);
         } else {
             proxies.invalidate_view();
         }

@@ -2,7 +2,7 @@
 //!
 //! All phones have such messages at the same time. If each retried on its own timer, the retries would use up the
 //! relays and their links. A phone therefore offers one at a time, ever more rarely while none is accepted, and two
-//! more for each that is.
+//! more for each that is. If no relay has reported an overload, one acceptance releases up to [`MAX_PERMITS`].
 
 use std::ops::Range;
 use std::time::Duration;
@@ -84,11 +84,13 @@ impl Backlog {
     }
 
     /// Notes an acceptance, or an answer that leads to a better request.
-    pub fn record_progress(&mut self, turn: Turn) {
+    pub fn record_progress(&mut self, context: &Context, turn: Turn) {
         self.is_failing = false;
         if turn == Turn::Paced {
+            let added_count = if context.is_overloaded() { 2 } else { MAX_PERMITS };
             // One acceptance does not show that the overload is over, so a part of the delay remains for the next refusal.
-            let (permit_count, delay_count) = ((self.permit_count + 2).min(MAX_PERMITS), self.delay_count / 2);
+            let (permit_count, delay_count) =
+                ((self.permit_count + added_count).min(MAX_PERMITS), self.delay_count / 2);
             *self = Self { permit_count, delay_count, ..Self::default() };
         }
     }

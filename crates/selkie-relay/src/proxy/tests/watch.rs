@@ -3,7 +3,7 @@ use super::*;
 use crate::proxy::limits::MAX_WATCHED_RELAYS;
 
 fn make_watch(relay_id: RelayId, count: usize) -> client_frame::Body {
-    client_frame::Body::Watch(wire::Watch { relay_ids: vec![relay_id.0; count] })
+    client_frame::Body::Watch(wire::Watch { relay_ids: vec![relay_id.0; count], unreachable_count: 0 })
 }
 
 #[test]
