@@ -162,3 +162,37 @@ fn request_that_replaces_a_lost_one_keeps_its_priority() {
         assert_eq!((world.list_accepted(&[id]).len(), world.relays.low_priority_count), (1, 0));
     }
 }
+
+#[test]
+fn each_of_many_failing_fanouts_is_replaced_within_two_seconds() {
+    let mut world = World::connect(30, 1);
+    let epoch = world.time.epoch();
+    for index in 0..5 {
+        let seen = world.relays.subscribes.iter().rfind(|seen| seen.content.epoch == epoch.0).unwrap();
+        let fanout = seen.target;
+        world.kill_relay(fanout);
+        world.run_for(Duration::from_millis(100));
+        world.publish_text("hello");
+        world.run_for(Duration::from_secs(2));
+        assert_eq!(world.take_texts(), ["hello"], "fanout {index}");
+        world.relays.dead.clear();
+    }
+}
+
+#[test]
+fn message_without_a_quorum_leaves_the_last_id_to_a_later_one() {
+    let mut world = World::connect(60, 1);
+    world.send_many(18);
+    world.run_for(Duration::from_secs(3));
+    world.relays.default_verdict = Verdict::Refuse(RejectionCode::NoQuorum);
+    let earlier_id = world.send("earlier");
+    world.run_for(Duration::from_secs(1));
+    let nullifier = world.relays.publishes.last().unwrap().content.0.ballot().nullifier;
+    let roster = world.relays.test.roster().clone();
+    roster.get_validators(&nullifier).ids().take(4).for_each(|relay_id| world.kill_relay(relay_id));
+    world.relays.default_verdict = Verdict::Accept;
+    let later_id = world.send("later");
+    world.restart_phone();
+    world.run_for(Duration::from_secs(5));
+    assert_eq!([earlier_id, later_id].map(|id| world.list_accepted(&[id]).len()), [0, 1]);
+}

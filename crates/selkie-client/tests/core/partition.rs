@@ -114,3 +114,18 @@ fn holes_that_lack_stores_are_read_rarely_until_the_stores_return() {
     world.run_for(Duration::from_secs(8));
     assert!(world.take_texts().contains(&"other side".to_owned()));
 }
+
+#[test]
+fn idle_phone_reads_its_holes_within_ten_seconds_of_a_heal() {
+    let mut world = World::connect(7, 1);
+    let relay_ids = world.relays.test.list_relay_ids();
+    let others = Vec::from_iter(relay_ids.filter(|id| world.relays.proxies.values().all(|proxy| proxy != id)).take(3));
+    others.into_iter().for_each(|relay_id| world.kill_relay(relay_id));
+    world.run_for(22 * EPOCH_DURATION);
+    let read_count = world.relays.reads.len();
+    world.run_for(Duration::from_secs(20));
+    assert_eq!(world.relays.reads.len(), read_count);
+    world.relays.dead.clear();
+    world.run_for(Duration::from_secs(10));
+    assert!(world.relays.reads.len() > read_count);
+}

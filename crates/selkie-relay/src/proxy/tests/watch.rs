@@ -41,3 +41,16 @@ fn watch_needs_an_admission_and_has_a_maximum_size() {
         [Refusal(RejectionCode::Malformed)]
     );
 }
+
+#[test]
+fn returning_relay_causes_one_alert() {
+    let mut harness = Harness::new();
+    let (watcher, other, target) = (harness.connect_member(1), harness.connect_member(2), harness.get_target());
+    harness.handle_event(Event::LinkDown(target));
+    harness.send_request(watcher, client_frame::Body::Watch(wire::Watch { relay_ids: vec![], unreachable_count: 1 }));
+    harness.run_for(Duration::from_secs(2));
+    assert_eq!(harness.take_outputs(watcher), []);
+    harness.handle_event(Event::LinkUp(target));
+    harness.run_for(Duration::from_secs(3));
+    assert_eq!((harness.take_outputs(watcher), harness.take_outputs(other)), (vec![Alert], vec![]));
+}
