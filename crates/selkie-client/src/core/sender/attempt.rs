@@ -197,11 +197,11 @@ impl Attempt {
         self.unanswered = Some((proxy_id, previous.map_or(1, |(_, count)| count + 1)));
         self.open_request(context, proxies, &route, turn);
 
-        // The votes and the write take up to three more one-way trips.
+        // The votes and the write take up to three more one-way trips. The payload crosses two links before it is copied.
         let path_time = proxy_round_trip
             + view.get_round_trip(&route.target.region)
             + view.get_longest_round_trip() * 3 / 2
-            + self.envelope.estimate_transfer_time();
+            + 2 * self.envelope.estimate_transfer_time();
         // A paced request's hedge would displace another phone's retry.
         let min_delay = if turn == Turn::Paced { SLOW_ANSWER_TIMEOUT } else { context.get_min_hedge_delay() };
         // Later hedges follow a failure, and do not wait for the stores' batches.
