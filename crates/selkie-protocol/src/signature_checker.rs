@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use parking_lot::Mutex;
 
 use crate::Hash;
-use crate::ed25519::{SignedDigest, verify_signatures};
+use crate::ed25519::{SignedDigest, verify_signatures, verify_with_tables};
 
 /// The checker remembers between one and two times this many signatures.
 const GENERATION_SIZE: usize = 14_000;
@@ -20,9 +20,15 @@ fn compute_cache_key(claim: &SignedDigest) -> Hash {
 pub struct SignatureChecker {
     /// The current generation of verified signatures, then the previous one.
     generations: Mutex<[HashSet<Hash>; 2]>,
+    uses_tables: bool,
 }
 
 impl SignatureChecker {
+    /// Creates a checker that is several times as fast, for up to 15 MiB of tables in the process.
+    pub fn with_tables() -> Self {
+        Self { uses_tables: true, ..Self::default() }
+    }
+
     /// Whether all `claims` are valid. They cost less together than one by one.
     pub(crate) fn are_valid<'a>(&self, claims: impl IntoIterator<Item = SignedDigest<'a>>) -> bool {
         let mut claims: Vec<_> = claims.into_iter().map(|claim| (compute_cache_key(&claim), claim)).collect();
@@ -32,7 +38,8 @@ impl SignatureChecker {
         if claims.is_empty() {
             return true;
         }
-        if verify_signatures(&Vec::from_iter(claims.iter().map(|(_, claim)| claim))).contains(&false) {
+        let verify = if self.uses_tables { verify_with_tables } else { verify_signatures };
+        if !verify(&Vec::from_iter(claims.iter().map(|(_, claim)| claim))) {
             return false;
         }
         let mut generations = self.generations.lock();

@@ -83,7 +83,7 @@ impl Context {
             rng: ChaCha12Rng::from_seed(random_seed),
             peers: Peers::new(id, ChaCha12Rng::from_seed(selkie_protocol::hash_bytes(&random_seed))),
             flow: Flow::new(),
-            checker: Arc::default(),
+            checker: Arc::new(SignatureChecker::with_tables()),
             counters: Counters::default(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),

@@ -1,7 +1,13 @@
-//! Verifies several Ed25519 signatures with one field inversion, which is a quarter of a verification with AVX-512.
+//! Verifies several Ed25519 signatures together.
 //!
 //! Each signature gets the verdict of [`PublicKey::has_signed`]. A random linear combination would be faster, but can
 //! accept a signature with a small-order component that a phone then refuses.
+
+mod comb;
+mod field;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
+mod tables;
 
 use aws_lc_rs::digest::{SHA512, digest};
 use curve25519_dalek::{EdwardsPoint, Scalar};
@@ -23,23 +29,30 @@ impl SignedDigest<'_> {
         take_prefix(&self.signature)
     }
 
-    /// Returns `s * B - k * A` of RFC 8032, section 5.1.7, or `None` if `s` is not canonical.
-    fn recompute_commitment(&self) -> Option<EdwardsPoint> {
+    /// Returns `s` and `k` of `R = s B - k A` in RFC 8032, section 5.1.7, or `None` if `s` is not canonical.
+    fn decode_scalars(&self) -> Option<(Scalar, Scalar)> {
         let s = Scalar::from_canonical_bytes(*self.signature.last_chunk()?).into_option()?;
         let hash = digest(&SHA512, [self.get_commitment(), *self.signer.as_bytes(), self.digest].as_flattened());
         let k = Scalar::from_bytes_mod_order_wide(hash.as_ref().first_chunk()?);
-        Some(EdwardsPoint::vartime_double_scalar_mul_basepoint(&k, &-self.signer.to_point(), &s))
+        Some((s, k))
     }
 }
 
-/// Returns whether each of `claims` is valid.
-pub(crate) fn verify_signatures(claims: &[&SignedDigest]) -> Vec<bool> {
-    let points: Vec<_> = claims.iter().map(|claim| claim.recompute_commitment()).collect();
-    let commitments =
-        EdwardsPoint::compress_batch_alloc(&Vec::from_iter(points.iter().map(|point| point.unwrap_or_default())));
-    (claims.iter().zip(points).zip(commitments))
-        .map(|((claim, point), commitment)| point.is_some() && commitment.0 == claim.get_commitment())
-        .collect()
+/// Returns whether all `claims` are valid. They share one field inversion.
+pub(crate) fn verify_signatures(claims: &[&SignedDigest]) -> bool {
+    let points = claims.iter().map(|claim| {
+        let (s, k) = claim.decode_scalars()?;
+        Some(EdwardsPoint::vartime_double_scalar_mul_basepoint(&k, &-claim.signer.to_point(), &s))
+    });
+    points.collect::<Option<Vec<_>>>().is_some_and(|points| {
+        let commitments = EdwardsPoint::compress_batch_alloc(&points).into_iter().map(|commitment| commitment.0);
+        commitments.eq(claims.iter().map(|claim| claim.get_commitment()))
+    })
+}
+
+/// Like [`verify_signatures`], and faster for signers that recur. The process keeps up to 15 MiB of tables.
+pub(crate) fn verify_with_tables(claims: &[&SignedDigest]) -> bool {
+    tables::verify_signatures(claims, tables::compute_sums).unwrap_or_else(|| verify_signatures(claims))
 }
 
 #[cfg(test)]
@@ -63,12 +76,33 @@ mod tests {
     fn compare_verdicts(claims: &[SignedDigest]) -> usize {
         let expected: Vec<_> =
             claims.iter().map(|claim| claim.signer.has_signed(&claim.digest, &claim.signature)).collect();
-        assert_eq!(verify_signatures(&Vec::from_iter(claims)), expected);
+        let valid =
+            Vec::from_iter(claims.iter().zip(&expected).filter(|(_, is_valid)| **is_valid).map(|(claim, _)| claim));
+        for (index, claim) in claims.iter().enumerate() {
+            // Each lane gets its turn, beside up to ten valid claims.
+            let mut batch = Vec::from_iter(valid.iter().copied().cycle().skip(index).take(index % 11));
+            batch.insert(index / 11 % (batch.len() + 1), claim);
+            let portable_verdict = tables::verify_signatures(&batch, comb::compute_sums::<u64>).unwrap();
+            let verdicts = [verify_signatures(&batch), verify_with_tables(&batch), portable_verdict];
+            assert_eq!(verdicts, [expected[index]; 3], "{index}");
+        }
         expected.into_iter().filter(|&is_valid| is_valid).count()
     }
 
     fn make_signer(torsion: EdwardsPoint) -> PublicKey {
         PublicKey::from_bytes((EdwardsPoint::mul_base(&SECRET) + torsion).compress().as_bytes()).unwrap()
+    }
+
+    #[test]
+    fn signatures_of_different_signers_get_the_verdicts_of_single_verification() {
+        let keys = Vec::from_iter((0..40).map(|seed| crate::RelayKeys::from_seed(&[seed; 32])));
+        let signers = Vec::from_iter(keys.iter().map(crate::RelayKeys::public_key));
+        let claims = (0..900usize).map(|index| {
+            let digest = crate::hash_bytes(&index.to_le_bytes());
+            let signature = keys[index % 40].sign_digest(&digest)[..].try_into().unwrap();
+            SignedDigest { signer: &signers[(index + usize::from(index % 3 == 0)) % 40], digest, signature }
+        });
+        assert_eq!(compare_verdicts(&Vec::from_iter(claims)), 600);
     }
 
     #[test]
@@ -86,7 +120,7 @@ mod tests {
     #[test]
     fn changed_or_noncanonical_signature_fails_alone() {
         let (signer, digest) = (&make_signer(EdwardsPoint::default()), [0; 32]);
-        // The nonce is zero, so the commitment is the identity, which is also the placeholder of an undecodable signature.
+        // The nonce is zero, so the commitment is the identity.
         let signature = sign_with_torsion(signer, digest, EdwardsPoint::default());
         let flip_bit = |index: usize| {
             let mut signature = signature;
