@@ -7,6 +7,7 @@ mod cells;
 mod certificate;
 mod checkpoint;
 mod custody;
+mod delays;
 mod directory;
 mod ed25519;
 mod envelope;
@@ -46,6 +47,7 @@ pub use batch_signature::sign_batches;
 pub use cells::{COORDINATOR_SEATS, CellsSection, ZoneSection};
 pub use certificate::{CertifiedMessage, UncheckedMessage};
 pub use checkpoint::{Checkpoint, EPOCH_ROOT_AGE, ReplicaSet, sign_checkpoint, sign_handover, sign_restore};
+pub use delays::{DelayEstimator, compute_backoff};
 pub use directory::{Directory, RelayInfo};
 pub use envelope::{
     Ballot, Envelope, MAX_PAYLOAD_BYTES, MessageId, PAYLOAD_OVERHEAD_BYTES, SIZE_CLASSES, Tag, TagPrefix,

@@ -10,6 +10,7 @@ mod event;
 mod fair_queue;
 mod fanout;
 mod flow;
+mod group_commit;
 #[cfg(any(test, feature = "testing"))]
 pub mod harness;
 mod key_file;

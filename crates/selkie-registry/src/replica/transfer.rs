@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::{FuturesOrdered, FuturesUnordered};
 use parking_lot::Mutex;
-use selkie_protocol::{RelayId, hash_bytes};
+use selkie_protocol::{RelayId, compute_backoff, hash_bytes};
 use tokio::time::{Instant, sleep};
 
 use super::messages::{PeerRequest, PeerResponse, Report};
@@ -99,11 +99,11 @@ impl Node {
             run_blocking(move || blocks.into_iter().filter(|block| store.read_block(block).is_err()).collect()).await;
         let missing = &Mutex::new(missing);
         let fetch_with_retries = |source| async move {
-            let mut retry_delay = MIN_RETRY_DELAY;
+            let mut failure_count = 0;
             while let Err(error) = self.fetch_from_source(source, missing).await {
                 tracing::debug!(%source, %error, "cannot fetch a block of a registry snapshot");
-                sleep(retry_delay).await;
-                retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+                sleep(compute_backoff(failure_count, MIN_RETRY_DELAY..MAX_RETRY_DELAY)).await;
+                failure_count += 1;
             }
         };
         FuturesUnordered::from_iter(self.peers.list_other_ids().into_iter().map(fetch_with_retries)).next().await;

@@ -8,7 +8,9 @@ use selkie_storage::{SegmentId, Storage, StorageError};
 
 use super::Completion;
 use crate::Lane;
+use crate::TIMER_RESOLUTION;
 use crate::context::Context;
+use crate::group_commit::GroupCommit;
 
 /// The segment is rewritten from the current state after this many appended records.
 pub const MAX_APPENDED_COUNT: usize = 1024;
@@ -19,8 +21,7 @@ pub struct LogWriter<M> {
     unwritten: Vec<M>,
     appended_count: usize,
     needs_rewrite: bool,
-    is_writing: bool,
-    retry_time: Duration,
+    group_commit: GroupCommit,
 }
 
 impl<M: Message + Default + 'static> LogWriter<M> {
@@ -33,8 +34,7 @@ impl<M: Message + Default + 'static> LogWriter<M> {
             unwritten: Vec::new(),
             appended_count: records.len(),
             needs_rewrite: false,
-            is_writing: false,
-            retry_time: Duration::ZERO,
+            group_commit: GroupCommit::new(TIMER_RESOLUTION, RETRY_DELAY),
         };
         Ok((writer, records))
     }
@@ -61,10 +61,10 @@ impl<M: Message + Default + 'static> LogWriter<M> {
         export_state: impl FnOnce() -> Vec<M>,
         make_completion: impl FnOnce(bool) -> Completion + Send + 'static,
     ) {
-        if self.is_writing || !context.is_due(self.retry_time) || !self.needs_rewrite && self.unwritten.is_empty() {
+        let has_work = self.needs_rewrite || !self.unwritten.is_empty();
+        if !self.group_commit.try_start(context, has_work && !self.group_commit.has_failed()) {
             return;
         }
-        self.is_writing = true;
         let (segment, is_rewrite) = (self.segment, mem::take(&mut self.needs_rewrite));
         let records = if is_rewrite {
             self.appended_count = 0;
@@ -80,9 +80,8 @@ impl<M: Message + Default + 'static> LogWriter<M> {
     }
 
     pub fn finish_write(&mut self, context: &Context, is_written: bool) {
-        self.is_writing = false;
+        self.group_commit.finish_write(context, is_written);
         if !is_written {
-            self.retry_time = context.uptime + RETRY_DELAY;
             self.request_rewrite();
         }
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use selkie_protocol::{RelayId, wire};
+use selkie_protocol::{DelayEstimator, RelayId, wire};
 
 const MAX_ATTEMPTS: f64 = 2048.0;
 /// A window is at most twice the attempts under way plus this, which bounds the overshoot when a load sets in.
@@ -92,7 +92,7 @@ pub struct Windows {
     /// The moving share of the votes that queue for more than [`CONGESTION_DELAY`].
     late_share: f64,
     /// The moving average of how much longer than the round trip a vote takes.
-    processing_delay: Duration,
+    processing_delay: DelayEstimator<64>,
 }
 
 impl Windows {
@@ -105,7 +105,7 @@ impl Windows {
             min_latencies,
             period_end_time,
             late_share: 0.0,
-            processing_delay: Duration::ZERO,
+            processing_delay: DelayEstimator::default(),
         }
     }
 
@@ -115,7 +115,7 @@ impl Windows {
 
     /// How much later than its round trip an answer may be. It keeps hedges from adding to a load that slows every relay.
     pub fn get_hedge_slack(&self) -> Duration {
-        MIN_HEDGE_SLACK + self.processing_delay * 3
+        MIN_HEDGE_SLACK + self.processing_delay.get_mean() * 3
     }
 
     fn are_votes_late(&self) -> bool {
@@ -139,7 +139,7 @@ impl Windows {
     ///
     /// Each vote has the same bounded weight, so a minority of slow or lying validators cannot close a window.
     pub fn record_vote(&mut self, voter: RelayId, latency: Duration, round_trip: Duration) {
-        self.processing_delay = (self.processing_delay * 63 + latency.saturating_sub(round_trip)) / 64;
+        self.processing_delay.record_sample(latency.saturating_sub(round_trip));
         let [current, previous] = &mut self.min_latencies;
         let current_min = *current.entry(voter).and_modify(|min| *min = latency.min(*min)).or_insert(latency);
         let baseline = previous.get(&voter).map_or(current_min, |&previous_min| previous_min.min(current_min));

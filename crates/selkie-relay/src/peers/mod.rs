@@ -207,7 +207,7 @@ impl Peers {
         if relay_id == self.own_id {
             return Duration::ZERO;
         }
-        self.linked.get(&relay_id).and_then(|peer| peer.round_trip).unwrap_or(UNKNOWN_ROUND_TRIP)
+        self.linked.get(&relay_id).and_then(Peer::get_round_trip).unwrap_or(UNKNOWN_ROUND_TRIP)
     }
 
     pub fn list_clock_samples(&self) -> impl Iterator<Item = ClockSample> {

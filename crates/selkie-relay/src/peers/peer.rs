@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selkie_protocol::{Rate, RelayId, TokenBucket, wire};
+use selkie_protocol::{DelayEstimator, Rate, RelayId, TokenBucket, wire};
 
 use crate::clock::{ClockSample, MAX_DISAGREEMENT_MS};
 use crate::store::{MAX_PRESSURE, find_limited_class};
@@ -74,7 +74,7 @@ struct Ping {
 #[derive(Default)]
 pub(super) struct Peer {
     pub is_reachable: bool,
-    pub round_trip: Option<Duration>,
+    round_trip: Option<DelayEstimator<8>>,
     /// The shortest recent round trip, which no standing queue raises, and the uptime of the last pong.
     min_round_trip: Option<(Duration, Duration)>,
     /// By how much the last two pongs exceeded it, the newer first.
@@ -100,6 +100,10 @@ pub(super) struct Peer {
 }
 
 impl Peer {
+    pub fn get_round_trip(&self) -> Option<Duration> {
+        self.round_trip.map(DelayEstimator::get_mean)
+    }
+
     /// Whether a ping can start without a given interval, or time out.
     pub fn is_pending(&self) -> bool {
         self.ping.is_some() || self.list_intervals(Duration::MAX).next().is_some()
@@ -174,14 +178,13 @@ impl Peer {
         if self.pong_delays[0] > SLOW_PONG_DELAY {
             self.request_ping(NEIGHBOR_INTERVAL);
         }
-        let delay = sample.saturating_sub(self.round_trip.unwrap_or(sample));
+        let delay = sample.saturating_sub(self.get_round_trip().unwrap_or(sample));
         self.queue_delay = delay.min(MAX_SAMPLE_ROUND_TRIP).max(self.queue_delay / 2);
         if sample > MAX_SAMPLE_ROUND_TRIP {
             self.request_ping(PROBE_INTERVAL);
             return false;
         }
-        // Queueing only ever adds to a sample, so the estimate falls at once and rises slowly.
-        self.round_trip = Some(self.round_trip.map_or(sample, |estimate| sample.min((estimate * 7 + sample) / 8)));
+        self.round_trip.get_or_insert(DelayEstimator::new(sample)).record_upper_bound(sample);
         let midpoint_ms = (ping.send_time + sample / 2).as_millis() as i64;
         let clock_sample = i64::try_from(heartbeat.time_ms).ok().map(|time_ms| ClockSample {
             relay_id,
@@ -229,7 +232,7 @@ impl Peer {
 
     /// How much longer the open ping may wait.
     fn get_remaining_wait(&self) -> Option<Duration> {
-        let (ping, round_trip) = (self.ping.as_ref()?, self.round_trip.unwrap_or(UNKNOWN_ROUND_TRIP));
+        let (ping, round_trip) = (self.ping.as_ref()?, self.get_round_trip().unwrap_or(UNKNOWN_ROUND_TRIP));
         let slack = if self.has_second_reporter { REPORTED_PONG_SLACK } else { round_trip + PONG_SLACK };
         let timeout = round_trip + 2 * self.queue_delay + slack;
         // A queue that has delayed the last pong may still be growing.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::peer_frame::Body;
-use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, wire};
+use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, compute_backoff, wire};
 use selkie_transport::{FrameClass, FrameSender, abort_slowest_connections};
 use tracing::{debug, warn};
 
@@ -49,7 +49,8 @@ struct Peer {
     link: Option<Link>,
     /// `None` while a dialing task runs.
     next_dial_time: Option<Duration>,
-    redial_delay: Duration,
+    /// Since the last link.
+    dial_count: u32,
 }
 
 pub(super) struct Mesh {
@@ -104,7 +105,7 @@ impl Mesh {
             }
         }
         debug!(relay = %relay_id, "the link is up");
-        peer.redial_delay = MIN_REDIAL_DELAY;
+        peer.dial_count = 0;
         let replaced = peer.link.replace(link).map(|_| Event::LinkDown(relay_id));
         replaced.into_iter().chain([Event::LinkUp(relay_id)]).collect()
     }
@@ -119,9 +120,10 @@ impl Mesh {
     pub(super) fn handle_dial_ended(&mut self, relay_id: RelayId, uptime: Duration, epoch: Epoch) {
         let Some(peer) = self.peers.get_mut(&relay_id) else { return };
         let has_departed = peer.info.end_epoch.is_some_and(|end_epoch| end_epoch.next() < epoch);
-        peer.next_dial_time = Some(uptime + peer.redial_delay.mul_f64(rand::random_range(0.5..1.0)));
-        peer.redial_delay =
-            (peer.redial_delay * 2).min(if has_departed { DEPARTED_REDIAL_DELAY } else { MAX_REDIAL_DELAY });
+        let max_delay = if has_departed { DEPARTED_REDIAL_DELAY } else { MAX_REDIAL_DELAY };
+        let delay = compute_backoff(peer.dial_count, MIN_REDIAL_DELAY..max_delay);
+        peer.next_dial_time = Some(uptime + delay.mul_f64(rand::random_range(0.5..1.0)));
+        peer.dial_count += 1;
     }
 
     /// Follows `directory`, closes silent and backlogged links, and dials missing ones. Returns the events for the core.
@@ -164,12 +166,8 @@ impl Mesh {
         for info in directory.relays().filter(|info| info.id != self.shared.relay_id) {
             // The lower id dials first, which avoids most duplicates when both relays learn of each other at once.
             let first_dial_time = if self.shared.relay_id < info.id { uptime } else { uptime + MIN_REDIAL_DELAY };
-            let create_peer = || Peer {
-                info: info.clone(),
-                link: None,
-                next_dial_time: Some(first_dial_time),
-                redial_delay: MIN_REDIAL_DELAY,
-            };
+            let create_peer =
+                || Peer { info: info.clone(), link: None, next_dial_time: Some(first_dial_time), dial_count: 0 };
             self.peers.entry(info.id).or_insert_with(create_peer).info = info.clone();
         }
         let removed = self.peers.extract_if(.., |&relay_id, _| directory.get_relay(relay_id).is_none());

@@ -88,9 +88,8 @@ pub(crate) const MAX_FUTURE_EPOCHS: u64 = 3;
 const ROUTINE_MERGE_TIME: Duration = Duration::from_secs(10);
 
 pub(crate) enum Completion {
-    BatchWritten(BatchResult),
+    BatchWritten(BatchResult, Option<StorageError>),
     CapacityMeasured(Result<u64, StorageError>),
-    DiskProbed(Result<(), StorageError>),
     PhoneSliceRead(Box<Lookup>, Option<(Epoch, StorageError)>),
     PeerSliceRead(PeerRead, Option<(Epoch, StorageError)>),
     BacklogPrepared { epoch: Epoch, was_damaged: bool, result: Result<Backlog, StorageError> },
@@ -212,14 +211,14 @@ impl Store {
     pub fn handle_completion(&mut self, context: &mut Context, chain: &Chain, completion: Completion) {
         let is_routine = matches!(
             completion,
-            Completion::BatchWritten(_) | Completion::PhoneSliceRead(_, None) | Completion::PeerSliceRead(_, None)
+            Completion::BatchWritten(..) | Completion::PhoneSliceRead(_, None) | Completion::PeerSliceRead(_, None)
         );
         if !is_routine {
             context.trigger_timer(Timer::Store);
         }
         match completion {
-            Completion::BatchWritten(result) => {
-                let messages = self.writer.finish_batch(context, result);
+            Completion::BatchWritten(result, probe_error) => {
+                let messages = self.writer.finish_batch(context, result, probe_error);
                 self.notifier.announce_messages(context, &messages);
             }
             Completion::Fetched(fetched) => self.store_fetched(context, fetched),
@@ -232,7 +231,6 @@ impl Store {
             }
             Completion::CapacityMeasured(Ok(capacity_bytes)) => self.capacity.capacity_bytes = capacity_bytes,
             Completion::CapacityMeasured(Err(error)) => tracing::warn!(%error, "the store keeps its last capacity"),
-            Completion::DiskProbed(result) => self.writer.finish_probe(context, result),
             Completion::PhoneSliceRead(lookup, failure) => {
                 self.phone_reads.finish_slice(context, lookup);
                 if let Some((epoch, error)) = failure {
@@ -343,7 +341,6 @@ impl Role for Store {
             self.apply_sealing_step(context, step);
         }
         self.capacity.handle_timeout(context);
-        self.writer.start_probe(context);
         self.check_unattested(context, chain);
         self.receipts.remove_expired(context);
         self.notifier.retain_epochs(|epoch| can_register(context, epoch));

@@ -23,8 +23,8 @@ use crate::context::Context;
 const MAX_JOBS: usize = 32;
 /// Merging starts this long after the seal, by when the other stores have written their indexes.
 const MERGE_DELAY: Duration = Duration::from_secs(1);
-/// Retry delays double, so an incomplete epoch is logged once, when its delay reaches this.
-const STALL_WARNING_DELAY: Duration = Duration::from_secs(30);
+/// An incomplete epoch is logged once, after this many retries, which take about a minute.
+const STALL_WARNING_RETRIES: u32 = 6;
 
 /// One attempt to complete an epoch.
 struct Job {
@@ -37,8 +37,8 @@ struct Job {
     running_append_count: usize,
     has_copied: bool,
     has_disk_failed: bool,
-    /// The delay that preceded this attempt.
-    last_delay: Duration,
+    /// The attempts without progress that preceded this one.
+    failure_count: u32,
 }
 
 enum MergeResult {
@@ -123,11 +123,11 @@ impl Reconciler {
         loop {
             let get_oldest_epoch =
                 |has_room| if has_room { Epoch(0) } else { sealing.get_first_open_epoch().previous() };
-            let retry_count = self.jobs.values().filter(|job| !job.last_delay.is_zero()).count();
+            let retry_count = self.jobs.values().filter(|job| job.failure_count > 0).count();
             let [oldest_epoch, oldest_retried_epoch] =
                 [self.jobs.len() < MAX_JOBS, retry_count < MAX_JOBS / 2].map(get_oldest_epoch);
             let can_start = |epoch| !self.jobs.contains_key(&epoch) && !is_writing(epoch);
-            let Some((epoch, last_delay)) = self.schedule.take_newest(oldest_epoch, oldest_retried_epoch, can_start)
+            let Some((epoch, failure_count)) = self.schedule.take_newest(oldest_epoch, oldest_retried_epoch, can_start)
             else {
                 return;
             };
@@ -150,7 +150,7 @@ impl Reconciler {
                 running_append_count: 0,
                 has_copied: false,
                 has_disk_failed: false,
-                last_delay,
+                failure_count,
             };
             self.jobs.insert(epoch, job);
             context.spawn(Lane::Archive, move |services| {
@@ -217,12 +217,12 @@ impl Reconciler {
     pub fn finish_job(&mut self, context: &Context, epoch: Epoch, has_succeeded: bool) {
         let Some(job) = self.jobs.remove(&epoch) else { return };
         if !has_succeeded || job.has_disk_failed || !job.failed_sources.is_empty() {
-            if (STALL_WARNING_DELAY..2 * STALL_WARNING_DELAY).contains(&job.last_delay) {
+            if job.failure_count == STALL_WARNING_RETRIES {
                 let failed_sources: BTreeSet<_> = job.failed_sources.iter().map(RelayId::to_string).collect();
                 tracing::warn!(%epoch, ?failed_sources, "the epoch is still incomplete");
             }
-            let last_delay = if job.has_copied { Duration::ZERO } else { job.last_delay };
-            self.schedule.delay_epoch(context, epoch, last_delay, job.failed_sources);
+            let failure_count = if job.has_copied { 0 } else { job.failure_count };
+            self.schedule.delay_epoch(context, epoch, failure_count, job.failed_sources);
         }
     }
 

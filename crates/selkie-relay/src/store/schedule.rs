@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, RelayId};
+use selkie_protocol::{Epoch, RelayId, compute_backoff};
 
 use crate::context::Context;
 
@@ -14,8 +14,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 /// Each epoch of `retries` is in exactly one of the three sets.
 #[derive(Default)]
 pub(super) struct Schedule {
-    /// Each waiting epoch's delay, which is zero before its first attempt, and the uptime at which that ends.
-    retries: BTreeMap<Epoch, (Duration, Duration)>,
+    /// Each waiting epoch's failed attempts, and the uptime of its next one.
+    retries: BTreeMap<Epoch, (u32, Duration)>,
     untried: BTreeSet<Epoch>,
     delayed: BTreeSet<(Duration, Epoch)>,
     due: BTreeSet<Epoch>,
@@ -40,12 +40,12 @@ impl Schedule {
         }
     }
 
-    /// Schedules another attempt for `epoch`, which could not merge `failed_sources` after a delay of `last_delay`.
-    pub fn delay_epoch(&mut self, context: &Context, epoch: Epoch, last_delay: Duration, failed_sources: Vec<RelayId>) {
+    /// Schedules another attempt for `epoch`, which could not merge `failed_sources` after `failure_count` earlier failures.
+    pub fn delay_epoch(&mut self, context: &Context, epoch: Epoch, failure_count: u32, failed_sources: Vec<RelayId>) {
         self.awaited_peers.extend(failed_sources.into_iter().filter(|&peer| !context.peers.is_reachable(peer)));
         if !self.contains(epoch) {
-            let delay = (last_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-            self.retries.insert(epoch, (delay, context.uptime + delay));
+            let delay = compute_backoff(failure_count, MIN_RETRY_DELAY..MAX_RETRY_DELAY);
+            self.retries.insert(epoch, (failure_count + 1, context.uptime + delay));
             self.delayed.insert((context.uptime + delay, epoch));
         }
     }
@@ -60,14 +60,14 @@ impl Schedule {
         }
     }
 
-    /// Takes the newest epoch from `oldest_epoch` on for which `can_start` holds, and returns it with its last delay.
+    /// Takes the newest epoch from `oldest_epoch` on for which `can_start` holds, and returns it with its failure count.
     /// An epoch that has been tried before must also be at least `oldest_retried_epoch`.
     pub fn take_newest(
         &mut self,
         oldest_epoch: Epoch,
         oldest_retried_epoch: Epoch,
         can_start: impl Fn(Epoch) -> bool,
-    ) -> Option<(Epoch, Duration)> {
+    ) -> Option<(Epoch, u32)> {
         let candidates = [self.untried.range(oldest_epoch..), self.due.range(oldest_epoch.max(oldest_retried_epoch)..)];
         let epoch = *candidates.into_iter().filter_map(|mut epochs| epochs.rfind(|&&epoch| can_start(epoch))).max()?;
         Some((epoch, self.remove_epoch(epoch)?))
@@ -79,8 +79,8 @@ impl Schedule {
         }
     }
 
-    /// Returns the epoch's delay.
-    fn remove_epoch(&mut self, epoch: Epoch) -> Option<Duration> {
+    /// Returns the epoch's failure count.
+    fn remove_epoch(&mut self, epoch: Epoch) -> Option<u32> {
         let (delay, retry_time) = self.retries.remove(&epoch)?;
         self.untried.remove(&epoch);
         self.delayed.remove(&(retry_time, epoch));

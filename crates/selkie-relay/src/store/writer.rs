@@ -1,4 +1,4 @@
-//! Group commit: while one batch is being synced, the next one collects.
+//! Appends messages to the open epochs' logs in batches, and signs their receipts.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -15,7 +15,8 @@ use super::open_index::OpenIndexes;
 use super::{Completion, send_to_store};
 use crate::Lane;
 use crate::context::Context;
-use crate::pacer::{Pacer, WRITE_SLOT};
+use crate::group_commit::GroupCommit;
+use crate::pacer::WRITE_SLOT;
 
 /// Writes that wait for the next batch. Beyond either limit the store refuses.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
@@ -44,16 +45,6 @@ enum WriteState {
     Durable,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum DiskState {
-    #[default]
-    Working,
-    Failed {
-        probe_time: Duration,
-    },
-    Probing,
-}
-
 pub(super) struct Writer {
     pub indexes: OpenIndexes,
     states: BTreeMap<Epoch, HashMap<MessageId, WriteState>>,
@@ -61,8 +52,7 @@ pub(super) struct Writer {
     queued_bytes: usize,
     /// The batch that is being synced.
     syncing: Vec<Write>,
-    pacer: Pacer,
-    disk_state: DiskState,
+    group_commit: GroupCommit,
 }
 
 /// Tells an entry store that this store will not sign a statement.
@@ -76,12 +66,18 @@ fn reject_failed_disk() -> Rejection {
     Rejection::new(RejectionCode::DiskFailure, "the store cannot write to its disk")
 }
 
+fn probe_disk(storage: &Storage) -> Result<(), StorageError> {
+    let storage = log::limit_to_message_budget(storage);
+    let written = storage.append(PROBE_SEGMENT, [vec![0; MAX_PAGE_BYTES]]);
+    storage.remove(PROBE_SEGMENT).and(written.map(drop))
+}
+
 impl Writer {
     /// Loads the logs of `epochs`.
     pub fn load(storage: &Storage, epochs: impl Iterator<Item = Epoch>) -> Result<Self, StorageError> {
-        let (indexes, states, queued, syncing, disk_state) = Default::default();
-        let mut writer =
-            Self { indexes, states, queued, queued_bytes: 0, syncing, pacer: Pacer::new(WRITE_SLOT), disk_state };
+        let (indexes, states, queued, syncing) = Default::default();
+        let group_commit = GroupCommit::new(WRITE_SLOT, PROBE_INTERVAL);
+        let mut writer = Self { indexes, states, queued, queued_bytes: 0, syncing, group_commit };
         for epoch in epochs {
             log::scan_log(storage, epoch, |entry, _| writer.record_durable(epoch, entry, Duration::ZERO))?;
         }
@@ -90,7 +86,7 @@ impl Writer {
 
     /// Refuses a write that would need the disk or the queue when either is unavailable.
     pub fn check_capacity(&self, needs_disk: bool) -> Result<(), Rejection> {
-        if needs_disk && self.disk_state != DiskState::Working {
+        if needs_disk && self.group_commit.has_failed() {
             return Err(reject_failed_disk());
         }
         if self.queued_bytes >= MAX_QUEUED_BYTES || self.queued.len() >= MAX_QUEUED_WRITES {
@@ -131,7 +127,7 @@ impl Writer {
 
     /// Starts the next batch if it is due and none is running.
     pub fn start_batch(&mut self, context: &mut Context) {
-        if self.queued.is_empty() || !self.syncing.is_empty() || !self.pacer.take_slot(context) {
+        if !self.group_commit.try_start(context, !self.queued.is_empty()) {
             return;
         }
         std::mem::swap(&mut self.queued, &mut self.syncing);
@@ -142,22 +138,35 @@ impl Writer {
                 batch.entry(write.epoch).or_default().push(record.clone());
             }
         }
+        let needs_probe = self.group_commit.has_failed();
         context.spawn(Lane::Messages, move |services| {
+            let probe_error = needs_probe.then(|| probe_disk(&services.storage)).and_then(Result::err);
             let append =
                 |(epoch, records): (Epoch, Vec<_>)| (epoch, log::append_records(&services.storage, epoch, &records));
-            Completion::BatchWritten(batch.into_iter().map(append).collect())
+            Completion::BatchWritten(batch.into_iter().map(append).collect(), probe_error)
         });
     }
 
-    /// Answers the batch's writes, and returns the messages that are newly on disk.
-    pub fn finish_batch(&mut self, context: &mut Context, result: BatchResult) -> Vec<(Epoch, Entry, Notice)> {
+    /// Answers the batch's writes, and returns the messages that are newly on disk. `failure` is that of its probe.
+    pub fn finish_batch(
+        &mut self,
+        context: &mut Context,
+        result: BatchResult,
+        mut failure: Option<StorageError>,
+    ) -> Vec<(Epoch, Entry, Notice)> {
         let mut locations = BTreeMap::new();
         for (epoch, result) in result {
             match result {
                 Ok(epoch_locations) => drop(locations.insert(epoch, epoch_locations.into_iter())),
-                Err(error) => self.record_failure(context, &error),
+                Err(error) => failure = Some(error),
             }
         }
+        match (&failure, self.group_commit.has_failed()) {
+            (Some(error), false) => tracing::warn!(%error, "the store refuses writes until its disk recovers"),
+            (None, true) => tracing::info!("the store accepts writes again"),
+            _ => {}
+        }
+        self.group_commit.finish_write(context, failure.is_none());
         let (mut stored, mut durable) = (Vec::with_capacity(self.syncing.len()), BTreeMap::<RelayId, Vec<Hash>>::new());
         for Write { receipt, epoch, prefix, id, first_copy } in std::mem::take(&mut self.syncing) {
             if let Some((_, notice)) = first_copy {
@@ -183,35 +192,6 @@ impl Writer {
         }
         context.counters.stored_messages += stored.len() as u64;
         stored
-    }
-
-    /// Tests a failed disk, if it is time to.
-    pub fn start_probe(&mut self, context: &mut Context) {
-        if matches!(self.disk_state, DiskState::Failed { probe_time } if context.is_due(probe_time)) {
-            self.disk_state = DiskState::Probing;
-            context.spawn(Lane::Messages, |services| {
-                let storage = log::limit_to_message_budget(&services.storage);
-                let written = storage.append(PROBE_SEGMENT, [vec![0; MAX_PAGE_BYTES]]);
-                Completion::DiskProbed(storage.remove(PROBE_SEGMENT).and(written.map(drop)))
-            });
-        }
-    }
-
-    pub fn finish_probe(&mut self, context: &Context, result: Result<(), StorageError>) {
-        match result {
-            Ok(()) => {
-                tracing::info!("the store accepts writes again");
-                self.disk_state = DiskState::Working;
-            }
-            Err(error) => self.record_failure(context, &error),
-        }
-    }
-
-    fn record_failure(&mut self, context: &Context, error: &StorageError) {
-        if self.disk_state == DiskState::Working {
-            tracing::warn!(%error, "the store refuses writes until its disk recovers");
-        }
-        self.disk_state = DiskState::Failed { probe_time: context.uptime + PROBE_INTERVAL };
     }
 
     fn record_durable(&mut self, epoch: Epoch, entry: Entry, uptime: Duration) {

@@ -16,7 +16,8 @@ use super::records::{Record, RecordLog};
 use super::recovery::Answer;
 use crate::Lane;
 use crate::context::Context;
-use crate::pacer::{Pacer, VOTE_SLOT};
+use crate::group_commit::GroupCommit;
+use crate::pacer::VOTE_SLOT;
 
 /// Records stay in memory this long after their epoch closes, for requests that were queued at the last instant.
 const CLOSED_EPOCH_GRACE: Duration = Duration::from_secs(5);
@@ -91,10 +92,7 @@ pub struct Ledger {
     first_epoch: Epoch,
     /// They wait until all the records and incarnations known now are on disk.
     pub waiters: Waiters,
-    is_writing: bool,
-    pacer: Pacer,
-    /// Set after a failed write, until one succeeds.
-    retry_time: Option<Duration>,
+    group_commit: GroupCommit,
 }
 
 impl Ledger {
@@ -105,14 +103,12 @@ impl Ledger {
             epochs: stored.epochs,
             first_epoch,
             waiters: Waiters::default(),
-            is_writing: false,
-            pacer: Pacer::new(VOTE_SLOT),
-            retry_time: None,
+            group_commit: GroupCommit::new(VOTE_SLOT, WRITE_RETRY_INTERVAL),
         }
     }
 
     pub fn is_disk_failing(&self) -> bool {
-        self.retry_time.is_some()
+        self.group_commit.has_failed()
     }
 
     /// The records of `epoch`, unless it has left memory or is not about to open.
@@ -143,14 +139,10 @@ impl Ledger {
         let has_unwritten = |records: &EpochRecords| records.written_count < records.as_slice().len();
         let Waiters { votes, page_requests, merge_answers } = &self.waiters;
         let has_waiters = votes.len() + page_requests.len() + merge_answers.len() > 0;
-        let is_due = match self.retry_time {
-            Some(retry_time) => context.is_due(retry_time),
-            None => has_waiters || incarnations.is_dirty || self.epochs.values().any(has_unwritten),
-        };
-        if self.is_writing || !is_due || !self.pacer.take_slot(context) {
+        let has_work = has_waiters || incarnations.is_dirty || self.epochs.values().any(has_unwritten);
+        if !self.group_commit.try_start(context, has_work && !self.is_disk_failing()) {
             return;
         }
-        self.is_writing = true;
         let unwritten: Vec<(Epoch, Vec<Record>)> = (self.epochs.iter().filter(|(_, records)| has_unwritten(records)))
             .map(|(&epoch, records)| (epoch, records.as_slice()[records.written_count..].to_vec()))
             .collect();
@@ -180,8 +172,7 @@ impl Ledger {
         commit: Commit,
         is_durable: bool,
     ) -> Result<Durable<Waiters>, Waiters> {
-        self.is_writing = false;
-        self.retry_time = (!is_durable).then(|| context.uptime + WRITE_RETRY_INTERVAL);
+        self.group_commit.finish_write(context, is_durable);
         incarnations.is_dirty |= commit.has_incarnations && !is_durable;
         for (epoch, record_count) in commit.record_counts {
             if is_durable && let Some(records) = self.epochs.get_mut(&epoch) {
