@@ -11,7 +11,7 @@ use selkie_storage::{MemoryDisk, Storage};
 
 use crate::fixture::{FIRST_EPOCH, MEMBERS, TEST};
 
-/// Long, so that a script reaches the seal of an epoch with little work.
+/// Long, so that a script reaches the freeze of an epoch with little work.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(700);
 /// A network without delay that is still busy after this many events is in a loop.
 const MAX_EVENTS_PER_STEP: usize = 100_000;

@@ -184,7 +184,7 @@ pub struct Status {
     pub is_connected: bool,
     /// Whether a fanout serves every channel in the current epoch.
     pub is_subscribed: bool,
-    /// Pairs of a channel and a sealed epoch that were not read from two complete stores yet.
+    /// Pairs of a channel and a frozen epoch that were not read from two complete stores yet.
     pub missing_epoch_count: u64,
     /// The epochs of all [`ExpiredPeriod`]s, dismissed ones included.
     pub expired_epoch_count: u64,

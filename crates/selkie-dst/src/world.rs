@@ -27,7 +27,7 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// P3's deadline, from the last step.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(30);
-/// Everything else must hold this long after the last step. A send may need two more epochs, and a seal after them.
+/// Everything else must hold this long after the last step. A send may need two more epochs, and a freeze after them.
 const SETTLING_TIMEOUT: Duration = Duration::from_secs(240);
 /// A relay that has left the roster stops once its last epoch is reconciled.
 const DEPARTURE_DELAY: Duration = Duration::from_secs(45);

@@ -1,4 +1,4 @@
-//! Which relays keep a sealed epoch's messages after some of its stores have left the network.
+//! Which relays keep a frozen epoch's messages after some of its stores have left the network.
 
 use std::sync::Arc;
 

@@ -227,7 +227,7 @@ impl<'a> Group<'a> {
         self.size() / 2 + 1
     }
 
-    /// Sealed stores that hold an honest copy of every accepted message between them.
+    /// Frozen stores that hold an honest copy of every accepted message between them.
     pub fn completeness_quorum(&self) -> usize {
         self.size() - 2
     }

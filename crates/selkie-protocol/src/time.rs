@@ -15,7 +15,7 @@ const OPEN_LEAD: Duration = Duration::from_secs(5);
 /// Validators accept an epoch until this long after its end.
 const CLOSE_LAG: Duration = Duration::from_secs(15);
 /// Stores take writes for an epoch until this long after its end.
-const SEAL_LAG: Duration = Duration::from_secs(30);
+const FREEZE_LAG: Duration = Duration::from_secs(30);
 
 /// Unix time in milliseconds. Arithmetic saturates, because values come from the wire.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,9 +42,9 @@ impl Timestamp {
         Duration::from_millis(self.0.saturating_sub(earlier.0))
     }
 
-    /// The oldest epoch that is not sealed at this time.
-    pub fn first_unsealed_epoch(self) -> Epoch {
-        (self - SEAL_LAG).epoch()
+    /// The oldest epoch that is not frozen at this time.
+    pub fn first_unfrozen_epoch(self) -> Epoch {
+        (self - FREEZE_LAG).epoch()
     }
 
     /// The one or two epochs that validators accept at this time.
@@ -120,8 +120,8 @@ impl Epoch {
     }
 
     /// The first instant at which stores take only repairs for the epoch.
-    pub fn seal_time(self) -> Timestamp {
-        self.end_time() + SEAL_LAG
+    pub fn freeze_time(self) -> Timestamp {
+        self.end_time() + FREEZE_LAG
     }
 
     /// Refuses the epoch unless it is in `accepted_epochs`.

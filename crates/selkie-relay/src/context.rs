@@ -45,7 +45,7 @@ pub(crate) struct Context {
     pub network: Arc<Network>,
     /// Network time, for epochs. It jumps when the clock is corrected.
     pub now: Timestamp,
-    /// False until `now` rests on a majority of the roster's clocks. Seal and delete nothing before that.
+    /// False until `now` rests on a majority of the roster's clocks. Freeze and delete nothing before that.
     pub is_clock_checked: bool,
     /// Set once a peer has shown a start of this relay that its disk does not know of.
     pub has_lost_disk: bool,

@@ -126,7 +126,7 @@ impl Relay {
         self.context.peers.is_ready()
     }
 
-    /// The number of epochs, sealed or open, for which the store lacks messages or cannot tell yet. It is zero only if
+    /// The number of epochs, frozen or open, for which the store lacks messages or cannot tell yet. It is zero only if
     /// the relay counts as a full copy, so that another one can be taken down.
     pub fn get_repair_backlog(&self) -> u64 {
         self.context.repair_backlog_epochs

@@ -58,7 +58,7 @@ pub enum Lane {
     Records,
     /// The store's writes.
     Messages,
-    /// The store's indexing, repair and expiry of sealed epochs.
+    /// The store's indexing, repair and expiry of frozen epochs.
     Archive,
     /// The chain's writes and hashing.
     Chain,

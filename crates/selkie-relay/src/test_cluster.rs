@@ -270,8 +270,8 @@ impl Cluster {
     }
 
     /// Runs until the stores have had 10 s to reconcile `epoch`.
-    pub fn run_past_seal(&mut self, epoch: Epoch) {
-        self.run_until(epoch.seal_time() + Duration::from_secs(10));
+    pub fn run_past_freeze(&mut self, epoch: Epoch) {
+        self.run_until(epoch.freeze_time() + Duration::from_secs(10));
     }
 
     /// A certified message for [`TAG`] in the current epoch.
@@ -335,9 +335,9 @@ impl Cluster {
         message.envelope().id()
     }
 
-    /// Stores a message of [`EPOCH`] so close to the seal that only reconciliation can copy it to the other stores.
-    pub fn store_message_at_seal(&mut self, stores: &[RelayId]) -> MessageId {
-        self.run_until(EPOCH.seal_time() - Duration::from_secs(1));
+    /// Stores a message of [`EPOCH`] so close to the freeze that only reconciliation can copy it to the other stores.
+    pub fn store_message_at_freeze(&mut self, stores: &[RelayId]) -> MessageId {
+        self.run_until(EPOCH.freeze_time() - Duration::from_secs(1));
         let message = self.make_message_with(EPOCH, TAG.into(), 1);
         assert_eq!(self.write_message(&message, stores), vec![Ok(()); stores.len()]);
         message.envelope().id()

@@ -35,7 +35,7 @@ pub(crate) enum QueueStatus {
 
 /// Encoded frames that the connection has not taken yet.
 #[derive(Default)]
-struct Backlog {
+struct QueuedFrames {
     control: Vec<u8>,
     data_batches: VecDeque<Vec<u8>>,
     byte_count: usize,
@@ -43,7 +43,7 @@ struct Backlog {
     is_busy: bool,
 }
 
-impl Backlog {
+impl QueuedFrames {
     fn push_frame(&mut self, class: FrameClass, message: &impl Message, frame_bytes: usize) {
         let buffer = match (class, self.data_batches.back_mut()) {
             (FrameClass::Control, _) => &mut self.control,
@@ -73,7 +73,7 @@ impl Backlog {
 pub(crate) struct SendQueue {
     pub(crate) limits: FrameLimits,
     pub(crate) status: QueueStatus,
-    backlog: Backlog,
+    frames: QueuedFrames,
     /// Size of the batch that the connection has taken and is still writing.
     batch_bytes: usize,
     /// Size of the part of an inbound frame that has arrived.
@@ -83,18 +83,18 @@ pub(crate) struct SendQueue {
 
 impl SendQueue {
     pub(crate) fn has_frames(&self) -> bool {
-        self.backlog.byte_count > 0
+        self.frames.byte_count > 0
     }
 
     /// Takes the bytes to write next, which are empty if nothing is queued. The previous batch counts as written.
     pub(crate) fn take_batch(&mut self) -> Vec<u8> {
-        let batch = if self.has_frames() { self.backlog.pop_batch() } else { Vec::new() };
+        let batch = if self.has_frames() { self.frames.pop_batch() } else { Vec::new() };
         self.batch_bytes = batch.len();
         batch
     }
 
     fn get_unsent_bytes(&self) -> usize {
-        self.batch_bytes + self.backlog.byte_count
+        self.batch_bytes + self.frames.byte_count
     }
 
     fn wake_connection(&mut self) {
@@ -105,7 +105,7 @@ impl SendQueue {
 
     fn discard_frames(&mut self, status: QueueStatus) {
         self.status = status;
-        (self.backlog, self.batch_bytes, self.partial_frame_bytes) = (Backlog::default(), 0, 0);
+        (self.frames, self.batch_bytes, self.partial_frame_bytes) = (QueuedFrames::default(), 0, 0);
         self.wake_connection();
     }
 }
@@ -121,7 +121,7 @@ impl FrameSender {
         let queue = SendQueue {
             limits,
             status: QueueStatus::Open,
-            backlog: Backlog::default(),
+            frames: QueuedFrames::default(),
             batch_bytes: 0,
             partial_frame_bytes: 0,
             waker: None,
@@ -154,7 +154,7 @@ impl FrameSender {
             queue.discard_frames(QueueStatus::Overflowed);
             return Err(TransportError::SendQueueFull { maximum: limits.max_queued_bytes });
         }
-        queue.backlog.push_frame(class, message, frame_bytes);
+        queue.frames.push_frame(class, message, frame_bytes);
         queue.wake_connection();
         Ok(frame_bytes)
     }

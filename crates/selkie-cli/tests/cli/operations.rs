@@ -178,7 +178,7 @@ async fn relays_and_phones_recover_after_every_address_has_changed() {
     assert_eq!(workspace.run("listen chat --count 2").await.lines().count(), 2);
 }
 
-/// Takes up to four minutes: the member's last epoch must be sealed, and then the shortest unbonding period must pass.
+/// Takes up to four minutes: the member's last epoch must be frozen, and then the shortest unbonding period must pass.
 #[tokio::test]
 async fn a_withdrawn_stake_registers_a_new_identity_after_the_unbonding_period() {
     let (machine, workspace, mut ports) = (reserve_machine().await, Workspace::new(), PortReservations::default());

@@ -74,7 +74,7 @@ impl Mailbox {
         let Some(channel) = self.channels.get_mut(&channel_id) else { return };
         channel.complete_epochs.insert(epoch.0..epoch.next().0);
         self.unsaved_cursors.insert(channel_id);
-        self.record_verified_time(epoch.seal_time());
+        self.record_verified_time(epoch.freeze_time());
         self.known_ids.extract_if(select_ids(epoch, channel_id), |_| true).for_each(drop);
     }
 

@@ -16,7 +16,7 @@ impl Store {
         Ok(self.query_value::<Option<u64>>("SELECT verified_time_ms FROM device", [])?.map(Timestamp))
     }
 
-    /// Takes the time of a checkpoint, or the seal time of an epoch that two relays have completed.
+    /// Takes the time of a checkpoint, or the freeze time of an epoch that two relays have completed.
     pub(crate) fn record_verified_time(&self, time: Timestamp) -> Result<()> {
         self.execute("UPDATE device SET verified_time_ms = ?1 WHERE ifnull(verified_time_ms, 0) < ?1", [time.0])
             .map(drop)

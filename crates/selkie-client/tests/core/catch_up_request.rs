@@ -39,7 +39,7 @@ fn create_suspended_world(seed: u64) -> (World, Vec<RelayId>) {
 
 #[test]
 fn open_epoch_is_read_without_a_replay_and_with_three_stores_that_lack_the_message() {
-    // With 55 s, the message's epoch has ended and is not sealed.
+    // With 55 s, the message's epoch has ended and is not frozen.
     for (seed, offline_time) in (0..4).zip([SECOND, 55 * SECOND].into_iter().cycle()) {
         let (mut world, stores) = create_suspended_world(seed);
         world.run_for(offline_time);
@@ -66,7 +66,7 @@ fn silent_store_delays_the_request_by_one_wave() {
 
 #[test]
 fn request_stays_pending_until_a_store_of_every_write_quorum_has_answered() {
-    // With 80 s, the message's epoch is sealed.
+    // With 80 s, the message's epoch is frozen.
     for (offline_time, is_detected) in [(SECOND, false), (SECOND, true), (80 * SECOND, false), (80 * SECOND, true)] {
         let (mut world, stores) = create_suspended_world(5);
         world.run_for(offline_time);

@@ -62,9 +62,9 @@ fn idle_subscription_outlives_its_relays() {
     }
 }
 
-/// Pitfall test (schedules): A connected phone gets what was sealed beyond a partition.
+/// Pitfall test (schedules): A connected phone gets what was frozen beyond a partition.
 #[test]
-fn message_sealed_across_a_partition_arrives_after_the_heal() {
+fn message_frozen_across_a_partition_arrives_after_the_heal() {
     let mut world = World::connect_to_stand_in(30, 4);
     world.relays.is_completion_blocked = true;
     let epoch = world.time.epoch();

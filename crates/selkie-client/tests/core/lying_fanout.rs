@@ -41,16 +41,16 @@ fn idle_phone_reads_each_withheld_epoch_in_requests_of_its_own() {
 
 #[test]
 fn epoch_is_not_complete_without_its_witness() {
-    for is_before_seal in [true, false] {
+    for is_before_freeze in [true, false] {
         let mut world = World::connect_to_stand_in(30, 3);
         let epoch = world.time.epoch();
         let message = world.certify_text(&world.invite.clone(), epoch, "withheld");
         world.relays.store_message(message, false);
-        world.run_until(if is_before_seal { epoch.seal_time() - 2 * SECOND } else { epoch.seal_time() + SECOND });
+        world.run_until(if is_before_freeze { epoch.freeze_time() - 2 * SECOND } else { epoch.freeze_time() + SECOND });
         let request = world.relays.witness_requests.iter().find(|seen| seen.content.epoch == epoch.0).unwrap();
         world.kill_relay(request.target);
         world.run_for(10 * SECOND);
-        assert_eq!(world.take_texts(), ["withheld"], "is_before_seal = {is_before_seal}");
+        assert_eq!(world.take_texts(), ["withheld"], "is_before_freeze = {is_before_freeze}");
     }
 }
 
@@ -99,10 +99,10 @@ fn invalid_certificates_displace_no_message_and_cause_few_requests() {
     assert!(world.relays.reads.len() <= 4, "{} reads", world.relays.reads.len());
     assert!(world.relays.subscribes.len() <= subscribe_count + 3);
 
-    // The phone has every message, so its witness agrees. It reads the sealed epoch all the same.
+    // The phone has every message, so its witness agrees. It reads the frozen epoch all the same.
     world.relays.hiding.clear();
-    world.run_until(epoch.seal_time() + 7 * SECOND);
-    let late_reads = world.relays.reads.iter().filter(|seen| seen.time > epoch.seal_time());
+    world.run_until(epoch.freeze_time() + 7 * SECOND);
+    let late_reads = world.relays.reads.iter().filter(|seen| seen.time > epoch.freeze_time());
     assert_eq!(Vec::from_iter(late_reads.map(|seen| Epoch(seen.content.queries[0].epoch))), [epoch; 2]);
     assert_eq!((world.take_texts().len(), world.core.get_status(world.time).unwrap().missing_epoch_count), (0, 0));
 }

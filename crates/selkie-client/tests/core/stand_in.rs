@@ -18,7 +18,7 @@ use selkie_protocol::{
 
 use crate::backend::{Backend, Input, Output, StreamFrame};
 
-/// After an epoch's seal, stores and fanouts take this long to be complete.
+/// After an epoch's freeze, stores and fanouts take this long to be complete.
 const COMPLETION_DELAY: Duration = Duration::from_secs(5);
 /// Messages in one reply to a Read.
 const PAGE_MESSAGES: usize = 40;
@@ -274,7 +274,7 @@ impl StandIn {
     }
 
     fn is_complete(&self, epoch: Epoch) -> bool {
-        self.time >= epoch.seal_time() + COMPLETION_DELAY
+        self.time >= epoch.freeze_time() + COMPLETION_DELAY
     }
 
     fn compute_digest(&self, subscribe: &wire::Subscribe) -> bytes::Bytes {

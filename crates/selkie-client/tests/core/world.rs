@@ -93,7 +93,7 @@ impl World {
         Self::with_backend(Box::new(Cluster::start(test.clone(), START_TIME)), test, seed, clock_skew_ms)
     }
 
-    /// The same with a stand-in for the relays of `test`, whose retention is full of sealed epochs.
+    /// The same with a stand-in for the relays of `test`, whose retention is full of frozen epochs.
     pub fn with_stand_in(test: TestNetwork, seed: u64) -> Self {
         let test = Arc::new(test);
         Self::with_backend(Box::new(StandIn::new(test.clone(), START_TIME)), test, seed, 0)

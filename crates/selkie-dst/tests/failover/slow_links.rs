@@ -45,7 +45,7 @@ fn large_messages_cost_about_as_much_at_1_as_at_100_mbit_s() {
 
 #[test]
 fn catch_up_at_1_mbit_s_takes_at_most_twice_the_time_of_the_link() {
-    // A fanout replays an open epoch, and the stores serve a sealed one.
+    // A fanout replays an open epoch, and the stores serve a frozen one.
     for offline_s in [15, 130] {
         let mut network = start_network(CHANNEL_SIZE, vec![MAX_PAYLOAD_BYTES]);
         network.update_phone(0, ClientCore::suspend);

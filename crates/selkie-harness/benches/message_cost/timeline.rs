@@ -10,12 +10,12 @@ pub const FIRST_EPOCH: Epoch = Epoch(30_000_000);
 pub const PHONE_START_S: Range<u32> = 3..15;
 /// Phones go offline and return from then on.
 pub const WORKLOAD_START_S: u32 = 20;
-/// The measured epoch. It has the seal of the previous one, and the subscriptions to the next.
+/// The measured epoch. It has the freeze of the previous one, and the subscriptions to the next.
 pub const EPOCH_S: Range<u32> = 40..100;
 pub const END_S: u32 = 105;
 /// Each phone fetches the epoch's root then, so that a short run's messages do not each need a fetch.
 pub const ROOT_FETCH_S: Range<u32> = 40..48;
-/// A short run's load, and the idle seconds before it, precede the seal and the bursts of work that follow it.
+/// A short run's load, and the idle seconds before it, precede the freeze and the bursts of work that follow it.
 const SHORT_LOAD_S: Range<u32> = 57..62;
 const SHORT_SAMPLE_S: Range<u32> = 59..62;
 const BASELINE_S: Range<u32> = 52..57;
@@ -42,7 +42,7 @@ impl Timeline {
     }
 
     /// The weight of `second` in the cost of a mean second under load. A short run adds the increase that its load causes
-    /// to the mean of an epoch without messages, and so leaves out what the seal costs for each message.
+    /// to the mean of an epoch without messages, and so leaves out what the freeze costs for each message.
     pub fn get_weight(&self, second: u32) -> f64 {
         match self.is_short {
             true => self.get_idle_weight(second) + get_share(SHORT_SAMPLE_S, second) - get_share(BASELINE_S, second),

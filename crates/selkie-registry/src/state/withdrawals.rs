@@ -20,9 +20,9 @@ pub enum Progress {
 #[derive(Clone, Serialize, Deserialize)]
 struct Leaving {
     height: u64,
-    /// The seal of the last epoch whose root window has a root from before `height`.
+    /// The freeze of the last epoch whose root window has a root from before `height`.
     window_end_ms: u64,
-    /// The seal of the last epoch that a relay can serve without knowing `height`.
+    /// The freeze of the last epoch that a relay can serve without knowing `height`.
     lease_end_ms: u64,
 }
 
@@ -46,8 +46,8 @@ impl Withdrawals {
     pub fn track_checkpoint(&mut self, checkpoint: &Checkpoint, previous_lease_end: Epoch) {
         self.leaving.push_back(Leaving {
             height: checkpoint.height,
-            window_end_ms: (checkpoint.time + EPOCH_ROOT_AGE).epoch().seal_time().0,
-            lease_end_ms: previous_lease_end.previous().seal_time().0,
+            window_end_ms: (checkpoint.time + EPOCH_ROOT_AGE).epoch().freeze_time().0,
+            lease_end_ms: previous_lease_end.previous().freeze_time().0,
         });
     }
 

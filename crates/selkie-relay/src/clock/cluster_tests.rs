@@ -24,13 +24,13 @@ fn assert_network_time(cluster: &Cluster, relay_ids: &[RelayId]) {
 }
 
 #[test]
-fn first_relays_of_a_restarting_network_with_fast_clocks_delete_and_seal_nothing() {
+fn first_relays_of_a_restarting_network_with_fast_clocks_delete_and_freeze_nothing() {
     for skew in [EIGHT_DAYS, EIGHT_HOURS] {
         let mut cluster = Cluster::start();
         let (stores, mut relays) = (cluster.list_stores(), cluster.list_relays());
         relays.sort_by_key(|relay_id| !stores.contains(relay_id));
         let message_id = cluster.store_message(&stores);
-        cluster.run_past_seal(EPOCH);
+        cluster.run_past_freeze(EPOCH);
         for &relay_id in &relays {
             cluster.kill_relay(relay_id);
         }

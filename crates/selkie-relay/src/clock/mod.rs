@@ -113,7 +113,7 @@ impl NetworkClock {
             Some(offset_ms) => Some(correct_offset(offset_ms, head, &checked_samples)),
             None => self.inherit_offset(now, &checked_samples).or_else(|| elect_offset(head, &samples)),
         };
-        // Epochs before the newest checkpoint are sealed, so a network whose clocks are behind it resumes from there.
+        // Epochs before the newest checkpoint are frozen, so a network whose clocks are behind it resumes from there.
         self.offset_ms = offset_ms.map(|offset_ms| {
             let is_behind = add_offset(now.uptime, offset_ms) + MAX_CHECKPOINT_LEAD < head.time;
             if is_behind { compute_offset(head.time, now.uptime) } else { offset_ms }

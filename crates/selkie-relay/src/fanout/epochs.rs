@@ -11,9 +11,9 @@ use crate::chain::Chain;
 use crate::context::Context;
 use crate::store::{Entry, MAX_FUTURE_EPOCHS};
 
-/// The first round of listings starts this long after the seal, by when stores are usually complete.
+/// The first round of listings starts this long after the freeze, by when stores are usually complete.
 const ROUND_INTERVAL: Duration = Duration::from_secs(5);
-/// Subscriptions that are still incomplete this long after the seal end, and their phones read the epoch themselves.
+/// Subscriptions that are still incomplete this long after the freeze end, and their phones read the epoch themselves.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(180);
 
 #[derive(Default)]
@@ -63,17 +63,17 @@ impl Epochs {
     pub fn open_epoch(&mut self, context: &Context, epoch: Epoch) -> Result<&mut EpochState, Rejection> {
         let listed_epoch = self.0.iter().rev().find(|(_, state)| state.round_time.is_some());
         let first_unlisted_epoch = listed_epoch.map_or(Epoch(0), |(epoch, _)| epoch.next());
-        let first_epoch = context.now.first_unsealed_epoch().max(first_unlisted_epoch);
+        let first_epoch = context.now.first_unfrozen_epoch().max(first_unlisted_epoch);
         epoch.check_within(&(first_epoch..=Epoch(context.now.epoch().0 + MAX_FUTURE_EPOCHS)))?;
         Ok(self.0.entry(epoch).or_default())
     }
 
-    /// Drops the sealed epochs that have no subscription left, and abandons those that are overdue.
+    /// Drops the frozen epochs that have no subscription left, and abandons those that are overdue.
     pub fn remove_finished(&mut self, context: &mut Context) {
         let now = context.now;
         let is_finished = |epoch: &Epoch, state: &mut EpochState| {
-            (now >= epoch.seal_time() && state.subscriptions.is_empty() && state.witness.is_empty())
-                || now >= epoch.seal_time() + COMPLETION_TIMEOUT
+            (now >= epoch.freeze_time() && state.subscriptions.is_empty() && state.witness.is_empty())
+                || now >= epoch.freeze_time() + COMPLETION_TIMEOUT
         };
         for (epoch, state) in self.0.extract_if(.., is_finished) {
             let detail = format!("fewer than {COMPLETE_STORE_QUORUM} complete stores have answered for epoch {epoch}");
@@ -90,7 +90,7 @@ impl Epochs {
         let mut listings = BTreeMap::<_, Vec<_>>::new();
         for (&epoch, state) in &mut self.0 {
             let is_waiting = state.round_time.is_some_and(|time| !context.is_due(time + ROUND_INTERVAL));
-            if is_waiting || context.now < epoch.seal_time() + ROUND_INTERVAL {
+            if is_waiting || context.now < epoch.freeze_time() + ROUND_INTERVAL {
                 continue;
             }
             let is_first_round = state.round_time.replace(context.uptime).is_none();

@@ -5,12 +5,12 @@
 //! 500 ms of its fsync, and the fanout fetches it after 200 ms without the push. An unchecked push counts as delivered
 //! only once a second store has announced the same bytes.
 //!
-//! After the seal, the fanout lists each tag at its nearest stores and fetches what it lacks, until two complete stores
+//! After the freeze, the fanout lists each tag at its nearest stores and fetches what it lacks, until two complete stores
 //! list nothing new.
 
-mod backlog;
 mod epochs;
 mod registrar;
+mod replay_queue;
 mod shares;
 mod source;
 mod subscriptions;

@@ -1,4 +1,4 @@
-//! What a fanout has to get from one store: announced messages that no push has brought, and listings of sealed epochs.
+//! What a fanout has to get from one store: announced messages that no push has brought, and listings of frozen epochs.
 //!
 //! Each store has its own queue and one request in flight, so a slow or lying store holds up only itself. A request
 //! needs no timeout: it is answered or its link is lost, and meanwhile other stores offer the same messages.
@@ -12,8 +12,8 @@ use rand::RngExt;
 use selkie_protocol::wire::{self, store_message, store_request};
 use selkie_protocol::{Epoch, MessageId, RelayId, TagPrefix, TokenBucket, is_prefix_complete};
 
-use super::backlog::{Backlog, FETCH_RATE};
 use super::epochs::Epochs;
+use super::replay_queue::{FETCH_RATE, ReplayQueue};
 use crate::context::Context;
 use crate::flow::Subject;
 use crate::store::{Entry, MAX_LIST_PREFIXES, MAX_PAGE_ENTRIES, ShortDigest, send_to_store};
@@ -23,12 +23,12 @@ use crate::timers::Timer;
 const PUSH_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a message is left to one store's fetch before another store is asked for it.
 const FETCH_HEDGE_DELAY: Duration = Duration::from_millis(500);
-/// Announcements beyond this are dropped. The listings after the seal find whatever no other store has offered.
+/// Announcements beyond this are dropped. The listings after the freeze find whatever no other store has offered.
 const MAX_OFFERS: usize = 1 << 16;
 /// Bounds the certificate checks that one response causes.
 const FETCH_ENTRIES: usize = 64;
 /// Smaller, because several stores' backlogs start their fetches together when the budget has recovered.
-const BACKLOG_FETCH_ENTRIES: usize = 32;
+const REPLAY_FETCH_ENTRIES: usize = 32;
 /// Enough to pass over the fetches in flight at a group's other stores.
 const MAX_SCANNED_OFFERS: usize = 8 * FETCH_ENTRIES;
 
@@ -147,7 +147,7 @@ fn build_fetch(offers: Vec<Offer>) -> Option<NextRequest> {
 pub(super) struct Source {
     store: RelayId,
     offers: VecDeque<Offer>,
-    backlog: Backlog,
+    replay_queue: ReplayQueue,
     listings: BTreeMap<Epoch, Listing>,
     confirmation: Option<Confirmation>,
     request: Option<(u64, Request)>,
@@ -158,7 +158,7 @@ impl Source {
         Self {
             store,
             offers: VecDeque::new(),
-            backlog: Backlog::default(),
+            replay_queue: ReplayQueue::default(),
             listings: BTreeMap::new(),
             confirmation: None,
             request: None,
@@ -167,7 +167,7 @@ impl Source {
 
     pub fn is_idle(&self) -> bool {
         self.offers.is_empty()
-            && self.backlog.is_empty()
+            && self.replay_queue.is_empty()
             && self.listings.is_empty()
             && self.confirmation.is_none()
             && self.request.is_none()
@@ -176,8 +176,8 @@ impl Source {
     pub fn add_announced(&mut self, epochs: &mut Epochs, offer @ Offer { epoch, entry, push }: Offer) {
         if self.offers.len() < MAX_OFFERS && (push.is_some() || epochs.take_replay_allowance(epoch, &entry)) {
             self.offers.push_back(offer);
-        } else if !self.backlog.is_full() {
-            self.backlog.insert(epoch, entry);
+        } else if !self.replay_queue.is_full() {
+            self.replay_queue.insert(epoch, entry);
         }
     }
 
@@ -195,7 +195,7 @@ impl Source {
         let next_request = self
             .start_fetch(context, epochs, fetches)
             .or_else(|| self.start_listing(context, epochs))
-            .or_else(|| self.start_backlog_fetch(context, epochs, fetches));
+            .or_else(|| self.start_replay_fetch(context, epochs, fetches));
         let Some((epoch, body, request)) = next_request else { return };
         let request_id = context.rng.random();
         if let Request::Fetch(offers) = &request {
@@ -238,7 +238,7 @@ impl Source {
         build_fetch(fetched)
     }
 
-    fn start_backlog_fetch(
+    fn start_replay_fetch(
         &mut self,
         context: &mut Context,
         epochs: &mut Epochs,
@@ -248,11 +248,11 @@ impl Source {
             context.set_timer(Timer::Fanout, context.uptime + delay);
             return None;
         }
-        let entries = iter::from_fn(|| self.backlog.pop()).take(MAX_SCANNED_OFFERS);
+        let entries = iter::from_fn(|| self.replay_queue.pop()).take(MAX_SCANNED_OFFERS);
         let offers = entries.map(|(epoch, entry)| Offer { epoch, entry, push: None });
-        let (fetched, waiting) = select_offers(context, self.store, epochs, fetches, offers, BACKLOG_FETCH_ENTRIES);
+        let (fetched, waiting) = select_offers(context, self.store, epochs, fetches, offers, REPLAY_FETCH_ENTRIES);
         for offer in waiting {
-            self.backlog.insert(offer.epoch, offer.entry);
+            self.replay_queue.insert(offer.epoch, offer.entry);
         }
         build_fetch(fetched)
     }
@@ -318,12 +318,12 @@ impl Source {
         }
         entries.retain(|entry| epochs.is_needed(epoch, entry));
         self.offers.truncate(MAX_OFFERS);
-        self.backlog.truncate();
+        self.replay_queue.truncate();
         for &entry in &entries {
             if epochs.take_replay_allowance(epoch, &entry) {
                 self.offers.push_back(Offer { epoch, entry, push: None });
             } else {
-                self.backlog.insert(epoch, entry);
+                self.replay_queue.insert(epoch, entry);
             }
         }
 

@@ -205,7 +205,7 @@ impl Subscriptions {
             channel.subscribers.retain(|&subscriber| subscriber != number);
             if channel.subscribers.is_empty() {
                 self.by_prefix.remove(&prefix);
-                // A subscription completes after the seal, when nothing is registered any more.
+                // A subscription completes after the freeze, when nothing is registered any more.
                 if incomplete_count > 0 {
                     self.set_used(prefix, false);
                 }

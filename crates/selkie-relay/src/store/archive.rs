@@ -1,4 +1,4 @@
-//! The disk work on sealed epochs: indexing, copying and expiry. All of it runs in order on [`crate::Lane::Archive`].
+//! The disk work on frozen epochs: indexing, copying and expiry. All of it runs in order on [`crate::Lane::Archive`].
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -17,9 +17,9 @@ const OBSOLETE_KIND: &str = "backfill";
 /// The name of such a segment says that the epochs up to its number were lost with the disk. It has no content.
 pub(super) const LOSS_KIND: &str = "lost";
 
-/// A sealed epoch, as one store sees it at one time.
+/// A frozen epoch, as one store sees it at one time.
 #[derive(Clone)]
-pub(super) struct SealedEpoch {
+pub(super) struct FrozenEpoch {
     pub store_id: RelayId,
     pub epoch: Epoch,
     pub roster: Arc<Roster>,
@@ -41,7 +41,7 @@ pub(super) enum LogHistory {
 
 /// The groups of an epoch that the store has yet to complete.
 #[derive(Default)]
-pub(crate) struct Backlog {
+pub(crate) struct RepairPlan {
     /// By ring position.
     pub(super) groups: BTreeMap<u32, IncompleteGroup>,
     pub(super) stored_ids: HashSet<MessageId>,
@@ -54,15 +54,15 @@ pub(super) struct IncompleteGroup {
     pub digest: Bytes,
 }
 
-impl SealedEpoch {
+impl FrozenEpoch {
     fn list_custodians(&self, position: u32) -> Vec<RelayId> {
         let group = self.roster.get_group(position as usize, STORE_GROUP_SIZE);
         let custodians = self.directory.get_group_custodians(self.epoch, group, self.current_epoch);
         custodians.into_iter().map(|relay| relay.id).collect()
     }
 
-    /// Writes the epoch's index if it is missing or stale, which seals the epoch on disk, and returns what is left.
-    pub fn prepare_backlog(&self, storage: &Storage, history: LogHistory) -> Result<Backlog, StorageError> {
+    /// Writes the epoch's index if it is missing or stale, which freezes the epoch on disk, and returns what is left.
+    pub fn plan_repair(&self, storage: &Storage, history: LogHistory) -> Result<RepairPlan, StorageError> {
         if history == LogHistory::Damaged {
             storage.remove(get_index_segment(self.epoch))?;
             storage.discard_damage(log::get_log_segment(self.epoch))?;
@@ -83,7 +83,7 @@ impl SealedEpoch {
             .filter(|&position| self.list_custodians(position).contains(&self.store_id))
             .collect();
         if incomplete_positions.is_empty() && (header.is_some() || coverages.is_empty()) {
-            return Ok(Backlog::default());
+            return Ok(RepairPlan::default());
         }
         for &position in &incomplete_positions {
             coverages.entry(position).or_insert(Coverage::Unknown);
@@ -98,7 +98,7 @@ impl SealedEpoch {
             digest: header.groups[&position].digest.clone(),
         };
         let groups = incomplete_positions.into_iter().map(|position| (position, describe_group(position))).collect();
-        Ok(Backlog { groups, stored_ids })
+        Ok(RepairPlan { groups, stored_ids })
     }
 
     /// Indexes the copied messages, and marks the groups at `positions` complete.

@@ -1,12 +1,12 @@
 //! Fetches the open epochs' messages that other stores of a group have and this one lacks.
 //!
 //! A store follows the log of each neighbor with a cursor. It therefore depends on what the others really stored, not
-//! on what a coordinator says or on what anyone remembers across a restart. Reconciliation takes over at the seal.
+//! on what a coordinator says or on what anyone remembers across a restart. Reconciliation takes over at the freeze.
 
 use selkie_protocol::{Epoch, STORE_GROUP_SIZE};
 
 use super::fetcher::{Fetcher, Listing};
-use super::sealing::Sealing;
+use super::lifecycle::Lifecycle;
 use crate::chain::Chain;
 use crate::context::Context;
 
@@ -17,13 +17,13 @@ pub(super) struct Backfill {
 
 impl Backfill {
     /// Follows the log of each neighbor in each open epoch, and no other.
-    pub fn handle_timeout(&mut self, context: &Context, chain: &Chain, sealing: &Sealing, fetcher: &mut Fetcher) {
-        let is_open = |epoch| sealing.check_open(context, epoch).is_ok();
+    pub fn handle_timeout(&mut self, context: &Context, chain: &Chain, lifecycle: &Lifecycle, fetcher: &mut Fetcher) {
+        let is_open = |epoch| lifecycle.check_open(context, epoch).is_ok();
         if self.followed_epochs.extract_if(.., |epoch| !is_open(*epoch)).count() > 0 {
             fetcher
                 .retain_listings(|listing| listing.position.is_some() || self.followed_epochs.contains(&listing.epoch));
         }
-        for epoch in context.now.first_unsealed_epoch().through(*context.now.open_epochs().end()) {
+        for epoch in context.now.first_unfrozen_epoch().through(*context.now.open_epochs().end()) {
             if !self.followed_epochs.contains(&epoch)
                 && is_open(epoch)
                 && let Ok(roster) = chain.get_roster(epoch)

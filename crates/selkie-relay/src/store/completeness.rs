@@ -1,6 +1,6 @@
-//! The rule by which a store becomes complete for one group of a sealed epoch.
+//! The rule by which a store becomes complete for one group of a frozen epoch.
 //!
-//! An accepted message has four receipts, so at least three honest stores wrote it before they sealed the epoch.
+//! An accepted message has four receipts, so at least three honest stores wrote it before they frozen the epoch.
 
 use selkie_protocol::wire::Coverage;
 use selkie_protocol::{COMPLETE_STORE_QUORUM, WRITE_QUORUM};
@@ -8,7 +8,7 @@ use selkie_protocol::{COMPLETE_STORE_QUORUM, WRITE_QUORUM};
 /// Honest stores that hold an accepted message: four receipts, of which one may be a lie.
 const MIN_HONEST_COPIES: usize = WRITE_QUORUM - 1;
 
-/// Counts the sealed stores whose messages a store has merged in one attempt, itself included.
+/// Counts the frozen stores whose messages a store has merged in one attempt, itself included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Tally {
     /// Members of the epoch's group that were intact or complete.

@@ -1,4 +1,4 @@
-//! What the store holds, as the fetcher sees it: the writer has the open epochs, and the reconciler the sealed ones.
+//! What the store holds, as the fetcher sees it: the writer has the open epochs, and the reconciler the frozen ones.
 
 use bytes::Bytes;
 use selkie_protocol::{Epoch, RelayId};
@@ -18,7 +18,7 @@ pub(super) struct Holdings<'a> {
 
 impl Destination for Holdings<'_> {
     fn get_digest(&self, listing: Listing) -> Option<Bytes> {
-        Some(self.reconciler.get_backlog(listing.epoch)?.groups.get(&listing.position?)?.digest.clone())
+        Some(self.reconciler.get_plan(listing.epoch)?.groups.get(&listing.position?)?.digest.clone())
     }
 
     fn is_in_listing(&self, listing: Listing, entry: &Entry) -> bool {
@@ -32,7 +32,7 @@ impl Destination for Holdings<'_> {
 
     fn has_message(&self, Listing { epoch, position }: Listing, entry: &Entry) -> bool {
         match position {
-            Some(_) => self.reconciler.get_backlog(epoch).is_some_and(|backlog| backlog.stored_ids.contains(&entry.id)),
+            Some(_) => self.reconciler.get_plan(epoch).is_some_and(|plan| plan.stored_ids.contains(&entry.id)),
             None => self.has_short_id(epoch, entry.get_short_id()),
         }
     }

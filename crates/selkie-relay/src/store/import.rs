@@ -7,7 +7,7 @@ use selkie_storage::{Storage, StorageError};
 use super::archive::build_index;
 use super::log::{Record, append_records};
 
-/// Writes `epoch` to the `storage` of the stopped relay `store_id`, as sealed and complete. `messages` must be all
+/// Writes `epoch` to the `storage` of the stopped relay `store_id`, as frozen and complete. `messages` must be all
 /// accepted messages of the epoch; the store keeps those of its groups.
 pub fn import_complete_epoch(
     storage: &Storage,

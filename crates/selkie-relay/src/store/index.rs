@@ -1,4 +1,4 @@
-//! A sealed epoch's index on disk: a header record, then each group's sorted entries in pages.
+//! A frozen epoch's index on disk: a header record, then each group's sorted entries in pages.
 //!
 //! The header holds the first key of every page, so a lookup reads two records and keeps nothing in memory.
 
@@ -106,7 +106,7 @@ pub(super) struct IndexReader<'a, 'b> {
     header_end: Location,
 }
 
-/// Calls `read` with the epoch's index, or returns `None` if the store has not sealed the epoch.
+/// Calls `read` with the epoch's index, or returns `None` if the store has not frozen the epoch.
 pub(super) fn read_index<T>(
     storage: &Storage,
     epoch: Epoch,

@@ -1,4 +1,4 @@
-//! The store: writes certified messages, tells fanouts about them, and keeps sealed epochs complete and readable.
+//! The store: writes certified messages, tells fanouts about them, and keeps frozen epochs complete and readable.
 //!
 //! # The life of an epoch
 //!
@@ -6,7 +6,7 @@
 //!
 //! - From -240 s, stores take registrations, and fanouts take subscriptions.
 //! - From -70 s, stores take writes, and push or announce them.
-//! - At 30 s, a store *seals* the epoch: it refuses writes, writes the index, and reconciles with its group. Fanouts
+//! - At 30 s, a store *freezes* the epoch: it refuses writes, writes the index, and reconciles with its group. Fanouts
 //!   refuse new subscriptions with `BAD_EPOCH`.
 //! - At 35 to 38 s, a fanout lists each tag at two stores, and sends `EpochComplete`.
 //! - At 210 s, a fanout ends incomplete subscriptions with `NO_QUORUM`, and the phone reads the epoch itself.
@@ -25,6 +25,7 @@ mod holdings;
 #[cfg(any(test, feature = "testing"))]
 mod import;
 mod index;
+mod lifecycle;
 mod log;
 mod lookup;
 mod notifier;
@@ -35,7 +36,6 @@ mod receipts;
 mod reconciler;
 mod schedule;
 mod scrubber;
-mod sealing;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -49,7 +49,7 @@ use selkie_protocol::wire::{self, store_message};
 use selkie_protocol::{Epoch, MIN_RELAY_COUNT, RelayId};
 use selkie_storage::{Storage, StorageError};
 
-use self::archive::{Backlog, LogHistory};
+use self::archive::{LogHistory, RepairPlan};
 use self::backfill::Backfill;
 use self::capacity::Capacity;
 pub use self::capacity::compute_sustained_rate;
@@ -59,6 +59,8 @@ use self::fetcher::{Fetched, Fetcher, Listing};
 use self::holdings::Holdings;
 #[cfg(any(test, feature = "testing"))]
 pub use self::import::import_complete_epoch;
+pub(crate) use self::lifecycle::CLOCK_SLACK;
+use self::lifecycle::{Lifecycle, LifecycleStep};
 pub use self::log::scan_stored_messages;
 pub(crate) use self::lookup::MAX_LIST_PREFIXES;
 use self::lookup::{LogGeneration, Lookup, StoreView};
@@ -69,8 +71,6 @@ use self::phone_reads::PhoneReads;
 use self::receipts::Receipts;
 use self::reconciler::Reconciler;
 use self::scrubber::Scrubber;
-pub(crate) use self::sealing::CLOCK_SLACK;
-use self::sealing::{Sealing, SealingStep};
 use self::writer::{BatchResult, Writer};
 use self::writes::Replica;
 use crate::Lane;
@@ -84,7 +84,7 @@ use crate::timers::Timer;
 
 /// A phone can subscribe this many epochs ahead.
 pub(crate) const MAX_FUTURE_EPOCHS: u64 = 3;
-/// An intact store's reconciliation of an epoch counts as repair only from this long after the seal.
+/// An intact store's reconciliation of an epoch counts as repair only from this long after the freeze.
 const ROUTINE_MERGE_TIME: Duration = Duration::from_secs(10);
 
 pub(crate) enum Completion {
@@ -92,7 +92,7 @@ pub(crate) enum Completion {
     CapacityMeasured(Result<u64, StorageError>),
     PhoneSliceRead(Box<Lookup>, Option<(Epoch, StorageError)>),
     PeerSliceRead(PeerRead, Option<(Epoch, StorageError)>),
-    BacklogPrepared { epoch: Epoch, was_damaged: bool, result: Result<Backlog, StorageError> },
+    RepairPlanned { epoch: Epoch, was_damaged: bool, result: Result<RepairPlan, StorageError> },
     MessagesCopied { epoch: Epoch, result: Result<usize, StorageError> },
     ProgressRecorded { epoch: Epoch, result: Result<(), StorageError> },
     EpochsExpired(Result<(), StorageError>),
@@ -103,7 +103,7 @@ pub(crate) enum Completion {
 
 pub(crate) struct Store {
     pub capacity: Capacity,
-    sealing: Sealing,
+    lifecycle: Lifecycle,
     writer: Writer,
     attestations: Attestations<Replica>,
     receipts: Receipts,
@@ -126,7 +126,7 @@ fn wrap_store_message(body: store_message::Body) -> Body {
 }
 
 impl Store {
-    /// Loads the epochs that were not sealed. Sealed ones stay on disk.
+    /// Loads the epochs that were not frozen. Frozen ones stay on disk.
     pub fn load(context: &mut Context, storage: &Storage) -> Result<Self, StorageError> {
         let indexed_numbers = storage.list(index::INDEX_KIND)?;
         let log_numbers = storage.list(log::LOG_KIND)?.into_iter();
@@ -134,7 +134,7 @@ impl Store {
         open_epochs.clone().try_for_each(|epoch| storage.discard_damage(log::get_log_segment(epoch)))?;
         Ok(Self {
             capacity: Capacity::load(context, storage)?,
-            sealing: Sealing::load(context, storage, indexed_numbers.last().copied().map(Epoch))?,
+            lifecycle: Lifecycle::load(context, storage, indexed_numbers.last().copied().map(Epoch))?,
             writer: Writer::load(storage, open_epochs)?,
             attestations: Attestations::new(Timer::Store),
             receipts: Receipts::default(),
@@ -151,7 +151,7 @@ impl Store {
 
     /// Whether the store would take a new message for the current epoch.
     pub fn is_storing(&self, context: &Context) -> bool {
-        self.sealing.check_open(context, context.now.epoch()).is_ok() && self.writer.check_capacity(true).is_ok()
+        self.lifecycle.check_open(context, context.now.epoch()).is_ok() && self.writer.check_capacity(true).is_ok()
     }
 
     pub fn handle_message(&mut self, context: &mut Context, chain: &Chain, peer: RelayId, message: wire::StoreMessage) {
@@ -244,9 +244,9 @@ impl Store {
                     self.handle_disk_error(context, epoch, &error);
                 }
             }
-            Completion::BacklogPrepared { epoch, was_damaged, result: Ok(backlog) } => {
+            Completion::RepairPlanned { epoch, was_damaged, result: Ok(plan) } => {
                 self.writer.remove_epoch(epoch);
-                self.reconciler.handle_backlog(context, epoch, was_damaged, backlog);
+                self.reconciler.handle_plan(context, epoch, was_damaged, plan);
                 self.reconcile_epochs(context, chain);
             }
             Completion::MessagesCopied { epoch, result } => {
@@ -260,7 +260,7 @@ impl Store {
                 self.reconciler.finish_job(context, epoch, true);
                 self.reconcile_epochs(context, chain);
             }
-            Completion::BacklogPrepared { epoch, result: Err(error), .. }
+            Completion::RepairPlanned { epoch, result: Err(error), .. }
             | Completion::ProgressRecorded { epoch, result: Err(error) } => {
                 self.handle_disk_error(context, epoch, &error);
                 self.reconciler.finish_job(context, epoch, false);
@@ -274,7 +274,7 @@ impl Store {
     fn store_fetched(&mut self, context: &mut Context, fetched: Fetched) {
         let Fetched { request, messages, is_sufficient } = fetched;
         let mut taken_count = messages.len();
-        if request.listing.epoch < self.sealing.get_first_open_epoch() {
+        if request.listing.epoch < self.lifecycle.get_first_open_epoch() {
             self.reconciler.append_messages(context, request.listing.epoch, messages);
         } else {
             let queue_write =
@@ -285,35 +285,35 @@ impl Store {
     }
 
     /// See [`crate::Relay::get_repair_backlog`]. An epoch that was open at the start counts until it is complete: only
-    /// the merge after the seal shows what an earlier process signed for, and it needs five stores that did not restart.
+    /// the merge after the freeze shows what an earlier process signed for, and it needs five stores that did not restart.
     fn count_backlog_epochs(&self, context: &Context) -> u64 {
         let is_intact =
-            |epoch| self.reconciler.get_log_history(context, &self.sealing, epoch) == Some(LogHistory::Uninterrupted);
+            |epoch| self.reconciler.get_log_history(context, &self.lifecycle, epoch) == Some(LogHistory::Uninterrupted);
         // One source that is ahead may be lying.
         let is_behind = |epoch| self.fetcher.count_sources_ahead(Listing { epoch, position: None }) > 1;
-        let open_epochs = context.now.first_unsealed_epoch().through(context.now.epoch().next());
+        let open_epochs = context.now.first_unfrozen_epoch().through(context.now.epoch().next());
         let open_count = open_epochs.filter(|&epoch| !is_intact(epoch) || is_behind(epoch)).count();
-        let last_epoch = self.sealing.get_first_open_epoch().previous();
+        let last_epoch = self.lifecycle.get_first_open_epoch().previous();
         let is_routine = self.reconciler.is_pending(last_epoch)
             && is_intact(last_epoch)
-            && context.now < last_epoch.seal_time() + ROUTINE_MERGE_TIME;
+            && context.now < last_epoch.freeze_time() + ROUTINE_MERGE_TIME;
         let epoch_count = open_count + self.reconciler.count_pending_epochs() - usize::from(is_routine);
-        // A store without a checked clock or a lease has not examined its sealed epochs yet.
-        epoch_count.max(usize::from(self.sealing.get_retained_epochs().is_empty())) as u64
+        // A store without a checked clock or a lease has not examined its frozen epochs yet.
+        epoch_count.max(usize::from(self.lifecycle.get_retained_epochs().is_empty())) as u64
     }
 
     fn handle_disk_error(&mut self, context: &mut Context, epoch: Epoch, error: &StorageError) {
-        if self.reconciler.handle_disk_error(&self.sealing, epoch, error) {
+        if self.reconciler.handle_disk_error(&self.lifecycle, epoch, error) {
             self.generation = LogGeneration(context.rng.random());
         }
     }
 
     fn reconcile_epochs(&mut self, context: &mut Context, chain: &Chain) {
-        self.reconciler.start_jobs(context, chain, &self.sealing, |epoch| self.writer.is_writing(epoch));
+        self.reconciler.start_jobs(context, chain, &self.lifecycle, |epoch| self.writer.is_writing(epoch));
     }
 
-    fn apply_sealing_step(&mut self, context: &mut Context, step: SealingStep) {
-        let SealingStep { epochs_to_reconcile: epochs, first_retained_epoch } = step;
+    fn apply_lifecycle_step(&mut self, context: &mut Context, step: LifecycleStep) {
+        let LifecycleStep { epochs_to_reconcile: epochs, first_retained_epoch } = step;
         self.reconciler.schedule.add_epochs(epochs.start.through(epochs.end.previous()));
         self.reconciler.schedule.remove_expired(first_retained_epoch);
         let expired_epochs: Vec<_> =
@@ -336,22 +336,22 @@ fn can_register(context: &Context, epoch: Epoch) -> bool {
 
 impl Role for Store {
     fn handle_timeout(&mut self, context: &mut Context, chain: &Chain) {
-        self.sealing.record_loss(context);
-        if let Some(step) = self.sealing.advance(context, chain) {
-            self.apply_sealing_step(context, step);
+        self.lifecycle.record_loss(context);
+        if let Some(step) = self.lifecycle.advance(context, chain) {
+            self.apply_lifecycle_step(context, step);
         }
         self.capacity.handle_timeout(context);
         self.check_unattested(context, chain);
         self.receipts.remove_expired(context);
         self.notifier.retain_epochs(|epoch| can_register(context, epoch));
         self.notifier.handle_timeout(context, &self.writer.indexes);
-        self.backfill.handle_timeout(context, chain, &self.sealing, &mut self.fetcher);
+        self.backfill.handle_timeout(context, chain, &self.lifecycle, &mut self.fetcher);
         self.reconciler.schedule.handle_timeout(context);
         self.reconciler.advance_jobs(context, &mut self.fetcher);
         self.reconcile_epochs(context, chain);
         let holdings = Holdings { store_id: context.id, chain, writer: &self.writer, reconciler: &self.reconciler };
         self.fetcher.handle_timeout(context, &holdings);
-        self.scrubber.start_check(context, self.sealing.get_retained_epochs());
+        self.scrubber.start_check(context, self.lifecycle.get_retained_epochs());
         context.repair_backlog_epochs = self.count_backlog_epochs(context);
     }
 

@@ -1,4 +1,4 @@
-//! The index of an epoch that is not sealed yet.
+//! The index of an epoch that is not frozen yet.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;

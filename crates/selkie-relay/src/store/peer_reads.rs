@@ -201,7 +201,7 @@ impl Operation {
             Self::ListGroup { position, first, digest } => {
                 match read_index(storage, epoch, |index| list_group(index, position, first, digest, max_bytes)) {
                     Ok(Some(Some(page))) => (Self::Respond(store_response::Body::GroupPage(page)), None),
-                    Ok(_) => (refuse(RejectionCode::NotReady, "is not sealed"), None),
+                    Ok(_) => (refuse(RejectionCode::NotReady, "is not frozen"), None),
                     Err(error) => (refuse(RejectionCode::DiskFailure, "is unreadable"), Some(error)),
                 }
             }

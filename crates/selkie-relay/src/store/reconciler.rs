@@ -1,4 +1,4 @@
-//! Makes the store complete for sealed epochs. Reconciliation after a seal, catching up after downtime, repair of a
+//! Makes the store complete for frozen epochs. Reconciliation after a freeze, catching up after downtime, repair of a
 //! lost disk and taking over from a departed relay are all the same job.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,29 +8,29 @@ use selkie_protocol::{CertifiedMessage, Epoch, RelayId};
 use selkie_storage::StorageError;
 
 use super::Completion;
-use super::archive::{Backlog, IncompleteGroup, LogHistory, SealedEpoch};
+use super::archive::{FrozenEpoch, IncompleteGroup, LogHistory, RepairPlan};
 use super::completeness::Tally;
 use super::fetcher::{Fetcher, Listing, TransferState};
+use super::lifecycle::Lifecycle;
 use super::log::{self, Record};
 use super::schedule::Schedule;
-use super::sealing::Sealing;
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
 
-/// Epochs that are reconciled at once, besides the one sealed last. Retries get half of them, so that epochs which wait
+/// Epochs that are reconciled at once, besides the one frozen last. Retries get half of them, so that epochs which wait
 /// for a silent store hold up no others.
 const MAX_JOBS: usize = 32;
-/// Merging starts this long after the seal, by when the other stores have written their indexes.
+/// Merging starts this long after the freeze, by when the other stores have written their indexes.
 const MERGE_DELAY: Duration = Duration::from_secs(1);
 /// An incomplete epoch is logged once, after this many retries, which take about a minute.
 const STALL_WARNING_RETRIES: u32 = 6;
 
 /// One attempt to complete an epoch.
 struct Job {
-    sealed: SealedEpoch,
+    frozen: FrozenEpoch,
     /// The groups that are being merged. `None` while the index is being written, before and after that.
-    backlog: Option<Backlog>,
+    plan: Option<RepairPlan>,
     complete_positions: Vec<u32>,
     /// The stores that an incomplete group needs.
     failed_sources: Vec<RelayId>,
@@ -91,11 +91,11 @@ fn poll_merge(
 }
 
 impl Reconciler {
-    pub fn get_backlog(&self, epoch: Epoch) -> Option<&Backlog> {
-        self.jobs.get(&epoch)?.backlog.as_ref()
+    pub fn get_plan(&self, epoch: Epoch) -> Option<&RepairPlan> {
+        self.jobs.get(&epoch)?.plan.as_ref()
     }
 
-    /// Counts the sealed epochs that are incomplete, or have not been examined yet.
+    /// Counts the frozen epochs that are incomplete, or have not been examined yet.
     pub fn count_pending_epochs(&self) -> usize {
         self.schedule.len() + self.jobs.keys().filter(|&&epoch| !self.schedule.contains(epoch)).count()
     }
@@ -104,11 +104,11 @@ impl Reconciler {
         self.schedule.contains(epoch) || self.jobs.contains_key(&epoch)
     }
 
-    pub fn get_log_history(&self, context: &Context, sealing: &Sealing, epoch: Epoch) -> Option<LogHistory> {
+    pub fn get_log_history(&self, context: &Context, lifecycle: &Lifecycle, epoch: Epoch) -> Option<LogHistory> {
         if self.damaged_epochs.contains(&epoch) {
             Some(LogHistory::Damaged)
         } else {
-            sealing.get_log_history(context, epoch)
+            lifecycle.get_log_history(context, epoch)
         }
     }
 
@@ -117,12 +117,12 @@ impl Reconciler {
         &mut self,
         context: &mut Context,
         chain: &Chain,
-        sealing: &Sealing,
+        lifecycle: &Lifecycle,
         is_writing: impl Fn(Epoch) -> bool,
     ) {
         loop {
             let get_oldest_epoch =
-                |has_room| if has_room { Epoch(0) } else { sealing.get_first_open_epoch().previous() };
+                |has_room| if has_room { Epoch(0) } else { lifecycle.get_first_open_epoch().previous() };
             let retry_count = self.jobs.values().filter(|job| job.failure_count > 0).count();
             let [oldest_epoch, oldest_retried_epoch] =
                 [self.jobs.len() < MAX_JOBS, retry_count < MAX_JOBS / 2].map(get_oldest_epoch);
@@ -131,11 +131,11 @@ impl Reconciler {
             else {
                 return;
             };
-            let Some(history) = self.get_log_history(context, sealing, epoch) else {
+            let Some(history) = self.get_log_history(context, lifecycle, epoch) else {
                 return self.schedule.add_epochs([epoch]);
             };
             let Ok(roster) = chain.get_roster(epoch) else { continue };
-            let sealed = SealedEpoch {
+            let frozen = FrozenEpoch {
                 store_id: context.id,
                 epoch,
                 roster: roster.clone(),
@@ -143,8 +143,8 @@ impl Reconciler {
                 current_epoch: context.now.epoch(),
             };
             let job = Job {
-                sealed: sealed.clone(),
-                backlog: None,
+                frozen: frozen.clone(),
+                plan: None,
                 complete_positions: Vec::new(),
                 failed_sources: Vec::new(),
                 running_append_count: 0,
@@ -154,18 +154,18 @@ impl Reconciler {
             };
             self.jobs.insert(epoch, job);
             context.spawn(Lane::Archive, move |services| {
-                let result = sealed.prepare_backlog(&services.storage, history);
-                Completion::BacklogPrepared { epoch, was_damaged: history == LogHistory::Damaged, result }
+                let result = frozen.plan_repair(&services.storage, history);
+                Completion::RepairPlanned { epoch, was_damaged: history == LogHistory::Damaged, result }
             });
         }
     }
 
-    pub fn handle_backlog(&mut self, context: &Context, epoch: Epoch, was_damaged: bool, backlog: Backlog) {
+    pub fn handle_plan(&mut self, context: &Context, epoch: Epoch, was_damaged: bool, plan: RepairPlan) {
         if was_damaged {
             self.damaged_epochs.remove(&epoch);
         }
         match self.jobs.get_mut(&epoch) {
-            Some(job) if !backlog.groups.is_empty() => job.backlog = Some(backlog),
+            Some(job) if !plan.groups.is_empty() => job.plan = Some(plan),
             _ => self.finish_job(context, epoch, true),
         }
     }
@@ -174,7 +174,7 @@ impl Reconciler {
     pub fn advance_jobs(&mut self, context: &mut Context, fetcher: &mut Fetcher) {
         let mut idle_epochs = Vec::new();
         for (&epoch, job) in &mut self.jobs {
-            if context.now >= epoch.seal_time() + MERGE_DELAY
+            if context.now >= epoch.freeze_time() + MERGE_DELAY
                 && job.poll_merges(context, fetcher)
                 && !job.record_progress(context)
             {
@@ -182,9 +182,7 @@ impl Reconciler {
             }
         }
         fetcher.retain_listings(|Listing { epoch, position }| {
-            position.is_none_or(|position| {
-                self.get_backlog(epoch).is_some_and(|backlog| backlog.groups.contains_key(&position))
-            })
+            position.is_none_or(|position| self.get_plan(epoch).is_some_and(|plan| plan.groups.contains_key(&position)))
         });
         for epoch in idle_epochs {
             self.finish_job(context, epoch, true);
@@ -193,8 +191,8 @@ impl Reconciler {
 
     /// Starts to append those of the fetched `messages` that the epoch's job lacks, whichever request they answer.
     pub fn append_messages(&mut self, context: &mut Context, epoch: Epoch, mut messages: Vec<CertifiedMessage>) {
-        let Some(Job { backlog: Some(backlog), running_append_count, .. }) = self.jobs.get_mut(&epoch) else { return };
-        messages.retain(|message| backlog.stored_ids.insert(message.envelope().id()));
+        let Some(Job { plan: Some(plan), running_append_count, .. }) = self.jobs.get_mut(&epoch) else { return };
+        messages.retain(|message| plan.stored_ids.insert(message.envelope().id()));
         if !messages.is_empty() {
             *running_append_count += 1;
             context.spawn(Lane::Archive, move |services| {
@@ -227,13 +225,13 @@ impl Reconciler {
     }
 
     /// Notes a failure of the disk. Returns whether it shows that the epoch has lost data.
-    pub fn handle_disk_error(&mut self, sealing: &Sealing, epoch: Epoch, error: &StorageError) -> bool {
+    pub fn handle_disk_error(&mut self, lifecycle: &Lifecycle, epoch: Epoch, error: &StorageError) -> bool {
         let is_damage = matches!(error, StorageError::Corrupt { .. });
         if !is_damage {
             tracing::debug!(%epoch, %error, "store operation failed");
         } else if self.damaged_epochs.insert(epoch) {
             tracing::warn!(%epoch, %error, "the store will repair the epoch from its peers");
-            if epoch < sealing.get_first_open_epoch() {
+            if epoch < lifecycle.get_first_open_epoch() {
                 self.schedule.add_epochs([epoch]);
             }
         }
@@ -244,13 +242,13 @@ impl Reconciler {
 impl Job {
     /// Returns true once, when all merges and appends have ended.
     fn poll_merges(&mut self, context: &Context, fetcher: &mut Fetcher) -> bool {
-        let (Some(backlog), epoch) = (&mut self.backlog, self.sealed.epoch) else { return false };
+        let (Some(plan), epoch) = (&mut self.plan, self.frozen.epoch) else { return false };
         if self.has_disk_failed {
             // The merges have counted the messages of the failed append as stored.
-            backlog.groups.clear();
+            plan.groups.clear();
             self.complete_positions.clear();
         }
-        backlog.groups.retain(|&position, group| {
+        plan.groups.retain(|&position, group| {
             match poll_merge(context, fetcher, Listing { epoch, position: Some(position) }, group) {
                 Some(MergeResult::Complete) => self.complete_positions.push(position),
                 Some(MergeResult::Failed(sources)) => self.failed_sources.extend(sources),
@@ -261,17 +259,17 @@ impl Job {
             }
             false
         });
-        self.backlog.take_if(|backlog| backlog.groups.is_empty() && self.running_append_count == 0).is_some()
+        self.plan.take_if(|plan| plan.groups.is_empty() && self.running_append_count == 0).is_some()
     }
 
     /// Starts to write the result of the merges to the index. Returns false if there is nothing to write.
     fn record_progress(&mut self, context: &mut Context) -> bool {
         let has_progress = self.has_copied || !self.complete_positions.is_empty();
         if has_progress {
-            let (sealed, positions) = (self.sealed.clone(), std::mem::take(&mut self.complete_positions));
+            let (frozen, positions) = (self.frozen.clone(), std::mem::take(&mut self.complete_positions));
             context.spawn(Lane::Archive, move |services| {
-                let result = sealed.record_progress(&services.storage, &positions);
-                Completion::ProgressRecorded { epoch: sealed.epoch, result }
+                let result = frozen.record_progress(&services.storage, &positions);
+                Completion::ProgressRecorded { epoch: frozen.epoch, result }
             });
         }
         has_progress

@@ -1,4 +1,4 @@
-//! Which sealed epochs need reconciliation, and when. The newest always goes first.
+//! Which frozen epochs need reconciliation, and when. The newest always goes first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

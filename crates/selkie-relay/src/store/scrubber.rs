@@ -1,4 +1,4 @@
-//! Reads all sealed epochs in a slow cycle, so that damage is repaired before the other copies have any.
+//! Reads all frozen epochs in a slow cycle, so that damage is repaired before the other copies have any.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -28,16 +28,16 @@ pub(super) struct Scrubber {
 }
 
 impl Scrubber {
-    /// Starts to check the next of `sealed_epochs`, if it is time to.
-    pub fn start_check(&mut self, context: &mut Context, sealed_epochs: Range<Epoch>) {
-        if !context.is_due(self.due_time) || sealed_epochs.is_empty() {
+    /// Starts to check the next of `frozen_epochs`, if it is time to.
+    pub fn start_check(&mut self, context: &mut Context, frozen_epochs: Range<Epoch>) {
+        if !context.is_due(self.due_time) || frozen_epochs.is_empty() {
             return;
         }
         (self.due_time, self.is_suspect_turn) = (Duration::MAX, !self.is_suspect_turn);
         let epoch = self.suspect_epoch.take_if(|_| self.is_suspect_turn).unwrap_or_else(|| {
-            let Range { start, end } = sealed_epochs;
+            let Range { start, end } = frozen_epochs;
             let epoch = self.next_epoch.unwrap_or_else(|| Epoch(context.rng.random_range(start.0..end.0)));
-            let epoch = if sealed_epochs.contains(&epoch) { epoch } else { start };
+            let epoch = if frozen_epochs.contains(&epoch) { epoch } else { start };
             self.next_epoch = Some(epoch.next());
             epoch
         });

@@ -90,7 +90,7 @@ impl Store {
         coordinator: RelayId,
         attester: Option<RelayId>,
     ) -> Result<(), Rejection> {
-        self.sealing.check_open(context, message.envelope().epoch())?;
+        self.lifecycle.check_open(context, message.envelope().epoch())?;
         self.receipts.check_room()?;
         let statement = hash_receipt(roster, message.envelope());
         if self.receipts.is_collecting(&statement, coordinator) {
@@ -191,7 +191,7 @@ impl Store {
     ) -> Result<(), Rejection> {
         let envelope = message.envelope();
         let (epoch, prefix, id) = (envelope.epoch(), envelope.tag().prefix(), envelope.id());
-        self.sealing.check_open(context, epoch)?;
+        self.lifecycle.check_open(context, epoch)?;
         let first_copy = (!self.writer.contains(epoch, id)).then(|| (Record::new(message), notice));
         self.writer.check_capacity(first_copy.is_some())?;
         if let Some((record, _)) = &first_copy {

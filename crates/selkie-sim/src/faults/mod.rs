@@ -15,7 +15,7 @@ use crate::plan::derive_rng;
 use crate::run::Run;
 use crate::workload::{Fault, FaultAction, Target};
 
-/// Stores repair an epoch within this time of its seal.
+/// Stores repair an epoch within this time of its freeze.
 const REPAIR_MS: TimeMs = 15_000;
 
 /// Starts one task for each fault.
@@ -81,8 +81,8 @@ async fn inject_fault(run: Arc<Run>, index: u32) -> Result<()> {
 async fn disturb_relay(run: &Run, index: u32, fault: &Fault, relay: RelayIndex) -> Result<bool> {
     let end_ms = fault.for_s.map(|for_s| convert_seconds(fault.at_s + for_s));
     if let Some(end_ms) = end_ms.filter(|_| matches!(fault.action, FaultAction::Wipe | FaultAction::Rollback)) {
-        let seal_time = run.clock.get_timestamp(run.clock.get_time_ms()).epoch().seal_time();
-        run.postpone_end(run.clock.convert_timestamp(seal_time).max(end_ms) + REPAIR_MS);
+        let freeze_time = run.clock.get_timestamp(run.clock.get_time_ms()).epoch().freeze_time();
+        run.postpone_end(run.clock.convert_timestamp(freeze_time).max(end_ms) + REPAIR_MS);
     }
     run.fleet.lock_host(relay).await.start_fault(index, fault).await?;
     let Some(end_ms) = end_ms else { return Ok(false) };

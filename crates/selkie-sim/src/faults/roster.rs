@@ -39,7 +39,7 @@ pub(super) async fn remove_relay(run: &Run, relay: RelayIndex, leaving: &[RelayI
         let directory = connect_to_any(&run.testbed).await.map_err(drop)?.get_view().directory;
         directory.get_relay(keys.relay_id()).and_then(|entry| entry.end_epoch).ok_or(())
     });
-    let stop_ms = run.clock.convert_timestamp(end_epoch.await.previous().seal_time()) + REPAIR_MS;
+    let stop_ms = run.clock.convert_timestamp(end_epoch.await.previous().freeze_time()) + REPAIR_MS;
     run.postpone_end(stop_ms + REPAIR_MS);
     run.clock.sleep_until(stop_ms).await;
     run.fleet.lock_host(relay).await.retire().await?;

@@ -50,9 +50,9 @@ pub enum RequestProgress {
     Failed,
 }
 
-/// Returns the epochs that are sealed and still retained.
+/// Returns the epochs that are frozen and still retained.
 pub fn get_readable_epochs(network: &Network, network_time: Timestamp) -> Range<Epoch> {
-    get_oldest_retained_epoch(network, network_time)..network_time.first_unsealed_epoch()
+    get_oldest_retained_epoch(network, network_time)..network_time.first_unfrozen_epoch()
 }
 
 impl CatchUp {

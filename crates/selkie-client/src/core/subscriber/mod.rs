@@ -36,7 +36,7 @@ pub struct Subscriber {
 }
 
 impl Subscriber {
-    /// Whether every epoch that has started and is not sealed has a working fanout.
+    /// Whether every epoch that has started and is not frozen has a working fanout.
     pub fn is_subscribed(&self, network_time: Timestamp) -> bool {
         let mut started = self.subscriptions.iter().filter(|subscription| subscription.epoch <= network_time.epoch());
         self.next_plan.is_some_and(|(epoch, _)| epoch > network_time.epoch()) && started.all(Subscription::has_fanout)
@@ -124,14 +124,14 @@ impl Subscriber {
 
     fn plan_epochs(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox, view: &NetworkView) {
         loop {
-            let unsealed_epoch = context.get_network_time().first_unsealed_epoch();
+            let unfrozen_epoch = context.get_network_time().first_unfrozen_epoch();
             let (planned_epoch, plan_time) = self.next_plan.unwrap_or_default();
             if !context.is_network_time_due(plan_time) {
                 return;
             }
-            mailbox.has_new_holes |= planned_epoch < unsealed_epoch;
-            self.recent_relays.retain(|(epoch, _)| epoch.next() >= unsealed_epoch);
-            let first_epoch = planned_epoch.max(unsealed_epoch);
+            mailbox.has_new_holes |= planned_epoch < unfrozen_epoch;
+            self.recent_relays.retain(|(epoch, _)| epoch.next() >= unfrozen_epoch);
+            let first_epoch = planned_epoch.max(unfrozen_epoch);
             let end_epoch = Epoch(first_epoch.0 + if context.is_idle() { IDLE_EPOCH_BATCH } else { 1 });
             for epoch in
                 first_epoch.through(end_epoch.previous()).filter(|&epoch| view.directory.get_roster(epoch).is_some())

@@ -26,13 +26,13 @@ use crate::view::verify_message;
 
 /// How long before an epoch the proxy releases the fanout's request. A fixed moment would link a phone's epochs.
 const FANOUT_RELEASE_LEAD: Range<Duration> = Duration::from_secs(8)..Duration::from_secs(30);
-/// How long before the seal the witness gets its request.
+/// How long before the freeze the witness gets its request.
 const WITNESS_RELEASE_LEAD: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(70);
 /// The fewest tags in a request. Above it, the number is a power of two.
 const MIN_TAG_COUNT: usize = 4;
 /// Added to the round trips before a fanout that has not confirmed is replaced. It doubles with each timeout.
 const CONFIRMATION_MARGIN: Duration = Duration::from_secs(1);
-/// An epoch that its fanout or witness has not completed this long after the seal is left to catch-up.
+/// An epoch that its fanout or witness has not completed this long after the freeze is left to catch-up.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Added if too few stores are reachable, as in a partition. A fanout keeps trying for 180 s, for all its phones at once,
 /// while their own reads would start together and complete nothing.
@@ -40,7 +40,7 @@ const COMPLETION_EXTENSION: Range<Duration> = Duration::from_secs(80)..Duration:
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(4);
 /// A failure that follows the previous retry within this time prolongs the backoff, even if the fanout had confirmed.
 const FAILURE_MEMORY: Duration = Duration::from_secs(10);
-/// No delivery waits for a witness, so replacements are spread over this period, or half of the time until the seal.
+/// No delivery waits for a witness, so replacements are spread over this period, or half of the time until the freeze.
 const WITNESS_RETRY_SPREAD: Duration = Duration::from_secs(10);
 const ROLES: [Role; 2] = [Role::Fanout, Role::Witness];
 
@@ -100,8 +100,9 @@ impl Subscription {
             context.rng.random::<[u8; Tag::BYTES]>().into()
         });
         padded_tags.sort_unstable();
-        let [fanout, witness] = [(epoch.start_time(), FANOUT_RELEASE_LEAD), (epoch.seal_time(), WITNESS_RELEASE_LEAD)]
-            .map(|(time, lead)| Request { release_time: time - context.draw_duration(lead), ..Request::default() });
+        let [fanout, witness] =
+            [(epoch.start_time(), FANOUT_RELEASE_LEAD), (epoch.freeze_time(), WITNESS_RELEASE_LEAD)]
+                .map(|(time, lead)| Request { release_time: time - context.draw_duration(lead), ..Request::default() });
         let (confirmation_deadline, held_deadline, has_invalid_delivery) = Default::default();
         Self {
             epoch,
@@ -174,14 +175,15 @@ impl Subscription {
             self.timeout_count += 1;
             self.fail_request(Role::Fanout, context, proxies);
         }
-        !((self.fanout.is_unsent() || self.witness.is_unsent()) && context.is_network_time_due(self.epoch.seal_time()))
+        !((self.fanout.is_unsent() || self.witness.is_unsent())
+            && context.is_network_time_due(self.epoch.freeze_time()))
     }
 
     /// Ends the request of `role`, and plans its replacement.
     fn fail_request(&mut self, role: Role, context: &mut Context, proxies: &mut Proxies) {
         self.was_served_until_close |=
             role == Role::Fanout && self.has_fanout() && context.get_network_time() >= self.epoch.close_time();
-        let spread = WITNESS_RETRY_SPREAD.min(self.epoch.seal_time().duration_since(context.get_network_time()) / 2);
+        let spread = WITNESS_RETRY_SPREAD.min(self.epoch.freeze_time().duration_since(context.get_network_time()) / 2);
         let request = self.get_request(role);
         if let Some(request_id) = request.id.take() {
             proxies.cancel_request(context, request_id);
@@ -197,7 +199,7 @@ impl Subscription {
 
     /// Returns the local time at which the epoch is left to catch-up.
     fn update_completion_deadline(&mut self, context: &mut Context, proxies: &Proxies) -> Timestamp {
-        let deadline = context.clock_offset.to_local_time(self.epoch.seal_time() + COMPLETION_TIMEOUT);
+        let deadline = context.clock_offset.to_local_time(self.epoch.freeze_time() + COMPLETION_TIMEOUT);
         if self.completion_extension.is_none()
             && context.now >= deadline
             && let Some(view) = proxies.get_view()

@@ -80,7 +80,7 @@ fn only_the_owner_key_withdraws() {
 }
 
 #[test]
-fn member_is_removed_when_the_last_epoch_with_its_root_is_sealed_and_refunded_after_unbonding() {
+fn member_is_removed_when_the_last_epoch_with_its_root_is_frozen_and_refunded_after_unbonding() {
     // A checkpoint in an epoch's last 10 s is too young for the next epoch's root.
     for (cut_delay_s, last_epoch) in [(49, START_EPOCH), (51, START_EPOCH.next())] {
         let mut fixture = Fixture::new(9);
@@ -89,7 +89,7 @@ fn member_is_removed_when_the_last_epoch_with_its_root_is_sealed_and_refunded_af
         fixture.cut_after(SECOND);
         fixture.expect_outcome(&withdrawal, Outcome::Leaving);
         fixture.cut_after(SECOND * (cut_delay_s - 1));
-        fixture.cut_after(last_epoch.seal_time().duration_since(fixture.now) - SECOND);
+        fixture.cut_after(last_epoch.freeze_time().duration_since(fixture.now) - SECOND);
         fixture.expect_outcome(&withdrawal, Outcome::Leaving);
 
         fixture.cut_after(SECOND);
@@ -118,7 +118,7 @@ fn unconfirmed_withdrawal_lasts_until_the_lease_before_it_expires() {
     fixture.expect_outcome(&withdrawal, Outcome::Leaving);
     fixture.cut_after(SECOND * 120);
 
-    let expiry_time: Timestamp = last_with_member.lease_end_epoch.previous().seal_time();
+    let expiry_time: Timestamp = last_with_member.lease_end_epoch.previous().freeze_time();
     fixture.cut_after(expiry_time.duration_since(fixture.now) - SECOND);
     fixture.expect_outcome(&withdrawal, Outcome::Leaving);
     fixture.cut_after(SECOND);

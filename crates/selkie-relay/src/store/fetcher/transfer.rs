@@ -18,7 +18,7 @@ const PROBE_BYTES: usize = 4 * Entry::BYTES;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Listing {
     pub epoch: Epoch,
-    /// The ring position of a group of a sealed epoch, or `None` to follow an open epoch's log without end.
+    /// The ring position of a group of a frozen epoch, or `None` to follow an open epoch's log without end.
     pub position: Option<u32>,
 }
 

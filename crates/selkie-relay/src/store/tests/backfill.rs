@@ -40,9 +40,9 @@ fn count_transfers(cluster: &mut Cluster) -> Rc<Cell<[usize; 3]>> {
     counts
 }
 
-/// Checks that each of `stores` has exactly `ids` on its disk, before the seal.
+/// Checks that each of `stores` has exactly `ids` on its disk, before the freeze.
 fn assert_stored(cluster: &Cluster, stores: &[RelayId], ids: &[MessageId]) {
-    assert!(cluster.get_time() < EPOCH.seal_time());
+    assert!(cluster.get_time() < EPOCH.freeze_time());
     let mut expected = ids.to_vec();
     expected.sort_unstable();
     for &store in stores {
@@ -74,7 +74,7 @@ fn coordinator_cannot_keep_a_message_from_the_stores_that_it_names() {
 }
 
 #[test]
-fn returning_stores_get_the_open_epoch_before_its_seal() {
+fn returning_stores_get_the_open_epoch_before_its_freeze() {
     let (mut cluster, stores) = start_cluster();
     stores[4..].iter().for_each(|&store| cluster.kill_relay(store));
     cluster.run_for(SECOND);
@@ -124,7 +124,7 @@ fn released_backfill_segment_is_ignored_and_deleted() {
     let segment = SegmentId { kind: "backfill", number: EPOCH.0 };
     cluster.open_storage(stores[0]).append(segment, [[1; 37]]).unwrap();
     cluster.start_relay(stores[0]);
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     assert!(cluster.open_storage(stores[0]).list(segment.kind).unwrap().is_empty());
 }
 

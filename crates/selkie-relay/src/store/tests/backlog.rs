@@ -26,7 +26,7 @@ fn wiping_each_store_once_no_backlog_is_left_loses_nothing_despite_an_absent_sto
     let mut cluster = Cluster::start();
     let (mut stores, mut relays) = (cluster.list_stores(), cluster.list_relays());
     let absent_store = stores.pop().unwrap();
-    cluster.run_past_seal(EPOCH.previous());
+    cluster.run_past_freeze(EPOCH.previous());
     cluster.kill_relay(absent_store);
     relays.retain(|&relay_id| relay_id != absent_store);
     let mut stored = Vec::new();
@@ -75,7 +75,7 @@ fn store_that_lists_invented_messages_keeps_no_backlog_from_ending() {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
     let (liar, ids) = (stores[0], cluster.store_messages(300, &stores));
-    cluster.run_past_seal(EPOCH.previous());
+    cluster.run_past_freeze(EPOCH.previous());
     let invented_entry = Entry::make_lower_bound(Tag::from(TAG).prefix(), Location::FIRST);
     cluster.filter = Box::new(move |from, _, body| match get_store_response(body).filter(|_| from == liar) {
         Some(
@@ -87,7 +87,7 @@ fn store_that_lists_invented_messages_keeps_no_backlog_from_ending() {
         }
         response => response.is_none(),
     });
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     cluster.replace_disk(stores[1], MemoryDisk::new());
     wait_until_repaired(&mut cluster, &stores[1..]);
     cluster.assert_complete(&stores[1..], EPOCH, &ids);
@@ -99,7 +99,7 @@ fn store_that_answers_each_fetch_with_one_message_does_not_slow_repair() {
         let mut cluster = Cluster::start();
         let stores = cluster.list_stores();
         let (liar, ids) = (stores[liar_index], cluster.store_messages(300, &stores));
-        cluster.run_past_seal(EPOCH);
+        cluster.run_past_freeze(EPOCH);
         cluster.filter = Box::new(move |from, _, body| {
             if let Some(store_response::Body::Messages(push)) = get_store_response(body).filter(|_| from == liar) {
                 push.messages.truncate(1);
@@ -117,7 +117,7 @@ fn oversized_cursor_is_neither_kept_nor_echoed() {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
     let liar = stores[0];
-    cluster.run_past_seal(EPOCH.previous());
+    cluster.run_past_freeze(EPOCH.previous());
     cluster.filter = Box::new(move |from, _, body| {
         assert!(body.encoded_len() < 100_000);
         if let Some(
@@ -129,8 +129,8 @@ fn oversized_cursor_is_neither_kept_nor_echoed() {
         }
         true
     });
-    let id = cluster.store_message_at_seal(&stores[3..]);
-    cluster.run_past_seal(EPOCH);
+    let id = cluster.store_message_at_freeze(&stores[3..]);
+    cluster.run_past_freeze(EPOCH);
     cluster.assert_complete(&stores[1..], EPOCH, &[id]);
 }
 
@@ -139,7 +139,7 @@ fn epochs_that_need_a_silent_store_do_not_keep_older_ones_from_repair() {
     let mut cluster = Cluster::start();
     let (relays, stores) = (cluster.list_relays(), cluster.list_stores());
     let (liar, id) = (stores[1], cluster.store_message(&stores));
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     // No store is intact for the 40 epochs of this outage, so each of them needs every custodian.
     relays.iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
     cluster.run_for(2400 * SECOND);

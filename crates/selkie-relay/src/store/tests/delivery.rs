@@ -62,9 +62,9 @@ fn only_the_entry_store_pushes_and_it_does_not_wait_for_its_fsync() {
     let senders = record_body_senders(&mut cluster);
     let (mut stream, message) = (cluster.subscribe(fanout, EPOCH), cluster.make_message());
     assert_eq!(measure_delivery(&mut cluster, &mut stream, &message, &stores), cluster.get_latency(stores[0], fanout));
-    // Neither a replay nor the listings after the seal move the body again.
+    // Neither a replay nor the listings after the freeze move the body again.
     cluster.enter_message(message.to_wire(), stores[0], stores[1]);
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     assert!(stream.poll_replies(&cluster).is_complete);
     assert_eq!(*senders.borrow(), [stores[0]]);
 }
@@ -194,12 +194,12 @@ fn epoch_is_not_complete_before_a_paced_replay_has_ended() {
     let mut cluster = Cluster::start();
     let (fanout, stores) = cluster.select_fanout();
     let ids = cluster.store_messages(1500, &stores);
-    // Without announcements, the whole epoch comes from the listings after the seal.
+    // Without announcements, the whole epoch comes from the listings after the freeze.
     cluster.filter = Box::new(|_, _, body| {
         !matches!(body, Body::Fanout(wire::FanoutMessage { body: Some(fanout_message::Body::Announce(_)) }))
     });
     let mut stream = cluster.subscribe(fanout, EPOCH);
-    cluster.run_until(EPOCH.seal_time() + 15 * SECOND);
+    cluster.run_until(EPOCH.freeze_time() + 15 * SECOND);
     assert!(stream.poll_replies(&cluster).is_complete);
     assert_eq!(sort_ids(&stream.delivered_ids), sort_ids(&ids));
 }
@@ -260,7 +260,7 @@ fn cancelled_subscription_gets_nothing() {
     let (mut cancelled, mut kept) = (cluster.subscribe(fanout, EPOCH), cluster.subscribe(fanout, EPOCH));
     cancelled.cancel(&mut cluster, fanout);
     let id = cluster.store_message(&stores);
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     assert!(cancelled.poll_replies(&cluster).delivered_ids.is_empty() && !cancelled.is_complete);
     assert_eq!(kept.poll_replies(&cluster).delivered_ids, [id]);
     assert!(kept.is_complete);
@@ -303,7 +303,7 @@ fn store_that_signs_without_storing_and_claims_completeness_hides_nothing() {
     let mut cluster = Cluster::start();
     let (fanout, stores) = cluster.select_fanout();
     let (liar, mut stream) = (stores[0], cluster.subscribe(fanout, EPOCH));
-    // With every push and announcement lost, only the listings after the seal can find the message.
+    // With every push and announcement lost, only the listings after the freeze can find the message.
     cluster.filter = Box::new(move |from, _, body| {
         let response = match body {
             Body::Fanout(wire::FanoutMessage { body: Some(fanout_message::Body::Response(response)) })
@@ -321,8 +321,8 @@ fn store_that_signs_without_storing_and_claims_completeness_hides_nothing() {
         }
         true
     });
-    let id = cluster.store_message_at_seal(&stores[4..]);
-    cluster.run_past_seal(EPOCH);
+    let id = cluster.store_message_at_freeze(&stores[4..]);
+    cluster.run_past_freeze(EPOCH);
     assert_eq!(stream.poll_replies(&cluster).delivered_ids, [id]);
     assert!(stream.is_complete);
     cluster.assert_complete(&stores[1..], EPOCH, &[id]);
@@ -334,13 +334,13 @@ fn one_complete_store_does_not_complete_a_subscription() {
     let (fanout, stores) = cluster.select_fanout();
     let mut stream = cluster.subscribe(fanout, EPOCH);
     stores[1..].iter().for_each(|&store| cluster.disconnect_link(fanout, store));
-    cluster.run_until(EPOCH.seal_time() + 190 * SECOND);
+    cluster.run_until(EPOCH.freeze_time() + 190 * SECOND);
     assert_eq!((stream.poll_replies(&cluster).refusal, stream.is_complete), (Some(RejectionCode::NoQuorum), false));
 }
 
-/// Pitfall test (schedules): A connected phone gets what was sealed beyond a partition.
+/// Pitfall test (schedules): A connected phone gets what was frozen beyond a partition.
 #[test]
-fn message_accepted_and_sealed_across_a_partition_arrives_after_the_heal() {
+fn message_accepted_and_frozen_across_a_partition_arrives_after_the_heal() {
     let mut cluster = Cluster::start();
     let (fanout, stores) = cluster.select_fanout();
     let mut stream = cluster.subscribe(fanout, EPOCH);
@@ -351,7 +351,7 @@ fn message_accepted_and_sealed_across_a_partition_arrives_after_the_heal() {
         .collect();
     links.iter().for_each(|&(near, far)| cluster.disconnect_link(near, far));
     let id = cluster.store_message(&stores[3..]);
-    cluster.run_until(EPOCH.seal_time() + 60 * SECOND);
+    cluster.run_until(EPOCH.freeze_time() + 60 * SECOND);
     assert!(stream.poll_replies(&cluster).delivered_ids.is_empty() && !stream.is_complete);
 
     links.iter().for_each(|&(near, far)| cluster.connect_link(near, far));

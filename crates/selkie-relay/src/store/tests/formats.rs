@@ -1,4 +1,4 @@
-//! The stored formats. `fixtures/` holds one sealed epoch as version 1 wrote it; later versions must still serve it.
+//! The stored formats. `fixtures/` holds one frozen epoch as version 1 wrote it; later versions must still serve it.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -27,7 +27,7 @@ const FIXTURES: [(&str, &[u8]); 2] = [
 fn version_1_epoch_is_served_without_help_from_peers() {
     let mut cluster = Cluster::start_with(ClusterPlan { has_cells: false, ..Default::default() });
     let store = cluster.list_stores()[0];
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     cluster.list_relays().into_iter().for_each(|relay_id| cluster.kill_relay(relay_id));
     let disk = MemoryDisk::new();
     for (name, content) in FIXTURES {

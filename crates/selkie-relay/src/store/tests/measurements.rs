@@ -12,7 +12,7 @@ use selkie_protocol::{CertifiedMessage, Epoch, STORE_GROUP_SIZE, SignatureChecke
 use selkie_rln::IdentitySecret;
 use selkie_storage::{Location, Storage};
 
-use crate::store::archive::{LogHistory, SealedEpoch};
+use crate::store::archive::{FrozenEpoch, LogHistory};
 use crate::store::entry::Entry;
 use crate::store::index::IndexBuilder;
 use crate::store::log::{Record, append_records};
@@ -70,7 +70,7 @@ fn measure_lookup_of_a_day_of_50_channels() {
 
 #[test]
 #[ignore = "a measurement"]
-fn measure_writing_sealing_and_checking_a_peak_epoch() {
+fn measure_writing_freezing_and_checking_a_peak_epoch() {
     let network = TestNetwork::new(STORE_GROUP_SIZE);
     let mut rng = ChaCha12Rng::seed_from_u64(1);
     let make_message = |_| {
@@ -78,7 +78,7 @@ fn measure_writing_sealing_and_checking_a_peak_epoch() {
         network.certify(network.make_envelope(&secret, 0, Epoch(0), tag, b""))
     };
     let messages: Vec<_> = (0..PEAK_EPOCH_MESSAGES).map(make_message).collect();
-    let sealed = SealedEpoch {
+    let frozen = FrozenEpoch {
         store_id: network.relay_keys[0].relay_id(),
         epoch: Epoch(0),
         roster: network.roster().clone(),
@@ -95,10 +95,10 @@ fn measure_writing_sealing_and_checking_a_peak_epoch() {
         println!("append of 64 messages: {:.0?}", start_time.elapsed() / messages.len().div_ceil(64) as u32);
 
         let start_time = Instant::now();
-        let backlog = sealed.prepare_backlog(&storage, LogHistory::Uninterrupted).unwrap();
+        let backlog = frozen.plan_repair(&storage, LogHistory::Uninterrupted).unwrap();
         assert_eq!(backlog.stored_ids.len(), messages.len());
         let stored_bytes = storage.get_used_bytes() / messages.len() as u64;
-        println!("seal: {:.0?}, {stored_bytes} bytes per message", start_time.elapsed());
+        println!("freeze: {:.0?}, {stored_bytes} bytes per message", start_time.elapsed());
 
         let checker = SignatureChecker::default();
         for cache_state in ["cold", "warm"] {

@@ -1,6 +1,6 @@
-//! An exhaustive model of sealing and completeness for one message and one group, with the production [`Tally`].
+//! An exhaustive model of freezing and completeness for one message and one group, with the production [`Tally`].
 //!
-//! One store lies: it signs without storing, and reports any coverage with an empty list. Honest stores seal, restart
+//! One store lies: it signs without storing, and reports any coverage with an empty list. Honest stores freeze, restart
 //! and lose their disks in any order. They are interchangeable, so a state keeps them sorted. One merge attempt runs
 //! at a time; a concurrent one could only add copies. A successor is a store with a lost disk.
 
@@ -14,11 +14,11 @@ const SAFETY: &str = "a complete store holds the accepted message";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct StoreState {
-    is_sealed: bool,
+    is_frozen: bool,
     /// Cleared once the store can no longer sign, which merges equivalent states.
     has_signed: bool,
     has_message: bool,
-    /// Until the seal, the coverage that the store would seal with.
+    /// Until the freeze, the coverage that the store would freeze with.
     coverage: Coverage,
     is_merging: bool,
     /// Counted in the running attempt.
@@ -37,7 +37,7 @@ struct GroupState {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     Write(usize),
-    Seal(usize),
+    Freeze(usize),
     Restart(usize),
     LoseDisk(usize),
     /// The liar's report changes no store, so it may as well come first.
@@ -53,7 +53,7 @@ struct Rules {
     receipt_quorum: usize,
     is_complete: fn(&Tally, usize) -> bool,
     trusts_restarted_store: bool,
-    merges_unsealed_store: bool,
+    merges_unfrozen_store: bool,
     reopens_epoch_after_lost_disk: bool,
     /// False for a rollback that no peer can show to the store.
     detects_lost_disk: bool,
@@ -66,7 +66,7 @@ const PRODUCTION: Rules = Rules {
     receipt_quorum: WRITE_QUORUM,
     is_complete: |tally, member_count| tally.is_complete(member_count, member_count),
     trusts_restarted_store: false,
-    merges_unsealed_store: false,
+    merges_unfrozen_store: false,
     reopens_epoch_after_lost_disk: false,
     detects_lost_disk: false,
     has_liar: true,
@@ -87,7 +87,7 @@ impl GroupState {
             self.end_merge();
         }
         let store = &mut self.stores[index];
-        if (has_lost_disk || !store.is_sealed) && store.coverage != Coverage::Lost {
+        if (has_lost_disk || !store.is_frozen) && store.coverage != Coverage::Lost {
             store.coverage = if rules.trusts_restarted_store { Coverage::Intact } else { Coverage::Unknown };
         }
         if has_lost_disk {
@@ -95,7 +95,7 @@ impl GroupState {
                 store.coverage = Coverage::Lost;
             }
             store.has_message = false;
-            store.is_sealed &= !rules.reopens_epoch_after_lost_disk;
+            store.is_frozen &= !rules.reopens_epoch_after_lost_disk;
             self.lost_disk_count += 1;
         }
     }
@@ -114,7 +114,7 @@ impl Model for Rules {
 
     fn init_states(&self) -> Vec<GroupState> {
         let store = StoreState {
-            is_sealed: false,
+            is_frozen: false,
             has_signed: false,
             has_message: false,
             coverage: Coverage::Intact,
@@ -139,8 +139,8 @@ impl Model for Rules {
             if state.lost_disk_count < self.max_lost_disks {
                 steps.push(Step::LoseDisk(index));
             }
-            if !store.is_sealed {
-                steps.extend([Step::Write(index), Step::Seal(index)]);
+            if !store.is_frozen {
+                steps.extend([Step::Write(index), Step::Freeze(index)]);
             } else if !is_merging && store.coverage != Coverage::Complete {
                 let reports = [None, Some(Coverage::Unknown), Some(Coverage::Intact), Some(Coverage::Complete)];
                 steps.extend(
@@ -150,7 +150,7 @@ impl Model for Rules {
                         .map(|liar_report| Step::StartMerge(index, liar_report)),
                 );
             }
-            if is_merging && !store.is_merged && (store.is_sealed || self.merges_unsealed_store) {
+            if is_merging && !store.is_merged && (store.is_frozen || self.merges_unfrozen_store) {
                 steps.push(Step::MergeStore(index));
             }
         }
@@ -164,8 +164,8 @@ impl Model for Rules {
                 state.receipt_count = self.receipt_quorum.min(state.receipt_count + usize::from(!store.has_signed));
                 (store.has_signed, store.has_message) = (true, true);
             }
-            Step::Seal(index) => {
-                state.stores[index].is_sealed = true;
+            Step::Freeze(index) => {
+                state.stores[index].is_frozen = true;
                 state.stores[index].has_signed &= self.reopens_epoch_after_lost_disk;
             }
             Step::Restart(index) => state.restart_store(index, false, self),
@@ -254,8 +254,8 @@ fn restarted_store_must_not_count_as_intact() {
 }
 
 #[test]
-fn unsealed_store_must_not_be_counted() {
-    assert_unsafe(Rules { merges_unsealed_store: true, ..PRODUCTION });
+fn unfrozen_store_must_not_be_counted() {
+    assert_unsafe(Rules { merges_unfrozen_store: true, ..PRODUCTION });
 }
 
 #[test]

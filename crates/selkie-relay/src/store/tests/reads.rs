@@ -19,8 +19,8 @@ fn make_prefixes(count: usize) -> impl Iterator<Item = TagPrefix> {
 fn listing_maps_each_message_to_its_prefix_across_epochs() {
     let mut cluster = Cluster::start();
     let (stores, prefix) = (cluster.list_stores(), Tag::from(TAG).prefix());
-    let sealed_ids = [cluster.store_message(&stores), cluster.store_message(&stores)];
-    cluster.run_past_seal(EPOCH);
+    let frozen_ids = [cluster.store_message(&stores), cluster.store_message(&stores)];
+    cluster.run_past_freeze(EPOCH);
     let open_id = cluster.store_message(&stores);
     let roster = cluster.network.roster().clone();
     let find_prefix = |is_stored| make_prefixes(9).find(|&key| roster.get_stores(key).contains(stores[0]) == is_stored);
@@ -28,12 +28,12 @@ fn listing_maps_each_message_to_its_prefix_across_epochs() {
     for epoch in [EPOCH.next(), Epoch(0), Epoch(u64::MAX)] {
         read.queries.extend(make_read(epoch, [prefix]).queries);
     }
-    read.known_ids = MessageId::encode_list([sealed_ids[0]]);
+    read.known_ids = MessageId::encode_list([frozen_ids[0]]);
 
     let stream = cluster.send_read(stores[0], &read);
     let listing = stream.listing.unwrap();
-    assert_eq!(stream.delivered_ids, [sealed_ids[1], open_id]);
-    assert_eq!(MessageId::decode_list(&listing.ids).unwrap(), [sealed_ids[0], sealed_ids[1], open_id]);
+    assert_eq!(stream.delivered_ids, [frozen_ids[1], open_id]);
+    assert_eq!(MessageId::decode_list(&listing.ids).unwrap(), [frozen_ids[0], frozen_ids[1], open_id]);
     assert_eq!((&listing.prefix_indices[..], &listing.complete[..]), (&[1, 1, 3][..], &[0b11][..]));
 
     let stream = cluster.send_read(stores[0], &wire::Read { ids_only: true, ..read });
@@ -41,12 +41,12 @@ fn listing_maps_each_message_to_its_prefix_across_epochs() {
 }
 
 #[test]
-fn busy_channel_is_read_in_pages_before_and_after_the_seal() {
+fn busy_channel_is_read_in_pages_before_and_after_the_freeze() {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
     let ids = cluster.store_messages(700, &stores[..1]);
     assert_eq!(cluster.read_tag(stores[0], EPOCH).ids, ids);
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     assert_eq!(cluster.read_tag(stores[0], EPOCH), ReadResult { ids, is_complete: true });
 }
 
@@ -58,7 +58,7 @@ fn cursor_from_before_a_lost_disk_skips_nothing() {
         let message = cluster.make_message_with(EPOCH, TAG.into(), MAX_PAYLOAD_BYTES);
         cluster.write_message(&message, &stores);
     }
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     let read = make_read(EPOCH, [Tag::from(TAG).prefix()]);
     let first_page = cluster.send_read(stores[0], &read);
     let listing = first_page.listing.unwrap();
@@ -75,7 +75,7 @@ fn unreadable_disk_is_never_reported_complete() {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
     let id = cluster.store_message(&stores);
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     cluster.disks[&stores[0]].set_fault(Some(DiskFault::ReadFails));
     assert_eq!(cluster.read_tag(stores[0], EPOCH), ReadResult::default());
     cluster.disks[&stores[0]].set_fault(None);
@@ -86,7 +86,7 @@ fn unreadable_disk_is_never_reported_complete() {
 fn requests_for_all_history_delay_a_short_read_through_the_same_proxy_by_one_slice() {
     let mut cluster = Cluster::start();
     let store = cluster.list_stores()[0];
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     let (start_time, read) = (cluster.get_time(), make_read(EPOCH, make_prefixes(MAX_READ_PREFIXES)));
     let mut long_reads: Vec<_> = (0..70).map(|_| Stream::open(&mut cluster, store, RequestKind::Read, &read)).collect();
     let short_read = cluster.send_read(store, &make_read(EPOCH, make_prefixes(16)));

@@ -24,7 +24,7 @@ pub fn get_store_response(body: &mut Body) -> Option<&mut store_response::Body> 
     }
 }
 
-/// Stores one message in each of `epoch_count` epochs from the current one on, and runs past the last one's seal.
+/// Stores one message in each of `epoch_count` epochs from the current one on, and runs past the last one's freeze.
 fn fill_epochs(cluster: &mut Cluster, epoch_count: u64, stores: &[RelayId]) -> Vec<(Epoch, MessageId)> {
     let first_epoch = cluster.get_time().epoch();
     let last_epoch = Epoch(first_epoch.0 + epoch_count - 1);
@@ -33,7 +33,7 @@ fn fill_epochs(cluster: &mut Cluster, epoch_count: u64, stores: &[RelayId]) -> V
         (epoch, cluster.store_message(stores))
     };
     let stored = first_epoch.through(last_epoch).map(store_in_epoch).collect();
-    cluster.run_past_seal(last_epoch);
+    cluster.run_past_freeze(last_epoch);
     stored
 }
 
@@ -42,9 +42,9 @@ fn reconciliation_copies_every_message_to_the_whole_group() {
     for relay_count in [5, 9, 16] {
         let mut cluster = Cluster::start_with(ClusterPlan { relay_count, ..ClusterPlan::default() });
         let stores = cluster.list_stores();
-        let ids = [&stores[..4], &stores[stores.len() - 4..]].map(|holders| cluster.store_message_at_seal(holders));
+        let ids = [&stores[..4], &stores[stores.len() - 4..]].map(|holders| cluster.store_message_at_freeze(holders));
         assert_eq!(cluster.read_tag(stores[0], EPOCH), ReadResult { ids: vec![ids[0]], is_complete: false });
-        cluster.run_until(EPOCH.seal_time() + 4 * SECOND);
+        cluster.run_until(EPOCH.freeze_time() + 4 * SECOND);
         cluster.assert_complete(&stores, EPOCH, &ids);
         assert_eq!(ids.map(|id| cluster.count_copies(id)), [stores.len(); 2]);
     }
@@ -65,7 +65,7 @@ fn stores_with_the_same_messages_exchange_no_entries() {
         }
         true
     });
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     cluster.assert_complete(&stores, EPOCH, &ids);
 }
 
@@ -73,9 +73,9 @@ fn stores_with_the_same_messages_exchange_no_entries() {
 fn five_intact_stores_complete_and_four_do_not() {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
-    let id = cluster.store_message_at_seal(&stores[3..]);
+    let id = cluster.store_message_at_freeze(&stores[3..]);
     cluster.set_partition(&stores[4..]);
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     assert_eq!(cluster.read_tag(stores[0], EPOCH), ReadResult { ids: vec![id], is_complete: false });
     cluster.set_partition(&stores[5..]);
     cluster.run_for(5 * SECOND);
@@ -90,7 +90,7 @@ fn wiped_stores_do_not_count_toward_the_five() {
     let id = cluster.store_message(&stores[4..]);
     stores[4..6].iter().for_each(|&store| cluster.replace_disk(store, MemoryDisk::new()));
     cluster.kill_relay(stores[6]);
-    cluster.run_past_seal(EPOCH.next());
+    cluster.run_past_freeze(EPOCH.next());
     for &store in &stores[..6] {
         assert_eq!(cluster.read_tag(store, EPOCH), ReadResult::default());
     }
@@ -140,7 +140,7 @@ fn rolled_back_store_regains_what_it_signed_for() {
     let first_id = cluster.store_message(&stores[..4]);
     let backup = MemoryDisk::clone(&cluster.disks[&stores[0]]);
     let second_id = cluster.store_message(&stores[..4]);
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     cluster.replace_disk(stores[0], backup);
     assert_eq!(cluster.read_tag(stores[0], EPOCH), ReadResult { ids: vec![first_id], is_complete: false });
     cluster.run_for(5 * SECOND);
@@ -160,7 +160,7 @@ fn store_that_returns_after_two_hours_catches_up() {
 }
 
 #[test]
-fn epochs_sealed_during_a_long_partition_complete_soon_after_the_heal() {
+fn epochs_frozen_during_a_long_partition_complete_soon_after_the_heal() {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
     cluster.set_partition(&stores[..3]);
@@ -211,8 +211,8 @@ fn repair_takes_no_message_without_a_valid_certificate() {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
     let (liar, other_votes) = (stores[0], cluster.make_message().to_wire().certificate);
-    cluster.store_message_at_seal(&[liar]);
-    let id = cluster.store_message_at_seal(&stores[..4]);
+    cluster.store_message_at_freeze(&[liar]);
+    let id = cluster.store_message_at_freeze(&stores[..4]);
     cluster.filter = Box::new(move |from, _, body| {
         if let Some(store_response::Body::Messages(push)) = get_store_response(body).filter(|_| from == liar) {
             for message in &mut push.messages {
@@ -224,7 +224,7 @@ fn repair_takes_no_message_without_a_valid_certificate() {
         }
         true
     });
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     cluster.assert_complete(&stores[1..], EPOCH, &[id]);
 }
 
@@ -233,7 +233,7 @@ fn store_that_lists_forever_or_never_answers_cannot_stall_completion() {
     for is_silent in [false, true] {
         let mut cluster = Cluster::start();
         let stores = cluster.list_stores();
-        let (liar, id) = (stores[0], cluster.store_message_at_seal(&stores[3..]));
+        let (liar, id) = (stores[0], cluster.store_message_at_freeze(&stores[3..]));
         cluster.filter = Box::new(move |from, _, body| match get_store_response(body).filter(|_| from == liar) {
             Some(store_response::Body::GroupPage(page)) => {
                 page.next_entry = vec![0; 32].into();
@@ -241,18 +241,18 @@ fn store_that_lists_forever_or_never_answers_cannot_stall_completion() {
             }
             _ => true,
         });
-        cluster.run_until(EPOCH.seal_time() + 20 * SECOND);
+        cluster.run_until(EPOCH.freeze_time() + 20 * SECOND);
         cluster.assert_complete(&stores[1..], EPOCH, &[id]);
     }
 }
 
 #[test]
-fn store_whose_disk_is_full_at_the_seal_serves_what_it_has_and_completes_later() {
+fn store_whose_disk_is_full_at_the_freeze_serves_what_it_has_and_completes_later() {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
     let ids = [cluster.store_message(&stores), cluster.store_message(&stores[1..])];
     cluster.disks[&stores[0]].set_fault(Some(DiskFault::Full));
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     assert_eq!(cluster.read_tag(stores[0], EPOCH), ReadResult { ids: vec![ids[0]], is_complete: false });
     cluster.assert_complete(&stores[1..], EPOCH, &ids);
     cluster.disks[&stores[0]].set_fault(None);
@@ -266,7 +266,7 @@ fn damaged_log_or_index_is_never_served_as_complete_and_is_repaired() {
         let mut cluster = Cluster::start();
         let stores = cluster.list_stores();
         let ids = cluster.store_messages(3, &stores);
-        cluster.run_past_seal(EPOCH);
+        cluster.run_past_freeze(EPOCH);
         let (disk, name) = (&cluster.disks[&stores[0]], format!("{kind}-{EPOCH}.seg"));
         let file = disk.read_at(&name, 0, usize::MAX).unwrap();
         let offset = file.len() - offset_from_end;
@@ -284,7 +284,7 @@ fn backup_with_a_newer_index_than_its_log_is_repaired() {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
     let ids = cluster.store_messages(3, &stores);
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     let backup = MemoryDisk::clone(&cluster.disks[&stores[0]]);
     backup.truncate(&format!("messages-{EPOCH}.seg"), 1000).unwrap();
     cluster.replace_disk(stores[0], backup);
@@ -295,7 +295,7 @@ fn backup_with_a_newer_index_than_its_log_is_repaired() {
 #[test]
 fn only_a_custodian_can_list_a_group() {
     let mut cluster = Cluster::start();
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     let position = cluster.network.roster().get_stores(Tag::from(TAG).prefix()).position() as u32;
     let body = store_request::Body::ListGroup(wire::ListGroup { position, ..Default::default() });
     let request = store_message::Body::StoreRequest(wire::StoreRequest {
@@ -312,12 +312,12 @@ fn only_a_custodian_can_list_a_group() {
 
 #[test]
 fn epoch_whose_copies_were_all_wiped_is_never_reported_complete() {
-    for (is_sealed, is_restarted) in [(false, false), (true, false), (true, true)] {
+    for (is_frozen, is_restarted) in [(false, false), (true, false), (true, true)] {
         let mut cluster = Cluster::start();
         let stores = cluster.list_stores();
         cluster.store_message(&stores);
-        if is_sealed {
-            cluster.run_past_seal(EPOCH);
+        if is_frozen {
+            cluster.run_past_freeze(EPOCH);
         }
         // Each store is wiped once the previous one is ready, and no repair has got through by then.
         cluster.filter = Box::new(|_, _, body| !matches!(body, Body::Store(_)));
@@ -332,7 +332,7 @@ fn epoch_whose_copies_were_all_wiped_is_never_reported_complete() {
         cluster.filter = Box::new(|_, _, _| true);
         cluster.run_for(240 * SECOND);
         for &store in &stores {
-            assert_eq!(cluster.read_tag(store, EPOCH), ReadResult::default(), "is_sealed = {is_sealed}");
+            assert_eq!(cluster.read_tag(store, EPOCH), ReadResult::default(), "is_frozen = {is_frozen}");
             assert_eq!(cluster.get_repair_backlog(store), 0);
         }
     }
@@ -343,7 +343,7 @@ fn scrub_finds_damage_that_nobody_reads_and_fetches_only_the_damaged_message() {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
     let ids = cluster.store_messages(9, &stores);
-    cluster.run_past_seal(EPOCH.next());
+    cluster.run_past_freeze(EPOCH.next());
     let (disk, name) = (&cluster.disks[&stores[0]], format!("messages-{EPOCH}.seg"));
     disk.flip_bit(&name, 8 * 1200);
     let fetched_count = Rc::new(RefCell::new(0));

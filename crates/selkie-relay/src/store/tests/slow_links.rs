@@ -32,7 +32,7 @@ fn measure_repair(cluster: &mut Cluster, store: RelayId, bits_per_second: u64, t
 
 /// Checks that repair uses at least half of the link, wastes little of it, and delays no frame by `max_delay`.
 fn check_repair(bits_per_second: u64, message_count: usize, plaintext_bytes: usize, max_delay: Duration) {
-    for is_sealed in [true, false] {
+    for is_frozen in [true, false] {
         let mut cluster = Cluster::start();
         let store = cluster.list_stores()[0];
         for index in 0..message_count {
@@ -40,15 +40,15 @@ fn check_repair(bits_per_second: u64, message_count: usize, plaintext_bytes: usi
             let stores: Vec<_> = cluster.network.roster().get_stores(message.envelope().tag().prefix()).ids().collect();
             cluster.write_message(&message, &stores);
         }
-        if is_sealed {
-            cluster.run_past_seal(EPOCH);
+        if is_frozen {
+            cluster.run_past_freeze(EPOCH);
         }
         let stored_bytes = cluster.open_storage(store).get_used_bytes();
         let timeout = Duration::from_secs(2 * 8 * stored_bytes / bits_per_second);
         measure_repair(&mut cluster, store, bits_per_second, timeout);
         let downlink = &cluster.downlinks[&store];
         assert!(downlink.received_bytes < stored_bytes * 3 / 2, "stored_bytes = {stored_bytes}");
-        assert!(downlink.max_delay < max_delay, "is_sealed = {is_sealed}");
+        assert!(downlink.max_delay < max_delay, "is_frozen = {is_frozen}");
     }
 }
 
@@ -81,7 +81,7 @@ fn measure_history_repair(epoch_count: u32, bits_per_second: u64, timeout: Durat
             import_complete_epoch(storage, *relay_id, cluster.network.roster(), epoch, &messages).unwrap();
         }
     }
-    cluster.run_past_seal(last_epoch);
+    cluster.run_past_freeze(last_epoch);
     relays.iter().for_each(|&relay_id| cluster.start_relay(relay_id));
     cluster.run_for(10 * SECOND);
     let store = cluster.list_stores()[0];

@@ -23,7 +23,7 @@ fn make_request() -> wire::Subscribe {
 #[track_caller]
 fn assert_digest(cluster: &mut Cluster, witness: RelayId, expected_ids: &[MessageId]) {
     let mut stream = Stream::open(cluster, witness, RequestKind::Subscribe, &make_request());
-    cluster.run_until(EPOCH.seal_time() + Duration::from_secs(20));
+    cluster.run_until(EPOCH.freeze_time() + Duration::from_secs(20));
     let expected = compute_epoch_digest([hash_message_ids(sort_ids(expected_ids)), hash_message_ids([])]);
     assert_eq!(stream.poll_replies(cluster).digest, expected);
     assert!(stream.delivered_ids.is_empty());
@@ -61,7 +61,7 @@ fn witness_with_one_reachable_store_sends_no_digest() {
     let mut stream = Stream::open(&mut cluster, witness, RequestKind::Subscribe, &make_request());
     cluster.run_for(Duration::from_secs(1));
     cluster.filter = Box::new(move |from, _, body| !matches!(body, Body::Fanout(_)) || from == stores[0]);
-    cluster.run_until(EPOCH.seal_time() + Duration::from_secs(181));
+    cluster.run_until(EPOCH.freeze_time() + Duration::from_secs(181));
     assert_eq!((stream.poll_replies(&cluster).is_complete, stream.refusal), (false, Some(RejectionCode::NoQuorum)));
 }
 

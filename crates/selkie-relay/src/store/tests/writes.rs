@@ -73,7 +73,7 @@ fn failing_disk_refuses_and_recovers() {
 }
 
 #[test]
-fn store_at_its_disk_budget_refuses_and_still_seals() {
+fn store_at_its_disk_budget_refuses_and_still_freezes() {
     let mut cluster = Cluster::start();
     let store = cluster.list_stores()[0];
     // Another role's file leaves the messages 15/16 MiB of their 30 MiB.
@@ -88,7 +88,7 @@ fn store_at_its_disk_budget_refuses_and_still_seals() {
         results.extend(cluster.write_message(&message, &[store]));
     }
     assert_eq!(results, [&[Ok(()); 14][..], &[Err(RejectionCode::DiskFailure); 2]].concat());
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     let result = cluster.read_tag(store, EPOCH);
     assert_eq!((result.ids.len(), result.is_complete), (14, true));
 }
@@ -124,16 +124,16 @@ fn write_needs_a_certificate_the_right_store_and_an_open_epoch() {
     let early_message = cluster.make_message_with(EPOCH.next(), TAG.into(), 1);
     assert_eq!(cluster.write_message(&early_message, &stores[..1]), [Err(RejectionCode::BadEpoch)]);
 
-    cluster.run_until(EPOCH.seal_time());
+    cluster.run_until(EPOCH.freeze_time());
     assert_eq!(cluster.write_message(&message, &stores[..1]), [Err(RejectionCode::BadEpoch)]);
     assert!(cluster.list_relays().into_iter().all(|relay_id| cluster.list_durable_ids(relay_id).is_empty()));
 }
 
 #[test]
-fn store_with_a_lost_disk_does_not_reopen_a_sealed_epoch() {
+fn store_with_a_lost_disk_does_not_reopen_a_frozen_epoch() {
     let mut cluster = Cluster::start();
     let (store, message) = (cluster.list_stores()[0], cluster.make_message());
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     cluster.replace_disk(store, MemoryDisk::new());
     assert_eq!(cluster.write_message(&message, &[store]), [Err(RejectionCode::NotReady)]);
     cluster.run_for(Duration::from_secs(1));
@@ -141,16 +141,16 @@ fn store_with_a_lost_disk_does_not_reopen_a_sealed_epoch() {
 }
 
 #[test]
-fn write_in_flight_at_the_seal_is_indexed() {
+fn write_in_flight_at_the_freeze_is_indexed() {
     let mut cluster = Cluster::start();
     let (stores, message) = (cluster.list_stores(), cluster.make_message());
-    cluster.run_until(EPOCH.seal_time() - Duration::from_millis(1));
+    cluster.run_until(EPOCH.freeze_time() - Duration::from_millis(1));
     let other_message = cluster.make_message_with(EPOCH, TAG.into(), 1);
     cluster.send_write(other_message.to_wire(), &stores[..4]);
     cluster.send_write(message.to_wire(), &stores[..4]);
     cluster.run_for(Duration::from_secs(1));
     assert!(matches!(cluster.list_write_results(0)[..], [Ok(_), .., Ok(_)]));
-    cluster.run_past_seal(EPOCH);
+    cluster.run_past_freeze(EPOCH);
     cluster.assert_complete(&stores, EPOCH, &[message.envelope().id(), other_message.envelope().id()]);
 }
 

@@ -1,4 +1,4 @@
-//! Which epochs take writes, which are sealed, and which have expired.
+//! Which epochs take writes, which are frozen, and which have expired.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -18,7 +18,7 @@ pub(crate) const CLOCK_SLACK: Duration = Duration::from_secs(5);
 /// By this long after the clock check, peers have told a relay with an empty disk whether it has run before.
 const FIRST_START_DELAY: Duration = Duration::from_secs(5);
 
-pub(super) struct Sealing {
+pub(super) struct Lifecycle {
     start_uptime: Duration,
     /// The uptime of the first timeout with a checked clock.
     check_uptime: Option<Duration>,
@@ -28,20 +28,20 @@ pub(super) struct Sealing {
     has_recorded_loss: bool,
     /// The epoch after the newest one with an index on disk at the start.
     first_unindexed_epoch: Epoch,
-    /// The epochs that have been sealed by the clock and have not expired. `None` until the clock has been checked.
+    /// The epochs that have been frozen by the clock and have not expired. `None` until the clock has been checked.
     retained_epochs: Option<Range<Epoch>>,
     /// The `end_epoch` of the last relay that left.
     last_departure: Option<Epoch>,
 }
 
-/// What changes when the clock passes a seal time, or a relay leaves.
-pub(super) struct SealingStep {
-    /// Newly sealed epochs, or all retained ones if they may have new custodians.
+/// What changes when the clock passes a freeze time, or a relay leaves.
+pub(super) struct LifecycleStep {
+    /// Newly frozen epochs, or all retained ones if they may have new custodians.
     pub epochs_to_reconcile: Range<Epoch>,
     pub first_retained_epoch: Epoch,
 }
 
-impl Sealing {
+impl Lifecycle {
     pub fn load(
         context: &Context,
         storage: &Storage,
@@ -71,7 +71,7 @@ impl Sealing {
         }
     }
 
-    /// The oldest epoch that this store has not sealed. It never decreases, whatever the clock does.
+    /// The oldest epoch that this store has not frozen. It never decreases, whatever the clock does.
     pub fn get_first_open_epoch(&self) -> Epoch {
         self.retained_epochs.as_ref().map_or(Epoch(0), |epochs| epochs.end).max(self.first_unindexed_epoch)
     }
@@ -81,11 +81,11 @@ impl Sealing {
         if !context.is_clock_checked {
             return Err(Rejection::new(RejectionCode::NotReady, "the store has not checked its clock yet"));
         }
-        let first_epoch = self.get_first_open_epoch().max(context.now.first_unsealed_epoch());
+        let first_epoch = self.get_first_open_epoch().max(context.now.first_unfrozen_epoch());
         epoch.check_within(&(first_epoch..=*(context.now + CLOCK_SLACK).open_epochs().end()))
     }
 
-    /// The epochs that this store has sealed and that have not expired.
+    /// The epochs that this store has frozen and that have not expired.
     pub fn get_retained_epochs(&self) -> Range<Epoch> {
         self.retained_epochs.clone().unwrap_or_default()
     }
@@ -104,8 +104,8 @@ impl Sealing {
         }
     }
 
-    /// Seals the epochs whose time has come. Only a leased epoch is sealed, which bounds the harm of a wrong clock.
-    pub fn advance(&mut self, context: &Context, chain: &Chain) -> Option<SealingStep> {
+    /// Freezes the epochs whose time has come. Only a leased epoch is frozen, which bounds the harm of a wrong clock.
+    pub fn advance(&mut self, context: &Context, chain: &Chain) -> Option<LifecycleStep> {
         if !context.is_clock_checked {
             return None;
         }
@@ -116,17 +116,17 @@ impl Sealing {
             Some(epochs) => epochs.end,
             None => (context.now - retention).epoch().max(network_start),
         };
-        let end_epoch = context.now.first_unsealed_epoch().min(chain.get_lease_end_epoch());
+        let end_epoch = context.now.first_unfrozen_epoch().min(chain.get_lease_end_epoch());
         let last_departure = chain.get_directory().find_last_departure(context.now.epoch());
         let has_departure = std::mem::replace(&mut self.last_departure, last_departure) != last_departure;
         if end_epoch <= first_epoch {
             let epochs = self.retained_epochs.clone().filter(|_| has_departure)?;
-            return Some(SealingStep { first_retained_epoch: epochs.start, epochs_to_reconcile: epochs });
+            return Some(LifecycleStep { first_retained_epoch: epochs.start, epochs_to_reconcile: epochs });
         }
 
         let first_retained_epoch = (end_epoch.start_time() - retention).epoch().max(network_start);
         self.retained_epochs = Some(first_retained_epoch..end_epoch);
         let first_epoch = if has_departure { first_retained_epoch } else { first_epoch };
-        Some(SealingStep { epochs_to_reconcile: first_epoch..end_epoch, first_retained_epoch })
+        Some(LifecycleStep { epochs_to_reconcile: first_epoch..end_epoch, first_retained_epoch })
     }
 }

@@ -12,18 +12,18 @@ use crate::store::Entry;
 
 /// Fetched messages per second above which the backlogs wait. Most of their cost is the check of their certificates.
 pub(super) const FETCH_RATE: Rate = Rate { per_second: 1000.0, burst: 256.0 };
-/// Entries beyond this are dropped. The listings after the seal find them again.
+/// Entries beyond this are dropped. The listings after the freeze find them again.
 const MAX_ENTRIES: usize = 1 << 16;
 
 /// A set, because every new subscription repeats the announcements. It is served in cycles, so that those repetitions
 /// cannot starve its last entries.
 #[derive(Default)]
-pub(super) struct Backlog {
+pub(super) struct ReplayQueue {
     entries: BTreeSet<(Epoch, Entry)>,
     last_served: Option<(Epoch, Entry)>,
 }
 
-impl Backlog {
+impl ReplayQueue {
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }
@@ -65,7 +65,7 @@ mod tests {
 
     #[test]
     fn repeated_announcements_neither_add_entries_nor_starve_the_last() {
-        let mut backlog = Backlog::default();
+        let mut backlog = ReplayQueue::default();
         let announce_and_pop = |_| {
             for offset in 0..3 {
                 backlog.insert(Epoch(1), Entry::make_lower_bound([0; TagPrefix::BYTES].into(), Location(offset)));
