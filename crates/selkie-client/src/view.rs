@@ -26,7 +26,7 @@ pub struct NetworkView {
     pub directory: Arc<Directory>,
     /// The relays that the proxy cannot reach, sorted. The phone cannot verify this.
     pub unreachable_relays: Vec<RelayId>,
-    round_trips: Vec<(String, Duration)>,
+    pub(crate) round_trips: Vec<(String, Duration)>,
 }
 
 impl NetworkView {

@@ -133,12 +133,12 @@ impl Proxies {
         let skipped_regions = self.list_skipped_regions(now);
         let is_evacuating = !self.is_admitted() && self.has_home_region_failed(now);
         let min_distance = if is_evacuating { EVACUATION_DISTANCE } else { Duration::ZERO };
+        let ignores_view = self.is_view_misleading(now);
         let rank = |relay: &RelayInfo| {
             (is_allowed(relay) && !self.is_proxy(relay.id)).then(|| {
                 let (is_avoided, distance) = self.rank_relay(now, relay);
                 (
-                    // During an outage the view is that of a proxy that has failed, perhaps by losing its links.
-                    if self.outage.is_some() { self.has_failed(now, relay.id) } else { is_avoided },
+                    if ignores_view { self.has_failed(now, relay.id) } else { is_avoided },
                     skipped_regions.contains(&relay.region.as_str()),
                     distance.map(|distance| distance.max(min_distance)),
                     !admitting_ids.contains(&relay.id),

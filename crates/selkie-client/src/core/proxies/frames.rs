@@ -1,5 +1,6 @@
 //! What arrives on a connection.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, proxy_frame, reply};
@@ -108,9 +109,13 @@ impl Proxies {
             proxy.peer_loss_time = context.now;
         }
         proxy.record_time(context.now, offset, &view.checkpoint, known_time);
-        if proxy.view.replace(view.clone()).is_none() {
-            let (region, now) = (proxy.relay.region.clone(), context.now);
-            self.home_region.get_or_insert(region);
+        let (is_new_proxy, region, now) =
+            (proxy.view.replace(view.clone()).is_none(), proxy.relay.region.clone(), context.now);
+        if *self.home_region.get_or_insert_with(|| region.clone()) == region {
+            let regions = BTreeSet::from_iter(view.directory.relays().map(|relay| &relay.region));
+            self.home_round_trips.extend(view.round_trips.iter().filter(|(name, _)| regions.contains(name)).cloned());
+        }
+        if is_new_proxy {
             let has_lost = |proxy: &&Proxy| proxy.view.is_none() && (is_first_view || proxy.is_overdue(now));
             while let Some(slower) = self.proxies.iter().find(has_lost) {
                 self.close_proxy(context, slower.connection_id);

@@ -37,8 +37,6 @@ use crate::{NetworkView, Result};
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
 /// A proxy that answers probes, but refuses this many requests in a row, is replaced.
 const MAX_UNSEALED_REFUSALS: u32 = 32;
-/// A proxy counts as losing its peers for this long after a sudden rise of the unreachable relays in its view.
-const PEER_LOSS_PERIOD: Duration = Duration::from_secs(2);
 /// The shortest time between two requests for a view.
 const VIEW_INTERVAL: Duration = Duration::from_millis(250);
 /// A tree request that finds its proxy's view older than this asks for a new one.
@@ -58,6 +56,8 @@ pub struct Proxies {
     /// That of `view`, or before the first view the last one known.
     directory: Arc<Directory>,
     home_region: Option<String>,
+    /// By region, as the proxies of `home_region` have measured them. A distant or isolated proxy's view cannot tell.
+    home_round_trips: BTreeMap<String, Duration>,
     /// The proxy that gave the network time.
     time_source: Option<ConnectionId>,
     /// The last clock offset that no single proxy can have advanced.
@@ -127,6 +127,7 @@ impl Proxies {
             view: None,
             directory,
             home_region,
+            home_round_trips: BTreeMap::new(),
             time_source: None,
             confirmed_offset: None,
             requests: BTreeMap::new(),
@@ -280,7 +281,7 @@ impl Proxies {
     /// Whether `proxy` is losing its peers, and another that has lost under half as many has lost `proxy`. Its own
     /// view must show the loss, so that a lying proxy cannot keep the phone away from the others.
     pub fn is_cut_off(&self, now: Timestamp, proxy: &Proxy) -> bool {
-        let Some(own_view) = proxy.view.as_ref().filter(|_| now < proxy.peer_loss_time + PEER_LOSS_PERIOD) else {
+        let Some(own_view) = proxy.view.as_ref().filter(|_| proxy.is_losing_peers(now)) else {
             return false;
         };
         self.proxies.iter().filter_map(|other| other.view.as_ref()).any(|view| {
@@ -367,6 +368,7 @@ impl Proxies {
             self.close_proxy(context, proxy.connection_id);
         }
         self.home_region.clone_from(&context.environment.region);
+        self.home_round_trips.clear();
         self.avoided_until.clear();
         (self.outage, self.standby_time) = (None, context.now);
         (self.failed_dial_count, self.redial_time, self.arrival_time) = (0, context.now, context.now);
@@ -446,10 +448,11 @@ impl Proxies {
 
     fn get_distance(&self, relay: &RelayInfo) -> Option<Duration> {
         let home_region = self.home_region.as_deref().unwrap_or_default();
-        match &self.view {
-            Some(view) => view.get_distance(home_region, relay),
-            None => (relay.region != home_region).then_some(Duration::MAX),
-        }
+        (relay.region != home_region).then(|| match (self.home_round_trips.get(&relay.region), &self.view) {
+            (Some(&round_trip), _) => round_trip,
+            (None, Some(view)) => view.get_round_trip(&relay.region),
+            (None, None) => Duration::MAX,
+        })
     }
 
     fn find_proxy_mut(&mut self, connection_id: ConnectionId) -> Option<&mut Proxy> {

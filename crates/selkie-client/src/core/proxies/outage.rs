@@ -75,6 +75,13 @@ impl Proxies {
         }
     }
 
+    /// Whether the view is that of a proxy that has failed or is losing its links. It then shows distant relays as the
+    /// only reachable ones, because their pings time out last.
+    pub(super) fn is_view_misleading(&self, now: Timestamp) -> bool {
+        let mut connected = self.proxies.iter().filter(|proxy| proxy.view.is_some());
+        self.outage.is_some() || connected.all(|proxy| proxy.is_losing_peers(now) && proxy.is_suspected(now))
+    }
+
     /// Whether several relays of the phone's own region are unreachable or have just failed.
     pub(super) fn has_home_region_failed(&self, now: Timestamp) -> bool {
         self.directory.relays().filter(|relay| self.rank_relay(now, relay) == (true, None)).count()

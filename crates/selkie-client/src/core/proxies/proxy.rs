@@ -26,6 +26,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const SUSPICION_MARGIN: Duration = Duration::from_millis(200);
 /// For this long after a request has failed without its target's answer, its proxy yields to the others.
 const REQUEST_FAILURE_PERIOD: Duration = Duration::from_secs(60);
+/// A proxy counts as losing its peers for this long after a sudden rise of the unreachable relays in its view.
+const PEER_LOSS_PERIOD: Duration = Duration::from_secs(2);
 /// A probe queues behind earlier requests, which a slow uplink sends at this rate.
 const SLOW_UPLINK_BYTES_PER_MS: u64 = 16;
 /// A relay that is starting is asked for its first view this often, which costs it less than a new connection.
@@ -172,6 +174,10 @@ impl Proxy {
 
     pub fn is_overdue(&self, now: Timestamp) -> bool {
         self.get_overdue_time().is_some_and(|time| now >= time)
+    }
+
+    pub fn is_losing_peers(&self, now: Timestamp) -> bool {
+        now < self.peer_loss_time + PEER_LOSS_PERIOD
     }
 
     /// Whether its time is distrusted, or it is cut off from most relays.

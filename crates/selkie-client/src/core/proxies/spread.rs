@@ -27,7 +27,8 @@ impl Proxies {
             return Ok(());
         }
         let is_ready = self.is_spread_stale && self.is_admitted() && self.proxies.len() >= TARGET_PROXY_COUNT;
-        if !is_ready || !context.is_due(self.redial_time.max(self.standby_time)) {
+        if !is_ready || self.is_view_misleading(context.now) || !context.is_due(self.redial_time.max(self.standby_time))
+        {
             return Ok(());
         }
         self.is_spread_stale = false;
