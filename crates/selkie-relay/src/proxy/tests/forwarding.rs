@@ -162,3 +162,15 @@ fn quota_survives_a_reconnect_and_spares_other_members() {
     harness.run_for(Duration::from_secs(1));
     assert_eq!(harness.forward_request(reconnected, RequestKind::Publish), []);
 }
+
+#[test]
+fn first_message_for_a_confirmed_liar_is_refused_and_the_next_passes() {
+    let mut harness = Harness::new();
+    let (member, liar_id) = (harness.connect_member(1), Some(harness.get_target().0));
+    for (reporter, expected) in [(2, vec![]), (3, vec![Refusal(RejectionCode::Unreachable)]), (4, vec![])] {
+        let report = wire::FailureReport { relay_ids: Vec::new(), liar_id };
+        harness.receive_peer_frame(harness.get_relay_id(reporter), peer_frame::Body::FailureReport(report));
+        assert_eq!(harness.forward_request(member, RequestKind::Publish), expected);
+    }
+    assert_eq!(harness.opened_streams.len(), 2);
+}

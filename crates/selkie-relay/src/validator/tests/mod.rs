@@ -4,6 +4,7 @@ mod attestations;
 mod disks;
 mod entry_store;
 mod lying_peer;
+mod restart;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -227,22 +228,33 @@ fn a_validator_verifies_what_a_lying_coordinator_sends() {
     assert_eq!((vote_count.get(), count_records(&cluster)), (0, 0));
 }
 
-#[test]
-fn overload_is_refused_explicitly_and_leaves_nothing_behind() {
-    let mut cluster = Cluster::start();
+/// Sends the first relay those of `message_count` messages that it can coordinate, all at once.
+fn publish_burst(cluster: &mut Cluster, message_count: u16) -> Vec<Result<(), RejectionCode>> {
     // The tags share their stores, but not the limit of one channel.
     let make_tag = |id: u16| Tag::from_bytes(&[&TAG[..14], &id.to_le_bytes()].concat()).unwrap();
     let messages: Vec<_> =
-        (0..1500).map(|id| make_tagged_message(&cluster, EPOCH, id, make_tag(id), b"load")).collect();
+        (0..message_count).map(|id| make_tagged_message(cluster, EPOCH, id, make_tag(id), b"load")).collect();
     let coordinator = cluster.list_relays()[0];
     let find_index =
-        |message| Some((message, list_validators(&cluster, message).iter().position(|&id| id == coordinator)?));
+        |message| Some((message, list_validators(cluster, message).iter().position(|&id| id == coordinator)?));
     let requests: Vec<_> = messages.iter().filter_map(find_index).collect();
-    let outcomes = publish_all(&mut cluster, &requests);
+    publish_all(cluster, &requests)
+}
+
+#[test]
+fn overload_is_refused_explicitly_and_leaves_nothing_behind() {
+    let mut cluster = Cluster::start();
+    let outcomes = publish_burst(&mut cluster, 1500);
     let accepted_count = outcomes.iter().filter(|outcome| outcome.is_ok()).count();
     assert!(accepted_count > 0 && accepted_count < outcomes.len());
     assert!(outcomes.iter().all(|outcome| matches!(outcome, Ok(()) | Err(RejectionCode::Overloaded))));
     assert_eq!(cluster.list_durable_ids(cluster.list_stores()[0]).len(), accepted_count);
+}
+
+#[test]
+fn burst_of_twice_the_window_waits_for_room() {
+    let outcomes = publish_burst(&mut Cluster::start(), 256);
+    assert_eq!(outcomes, [Ok(()); 256]);
 }
 
 #[test]

@@ -1,0 +1,43 @@
+//! How soon validators vote again after all of them have restarted.
+
+use std::time::Duration;
+
+use selkie_rln::{Nullifier, Share};
+
+use super::{Body, Record, RecordLog, Validation, count_frames, make_message, publish};
+use crate::test_cluster::{Cluster, EPOCH};
+
+#[test]
+fn merge_requests_wait_for_a_validator_that_starts_later() {
+    let mut cluster = Cluster::start();
+    cluster.list_relays().into_iter().for_each(|relay_id| cluster.kill_relay(relay_id));
+    for relay_id in cluster.list_relays() {
+        cluster.start_relay(relay_id);
+        cluster.run_for(Duration::from_millis(30));
+    }
+    cluster.run_for(Duration::from_secs(1));
+    for message_id in 0..8 {
+        let message = make_message(&cluster, EPOCH, message_id, b"hello");
+        assert_eq!(publish(&mut cluster, &message, 0), Ok(()));
+    }
+}
+
+#[test]
+fn merge_of_twenty_seconds_at_the_peak_takes_one_page() {
+    let mut cluster = Cluster::start();
+    let message = make_message(&cluster, EPOCH, 0, b"hello");
+    let share = Share { x: message.envelope.ballot().x, y: message.proof.y };
+    let make_nullifier = |index: u32| Nullifier::from_bytes(&[&index.to_le_bytes()[..], &[0; 28]].concat()).unwrap();
+    let records = Vec::from_iter((0..8000).map(|index| Record { nullifier: make_nullifier(index), share }));
+    let continued_count = count_frames(
+        &mut cluster,
+        |body| matches!(body, Body::Validation(message) if matches!(&message.body, Some(Validation::MergePage(page)) if !page.is_last)),
+    );
+    for relay_id in cluster.list_relays() {
+        cluster.kill_relay(relay_id);
+        RecordLog::ALL.append(&cluster.open_storage(relay_id), EPOCH, cluster.get_time(), &records).unwrap();
+        cluster.start_relay(relay_id);
+    }
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!((publish(&mut cluster, &message, 0), continued_count.get()), (Ok(()), 0));
+}
