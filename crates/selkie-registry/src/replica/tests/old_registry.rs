@@ -89,31 +89,33 @@ async fn measure_writes(description: &str, workload: impl Future<Output = u64>) 
     println!("{description}, {change_count} changes: {written:.1} GB a day written, {in_pages:.1} GB in whole pages");
 }
 
+/// Adds `count` members with random `keys` without log entries, and saves a snapshot.
+async fn add_former_members(node: &Node, count: usize, keys: RangeInclusive<u64>) {
+    node.get_raft().unwrap().client_write(Command::Request(make_change(node, 1))).await.ok().unwrap();
+    let mut keys = Vec::from_iter((0..count).map(|_| rand::random_range(keys.clone())));
+    keys.sort_unstable();
+    node.machine.applied.send_modify(|applied| {
+        for key in keys {
+            applied.registry.insert_former_member([key.to_be_bytes(); 4].as_flattened().try_into().unwrap());
+        }
+    });
+    node.machine.freeze_state();
+    node.machine.save_frozen_state().unwrap();
+    node.machine.snapshots.release_snapshots(&Default::default());
+    node.machine.snapshots.remove_unused_files().unwrap();
+}
+
 #[tokio::test]
 #[ignore = "writes 4.5 GB to REGISTRY_DIRECTORY"]
 async fn create_old_registry() {
     let (replica, node) = start_replica().await;
-    let add_former_members = async |count: usize, keys: RangeInclusive<u64>| {
-        node.get_raft().unwrap().client_write(Command::Request(make_change(&node, 1))).await.ok().unwrap();
-        let mut keys = Vec::from_iter((0..count).map(|_| rand::random_range(keys.clone())));
-        keys.sort_unstable();
-        node.machine.applied.send_modify(|applied| {
-            for key in keys {
-                applied.registry.insert_former_member([key.to_be_bytes(); 4].as_flattened().try_into().unwrap());
-            }
-        });
-        node.machine.freeze_state();
-        node.machine.save_frozen_state().unwrap();
-        node.machine.snapshots.release_snapshots(&Default::default());
-        node.machine.snapshots.remove_unused_files().unwrap();
-    };
     // In the order of their keys, so that each block is written once.
     for prefix in 0..32 {
-        add_former_members(FORMER_MEMBER_COUNT / 32, prefix << 59..=prefix << 59 | u64::MAX >> 5).await;
+        add_former_members(&node, FORMER_MEMBER_COUNT / 32, prefix << 59..=prefix << 59 | u64::MAX >> 5).await;
     }
     // Two days of churn bring the compaction to its steady state.
     for _ in 0..16 {
-        add_former_members(270_000, 0..=u64::MAX).await;
+        add_former_members(&node, 270_000, 0..=u64::MAX).await;
     }
     replica.shutdown().await;
 }
@@ -154,6 +156,18 @@ async fn measure_old_registry() {
         change_count
     };
     measure_writes("the log alone at the peak rate", call_at_peak_rate).await;
+
+    // Every change writes a record and a voucher, which is more than a withdrawal does.
+    let save_snapshots_of_a_day = async {
+        let mut change_count = 0;
+        while change_count < u64::from(CHANGES_PER_SECOND * 86_400) {
+            let entry_count = node.machine.applied.borrow().next_snapshot_index.unwrap() - get_snapshot_number(&node);
+            add_former_members(&node, entry_count as usize, 0..=u64::MAX).await;
+            change_count += entry_count;
+        }
+        change_count
+    };
+    measure_writes("the snapshots alone for a whole day", save_snapshots_of_a_day).await;
     println!("peak memory {:.0} MB", read_process_counter("status", "VmHWM:") * 1024.0 / 1e6);
     println!("{} MB on disk", node.host.config.storage.get_used_bytes() / 1_000_000);
     replica.shutdown().await;
