@@ -213,8 +213,8 @@ impl Node {
             }
         };
         let leader_id = self.get_raft().and_then(|raft| raft.server_metrics().borrow_watched().current_leader);
-        let leader_id =
-            leader_id.filter(|&id| heartbeats.contains_key(&RelayId(id)) && self.get_majority_time().is_some());
+        let is_running = |id| heartbeats.get(&RelayId(id)).is_some_and(|heartbeat| heartbeat.recovery_id.is_none());
+        let leader_id = leader_id.filter(|&id| is_running(id) && self.get_majority_time().is_some());
         let replicas = self.host.directory.borrow().replicas().ids().map(describe_replica).collect();
         let height = self.get_signed_height();
         self.read_registry(|registry| wire::RegistryStatus {

@@ -244,6 +244,16 @@ async fn two_followers_that_return_from_a_partition_depose_no_leader() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn status_names_no_leader_that_is_recovering() {
+    let cluster = Cluster::start().await;
+    let (leader, followers) = cluster.find_leader().await;
+    [followers[0], followers[1], leader].into_iter().for_each(|index| cluster.kill_relay(index));
+    cluster.start_relay(leader);
+    sleep(10 * SECOND).await;
+    assert_eq!(cluster.get_status(followers[2]).await.leader_id, None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn flood_of_heartbeats_gets_few_signatures() {
     let (cluster, answer_count) = (Cluster::start().await, Arc::new(AtomicUsize::new(0)));
     let (node, sender_id, count) = (cluster.get_node(0), cluster.get_keys(1).relay_id(), answer_count.clone());
