@@ -44,6 +44,12 @@ fn no_tampering_stops_or_bloats_the_network() {
     }
 }
 
+/// A proxy repeats each publish, and passes on the coordinator's refusal of a copy.
+#[test]
+fn phone_leaves_a_proxy_that_provokes_sealed_refusals() {
+    assert_eq!(run_scenario(&Scenario::generate_with_tampering(383), false).violations, [""; 0]);
+}
+
 #[test]
 fn cut_off_zone_delivers_for_ten_minutes_and_the_heal_completes_its_messages() {
     let totals = run_seeds(ZONE_CUT_SEED_COUNT, |seed| run_scenario(&Scenario::generate_zone_cut(seed), false));

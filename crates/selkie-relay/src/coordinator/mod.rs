@@ -146,7 +146,8 @@ impl Coordinator {
             if !running.is_verifying() && running.responders.len() < MAX_RESPONDERS_PER_ATTEMPT {
                 running.responders.push(responder);
             } else {
-                responder.refuse(context, Rejection::new(RejectionCode::Overloaded, "the message is under way"));
+                // A proxy can provoke this with a copy, and a phone holds only an unsealed refusal against its proxy.
+                responder.refuse_openly(context, reject_overload());
             }
             return false;
         }
