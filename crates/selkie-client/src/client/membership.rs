@@ -207,10 +207,14 @@ impl Client {
         hedge_request(HEDGE_DELAY, || async move {
             downloads.wait_until_idle().await;
             let (session, route) = self.open_session(downloads, routes).await?;
-            let response =
-                session.call_registry(request.clone()).await.map_err(|error| routes.confirm_refusal(route, error))?;
-            let response = response.body.ok_or_else(reject_unexpected_reply);
-            Ok(response.and_then(|response| check_response(&session, response)).map_err(make_retryable)?)
+            Ok(async move {
+                let response = session
+                    .call_registry(request.clone())
+                    .await
+                    .map_err(|error| routes.confirm_refusal(route, error))?;
+                let response = response.body.ok_or_else(reject_unexpected_reply);
+                Ok(response.and_then(|response| check_response(&session, response)).map_err(make_retryable)?)
+            })
         })
         .await
     }

@@ -15,33 +15,41 @@ const RETRY_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_
 
 /// Repeats `operation` while its error is retryable, one attempt at a time.
 pub(super) async fn retry_request<T, F: Future<Output = Result<T>>>(operation: impl Fn() -> F) -> Result<T> {
-    hedge_request(RETRY_PERIOD, operation).await
+    hedge_request(RETRY_PERIOD, || async { Ok(operation()) }).await
 }
 
-/// Repeats `operation` while its error is retryable, and starts another attempt whenever the newest has run for
-/// `hedge_delay`. Earlier attempts continue, so a lost one delays nothing and a slow one can still succeed.
-pub(super) async fn hedge_request<T, F: Future<Output = Result<T>>>(
+/// Repeats an attempt while its error is retryable. `connect` returns the attempt's request once it has a connection, and
+/// runs once at a time, so that slow handshakes do not multiply. Another attempt starts whenever the newest request has run
+/// for `hedge_delay`. Earlier requests continue, so a lost one delays nothing and a slow one can still succeed.
+pub(super) async fn hedge_request<T, C: Future<Output = Result<R>>, R: Future<Output = Result<T>>>(
     hedge_delay: Duration,
-    operation: impl Fn() -> F,
+    connect: impl Fn() -> C,
 ) -> Result<T> {
-    let mut attempts = FuturesUnordered::new();
+    let (mut connections, mut requests) = (FuturesUnordered::new(), FuturesUnordered::new());
     let (mut start_time, mut failure_count) = (Instant::now(), 0);
     let deadline = start_time + RETRY_PERIOD;
     loop {
-        tokio::select! {
-            () = sleep_until(start_time), if start_time < deadline || attempts.is_empty() => {
-                attempts.push(operation());
-                start_time = Instant::now() + hedge_delay;
+        let error = tokio::select! {
+            () = sleep_until(start_time), if connections.is_empty() && (start_time < deadline || requests.is_empty()) => {
+                connections.push(connect());
+                continue;
             }
-            Some(result) = attempts.next() => match result {
-                Err(error) if error.is_retryable() && (Instant::now() < deadline || !attempts.is_empty()) => {
-                    tracing::debug!(%error, "retrying");
-                    start_time = start_time.min(Instant::now() + compute_backoff(failure_count, RETRY_DELAYS));
-                    failure_count += 1;
-                }
-                result => return result,
-            },
+            Some(result) = connections.next() => {
+                start_time = Instant::now() + hedge_delay;
+                let Err(error) = result.map(|request| requests.push(request)) else { continue };
+                error
+            }
+            Some(result) = requests.next() => {
+                let Err(error) = result else { return result };
+                error
+            }
+        };
+        if !error.is_retryable() || (Instant::now() >= deadline && requests.is_empty() && connections.is_empty()) {
+            return Err(error);
         }
+        tracing::debug!(%error, "retrying");
+        start_time = start_time.min(Instant::now() + compute_backoff(failure_count, RETRY_DELAYS));
+        failure_count += 1;
     }
 }
 
@@ -62,10 +70,10 @@ mod tests {
         let result = hedge_request(HEDGE_DELAY, || {
             let index = attempt_count.replace(attempt_count.get() + 1);
             let (duration_s, result) = script(index);
-            async move {
+            std::future::ready(Ok(async move {
                 tokio::time::sleep(Duration::from_secs(duration_s)).await;
                 result.map(|()| index)
-            }
+            }))
         });
         (result.await, start_time.elapsed().as_secs())
     }
@@ -84,6 +92,18 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn slow_attempt_is_not_abandoned() {
         assert!(matches!(run_script(|_| (5, Ok(()))).await, (Ok(0), 5)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_connection_starts_no_further_attempt() {
+        let connection_count = Cell::new(0);
+        let connect = || async {
+            connection_count.update(|count| count + 1);
+            tokio::time::sleep(4 * HEDGE_DELAY).await;
+            Ok(async { Ok(()) })
+        };
+        hedge_request(HEDGE_DELAY, connect).await.unwrap();
+        assert_eq!(connection_count.get(), 1);
     }
 
     #[tokio::test(start_paused = true)]

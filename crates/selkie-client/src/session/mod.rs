@@ -24,7 +24,8 @@ use crate::tree::BucketVersion;
 use crate::view::{ClockOffset, draw_relay};
 use crate::{Environment, Error, MemberPath, NetworkView, Result};
 
-/// [`Session::connect_any`] tries another relay after this long.
+/// [`Session::connect_any`] tries another relay after this long for each attempt in progress. Overloaded relays are all
+/// slow, and a constant delay would multiply their handshakes.
 const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(400);
 const MAX_CONNECT_ATTEMPTS: usize = 16;
 
@@ -93,7 +94,7 @@ impl Session {
                 let (environment, downloads) = (environment.clone(), downloads.clone());
                 attempts.spawn(async move { Self::connect_with(&environment, relay, downloads).await });
             }
-            match downloads.apply_timeout(CONNECT_HEDGE_DELAY, attempts.join_next()).await {
+            match downloads.apply_timeout(CONNECT_HEDGE_DELAY * attempts.len() as u32, attempts.join_next()).await {
                 Ok(Some(attempt)) => match attempt.expect("a connection attempt does not panic") {
                     Ok(session) if session.get_view().is_isolated() => isolated_session = Some(session),
                     Ok(session) => return Ok(session),
