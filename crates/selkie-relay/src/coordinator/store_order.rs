@@ -25,8 +25,7 @@ const DISTANCE_PER_DELAYED_FRAME: Duration = Duration::from_millis(500);
 pub fn order_stores(context: &mut Context, roster: &Roster, prefix: TagPrefix, attempt_count: usize) -> Vec<RelayId> {
     let (peers, penalty) =
         (&context.peers, DISTANCE_PER_ATTEMPT * attempt_count.saturating_sub(MAX_UNLOADED_ATTEMPTS) as u32);
-    let is_storing = |&id: &RelayId| peers.get_heartbeat(id).is_some_and(|state| state.is_storing);
-    let mut stores: Vec<_> = roster.get_stores(prefix).ids().filter(is_storing).collect();
+    let mut stores: Vec<_> = roster.get_stores(prefix).ids().filter(|&id| peers.is_storing(id)).collect();
     stores.sort_by_cached_key(|&id| {
         let load_distance = (ROUND_TRIP_TOLERANCE + penalty) * u32::from(roster.is_coordinator(id));
         let backlog_distance = peers.get_standing_delay(id)

@@ -202,6 +202,11 @@ impl Peers {
         self.linked.get(&relay_id).filter(|peer| peer.is_reachable).map(|peer| &peer.heartbeat)
     }
 
+    /// Whether `relay_id` is reachable and says that it takes writes.
+    pub fn is_storing(&self, relay_id: RelayId) -> bool {
+        self.get_heartbeat(relay_id).is_some_and(|heartbeat| heartbeat.is_storing)
+    }
+
     /// The smoothed round-trip time to `relay_id`.
     pub fn get_round_trip(&self, relay_id: RelayId) -> Duration {
         if relay_id == self.own_id {

@@ -30,6 +30,7 @@ const REPLICATION_DEFERRAL: Duration = MAX_STORE_BATCH_DELAY.checked_sub(WRITE_S
 /// A message whose receipt goes to another store.
 pub(super) struct Replica {
     message: UncheckedMessage,
+    digest: Hash,
     sender: RelayId,
     entry_store: RelayId,
 }
@@ -37,8 +38,7 @@ pub(super) struct Replica {
 /// The group index and id of this store, and of the others of `message` that say they write.
 fn list_stores(context: &Context, roster: &Roster, message: &UncheckedMessage) -> Vec<(u32, RelayId)> {
     let stores = (0..).zip(roster.get_stores(message.envelope().tag().prefix()).ids());
-    let is_storing = |id| context.peers.get_heartbeat(id).is_some_and(|state| state.is_storing);
-    stores.filter(|&(_, id)| id == context.id || is_storing(id)).collect()
+    stores.filter(|&(_, id)| id == context.id || context.peers.is_storing(id)).collect()
 }
 
 impl Store {
@@ -60,15 +60,12 @@ impl Store {
         } else if entry_store == context.id {
             self.enter_message(context, roster, message, sender, attester)
         } else {
-            let replica = Replica { message, sender, entry_store };
-            let decision = match attester
-                .filter(|&id| id != context.id && sender == entry_store && group.contains(sender))
-            {
-                Some(attester) => {
-                    self.attestations.match_item(context, sender, attester, replica.message.compute_digest(), replica)
-                }
-                None => Decision::Check(replica),
-            };
+            let replica = Replica { digest: message.compute_digest(), message, sender, entry_store };
+            let decision =
+                match attester.filter(|&id| id != context.id && sender == entry_store && group.contains(sender)) {
+                    Some(attester) => self.attestations.match_item(context, sender, attester, replica.digest, replica),
+                    None => Decision::Check(replica),
+                };
             match decision {
                 Decision::Check(replica) => self.check_replica(context, roster, replica, attester == Some(context.id)),
                 Decision::Accept(replica) => self.accept_replica(context, chain, replica),
@@ -118,7 +115,7 @@ impl Store {
         &mut self,
         context: &mut Context,
         roster: &Roster,
-        Replica { message, sender, entry_store }: Replica,
+        Replica { message, digest, sender, entry_store }: Replica,
         is_attester: bool,
     ) -> Result<(), Rejection> {
         let checked = message.check(roster, &context.checker);
@@ -127,7 +124,7 @@ impl Store {
             context.record_lie(sender);
         }
         let message = checked?;
-        let (own_id, digest) = (context.id, message.compute_digest());
+        let own_id = context.id;
         let receipt = (entry_store, hash_receipt(roster, message.envelope()));
         // Without a write there is no announcement, and the other stores must check and announce.
         if self.write_for_receipt(context, &message, Notice::AfterPush(take_prefix(&digest)), receipt) && is_attester {
