@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use selkie_protocol::MAX_PAYLOAD_BYTES;
 
-/// The window settles where an attempt takes this long. At 1 Mbit/s the largest message alone takes about 6 s.
-const TARGET_DURATION: Duration = Duration::from_secs(8);
-/// A second message keeps this relay's link busy while the entry store copies the first.
+/// The window settles where an attempt takes this long.
+const TARGET_DURATION: Duration = Duration::from_secs(3);
+/// A second message keeps this relay's link busy while the entry store copies the first. At 1 Mbit/s the window
+/// stays here, because the largest message alone takes 6 s.
 const MIN_WINDOW_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
 /// With its copies, this is well within the stores' send queues.
 const MAX_WINDOW_BYTES: usize = 16 * MAX_PAYLOAD_BYTES;

@@ -28,8 +28,11 @@ pub fn order_stores(context: &mut Context, roster: &Roster, prefix: TagPrefix, a
     let mut stores: Vec<_> = roster.get_stores(prefix).ids().filter(|&id| peers.is_storing(id)).collect();
     stores.sort_by_cached_key(|&id| {
         let load_distance = (ROUND_TRIP_TOLERANCE + penalty) * u32::from(roster.is_coordinator(id));
-        let backlog_distance = peers.get_standing_delay(id)
-            + DISTANCE_PER_DELAYED_FRAME * context.flow.notices.count_announced(context.uptime, id) as u32;
+        let frame_count = match id == context.id && peers.are_links_slow() {
+            true => context.flow.get_mean_queue_length(),
+            false => context.flow.notices.count_announced(context.uptime, id),
+        };
+        let backlog_distance = peers.get_standing_delay(id) + DISTANCE_PER_DELAYED_FRAME * frame_count as u32;
         peers.get_round_trip(id) + load_distance + backlog_distance + ROUND_TRIP_TOLERANCE.mul_f32(context.rng.random())
     });
     stores.sort_by_key(|&id| context.is_demoted(id, Duty::EntryStore));

@@ -29,6 +29,8 @@ const MAX_OFFERS: usize = 1 << 16;
 const FETCH_ENTRIES: usize = 64;
 /// Smaller, because several stores' backlogs start their fetches together when the budget has recovered.
 const REPLAY_FETCH_ENTRIES: usize = 32;
+/// While links are slow a response ends after this size, so that its messages are passed on while the next one arrives.
+const SLOW_RESPONSE_BYTES: u32 = 32 << 10;
 /// Enough to pass over the fetches in flight at a group's other stores.
 const MAX_SCANNED_OFFERS: usize = 8 * FETCH_ENTRIES;
 
@@ -151,6 +153,8 @@ pub(super) struct Source {
     listings: BTreeMap<Epoch, Listing>,
     confirmation: Option<Confirmation>,
     request: Option<(u64, Request)>,
+    /// How many messages the next fetch claims. What its response cannot hold is left to the other stores.
+    max_fetch_entries: usize,
 }
 
 impl Source {
@@ -162,6 +166,7 @@ impl Source {
             listings: BTreeMap::new(),
             confirmation: None,
             request: None,
+            max_fetch_entries: FETCH_ENTRIES,
         }
     }
 
@@ -206,7 +211,8 @@ impl Source {
             fetches.claims.extend(offers.iter().map(|offer| (offer.entry.id, claim)));
         }
         self.request = Some((request_id, request));
-        let request = wire::StoreRequest { request_id, epoch: epoch.0, max_bytes: None, body: Some(body) };
+        let max_bytes = context.peers.are_links_slow().then_some(SLOW_RESPONSE_BYTES);
+        let request = wire::StoreRequest { request_id, epoch: epoch.0, max_bytes, body: Some(body) };
         send_to_store(context, self.store, store_message::Body::FanoutRequest(request));
     }
 
@@ -231,7 +237,7 @@ impl Source {
         fetches: &mut Fetches,
     ) -> Option<NextRequest> {
         let offers = iter::from_fn(|| self.offers.pop_front());
-        let (fetched, waiting) = select_offers(context, self.store, epochs, fetches, offers, FETCH_ENTRIES);
+        let (fetched, waiting) = select_offers(context, self.store, epochs, fetches, offers, self.max_fetch_entries);
         for offer in waiting.into_iter().rev() {
             self.offers.push_front(offer);
         }
@@ -281,7 +287,11 @@ impl Source {
         page: Option<wire::PrefixPage>,
     ) {
         match self.request.take_if(|(expected_id, _)| *expected_id == request_id) {
-            Some((_, Request::Fetch(offers))) => self.finish_fetch(epochs, fetches, offers),
+            Some((_, Request::Fetch(offers))) => {
+                // A hedge may have taken over some of the claims, and keeps them.
+                fetches.claims.retain(|_, claim| claim.request_id != request_id);
+                self.finish_fetch(epochs, offers);
+            }
             Some((_, Request::List(epoch))) => {
                 if let Some((listing, page)) = self.listings.remove(&epoch).zip(page) {
                     self.handle_page(epochs, epoch, listing, page);
@@ -291,10 +301,7 @@ impl Source {
         }
     }
 
-    fn finish_fetch(&mut self, epochs: &Epochs, fetches: &mut Fetches, offers: Vec<Offer>) {
-        for offer in &offers {
-            fetches.claims.remove(&offer.entry.id);
-        }
+    fn finish_fetch(&mut self, epochs: &Epochs, offers: Vec<Offer>) {
         if offers.first().is_some_and(|first| epochs.is_needed(first.epoch, &first.entry)) {
             // The store has failed to supply what it offered, so its listing no longer counts.
             if let Some(confirmation) = self.confirmation.take() {
@@ -302,6 +309,8 @@ impl Source {
             }
         } else {
             // The response may have ended at its size limit.
+            let received_count = offers.iter().position(|offer| epochs.is_needed(offer.epoch, &offer.entry));
+            self.max_fetch_entries = received_count.unwrap_or((2 * self.max_fetch_entries).min(FETCH_ENTRIES));
             for offer in offers.into_iter().rev() {
                 self.offers.push_front(offer);
             }

@@ -14,8 +14,12 @@ use super::window::{Sample, Window};
 const MIN_FRAGMENT_BYTES: usize = 1280;
 /// Fewer would leave the link idle while it waits for an acknowledgement.
 const FRAGMENTS_PER_WINDOW: usize = 8;
-/// Bounds what a link sends before it learns that it has become slow.
-const MAX_FLIGHT_BYTES: usize = 384 << 10;
+/// More bytes in whole frames can silence a link for longer than a pong may take, if the link has become slow.
+const MAX_UNANNOUNCED_BYTES: usize = 48 << 10;
+/// A link that was idle for [`RESTART_TIMEOUT`] may have become slow. It sends at most this much more than has been
+/// acknowledged since, which allows the push and the write of the largest message.
+const RESTART_BYTES: usize = 136 << 10;
+const RESTART_TIMEOUT: Duration = Duration::from_secs(3);
 /// Two monotonic clocks drift apart by less than this share of the time.
 const MAX_CLOCK_DRIFT: f64 = 0.001;
 
@@ -55,9 +59,12 @@ pub struct Link {
     flights: VecDeque<Flight>,
     flight_bytes: usize,
     last_sequence: u64,
+    /// Since the link was last idle for [`RESTART_TIMEOUT`].
+    acknowledged_bytes: usize,
+    last_acknowledgement_time: Duration,
     pub window: Window,
-    /// The least recent difference between an acknowledgement's arrival and its `uptime_ms`, and when the last one came.
-    min_clock_offset: Option<(f64, Duration)>,
+    /// The least recent difference between an acknowledgement's arrival and its `uptime_ms`, in seconds.
+    min_clock_offset: Option<f64>,
 }
 
 impl Link {
@@ -68,6 +75,10 @@ impl Link {
     /// Forgets everything but the window.
     pub fn clear(&mut self) {
         *self = Self { window: self.window, ..Self::default() };
+    }
+
+    pub fn get_queue_length(&self) -> usize {
+        self.queue.len()
     }
 
     pub fn get_queued_bytes(&self) -> usize {
@@ -85,6 +96,9 @@ impl Link {
     }
 
     pub fn push_frame(&mut self, frame: QueuedFrame) {
+        if self.is_idle() && frame.queue_time > self.last_acknowledgement_time + RESTART_TIMEOUT {
+            self.acknowledged_bytes = 0;
+        }
         self.queued_bytes += frame.byte_count;
         self.queue.push_back(frame);
     }
@@ -102,12 +116,16 @@ impl Link {
     /// use little of an idle link's window are acknowledged only if `is_sampled` says so.
     pub fn send_frames(&mut self, allowance: Allowance, is_sampled: impl FnOnce() -> bool, mut send: impl FnMut(Body)) {
         let window_bytes = self.window.get_bytes(allowance.common_window_bytes);
-        let max_bytes = (window_bytes / allowance.link_count).clamp(2 * MIN_FRAGMENT_BYTES, MAX_FLIGHT_BYTES);
+        let max_bytes = (window_bytes / allowance.link_count)
+            .clamp(2 * MIN_FRAGMENT_BYTES, RESTART_BYTES.saturating_add(self.acknowledged_bytes));
         let (fragment_bytes, mut whole_bytes) = ((max_bytes / FRAGMENTS_PER_WINDOW).max(MIN_FRAGMENT_BYTES), 0);
         while let Some(frame) = self.queue.front() {
             let is_overflowing = self.queued_bytes > allowance.max_queued_bytes;
             let fits = |byte_count| is_overflowing || self.flight_bytes + whole_bytes + byte_count <= max_bytes;
             if self.remainder.is_empty() && fits(frame.byte_count) {
+                if (whole_bytes..whole_bytes + frame.byte_count).contains(&MAX_UNANNOUNCED_BYTES) {
+                    send(Body::Fragment(wire::Fragment { is_first: true, ..Default::default() }));
+                }
                 whole_bytes += frame.byte_count;
                 self.pop_frame().into_iter().for_each(&mut send);
             } else if fits(fragment_bytes) {
@@ -155,8 +173,9 @@ impl Link {
     /// For how many seconds an acknowledgement that the peer sent at `peer_uptime_ms` has queued. This link's frames did not cause that.
     fn measure_return_delay(&mut self, uptime: Duration, peer_uptime_ms: u64) -> f64 {
         let offset = uptime.as_secs_f64() - peer_uptime_ms as f64 / 1000.0;
-        let aged = self.min_clock_offset.map(|(min, time)| min + (uptime - time).as_secs_f64() * MAX_CLOCK_DRIFT);
-        offset - self.min_clock_offset.insert((offset.min(aged.unwrap_or(offset)), uptime)).0
+        let elapsed = uptime - std::mem::replace(&mut self.last_acknowledgement_time, uptime);
+        let aged = self.min_clock_offset.map_or(offset, |min| min + elapsed.as_secs_f64() * MAX_CLOCK_DRIFT);
+        offset - *self.min_clock_offset.insert(offset.min(aged))
     }
 
     /// Takes the acknowledgement of everything up to its fragment. `round_trip` is that of the pings.
@@ -172,6 +191,7 @@ impl Link {
             self.flights.pop_front_if(|flight| flight.sequence <= sequence)
         {
             self.flight_bytes -= byte_count;
+            self.acknowledged_bytes = self.acknowledged_bytes.saturating_add(byte_count);
             let round_trip =
                 round_trip + Duration::from_secs_f64(return_delay_s.min((uptime - send_time).as_secs_f64()));
             let sample =

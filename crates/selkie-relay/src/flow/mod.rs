@@ -106,6 +106,11 @@ impl Flow {
         frames
     }
 
+    /// The mean number of queued frames on the links that have carried any.
+    pub fn get_mean_queue_length(&self) -> usize {
+        self.busy_ids.iter().map(|peer| self.links[peer].get_queue_length()).sum::<usize>() / self.links.len().max(1)
+    }
+
     fn count_queued_bytes(&self) -> usize {
         self.busy_ids.iter().map(|peer| self.links[peer].get_queued_bytes()).sum()
     }

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 /// Windows settle where an acknowledgement takes this much longer than the round trip. Other frames then wait as long.
 const TARGET_DELAY: Duration = Duration::from_millis(150);
+/// A lost packet can cause this delay. A longer one shows that even the part of the window in use was too much.
+const MAX_LOSS_DELAY: Duration = Duration::from_millis(700);
 /// At 1 Mbit/s this delays no pong beyond its timeout.
 pub const INITIAL_WINDOW_BYTES: usize = 24 << 10;
 const MIN_WINDOW_BYTES: usize = 12 << 10;
@@ -42,14 +44,19 @@ impl Window {
 
     pub fn record_sample(&mut self, common_bytes: &mut usize, sample: &Sample) {
         let ratio = (sample.round_trip + TARGET_DELAY).div_duration_f64(sample.round_trip + sample.delay);
-        let scale_window = |factor: f64| (sample.window_bytes as f64 * factor.min(MAX_GROWTH)) as usize;
         if sample.delay > TARGET_DELAY {
-            self.0 = Some(scale_window(ratio).max(MIN_WINDOW_BYTES).min(self.get_bytes(*common_bytes)));
+            let bytes = if sample.delay > MAX_LOSS_DELAY {
+                sample.used_bytes.min(sample.window_bytes)
+            } else {
+                sample.window_bytes
+            };
+            self.0 = Some(((bytes as f64 * ratio) as usize).max(MIN_WINDOW_BYTES).min(self.get_bytes(*common_bytes)));
             return;
         }
         let headroom = TARGET_DELAY.div_duration_f64(sample.delay).min(MAX_HEADROOM);
         let max_bytes = ((sample.used_bytes as f64 * headroom) as usize).min(MAX_WINDOW_BYTES);
         let (window_bytes, growth) = self.0.as_mut().map_or((common_bytes, MAX_GROWTH), |bytes| (bytes, ratio));
-        *window_bytes = scale_window(growth).min(max_bytes).max(*window_bytes);
+        *window_bytes =
+            ((sample.window_bytes as f64 * growth.min(MAX_GROWTH)) as usize).min(max_bytes).max(*window_bytes);
     }
 }

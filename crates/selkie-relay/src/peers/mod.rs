@@ -156,9 +156,21 @@ impl Peers {
         if self.are_links_slow() { SLOW_LINK_SLACK } else { Duration::ZERO }
     }
 
-    /// Notes that the link to `relay_id` is holding up a large frame, in either direction.
+    /// Notes that the link to `relay_id` is holding up a large frame, in either direction. A single slow pong on another
+    /// link is then more likely the same queue than a lost packet.
     pub fn record_delayed_frame(&mut self, relay_id: RelayId, uptime: Duration) {
         self.record_slow_link(relay_id, uptime + DELAYED_FRAME_MEMORY);
+        self.extend_pong_timeout(relay_id);
+        if !self.are_links_slow() {
+            let suspects = self.linked.iter().filter(|(_, peer)| peer.has_slow_pong());
+            for relay_id in Vec::from_iter(suspects.map(|(&relay_id, _)| relay_id)) {
+                self.record_slow_link(relay_id, uptime + SLOW_PONG_MEMORY);
+            }
+        }
+    }
+
+    /// Lets the next pongs of `relay_id` wait behind a transfer.
+    pub fn extend_pong_timeout(&mut self, relay_id: RelayId) {
         self.linked.update_peer(relay_id, Peer::extend_pong_timeout);
     }
 

@@ -201,6 +201,11 @@ impl Peer {
         self.min_round_trip.map(|(round_trip, _)| round_trip)
     }
 
+    /// Whether either of the last two pongs was slow.
+    pub fn has_slow_pong(&self) -> bool {
+        self.pong_delays.iter().any(|&delay| delay > SLOW_PONG_DELAY)
+    }
+
     /// The delay of a queue that two pings in a row have met, or zero. An open ping counts while other frames arrive.
     pub fn get_standing_delay(&self) -> Duration {
         let ping_age = self.ping.as_ref().map_or(Duration::ZERO, |ping| ping.waited - ping.silence);

@@ -10,6 +10,9 @@ impl Relay {
     pub(super) fn handle_fragment(&mut self, peer: RelayId, fragment: &wire::Fragment) -> Result<(), Rejection> {
         let (sequence, uptime_ms) = (fragment.sequence, self.context.uptime.as_millis() as u64);
         self.context.send(peer, Body::Acknowledgement(wire::Acknowledgement { sequence, uptime_ms }));
+        if fragment.is_first {
+            self.context.peers.extend_pong_timeout(peer);
+        }
         if let Some(body) = self.context.flow.handle_fragment(peer, fragment)? {
             self.handle_frame(peer, body);
         }
@@ -31,6 +34,9 @@ impl Relay {
     /// Sends what the links' windows allow, and reports what has to wait.
     pub(super) fn flush_large_frames(&mut self) {
         for (peer, body) in self.context.flow.take_frames(self.context.uptime) {
+            if matches!(body, Body::Fragment(wire::Fragment { is_first: true, .. })) {
+                self.context.peers.extend_pong_timeout(peer);
+            }
             self.context.send(peer, body);
         }
         if !self.context.flow.get_notice_time().is_some_and(|time| self.context.is_due(time)) {
