@@ -328,6 +328,8 @@ impl Relay {
                 }
             }
             Body::Pong(heartbeat) => {
+                self.detect_stall(peer);
+                let context = &mut self.context;
                 context.peers.handle_pong(peer, heartbeat, context.uptime);
                 if !context.is_clock_checked {
                     context.trigger_timer(Timer::Clock);

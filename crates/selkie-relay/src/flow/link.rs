@@ -20,6 +20,8 @@ const MAX_UNANNOUNCED_BYTES: usize = 48 << 10;
 /// acknowledged since, which allows the push and the write of the largest message.
 const RESTART_BYTES: usize = 136 << 10;
 const RESTART_TIMEOUT: Duration = Duration::from_secs(3);
+/// A peer that acknowledges nothing makes a link hold at most this many frames, and as many flights.
+const MAX_QUEUE_LENGTH: usize = 2048;
 /// Two monotonic clocks drift apart by less than this share of the time.
 const MAX_CLOCK_DRIFT: f64 = 0.001;
 
@@ -59,6 +61,8 @@ pub struct Link {
     flights: VecDeque<Flight>,
     flight_bytes: usize,
     last_sequence: u64,
+    /// The flights up to this one have waited for an outage.
+    last_stalled_sequence: u64,
     /// Since the link was last idle for [`RESTART_TIMEOUT`].
     acknowledged_bytes: usize,
     last_acknowledgement_time: Duration,
@@ -75,6 +79,10 @@ impl Link {
     /// Forgets everything but the window.
     pub fn clear(&mut self) {
         *self = Self { window: self.window, ..Self::default() };
+    }
+
+    pub fn record_stall(&mut self) {
+        self.last_stalled_sequence = self.last_sequence;
     }
 
     pub fn get_queue_length(&self) -> usize {
@@ -120,7 +128,7 @@ impl Link {
             .clamp(2 * MIN_FRAGMENT_BYTES, RESTART_BYTES.saturating_add(self.acknowledged_bytes));
         let (fragment_bytes, mut whole_bytes) = ((max_bytes / FRAGMENTS_PER_WINDOW).max(MIN_FRAGMENT_BYTES), 0);
         while let Some(frame) = self.queue.front() {
-            let is_overflowing = self.queued_bytes > allowance.max_queued_bytes;
+            let is_overflowing = self.queued_bytes > allowance.max_queued_bytes || self.queue.len() > MAX_QUEUE_LENGTH;
             let fits = |byte_count| is_overflowing || self.flight_bytes + whole_bytes + byte_count <= max_bytes;
             if self.remainder.is_empty() && fits(frame.byte_count) {
                 if (whole_bytes..whole_bytes + frame.byte_count).contains(&MAX_UNANNOUNCED_BYTES) {
@@ -158,6 +166,9 @@ impl Link {
     }
 
     fn start_flight(&mut self, allowance: Allowance, byte_count: usize) -> u64 {
+        if self.flights.len() == MAX_QUEUE_LENGTH {
+            self.flight_bytes -= self.flights.pop_front().map_or(0, |flight| flight.byte_count);
+        }
         self.last_sequence += 1;
         self.flight_bytes += byte_count;
         self.flights.push_back(Flight {
@@ -196,7 +207,9 @@ impl Link {
                 round_trip + Duration::from_secs_f64(return_delay_s.min((uptime - send_time).as_secs_f64()));
             let sample =
                 Sample { window_bytes, used_bytes, round_trip, delay: (uptime - send_time).saturating_sub(round_trip) };
-            self.window.record_sample(common_window_bytes, &sample);
+            if sequence > self.last_stalled_sequence {
+                self.window.record_sample(common_window_bytes, &sample);
+            }
         }
     }
 }

@@ -129,6 +129,11 @@ impl Flow {
         }
     }
 
+    /// Keeps the bytes now in flight from resizing the window: a pause or a partition says nothing about the link's rate.
+    pub fn record_stall(&mut self, peer: RelayId) {
+        self.links.entry(peer).and_modify(Link::record_stall);
+    }
+
     /// Spares the other links a burst of their own to learn what the slow link to `peer` has.
     pub fn limit_common_window(&mut self, peer: RelayId) {
         if let Some(link) = self.links.get(&peer) {

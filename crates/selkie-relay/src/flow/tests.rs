@@ -105,6 +105,19 @@ fn window_follows_a_link_that_becomes_slow_and_fast_again() {
 }
 
 #[test]
+fn stall_leaves_the_window_as_it_was() {
+    let mut path = Path::new(100);
+    path.transfer_frames(10, FRAME_BYTES);
+    let expected_duration = path.transfer_frames(1, FRAME_BYTES);
+    path.idle_time += Duration::from_secs(5);
+    assert!(path.queue_frame(0, FRAME_BYTES).is_none() && path.run_step());
+    path.sender.record_stall(PEER);
+    while path.run_step() {}
+    path.received.clear();
+    assert_eq!(path.transfer_frames(1, FRAME_BYTES), expected_duration);
+}
+
+#[test]
 fn small_frame_waits_only_behind_its_own_subject() {
     let mut path = Path::new(1);
     assert!(path.queue_frame(1, FRAME_BYTES).is_none() && path.queue_frame(1, 10).is_none());

@@ -20,8 +20,16 @@ impl Relay {
     }
 
     pub(super) fn handle_acknowledgement(&mut self, peer: RelayId, acknowledgement: wire::Acknowledgement) {
+        self.detect_stall(peer);
         if let Some(round_trip) = self.context.peers.get_min_round_trip(peer) {
             self.context.flow.handle_acknowledgement(self.context.uptime, peer, acknowledgement, round_trip);
+        }
+    }
+
+    /// Runs before each answer that can end an outage of `peer`.
+    pub(super) fn detect_stall(&mut self, peer: RelayId) {
+        if !self.context.peers.is_reachable(peer) {
+            self.context.flow.record_stall(peer);
         }
     }
 
