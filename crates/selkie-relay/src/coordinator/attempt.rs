@@ -112,7 +112,7 @@ impl Attempt {
     pub fn get_timeout(&self) -> Duration {
         let hedge_time = match &self.phase {
             Phase::Voting { voting, .. } => voting.hedge_time,
-            Phase::Writing { writing, .. } => writing.hedge_time,
+            Phase::Writing { writing, .. } => writing.get_timeout(),
             _ => None,
         };
         hedge_time.map_or(self.deadline, |time| time.min(self.deadline))
@@ -160,6 +160,7 @@ impl Attempt {
         if !writing.is_awaiting(store) {
             return;
         }
+        writing.release_attester_write(context);
         match result {
             wire::write_result::Body::Accepted(accepted) => {
                 // The phone checks the receipts, and repeats its request if they are invalid.

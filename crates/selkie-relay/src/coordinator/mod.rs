@@ -270,7 +270,8 @@ fn plan_attempt(
     let roster = chain.get_roster(envelope.epoch())?.clone();
     let rate_share = crate::store::check_room(context, &roster, &envelope)?;
     let stores = roster.get_stores(envelope.tag().prefix());
-    if stores.ids().filter(|&store| context.peers.is_backlogged(store)).count() > stores.size() - WRITE_QUORUM {
+    let backlogged_count = stores.ids().filter(|&store| context.peers.is_backlogged(store)).count();
+    if backlogged_count > stores.size() - WRITE_QUORUM && envelope.payload().len() < MIN_LARGE_BYTES {
         return Err(Rejection::new(RejectionCode::Overloaded, "the links to the stores have a backlog"));
     }
     Ok((Attempt::new(context, roster, envelope, priority, rate_share), proof))

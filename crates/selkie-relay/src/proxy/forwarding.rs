@@ -103,7 +103,9 @@ impl Proxy {
             check_reachable(context, RelayId(forward.relay_id))?;
             self.warn_of_liar(context, id, &forward)?;
         }
-        if kind == RequestKind::Publish && context.peers.is_backlogged(RelayId(forward.relay_id)) {
+        // Flow control holds back a large message, whose refusal would only cost another upload.
+        let is_small_message = kind == RequestKind::Publish && forward.sealed.len() < MIN_LARGE_BYTES;
+        if is_small_message && context.peers.is_backlogged(RelayId(forward.relay_id)) {
             return Err(Rejection::new(RejectionCode::Overloaded, "the link to the coordinator has a backlog"));
         }
         if let Some(member) = self.get_member_mut(id) {
