@@ -29,6 +29,8 @@ const MAX_SAMPLE_ROUND_TRIP: Duration = Duration::from_secs(1);
 pub(super) const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(300);
 /// A link is slow if two pongs in a row take this much longer than its shortest round trip. One can be a lost packet.
 const SLOW_PONG_DELAY: Duration = Duration::from_millis(200);
+/// A full queue drops packets, and two retransmission timeouts silence a slow link for about twice this long.
+const SLOW_LINK_QUEUE_DELAY: Duration = Duration::from_secs(2);
 /// The shortest round trip rises by 1 ms each second, so that a slower route stops counting as a queue.
 const ROUND_TRIP_AGING_DIVISOR: u32 = 1000;
 /// Relays that one peer's reports can have probed.
@@ -217,9 +219,9 @@ impl Peer {
         }
     }
 
-    /// Allows for the longest queue delay, which any burst can cause on a slow link.
+    /// Allows for the delay that any burst can cause on a slow link.
     pub fn extend_pong_timeout(&mut self) {
-        self.queue_delay = MAX_SAMPLE_ROUND_TRIP;
+        self.queue_delay = SLOW_LINK_QUEUE_DELAY;
     }
 
     /// Whether its pong is overdue although its other frames still arrive.
