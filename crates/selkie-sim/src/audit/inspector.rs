@@ -144,14 +144,21 @@ impl Inspection<'_> {
         search.add_findings(finding.map(|finding| format!("relay {}: {finding}", self.relay)));
     }
 
+    /// A value belongs to the record of the nearest message before or after it. It counts only once for a member, whose
+    /// messages can be adjacent in an index.
     fn inspect_file(&mut self, name: &str, contents: &[u8]) {
         let hits = self.inspect_data(Evidence::File, name, contents);
-        for (offset, hit) in &hits {
-            let Hit::Message(slot) = hit else { continue };
-            let start = hits.partition_point(|(other, _)| other + NEIGHBORHOOD_BYTES < *offset);
-            let end = hits.partition_point(|(other, _)| *other <= offset + NEIGHBORHOOD_BYTES);
-            for mention in list_mentions(&hits[start..end]) {
-                self.get_trace(*slot).mentions.insert(mention);
+        let get_message =
+            |&(offset, hit): &(usize, Hit)| if let Hit::Message(slot) = hit { Some((offset, slot)) } else { None };
+        let messages: Vec<_> = hits.iter().filter_map(get_message).collect();
+        for (offset, hit) in hits {
+            let Hit::Mention(mention) = hit else { continue };
+            let (before, after) = messages.split_at(messages.partition_point(|&(other, _)| other < offset));
+            let mut neighbors = Vec::from_iter(before.last().into_iter().chain(after.first()));
+            neighbors.retain(|(other, _)| other.abs_diff(offset) <= NEIGHBORHOOD_BYTES);
+            neighbors.dedup_by_key(|(_, slot)| slot.member);
+            for &(_, slot) in neighbors {
+                self.get_trace(slot).mentions.insert(mention);
             }
         }
     }

@@ -71,41 +71,49 @@ impl Feature {
     }
 }
 
-const FEATURES: [Feature; 12] =
-    [
-        Feature::new("root", Unit::Member, |message| {
+const FEATURES: [Feature; 13] = [
+    Feature::new(
+        "root",
+        Unit::Member,
+        |message| {
             if message.is_returning { Vec::new() } else { message.list_values(ROOT_FIELD) }
-        }),
-        Feature::new("tag", Unit::Message, |message| message.list_values(TAG_FIELD)),
-        Feature::new("stores", Unit::Tag, list_stores),
-        Feature::new("entry_store", Unit::Tag, |message| list_mentioned(message, Mention::EntryStore)),
-        Feature::new("attesters", Unit::Tag, |message| list_mentioned(message, Mention::Attester)),
-        Feature::new("signers", Unit::Message, list_signers),
-        // This matcher is told the member's proxies, which is more than it could infer from any number of nullifiers.
-        // One that is a store could not carry the message under any nullifier. A coordinator sends no frame to itself, so
-        // the captures list it neither as a store nor as a signer.
-        Feature {
-            extract_known: list_proxies,
-            extract_ignored: list_stores,
-            extract_excluded: |message| vec![message.arrival.coordinator.into()],
-            ..Feature::new("proxy_avoidance", Unit::Message, list_signers)
         },
-        Feature::new("coordinator", Unit::Message, |message| vec![message.arrival.coordinator.into()]),
-        Feature::new("slot", Unit::Message, |message| vec![message.slot.message_id.into()]),
-        Feature::new("first_slot", Unit::Member, |message| vec![message.slot.message_id.into()]),
-        Feature::new("named_relays", Unit::Message, |message| list_mentioned(message, Mention::Relay)),
-        // Messages that arrive together but claim different epochs show their senders' clocks.
-        Feature {
-            get_epoch: |message| {
-                message.slot.epoch.saturating_add_signed(message.arrival.epoch_offset_ms.div_euclid(EPOCH_MS))
-            },
-            ..Feature::new("clock", Unit::Message, |message| match message.arrival.epoch_offset_ms {
-                offset_ms if offset_ms < -CLOCK_TOLERANCE_MS => vec![0],
-                offset_ms if offset_ms > EPOCH_MS + CLOCK_TOLERANCE_MS => vec![1],
-                _ => Vec::new(),
-            })
+    ),
+    Feature::new("tag", Unit::Message, |message| message.list_values(TAG_FIELD)),
+    Feature::new("stores", Unit::Tag, list_stores),
+    Feature::new("entry_store", Unit::Tag, |message| list_mentioned(message, Mention::EntryStore)),
+    Feature::new("attesters", Unit::Tag, |message| list_mentioned(message, Mention::Attester)),
+    Feature::new("signers", Unit::Message, list_signers),
+    // This matcher is told the member's proxies, which is more than it could infer from any number of nullifiers.
+    // One that is a store could not carry the message under any nullifier. A coordinator sends no frame to itself, so
+    // the captures list it neither as a store nor as a signer.
+    Feature {
+        extract_known: list_proxies,
+        extract_ignored: list_stores,
+        extract_excluded: list_coordinator,
+        ..Feature::new("proxy_avoidance", Unit::Message, list_signers)
+    },
+    Feature { extract_known: list_proxies, ..Feature::new("coordinator_avoidance", Unit::Message, list_coordinator) },
+    Feature::new("coordinator", Unit::Message, list_coordinator),
+    Feature::new("slot", Unit::Message, |message| vec![message.slot.message_id.into()]),
+    Feature::new("first_slot", Unit::Member, |message| vec![message.slot.message_id.into()]),
+    Feature::new("named_relays", Unit::Message, |message| list_mentioned(message, Mention::Relay)),
+    // Messages that arrive together but claim different epochs show their senders' clocks.
+    Feature {
+        get_epoch: |message| {
+            message.slot.epoch.saturating_add_signed(message.arrival.epoch_offset_ms.div_euclid(EPOCH_MS))
         },
-    ];
+        ..Feature::new("clock", Unit::Message, |message| match message.arrival.epoch_offset_ms {
+            offset_ms if offset_ms < -CLOCK_TOLERANCE_MS => vec![0],
+            offset_ms if offset_ms > EPOCH_MS + CLOCK_TOLERANCE_MS => vec![1],
+            _ => Vec::new(),
+        })
+    },
+];
+
+fn list_coordinator(message: &Observation) -> Vec<u64> {
+    vec![message.arrival.coordinator.into()]
+}
 
 fn list_stores(message: &Observation) -> Vec<u64> {
     message.trace.stores.iter().map(|relay| u64::from(*relay)).collect()

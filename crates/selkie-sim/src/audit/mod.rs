@@ -22,15 +22,16 @@
 //!   signal or message id.
 //! - `private_disks` and `private_frames`: a file, frame or request holds a secret, routing key or address, or a
 //!   commitment as well as a message or tag. Or a fanout or witness request has tags of two epochs.
-//! - `no_sender_beside`: a member's leaf index or address is beside most of its messages: in a frame, within 512 bytes
-//!   in a file, or in the coordinator's log within 250 ms. Addresses are tested only on loopback.
+//! - `no_sender_beside`: a member's leaf index or address is beside most of its messages, and not beside as many of the
+//!   others of that time and size: in a frame, in a file as the nearest message on one side within 512 bytes, or in the
+//!   coordinator's log within 250 ms. Addresses are tested only on loopback.
 //! - `no_shared_value`: any field of one member's messages, read by reflection, has eight bytes in common in two
 //!   epochs.
 //! - `no_personal_root`: a member keeps a root into another epoch, and no other member uses it then.
 //! - `unmatchable`: one feature matches messages across epochs better than size class and time do.
 //!
-//! The features are the root, tag, stores, entry store, attesters, signers, the signers' overlap with the member's
-//! proxies, coordinator, `message_id`, the first `message_id`, relay ids beside the message, and the clock offset. A
+//! The features are the root, tag, stores, entry store, attesters, signers, the signers' and the coordinator's overlap
+//! with the member's proxies, coordinator, `message_id`, the first `message_id`, relay ids beside the message, and the clock offset. A
 //! feature fails if chance gives its result with a probability below 10⁻¹⁰, such as 607 right of 1,000. A weaker bias
 //! passes. Partitions and the 75 s after them are left out, and so are a phone's roots for 75 s after it returns.
 //!
@@ -44,6 +45,7 @@ mod proxy_links;
 mod residual;
 mod sample;
 mod scanner;
+mod sender_mentions;
 mod significance;
 mod subjects;
 mod tap;

@@ -1,15 +1,14 @@
 //! Judges the merged samples of a run.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use super::fields::ROOT_FIELD;
 use super::matching::{MatchingResult, Observation, match_messages};
-use super::sample::{Evidence, Mention, Sample, Search};
-use super::scanner::Hit;
-use super::significance::{FALSE_ALARM_RATE, bound_tail};
+use super::sample::{Evidence, Sample, Search};
+use super::sender_mentions::find_sender_mentions;
 use super::{ProxyLinks, ResidualLeaks};
 use crate::history::{Event, History, MemberIndex, TimeMs};
 use crate::workload::FaultAction;
@@ -110,30 +109,6 @@ fn list_observations<'a>(sample: &'a Sample, history: &History) -> Vec<Observati
     let mut observations: Vec<_> = observations.collect();
     observations.sort_by_key(|observation| observation.arrival);
     observations
-}
-
-/// Finds an address or leaf index that is beside most of its owner's messages, and significantly fewer of the others'.
-fn find_sender_mentions(sample: &Sample) -> Search {
-    let (mut message_counts, mut mention_counts) = (HashMap::new(), BTreeMap::new());
-    for (slot, trace) in &sample.traces {
-        *message_counts.entry(slot.member).or_insert(0) += 1;
-        for mention in &trace.mentions {
-            let (Mention::Address(owner) | Mention::LeafIndex(owner)) = *mention else { continue };
-            mention_counts.entry((*mention, owner)).or_insert([0, 0])[usize::from(owner != slot.member)] += 1;
-        }
-    }
-    let mut search = Search { judged_count: sample.traces.len() as u64, findings: Vec::new() };
-    for ((mention, owner), [own_count, other_count]) in mention_counts {
-        let message_count = message_counts.get(&owner).copied().unwrap_or(0);
-        let base_rate = (other_count + 1) as f64 / (search.judged_count - message_count + 2) as f64;
-        if own_count as f64 > base_rate.max(0.5) * message_count as f64
-            && bound_tail(own_count, message_count, base_rate) < FALSE_ALARM_RATE
-        {
-            let value = Hit::Mention(mention).describe();
-            search.add_findings([format!("{value} is beside {own_count} of its {message_count} messages")]);
-        }
-    }
-    search
 }
 
 /// Finds a value, other than a root, in one member's messages of two epochs. The cases are the messages that have an

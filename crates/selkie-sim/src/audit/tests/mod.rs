@@ -36,6 +36,12 @@ fn plant_leak(plant: impl Fn(&mut PlannedSend)) -> Model {
     Model::generate(0, plant)
 }
 
+/// Returns the `offset_ms` that puts all of a member's messages within 6 ms, for member 5 at 30 s after the start.
+fn get_burst_offset(send: &PlannedSend) -> i64 {
+    SUBJECTS.start_time.0 as i64 + 27_998 + i64::from(send.member) * 400 + i64::from(send.sequence)
+        - send.epoch.start_time().0 as i64
+}
+
 #[test]
 fn clean_networks_pass_every_check_at_chance_level() {
     let mut totals = BTreeMap::<_, (u64, u64)>::new();
@@ -126,6 +132,64 @@ fn stored_proxy_address_and_leaf_index_are_found() {
     assert_violations(&model, &["no_sender_beside: the address"]);
     let model = plant_leak(|send| send.stored_suffix = get_member(send).leaf_index.to_le_bytes().into());
     assert_violations(&model, &["no_sender_beside: the leaf index"]);
+}
+
+#[test]
+fn logged_leaf_index_is_found_for_one_member_and_for_members_that_each_send_one_burst() {
+    let log_leaf =
+        |send: &PlannedSend| format!("DEBUG publish n={}\n", SUBJECTS.members[send.member as usize].leaf_index);
+    let model = plant_leak(|send| send.log_line = (send.member == 5).then(|| log_leaf(send)));
+    assert_violations(&model, &["no_sender_beside: the leaf index of member 5 "]);
+    let model = plant_leak(|send| (send.log_line, send.offset_ms) = (Some(log_leaf(send)), get_burst_offset(send)));
+    assert_violations(&model, &["no_sender_beside: the leaf index"]);
+}
+
+#[test]
+fn counter_that_passes_a_leaf_index_during_its_owners_burst_is_not_a_finding() {
+    let mut model = plant_leak(|send| {
+        if send.member == 5 {
+            send.offset_ms = get_burst_offset(send);
+        }
+    });
+    let line = format!("DEBUG checkpoint height={}\n", SUBJECTS.members[5].leaf_index);
+    for relay in 0..model.relays.len() {
+        model.record_content(relay, SUBJECTS.start_time.0 + 30_000, Content::LogLine(line.clone().into()));
+    }
+    assert_eq!(list_violations(model.build_history()), [""; 0]);
+}
+
+#[test]
+fn offset_that_equals_a_leaf_index_among_its_owners_index_entries_is_not_a_finding() {
+    let mut model = plant_leak(|_| ());
+    let entries = SUBJECTS.nullifiers.iter().filter(|(_, (_, slot))| slot.member == 5);
+    let mut index: Vec<u8> = entries.flat_map(|(prefix, _)| *prefix).collect();
+    index.splice(320..320, SUBJECTS.members[5].leaf_index.to_le_bytes());
+    model.relays[0].files.push(("index-0.seg".into(), index));
+    assert_eq!(list_violations(model.build_history()), [""; 0]);
+}
+
+#[test]
+fn length_that_equals_the_leaf_index_of_the_only_sender_of_its_size_is_not_a_finding() {
+    let model = plant_leak(|send| {
+        if send.member == 1 {
+            (send.payload_bytes, send.stored_suffix) = (1_000, 1_000u32.to_le_bytes().into());
+        }
+    });
+    assert_eq!(list_violations(model.build_history()), [""; 0]);
+}
+
+#[test]
+fn coordinator_that_avoids_the_senders_proxies_is_found() {
+    for avoids_proxy in [false, true] {
+        let model = plant_leak(|send| {
+            (send.proxy, send.first_validator) = (Some(send.member % 4), send.first_validator % 4);
+            send.first_validator += u32::from(avoids_proxy && send.proxy == Some(send.first_validator));
+            send.is_coordinator_captured = false;
+        });
+        let violations = list_violations(model.build_history());
+        let is_found = violations.iter().any(|detail| detail.starts_with("unmatchable: coordinator_avoidance"));
+        assert_eq!(is_found, avoids_proxy, "{violations:?}");
+    }
 }
 
 #[test]
