@@ -20,6 +20,7 @@ mod proxy;
 mod relay;
 mod role;
 mod runtime;
+mod second_hop;
 mod store;
 mod stream;
 mod task;

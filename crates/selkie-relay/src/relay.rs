@@ -20,6 +20,7 @@ use crate::fanout::Fanout;
 use crate::flow::Subject;
 use crate::proxy::Proxy;
 use crate::role::Role;
+use crate::second_hop::SecondHop;
 use crate::store::Store;
 use crate::stream::{SealedRequest, StreamKey};
 use crate::task::RoleCompletion;
@@ -55,6 +56,7 @@ pub struct Relay {
     validator: Validator,
     store: Store,
     fanout: Fanout,
+    second_hop: SecondHop,
 }
 
 /// What the roles' timeouts depend on, besides their own state.
@@ -86,6 +88,7 @@ impl Relay {
             validator: Validator::load(&mut context, storage, setup.verifier_threads)?,
             store: Store::load(&mut context, storage)?,
             fanout: Fanout::new(),
+            second_hop: SecondHop::default(),
             chain,
             context,
         })
@@ -234,8 +237,14 @@ impl Relay {
     }
 
     fn for_each_role(&mut self, mut visit: impl FnMut(&mut dyn Role, &mut Context, &Chain)) {
-        let roles: [&mut dyn Role; 5] =
-            [&mut self.proxy, &mut self.coordinator, &mut self.validator, &mut self.store, &mut self.fanout];
+        let roles: [&mut dyn Role; 6] = [
+            &mut self.proxy,
+            &mut self.coordinator,
+            &mut self.validator,
+            &mut self.store,
+            &mut self.fanout,
+            &mut self.second_hop,
+        ];
         for role in roles {
             visit(role, &mut self.context, &self.chain);
         }
@@ -279,12 +288,13 @@ impl Relay {
         if context.take_timer(Timer::Chain) {
             chain.handle_timeout(context);
         }
-        let roles: [(Timer, &mut dyn Role); 5] = [
+        let roles: [(Timer, &mut dyn Role); 6] = [
             (Timer::Proxy, &mut self.proxy),
             (Timer::Coordinator, &mut self.coordinator),
             (Timer::Validator, &mut self.validator),
             (Timer::Store, &mut self.store),
             (Timer::Fanout, &mut self.fanout),
+            (Timer::SecondHop, &mut self.second_hop),
         ];
         for (timer, role) in roles {
             if context.take_timer(timer) {
@@ -345,7 +355,11 @@ impl Relay {
                     role.handle_cancel(context, StreamKey { proxy: peer, stream_id })
                 });
             }
-            Body::StreamReply(reply) => self.proxy.handle_stream_reply(context, peer, reply),
+            Body::StreamReply(reply) => {
+                if let Some(reply) = self.second_hop.handle_reply(context, peer, reply) {
+                    self.proxy.handle_stream_reply(context, peer, reply);
+                }
+            }
             Body::Validation(message) => log_refused_frame(self.handle_validation(peer, message)),
             Body::Write(write) => log_refused_frame(self.store.handle_write(context, chain, peer, write)),
             Body::WriteResult(result) => log_refused_frame(self.coordinator.handle_write_result(context, peer, result)),
@@ -381,6 +395,9 @@ impl Relay {
     fn handle_request(&mut self, proxy: RelayId, open: wire::StreamOpen) {
         let (context, chain) = (&mut self.context, &mut self.chain);
         let Some(request) = SealedRequest::from_wire(context, proxy, &open) else { return };
+        if let Some(store) = open.next_relay_id {
+            return self.second_hop.handle_request(context, request, RelayId(store));
+        }
         let priority = Priority::from(&open);
         match request.kind {
             RequestKind::Publish => self.coordinator.handle_request(context, request, priority),

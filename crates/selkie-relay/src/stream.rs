@@ -26,7 +26,7 @@ impl StreamKey {
         Body::StreamReply(wire::StreamReply { stream_id: self.stream_id, body: Some(body), is_from_registry })
     }
 
-    fn send(self, context: &mut Context, body: stream_reply::Body) {
+    pub fn send(self, context: &mut Context, body: stream_reply::Body) {
         context.send_payload(self.proxy, Subject::Stream(self.stream_id), self.wrap_reply(body, false));
     }
 
@@ -36,7 +36,7 @@ impl StreamKey {
     }
 
     /// Ends the stream with a refusal that the proxy can read.
-    fn refuse_openly(self, context: &mut Context, rejection: Rejection) {
+    pub fn refuse_openly(self, context: &mut Context, rejection: Rejection) {
         context.counters.count_rejection(rejection.code);
         self.send(context, stream_reply::Body::Refusal(rejection.into()));
     }

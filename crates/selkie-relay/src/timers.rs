@@ -22,6 +22,7 @@ pub(crate) enum Timer {
     Validator,
     Store,
     Fanout,
+    SecondHop,
     Flush,
 }
 

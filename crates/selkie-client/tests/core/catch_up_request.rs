@@ -115,3 +115,14 @@ fn only_a_request_reads_the_open_epoch_and_later_messages_still_arrive() {
     let query_count = queries.filter(|query| query.epoch == world.time.epoch().0).count();
     assert_eq!((query_count, world.take_texts()), (4, vec!["later".into(), "missed".into()]));
 }
+
+#[test]
+fn store_of_an_open_epoch_sees_neither_the_proxy_nor_its_region() {
+    let mut world = World::connect(30, 1);
+    (0..10).for_each(|_| wait_until_caught_up(&mut world, SECOND));
+    let get_region = |relay_id| &world.relays.test.network.genesis.get_relay(relay_id).unwrap().region;
+    assert!(world.relays.reads.len() >= 40);
+    for read in &world.relays.reads {
+        assert!(read.proxy != world.get_first_proxy() && get_region(read.proxy) == get_region(read.target));
+    }
+}

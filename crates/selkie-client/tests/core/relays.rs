@@ -38,6 +38,7 @@ pub enum Verdict {
 /// A request, with the two relays that saw parts of it.
 pub struct Seen<T> {
     pub time: Timestamp,
+    /// The relay from which the target got the request.
     pub proxy: RelayId,
     pub target: RelayId,
     pub content: T,
@@ -91,6 +92,8 @@ pub struct Relays {
     /// The value of `dead` that the backend knows.
     killed: BTreeSet<RelayId>,
     streams: BTreeMap<u64, Stream>,
+    /// Of the streams from a proxy to a second hop, which pass unopened.
+    hop_stream_ids: BTreeSet<u64>,
     rng: StdRng,
 }
 
@@ -127,6 +130,7 @@ impl Relays {
             backend,
             killed,
             streams,
+            hop_stream_ids: BTreeSet::new(),
             rng: StdRng::seed_from_u64(0),
         }
     }
@@ -229,6 +233,13 @@ impl Relays {
         let is_passed = match &mut frame.body {
             Body::StreamOpen(_) if self.paused.contains(&frame.sender) || self.paused.contains(&frame.receiver) => {
                 false
+            }
+            Body::StreamOpen(open) if open.next_relay_id.is_some() => self.hop_stream_ids.insert(open.stream_id),
+            Body::StreamReply(wire::StreamReply { stream_id, .. })
+            | Body::StreamCancel(wire::StreamCancel { stream_id })
+                if self.hop_stream_ids.contains(stream_id) =>
+            {
+                true
             }
             Body::StreamOpen(open) => {
                 self.filter_request(

@@ -293,6 +293,7 @@ impl Proxy {
             is_from_member,
             is_low_priority,
             is_retry,
+            next_relay_id: forward.next_relay_id.filter(|_| kind == RequestKind::Read),
         };
         context.send_payload(target, Subject::Stream(stream_id), peer_frame::Body::StreamOpen(open));
     }
@@ -344,7 +345,7 @@ impl Proxy {
     }
 }
 
-fn cancel_stream(context: &mut Context, target: RelayId, stream_id: u64) {
+pub(crate) fn cancel_stream(context: &mut Context, target: RelayId, stream_id: u64) {
     context.flow.cancel_frames(target, Subject::Stream(stream_id));
     context.send(target, peer_frame::Body::StreamCancel(wire::StreamCancel { stream_id }));
 }

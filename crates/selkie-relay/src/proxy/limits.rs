@@ -55,7 +55,7 @@ pub(super) const MAX_DEFERRED_BYTES: usize = 8 * KIB;
 pub(super) const MAX_WATCHED_RELAYS: usize = 128;
 
 /// A reply counts as at least this size, which bounds the number of replies.
-pub(super) const MIN_COUNTED_REPLY_BYTES: usize = 256;
+pub(crate) const MIN_COUNTED_REPLY_BYTES: usize = 256;
 
 const FRAME_RATE: Rate = Rate { per_second: 200.0, burst: 4000.0 };
 const ADMISSION_RATE: Rate = Rate { per_second: 0.2, burst: 30.0 };
@@ -63,20 +63,20 @@ const ADMISSION_RATE: Rate = Rate { per_second: 0.2, burst: 30.0 };
 const BYTE_RATE: Rate = Rate { per_second: MIB as f64, burst: 128.0 * MIB as f64 };
 
 /// The limits for one kind of forwarded request.
-pub(super) struct RequestLimits {
+pub(crate) struct RequestLimits {
     /// Open at once on a member's connection, held ones included.
     pub(super) max_open: usize,
     /// From the moment that the request is forwarded.
-    pub(super) timeout: Duration,
+    pub(crate) timeout: Duration,
     pub(super) needs_admission: bool,
     /// Of all the replies together.
-    pub(super) max_reply_bytes: usize,
+    pub(crate) max_reply_bytes: usize,
     rate: Rate,
 }
 
 pub(super) const KIND_COUNT: usize = RequestKind::Registry as usize + 1;
 
-pub(super) fn get_request_limits(kind: RequestKind) -> RequestLimits {
+pub(crate) fn get_request_limits(kind: RequestKind) -> RequestLimits {
     let (max_open, timeout_s, per_second, burst, needs_admission) = match kind {
         RequestKind::Publish => (64, 30, 4.0, 200.0, true),
         RequestKind::Subscribe => (64, 600, 1.0, 128.0, true),

@@ -22,8 +22,10 @@ use selkie_rln::Nullifier;
 
 use self::admission::{Member, PendingAdmission};
 use self::connection::Connection;
+pub(crate) use self::forwarding::cancel_stream;
 use self::forwarding::{HeldRequests, Stream};
 use self::limits::{MAX_UNAUTHENTICATED_FRAMES, create_quota_rejection};
+pub(crate) use self::limits::{MIN_COUNTED_REPLY_BYTES, get_request_limits};
 use self::statistics::EpochTotals;
 use self::watch::Alerts;
 use crate::RelaySetup;

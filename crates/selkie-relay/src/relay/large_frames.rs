@@ -71,7 +71,10 @@ impl Relay {
         self.context.flow.limit_common_window(peer);
         for &subject in subjects {
             match subject {
-                Subject::Stream(stream_id) => self.proxy.handle_delay(&mut self.context, peer, stream_id),
+                Subject::Stream(stream_id) => {
+                    self.proxy.handle_delay(&mut self.context, peer, stream_id);
+                    self.second_hop.handle_delay(&mut self.context, peer, stream_id);
+                }
                 Subject::Write(message_id) => self.coordinator.handle_delay(&mut self.context, peer, message_id),
                 Subject::Response(_) | Subject::Push(_) => {}
             }

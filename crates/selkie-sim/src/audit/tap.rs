@@ -167,7 +167,7 @@ impl Tap {
         }
         let Some(peer_frame::Body::StreamOpen(request)) = &frame.body else { return };
         let mut state = self.lock_state();
-        if state.draw_sample(Source::Request(request.kind())) {
+        if request.next_relay_id.is_none() && state.draw_sample(Source::Request(request.kind())) {
             let content = Content::Request { proxy_id: sender.0, request: request.encode_to_vec() };
             state.append_content(Category::Sampled, content);
         }

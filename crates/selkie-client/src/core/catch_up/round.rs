@@ -30,7 +30,7 @@ use crate::core::proxies::{Proxies, Proxy, Reply, Route, Schedule};
 use crate::core::subscriber::Subscriber;
 use crate::error::reject_unexpected_reply;
 use crate::store::{Channel, ChannelId};
-use crate::view::verify_message;
+use crate::view::{draw_relay, verify_message};
 
 /// Holes per round: over a day of 50 channels. Further rounds take the older ones.
 const MAX_ROUND_HOLES: usize = 131_072;
@@ -58,6 +58,8 @@ pub struct Round {
     pub remainder_end: Option<Epoch>,
     /// Whether it serves a catch-up request of the application.
     pub is_requested: bool,
+    /// These could match a read that they pass on with one that they serve.
+    open_epoch_stores: BTreeSet<RelayId>,
     wave_count: u32,
     /// When the wave stops waiting for its open reads.
     wave_deadline: Timestamp,
@@ -210,6 +212,7 @@ impl Round {
             holes,
             remainder_end: None,
             is_requested: false,
+            open_epoch_stores: BTreeSet::new(),
             wave_count: 0,
             wave_deadline: now,
             queued: VecDeque::new(),
@@ -312,9 +315,12 @@ impl Round {
     fn plan_wave(&mut self, context: &mut Context, proxies: &Proxies, view: &NetworkView) {
         self.wave_count += 1;
         let (current_epoch, mut ranks) = (context.get_network_time().epoch(), BTreeMap::new());
-        let mut entries = BTreeMap::<RelayId, (&Arc<RelayInfo>, Vec<Entry>)>::new();
+        let unsealed_epoch = context.get_network_time().first_unsealed_epoch();
+        let mut entries = BTreeMap::<(RelayId, bool), (&Arc<RelayInfo>, Vec<Entry>)>::new();
         for (hole_index, hole) in self.holes.iter_mut().enumerate().filter(|(_, hole)| !hole.is_closed) {
             let custodians = view.directory.get_custodians(hole.epoch, hole.prefix, current_epoch);
+            self.open_epoch_stores
+                .extend(custodians.iter().filter(|_| hole.epoch >= unsealed_epoch).map(|store| store.id));
             let reachable_count = custodians.iter().filter(|store| view.is_reachable(store.id)).count();
             let roster = view.directory.get_roster(hole.epoch);
             let quorum = roster.map_or(0, |roster| roster.get_stores(hole.prefix).completeness_quorum());
@@ -353,7 +359,8 @@ impl Round {
             for (_, index) in candidates.into_iter().take(store_count) {
                 hole.asked_mask |= 1 << index;
                 let entry = Entry { epoch: Reverse(hole.epoch), prefix: hole.prefix, hole_index: Some(hole_index) };
-                entries.entry(custodians[index].id).or_insert((custodians[index], Vec::new())).1.push(entry);
+                let key = (custodians[index].id, hole.epoch >= unsealed_epoch);
+                entries.entry(key).or_insert((custodians[index], Vec::new())).1.push(entry);
             }
         }
         for (store, entries) in entries.into_values() {
@@ -364,6 +371,7 @@ impl Round {
     fn send_batch(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &Mailbox, mut batch: Batch) {
         let rank = |proxy: &Proxy| (proxy.is_admitted() && proxy.relay.id != batch.store.id).then_some(());
         let Some(proxy) = proxies.choose_proxy(context.now, rank) else { return };
+        let Some(schedule) = self.draw_schedule(context, proxies, proxy.relay.id, &batch) else { return };
         let queries = batch.entries.chunk_by(|left, right| left.epoch == right.epoch).map(|entries| wire::EpochQuery {
             epoch: entries[0].epoch.0.0,
             prefixes: TagPrefix::encode_list(entries.iter().map(|entry| entry.prefix)),
@@ -382,8 +390,31 @@ impl Round {
         }
         self.wave_deadline = self.wave_deadline.max(batch.progress_time + proxy.round_trip.get_mean() + WAVE_MARGIN);
         context.wake_at(batch.progress_time + READ_TIMEOUT);
-        self.open
-            .insert(proxies.send_request(context, &route, RequestKind::Read, &request, Schedule::Immediate), batch);
+        self.open.insert(proxies.send_request(context, &route, RequestKind::Read, &request, schedule), batch);
+    }
+
+    /// Gives a read of an unsealed epoch a second hop, because the phone may yet send under its tags. A hop in the store's
+    /// region is no detour, and says nothing about the phone's.
+    fn draw_schedule(
+        &self,
+        context: &mut Context,
+        proxies: &Proxies,
+        proxy_id: RelayId,
+        batch: &Batch,
+    ) -> Option<Schedule> {
+        let (now, network_time, store) = (context.now, context.get_network_time(), &batch.store);
+        if batch.entries.iter().all(|entry| entry.epoch.0 < network_time.first_unsealed_epoch()) {
+            return Some(Schedule::Immediate);
+        }
+        let second_hop = draw_relay(proxies.directory(), network_time.epoch(), &mut context.rng, |relay| {
+            let rank = (
+                proxies.is_avoided(now, relay.id),
+                self.open_epoch_stores.contains(&relay.id),
+                relay.region != store.region,
+            );
+            (relay.id != proxy_id && relay.id != store.id).then_some(rank)
+        })?;
+        Some(Schedule::Via(second_hop.id))
     }
 
     /// Returns the ids that the next request of `batch` names, or `None` if they are too many and it needs a [`Preview`].

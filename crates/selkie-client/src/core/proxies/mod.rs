@@ -101,6 +101,8 @@ pub struct Route {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Schedule {
     Immediate,
+    /// At once, and through this second hop, which hides the proxy from the target.
+    Via(RelayId),
     /// A busy target serves new messages first, but keeps a share for these.
     Retry,
     /// A busy target refuses these.
@@ -233,8 +235,10 @@ impl Proxies {
         let sealed = seal_request(&route.target.sealing_key, kind, plaintext, &mut context.rng);
         match (sealed, self.find_proxy_mut(route.connection_id)) {
             (Ok((sealed, opener)), Some(proxy)) => {
+                let second_hop = if let Schedule::Via(relay_id) = schedule { Some(relay_id) } else { None };
                 let forward = wire::Forward {
-                    relay_id: target.0,
+                    relay_id: second_hop.unwrap_or(target).0,
+                    next_relay_id: second_hop.map(|_| target.0),
                     kind: kind.into(),
                     sealed,
                     release_time_ms: if let Schedule::Held(release_time) = schedule { release_time.0 } else { 0 },
