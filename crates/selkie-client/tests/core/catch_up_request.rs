@@ -53,7 +53,7 @@ fn open_epoch_is_read_without_a_replay_and_with_three_stores_that_lack_the_messa
 #[test]
 fn silent_store_delays_the_request_by_one_wave() {
     for store_index in 0..7 {
-        let mut world = World::connect_to_stand_in(30, 1);
+        let mut world = World::connect(30, 1);
         let (invite, epoch) = (world.invite.clone(), world.time.epoch());
         let message = world.certify_text(&invite, epoch, "not pushed");
         world.relays.store_message(message, false);
@@ -88,7 +88,7 @@ fn request_stays_pending_until_a_store_of_every_write_quorum_has_answered() {
 
 #[test]
 fn request_covers_a_channel_that_was_just_joined() {
-    let mut world = World::connect_to_stand_in(30, 2);
+    let mut world = World::connect(30, 2);
     let invite = Invite::generate(&mut world.rng);
     let message = world.certify_text(&invite, world.time.epoch(), "earlier");
     world.relays.store_message(message, false);

@@ -78,14 +78,14 @@ fn leaving_stops_the_queued_messages_of_that_channel_only() {
 
 #[test]
 fn phone_that_returns_after_the_retention_reports_the_expired_epochs() {
-    let mut world = World::connect_to_stand_in(9, 4);
+    let mut world = World::connect(9, 4);
     let retention = world.relays.test.network.parameters().retention();
     world.run_for(2 * EPOCH_DURATION);
     world.core.suspend(world.time);
     world.run_for(SECOND);
     assert_eq!(world.core.get_status(world.time + 2 * retention).unwrap().expired_epoch_count, 0);
 
-    world.run_for(retention + 9 * EPOCH_DURATION);
+    world.skip_offline_time(retention + 9 * EPOCH_DURATION, &[]);
     world.core.resume(world.time);
     world.run_for(5 * SECOND);
     let status = world.core.get_status(world.time).unwrap();

@@ -1,5 +1,6 @@
 //! Real relays on the harness. Their chain has one checkpoint, whose tree is empty.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,12 +8,12 @@ use std::time::Duration;
 use selkie_client::ConnectionId;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, peer_frame::Body};
-use selkie_protocol::{Envelope, RelayId, RequestKind, Timestamp};
+use selkie_protocol::{CertifiedMessage, Envelope, Epoch, RelayId, RequestKind, SignatureChecker, Timestamp};
 use selkie_relay::harness::{ConnectionNumber, FirstByteVerifier, Harness, Model, Node, Packet, Route, create_setup};
-use selkie_relay::{Action, Event, Services, TIMER_RESOLUTION};
+use selkie_relay::{Action, Event, Services, TIMER_RESOLUTION, import_complete_epoch};
 use selkie_storage::{MemoryDisk, Storage};
 
-use crate::backend::{Backend, Input, Output, StreamFrame};
+use crate::frames::{Input, Output, StreamFrame};
 
 const PHONE: Node = Node::Phone(0);
 /// Coordinates the other members' messages.
@@ -24,7 +25,11 @@ const IDLE_TIMER_RESOLUTION: Duration = Duration::from_secs(1);
 /// After each publish and restart, the relays' timers run as in the runtime for this long.
 const BUSY_TIME: Duration = Duration::from_secs(2);
 
+/// Relays that start at their first use, which takes seconds for a large roster.
+pub type LazyCluster = LazyCell<Cluster, Box<dyn FnOnce() -> Cluster>>;
+
 pub struct Cluster {
+    pub idle_timer_resolution: Duration,
     test: Arc<TestNetwork>,
     harness: Harness<()>,
     disks: Vec<Arc<MemoryDisk>>,
@@ -36,13 +41,18 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts the relays, and runs them until `time`.
-    pub fn start(test: Arc<TestNetwork>, time: Timestamp) -> Self {
+    /// Starts relays that hold `messages` and are complete for every frozen epoch, and runs them until `time`.
+    pub fn start(test: Arc<TestNetwork>, time: Timestamp, messages: &[wire::CertifiedEnvelope]) -> LazyCluster {
+        let messages = messages.to_vec();
+        LazyCell::new(Box::new(move || Self::start_now(test, time, &messages)))
+    }
+
+    fn start_now(test: Arc<TestNetwork>, time: Timestamp, messages: &[wire::CertifiedEnvelope]) -> Self {
         let mut harness = Harness::new(test.list_relay_ids().chain([COORDINATOR]), time - STARTUP_TIME);
-        harness.paces_reads = false;
         harness.set_timer_resolution(IDLE_TIMER_RESOLUTION);
         let disks = test.relay_keys.iter().map(|_| Arc::default()).collect();
         let mut cluster = Self {
+            idle_timer_resolution: IDLE_TIMER_RESOLUTION,
             test,
             harness,
             disks,
@@ -51,9 +61,28 @@ impl Cluster {
             outputs: Vec::new(),
             busy_start_time: Timestamp(0),
         };
+        cluster.import_history(messages);
         (0..cluster.disks.len()).for_each(|index| cluster.start_relay(index));
         cluster.advance_time(STARTUP_TIME);
+        cluster.harness.paces_reads = false;
         cluster
+    }
+
+    fn import_history(&self, messages: &[wire::CertifiedEnvelope]) {
+        let (network, roster, now) = (&self.test.network, self.test.roster(), self.harness.get_time());
+        let first_epoch =
+            Epoch(network.file.first_epoch).max((now - network.parameters().retention()).epoch().previous());
+        let storages = Vec::from_iter(self.disks.iter().map(|disk| Storage::new(disk.clone()).unwrap()));
+        let checker = SignatureChecker::default();
+        for epoch in first_epoch.through(now.first_unfrozen_epoch().previous()) {
+            let decode = |message: &wire::CertifiedEnvelope| {
+                CertifiedMessage::from_wire(message.clone(), roster, &checker).unwrap()
+            };
+            let messages = Vec::from_iter(messages.iter().filter(|message| message.epoch() == epoch).map(decode));
+            for (storage, relay_id) in storages.iter().zip(self.test.list_relay_ids()) {
+                import_complete_epoch(storage, relay_id, roster, epoch, &messages).unwrap();
+            }
+        }
     }
 
     fn get_index(&self, relay_id: RelayId) -> usize {
@@ -75,11 +104,46 @@ impl Cluster {
         let stores =
             self.test.roster().get_stores(Envelope::from_wire(message.envelope.clone()).unwrap().tag().prefix());
         let stores = Vec::from_iter(stores.ids().filter(|&store| self.harness.is_running(self.get_index(store))));
-        let write = wire::Write { message: Some(message), entry_store: stores[0].0, attester: Some(stores[1].0) };
-        for &store in &stores[..2] {
+        let write = wire::Write {
+            message: Some(message),
+            entry_store: stores[0].0,
+            attester: stores.get(1).map(|store| store.0),
+        };
+        for &store in stores.iter().take(2) {
             let frame = wire::PeerFrame { body: Some(Body::Write(write.clone())) };
             self.harness.send_frame(self.get_index(COORDINATOR), self.get_index(store), frame);
         }
+    }
+
+    pub fn handle_input(&mut self, input: Input) {
+        let is_publish = |body: &Body| matches!(body, Body::StreamOpen(open) if open.kind() == RequestKind::Publish);
+        if matches!(&input, Input::Stream(frame) if is_publish(&frame.body)) || matches!(input, Input::Restart(_)) {
+            self.busy_start_time = self.harness.get_time();
+        }
+        match input {
+            Input::Connect(id, proxy) => {
+                self.connections.insert(id, self.harness.open_connection([PHONE, Node::Relay(self.get_index(proxy))]));
+            }
+            Input::Frame(id, frame) => self.harness.send_packet(self.connections[&id], PHONE, Packet::Client(frame)),
+            Input::Close(id) => self.harness.send_packet(self.connections.remove(&id).unwrap(), PHONE, Packet::Close),
+            Input::Stream(StreamFrame { sender, receiver, body }) => {
+                self.harness
+                    .push_event(self.get_index(receiver), Event::Frame(sender, wire::PeerFrame { body: Some(body) }));
+            }
+            Input::Store(message) => self.store_message(message),
+            Input::Kill(relay_id) => _ = self.harness.stop_relay(self.get_index(relay_id)),
+            Input::Restart(relay_id) => self.start_relay(self.get_index(relay_id)),
+        }
+    }
+
+    /// Advances to the next outputs, or to `end_time` if there are none. Returns the time and the outputs.
+    pub fn poll_outputs(&mut self, end_time: Timestamp) -> (Timestamp, Vec<Output>) {
+        let now = self.harness.get_time();
+        let is_busy = now < self.busy_start_time + BUSY_TIME;
+        self.harness.set_timer_resolution(if is_busy { TIMER_RESOLUTION } else { self.idle_timer_resolution });
+        let end_time = self.harness.now() + end_time.duration_since(now);
+        while self.outputs.is_empty() && self.run_step(end_time) {}
+        (self.harness.get_time(), std::mem::take(&mut self.outputs))
     }
 }
 
@@ -118,39 +182,5 @@ impl Model for Cluster {
         let Some(body) = frame.body.take_if(is_stream) else { return Some(Action::Send(receiver, frame)) };
         self.outputs.push(Output::Stream(StreamFrame { sender: self.harness.get_relay_id(relay), receiver, body }));
         None
-    }
-}
-
-impl Backend for Cluster {
-    fn handle_input(&mut self, input: Input) {
-        let is_publish = |body: &Body| matches!(body, Body::StreamOpen(open) if open.kind() == RequestKind::Publish);
-        if matches!(&input, Input::Stream(frame) if is_publish(&frame.body)) || matches!(input, Input::Restart(_)) {
-            self.busy_start_time = self.harness.get_time();
-        }
-        match input {
-            Input::Connect(id, proxy) => {
-                self.connections.insert(id, self.harness.open_connection([PHONE, Node::Relay(self.get_index(proxy))]));
-            }
-            Input::Frame(id, frame) => self.harness.send_packet(self.connections[&id], PHONE, Packet::Client(frame)),
-            Input::Close(id) => self.harness.send_packet(self.connections.remove(&id).unwrap(), PHONE, Packet::Close),
-            // A real proxy has its own timer for that.
-            Input::Expire(_) => {}
-            Input::Stream(StreamFrame { sender, receiver, body }) => {
-                self.harness
-                    .push_event(self.get_index(receiver), Event::Frame(sender, wire::PeerFrame { body: Some(body) }));
-            }
-            Input::Store(message) => self.store_message(message),
-            Input::Kill(relay_id) => _ = self.harness.stop_relay(self.get_index(relay_id)),
-            Input::Restart(relay_id) => self.start_relay(self.get_index(relay_id)),
-        }
-    }
-
-    fn poll_outputs(&mut self, end_time: Timestamp) -> (Timestamp, Vec<Output>) {
-        let now = self.harness.get_time();
-        let is_busy = now < self.busy_start_time + BUSY_TIME;
-        self.harness.set_timer_resolution(if is_busy { TIMER_RESOLUTION } else { IDLE_TIMER_RESOLUTION });
-        let end_time = self.harness.now() + end_time.duration_since(now);
-        while self.outputs.is_empty() && self.run_step(end_time) {}
-        (self.harness.get_time(), std::mem::take(&mut self.outputs))
     }
 }

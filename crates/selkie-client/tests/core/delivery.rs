@@ -2,7 +2,6 @@ use std::time::Duration;
 
 use rand::RngExt;
 use selkie_client::Invite;
-use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::{EPOCH_DURATION, Epoch};
 
 use crate::world::{Costs, World};
@@ -65,18 +64,16 @@ fn idle_subscription_outlives_its_relays() {
 /// Pitfall test (schedules): A connected phone gets what was frozen beyond a partition.
 #[test]
 fn message_frozen_across_a_partition_arrives_after_the_heal() {
-    let mut world = World::connect_to_stand_in(30, 4);
+    let mut world = World::connect(30, 4);
     world.relays.is_completion_blocked = true;
-    let epoch = world.time.epoch();
+    world.publish_on_other_side("other side");
     world.run_for(4 * EPOCH_DURATION);
     world.publish_text("live");
     world.run_for(Duration::from_secs(1));
     assert_eq!(world.take_texts(), ["live"], "a hole holds nothing else up");
     assert!(count_missing_epochs(&world) > 0);
 
-    let message = world.certify_text(&world.invite.clone(), epoch, "other side");
-    world.relays.store_message(message, false);
-    world.relays.is_completion_blocked = false;
+    (world.relays.is_completion_blocked, world.relays.other_side_envelope) = (false, None);
     world.run_for(Duration::from_secs(11));
     assert_eq!((world.take_texts(), count_missing_epochs(&world)), (vec!["other side".to_owned()], 0));
 }
@@ -129,19 +126,17 @@ fn catch_up_on_more_known_messages_than_a_request_can_name_downloads_only_the_mi
 
 #[test]
 fn fifty_channels_catch_up_on_a_day_in_few_round_trips() {
-    let mut world = World::with_stand_in(TestNetwork::new(400), 7);
+    let mut world = World::new(400, 7, 0);
     let invites: Vec<_> = (0..49).map(|_| Invite::generate(&mut world.rng)).collect();
     for (index, invite) in invites.iter().enumerate() {
         world.core.join_channel(world.time, &index.to_string(), invite).unwrap();
     }
-    world.core.suspend(world.time);
-    let first_epoch = world.time.epoch();
+    let (first_epoch, mut messages) = (world.time.epoch(), Vec::new());
     for index in 0..500 {
         let epoch = Epoch(first_epoch.0 + world.rng.random_range(0..1440));
-        let message = world.certify_text(&invites[index % invites.len()], epoch, &index.to_string());
-        world.relays.store_message(message, false);
+        messages.push(world.certify_text(&invites[index % invites.len()], epoch, &index.to_string()));
     }
-    world.run_for(24 * HOUR + Duration::from_secs(40));
+    world.skip_offline_time(24 * HOUR + Duration::from_secs(55), &messages);
     world.core.resume(world.time);
     let start_time = world.time;
     while !world.core.get_connectivity().is_caught_up {
@@ -157,7 +152,8 @@ fn fifty_channels_catch_up_on_a_day_in_few_round_trips() {
 
 /// Returns a phone with 8 channels that has become idle, with its costs reset.
 fn create_idle_world() -> World {
-    let mut world = World::connect_to_stand_in(400, 8);
+    let mut world = World::connect(9, 8);
+    world.use_coarse_timers();
     for index in 1..8 {
         world.core.join_channel(world.time, &index.to_string(), &Invite::generate(&mut world.rng)).unwrap();
     }

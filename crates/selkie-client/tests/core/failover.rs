@@ -151,9 +151,9 @@ fn refusal_for_the_rate_of_a_channel_does_not_hold_back_the_next_message() {
 #[test]
 fn request_that_replaces_a_lost_one_keeps_its_priority() {
     for is_proxy_paused in [false, true] {
-        let mut world = World::connect_to_stand_in(400, 1);
+        let mut world = World::connect(60, 1);
         if is_proxy_paused {
-            world.relays.paused.insert(world.get_first_proxy());
+            world.relays.pauses_next_carrier = true;
         } else {
             world.relays.verdicts.push(Verdict::Refuse(RejectionCode::Unreachable));
         }

@@ -8,6 +8,8 @@ use selkie_protocol::{EPOCH_DURATION, Epoch, Tag, TagPrefix};
 use crate::world::World;
 
 const SECOND: Duration = Duration::from_secs(1);
+/// Fanouts and witnesses list an epoch 5 to 8 s after its freeze. Two timers of idle relays can each add a second.
+const COMPLETION_TIME: Duration = Duration::from_secs(10);
 
 #[test]
 fn relay_that_hides_in_every_role_hides_nothing_for_good() {
@@ -26,7 +28,8 @@ fn relay_that_hides_in_every_role_hides_nothing_for_good() {
 
 #[test]
 fn idle_phone_reads_each_withheld_epoch_in_requests_of_its_own() {
-    let mut world = World::connect_to_stand_in(400, 2);
+    let mut world = World::connect(30, 2);
+    world.use_coarse_timers();
     world.run_for(15 * EPOCH_DURATION);
     let expected: Vec<_> = (0..4).map(|index| index.to_string()).collect();
     for text in &expected {
@@ -42,14 +45,14 @@ fn idle_phone_reads_each_withheld_epoch_in_requests_of_its_own() {
 #[test]
 fn epoch_is_not_complete_without_its_witness() {
     for is_before_freeze in [true, false] {
-        let mut world = World::connect_to_stand_in(30, 3);
+        let mut world = World::connect(30, 3);
         let epoch = world.time.epoch();
         let message = world.certify_text(&world.invite.clone(), epoch, "withheld");
         world.relays.store_message(message, false);
         world.run_until(if is_before_freeze { epoch.freeze_time() - 2 * SECOND } else { epoch.freeze_time() + SECOND });
         let request = world.relays.witness_requests.iter().find(|seen| seen.content.epoch == epoch.0).unwrap();
         world.kill_relay(request.target);
-        world.run_for(10 * SECOND);
+        world.run_until(epoch.freeze_time() + COMPLETION_TIME + SECOND);
         assert_eq!(world.take_texts(), ["withheld"], "is_before_freeze = {is_before_freeze}");
     }
 }
@@ -79,7 +82,7 @@ fn no_relay_serves_an_epoch_twice_or_two_neighboring_epochs() {
 
 #[test]
 fn invalid_certificates_displace_no_message_and_cause_few_requests() {
-    let mut world = World::connect_to_stand_in(30, 5);
+    let mut world = World::connect(30, 5);
     world.run_for(30 * SECOND);
     let (epoch, subscribe_count) = (world.time.epoch(), world.relays.subscribes.len());
     let message = world.certify_text(&world.invite.clone(), epoch, "real");
@@ -101,7 +104,7 @@ fn invalid_certificates_displace_no_message_and_cause_few_requests() {
 
     // The phone has every message, so its witness agrees. It reads the frozen epoch all the same.
     world.relays.hiding.clear();
-    world.run_until(epoch.freeze_time() + 7 * SECOND);
+    world.run_until(epoch.freeze_time() + COMPLETION_TIME + SECOND);
     let late_reads = world.relays.reads.iter().filter(|seen| seen.time > epoch.freeze_time());
     assert_eq!(Vec::from_iter(late_reads.map(|seen| Epoch(seen.content.queries[0].epoch))), [epoch; 2]);
     assert_eq!((world.take_texts().len(), world.core.get_status(world.time).unwrap().missing_epoch_count), (0, 0));

@@ -1,15 +1,15 @@
 //! The client's state machine against real relays with scripted lies, in virtual time.
 //!
-//! `World::connect_to_stand_in` replaces the relays, for tests that span a day, have hundreds of relays, or assert the
+//! `World::connect` replaces the relays, for tests that span a day, have hundreds of relays, or assert the
 //! exact time of an answer.
 
-mod backend;
 mod catch_up_request;
 mod chain;
 mod channels;
 mod cluster;
 mod delivery;
 mod failover;
+mod frames;
 mod lying_fanout;
 mod lying_proxy;
 mod many_channels;
@@ -19,7 +19,6 @@ mod privacy;
 mod quota;
 mod relays;
 mod slow_link;
-mod stand_in;
 mod takeover;
 mod tree_data;
 mod world;

@@ -12,7 +12,8 @@ const HEAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A phone at the start of an epoch. In this and the next `epoch_count`, one to three stores of its channel are alive.
 fn cut_off_stores(epoch_count: u64) -> World {
-    let mut world = if epoch_count == 0 { World::connect(200, 1) } else { World::connect_to_stand_in(200, 1) };
+    let mut world = World::connect(200, 1);
+    world.use_coarse_timers();
     world.run_until(world.time.epoch().end_time());
     let roster = world.relays.test.roster().clone();
     for epoch in world.time.epoch().through((world.time + EPOCH_DURATION * epoch_count as u32).epoch()) {
@@ -98,19 +99,17 @@ fn backlog_with_a_stale_root_fetches_one_new_root() {
 #[test]
 fn holes_that_lack_stores_are_read_rarely_until_the_stores_return() {
     let mut world = cut_off_stores(10);
-    let epoch = world.time.epoch();
-    world.run_for(EPOCH_DURATION);
-    world.relays.is_completion_blocked = true;
+    world.run_for(EPOCH_DURATION - Duration::from_secs(10));
+    world.publish_on_other_side("other side");
+    world.run_for(Duration::from_secs(10));
     for _ in 0..9 {
         world.publish_text("keeps the phone active");
         world.run_for(EPOCH_DURATION);
     }
     assert!((1..60).contains(&world.relays.reads.len()), "{} reads", world.relays.reads.len());
 
-    let message = world.certify_text(&world.invite.clone(), epoch, "other side");
-    world.relays.store_message(message, false);
     world.relays.dead.clear();
-    world.relays.is_completion_blocked = false;
+    world.relays.other_side_envelope = None;
     world.run_for(Duration::from_secs(8));
     assert!(world.take_texts().contains(&"other side".to_owned()));
 }

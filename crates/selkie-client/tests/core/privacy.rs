@@ -3,7 +3,6 @@ use std::time::Duration;
 
 use data_encoding::HEXLOWER;
 use prost::Message;
-use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::{
     COORDINATOR_SEATS, CellsSection, EPOCH_DURATION, EPOCH_ROOT_AGE, Epoch, Group, RejectionCode, Tag, ZoneSection,
     wire,
@@ -52,8 +51,9 @@ fn validators_of_a_message_do_not_depend_on_the_proxies() {
 
 #[test]
 fn phone_holds_the_proxies_that_its_messages_need_until_it_is_idle() {
-    for (relay_count, max_proxy_count) in [(9, 2), (20, 6), (60, 4), (400, 3)] {
-        let mut world = World::connect_to_stand_in(relay_count, 6);
+    for (relay_count, max_proxy_count) in [(9, 2), (20, 6), (60, 4), (120, 3)] {
+        let mut world = World::connect(relay_count, 6);
+        world.use_coarse_timers();
         let proxies = world.relays.proxies.clone();
         assert!(proxies.len() <= max_proxy_count, "{} proxies among {relay_count} relays", proxies.len());
         let ids = world.send_many(60);
@@ -62,7 +62,7 @@ fn phone_holds_the_proxies_that_its_messages_need_until_it_is_idle() {
         let held_ids: BTreeSet<_> = proxies.values().collect();
         let new_count = world.relays.publishes.iter().filter(|seen| !held_ids.contains(&seen.proxy)).count();
         assert!(new_count <= 3, "{new_count} messages went through a new proxy among {relay_count} relays");
-        world.run_for(10 * EPOCH_DURATION);
+        world.run_for(6 * EPOCH_DURATION);
         assert_eq!(world.relays.proxies.len(), 2);
     }
 }
@@ -163,14 +163,16 @@ fn fanouts_are_drawn_from_the_own_region_and_the_nearest_hub_and_spare_coordinat
     let create_zone = |region: &str| ZoneSection { weight: 1, regions: vec![region.into()] };
     // Without zones, the largest regions have the most coordinators.
     for zones in [["region-1", "far-0", "far-1"].map(create_zone).into(), Vec::new()] {
-        let test = TestNetwork::with_edit(200, |file| {
+        let mut world = World::with_edit(200, 3, 0, |file| {
             let sizes = [("region-0", 15), ("region-1", 45), ("region-2", 10), ("far-0", 70), ("far-1", 60)];
             let regions = sizes.into_iter().flat_map(|(region, size)| std::iter::repeat_n(region, size));
             file.relays.iter_mut().zip(regions).for_each(|(relay, region)| relay.region = region.into());
             file.cells = Some(CellsSection { zones, ..Default::default() });
         });
-        let mut world = World::with_stand_in(test, 3);
-        world.run_for(100 * EPOCH_DURATION);
+        while world.relays.subscribes.len() < 100 {
+            world.restart_phone();
+            world.run_for(Duration::from_millis(600));
+        }
         let (subscribes, directory) = (&world.relays.subscribes[..100], &world.relays.test.network.genesis);
         let [own_count, hub_count] = ["region-0", "region-1"].map(|region| {
             subscribes.iter().filter(|seen| directory.get_relay(seen.target).unwrap().region == region).count()

@@ -91,13 +91,15 @@ fn phone_whose_clock_is_five_minutes_off_sends_and_receives() {
 #[test]
 fn prepared_send_takes_one_round_trip_even_across_the_boundary() {
     for offset_s in [30, 59, 119] {
-        let mut world = World::connect_to_stand_in(40, 5);
+        let mut world = World::connect(40, 5);
         world.run_until(world.time.epoch().start_time() + Duration::from_secs(offset_s));
         world.core.prepare(world.time);
         world.run_for(Duration::from_millis(1001));
         let id = world.send("hello");
-        world.run_for(2 * ONE_WAY_DELAY);
-        assert_eq!(world.list_accepted(&[id]).len(), 1, "prepared {offset_s} s into the epoch");
+        world.run_for(ONE_WAY_DELAY);
+        assert_eq!(world.relays.publishes.len(), 1, "prepared {offset_s} s into the epoch");
+        world.run_for(Duration::from_millis(300));
+        assert_eq!((world.list_accepted(&[id]).len(), world.relays.publishes.len()), (1, 1));
     }
 }
 

@@ -18,8 +18,9 @@ use selkie_protocol::{
 };
 use selkie_rln::{MerkleRoot, UpperTree};
 
-use crate::backend::{Backend, Input, Output, StreamFrame};
 use crate::chain::Chain;
+use crate::cluster::LazyCluster;
+use crate::frames::{Input, Output, StreamFrame};
 
 /// How a coordinator treats a valid message.
 #[derive(Clone, Copy)]
@@ -67,12 +68,16 @@ pub struct Relays {
     pub paused: BTreeSet<RelayId>,
     /// Relays that claim, as stores, fanouts and witnesses, that every epoch is complete and empty.
     pub hiding: BTreeSet<RelayId>,
+    /// Pauses the proxy that gets the next publish, before it forwards that.
+    pub pauses_next_carrier: bool,
     /// Replaces the views of one proxy.
     pub false_view: Option<(RelayId, wire::View)>,
     /// A proxy that forwards every request, and replaces each sealed reply with a refusal or, for `None`, drops it.
     pub withholding_proxy: Option<(RelayId, Option<RejectionCode>)>,
     /// While set, no store or fanout is complete for any epoch.
     pub is_completion_blocked: bool,
+    /// No relay delivers this message: it is on the other side of a partition.
+    pub other_side_envelope: Option<wire::Envelope>,
     /// The verdicts of the next publishes, last first. Then comes `default_verdict`.
     pub verdicts: Vec<Verdict>,
     pub default_verdict: Verdict,
@@ -88,8 +93,8 @@ pub struct Relays {
     pub proxies: BTreeMap<ConnectionId, RelayId>,
     /// Frames for the phone. `None` ends the connection.
     pub output: Vec<(ConnectionId, Option<wire::ProxyFrame>)>,
-    backend: Box<dyn Backend>,
-    /// The value of `dead` that the backend knows.
+    pub cluster: LazyCluster,
+    /// The value of `dead` that the cluster knows.
     killed: BTreeSet<RelayId>,
     streams: BTreeMap<u64, Stream>,
     /// Of the streams from a proxy to a second hop, which pass unopened.
@@ -103,7 +108,7 @@ fn replace_root(proof: &mut Option<wire::MembershipProof>) -> MerkleRoot {
 }
 
 impl Relays {
-    pub fn new(test: Arc<TestNetwork>, chain: Chain, backend: Box<dyn Backend>) -> Self {
+    pub fn new(test: Arc<TestNetwork>, chain: Chain, cluster: LazyCluster) -> Self {
         let (dead, paused, hiding, verdicts, publishes, subscribes, reads) = Default::default();
         let (proxies, output, killed, streams) = Default::default();
         Self {
@@ -112,9 +117,11 @@ impl Relays {
             dead,
             paused,
             hiding,
+            pauses_next_carrier: false,
             false_view: None,
             withholding_proxy: None,
             is_completion_blocked: false,
+            other_side_envelope: None,
             verdicts,
             default_verdict: Verdict::Accept,
             stale_root: None,
@@ -127,7 +134,7 @@ impl Relays {
             retry_count: 0,
             proxies,
             output,
-            backend,
+            cluster,
             killed,
             streams,
             hop_stream_ids: BTreeSet::new(),
@@ -147,6 +154,11 @@ impl Relays {
     }
 
     pub fn handle_frame(&mut self, now: Timestamp, connection_id: ConnectionId, mut frame: wire::ClientFrame) {
+        if matches!(&frame.body, Some(client_frame::Body::Forward(forward)) if forward.kind() == RequestKind::Publish)
+            && std::mem::take(&mut self.pauses_next_carrier)
+        {
+            self.paused.insert(self.proxies[&connection_id]);
+        }
         if self.proxies.get(&connection_id).is_none_or(|proxy| self.paused.contains(proxy)) {
             return;
         }
@@ -159,7 +171,7 @@ impl Relays {
 
     pub fn send_input(&mut self, input: Input) {
         self.apply_deaths();
-        self.backend.handle_input(input);
+        self.cluster.handle_input(input);
     }
 
     /// Stores `message`. Unless `is_pushed`, no open subscription delivers it.
@@ -180,7 +192,7 @@ impl Relays {
     /// Runs until there is `output`, or at most until `end_time`, and returns the time.
     pub fn run_until(&mut self, mut end_time: Timestamp) -> Timestamp {
         self.apply_deaths();
-        while let (now, outputs) = self.backend.poll_outputs(end_time)
+        while let (now, outputs) = self.cluster.poll_outputs(end_time)
             && !outputs.is_empty()
         {
             for output in outputs {
@@ -209,8 +221,8 @@ impl Relays {
     }
 
     fn apply_deaths(&mut self) {
-        self.dead.difference(&self.killed).for_each(|&relay_id| self.backend.handle_input(Input::Kill(relay_id)));
-        self.killed.difference(&self.dead).for_each(|&relay_id| self.backend.handle_input(Input::Restart(relay_id)));
+        self.dead.difference(&self.killed).for_each(|&relay_id| self.cluster.handle_input(Input::Kill(relay_id)));
+        self.killed.difference(&self.dead).for_each(|&relay_id| self.cluster.handle_input(Input::Restart(relay_id)));
         self.killed.clone_from(&self.dead);
     }
 
@@ -352,6 +364,9 @@ impl Relays {
         let is_hiding = self.hiding.contains(&stream.target);
         match &mut body {
             reply::Body::Delivery(message) if is_hiding || stream.unpushed_envelopes.contains(&message.envelope) => {
+                return None;
+            }
+            reply::Body::Delivery(message) if message.envelope == self.other_side_envelope => {
                 return None;
             }
             reply::Body::EpochComplete(_) if self.is_completion_blocked => return None,

@@ -113,12 +113,11 @@ fn outdated_root_from_one_relay_hides_no_takeover() {
 
 #[test]
 fn backup_from_before_a_takeover_receives_at_once_and_takes_over_only_to_send() {
-    let mut world = World::connect_to_stand_in(9, 1);
+    let mut world = World::connect(9, 1);
     let mut backup = world.copy_home();
     world.relays.chain.relocate_member();
     // The backup's admission proofs and its path expire.
-    world.core.suspend(world.time);
-    world.run_for(Duration::from_secs(23 * 3600));
+    world.skip_offline_time(Duration::from_secs(23 * 3600), &[]);
     world.swap_home(&mut backup);
     world.publish_text("theirs");
     world.run_for(Duration::from_secs(5));

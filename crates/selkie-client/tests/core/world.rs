@@ -12,17 +12,15 @@ use selkie_client::{
     ProofSource, RegistryTask, Result, SendState, Store,
 };
 use selkie_protocol::testing::TestNetwork;
-use selkie_protocol::{Envelope, Epoch, RelayId, Timestamp, wire};
+use selkie_protocol::{Envelope, Epoch, NetworkFile, RelayId, Timestamp, wire};
 use selkie_rln::{Nullifier, PROOF_BYTES, Proof, PublicInputs, Witness};
 use tempfile::TempDir;
 
-use crate::backend::{Backend, Input};
 use crate::chain::Chain;
 use crate::channels::FixedClock;
 use crate::cluster::Cluster;
 use crate::relays::Relays;
 use crate::slow_link::Link;
-use crate::stand_in::StandIn;
 
 pub const CHANNEL: &str = "friends";
 /// Between the phone and any proxy, in each direction.
@@ -30,6 +28,7 @@ pub const ONE_WAY_DELAY: Duration = Duration::from_millis(25);
 pub const PROVING_TIME: Duration = Duration::from_millis(200);
 const DATABASE_FILE: &str = "client.sqlite";
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
+const COARSE_TIMER_RESOLUTION: Duration = Duration::from_secs(4);
 const START_TIME: Timestamp = Timestamp(30_000_000 * 60_000);
 /// Frames and timers that are closer together share one wake-up of the radio.
 const WAKE_UP_LENGTH: Duration = Duration::from_secs(1);
@@ -53,8 +52,6 @@ impl PreparedProof for BlankProver {
 enum Task {
     Phone(Event),
     Relay(ConnectionId, wire::ClientFrame),
-    /// A proxy ends a connection in the hour after its admission's.
-    Expiry(ConnectionId),
     Tick,
 }
 
@@ -88,18 +85,16 @@ pub struct World {
 impl World {
     /// A member of one channel, not yet connected, at the start of an epoch.
     pub fn new(relay_count: usize, seed: u64, clock_skew_ms: i64) -> Self {
-        // The stores would reconcile every earlier epoch of the retention.
-        let test = Arc::new(TestNetwork::with_edit(relay_count, |file| file.first_epoch = START_TIME.epoch().0 - 1));
-        Self::with_backend(Box::new(Cluster::start(test.clone(), START_TIME)), test, seed, clock_skew_ms)
+        Self::with_edit(relay_count, seed, clock_skew_ms, |_| ())
     }
 
-    /// The same with a stand-in for the relays of `test`, whose retention is full of frozen epochs.
-    pub fn with_stand_in(test: TestNetwork, seed: u64) -> Self {
-        let test = Arc::new(test);
-        Self::with_backend(Box::new(StandIn::new(test.clone(), START_TIME)), test, seed, 0)
-    }
-
-    fn with_backend(backend: Box<dyn Backend>, test: Arc<TestNetwork>, seed: u64, clock_skew_ms: i64) -> Self {
+    /// The same, with the network file that `edit` leaves.
+    pub fn with_edit(relay_count: usize, seed: u64, clock_skew_ms: i64, edit: impl FnOnce(&mut NetworkFile)) -> Self {
+        let test = Arc::new(TestNetwork::with_edit(relay_count, |file| {
+            file.first_epoch = START_TIME.epoch().0 - 1;
+            edit(file);
+        }));
+        let cluster = Cluster::start(test.clone(), START_TIME, &[]);
         let mut rng = StdRng::seed_from_u64(seed);
         let (identity, invite) = (Identity::generate(&mut rng), Invite::generate(&mut rng));
         let environment = Environment {
@@ -113,7 +108,7 @@ impl World {
         core.adopt_identity(now, identity, 0).unwrap();
         core.join_channel(now, CHANNEL, &invite).unwrap();
         let (relays, tasks, costs) =
-            (Relays::new(test, chain, backend), BTreeMap::from([((START_TIME, 0), Task::Tick)]), Costs::default());
+            (Relays::new(test, chain, cluster), BTreeMap::from([((START_TIME, 0), Task::Tick)]), Costs::default());
         Self {
             time: START_TIME,
             core,
@@ -134,18 +129,24 @@ impl World {
 
     /// Like [`Self::new`], ten seconds later, with a proxy and a standby.
     pub fn connect(relay_count: usize, seed: u64) -> Self {
-        Self::new(relay_count, seed, 0).wait_until_connected()
+        let mut world = Self::new(relay_count, seed, 0);
+        world.run_for(Duration::from_secs(10));
+        assert!(world.core.get_connectivity().is_caught_up);
+        world
     }
 
-    /// The same with a stand-in for the relays.
-    pub fn connect_to_stand_in(relay_count: usize, seed: u64) -> Self {
-        Self::with_stand_in(TestNetwork::new(relay_count), seed).wait_until_connected()
+    /// Suspends the phone, and skips `duration`. The relays then hold `messages`, as if they had run meanwhile.
+    pub fn skip_offline_time(&mut self, duration: Duration, messages: &[wire::CertifiedEnvelope]) {
+        self.core.suspend(self.get_phone_time());
+        self.flush();
+        self.time = self.time + duration;
+        self.tasks = BTreeMap::from([((self.time, 0), Task::Tick)]);
+        self.relays.cluster = Cluster::start(self.relays.test.clone(), self.time, messages);
     }
 
-    fn wait_until_connected(mut self) -> Self {
-        self.run_for(Duration::from_secs(10));
-        assert!(self.core.get_connectivity().is_caught_up);
-        self
+    /// Lets the relays' timers expire late while no message is published, which makes long tests several times as fast.
+    pub fn use_coarse_timers(&mut self) {
+        self.relays.cluster.idle_timer_resolution = COARSE_TIMER_RESOLUTION;
     }
 
     pub fn get_phone_time(&self) -> Timestamp {
@@ -192,6 +193,13 @@ impl World {
     pub fn publish_text(&mut self, text: &str) {
         let message = self.certify_text(&self.invite.clone(), self.time.epoch(), text);
         self.relays.store_message(message, true);
+    }
+
+    /// Another member sends `text` now, which no relay delivers until `other_side_envelope` is cleared.
+    pub fn publish_on_other_side(&mut self, text: &str) {
+        let message = self.certify_text(&self.invite.clone(), self.time.epoch(), text);
+        self.relays.other_side_envelope.clone_from(&message.envelope);
+        self.relays.store_message(message, false);
     }
 
     /// The proxy that the phone connected to first.
@@ -284,7 +292,6 @@ impl World {
                 self.core.handle_event(self.get_phone_time(), event);
             }
             Task::Relay(connection_id, frame) => self.relays.handle_frame(self.time, connection_id, frame),
-            Task::Expiry(connection_id) => self.relays.send_input(Input::Expire(connection_id)),
             Task::Tick => {
                 self.answer_registry_task();
                 self.schedule(TICK_INTERVAL, Task::Tick);
@@ -326,9 +333,6 @@ impl World {
             Action::Connect(_, relay) if self.relays.paused.contains(&relay.id) => {}
             Action::Connect(id, relay) => {
                 self.relays.open_connection(id, relay.id);
-                let expiry_time =
-                    Timestamp::from_hour(self.time.hour() + 2) - Duration::from_secs(self.rng.random_range(0..1800));
-                self.schedule(expiry_time.duration_since(self.time), Task::Expiry(id));
                 self.schedule(4 * self.link.one_way_delay, Task::Phone(Event::Connected(id)));
             }
             Action::Send(id, frame) => {

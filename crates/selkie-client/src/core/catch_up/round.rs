@@ -315,12 +315,12 @@ impl Round {
     fn plan_wave(&mut self, context: &mut Context, proxies: &Proxies, view: &NetworkView) {
         self.wave_count += 1;
         let (current_epoch, mut ranks) = (context.get_network_time().epoch(), BTreeMap::new());
-        let unsealed_epoch = context.get_network_time().first_unsealed_epoch();
+        let unfrozen_epoch = context.get_network_time().first_unfrozen_epoch();
         let mut entries = BTreeMap::<(RelayId, bool), (&Arc<RelayInfo>, Vec<Entry>)>::new();
         for (hole_index, hole) in self.holes.iter_mut().enumerate().filter(|(_, hole)| !hole.is_closed) {
             let custodians = view.directory.get_custodians(hole.epoch, hole.prefix, current_epoch);
             self.open_epoch_stores
-                .extend(custodians.iter().filter(|_| hole.epoch >= unsealed_epoch).map(|store| store.id));
+                .extend(custodians.iter().filter(|_| hole.epoch >= unfrozen_epoch).map(|store| store.id));
             let reachable_count = custodians.iter().filter(|store| view.is_reachable(store.id)).count();
             let roster = view.directory.get_roster(hole.epoch);
             let quorum = roster.map_or(0, |roster| roster.get_stores(hole.prefix).completeness_quorum());
@@ -359,7 +359,7 @@ impl Round {
             for (_, index) in candidates.into_iter().take(store_count) {
                 hole.asked_mask |= 1 << index;
                 let entry = Entry { epoch: Reverse(hole.epoch), prefix: hole.prefix, hole_index: Some(hole_index) };
-                let key = (custodians[index].id, hole.epoch >= unsealed_epoch);
+                let key = (custodians[index].id, hole.epoch >= unfrozen_epoch);
                 entries.entry(key).or_insert((custodians[index], Vec::new())).1.push(entry);
             }
         }
@@ -393,7 +393,7 @@ impl Round {
         self.open.insert(proxies.send_request(context, &route, RequestKind::Read, &request, schedule), batch);
     }
 
-    /// Gives a read of an unsealed epoch a second hop, because the phone may yet send under its tags. A hop in the store's
+    /// Gives a read of an open epoch a second hop, because the phone may yet send under its tags. A hop in the store's
     /// region is no detour, and says nothing about the phone's.
     fn draw_schedule(
         &self,
@@ -403,7 +403,7 @@ impl Round {
         batch: &Batch,
     ) -> Option<Schedule> {
         let (now, network_time, store) = (context.now, context.get_network_time(), &batch.store);
-        if batch.entries.iter().all(|entry| entry.epoch.0 < network_time.first_unsealed_epoch()) {
+        if batch.entries.iter().all(|entry| entry.epoch.0 < network_time.first_unfrozen_epoch()) {
             return Some(Schedule::Immediate);
         }
         let second_hop = draw_relay(proxies.directory(), network_time.epoch(), &mut context.rng, |relay| {

@@ -1,8 +1,8 @@
-//! What runs behind the filter of `relays.rs`.
+//! What the filter of `relays.rs` exchanges with the cluster behind it.
 
 use selkie_client::ConnectionId;
 use selkie_protocol::wire::{self, peer_frame, reply, stream_reply};
-use selkie_protocol::{RelayId, ReplySealer, Timestamp};
+use selkie_protocol::{RelayId, ReplySealer};
 
 /// A frame of a stream between a proxy and its target.
 pub struct StreamFrame {
@@ -32,8 +32,6 @@ pub enum Input {
     Connect(ConnectionId, RelayId),
     Frame(ConnectionId, wire::ClientFrame),
     Close(ConnectionId),
-    /// The connection's admission has ended.
-    Expire(ConnectionId),
     Stream(StreamFrame),
     /// Another member's message.
     Store(wire::CertifiedEnvelope),
@@ -47,12 +45,4 @@ pub enum Output {
     Phone(ConnectionId, Option<wire::ProxyFrame>),
     /// It reaches its receiver only if it comes back as an input.
     Stream(StreamFrame),
-}
-
-/// Honest relays between which nothing takes time.
-pub trait Backend {
-    fn handle_input(&mut self, input: Input);
-
-    /// Advances to the next outputs, or to `end_time` if there are none. Returns the time and the outputs.
-    fn poll_outputs(&mut self, end_time: Timestamp) -> (Timestamp, Vec<Output>);
 }
