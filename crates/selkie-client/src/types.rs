@@ -95,6 +95,8 @@ pub struct Quota {
     pub remaining: u16,
     /// The time until the next epoch.
     pub resets_in: Duration,
+    /// Whether nothing remains because another home may have sent in this epoch.
+    pub awaits_takeover: bool,
 }
 
 /// The member's state, as this phone last saw it.

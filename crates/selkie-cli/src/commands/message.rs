@@ -49,8 +49,10 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
     let interruption = watch_signals()?;
     let enqueue = if arguments.no_wait { Client::try_send } else { Client::send };
     let id = enqueue(&client, &arguments.name, &payload).map_err(explain_membership)?;
-    if needs_takeover {
-        eprintln!("This home was copied or imported; taking over from any other, which can take 80 s");
+    if quota.awaits_takeover {
+        eprintln!(
+            "This home was copied or imported, or a write to it has failed; taking over from any other, which can take 80 s"
+        );
     } else if quota.remaining == 0 && !arguments.no_wait {
         eprintln!("No quota is left in epoch {}; waiting {:.0} s for more", quota.epoch, quota.resets_in.as_secs_f64());
     }

@@ -102,7 +102,12 @@ async fn registry_is_restored_after_the_loss_of_five_disks_and_then_of_three_key
     deployment.install_files(&replicas);
     deployment.wait_for_member_count(2).await;
     assert_eq!(deployment.workspace.run_json("--home late status").await["membership"], "unlisted");
-    deployment.workspace.register_members(&["late"]).await;
+    // The home has kept its voucher, so it needs neither the issuer nor a credential.
+    let network_file = std::fs::read_to_string(deployment.workspace.join("net/network.toml")).unwrap();
+    let without_issuer = network_file.replace("\"http://", "\"https://");
+    assert_ne!(without_issuer, network_file);
+    std::fs::write(deployment.workspace.join("net/no-issuer.toml"), without_issuer).unwrap();
+    deployment.workspace.run("--home late register --network net/no-issuer.toml").await;
 
     // The disk of a surviving replica is the newest backup.
     deployment.stop_relays(&replicas).await;

@@ -39,7 +39,10 @@ impl Client {
             membership => return Err(Error::Membership(membership)),
         }
         let (issuer, owner_key) = (&self.create_issuer_client()?, &member.identity.owner_key);
-        let voucher = retry_request(|| async move { Ok(issuer.request_voucher(owner_key, credential).await?) }).await?;
+        let voucher = match self.read_store(|store| store.load_cached(CacheKey::VoucherSignature))? {
+            Some(signature) => Voucher { owner_key: owner_key.get_public_key(), signature },
+            None => retry_request(|| async move { Ok(issuer.request_voucher(owner_key, credential).await?) }).await?,
+        };
         self.register_with(member.identity, voucher).await
     }
 
@@ -137,7 +140,7 @@ impl Client {
         let request = registry_request::Body::Register(wire::Register {
             voucher: Some(wire::Voucher {
                 owner_key: Bytes::copy_from_slice(voucher.owner_key.as_bytes()),
-                signature: voucher.signature.into(),
+                signature: voucher.signature.clone().into(),
             }),
             commitment: Bytes::copy_from_slice(commitment.as_bytes()),
             signature: self.sign_statement(&identity, statement),
@@ -167,6 +170,7 @@ impl Client {
                 leaf_index,
                 included_height: Some(height),
             })?;
+            store.save_cached(CacheKey::VoucherSignature, &voucher.signature)?;
             store.save_cached(CacheKey::Tree, &tree)
         })?;
         self.shared.lock_state().core.store().flush_log();

@@ -269,12 +269,15 @@ impl ClientCore {
         self.connectivity = Connectivity::default();
     }
 
-    /// Takes `network` in place of `previous`, another file of the same network. If it adds a relay that the phone's
-    /// directory lacks, it is newer than that directory, whose relays may all have left.
+    /// Takes `network` in place of `previous`, another file of the same network. If it has a later restore, or adds a
+    /// relay that the phone's directory lacks, it is newer than that directory, whose relays may all have left.
     pub(crate) fn replace_network_file(&mut self, now: Timestamp, previous: &Network, network: Arc<Network>) {
         self.set_time(now);
         let is_known = |relay_id| previous.genesis.get_relay(relay_id).or(self.directory.get_relay(relay_id)).is_some();
-        if !network.genesis.relays().all(|relay| is_known(relay.id)) {
+        let has_new_relay = !network.genesis.relays().all(|relay| is_known(relay.id));
+        if (network.get_restore_time(&network.genesis), has_new_relay)
+            > (self.directory.replicas().restore_time(), false)
+        {
             self.go_offline();
             self.directory = network.genesis.clone();
             if let Err(error) = self.context.store.remove_cached(CacheKey::View) {

@@ -193,6 +193,8 @@ impl ClientCore {
             self.store().enqueue_message(uid, invite, payload, self.context.clock_offset.to_network_time(now))?;
             Ok((uid, self.store().request_takeover()?))
         })?;
+        // The commit shows that the disk has room again.
+        self.failure.take_if(|(error, _)| matches!(error, Error::Database(_)));
         self.needs_reload |= starts_takeover;
         self.request_connection(now);
         self.context.revision += 1;

@@ -98,6 +98,8 @@ impl Session {
                 Ok(Some(attempt)) => match attempt.expect("a connection attempt does not panic") {
                     Ok(session) if session.get_view().is_isolated() => isolated_session = Some(session),
                     Ok(session) => return Ok(session),
+                    // A relay's refusal says more than another's closed port.
+                    Err(_) if matches!(last_error, Error::Refused(_)) && last_error.is_retryable() => {}
                     Err(error) => last_error = error,
                 },
                 Ok(None) => return isolated_session.ok_or(last_error),

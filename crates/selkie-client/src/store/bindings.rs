@@ -61,10 +61,11 @@ impl Store {
         let epoch = network_time.epoch();
         let sql = "SELECT (SELECT count(*) FROM bindings WHERE epoch = ?1)
                         + (SELECT count(*) FROM outbox WHERE is_pending AND NOT has_receipt AND epoch IS NOT ?1)";
-        let used_count = if self.is_usable_epoch(epoch)? { self.query_value(sql, [epoch.0])? } else { MESSAGE_LIMIT };
+        let awaits_takeover = !self.is_usable_epoch(epoch)?;
+        let used_count = if awaits_takeover { MESSAGE_LIMIT } else { self.query_value(sql, [epoch.0])? };
         let first_usable_epoch = Epoch(self.query_value("SELECT ifnull(first_usable_epoch, 0) FROM device", [])?);
         let resets_in = epoch.next().max(first_usable_epoch).start_time().duration_since(network_time);
         let limit = MESSAGE_LIMIT - get_first_id(epoch, self.load_first_exclusive_epoch()?);
-        Ok(Quota { epoch, limit, remaining: limit.saturating_sub(used_count), resets_in })
+        Ok(Quota { epoch, limit, remaining: limit.saturating_sub(used_count), resets_in, awaits_takeover })
     }
 }

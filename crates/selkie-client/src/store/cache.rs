@@ -14,6 +14,8 @@ pub(crate) enum CacheKey {
     Tree,
     /// The number of the period in which `Tree` counts as the newest root.
     NewestRootPeriod,
+    /// The signature of the member's voucher, with which it registers again after a restore of the registry.
+    VoucherSignature,
 }
 
 impl CacheKey {
@@ -22,6 +24,7 @@ impl CacheKey {
             Self::View => "view",
             Self::Tree => "tree",
             Self::NewestRootPeriod => "newest_root_period",
+            Self::VoucherSignature => "voucher_signature",
         }
     }
 }

@@ -68,6 +68,7 @@ fn copied_database_skips_every_epoch_that_the_original_may_use() {
         })
         .unwrap();
     assert_eq!([0, 1, 2].map(|offset| can_bind(Epoch(EPOCH.0 + offset))), [false, false, true]);
+    assert!(store.get_quota(TIME).unwrap().awaits_takeover);
     assert_eq!(store.get_quota(TIME).unwrap().remaining, 0);
 }
 

@@ -87,9 +87,11 @@ impl CatchUp {
                     let mut round = Round::new(context, mailbox, subscriber, &self.blocked, epochs.clone());
                     if is_requested {
                         round.is_requested = true;
+                        self.request_progress = RequestProgress::Failed;
+                    }
+                    if is_requested && self.blocked.is_empty() {
                         round.add_live_epochs(context, mailbox, subscriber);
-                        self.request_progress =
-                            if self.blocked.is_empty() { RequestProgress::Serving } else { RequestProgress::Failed };
+                        self.request_progress = RequestProgress::Serving;
                     }
                     (self.round, self.retry_time) = (Some(round), None);
                 } else if let Some(&(epoch, _)) = mailbox.disputes.first()
