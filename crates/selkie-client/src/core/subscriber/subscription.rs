@@ -32,6 +32,8 @@ const WITNESS_RELEASE_LEAD: Range<Duration> = Duration::from_secs(10)..Duration:
 const MIN_TAG_COUNT: usize = 4;
 /// Added to the round trips before a fanout that has not confirmed is replaced. It doubles with each timeout.
 const CONFIRMATION_MARGIN: Duration = Duration::from_secs(1);
+/// By this long after the freeze, a fanout has finished its first listings.
+const USUAL_COMPLETION_TIME: Duration = Duration::from_millis(9100);
 /// An epoch that its fanout or witness has not completed this long after the freeze is left to catch-up.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Added if too few stores are reachable, as in a partition. A fanout keeps trying for 180 s, for all its phones at once,
@@ -163,6 +165,11 @@ impl Subscription {
             if proxies.is_stalled(context.now, request_id) && context.try_failover() {
                 self.fail_request(role, context, proxies);
             }
+        }
+        if let Some(request_id) = self.fanout.id.filter(|_| self.witness.completion.is_some()) {
+            // Releases the fanout's completion, which the proxy would hold back until the next routine probe.
+            let listing_end_time = context.clock_offset.to_local_time(self.epoch.freeze_time() + USUAL_COMPLETION_TIME);
+            has_missed(context, proxies, request_id, listing_end_time);
         }
         if let Some((request_id, fanout)) = self.fanout.id.zip(self.fanout.target)
             && (self.confirmation_deadline.is_some_and(|time| context.is_timed_out(time))
