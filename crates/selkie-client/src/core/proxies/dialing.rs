@@ -131,9 +131,9 @@ impl Proxies {
             groups.any(|group| self.proxies.iter().any(|proxy| group.contains(proxy.relay.id)))
         };
         let skipped_regions = self.list_skipped_regions(now);
-        let is_evacuating = !self.is_admitted() && self.has_home_region_failed(now);
-        let min_distance = if is_evacuating { EVACUATION_DISTANCE } else { Duration::ZERO };
         let ignores_view = self.is_view_misleading(now);
+        let is_evacuating = ignores_view && self.has_home_region_failed(now);
+        let min_distance = if is_evacuating { EVACUATION_DISTANCE } else { Duration::ZERO };
         let rank = |relay: &RelayInfo| {
             (is_allowed(relay) && !self.is_proxy(relay.id)).then(|| {
                 let (is_avoided, distance) = self.rank_relay(now, relay);

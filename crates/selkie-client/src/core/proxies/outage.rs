@@ -79,7 +79,7 @@ impl Proxies {
     /// only reachable ones, because their pings time out last.
     pub(super) fn is_view_misleading(&self, now: Timestamp) -> bool {
         let mut connected = self.proxies.iter().filter(|proxy| proxy.view.is_some());
-        self.outage.is_some() || connected.all(|proxy| proxy.is_losing_peers(now) && proxy.is_suspected(now))
+        connected.all(|proxy| proxy.is_overdue(now) || (proxy.is_losing_peers(now) && proxy.is_suspected(now)))
     }
 
     /// Whether several relays of the phone's own region are unreachable or have just failed.
