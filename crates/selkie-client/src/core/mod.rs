@@ -2,13 +2,14 @@
 //!
 //! # Failover
 //!
-//! - If a coordinator is unreachable, or 300 ms (2.4 s for 64 KiB) later than the path's round trips, the phone sends
+//! - If a coordinator is unreachable, or 325 ms (4.5 s for 64 KiB) later than the path's round trips, the phone sends
 //!   the same bytes to the next one, through another proxy.
-//! - It avoids a silent proxy within about a second, because the other proxies alert it.
+//! - It avoids a silent or isolated proxy within about a second, because the other proxies alert it.
 //! - If a proxy withholds replies, it prefers the others for 60 s, and replaces that proxy after 32 in a row.
 //! - After `OVERLOADED`, four failed requests or 3 s in the outbox, a message joins the backlog. That sends one request
-//!   every 0.4 to 5 s, and two more for each acceptance.
-//! - It replaces fanouts, witnesses and proxies that keep failing in three bursts, and then in one every 10 s.
+//!   every 0.4 to 5 s, and eight more after an acceptance, or two under overload.
+//! - It replaces a failed fanout at once, and further ones within 0.1 to 4 s. It leaves slow fanouts and proxies in three
+//!   bursts, and then in one every 10 s.
 //! - Repeats of partly stored messages leave eight ids to new messages until the epoch's last seconds.
 
 mod catch_up;
