@@ -6,7 +6,7 @@ mod slow_links;
 
 use rand::seq::index::sample;
 use selkie_client::ClientCore;
-use selkie_harness::Model;
+use selkie_harness::{Model, Node};
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_sim::relay::{Liar, TamperSettings};
@@ -174,6 +174,21 @@ fn proxies_and_fanouts_of_idle_phones_pause() {
     network.start_traffic(0..2, 20, 2);
     network.advance_time(12 * SECOND);
     assert!(find_slowest(&network.take_latencies()) <= 10_000);
+}
+
+#[test]
+fn idle_phones_get_missed_messages_within_ten_seconds_of_a_heal() {
+    let mut network = Network::start(9, 4, get_seed());
+    network.cut_off_nodes = (0..3).flat_map(|index| [Node::Relay(index), Node::Phone(index)]).collect();
+    network.advance_time(30 * SECOND);
+    network.start_traffic(3..4, 1, 2);
+    network.advance_time(700 * SECOND);
+    assert_eq!(network.count_deliveries(), 2);
+    network.reset_stalled_connections(Default::default());
+    network.cut_off_nodes.clear();
+    (0..3).for_each(|inside| (3..9).for_each(|outside| network.harness.link_relays(inside, outside)));
+    network.advance_time(10 * SECOND);
+    assert_eq!(network.count_deliveries(), 8);
 }
 
 #[test]

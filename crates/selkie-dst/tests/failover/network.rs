@@ -59,6 +59,8 @@ pub struct Network {
     pub regions: Vec<RegionIndex>,
     /// These relays reach only phones.
     pub isolated_relays: BTreeSet<usize>,
+    /// These reach only each other.
+    pub cut_off_nodes: BTreeSet<Node>,
     pub misbehaviors: BTreeMap<usize, Misbehavior>,
     /// Phones' connections that a relay has accepted.
     pub connection_count: usize,
@@ -135,6 +137,9 @@ impl Model for Network {
     }
 
     fn is_stalled(&self, route: Route) -> bool {
+        if self.cut_off_nodes.contains(&route.sender) != self.cut_off_nodes.contains(&route.receiver) {
+            return true;
+        }
         let (Node::Relay(sender), Node::Relay(receiver)) = (route.sender, route.receiver) else { return false };
         self.isolated_relays.contains(&sender) || self.isolated_relays.contains(&receiver)
     }
@@ -198,6 +203,7 @@ impl Network {
             rng,
             regions,
             isolated_relays: BTreeSet::new(),
+            cut_off_nodes: BTreeSet::new(),
             misbehaviors: BTreeMap::new(),
             connection_count: 0,
             withheld_count: 0,
