@@ -16,7 +16,7 @@ use crate::run::Run;
 use crate::testbed::{PhoneDialer, Testbed};
 
 /// During setup, this many phones of a machine connect at a time.
-const CONNECT_CONCURRENCY: usize = 256;
+const CONNECT_CONCURRENCY: usize = 1024;
 
 /// One subscriber's phone.
 pub(super) struct Phone {
