@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::messages::PeerRequest;
 use super::node::Node;
+use super::raft_network::VOTE_TIMEOUT;
 use crate::raft::Raft;
 use crate::state::Registry;
 
@@ -147,7 +148,8 @@ impl Node {
 
     async fn monitor_complaints(&self) -> Infallible {
         loop {
-            if let Some(leader_id) = self.get_leader_id().filter(|&id| id != self.host.id && self.is_deposition_due(id))
+            if let Some(leader_id) = self.get_leader_id().filter(|&id| id != self.host.id)
+                && self.is_deposition_due(leader_id).await
             {
                 tracing::warn!(%leader_id, "the registry's leader makes no progress; electing another");
                 self.progress.lock().deposition = Some((leader_id, Instant::now()));
@@ -156,13 +158,22 @@ impl Node {
         }
     }
 
-    fn is_deposition_due(&self, leader_id: RelayId) -> bool {
+    async fn is_deposition_due(&self, leader_id: RelayId) -> bool {
+        let Progress { deposition, last_stall_time, .. } = *self.progress.lock();
+        if deposition.is_some_and(|(_, time)| time.elapsed() < MIN_DEPOSITION_INTERVAL) {
+            return false;
+        }
         let mut complaints = self.peers.list_reachable();
         complaints.retain(|_, heartbeat| heartbeat.stalled_leader_id == Some(leader_id.0));
-        let progress = self.progress.lock();
-        let is_healthy = progress.last_stall_time.is_none_or(|time| time.elapsed() >= STALL_MEMORY);
+        let is_healthy = last_stall_time.is_none_or(|time| time.elapsed() >= STALL_MEMORY);
         let has_admitted_stall = complaints.remove(&leader_id).is_some();
-        (complaints.len() >= 2 || has_admitted_stall && is_healthy)
-            && progress.deposition.is_none_or(|(_, time)| time.elapsed() >= MIN_DEPOSITION_INTERVAL)
+        has_admitted_stall && is_healthy || complaints.len() >= 2 && self.can_elect_without(leader_id).await
+    }
+
+    /// Returns whether a majority answers well within the timeout of a vote. If not, an overload delays every replica, and
+    /// a slow leader would be replaced by none.
+    async fn can_elect_without(&self, leader_id: RelayId) -> bool {
+        let reports = self.collect_reports(VOTE_TIMEOUT / 2).await;
+        self.is_majority(|id| id == self.host.id || id != leader_id && reports.contains_key(&id))
     }
 }

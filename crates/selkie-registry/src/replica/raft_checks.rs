@@ -190,7 +190,8 @@ impl Node {
         }
     }
 
-    fn is_majority(&self, is_included: impl Fn(RelayId) -> bool) -> bool {
+    /// Returns whether `is_included` holds for a majority of each set of voters.
+    pub fn is_majority(&self, is_included: impl Fn(RelayId) -> bool) -> bool {
         let has_majority = |ids: &Vec<RelayId>| ids.iter().filter(|&&id| is_included(id)).count() > ids.len() / 2;
         self.list_configurations(self.find_membership()).iter().all(has_majority)
     }

@@ -244,6 +244,19 @@ async fn two_followers_that_return_from_a_partition_depose_no_leader() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_leader_stays_while_no_election_could_succeed() {
+    let cluster = Cluster::start().await;
+    let (leader, followers) = cluster.find_leader().await;
+    cluster.set_link_delay(SECOND * 3 / 5);
+    sleep(5 * SECOND).await;
+    let leader_id = cluster.get_keys(leader).relay_id();
+    followers.iter().for_each(|&index| cluster.get_node(index).report_stalled_leader(Some(leader_id)));
+    sleep(2 * SECOND).await;
+    assert!(followers.iter().all(|&index| !cluster.get_node(index).is_deposed(leader_id)));
+    assert_registration_within(&cluster, followers[0], 10 * SECOND).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn status_names_no_leader_that_is_recovering() {
     let cluster = Cluster::start().await;
     let (leader, followers) = cluster.find_leader().await;
