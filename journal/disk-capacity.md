@@ -31,9 +31,15 @@ one store gave that store twice its drain rate, and it passed 90% of its disk af
 that would take a group's write quorum. Every group of a store contains one of its two ring neighbors, so large messages
 now count twice: the neighbors then admit at most what the store can hold. Large messages get half of the spare rate in return.
 
+## Texts on one tag
+
+A channel may send 400 messages/s, three times what a default disk sustains, so one tag could fill its stores' buckets. Their other
+texts were then refused at random. The limit on a channel's rate now falls geometrically between pressures of 0.75 and 0.84, so the
+pressure settles where the busiest channels get what the others leave. The tag limiter has the state for it already.
+
 ## What remains
 
-Texts are anonymous and alike, so members who flood one tag with texts compete with its stores' other texts once the bucket
+Members who spread their texts over hundreds of tags look like ordinary traffic, and compete with it once the bucket
 is full. For texts a write quorum with room suffices, so a disk that is much smaller than its neighbors' still fills up.
 
 ## The soak

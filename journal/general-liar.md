@@ -35,3 +35,8 @@ probes now start again when the lies end, which gave 3.1 s.
 
 After the fixes, 600 seeds of `--tamper` passed. One of 300 seeds of `--replicas` (145) still fails: a leader delays its appends by 2 s and
 then drops them. It is deposed, but 5 to 8 registrations take over 10 s.
+
+At `f1f8b4d` seed 145 passed 13 times out of 13, with no change aimed at it, and so did 500 seeds; 3,000 passed a few commits later.
+`--tamper` seed 103 passed, and 383 failed: a proxy sent each publish 32 times and passed on the sealed refusal of a copy, which the
+phone took for overload. Counting that refusal as unanswered still left one message late, because each message needed four paced
+requests to leave the proxy. The coordinator now refuses a copy without sealing, which the phone holds against the proxy at once.

@@ -24,7 +24,12 @@ that needs the entry, there is no timeout.
 
 ## What remains
 
-A liar can claim a long log, win an election and then fork the log. Preventing that takes Byzantine consensus. If only one
+A liar can claim a long log and win an election. openraft then truncated even applied entries for it. A follower now refuses an
+append that contradicts an entry that it has applied, or that two replicas' heartbeats name as applied. A published checkpoint has
+two honest signers, so that covers every follower that hears them.
+
+A leader can still send different new entries to two pairs of followers, and sign both checkpoints. Two majorities of three share
+only the liar, so preventing that takes four signatures, with which two crashes would stop the registry. Not built. If only one
 replica has a usable snapshot, the others wait for the operator, where they used to copy it.
 
 The random fault test passed 200 seeds, and `selkie-dst --replicas` 300.

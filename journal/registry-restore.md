@@ -28,8 +28,22 @@ because relays held a later height and going on would fork the chain. With three
 - A relay that was unreachable during the restore can hold later checkpoints. Chains are therefore ordered by their last
   restore first, and by height second.
 
+## Stolen keys
+
+A restore first revoked nothing. Any prefix of the handovers verified, so three former keys could certify refunds, show a phone a
+false directory, and even sign a successor of the restored checkpoint that relays followed. Each verifier now refuses a set from
+before the last restore that it knows. Relays and phones know it from their directory.
+
+| How the issuer and a new phone learn of it | Verdict |
+|---|---|
+| From the first certificate that has the restore | Forged refunds work until an honest one comes. Not built. |
+| The issuer asks relays | It would need the client, and a rule for when none answers. Not built. |
+| `restore_time_ms` in the network file, outside the id | Chosen. The restore writes the file, and the operator must install it. |
+
 ## Not recovered
 
 Deltas name commitments but no owner keys. A member kept without its owner key could never withdraw, and its voucher would
 register a second member. So registrations since the backup are dropped, and their vouchers work again, even that of a
-member that has been slashed since. Publishing a hash of each voucher in the delta would close that; not built.
+member that has been slashed since. Publishing a hash of each voucher in the delta would close that, but changes the checkpoints that
+stored logs replay to; not built. A refund beside a membership needs a backup that is older than the unbonding period, which is refused
+by default.

@@ -50,3 +50,10 @@ every leaf. These are single runs of one replica, in the dev profile on a busy 3
 
 Extrapolated from the last row's 187,000 changes, a day at 50 a second writes 15 GB, and a restart replays the log in 40 to 85 s.
 The headers of `examples/capacity.rs` and `replica/tests/old_registry.rs` in `selkie-registry` have the commands.
+
+## A whole day
+
+The two snapshots above understate a day, whose merges reach every block. With 100 million former members, one run then saved the
+snapshots of 4.36 million changes, which were inserted without log entries. They wrote 12.6 GB, and the process peaked at 789 MB. Each
+change added a record and a voucher, which is more than real ones do. The log adds 5.3 GB a day, measured over 30 s at 50 changes a
+second, and its purges 0.6 GB by calculation: 18.5 GB in all.
