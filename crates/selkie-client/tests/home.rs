@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
+use rustix::fs::{FlockOperation, flock};
 use selkie_client::{BoxedStream, Client, Clock, DialFuture, Dialer, Environment, Identity, Membership, SystemClock};
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::{RelayId, Timestamp};
@@ -118,7 +119,7 @@ async fn owner_that_caught_up_before_the_call_does_not_end_the_wait_of_another_p
     let owner_socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let [port_low, port_high] = owner_socket.local_addr().unwrap().port().to_le_bytes();
     let content = [&[u8::MAX, port_low, port_high][..], &[7; 16]].concat();
-    owner_lock.lock().unwrap();
+    flock(&owner_lock, FlockOperation::LockExclusive).unwrap();
     let mut wait = std::pin::pin!(client.wait_until_caught_up());
     for _ in 0..3 {
         owner_lock.write_all_at(&content, 0).unwrap();

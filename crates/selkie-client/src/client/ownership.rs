@@ -6,7 +6,7 @@
 //! Unix socket in the home would make copying it fail.
 
 use std::collections::VecDeque;
-use std::fs::{File, OpenOptions, TryLockError};
+use std::fs::{File, OpenOptions};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -14,6 +14,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rand::RngExt;
+use rustix::fs::{FlockOperation, flock};
+use rustix::io::Errno;
 
 use crate::store::OWNER_ONLY;
 use crate::{Connectivity, Error, Result};
@@ -105,20 +107,21 @@ impl Ownership {
 
     /// Takes the lock unless another process has it.
     pub fn try_acquire(&self) -> Result<Option<RequestReceiver>> {
-        let result = match self.lock.try_lock() {
+        let result = match flock(&self.lock, FlockOperation::NonBlockingLockExclusive) {
             Ok(()) => RequestReceiver::bind_socket().and_then(|receiver| {
                 self.publish_connectivity(Connectivity::default());
                 self.lock.write_all_at(&receiver.address, ADDRESS_OFFSET).map(|()| Some(receiver))
             }),
-            Err(TryLockError::WouldBlock) => Ok(None),
-            Err(TryLockError::Error(error)) => Err(error),
+            Err(Errno::WOULDBLOCK) => Ok(None),
+            Err(error) => Err(error.into()),
         };
         result.map_err(|error| Error::from_io(&self.lock_path, error))
     }
 
     pub fn release(&self) {
         self.publish_connectivity(Connectivity::default());
-        self.lock.unlock().unwrap_or_else(|error| tracing::warn!(%error, "cannot release the lock file"));
+        flock(&self.lock, FlockOperation::Unlock)
+            .unwrap_or_else(|error| tracing::warn!(%error, "cannot release the lock file"));
     }
 
     /// Without an owner it does nothing: the next one starts by reading the database.
@@ -150,7 +153,8 @@ impl Ownership {
     /// Returns the owner's socket address and the datagram for it, or `None` without an owner.
     fn build_datagram(&self, request: Request, id: [u8; 8]) -> io::Result<Option<(SocketAddr, Vec<u8>)>> {
         let mut address = Address::default();
-        let has_owner = matches!(File::open(&self.lock_path)?.try_lock_shared(), Err(TryLockError::WouldBlock))
+        let has_owner = flock(File::open(&self.lock_path)?, FlockOperation::NonBlockingLockShared)
+            == Err(Errno::WOULDBLOCK)
             && self.lock.read_at(&mut address, ADDRESS_OFFSET)? == address.len();
         let target = (Ipv4Addr::LOCALHOST, u16::from_le_bytes([address[0], address[1]])).into();
         Ok(has_owner.then(|| (target, [&address[..], &[request as u8], &id].concat())))
