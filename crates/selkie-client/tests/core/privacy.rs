@@ -237,3 +237,24 @@ fn log_at_the_most_verbose_level_holds_no_private_value() {
     }
     assert!(!log.contains("private text") && !log.contains(".invalid:"), "no payload and no address");
 }
+
+#[test]
+fn messages_and_subscriptions_change_together_among_the_nearest_proxies() {
+    let mut world = World::connect(30, 1);
+    world.use_coarse_timers();
+    for _ in 0..12 {
+        world.send_many(4);
+        world.run_for(EPOCH_DURATION);
+    }
+    let (roster, mut first_choices) = (world.relays.test.roster(), BTreeSet::new());
+    for Seen { proxy, content: (envelope, _), .. } in &world.relays.publishes {
+        let subscribe = world.relays.subscribes.iter().find(|seen| seen.content.epoch == envelope.epoch().0).unwrap();
+        let groups = [roster.get_validators(&envelope.ballot().nullifier), roster.get_stores(envelope.tag().prefix())];
+        if groups.iter().all(|group| !group.contains(subscribe.proxy)) {
+            assert_eq!(*proxy, subscribe.proxy);
+            assert_eq!(world.relays.test.network.genesis.get_relay(*proxy).unwrap().region, "region-0");
+            first_choices.insert(proxy);
+        }
+    }
+    assert!(first_choices.len() > 1);
+}

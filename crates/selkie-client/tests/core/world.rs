@@ -202,9 +202,10 @@ impl World {
         self.relays.store_message(message, false);
     }
 
-    /// The proxy that the phone connected to first.
+    /// The phone's first choice: the proxy of the current epoch's subscription, or else the oldest.
     pub fn get_first_proxy(&self) -> RelayId {
-        *self.relays.proxies.values().next().unwrap()
+        let subscribe = self.relays.subscribes.iter().rfind(|seen| seen.content.epoch == self.time.epoch().0);
+        *self.relays.proxies.values().min_by_key(|&&proxy| subscribe.is_none_or(|seen| seen.proxy != proxy)).unwrap()
     }
 
     pub fn kill_relay(&mut self, relay_id: RelayId) {

@@ -7,6 +7,7 @@ mod dialing;
 mod frames;
 mod outage;
 mod proxy;
+mod rotation;
 mod spread;
 mod time;
 mod transfers;
@@ -18,8 +19,8 @@ use std::time::Duration;
 
 use selkie_protocol::wire::{self, client_frame, reply};
 use selkie_protocol::{
-    Directory, Rate, Rejection, RejectionCode, RelayId, RelayInfo, ReplyOpener, RequestKind, Timestamp, TokenBucket,
-    seal_request,
+    Directory, Epoch, Rate, Rejection, RejectionCode, RelayId, RelayInfo, ReplyOpener, RequestKind, Timestamp,
+    TokenBucket, seal_request,
 };
 use selkie_rln::IdentitySecret;
 
@@ -62,6 +63,7 @@ pub struct Proxies {
     time_source: Option<ConnectionId>,
     /// The last clock offset that no single proxy can have advanced.
     confirmed_offset: Option<ClockOffset>,
+    epoch_orders: BTreeMap<Epoch, Vec<RelayId>>,
     requests: BTreeMap<RequestId, OpenRequest>,
     replies: VecDeque<Reply>,
     avoided_until: BTreeMap<RelayId, Timestamp>,
@@ -132,6 +134,7 @@ impl Proxies {
             home_round_trips: BTreeMap::new(),
             time_source: None,
             confirmed_offset: None,
+            epoch_orders: BTreeMap::new(),
             requests: BTreeMap::new(),
             replies: VecDeque::new(),
             avoided_until: BTreeMap::new(),

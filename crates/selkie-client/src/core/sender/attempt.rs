@@ -235,14 +235,15 @@ impl Attempt {
             && proxies.require_proxy_outside(context, [groups.validators, groups.stores], needs_replacement)?;
         let late_proxy =
             self.requests.last().and_then(|request| proxies.find_request_proxy(request.id)).map(|proxy| proxy.relay.id);
-        Ok(proxies.choose_proxy(context.now, |proxy| {
+        let connection_id = proxies.choose_epoch_proxy(context, self.envelope.epoch(), |proxy| {
             let overlap_count = groups.count_overlaps(proxy);
             let is_suspect = [late_proxy, withholder].contains(&Some(proxy.relay.id));
             // The proxy yields to the coordinator, because skipped coordinators would hint at the phone's proxy.
             let rank = (is_suspect, proxy.relay.id == coordinator_id, overlap_count);
             let is_excluded = needs_outside_proxy && (overlap_count > 0 || is_isolated(proxy));
-            (proxy.is_admitted() && !proxy.is_overdue(context.now) && !is_excluded).then_some(rank)
-        }))
+            (proxy.is_admitted() && !proxy.is_overdue(now) && !is_excluded).then_some(rank)
+        });
+        Ok(connection_id.and_then(|connection_id| proxies.find_proxy(connection_id)))
     }
 
     fn open_request(&mut self, context: &mut Context, proxies: &mut Proxies, route: &Route, turn: Turn) {

@@ -231,10 +231,11 @@ impl Subscription {
         used_relays: &[RelayId],
     ) -> Option<()> {
         // An idle phone's requests last for minutes, so they take the connection that expires last.
-        let rank = |proxy: &Proxy| {
-            context.is_idle().then(|| (proxy.get_recent_failure(context.now), Reverse(proxy.admission.hour)))
-        };
-        let proxy = proxies.choose_proxy(context.now, |proxy| proxy.is_admitted().then(|| rank(proxy)))?;
+        let (now, is_idle) = (context.now, context.is_idle());
+        let rank = |proxy: &Proxy| is_idle.then(|| (proxy.get_recent_failure(now), Reverse(proxy.admission.hour)));
+        let connection_id =
+            proxies.choose_epoch_proxy(context, self.epoch, |proxy| proxy.is_admitted().then(|| rank(proxy)))?;
+        let proxy = proxies.find_proxy(connection_id)?;
         // The proxy holds back the routine replies only of a request with a release time, so an idle phone always sets one.
         let (network_time, release_time) = (context.get_network_time(), self.get_request(role).release_time);
         let release_time = (release_time > network_time || context.is_idle()).then_some(release_time.max(network_time));
