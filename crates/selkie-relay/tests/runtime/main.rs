@@ -91,6 +91,7 @@ async fn bad_input_closes_its_connection_and_no_phone_address_is_recorded() {
 
     let metrics = fetch_path(cluster.configs[0].metrics_address, "/metrics").await;
     assert!(metrics.contains("selkie_failed_handshakes_total"), "{metrics}");
+    assert!(metrics.contains("\nselkie_repair_backlog_epochs "), "{metrics}");
     stop_relays(relays);
     let log = fs::read_to_string(log_file).unwrap();
     assert!(log.contains("the link is up"));
