@@ -103,7 +103,7 @@ impl Sender {
             let (repeats, others): (Vec<_>, Vec<_>) =
                 self.queue.iter_mut().partition(|sending| sending.outgoing.has_receipt);
             let unbound = others.iter().filter(|sending| sending.attempt.is_none() && !sending.has_id(current));
-            let spare_id_count = current.count_unbound().saturating_sub(unbound.count());
+            let spare_id_count = current.list_unbound().count().saturating_sub(unbound.count());
             let (backlog, secret) = (&mut self.backlog, &self.secret);
             let pass = &mut Pass {
                 context,

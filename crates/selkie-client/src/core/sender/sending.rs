@@ -240,7 +240,7 @@ impl Pass<'_> {
     /// kept for new messages become free `release_lead` before the end of the epoch.
     pub fn allot_repeat_ids(&mut self, table: &SlotTable, repeat_count: usize, release_lead: Duration) {
         let Some(roster) = self.view.get_roster(table.epoch).ok().filter(|_| repeat_count > 0) else { return };
-        let free_slots = table.slots.iter().filter(|slot| slot.binding.is_none() && !slot.is_reserved);
+        let free_slots = table.list_unbound().filter(|slot| !slot.is_reserved);
         let has_quorum = |slot: &&Slot| self.view.has_vote_quorum(roster.get_validators(&slot.nullifier));
         let usable_count = free_slots.clone().filter(has_quorum).count();
         let is_cut_off = usable_count < free_slots.count();

@@ -60,8 +60,9 @@ impl SlotTable {
         Ok(Self { epoch, external_nullifier, slots, own_ids: 0..0 })
     }
 
-    pub fn count_unbound(&self) -> usize {
-        self.slots.iter().filter(|slot| slot.binding.is_none()).count()
+    /// Returns the slots that this home can still bind.
+    pub fn list_unbound(&self) -> impl Iterator<Item = &Slot> + Clone {
+        self.slots.iter().filter(|slot| slot.binding.is_none() && self.own_ids.contains(&slot.message_id))
     }
 
     /// Returns the index of the unreserved slot that `rank` allows and puts first.
