@@ -45,9 +45,10 @@ pub fn find_sender_mentions(sample: &Sample) -> Search {
         let members = trials.range(kind(0)..=kind(u32::MAX)).map(|(_, trials)| *trials);
         (format!("the {name} of the sender"), members.fold(Trials::default(), Trials::merge))
     });
+    let judged_count = totals[0].1.count;
     let members = trials.iter().map(|(mention, trials)| (Hit::Mention(*mention).describe(), *trials));
     let findings = totals.into_iter().chain(members).filter(|(_, trials)| trials.is_significant());
-    let mut search = Search { judged_count: sample.traces.len() as u64, findings: Vec::new() };
+    let mut search = Search { judged_count, findings: Vec::new() };
     search.add_findings(findings.map(|(value, Trials { count, success_count, .. })| {
         format!("{value} is beside {success_count} of its {count} sampled messages")
     }));
@@ -61,7 +62,8 @@ fn run_trials(sample: &Sample) -> BTreeMap<Mention, Trials> {
         windows.entry((index, trace.payload_bytes)).or_default().push((slot.member, &trace.mentions));
     }
     let mut trials = BTreeMap::<_, Trials>::new();
-    for messages in windows.values() {
+    // A member that is alone in its window has nothing to be compared with.
+    for messages in windows.values().filter(|messages| messages.iter().any(|(member, _)| *member != messages[0].0)) {
         for (member, mentions) in BTreeMap::from_iter(messages.iter().copied()) {
             for mention in [Mention::Address(member), Mention::LeafIndex(member)] {
                 let mention_count = messages.iter().filter(|(_, others)| others.contains(&mention)).count();

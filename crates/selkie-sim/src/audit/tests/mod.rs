@@ -169,6 +169,13 @@ fn offset_that_equals_a_leaf_index_among_its_owners_index_entries_is_not_a_findi
 }
 
 #[test]
+fn senders_without_comparable_messages_are_not_tested() {
+    let mut history = plant_leak(|send| send.payload_bytes += send.member as usize).build_history();
+    let checks = check::check_history(&Topology::default(), &mut history).checks;
+    assert_eq!(checks.iter().find(|check| check.name == "no_sender_beside").unwrap().status, CheckStatus::NotTested);
+}
+
+#[test]
 fn length_that_equals_the_leaf_index_of_the_only_sender_of_its_size_is_not_a_finding() {
     let model = plant_leak(|send| {
         if send.member == 1 {
