@@ -69,7 +69,7 @@ impl Cluster {
     }
 
     fn import_history(&self, messages: &[wire::CertifiedEnvelope]) {
-        let (network, roster, now) = (&self.test.network, self.test.roster(), self.harness.get_time());
+        let (network, roster, now) = (&self.test.network, self.test.roster(), self.harness.get_time() + STARTUP_TIME);
         let first_epoch =
             Epoch(network.file.first_epoch).max((now - network.parameters().retention()).epoch().previous());
         let storages = Vec::from_iter(self.disks.iter().map(|disk| Storage::new(disk.clone()).unwrap()));

@@ -136,7 +136,7 @@ fn fifty_channels_catch_up_on_a_day_in_few_round_trips() {
         let epoch = Epoch(first_epoch.0 + world.rng.random_range(0..1440));
         messages.push(world.certify_text(&invites[index % invites.len()], epoch, &index.to_string()));
     }
-    world.skip_offline_time(24 * HOUR + Duration::from_secs(55), &messages);
+    world.skip_offline_time(24 * HOUR + Duration::from_secs(40), &messages);
     world.core.resume(world.time);
     let start_time = world.time;
     while !world.core.get_connectivity().is_caught_up {
@@ -151,8 +151,8 @@ fn fifty_channels_catch_up_on_a_day_in_few_round_trips() {
 }
 
 /// Returns a phone with 8 channels that has become idle, with its costs reset.
-fn create_idle_world() -> World {
-    let mut world = World::connect(9, 8);
+fn create_idle_world(relay_count: usize) -> World {
+    let mut world = World::connect(relay_count, 8);
     world.use_coarse_timers();
     for index in 1..8 {
         world.core.join_channel(world.time, &index.to_string(), &Invite::generate(&mut world.rng)).unwrap();
@@ -165,7 +165,7 @@ fn create_idle_world() -> World {
 /// The first connections expire after 90 minutes at the earliest.
 #[test]
 fn idle_phone_reads_from_no_store_between_reconnections() {
-    let mut world = create_idle_world();
+    let mut world = create_idle_world(20);
     world.run_for(HOUR);
     assert!(world.costs.wake_up_count <= 13 && world.costs.frame_bytes <= 33_000, "{:?}", world.costs);
     assert_eq!(world.relays.reads.len(), 0);
@@ -174,7 +174,17 @@ fn idle_phone_reads_from_no_store_between_reconnections() {
 /// Pitfall test (phones): An idle phone keeps to 40 KB and 14 wake-ups an hour.
 #[test]
 fn idle_phone_stays_within_its_budget_under_full_churn() {
-    let mut world = create_idle_world();
+    check_idle_budget(9);
+}
+
+#[test]
+#[ignore = "takes about ten minutes"]
+fn idle_phone_stays_within_its_budget_among_120_relays() {
+    check_idle_budget(120);
+}
+
+fn check_idle_budget(relay_count: usize) {
+    let mut world = create_idle_world(relay_count);
     let tree_request_count = world.relays.tree_requests.len();
     world.run_for(6 * HOUR);
     let Costs { frame_bytes, wake_up_count, proof_count } = world.costs;

@@ -1,7 +1,4 @@
 //! The client's state machine against real relays with scripted lies, in virtual time.
-//!
-//! `World::connect` replaces the relays, for tests that span a day, have hundreds of relays, or assert the
-//! exact time of an answer.
 
 mod catch_up_request;
 mod chain;
