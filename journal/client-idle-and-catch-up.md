@@ -55,6 +55,16 @@ open epoch. The counts below are computed for 8 channels and one open epoch.
 No store is complete before the seal, so a call asks four of the seven, which intersect every write quorum. After the change,
 15 of 15 resumes through the Python bindings had the message, 59 to 88 ms after `go_online` (test build, busy machine).
 
+That version had three faults:
+
+- **It returned after any round,** even if the only four stores with a message had been silent. A request now stays pending through the
+  retries. With fewer than four stores reachable it reads nothing until one returns.
+- **A process that does not own the home** cleared a flag in the lock file, which the owner could set again from its earlier state. The
+  owner now answers each request's datagram.
+- **Stores saw the proxy beside a current prefix.** A marker from the fanout would rest on one relay, a census by fanout and witness needs
+  seven listings per padded tag from each, and a throwaway proxy costs a proof. These reads now take a second hop in the store's region,
+  for two more frames each. Frozen epochs stay direct, because they carry the bytes: about 0.9 KB per message at the peak, by calculation.
+
 ## Runs on real processes
 
 The last row is from the work on 0.2.0, and the others are from `6a3a3ed`.

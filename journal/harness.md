@@ -22,6 +22,21 @@ of CPU time. With a tick a second 15 failed, nearly all because acceptance waits
 after a publish. Three tests stay on the stand-in because they assert an acceptance after one round trip, or a completion 5 s after
 the seal, where a real fanout takes 5 to 8. The move found no defect in the client. The filter still answers tree requests.
 
+The last tests then moved too, and the stand-in is gone. An idle relay costs about 0.3 ms per simulated second, without a hot spot, so
+only fewer relay-seconds help. Unchanged, the test with 100 epochs among 200 relays had not ended after eight minutes.
+
+| Tests | How they run on real relays |
+|---|---|
+| A day or a week offline | The relays start after the gap, on disks with imported epochs. 400 of them gave the stand-in's figures: 203 reads, 2.7 MB, 0.65 s. |
+| An idle phone | Timers expire every 4 s, among 9 to 30 relays in place of 400. An ignored test has 120. |
+| The draw of fanouts | Restarts of the phone in place of 100 epochs |
+| The number of proxies; a paused proxy | 120 and 60 relays in place of 400. The filter pauses the proxy that gets the message. |
+| One round trip for a prepared send | The request must reach its coordinator after one one-way delay, and be the only one. |
+| Completion | 11 s after the freeze, in place of 7 to 11 |
+
+This found one delay: the proxy held a fanout's completion until the next routine probe, so a withheld message came up to 12 s after
+the freeze. A test with a limit of 10 s had passed by its seed. The phone now probes once the completion is due.
+
 ## What a message costs
 
 `message_cost` runs real clients, on threads that exchange packets every 10 ms, the shortest latency. It measures the thread CPU

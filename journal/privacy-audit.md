@@ -139,3 +139,43 @@ It is reported as a figure, because as a feature of `unmatchable` it would fail 
 | A random one of the two for each epoch | One bit: 300 phones in place of 150. Subscriptions must follow it, or a fanout that also coordinates sees the pair. |
 | A new proxy for each epoch | An admission proof and a handshake per active phone and minute, in place of one proof per hour |
 | A second hop before the coordinator | Removes the link. About 2 KB, two frames and 10 ms per message, and windows, fair queues and bans all depend on the proxy. |
+
+### A proxy for each epoch
+
+The second option is now built, since an active phone holds three proxies or more. It draws an order for each epoch, which only breaks ties
+between equally near ones, and its subscriptions follow it. One run each, all four at once on an overloaded machine, in the dev profile:
+
+| | 20, fixed | 20, drawn | 80, fixed | 80, drawn |
+|---|---|---|---|---|
+| Messages that repeat a coordinator and proxy of the previous epoch | 40% | 36% | 19% | 9% |
+| Right two-way guesses | 73% | 70% | 92% | 69% |
+| Matching pairs that have the same sender | 1 in 34 | 1 in 40 | 1 in 6.7 | 1 in 12.3 |
+| Delivery p50 / p99, ms | 336 / 1,122 | 340 / 1,049 | 324 / 1,193 | 322 / 1,641 |
+| CPU ms and KB per message, on nearly idle relays | 38.5, 28.6 | 38.6, 28.5 | 45.1, 33.9 | 45.4, 34.3 |
+
+The p99s show the machine's load: an earlier run with fixed proxies had 446 ms on 80 relays. Among 20 relays a region has few to choose from. The
+cost is a second proxy with subscriptions, which the phone probes every 4 s: about 1% of the peak's CPU time, by calculation. A phone that was idle
+keeps its oldest proxy, because its subscriptions are planned five epochs ahead. Among six relays the draw made a witness the neighboring
+epoch's proxy or fanout, so rosters below 20 have none.
+
+`coordinator_avoidance` restores the comparison that `proxy_avoidance` lost. It counts a message's coordinator among the member's earlier proxies.
+It ignores nothing, so the missing capture of a coordinator cannot favor either answer.
+
+## A false alarm in fault-free runs
+
+One of 13 fault-free runs of `6a3a3ed` had a violation whose text was lost, and a later one raised `no_sender_beside`. We ran that workload once more
+(`peak.toml`, seed 902211, 45 s, scale 0.04), and judged its sample 128 times with the leaf indices rotated among the members, which leaves no real leak.
+Two rotations raised the alarm, with "beside 10 of its 12 messages".
+
+Our guess was a counter in a log. But the ten messages were spread over 13 s and had one tag. A store's index lists a tag's ids side by side, with
+their offsets, so one offset that equals a leaf index is within 512 bytes of all of them, and the rule took that for ten independent events. A log line
+during a burst, and a length that only one member uses, do the same in the tests' model. That this was the lost violation is likely, and unproven.
+
+| Rule | Alarms in 128 rotations of three runs | Smallest bound |
+|---|---|---|
+| Each message against the rate of all others | 2 | Below 10⁻¹⁰ |
+| One trial per member, 3 s and size class, against that window's messages | 0 | 10⁻⁸, still too small |
+| And a value in a file counts only for the nearest message on each side (three new runs) | 0 | 10⁻⁴, as chance gives |
+
+The members are also judged together, which finds a general leak from one message each. A leak of a single member needs five or six windows, where
+four messages were enough. In the same rotations, each feature of `unmatchable` had a standard score with a root mean square of 0.8 to 1.1, as it should.

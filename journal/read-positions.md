@@ -32,6 +32,11 @@ between drops the result without telling Rust.
 
 Only the last was built.
 
+Kotlin's `withTimeout` can also expire after `receive` has returned and before its block does, and then drops the result. `receive`
+now resumes its caller itself, and undoes the read if a timeout completes the job before the caller next suspends. It cannot see whether the
+block has used the message by then, so that case repeats a message instead of losing one. Watching the job for longer would repeat the last
+message of every loop that ends by its timeout.
+
 ## Leaving
 
 `secure_delete` would not reach what earlier releases left in free pages, so leaving runs `VACUUM` and truncates the log. A flag that

@@ -31,9 +31,28 @@ move. The new home's first epoch follows from the signed time of a checkpoint, a
 - Polling a withdrawal with `Withdraw` would let one relay's false `LEAVING` start a real one. Polls use `Locate`.
 - The phone's own clock is no second witness of the time: a liar can match a wrong clock.
 
+## An old home that is cut off from the registry
+
+It keeps its leaf and can send until its last checkpoint's lease ends, an hour later. In a test with both homes at their
+quota, two messages got one nullifier in the first shared epoch. Only the last option was built.
+
+| Option | Objection |
+|---|---|
+| The export retires its home until that takes over again | The code stays valid, so the hole reopens after the first backup. |
+| The new home waits for the lease's end | An hour without sending after every import. |
+| An exported home sends only with a recent checkpoint | Everyone with a backup falls silent in a cut-off zone, and when the registry is down. |
+| Each side uses only the cells that it reaches, as it does anyway | Unsafe in the epoch of the heal, and it rests on the proxies' views. |
+| Divide the ids | Chosen. Without a recent checkpoint an exported home uses ids 0 to 9, and its successor uses 10 to 19 for one lease. |
+
+A checkpoint is recent for an epoch if a relocation in the next one would give the new home a later first epoch, so the rule needs no
+clock. A busy registry's epoch root always is. An idle one cuts once per epoch, and the phone then takes its proxy's head if the root is equal.
+
+The price is a quota of 10 for an hour after an import, and none if that home is cut off within the hour too.
+
 ## What is left
 
-- A home on the side of a partition without the registry keeps its leaf, and keeps sending.
+- A copy of a home that never exported has no such guard. Giving it to every home would halve each member's ids in a cut-off zone.
+  A home does not know of exports that 0.1.0 made.
 - Leaves are reused in order of release, so a second takeover can draw the first home's leaf again. It takes the exact number of
   allocations in between, and a first home that has not looked since.
 - Moves cost no stake. 32 hostile members can compete for all that a checkpoint allows, which delays honest takeovers.
