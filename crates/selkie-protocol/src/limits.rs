@@ -8,5 +8,6 @@ pub const MAX_READ_PREFIXES: usize = 32_768;
 pub const MAX_KNOWN_IDS: usize = 16_384;
 /// Complete stores that a reader must hear from, so that one liar hides nothing.
 pub const COMPLETE_STORE_QUORUM: usize = 2;
-/// How long a `DelayNotice` or `Delayed` frame postpones the timeouts of its subject.
-pub const DELAY_NOTICE_VALIDITY: std::time::Duration = std::time::Duration::from_secs(3);
+/// How long a `DelayNotice` or `Delayed` frame postpones the timeouts of its subject. The next one crosses up to three
+/// slow links, and any of them can be waiting for a retransmission.
+pub const DELAY_NOTICE_VALIDITY: std::time::Duration = std::time::Duration::from_secs(8);

@@ -277,6 +277,16 @@ impl Network {
         self.advance_time(PREPARE_LEAD);
     }
 
+    /// Counts the messages below the largest size on the disk of `relay`.
+    pub fn count_stored_texts(&self, relay: usize) -> usize {
+        let (storage, mut count) = (Storage::new(Arc::new(MemoryDisk::clone(&self.disks[relay]))).unwrap(), 0);
+        selkie_relay::scan_stored_messages(&storage, |envelope| {
+            count += usize::from(envelope.payload().len() < selkie_protocol::MAX_PAYLOAD_BYTES)
+        })
+        .unwrap();
+        count
+    }
+
     pub fn count_deliveries(&self) -> usize {
         self.messages.values().map(|(_, latencies)| latencies.len()).sum()
     }

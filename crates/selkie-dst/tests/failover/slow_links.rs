@@ -68,6 +68,26 @@ fn overload_of_large_messages_drains_and_keeps_the_queues_short() {
 }
 
 #[test]
+fn old_epochs_are_repaired_beside_an_overload() {
+    let mut network = start_network(40, [vec![4000; 9], vec![MAX_PAYLOAD_BYTES]].concat());
+    network.harness.stop_relay(2);
+    for _ in 0..4 {
+        network.start_traffic(0..40, 30, 1);
+        network.advance_time(60 * SECOND);
+    }
+    (network.bottlenecks, network.payload_lengths) = (Bottlenecks::limit_links(1), vec![MAX_PAYLOAD_BYTES]);
+    network.start_traffic(0..40, 1, 80);
+    network.advance_time(20 * SECOND);
+    network.start_relay(2);
+    network.advance_time(60 * SECOND);
+    let repaired_count = network.count_stored_texts(2);
+    network.bottlenecks = Bottlenecks::default();
+    network.advance_time(20 * SECOND);
+    let total_count = network.count_stored_texts(2);
+    assert!(total_count > 60 && 10 * repaired_count >= 9 * total_count, "{repaired_count} of {total_count}");
+}
+
+#[test]
 fn overload_of_texts_drains() {
     let mut network = start_network(200, vec![5]);
     network.bottlenecks = Bottlenecks::limit_links(1);

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use selkie_protocol::MAX_PAYLOAD_BYTES;
 
+use crate::context::Context;
+
 /// The window settles where an attempt takes this long.
 const TARGET_DURATION: Duration = Duration::from_secs(3);
 /// A second message keeps this relay's link busy while the entry store copies the first. At 1 Mbit/s the window
@@ -13,6 +15,10 @@ const TARGET_DURATION: Duration = Duration::from_secs(3);
 const MIN_WINDOW_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
 /// With its copies, this is well within the stores' send queues.
 const MAX_WINDOW_BYTES: usize = 16 * MAX_PAYLOAD_BYTES;
+/// Deliveries, reads and repair follow the receipts. No attempt starts while they wait this long at several peers.
+const MAX_FRAME_DELAY: Duration = Duration::from_secs(10);
+/// That is at one peer in this many, and at least two, so that no liar or slow relay can cause it.
+const DELAYING_PEER_DIVISOR: usize = 3;
 
 pub struct ByteWindow {
     size_bytes: usize,
@@ -24,8 +30,10 @@ impl ByteWindow {
         Self { size_bytes: MIN_WINDOW_BYTES, used_bytes: 0 }
     }
 
-    pub fn has_room(&self) -> bool {
+    pub fn has_room(&self, context: &Context) -> bool {
+        let max_peer_count = context.peers.count_reachable().div_ceil(DELAYING_PEER_DIVISOR).max(2);
         self.used_bytes < self.size_bytes
+            && context.flow.notices.count_delaying_peers(context.uptime, MAX_FRAME_DELAY) < max_peer_count
     }
 
     pub fn add_attempt(&mut self, payload_bytes: usize) {

@@ -112,7 +112,7 @@ impl Coordinator {
     ) -> Vec<VoteRequest> {
         let mut vote_requests = Vec::new();
         for _ in 0..max_count {
-            let Some((request, priority)) = self.pop_request() else { break };
+            let Some((request, priority)) = self.pop_request(context) else { break };
             let Some((publish, responder)) = request.open(context) else { continue };
             match plan_attempt(context, chain, publish, priority) {
                 Ok((mut attempt, proof)) => {
@@ -128,9 +128,9 @@ impl Coordinator {
 
     /// Takes a request whose window has room. The newest goes first: under overload the oldest has always waited for
     /// [`MAX_QUEUE_DELAY`], and every accepted message would take that much longer.
-    fn pop_request(&mut self) -> Option<(SealedRequest, Priority)> {
+    fn pop_request(&mut self, context: &Context) -> Option<(SealedRequest, Priority)> {
         let has_memory = self.attempt_payload_bytes < MAX_ATTEMPT_PAYLOAD_BYTES;
-        if has_memory && self.byte_window.has_room() && self.large_queue.len() > 0 {
+        if has_memory && self.large_queue.len() > 0 && self.byte_window.has_room(context) {
             return self.large_queue.pop();
         }
         let mut open_classes =

@@ -85,6 +85,10 @@ impl Link {
         self.last_stalled_sequence = self.last_sequence;
     }
 
+    pub fn get_oldest_queue_time(&self) -> Option<Duration> {
+        self.queue.front().map(|frame| frame.queue_time)
+    }
+
     pub fn get_queue_length(&self) -> usize {
         self.queue.len()
     }

@@ -106,6 +106,11 @@ impl Flow {
         frames
     }
 
+    /// The age of the oldest frame that waits for `peer`.
+    pub fn get_queue_delay(&self, uptime: Duration, peer: RelayId) -> Duration {
+        uptime - self.links.get(&peer).and_then(Link::get_oldest_queue_time).unwrap_or(uptime)
+    }
+
     /// The mean number of queued frames on the links that have carried any.
     pub fn get_mean_queue_length(&self) -> usize {
         self.busy_ids.iter().map(|peer| self.links[peer].get_queue_length()).sum::<usize>() / self.links.len().max(1)

@@ -35,7 +35,7 @@ fn encode_notice(subjects: BTreeSet<Subject>) -> wire::DelayNotice {
         }
     }
     let [write_ids, push_ids] = [write_ids, push_ids].map(MessageId::encode_list);
-    wire::DelayNotice { stream_ids, request_ids, write_ids, push_ids }
+    wire::DelayNotice { stream_ids, request_ids, write_ids, push_ids, queue_delay_ms: 0 }
 }
 
 pub fn decode_notice(notice: wire::DelayNotice) -> Vec<Subject> {
@@ -52,6 +52,8 @@ pub struct Notices {
     unsent: BTreeMap<RelayId, BTreeSet<Subject>>,
     /// For each peer and subject, the uptimes of the first and the last notice.
     received: BTreeMap<RelayId, BTreeMap<Subject, Range<Duration>>>,
+    /// The uptime of each peer's last notice, and its `queue_delay_ms`.
+    queue_delays: BTreeMap<RelayId, (Duration, Duration)>,
 }
 
 impl Notices {
@@ -88,6 +90,16 @@ impl Notices {
     /// Whether some peer says that it has a frame of `subject` queued for this relay.
     pub fn is_announced(&self, uptime: Duration, subject: Subject) -> bool {
         self.received.values().filter_map(|records| records.get(&subject)).any(|times| is_valid(uptime, times))
+    }
+
+    /// Counts the peers whose queue to this relay has a frame that is older than `min_delay`.
+    pub fn count_delaying_peers(&self, uptime: Duration, min_delay: Duration) -> usize {
+        let is_delaying = |&&(time, delay): &&_| uptime < time + 4 * NOTICE_INTERVAL && delay > min_delay;
+        self.queue_delays.values().filter(is_delaying).count()
+    }
+
+    pub fn record_queue_delay(&mut self, uptime: Duration, peer: RelayId, delay: Duration) {
+        self.queue_delays.insert(peer, (uptime, delay));
     }
 
     /// For how many subjects `peer` says so.

@@ -1,5 +1,7 @@
 //! Connects [`crate::flow`] to the links and the roles.
 
+use std::time::Duration;
+
 use selkie_protocol::wire::{self, peer_frame::Body};
 use selkie_protocol::{Rejection, RelayId};
 
@@ -34,6 +36,8 @@ impl Relay {
     }
 
     pub(super) fn handle_delay_notice(&mut self, peer: RelayId, notice: wire::DelayNotice) {
+        let queue_delay = Duration::from_millis(notice.queue_delay_ms);
+        self.context.flow.notices.record_queue_delay(self.context.uptime, peer, queue_delay);
         let subjects = decode_notice(notice);
         self.context.flow.notices.record_received(self.context.uptime, peer, &subjects);
         self.handle_delays(peer, &subjects);
@@ -55,7 +59,8 @@ impl Relay {
             self.handle_delays(peer, &subjects);
         }
         for (relay_id, notice) in self.context.flow.notices.take_unsent() {
-            self.context.send(relay_id, Body::DelayNotice(notice));
+            let queue_delay_ms = self.context.flow.get_queue_delay(self.context.uptime, relay_id).as_millis() as u64;
+            self.context.send(relay_id, Body::DelayNotice(wire::DelayNotice { queue_delay_ms, ..notice }));
         }
         // Arms the timer of the next round.
         self.context.flow.get_notice_time().inspect(|&time| _ = self.context.is_due(time));

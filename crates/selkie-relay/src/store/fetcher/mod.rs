@@ -35,6 +35,10 @@ const MIN_CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 /// The interval between checks for messages that other sources have claimed.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A longer claim timeout shows that responses wait behind other frames, or that the link is far below 1 Mbit/s.
+const QUEUED_CLAIM_TIMEOUT: Duration = Duration::from_secs(8);
+/// A fetch whose response will queue for seconds asks for at least this many messages, in case they are small.
+const MIN_QUEUED_FETCH_ENTRIES: usize = 8;
 /// A source with this many listed messages that are still missing is asked for no further page.
 const MAX_MISSING_ENTRIES: usize = 2 * MAX_PAGE_ENTRIES;
 
@@ -163,7 +167,9 @@ impl Fetcher {
         let Some(source) = self.sources.get_mut(&source_id) else { return };
         let (uptime, claims) = (context.uptime, &mut self.claims);
         let message_bytes = source.message_bytes.unwrap_or(MAX_PAYLOAD_BYTES);
-        let is_oversized = !source.window.can_carry(message_bytes);
+        // Behind other large frames every response is late, whatever its size. Flow control then keeps the link responsive.
+        let is_flow_controlled = context.peers.are_links_slow() && claims.timeout > QUEUED_CLAIM_TIMEOUT;
+        let is_oversized = !is_flow_controlled && !source.window.can_carry(message_bytes);
         let is_reachable = context.peers.is_reachable(source_id);
         let missing_count: usize = source.transfers.values().map(|transfer| transfer.missing.len()).sum();
         for (&listing, transfer) in source.transfers.iter_mut().rev() {
@@ -176,10 +182,12 @@ impl Fetcher {
             }
             transfer.remove_stored(listing, destination);
             let Some(desired_bytes) = transfer.get_desired_bytes(message_bytes) else { continue };
-            let Some(max_bytes) = source.window.get_allowance(desired_bytes) else { break };
+            let Some(max_bytes) = source.window.get_allowance(desired_bytes, is_flow_controlled) else { break };
             let can_fetch = uptime >= source.fetch_time
                 && (!is_oversized || (allows_oversized && claims.is_free(claims.oversized_fetch.as_ref(), context)));
-            let max_count = if can_fetch { max_bytes.div_ceil(message_bytes).min(MAX_FETCH_ENTRIES) } else { 0 };
+            let min_count = if is_flow_controlled { MIN_QUEUED_FETCH_ENTRIES } else { 1 };
+            let max_count =
+                if can_fetch { max_bytes.div_ceil(message_bytes).clamp(min_count, MAX_FETCH_ENTRIES) } else { 0 };
             let is_available = |entry: &Entry| {
                 claims.is_free(claims.messages.get(&entry.id), context)
                     && !context.is_in_transit(Subject::Write(entry.id))

@@ -11,6 +11,8 @@ use crate::store::entry::MAX_PAGE_BYTES;
 /// A response that takes this much longer than the fastest one halves the window.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(150);
 const MIN_PAGE_BYTES: usize = 4096;
+/// Its replacement while flow control paces the responses.
+const MIN_FLOW_CONTROLLED_BYTES: usize = 32 << 10;
 const MAX_REQUESTS: usize = 64;
 
 pub(super) struct Request<T> {
@@ -52,8 +54,9 @@ impl<T> Window<T> {
     }
 
     /// Returns how many of `desired_bytes` the next request may ask for, or `None` if it has to wait.
-    pub fn get_allowance(&self, desired_bytes: usize) -> Option<usize> {
-        let size_bytes = self.size_bytes.max(MIN_PAGE_BYTES);
+    pub fn get_allowance(&self, desired_bytes: usize, is_flow_controlled: bool) -> Option<usize> {
+        let size_bytes =
+            self.size_bytes.max(if is_flow_controlled { MIN_FLOW_CONTROLLED_BYTES } else { MIN_PAGE_BYTES });
         let used_bytes: usize = self.requests.values().map(|request| request.max_bytes).sum();
         let max_bytes = desired_bytes.min(size_bytes);
         (self.requests.len() < MAX_REQUESTS && used_bytes + max_bytes <= size_bytes).then_some(max_bytes)
