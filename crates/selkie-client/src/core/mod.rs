@@ -407,3 +407,23 @@ impl ClientCore {
         self.context.revision += 1;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn network_file_replaces_the_directory_only_if_it_adds_an_unknown_relay() {
+        let [small, medium, large] = [5, 6, 7].map(|relay_count| TestNetwork::new(relay_count).network);
+        for (previous, installed, expected) in
+            [(&medium, &small, &medium), (&large, &large, &medium), (&small, &large, &large)]
+        {
+            let store = Store::open_in_memory(&medium.id).unwrap();
+            let mut core = ClientCore::new(store, Environment::new(medium.clone()), [0; 32], Timestamp(0)).unwrap();
+            core.replace_network_file(Timestamp(0), previous, installed.clone());
+            assert_eq!(core.directory.hash(), expected.genesis.hash());
+        }
+    }
+}
