@@ -313,7 +313,9 @@ impl Role for Validator {
             self.handle_verified(context, chain, request);
         }
         self.handle_early_merge_requests(context, chain);
-        if let Some(ledger) = &mut self.ledger {
+        if let Some(ledger) = &mut self.ledger
+            && !self.intake.expects_verdicts(context)
+        {
             ledger.start_commit(context, &mut self.recovery.incarnations);
         }
     }
