@@ -56,6 +56,7 @@ impl BaseTable {
 
 /// The tables of alpha and of the input bases.
 pub(crate) struct KeyTables {
+    #[cfg(target_arch = "x86_64")]
     pub alpha: BaseTable,
     pub inputs: Vec<BaseTable>,
 }
@@ -64,6 +65,7 @@ impl KeyTables {
     /// Returns `None` if `key` has more than [`MAX_TABLE_INPUTS`] public inputs.
     pub fn new(key: &VerifyingKey) -> Option<Self> {
         (key.public_input_count() <= MAX_TABLE_INPUTS).then(|| Self {
+            #[cfg(target_arch = "x86_64")]
             alpha: BaseTable::new(&key.alpha),
             inputs: key.input_bases.iter().map(BaseTable::new).collect(),
         })

@@ -10,7 +10,6 @@ use crate::statement::{Candidate, Verdict, combine_coefficients, require_equatio
 use crate::verifier::Backend;
 use crate::{ProofPoint, VerifyingKey};
 
-const WEIGHT_BITS: usize = u64::BITS as usize;
 /// From this size, checking the sums of random subsets is cheaper than checking each point.
 const MIN_SUBSET_POINTS: usize = 128;
 
@@ -41,13 +40,6 @@ impl PortableBackend {
         to_affine(bases.mult(scalars.as_flattened(), Scalar::NUM_BITS as usize))
     }
 
-    fn multiply_alpha(&self, scalar: &Scalar) -> G1Affine {
-        match &self.tables {
-            Some(tables) => sum_terms(tables.alpha.list_terms(scalar)),
-            None => (self.key.alpha * scalar).into(),
-        }
-    }
-
     fn check_candidate(&self, candidate: &Candidate) -> Verdict {
         require_subgroup(ProofPoint::A, candidate.a.is_torsion_free())?;
         require_subgroup(ProofPoint::C, candidate.c.is_torsion_free())?;
@@ -76,20 +68,30 @@ impl Backend for PortableBackend {
         {
             return false;
         }
-        let weights: Vec<u64> = candidates.iter().map(|_| rand::random_range(1..=u64::MAX)).collect();
-        let weight_bytes: Vec<_> = weights.iter().map(|weight| weight.to_le_bytes()).collect();
-        let coefficients = combine_coefficients(candidates, weights.into_iter().map(Scalar::from));
-        let multiply_a =
-            |(candidate, weight): (&Candidate, &[u8; 8])| [*candidate.a.as_ref()].mult(weight, WEIGHT_BITS);
-        let weighted_a = p1_affines::from(&candidates.iter().zip(&weight_bytes).map(multiply_a).collect::<Vec<_>>());
-        let c_points: Vec<_> = candidates.iter().map(|candidate| *candidate.c.as_ref()).collect();
+        // The weights sum to one, so `alpha_beta` needs no Miller loop. Unless all equations have the same error, which
+        // then remains, the product's error depends on a random weight. The last weight is negative.
+        let mut magnitudes = Vec::from_iter(candidates[1..].iter().map(|_| u128::from(rand::random::<u64>()) + 2));
+        let last_magnitude = magnitudes.iter().sum::<u128>() - 1;
+        let weights = magnitudes.iter().copied().map(Scalar::from_u128).chain([-Scalar::from_u128(last_magnitude)]);
+        let coefficients = combine_coefficients(candidates, weights);
+        magnitudes.push(last_magnitude);
+        let weight_bits = (last_magnitude + 1).ilog2() as usize + 1;
+        let weight_bytes =
+            Vec::from_iter(magnitudes.iter().map(|weight| weight.to_le_bytes()[..weight_bits.div_ceil(8)].to_vec()));
+        let list_signed_points = |get_point: fn(&Candidate) -> G1Affine| {
+            let points = candidates.iter().map(get_point).zip(1..);
+            points.map(|(point, number)| *(if number == candidates.len() { -point } else { point }).as_ref())
+        };
+        let weighted_a =
+            list_signed_points(|proof| proof.a).zip(&weight_bytes).map(|(a, weight)| [a].mult(weight, weight_bits));
+        let weighted_a = p1_affines::from(&Vec::from_iter(weighted_a));
+        let c_points = Vec::from_iter(list_signed_points(|proof| proof.c));
         let key_pairs = [
-            (self.multiply_alpha(&coefficients[0]), self.key.beta),
             (self.sum_inputs(&coefficients), self.key.gamma),
-            (to_affine(c_points.mult(weight_bytes.as_flattened(), WEIGHT_BITS)), self.key.delta),
+            (to_affine(c_points.mult(&weight_bytes.concat(), weight_bits)), self.key.delta),
         ];
         let proof_pairs = weighted_a.as_slice().iter().zip(candidates).map(|(a, candidate)| (*a, -candidate.b));
-        is_pairing_one(run_miller_loop(proof_pairs.chain(key_pairs.map(|(p, q)| (*p.as_ref(), q)))))
+        is_pairing_one(run_miller_loop(proof_pairs.chain(key_pairs.map(|(p, q)| (*p.as_ref(), q)))) * self.alpha_beta)
     }
 
     fn check_separately(&self, candidates: &[Candidate]) -> Vec<Verdict> {

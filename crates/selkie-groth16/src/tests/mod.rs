@@ -86,6 +86,16 @@ fn combined_equation_rejects_faults_that_cancel_in_a_sum() {
 }
 
 #[test]
+fn combined_equation_rejects_the_same_fault_in_every_proof() {
+    let mut fixture = Fixture::new(2);
+    for size in [2, 3, 9] {
+        let mut candidates = fixture.prove_many(size);
+        candidates.iter_mut().for_each(|proof| proof.c = (G1Projective::from(to_g1(Scalar::ONE)) + proof.c).into());
+        assert!(build_backends(&fixture.key).iter().all(|backend| !backend.check_combined(&candidates)));
+    }
+}
+
+#[test]
 fn separate_equations_name_each_fault_in_each_lane() {
     let mut fixture = Fixture::new(2);
     let backends = build_backends(&fixture.key);
