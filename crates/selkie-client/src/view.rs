@@ -1,5 +1,6 @@
 //! What a proxy reports about the network, verified against the registry's signatures.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -125,6 +126,16 @@ pub(crate) fn verify_message(
     CertifiedMessage::from_wire(message, roster, &environment.cache.signatures)
 }
 
+/// The relays of the regions without coordinators, which have a third of the others' load. Returns none if they are under
+/// a third of the roster, and so too few for everyone's requests.
+pub(crate) fn list_spare_relays(roster: &Roster) -> BTreeSet<RelayId> {
+    let coordinators = roster.relays().iter().filter(|relay| roster.is_coordinator(relay.id));
+    let hub_regions = BTreeSet::from_iter(coordinators.map(|relay| &relay.region));
+    let others = roster.relays().iter().filter(|relay| !hub_regions.contains(&relay.region));
+    let spare_ids = BTreeSet::from_iter(others.map(|relay| relay.id));
+    if roster.has_cells() && 3 * spare_ids.len() >= roster.relays().len() { spare_ids } else { BTreeSet::new() }
+}
+
 /// Draws one of the relays with the lowest `rank`, among those that have not left the roster by `epoch`.
 pub(crate) fn draw_relay<K: Ord>(
     directory: &Directory,
@@ -171,6 +182,21 @@ mod tests {
     use selkie_protocol::testing::TestNetwork;
 
     use super::*;
+
+    #[test]
+    fn spare_relays_are_outside_the_hubs_and_at_least_a_third() {
+        let test = TestNetwork::new(24);
+        let zones = vec![wire::Zone { weight: 1, regions: vec!["hub".into()] }];
+        let layout = wire::CellLayout { first_epoch: 0, max_count: 3, zones };
+        for (remote_count, expected_count) in [(8, 8), (7, 0)] {
+            let relays = test.network.genesis.relays().enumerate().map(|(index, relay)| {
+                let region = if index < remote_count { "remote" } else { "hub" };
+                Arc::new(RelayInfo { region: region.into(), ..RelayInfo::clone(relay) })
+            });
+            let roster = Roster::new(&test.network.id, Epoch(0), relays, Some(&layout)).unwrap();
+            assert_eq!(list_spare_relays(&roster).len(), expected_count);
+        }
+    }
 
     #[test]
     fn phone_that_knows_of_a_restore_believes_no_former_replica() {

@@ -203,7 +203,9 @@ impl Roots {
             return;
         };
         let is_late = |relay_id| proxies.has_open_request(RequestKind::Tree, relay_id);
-        let Some(route) = proxies.draw_route(context, proxy, is_late) else { return };
+        // All recent senders fetch the next epoch's root within the same few seconds.
+        let is_urgent = fetch.target <= Some(network_time.epoch());
+        let Some(route) = proxies.draw_route(context, proxy, is_urgent, is_late) else { return };
         let mut delay = proxy.round_trip.get_mean() + view.get_round_trip(&route.target.region) + HEDGE_MARGIN;
         if self.version.is_none() {
             delay += 2 * view.get_longest_round_trip();

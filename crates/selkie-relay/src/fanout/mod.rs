@@ -100,7 +100,7 @@ impl Fanout {
             // Registering again makes the stores replay what the earlier subscribers have received.
             if is_new || now >= epoch.open_time() - CLOCK_SLACK {
                 for store in roster.get_stores(prefix).ids() {
-                    self.registrar.queue_prefix(now, epoch, store, prefix);
+                    self.registrar.queue_prefix(context, epoch, store, prefix);
                 }
             }
         });
@@ -256,7 +256,7 @@ impl Role for Fanout {
             let Ok(roster) = chain.get_roster(epoch) else { continue };
             for (prefix, _) in subscriptions.list_channels() {
                 if roster.get_stores(prefix).contains(store) {
-                    self.registrar.queue_prefix(context.now, epoch, store, prefix);
+                    self.registrar.queue_prefix(context, epoch, store, prefix);
                 }
             }
         }

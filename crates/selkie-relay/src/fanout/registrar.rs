@@ -15,6 +15,8 @@ use crate::timers::Timer;
 const MAX_BATCH_DELAY: Duration = Duration::from_secs(10);
 /// It leaves at least this long before validators open the epoch.
 const MIN_LEAD_TIME: Duration = Duration::from_secs(2);
+/// The last batches of an epoch leave within this period.
+const DEADLINE_SPREAD: Duration = Duration::from_millis(800);
 /// The least time between two rounds of registrations for open epochs. A subscription reaches about a hundred stores, and
 /// a fault moves thousands of subscriptions at once, whose packets would otherwise congest every relay.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(150);
@@ -36,9 +38,22 @@ pub(super) struct Registrar {
     round_time: Timestamp,
 }
 
+/// All fanouts get an epoch's first subscriptions at the same time, so each pair of fanout and store has its own phase.
+fn plan_send_time(now: Timestamp, epoch: Epoch, fanout: RelayId, store: RelayId) -> Timestamp {
+    let period_ms = MAX_BATCH_DELAY.as_millis() as u64;
+    let phase_ms = u64::from(fanout.0 ^ store.0) % period_ms;
+    let deadline = epoch.open_time() - MIN_LEAD_TIME - DEADLINE_SPREAD * phase_ms as u32 / period_ms as u32;
+    if deadline <= now + MAX_BATCH_DELAY {
+        deadline
+    } else {
+        Timestamp(now.0 + period_ms - (now.0 + phase_ms) % period_ms)
+    }
+}
+
 impl Registrar {
-    pub fn queue_prefix(&mut self, now: Timestamp, epoch: Epoch, store: RelayId, prefix: TagPrefix) {
-        let mut send_time = (now + MAX_BATCH_DELAY).min(epoch.open_time() - MIN_LEAD_TIME);
+    pub fn queue_prefix(&mut self, context: &Context, epoch: Epoch, store: RelayId, prefix: TagPrefix) {
+        let now = context.now;
+        let mut send_time = plan_send_time(now, epoch, context.id, store);
         if send_time <= now {
             let interval = if self.round_time < now { MIN_ROUND_INTERVAL } else { Duration::ZERO };
             self.round_time = (self.round_time + interval).clamp(now, now + MIN_ROUND_INTERVAL);
@@ -74,5 +89,24 @@ impl Registrar {
         }
         self.next_send_time = self.batches.values().map(|batch| batch.send_time).min().unwrap_or(Timestamp(u64::MAX));
         context.set_timer(Timer::Flush, context.uptime + self.next_send_time.duration_since(now));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_of_all_fanouts_reach_a_store_spread_out_and_in_time() {
+        let epoch = Epoch(100);
+        for lead_s in [25, 4] {
+            let (now, mut batch_counts) = (epoch.open_time() - Duration::from_secs(lead_s), BTreeMap::<_, u32>::new());
+            for fanout in (0..400u32).map(|index| RelayId(index.wrapping_mul(0x9e37_79b9))) {
+                let send_time = plan_send_time(now, epoch, fanout, RelayId(7));
+                assert!(send_time <= (now + MAX_BATCH_DELAY).min(epoch.open_time() - MIN_LEAD_TIME));
+                *batch_counts.entry(send_time.0 / 100).or_default() += 1;
+            }
+            assert!(batch_counts.values().all(|&count| count < 80), "{batch_counts:?}");
+        }
     }
 }

@@ -31,7 +31,7 @@ pub use self::spread::MIN_SEPARATING_ROSTER;
 use super::context::{Context, ProofJob};
 use super::roots::Roots;
 use super::{Action, ConnectionId, RequestId};
-use crate::view::{ClockOffset, draw_relay};
+use crate::view::{ClockOffset, draw_relay, list_spare_relays};
 use crate::{NetworkView, Result};
 
 /// A relay that failed is chosen last for this long.
@@ -189,16 +189,21 @@ impl Proxies {
     }
 
     /// Draws a relay to serve a request through `proxy`: a working one, then by `rank`, then the nearest. It is never
-    /// the proxy itself, which knows the phone's address, and another proxy of this phone only as a last resort.
+    /// the proxy itself, which knows the phone's address, and another proxy of this phone only as a last resort. Unless
+    /// the request `is_urgent`, relays with spare capacity go before the nearest.
     pub fn draw_route<K: Ord>(
         &self,
         context: &mut Context,
         proxy: &Proxy,
+        is_urgent: bool,
         rank: impl Fn(RelayId) -> K,
     ) -> Option<Route> {
         let (now, epoch) = (context.now, context.get_network_time().epoch());
+        let roster = self.directory.get_roster(epoch).filter(|_| !is_urgent);
+        let spare_ids = roster.map(|roster| list_spare_relays(roster)).unwrap_or_default();
         let target = draw_relay(&self.directory, epoch, &mut context.rng, |relay| {
             let (is_avoided, distance) = self.rank_relay(now, relay);
+            let distance = (!spare_ids.contains(&relay.id)).then_some(distance);
             (relay.id != proxy.relay.id).then(|| (is_avoided, rank(relay.id), distance, self.is_proxy(relay.id)))
         })?;
         Some(Route { connection_id: proxy.connection_id, target })
