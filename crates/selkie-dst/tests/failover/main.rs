@@ -140,9 +140,9 @@ fn busiest_relay_withholds() {
 }
 
 /// Returns how many frames a withholding relay has dropped at first, and how many in a later period of the same length.
-fn count_withheld(is_withheld: fn(&Body) -> bool) -> [usize; 2] {
+fn count_withheld(relay: usize, is_withheld: fn(&Body) -> bool) -> [usize; 2] {
     let mut network = Network::start(16, 80, 1);
-    network.misbehaviors.insert(find_busiest_relay(&network), Misbehavior::Withhold(is_withheld));
+    network.misbehaviors.insert(relay, Misbehavior::Withhold(is_withheld));
     network.start_traffic(0..80, 80, 16);
     [(); 2].map(|()| {
         network.advance_time(8 * SECOND);
@@ -161,7 +161,13 @@ fn late_voter_attester_or_entry_store_is_no_longer_chosen() {
         |body| matches!(get_validation(body), Some(Validation::Attestation(attestation)) if attestation.digests[0] % 8 == 0),
         |body| matches!(body, Body::WriteResult(_)),
     ];
-    let counts = filters.map(count_withheld);
+    // A coordinator is too rarely an entry store for its lateness to be noticed within the first period.
+    let mut network = Network::start(16, 80, 1);
+    network.start_traffic(0..80, 80, 3);
+    network.advance_time(3 * SECOND);
+    let entry_store = (0..16).max_by_key(|&relay| network.write_result_counts[relay]).unwrap();
+    let relays = [find_busiest_relay(&network), find_busiest_relay(&network), entry_store];
+    let counts = [0, 1, 2].map(|index| count_withheld(relays[index], filters[index]));
     println!("withheld frames: {counts:?}");
     assert!(counts.iter().all(|&[early_count, late_count]| 3 * late_count < early_count), "{counts:?}");
 }

@@ -66,6 +66,8 @@ pub struct Network {
     pub connection_count: usize,
     /// Frames that [`Misbehavior::Withhold`] has dropped.
     pub withheld_count: usize,
+    /// How often each relay has answered as an entry store.
+    pub write_result_counts: Vec<usize>,
     pub hedge_count: usize,
     /// A relay sends one packet in this time, which stands for its CPU and its link.
     pub packet_duration: Duration,
@@ -168,6 +170,9 @@ impl Model for Network {
     }
 
     fn intercept_action(&mut self, relay: usize, action: Action) -> Option<Action> {
+        if let Action::Send(_, wire::PeerFrame { body: Some(Body::WriteResult(_)) }) = action {
+            self.write_result_counts[relay] += 1;
+        }
         match (self.misbehaviors.get_mut(&relay), &action) {
             (Some(Misbehavior::Lie(liar)), _) => liar.falsify_action(action),
             (Some(Misbehavior::Withhold(is_withheld)), Action::Send(_, frame)) if is_withheld(frame.body.as_ref()?) => {
@@ -207,6 +212,7 @@ impl Network {
             misbehaviors: BTreeMap::new(),
             connection_count: 0,
             withheld_count: 0,
+            write_result_counts: vec![0; relay_count],
             hedge_count: 0,
             subscription_count: 0,
             bottlenecks: Bottlenecks::default(),
