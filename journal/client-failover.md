@@ -105,6 +105,8 @@ shown to be fixed.
 
 ### Misses
 
+[The next round](slowest-messages.md) traced most of these.
+
 | Miss | Cause |
 |---|---|
 | On 80 real relays, before the priority, redial and congestion changes: pause 2.7 s, region 13 s, restart 17.7 s | In the region's crash, a third of the messages were refused as overload. The others were not traced. |
