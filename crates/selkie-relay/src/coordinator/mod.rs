@@ -34,15 +34,11 @@ use crate::timers::Timer;
 use crate::validator::{ValidProof, VoteRequest};
 
 const MAX_QUEUED_REQUESTS: usize = 1024;
-/// A request that has waited this long is refused unopened.
+/// A request that has waited this long is refused unopened, except in a [burst](Priority::get_burst_limits).
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// While links are slow, a large request waits this long instead, because a refusal costs them its bytes once more.
 const MAX_LARGE_QUEUE_DELAY: Duration = Duration::from_secs(20);
 const MAX_QUEUED_LARGE_REQUESTS: usize = 128;
-/// Until a queue has been occupied for [`MAX_BURST_DURATION`], its requests may wait this long instead. The windows need a
-/// round trip or two to grow when another coordinator of the cell fails.
-const MAX_BURST_QUEUE_DELAY: Duration = Duration::from_millis(300);
-const MAX_BURST_DURATION: Duration = Duration::from_millis(1500);
 const MAX_ATTEMPT_PAYLOAD_BYTES: usize = 24 << 20;
 const MAX_RESPONDERS_PER_ATTEMPT: usize = 4;
 const NOTICE_INTERVAL: Duration = Duration::from_millis(200);
@@ -52,7 +48,7 @@ pub(crate) struct Coordinator {
     queues: [FairQueue<RelayId, SealedRequest>; Priority::COUNT],
     /// The large requests that have arrived while links were slow.
     large_queue: FairQueue<RelayId, (SealedRequest, Priority)>,
-    /// When each queue but that of the hedges was last empty.
+    /// When each queue was last empty.
     empty_times: [Duration; Priority::COUNT],
     attempts: HashMap<MessageId, Box<Attempt>>,
     /// The [`Attempt::get_timeout`] of each attempt.
@@ -89,7 +85,7 @@ impl Coordinator {
 
     pub fn handle_request(&mut self, context: &mut Context, request: SealedRequest, priority: Priority) {
         context.set_timer(Timer::Coordinator, request.arrival_time + MAX_QUEUE_DELAY);
-        if self.queues[priority as usize].len() == 0 && priority != Priority::Hedge {
+        if self.queues[priority as usize].len() == 0 {
             self.empty_times[priority as usize] = request.arrival_time;
         }
         let shed = if request.sealed.len() >= MIN_LARGE_BYTES && context.peers.are_links_slow() {
@@ -283,9 +279,10 @@ impl Role for Coordinator {
         if let Ok(roster) = chain.get_roster(context.now.epoch()) {
             self.tag_limiter.advance_time(uptime, roster.relays().len(), roster.count_coordinators());
         }
-        for (queue, empty_time) in self.queues.iter_mut().zip(self.empty_times) {
+        for ((queue, empty_time), priority) in self.queues.iter_mut().zip(self.empty_times).zip(Priority::ALL) {
+            let (max_delay, duration) = priority.get_burst_limits();
             let get_deadline =
-                |time| (empty_time + MAX_BURST_DURATION).clamp(time + MAX_QUEUE_DELAY, time + MAX_BURST_QUEUE_DELAY);
+                |time: Duration| (time + max_delay).min(empty_time + duration).max(time + MAX_QUEUE_DELAY);
             for request in queue.take_expired(|request| context.is_due(get_deadline(request.arrival_time))) {
                 request.refuse(context, reject_overload());
             }

@@ -64,6 +64,16 @@ impl Priority {
         }
     }
 
+    /// How long a request of a burst may wait for room, and for how long an occupied queue counts as a burst. The windows
+    /// need a round trip or two to grow when another coordinator fails, and an outage leaves seconds' worth of retries.
+    pub fn get_burst_limits(self) -> (Duration, Duration) {
+        match self {
+            Self::First => (Duration::from_millis(300), Duration::from_millis(1500)),
+            Self::Retry => (Duration::from_secs(1), Duration::from_secs(4)),
+            Self::Hedge => (Duration::ZERO, Duration::ZERO),
+        }
+    }
+
     /// Under overload almost every hedge is wasted work.
     fn get_min_size(self) -> f64 {
         if self == Self::Hedge { 2.0 } else { 8.0 }
