@@ -139,3 +139,17 @@ fn large_messages_without_room_hold_up_no_text_and_leave_once_there_is_room() {
     world.run_for(Duration::from_secs(480));
     assert_eq!(world.list_accepted(&large_ids).len(), large_ids.len());
 }
+
+#[test]
+fn outage_and_one_refusal_after_it_cause_no_long_backoff() {
+    for seed in 0..4 {
+        let mut world = World::connect(9, seed);
+        world.relays.default_verdict = Verdict::Refuse(RejectionCode::NoQuorum);
+        let id = world.send("hello");
+        world.run_for(Duration::from_secs(4));
+        world.relays.default_verdict = Verdict::Accept;
+        world.relays.verdicts.push(Verdict::Refuse(RejectionCode::Overloaded));
+        world.run_for(Duration::from_secs(3));
+        assert_eq!(world.list_accepted(&[id]).len(), 1, "seed {seed}");
+    }
+}

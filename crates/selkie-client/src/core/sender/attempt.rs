@@ -370,7 +370,6 @@ impl Attempt {
             // Hedges are refused well below the capacity, and the earlier request is still under way.
             return Outcome::Undecided;
         }
-        context.overload_time = context.now;
         backlog.record_overload(context, turn);
         Outcome::Deferred
     }

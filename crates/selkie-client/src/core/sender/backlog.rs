@@ -11,7 +11,8 @@ use selkie_protocol::Timestamp;
 
 use crate::core::context::{Context, SLOW_ANSWER_TIMEOUT};
 
-/// The delay after a paced request, which doubles until one makes progress.
+/// The delay after a paced request, which doubles until one makes progress. In an outage, it is at most half of that
+/// outage so far.
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(400)..Duration::from_secs(4);
 /// Its replacement if the request is refused as overload. It doubles once more with each such refusal.
 const OVERLOAD_DELAYS: Range<Duration> = RETRY_DELAYS.start..Duration::from_secs(5);
@@ -47,8 +48,8 @@ pub struct Backlog {
     /// The number of the current delay, from 1.
     delay_count: u32,
     resume_time: Timestamp,
-    /// Whether a paced request has left since any request last made progress.
-    is_failing: bool,
+    /// When the first paced request left since any request last made progress.
+    failure_start_time: Option<Timestamp>,
     shed_end_time: Timestamp,
     hold_end_time: Timestamp,
     next_diversion_time: Timestamp,
@@ -72,20 +73,22 @@ impl Backlog {
 
     /// Whether a new message's next request is paced, after its attempt has made `request_count`.
     pub fn is_paced(&self, request_count: u32) -> bool {
-        request_count >= MAX_UNPACED_REQUESTS || (request_count > 0 && self.is_failing)
+        request_count >= MAX_UNPACED_REQUESTS || (request_count > 0 && self.failure_start_time.is_some())
     }
 
     pub fn record_paced_request(&mut self, context: &mut Context) {
-        self.is_failing = true;
+        let failure_duration = context.now.duration_since(*self.failure_start_time.get_or_insert(context.now));
+        let max_delay = (failure_duration / 2).clamp(2 * RETRY_DELAYS.start, RETRY_DELAYS.end);
+        let delays = if context.is_overloaded() { RETRY_DELAYS } else { RETRY_DELAYS.start..max_delay };
         self.permit_count = self.permit_count.saturating_sub(1);
         if self.permit_count == 0 {
-            self.start_delay(context, self.delay_count + 1, RETRY_DELAYS);
+            self.start_delay(context, self.delay_count + 1, delays);
         }
     }
 
     /// Notes an acceptance, or an answer that leads to a better request.
     pub fn record_progress(&mut self, context: &Context, turn: Turn) {
-        self.is_failing = false;
+        self.failure_start_time = None;
         if turn == Turn::Paced {
             let added_count = if context.is_overloaded() { 2 } else { MAX_PERMITS };
             // One acceptance does not show that the overload is over, so a part of the delay remains for the next refusal.
@@ -103,12 +106,15 @@ impl Backlog {
     }
 
     pub fn record_overload(&mut self, context: &mut Context, turn: Turn) {
+        // The delays of a preceding outage say nothing about this overload.
+        let is_repeated = context.is_overloaded();
+        context.overload_time = context.now;
         if matches!(turn, Turn::First | Turn::Diversion) {
             self.shed_end_time = context.now + SHED_PERIOD;
         }
         // A new message's refusal prolongs no delay: a user who keeps sending must not starve the older messages.
         if turn == Turn::Paced || self.hold_end_time <= context.now {
-            let delay_count = if turn == Turn::Paced { self.delay_count + 1 } else { 1 };
+            let delay_count = if turn == Turn::Paced && is_repeated { self.delay_count + 1 } else { 1 };
             self.start_delay(context, delay_count, OVERLOAD_DELAYS);
             self.hold_end_time = self.resume_time + SLOW_ANSWER_TIMEOUT;
         }
