@@ -324,6 +324,7 @@ impl Role for Coordinator {
             // An attempt that has ended makes room for a queued request.
             context.trigger_timer(Timer::Flush);
         }
+        self.windows.are_links_slow = context.peers.are_links_slow();
         self.windows.advance_time(context.uptime);
     }
 }

@@ -18,7 +18,7 @@ const IDLE_ATTEMPTS: f64 = 128.0;
 const CONGESTED_MARGIN_SHARE: f64 = 0.125;
 /// The most that one vote changes a window. With five votes for each attempt, that is half of it in a round trip.
 const GAIN: f64 = 0.1;
-/// While most votes are late, no liar has caused it, and a vote that is very late weighs up to this many times as much.
+/// While links are slow and most votes are late, a very late vote weighs up to this many times as much.
 const MAX_LATE_VOTE_WEIGHT: f64 = 10.0;
 /// On a slow link even the smallest windows build a queue. They shrink further where votes queue for this long, which is
 /// longer than large frames make them.
@@ -96,6 +96,7 @@ pub struct Windows {
     attempt_counts: [u32; Priority::COUNT],
     /// Scales [`Priority::get_min_size`].
     min_size_factor: f64,
+    pub are_links_slow: bool,
     /// Each validator's shortest latency, in the current and the previous period.
     min_latencies: [BTreeMap<RelayId, Duration>; 2],
     period_end_time: Duration,
@@ -112,6 +113,7 @@ impl Windows {
             sizes: [IDLE_ATTEMPTS; Priority::COUNT],
             attempt_counts,
             min_size_factor: 1.0,
+            are_links_slow: false,
             min_latencies,
             period_end_time,
             late_share: 0.0,
@@ -156,7 +158,7 @@ impl Windows {
         // A vote on a slow disk waits for the running fsync before its own, whatever the load.
         let (delay, tolerance) = (latency - baseline, baseline.saturating_sub(round_trip));
         self.late_share += (f64::from(delay > CONGESTION_DELAY + tolerance) - self.late_share) * SMOOTHING_FACTOR;
-        let max_weight = if self.are_votes_late() { MAX_LATE_VOTE_WEIGHT } else { 1.0 };
+        let max_weight = if self.are_links_slow && self.are_votes_late() { MAX_LATE_VOTE_WEIGHT } else { 1.0 };
         let compute_step =
             |target: Duration| GAIN * (1.0 - delay.div_duration_f64(target + tolerance)).max(-max_weight);
         let (min_factor, max_factor) = MIN_SIZE_FACTORS.into_inner();

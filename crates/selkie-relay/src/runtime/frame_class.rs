@@ -18,6 +18,17 @@ pub(super) fn classify_frame(frame: &PeerFrame) -> FrameClass {
     if is_control { FrameClass::Control } else { FrameClass::Data }
 }
 
+/// A fragment that only asks for an acknowledgement follows its frames on the link, but overtakes them in the inbox.
+/// Otherwise a busy core would look like a slow link.
+pub(super) fn classify_received_frame(frame: &PeerFrame) -> FrameClass {
+    match &frame.body {
+        Some(Body::Fragment(fragment)) if fragment.data.is_empty() && !fragment.is_first && !fragment.is_last => {
+            FrameClass::Control
+        }
+        _ => classify_frame(frame),
+    }
+}
+
 fn is_bucket_transfer(body: &chain_message::Body) -> bool {
     match body {
         chain_message::Body::Call(_) => true,
@@ -42,6 +53,17 @@ mod tests {
 
     fn create_stream_open(kind: RequestKind) -> Body {
         Body::StreamOpen(wire::StreamOpen { kind: kind.into(), ..Default::default() })
+    }
+
+    #[test]
+    fn only_a_fragment_without_content_overtakes_and_only_in_the_inbox() {
+        for (data, is_first, expected) in
+            [("", false, FrameClass::Control), ("", true, FrameClass::Data), ("x", false, FrameClass::Data)]
+        {
+            let fragment = wire::Fragment { data: data.into(), is_first, ..Default::default() };
+            let frame = PeerFrame { body: Some(Body::Fragment(fragment)) };
+            assert_eq!((classify_frame(&frame), classify_received_frame(&frame)), (FrameClass::Data, expected));
+        }
     }
 
     #[test]

@@ -12,7 +12,7 @@ use selkie_transport::{FrameClass, FrameSender};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
 
-use super::frame_class::classify_frame;
+use super::frame_class::classify_received_frame;
 use super::phone::Answer;
 use crate::fair_queue::FairQueue;
 use crate::{Completion, ConnectionId, Lane};
@@ -82,7 +82,7 @@ pub(super) struct Inboxes {
 impl Inboxes {
     /// Queues a frame of `frame_bytes` from a link. Waits while the queue of its class is full.
     pub(super) async fn send_peer_frame(&self, relay_id: RelayId, link_id: u64, frame: PeerFrame, frame_bytes: usize) {
-        let (class, charged_bytes) = (classify_frame(&frame), frame_bytes + DECODED_FRAME_BYTES);
+        let (class, charged_bytes) = (classify_received_frame(&frame), frame_bytes + DECODED_FRAME_BYTES);
         let input = Input::PeerFrame { relay_id, link_id, frame };
         if class == FrameClass::Control {
             _ = self.control.send(input).await;
