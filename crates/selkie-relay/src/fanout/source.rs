@@ -128,10 +128,13 @@ fn select_offers(
         let claim = fetches.claims.get(&offer.entry.id).filter(|claim| claim.is_valid(context));
         let push_deadline = offer.push.map(|(_, time)| time + context.peers.get_timeout_slack());
         let fetch_time = claim.map(|claim| claim.hedge_time).max(push_deadline).filter(|&time| context.uptime < time);
-        let is_under_way = claim.is_some() || context.is_in_transit(Subject::Push(offer.entry.id));
+        let is_under_way = claim.is_some()
+            || [Subject::Push, Subject::Write].iter().any(|subject| context.is_in_transit(subject(offer.entry.id)));
         let fits_request =
             || fetched.iter().all(|other| other.epoch == offer.epoch && other.entry.id != offer.entry.id);
-        if fetch_time.is_some() || is_under_way || !fits_request() {
+        // This relay's own store costs no link anything.
+        let is_free = store == context.id && context.peers.are_links_slow();
+        if ((fetch_time.is_some() || is_under_way) && !is_free) || !fits_request() {
             context.set_timer(Timer::Fanout, fetch_time.unwrap_or(Duration::MAX));
             waiting.push(offer);
         } else {

@@ -34,6 +34,8 @@ pub(crate) type ShortDigest = [u8; 16];
 pub(super) enum Notice {
     /// Two other stores tell the fanouts.
     None,
+    /// At once, and only to this relay's fanout, for which the write may stand in for a push.
+    Local,
     /// Another store pushes it.
     AfterPush(ShortDigest),
     /// At once, to all but these sorted fanouts.
@@ -167,8 +169,14 @@ impl Notifier {
         Ok(())
     }
 
-    /// Queues a push for each fanout, unless this store has pushed the message before.
-    pub fn push_message(&mut self, context: &mut Context, message: &CertifiedMessage) -> Notice {
+    /// Queues a push for each fanout, unless this store has pushed the message before. A slow link carries a large message
+    /// once, so a relay for which `gets_write` holds then gets no push.
+    pub fn push_message(
+        &mut self,
+        context: &mut Context,
+        message: &CertifiedMessage,
+        gets_write: impl Fn(RelayId) -> bool,
+    ) -> Notice {
         let envelope = message.envelope();
         let (epoch, prefix) = (envelope.epoch(), envelope.tag().prefix());
         let is_first = self.registrations.get_mut(&epoch).is_some_and(|epoch| epoch.pushed_ids.insert(envelope.id()));
@@ -176,7 +184,9 @@ impl Notifier {
         let encoded = Bytes::from(message.to_wire().encode_to_vec());
         for &fanout in fanouts {
             if encoded.len() >= MIN_LARGE_BYTES {
-                context.send_payload(fanout, Subject::Push(envelope.id()), build_push(vec![encoded.clone()]));
+                if !(context.peers.are_links_slow() && gets_write(fanout)) {
+                    context.send_payload(fanout, Subject::Push(envelope.id()), build_push(vec![encoded.clone()]));
+                }
                 continue;
             }
             let batch = self.pushes.entry(fanout).or_default();
@@ -196,10 +206,12 @@ impl Notifier {
             for (epoch, entry, notice) in page {
                 let (digest, served_fanouts) = match notice {
                     Notice::None => continue,
+                    Notice::Local => (None, &[][..]),
                     Notice::AfterPush(digest) => (Some(*digest), &[][..]),
                     Notice::Except(fanouts) => (None, &fanouts[..]),
                 };
                 let fanouts = list_fanouts(&self.registrations, *epoch, entry.prefix).iter();
+                let fanouts = fanouts.filter(|&&fanout| fanout == context.id || !matches!(notice, Notice::Local));
                 for &fanout in fanouts.filter(|fanout| served_fanouts.binary_search(fanout).is_err()) {
                     let (entries, digests) = batches.entry((fanout, *epoch, digest.is_some())).or_default();
                     entries.push(*entry);

@@ -21,7 +21,7 @@ use super::{Store, wrap_store_message};
 use crate::attestations::Decision;
 use crate::chain::Chain;
 use crate::context::Context;
-use crate::flow::Subject;
+use crate::flow::{MIN_LARGE_BYTES, Subject};
 use crate::pacer::WRITE_SLOT;
 
 /// How long a write or an attestation waits for other frames to the same store.
@@ -94,8 +94,9 @@ impl Store {
             return Ok(());
         }
         let (own_id, message) = (context.id, message.check(roster, &context.checker)?);
-        let notice = self.notifier.push_message(context, &message);
         let stores = list_stores(context, roster, &message);
+        let gets_write = |relay_id| relay_id != own_id && stores.iter().any(|&(_, id)| id == relay_id);
+        let notice = self.notifier.push_message(context, &message, gets_write);
         let write =
             wire::Write { message: Some(message.to_wire()), entry_store: own_id.0, attester: attester.map(|id| id.0) };
         let subject = Subject::Write(message.envelope().id());
@@ -142,7 +143,9 @@ impl Store {
     fn accept_replica(&mut self, context: &mut Context, chain: &Chain, replica: Replica) -> Result<(), Rejection> {
         let message = replica.message.accept_attested();
         let statement = hash_receipt(chain.get_roster(message.envelope().epoch())?, message.envelope());
-        self.write_for_receipt(context, &message, Notice::None, (replica.entry_store, statement));
+        let is_large = message.envelope().payload().len() >= MIN_LARGE_BYTES;
+        let notice = if is_large && context.peers.are_links_slow() { Notice::Local } else { Notice::None };
+        self.write_for_receipt(context, &message, notice, (replica.entry_store, statement));
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use crate::core::context::Context;
 use crate::core::{ConnectionId, RequestId};
 use crate::timing::MAX_TIMEOUT_EXTENSION;
 
-const REFUSAL_DELAYS: Range<Duration> = Duration::from_secs(16)..Duration::from_secs(64);
+const REFUSAL_DELAYS: Range<Duration> = Duration::from_secs(8)..Duration::from_secs(32);
 
 /// When the next large message may leave.
 #[derive(Default)]
