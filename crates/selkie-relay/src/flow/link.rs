@@ -8,7 +8,7 @@ use prost::Message;
 use selkie_protocol::wire::{self, peer_frame::Body};
 
 use super::Subject;
-use super::window::{Sample, Window};
+use super::window::{INITIAL_WINDOW_BYTES, Sample, Window};
 
 /// A link may always have two such fragments in flight. One fills a packet.
 const MIN_FRAGMENT_BYTES: usize = 1280;
@@ -48,6 +48,8 @@ pub struct Allowance {
     pub common_window_bytes: usize,
     /// The links with queued or unacknowledged bytes.
     pub link_count: usize,
+    /// Whether bursts have to be short.
+    pub are_links_slow: bool,
     /// A longer queue is passed to the driver regardless of the window. The driver closes a link that takes too little.
     pub max_queued_bytes: usize,
 }
@@ -65,6 +67,8 @@ pub struct Link {
     last_stalled_sequence: u64,
     /// Since the link was last idle for [`RESTART_TIMEOUT`].
     acknowledged_bytes: usize,
+    /// Acknowledged since the link was last idle at all.
+    burst_bytes: usize,
     last_acknowledgement_time: Duration,
     pub window: Window,
     /// The least recent difference between an acknowledgement's arrival and its `uptime_ms`, in seconds.
@@ -111,6 +115,9 @@ impl Link {
         if self.is_idle() && frame.queue_time > self.last_acknowledgement_time + RESTART_TIMEOUT {
             self.acknowledged_bytes = 0;
         }
+        if self.is_idle() {
+            self.burst_bytes = 0;
+        }
         self.queued_bytes += frame.byte_count;
         self.queue.push_back(frame);
     }
@@ -130,6 +137,9 @@ impl Link {
         let window_bytes = self.window.get_bytes(allowance.common_window_bytes);
         let max_bytes = (window_bytes / allowance.link_count)
             .clamp(2 * MIN_FRAGMENT_BYTES, RESTART_BYTES.saturating_add(self.acknowledged_bytes));
+        // A whole window at once would all queue at a slow uplink, so each burst then has a slow start.
+        let ramp_bytes = INITIAL_WINDOW_BYTES.saturating_add(self.burst_bytes);
+        let max_bytes = if allowance.are_links_slow { max_bytes.min(ramp_bytes) } else { max_bytes };
         let (fragment_bytes, mut whole_bytes) = ((max_bytes / FRAGMENTS_PER_WINDOW).max(MIN_FRAGMENT_BYTES), 0);
         while let Some(frame) = self.queue.front() {
             let is_overflowing = self.queued_bytes > allowance.max_queued_bytes || self.queue.len() > MAX_QUEUE_LENGTH;
@@ -206,6 +216,7 @@ impl Link {
             self.flights.pop_front_if(|flight| flight.sequence <= sequence)
         {
             self.flight_bytes -= byte_count;
+            self.burst_bytes = self.burst_bytes.saturating_add(byte_count);
             self.acknowledged_bytes = self.acknowledged_bytes.saturating_add(byte_count);
             let round_trip =
                 round_trip + Duration::from_secs_f64(return_delay_s.min((uptime - send_time).as_secs_f64()));

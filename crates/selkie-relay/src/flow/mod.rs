@@ -87,7 +87,7 @@ impl Flow {
     }
 
     /// Takes the frames that the windows allow now, with their recipients.
-    pub fn take_frames(&mut self, uptime: Duration) -> Vec<(RelayId, Body)> {
+    pub fn take_frames(&mut self, uptime: Duration, are_links_slow: bool) -> Vec<(RelayId, Body)> {
         let mut frames = Vec::new();
         if !std::mem::take(&mut self.has_changed) {
             return frames;
@@ -96,8 +96,13 @@ impl Flow {
         let link_count = self.busy_ids.len();
         let is_full = self.count_queued_bytes() > MAX_QUEUED_BYTES;
         let max_queued_bytes = if is_full { MAX_QUEUED_BYTES / link_count } else { usize::MAX };
-        let allowance =
-            Allowance { uptime, common_window_bytes: self.common_window_bytes, link_count, max_queued_bytes };
+        let allowance = Allowance {
+            uptime,
+            common_window_bytes: self.common_window_bytes,
+            link_count,
+            are_links_slow,
+            max_queued_bytes,
+        };
         self.busy_ids.retain(|&peer| {
             let link = self.links.entry(peer).or_default();
             link.send_frames(allowance, || self.sample_budget.try_take(uptime, 1.0), |body| frames.push((peer, body)));

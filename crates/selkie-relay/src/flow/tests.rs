@@ -39,7 +39,7 @@ impl Path {
 
     /// Sends what may leave, and delivers one frame. Returns false if there is none.
     fn run_step(&mut self) -> bool {
-        for (_, body) in self.sender.take_frames(self.uptime).into_iter().filter(|(peer, _)| *peer == PEER) {
+        for (_, body) in self.sender.take_frames(self.uptime, false).into_iter().filter(|(peer, _)| *peer == PEER) {
             let duration = Duration::from_millis(body.encoded_len() as u64) / self.bytes_per_ms;
             self.idle_time = self.idle_time.max(self.uptime) + duration;
             self.max_queue_delay = self.max_queue_delay.max(self.idle_time - self.uptime);
