@@ -22,6 +22,7 @@ mod network;
 mod nodes;
 mod placement;
 mod rate_limit;
+mod reassembler;
 mod receipt;
 mod rejection;
 mod sealing;
@@ -68,6 +69,7 @@ pub use placement::{
     Group, MIN_RELAY_COUNT, REPLICA_COUNT, Roster, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, WRITE_QUORUM,
 };
 pub use rate_limit::{ADMISSION_LIMIT, AdmissionScope, MESSAGE_LIMIT, MembershipProof};
+pub use reassembler::Reassembler;
 pub use receipt::{MAX_STORE_BATCH_DELAY, hash_receipt};
 pub use rejection::{Rejection, RetryClass, require_field};
 pub use sealing::{EncodedReply, ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};

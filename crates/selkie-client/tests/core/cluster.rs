@@ -8,7 +8,9 @@ use std::time::Duration;
 use selkie_client::ConnectionId;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, peer_frame::Body};
-use selkie_protocol::{CertifiedMessage, Envelope, Epoch, RelayId, RequestKind, SignatureChecker, Timestamp};
+use selkie_protocol::{
+    CertifiedMessage, Envelope, Epoch, Reassembler, RelayId, RequestKind, SignatureChecker, Timestamp,
+};
 use selkie_relay::harness::{ConnectionNumber, FirstByteVerifier, Harness, Model, Node, Packet, Route, create_setup};
 use selkie_relay::{Action, Event, Services, TIMER_RESOLUTION, import_complete_epoch};
 use selkie_storage::{MemoryDisk, Storage};
@@ -35,7 +37,7 @@ pub struct Cluster {
     disks: Vec<Arc<MemoryDisk>>,
     connections: BTreeMap<ConnectionId, ConnectionNumber>,
     /// By sender and receiver.
-    partial_frames: BTreeMap<(usize, RelayId), Vec<u8>>,
+    reassembler: Reassembler<(usize, RelayId)>,
     outputs: Vec<Output>,
     busy_start_time: Timestamp,
 }
@@ -57,7 +59,7 @@ impl Cluster {
             harness,
             disks,
             connections: BTreeMap::new(),
-            partial_frames: BTreeMap::new(),
+            reassembler: Reassembler::new(usize::MAX),
             outputs: Vec::new(),
             busy_start_time: Timestamp(0),
         };
@@ -168,14 +170,9 @@ impl Model for Cluster {
         // The test edits whole stream frames, so the receiver gets each fragment without its data, and then the frame.
         if let Some(Body::Fragment(fragment)) = &mut frame.body {
             let empty_fragment = wire::Fragment { sequence: fragment.sequence, ..Default::default() };
-            let wire::Fragment { data, is_first, is_last, .. } = std::mem::replace(fragment, empty_fragment);
+            let fragment = std::mem::replace(fragment, empty_fragment);
             self.perform_action(relay, Action::Send(receiver, frame));
-            let bytes = self.partial_frames.entry((relay, receiver)).or_default();
-            if is_first {
-                bytes.clear();
-            }
-            bytes.extend(data);
-            frame = is_last.then(|| prost::Message::decode(&bytes[..]).unwrap())?;
+            frame = self.reassembler.add_fragment((relay, receiver), &fragment).unwrap()?;
         }
         let is_stream =
             |body: &mut _| matches!(body, Body::StreamOpen(_) | Body::StreamReply(_) | Body::StreamCancel(_));

@@ -3,6 +3,7 @@
 //! Frames about followed messages are captured in full. Everything else is sampled for each log statement and each kind
 //! of frame, ever more sparsely, so that rare kinds are all seen and frequent ones cost next to nothing.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::io;
 use std::mem::{Discriminant, discriminant};
@@ -13,7 +14,8 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use prost::Message;
 use selkie_protocol::wire::{self, fanout_message, peer_frame, store_message, validation_message};
-use selkie_protocol::{RelayId, RequestKind, Timestamp};
+use selkie_protocol::{Reassembler, RelayId, RequestKind, Timestamp};
+use selkie_transport::FrameLimits;
 use tracing::callsite::Identifier;
 use tracing::{Metadata, Subscriber};
 use tracing_subscriber::Layer;
@@ -93,6 +95,13 @@ struct State {
     counts: HashMap<Source, u64>,
     /// A frame that goes to a whole group is captured once.
     last_watched_frame: wire::PeerFrame,
+    reassembler: Reassembler<Link>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Link {
+    To(RelayId),
+    From(RelayId),
 }
 
 impl State {
@@ -110,6 +119,12 @@ impl State {
         }
     }
 
+    /// Returns `frame`, or for a fragment the frame that it completes.
+    fn reassemble_frame<'a>(&mut self, link: Link, frame: &'a wire::PeerFrame) -> Option<Cow<'a, wire::PeerFrame>> {
+        let Some(peer_frame::Body::Fragment(fragment)) = &frame.body else { return Some(Cow::Borrowed(frame)) };
+        self.reassembler.add_fragment(link, fragment).ok()?.map(Cow::Owned)
+    }
+
     fn is_watched(&self, value: &[u8]) -> bool {
         self.watchlist.as_ref().is_some_and(|watchlist| watchlist.contains(value))
     }
@@ -125,6 +140,7 @@ impl Tap {
             writer: CaptureWriter::create(relay_directory)?,
             counts: HashMap::new(),
             last_watched_frame: wire::PeerFrame::default(),
+            reassembler: Reassembler::new(FrameLimits::PEER.max_inbound_frame_bytes),
         }))))
     }
 
@@ -138,8 +154,10 @@ impl Tap {
     }
 
     /// Sees a frame that the relay sends.
-    pub fn observe_sent_frame(&self, frame: &wire::PeerFrame) {
+    pub fn observe_sent_frame(&self, receiver: RelayId, frame: &wire::PeerFrame) {
         let mut state = self.lock_state();
+        let frame = state.reassemble_frame(Link::To(receiver), frame);
+        let Some(frame) = frame.as_deref() else { return };
         if get_nullifier(frame).is_some_and(|nullifier| state.is_watched(nullifier)) {
             if state.last_watched_frame != *frame {
                 state.last_watched_frame = frame.clone();
@@ -159,14 +177,15 @@ impl Tap {
 
     /// Sees a frame that the relay receives. Its sender captures it too, but cannot read a sealed request.
     pub fn observe_received_frame(&self, sender: RelayId, frame: &wire::PeerFrame) {
-        if let (Some(peer_frame::Body::Write(_)), Some(nullifier)) = (&frame.body, get_nullifier(frame)) {
-            let mut state = self.lock_state();
-            if state.is_watched(nullifier) {
-                state.append_content(Category::Watched, Content::ReceivedWrite(nullifier.to_vec()));
-            }
+        let mut state = self.lock_state();
+        let frame = state.reassemble_frame(Link::From(sender), frame);
+        let Some(frame) = frame.as_deref() else { return };
+        if let (Some(peer_frame::Body::Write(_)), Some(nullifier)) = (&frame.body, get_nullifier(frame))
+            && state.is_watched(nullifier)
+        {
+            state.append_content(Category::Watched, Content::ReceivedWrite(nullifier.to_vec()));
         }
         let Some(peer_frame::Body::StreamOpen(request)) = &frame.body else { return };
-        let mut state = self.lock_state();
         if request.next_relay_id.is_none() && state.draw_sample(Source::Request(request.kind())) {
             let content = Content::Request { proxy_id: sender.0, request: request.encode_to_vec() };
             state.append_content(Category::Sampled, content);

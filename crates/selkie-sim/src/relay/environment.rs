@@ -80,8 +80,8 @@ impl Environment for FaultEnvironment {
     }
 
     fn intercept_action(&self, action: Action) -> Option<Action> {
-        if let Action::Send(_, frame) = &action {
-            self.tap.observe_sent_frame(frame);
+        if let Action::Send(receiver, frame) = &action {
+            self.tap.observe_sent_frame(*receiver, frame);
         }
         match &self.liar {
             Some(liar) => liar.lock().expect("only the core thread takes the lock").falsify_action(action),

@@ -1,4 +1,5 @@
 use prost::Message;
+use selkie_protocol::RelayId;
 use selkie_protocol::wire::{self, peer_frame, store_message, validation_message};
 use tracing_subscriber::prelude::*;
 
@@ -35,9 +36,10 @@ fn rare_store_message_is_captured_among_frequent_ones() {
         |body| wire::PeerFrame { body: Some(peer_frame::Body::Store(wire::StoreMessage { body: Some(body) })) };
     let rare_frame = build_frame(store_message::Body::ReceiptRefusal(Default::default()));
     let contents = capture_contents(|tap| {
-        (0..1_000)
-            .for_each(|_| tap.observe_sent_frame(&build_frame(store_message::Body::Receipts(Default::default()))));
-        tap.observe_sent_frame(&rare_frame);
+        (0..1_000).for_each(|_| {
+            tap.observe_sent_frame(RelayId(1), &build_frame(store_message::Body::Receipts(Default::default())))
+        });
+        tap.observe_sent_frame(RelayId(1), &rare_frame);
     });
     assert!(matches!(contents.last(), Some(Content::SentFrame(bytes)) if *bytes == rare_frame.encode_to_vec()));
 }
@@ -55,10 +57,30 @@ fn each_watched_frame_is_captured_once_and_others_are_sampled() {
     };
     let watched = capture_contents(|tap| {
         for (nullifier, _) in SUBJECTS.nullifiers.values() {
-            (0..7).for_each(|_| tap.observe_sent_frame(&build_vote(nullifier.as_bytes())));
+            (0..7).for_each(|_| tap.observe_sent_frame(RelayId(1), &build_vote(nullifier.as_bytes())));
         }
     });
     assert_eq!(watched.len(), SUBJECTS.nullifiers.len());
-    let others = capture_contents(|tap| (0..100_000).for_each(|_| tap.observe_sent_frame(&build_vote(&[1; 32]))));
+    let others =
+        capture_contents(|tap| (0..100_000).for_each(|_| tap.observe_sent_frame(RelayId(1), &build_vote(&[1; 32]))));
     assert!((100..300).contains(&others.len()), "{} frames", others.len());
+}
+
+#[test]
+fn fragmented_frames_are_captured_whole_in_both_directions() {
+    let request = wire::StreamOpen { sealed: vec![7; 5_000].into(), ..Default::default() };
+    let encoded = wire::PeerFrame { body: Some(peer_frame::Body::StreamOpen(request.clone())) }.encode_to_vec();
+    let contents = capture_contents(|tap| {
+        for (index, chunk) in encoded.chunks(2_000).enumerate() {
+            let (data, is_first, is_last) = (chunk.to_vec().into(), index == 0, index == 2);
+            let fragment = wire::Fragment { data, is_first, is_last, ..Default::default() };
+            let frame = wire::PeerFrame { body: Some(peer_frame::Body::Fragment(fragment)) };
+            tap.observe_sent_frame(RelayId(1), &frame);
+            tap.observe_received_frame(RelayId(1), &frame);
+        }
+    });
+    let [Content::SentFrame(sent), Content::Request { request: received, .. }] = &contents[..] else {
+        panic!("{} entries are not one sent frame and one request", contents.len());
+    };
+    assert!(*sent == encoded && *received == request.encode_to_vec());
 }
