@@ -22,7 +22,8 @@ use crate::home::Home;
 use crate::output::Output;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: selkie_relay::RecyclingAllocator<mimalloc::MiMalloc> =
+    selkie_relay::RecyclingAllocator(mimalloc::MiMalloc);
 
 /// Anonymous, rate-limited messaging over a network of volunteer relays.
 #[derive(Parser)]
