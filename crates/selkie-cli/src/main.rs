@@ -22,8 +22,7 @@ use crate::home::Home;
 use crate::output::Output;
 
 #[global_allocator]
-static ALLOCATOR: selkie_relay::RecyclingAllocator<mimalloc::MiMalloc> =
-    selkie_relay::RecyclingAllocator(mimalloc::MiMalloc);
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Anonymous, rate-limited messaging over a network of volunteer relays.
 #[derive(Parser)]

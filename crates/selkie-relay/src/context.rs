@@ -12,7 +12,7 @@ use selkie_protocol::{Network, RejectionCode, RelayId, RelayKeys, SignatureCheck
 use crate::flow::{Flow, Subject};
 use crate::peers::{Duty, Lateness, Liars, Peers};
 use crate::task::RoleCompletion;
-use crate::timers::{Timer, Timers, find_slot};
+use crate::timers::{Timer, Timers};
 use crate::{Action, ClientAction, Completion, Lane, Now, Services};
 
 /// One item in this many is checked although something else vouches for it, which exposes a relay that lies.
@@ -65,8 +65,6 @@ pub(crate) struct Context {
     deferred: BTreeMap<RelayId, (Vec<Body>, Duration)>,
     pub timers: Timers,
     pub liars: Liars,
-    /// How far this relay's slots are ahead of those of the network time.
-    pub slot_phase: Duration,
     lateness: Lateness,
 }
 
@@ -92,7 +90,6 @@ impl Context {
             deferred: BTreeMap::new(),
             timers: Timers::new(),
             liars: Liars::default(),
-            slot_phase: Duration::ZERO,
             lateness: Lateness::default(),
         }
     }
@@ -148,11 +145,6 @@ impl Context {
         }
     }
 
-    /// The uptime at which the current slot of the length `slot` ends.
-    pub fn find_slot_end(&self, slot: Duration) -> Duration {
-        find_slot(self.uptime, self.now + self.slot_phase, slot).1
-    }
-
     /// Has `timer` expire by the uptime `deadline`.
     pub fn set_timer(&mut self, timer: Timer, deadline: Duration) {
         self.timers.set_deadline(timer, deadline);
@@ -165,7 +157,7 @@ impl Context {
 
     /// Returns whether `timer` has expired, and if so clears it for its handler.
     pub fn take_timer(&mut self, timer: Timer) -> bool {
-        let has_expired = self.timers.has_expired(timer, self.uptime, self.now + self.slot_phase);
+        let has_expired = self.timers.has_expired(timer, self.uptime, self.now);
         if has_expired {
             self.timers.activate(timer);
         }

@@ -8,9 +8,8 @@
 
 use std::time::Duration;
 
-use crate::TIMER_RESOLUTION;
-use crate::chain::Chain;
 use crate::context::Context;
+use crate::timers::find_slot;
 
 /// A delivery waits for two batches of proofs.
 pub(crate) const PROOF_SLOT: Duration = Duration::from_millis(20);
@@ -18,13 +17,6 @@ pub(crate) const PROOF_SLOT: Duration = Duration::from_millis(20);
 pub(crate) const VOTE_SLOT: Duration = Duration::from_millis(10);
 /// Only the sender's receipts wait for a store's commit.
 pub(crate) const WRITE_SLOT: Duration = Duration::from_millis(100);
-
-/// Only coordinators work in step. Between two relays in step, a frame whose delay is just over a multiple of
-/// [`TIMER_RESOLUTION`] waits for almost a whole slot, every time.
-pub(crate) fn choose_slot_phase(context: &Context, chain: &Chain) -> Duration {
-    let is_in_step = chain.get_roster(context.now.epoch()).ok().is_none_or(|roster| roster.is_coordinator(context.id));
-    Duration::from_millis(if is_in_step { 0 } else { u64::from(context.id.0) % TIMER_RESOLUTION.as_millis() as u64 })
-}
 
 pub(crate) struct Pacer {
     slot: Duration,
@@ -41,7 +33,7 @@ impl Pacer {
     pub fn take_slot(&mut self, context: &mut Context) -> bool {
         let is_unused = context.is_due(self.slot_end_time);
         if is_unused {
-            self.slot_end_time = context.find_slot_end(self.slot);
+            self.slot_end_time = find_slot(context.uptime, context.now, self.slot).1;
         }
         is_unused
     }

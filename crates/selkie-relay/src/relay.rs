@@ -18,7 +18,6 @@ use crate::context::Context;
 use crate::coordinator::{Coordinator, Priority};
 use crate::fanout::Fanout;
 use crate::flow::Subject;
-use crate::pacer::choose_slot_phase;
 use crate::proxy::Proxy;
 use crate::role::Role;
 use crate::second_hop::SecondHop;
@@ -143,13 +142,13 @@ impl Relay {
 
     /// The uptime at which [`Relay::flush`] has work to do, even if no event comes before.
     pub fn poll_timeout(&self) -> Duration {
-        self.context.timers.find_next_expiry(self.context.uptime, self.context.now + self.context.slot_phase)
+        self.context.timers.find_next_expiry(self.context.uptime, self.context.now)
     }
 
     /// The uptime until which the driver lets frames accumulate after a flush, so that they share a wake-up, and their
     /// answers a packet. It is never later than [`Relay::poll_timeout`].
     pub fn get_next_read_time(&self) -> Duration {
-        self.context.find_slot_end(TIMER_RESOLUTION)
+        find_slot(self.context.uptime, self.context.now, TIMER_RESOLUTION).1
     }
 
     #[cfg(any(test, feature = "testing"))]
@@ -282,7 +281,6 @@ impl Relay {
         let (context, chain) = (&mut self.context, &mut self.chain);
         if std::mem::replace(&mut self.conditions, conditions) != conditions {
             context.timers.expire_all();
-            context.slot_phase = choose_slot_phase(context, chain);
         }
         if context.take_timer(Timer::DeferredFrames) {
             context.send_overdue_frames();

@@ -12,8 +12,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::prelude::*;
 
 #[global_allocator]
-static ALLOCATOR: selkie_relay::RecyclingAllocator<mimalloc::MiMalloc> =
-    selkie_relay::RecyclingAllocator(mimalloc::MiMalloc);
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Drives a Selkie test network with load, attacks and faults, and checks every promise.
 ///

@@ -3,7 +3,6 @@
 //! The core and all sockets share one thread, so a frame is read, handled and answered without a thread
 //! switch. Proofs, disk access and the registry replica run on threads of their own.
 
-mod allocator;
 #[cfg(target_os = "linux")]
 mod congestion;
 mod cpu_meter;
@@ -51,7 +50,6 @@ use self::shared::Shared;
 use crate::task::Groth16Verifiers;
 use crate::{Config, Relay, RelaySetup, Services, read_key_file};
 
-pub use self::allocator::RecyclingAllocator;
 pub use self::environment::{Environment, RelayStatus, SystemEnvironment};
 pub use self::error::RunError;
 pub use self::event_loop::build_runtime;
@@ -88,7 +86,6 @@ async fn run_event_loop(
     environment: Arc<dyn Environment>,
     stop_signal: oneshot::Receiver<()>,
 ) -> Result<(), RunError> {
-    allocator::start_recycling();
     let setup = load_setup(&config)?;
     let to_storage_error = |cause| RunError::Storage { path: config.data_directory.clone(), cause };
     let storage = open_storage(&config, &*environment).map_err(to_storage_error)?;
