@@ -19,7 +19,7 @@ pub struct Now {
 #[allow(clippy::large_enum_variant)]
 pub enum Event {
     /// A link to the relay is up. Frames arrive on it without loss until [`Event::LinkDown`], and in order, except
-    /// that those of failure detection, the chain and the registry overtake the others.
+    /// that those of failure detection, flow control, the chain and the registry overtake the others.
     LinkUp(RelayId),
     /// The link is gone, with any frames in transit.
     LinkDown(RelayId),

@@ -3,7 +3,8 @@
 //! It registers each tag's prefix with the tag's stores, which replay the epoch's stored messages. The entry store
 //! pushes a new message before its fsync. Any other store that has checked the certificate announces the message within
 //! 500 ms of its fsync, and the fanout fetches it after 200 ms without the push. An unchecked push counts as delivered
-//! only once a second store has announced the same bytes.
+//! only once a second store has announced the same bytes. While links are slow, a fetch waits for what [`crate::flow`]
+//! reports as in transit, and a large message comes from the relay's own store if that gets it too.
 //!
 //! After the freeze, the fanout lists each tag at its nearest stores and fetches what it lacks, until two complete stores
 //! list nothing new.
