@@ -14,10 +14,8 @@ mod window;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bytes::Bytes;
-use prost::Message;
 use selkie_protocol::wire::{self, peer_frame::Body};
-use selkie_protocol::{Rate, Rejection, RelayId, TokenBucket, require_field};
+use selkie_protocol::{Rate, Reassembler, Rejection, RelayId, TokenBucket};
 use selkie_transport::FrameLimits;
 
 use self::link::{Allowance, Link, QueuedFrame};
@@ -42,8 +40,7 @@ pub(crate) struct Flow {
     has_changed: bool,
     common_window_bytes: usize,
     sample_budget: TokenBucket,
-    /// The fragments so far of the frame that each peer is sending.
-    partial_frames: BTreeMap<RelayId, Vec<u8>>,
+    reassembler: Reassembler<RelayId>,
     pub notices: Notices,
     next_notice_time: Duration,
 }
@@ -56,7 +53,7 @@ impl Flow {
             has_changed: false,
             common_window_bytes: INITIAL_WINDOW_BYTES,
             sample_budget: TokenBucket::new(SAMPLE_RATE),
-            partial_frames: BTreeMap::new(),
+            reassembler: Reassembler::new(FrameLimits::PEER.max_inbound_frame_bytes),
             notices: Notices::default(),
             next_notice_time: Duration::ZERO,
         }
@@ -153,21 +150,7 @@ impl Flow {
 
     /// Returns the frame that `fragment` completes, if any.
     pub fn handle_fragment(&mut self, peer: RelayId, fragment: &wire::Fragment) -> Result<Option<Body>, Rejection> {
-        let mut bytes = self.partial_frames.remove(&peer).filter(|_| !fragment.is_first).unwrap_or_default();
-        let max_bytes = FrameLimits::PEER.max_inbound_frame_bytes;
-        if bytes.len() + fragment.data.len() > max_bytes {
-            return Err(Rejection::malformed(format!("a fragmented frame exceeds {max_bytes} bytes")));
-        }
-        bytes.extend_from_slice(&fragment.data);
-        if !fragment.is_last {
-            self.partial_frames.insert(peer, bytes);
-            return Ok(None);
-        }
-        // Retained fields keep the whole allocation alive.
-        match require_field("body", wire::PeerFrame::decode(Bytes::from(bytes.into_boxed_slice()))?.body)? {
-            Body::Fragment(_) => Err(Rejection::malformed("a fragmented frame is itself a fragment")),
-            body => Ok(Some(body)),
-        }
+        Ok(self.reassembler.add_fragment(peer, fragment)?.and_then(|frame| frame.body))
     }
 
     /// The uptime of the next round of notices, if anything may need one.
@@ -191,7 +174,7 @@ impl Flow {
     pub fn handle_link_down(&mut self, peer: RelayId) {
         self.links.entry(peer).and_modify(Link::clear);
         self.busy_ids.remove(&peer);
-        self.partial_frames.remove(&peer);
+        self.reassembler.remove_link(&peer);
         self.has_changed = true;
     }
 }

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use prost::Message;
+
 use super::*;
 
 const PEER: RelayId = RelayId(1);
