@@ -101,7 +101,7 @@ On 80 real relays with saturated links, five times the peak collapsed to 2,200 m
 clock, the harness slowed as much without the probes, alerts, short timeouts and demotions. With one queue of 100 KB/s per relay, 400
 phones sent 2,285 subscriptions in 20 s, and 1,817 with the phone's failover budget. Most came from proxies ending the streams of
 a fanout whose frames still arrived, which they no longer do: 506. Throughput in that model stays near zero, so the collapse is not
-shown to be fixed.
+shown to be fixed here; [flow control](flow-control.md) followed.
 
 ### Misses
 

@@ -44,7 +44,7 @@ On nine real relays and a busy machine, with every connection limited to 1 Mbit/
 | Six phones at once, three of each version: messages after 130 s | 108, 71, 46 | 107, 106, 86 |
 | One phone, before the seal | 84 messages after 130 s, with 117 MB between all sockets | Not run |
 
-These runs are too few to show a gain. The last row is open. By the source, a fanout asks another store for the same messages after 500 ms, while a
+These runs are too few to show a gain. The last row was left to [flow control](flow-control.md). By the source, a fanout asks another store for the same messages after 500 ms, while a
 page takes 2 s on such links, so all seven stores send each page.
 
 ## What failed first
