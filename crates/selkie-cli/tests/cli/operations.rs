@@ -193,9 +193,16 @@ async fn a_withdrawn_stake_registers_a_new_identity_after_the_unbonding_period()
 
     // The network is idle until the refund, so the other tests need not wait.
     drop(machine);
+    workspace.run("withdraw").await;
+    workspace.copy_home(".selkie", "app");
+    let app = selkie_client::Client::open(&workspace.join("app")).unwrap();
+    let get_membership = || app.get_status().unwrap().membership.name();
+    assert_eq!(get_membership(), "leaving");
     let status = workspace.run_json("withdraw --wait").await;
     assert_eq!(status["membership"], "removed");
     workspace.expect_failure("refund", 1, "the membership is removed").await;
+    // An app that only reads its status sees the removal too, long before the refund.
+    poll_until(async || (get_membership() == "removed").then_some(())).await;
     let refund_time = UNIX_EPOCH + Duration::from_millis(status["refund_time_ms"].as_u64().unwrap());
     tokio::time::sleep(refund_time.duration_since(SystemTime::now()).unwrap_or_default()).await;
     poll_until(async || (workspace.run_json("withdraw").await["membership"] == "refunded").then_some(())).await;
