@@ -112,3 +112,38 @@ One run of `starved-partition.toml` at `07edcdd`, on 32 vCPUs with IFMA beside o
 registrations were late, and the slowest took 11.8 s. The count is higher than before because all requests of the partition share
 one relay's delay: the 20 that were printed took 10.6 or 11.1 s, all at relay 19. The generator lagged by at most 0.2 s. The
 delay was not traced. 768 of 99,235 messages were still pending at the end of the drain.
+
+## After a heal
+
+Runs of `starved-partition.toml` with debug logs and a temporary timer at each stage found three causes. Other work left their relays
+0.1 to 0.3 cores, so they measure no gain. Which of the three made the run above late is not known.
+
+| What the trace showed | Change |
+|---|---|
+| The two replicas that were cut off complained about the leader throughout. At the heal that deposed it, and no checkpoint came for about 4 s | Only a leader whose heartbeats arrive gets a complaint |
+| Connections took 12 s at the median. A phone dialed another relay every 400 ms, and started another such series every 2.5 s | One series at a time, whose delay grows with the dials in progress |
+| The followers deposed a slow leader, and then elected none for 26 s. A vote counts for only 1 s | A deposition needs a majority that answers within 500 ms |
+
+On an idle machine of 32 vCPUs, no run then violated anything. The old version was not run again there.
+
+| Changes | Slowest registration, s | Slowest removal, s |
+|---|---|---|
+| The first, and deadlines in place of the relay's tick | 6.8; 7.3 | 6.7; 7.9 |
+| All three, and flow control (`2da0241`) | 9.2; 7.1; 6.3 | 9.9; 7.1; 6.2 |
+
+In the run with 9.2 s the vCPUs waited 85 s for their host, against 1 to 24 s in the others. The last two changes show no gain at
+0.4 cores. The first row's stages, from the heal:
+
+| Stage | Seconds |
+|---|---|
+| All links are up | 0.2 |
+| Every relay has the missed checkpoints | 1.1 to 1.6 |
+| A phone connects, median and maximum | 0.3, 2.0 |
+| Its request commits, median and maximum | 0.9 to 1.4, 2.1 |
+| Its checkpoint is signed, median and maximum | 0.7, 2.0 |
+| The last request of the partition is answered, in all | 5.3 and 6.3 |
+| The last relay admits a probe's proof, after that | 1.5 and 1.0 |
+
+**The aim of 5 s is missed.** The event loops of the relays that were cut off are always runnable then, and get 0.3 cores. Every hop and
+every step of a handshake waits for a round, in which inputs, timers and sockets take similar shares. With about 0.1 cores for each
+relay, connections still timed out after 10 s, so P1 does not hold at any load.
