@@ -159,17 +159,21 @@ impl Peers {
     /// Notes that the link to `relay_id` is holding up a large frame, in either direction. A single slow pong on another
     /// link is then more likely the same queue than a lost packet.
     pub fn record_delayed_frame(&mut self, relay_id: RelayId, uptime: Duration) {
+        // A failed peer holds up frames too.
+        if self.linked.get(&relay_id).is_some_and(|peer| peer.has_fallen_silent(uptime)) && !self.are_links_slow() {
+            return;
+        }
         self.record_slow_link(relay_id, uptime + DELAYED_FRAME_MEMORY);
-        self.extend_pong_timeout(relay_id);
         if !self.are_links_slow() {
             let suspects = self.linked.iter().filter(|(_, peer)| peer.has_slow_pong());
             for relay_id in Vec::from_iter(suspects.map(|(&relay_id, _)| relay_id)) {
                 self.record_slow_link(relay_id, uptime + SLOW_PONG_MEMORY);
             }
         }
+        self.extend_pong_timeout(relay_id);
     }
 
-    /// Lets the next pongs of `relay_id` wait behind a transfer.
+    /// Lets the next pongs of `relay_id` wait behind a transfer that is making progress.
     pub fn extend_pong_timeout(&mut self, relay_id: RelayId) {
         self.linked.update_peer(relay_id, Peer::extend_pong_timeout);
     }

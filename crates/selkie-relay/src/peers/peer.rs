@@ -208,6 +208,11 @@ impl Peer {
         self.pong_delays.iter().any(|&delay| delay > SLOW_PONG_DELAY)
     }
 
+    /// Whether no frame has just arrived from a peer whose pongs were fast.
+    pub fn has_fallen_silent(&self, uptime: Duration) -> bool {
+        uptime > self.last_frame_time + SLOW_PONG_DELAY && !self.has_slow_pong()
+    }
+
     /// The delay of a queue that two pings in a row have met, or zero. An open ping counts while other frames arrive.
     pub fn get_standing_delay(&self) -> Duration {
         let ping_age = self.ping.as_ref().map_or(Duration::ZERO, |ping| ping.waited - ping.silence);

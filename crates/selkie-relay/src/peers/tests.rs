@@ -139,6 +139,18 @@ fn peer_that_owes_an_answer_is_detected_without_a_report() {
 }
 
 #[test]
+fn large_frames_for_failed_peers_do_not_delay_their_detection() {
+    let mut network = Network { traffic: Some((0, 10)), ..Network::start(20) };
+    network.isolated_ids.extend(10..20);
+    network.run_for(SECOND / 4);
+    for relay_id in (10..20).map(RelayId) {
+        network.relays[0].record_delayed_frame(relay_id, network.uptime);
+    }
+    network.run_for(NEIGHBOR_INTERVAL + PING_TIMEOUT);
+    assert!(!network.relays[0].is_reachable(RelayId(10)) && !network.relays[0].are_links_slow());
+}
+
+#[test]
 fn idle_relays_detect_a_silent_relay_or_a_partition_on_both_sides() {
     let sides = [vec![7], Vec::from_iter(20..30), Vec::from_iter(0..50), Vec::from_iter((0..100).step_by(3))];
     for (side, max_delay) in sides.into_iter().zip([3 * SECOND / 2, 3 * SECOND, 3 * SECOND, 3 * SECOND]) {

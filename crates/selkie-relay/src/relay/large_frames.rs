@@ -46,9 +46,6 @@ impl Relay {
     /// Sends what the links' windows allow, and reports what has to wait.
     pub(super) fn flush_large_frames(&mut self) {
         for (peer, body) in self.context.flow.take_frames(self.context.uptime, self.context.peers.are_links_slow()) {
-            if matches!(body, Body::Fragment(wire::Fragment { is_first: true, .. })) {
-                self.context.peers.extend_pong_timeout(peer);
-            }
             self.context.send(peer, body);
         }
         if !self.context.flow.get_notice_time().is_some_and(|time| self.context.is_due(time)) {
