@@ -63,6 +63,9 @@ The parts:
 A catch-up of 2.6 MB, for which the link needs 21 s, takes 31 to 34 s on six seeds. The model did not reproduce that collapse: it took 32
 and 41 s before. On real relays it took 27 and 33 s at `c2fc0b5`, against 185 s.
 
+The [independent check](fault-check.md)'s fault schedule at 1 Mbit/s failed at `085f4cc`, and in one of two runs at `c2fc0b5`: the backlog
+outlasted its 180 s. At `5438bcb` it passed four of four runs, and drained in 117 to 138 s. The slowest delivery took 333 s.
+
 **Fast links.** In the model, 80 relays at 100 Mbit/s carried 120 messages/s, one in 20 of 16 KB, with the windows on and off, on three
 seeds. From the second 20 s on, p99 was 401 to 405 ms against 400 to 405, for 0.1% more bytes. In the first 20 s, while the windows grow,
 it was 408 to 415 ms. A relay's first 64 KiB message takes about 300 ms longer. CPU time was not compared.
