@@ -74,7 +74,6 @@ pub struct Cluster {
     /// Relays that keep their links but exchange no frames with the others until the partition heals.
     partitioned: BTreeSet<RelayId>,
     sequence: u64,
-    pub task_counts: BTreeMap<Lane, usize>,
 }
 
 impl Model for Cluster {
@@ -109,8 +108,7 @@ impl Model for Cluster {
         (*to != from && (self.filter)(from, *to, body)).then_some(action)
     }
 
-    fn get_task_duration(&mut self, lane: Lane) -> Duration {
-        *self.task_counts.entry(lane).or_default() += 1;
+    fn get_task_duration(&mut self, _: Lane) -> Duration {
         TASK_TIME
     }
 }
@@ -165,7 +163,6 @@ impl Cluster {
             harness,
             partitioned: BTreeSet::new(),
             sequence: 0,
-            task_counts: BTreeMap::new(),
         };
         for relay_id in cluster.list_relays() {
             cluster.start_relay(relay_id);

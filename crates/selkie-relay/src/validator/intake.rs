@@ -13,9 +13,8 @@ use crate::attestations::{Attestations, Decision};
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::fair_queue::FairQueue;
-use crate::pacer::{PROOF_SLOT, Pacer, VOTE_SLOT};
+use crate::pacer::{PROOF_SLOT, Pacer};
 use crate::timers::Timer;
-use crate::timers::find_slot;
 
 const MAX_QUEUED_REQUESTS: usize = 2048;
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
@@ -81,8 +80,6 @@ pub struct Intake {
     verifier_threads: usize,
     running_batches: usize,
     pacer: Pacer,
-    /// The uptime until which a commit waits for the running batch. `None` in the flush after a batch's verdicts.
-    verdict_deadline: Option<Duration>,
 }
 
 impl Intake {
@@ -97,7 +94,6 @@ impl Intake {
             verifier_threads,
             running_batches: 0,
             pacer: Pacer::new(PROOF_SLOT),
-            verdict_deadline: None,
         }
     }
 
@@ -161,7 +157,6 @@ impl Intake {
             let requests: Vec<_> = std::iter::from_fn(|| self.queue.pop()).take(MAX_BATCH_PROOFS).collect();
             let network_id = context.network.id;
             self.running_batches += 1;
-            self.verdict_deadline = self.verdict_deadline.map(|_| find_slot(context.uptime, context.now, VOTE_SLOT).1);
             context.spawn(Lane::MessageProofs, move |services| {
                 let to_statement =
                     |request: &VoteRequest| request.proof.to_message_statement(&network_id, &request.ballot);
@@ -169,18 +164,11 @@ impl Intake {
                 Completion::Verified(Verdicts(requests.into_iter().zip(verdicts).collect()))
             });
         }
-        self.verdict_deadline.get_or_insert_default();
-    }
-
-    /// Whether a commit should wait for a batch that has just started, so that one fsync serves its shares too.
-    pub fn expects_verdicts(&self, context: &mut Context) -> bool {
-        self.running_batches > 0 && self.verdict_deadline.is_some_and(|deadline| !context.is_due(deadline))
     }
 
     /// Refuses the invalid proofs, attests the valid ones and returns them.
     pub fn finish_batch(&mut self, context: &mut Context, Verdicts(verdicts): Verdicts) -> Vec<VerifiedRequest> {
         self.running_batches -= 1;
-        self.verdict_deadline = None;
         context.counters.verified_proofs += verdicts.len() as u64;
         let mut verified = Vec::with_capacity(verdicts.len());
         for (request, is_valid) in verdicts {

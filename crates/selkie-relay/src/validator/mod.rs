@@ -313,9 +313,7 @@ impl Role for Validator {
             self.handle_verified(context, chain, request);
         }
         self.handle_early_merge_requests(context, chain);
-        if let Some(ledger) = &mut self.ledger
-            && !self.intake.expects_verdicts(context)
-        {
+        if let Some(ledger) = &mut self.ledger {
             ledger.start_commit(context, &mut self.recovery.incarnations);
         }
     }

@@ -43,28 +43,6 @@ fn two_validators_verify_a_proof_and_five_record_it() {
 }
 
 #[test]
-fn attested_and_verified_votes_of_one_slot_share_a_commit() {
-    let mut cluster = Cluster::start();
-    let messages: Vec<_> = (0..20).map(|message_id| make_message(&cluster, EPOCH, message_id, b"text")).collect();
-    let (attested, validators) = (&messages[0], list_validators(&cluster, &messages[0]));
-    let verified = messages[1..].iter().find(|message| list_validators(&cluster, message) == validators).unwrap();
-    let Validation::VoteRequest(request) = make_request(verified, validators[2]) else { unreachable!() };
-    cluster.run_for(Duration::from_secs(1));
-    cluster.task_counts.clear();
-    let vote_count = count_frames(&mut cluster, is_vote);
-    send_validation(&mut cluster, validators[2], validators[0], make_attestation(attested));
-    cluster.run_for(Duration::from_millis(100));
-    for body in [
-        Validation::VoteRequest(wire::VoteRequest { attester: None, ..request }),
-        make_request(attested, validators[2]),
-    ] {
-        send_validation(&mut cluster, validators[1], validators[0], body);
-    }
-    cluster.run_for(Duration::from_millis(100));
-    assert_eq!((vote_count.get(), cluster.task_counts[&crate::Lane::Records]), (2, 1));
-}
-
-#[test]
 fn validators_verify_the_proof_when_the_attester_is_silent() {
     let mut cluster = Cluster::start();
     cluster.filter = Box::new(|_, _, body| !is_attestation(body));
