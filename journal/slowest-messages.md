@@ -19,7 +19,7 @@ They come from logs of each phone's requests, in virtual time and on real relays
 | Cause | Change | Its own gain |
 |---|---|---|
 | A starting validator dropped merge requests, which were repeated after 2 s. Each step of its start reached other relays up to 1 s late. A backlog then left in rounds of 1, 2 and 4 messages. | The requests wait, the steps are announced at once, and one acceptance releases eight messages unless there was an overload. | Together: restart in virtual time, slowest 5.5 to 3.4 s |
-| A merge page covered 2,048 records of all the peer's cells. A relay says that it votes once any of its cells has recovered, so `NO_QUORUM` turned into quick timeouts for 9 s more. Inferred from the replies on 80 real relays. | A page has 8,192 records of shared cells. | Computed: 18 to 2 round trips for three cells in mid-epoch |
+| A merge page covered 2,048 records of all the peer's cells. A relay says that it votes once any of its cells has recovered, so `NO_QUORUM` turned into quick timeouts for 9 s more. Inferred from the replies on 80 real relays. | A page has 2,048 records of shared cells. | Computed: 18 to 6 round trips for three cells in mid-epoch |
 | The restart coincided with a freeze, and 12,000 phones made 300,000 reads in 4 s. | Reads that only confirm a delivered epoch are spread over 30 s. | Not measured alone |
 | A subscription that had ended waited up to 10 s for the failover budget. | The budget only keeps a slow request in place. | Five failing fanouts in a row cost under 2 s each. The price: 1,043 subscriptions instead of 506 in the test of saturated links, before flow control |
 | A retry could take the last id, so that a later message waited for the next epoch. Found by reading. | It takes only a spare one. | |
@@ -71,6 +71,7 @@ true capacity is **not shown**. The runs came too late to change the target.
 |---|---|
 | Leave a proxy that two others cannot reach | Two isolated proxies outvoted the healthy one. On saturated links it made 1,335 subscriptions, and 2,764 without a budget for slow fanouts. |
 | Demote an entry store at its first failure | The liar still gave 1.26 times the p99, because most slow messages had it as their coordinator. |
+| Merge pages of 8,192 records, which the later restart figures above used | An honest validator passed on a liar's forged records in frames of up to 638 KB, and `--tamper` seeds 430, 1262 and 1538 failed. |
 | Hold a burst for 400 or 500 ms | Some answers then took over 700 ms. |
 
 A proxy warns of a liar once in 5 s and then forwards. Refusing always was not built: false reports could then cut a relay off.
@@ -82,5 +83,6 @@ A proxy warns of a liar once in 5 s and then forwards. Refusing always was not b
 | `isolate`, seeds 3 and 17: 1.8 s | All three of one sender's proxies are isolated. It dials only once they have lost every peer. |
 | `busiest_relay_lies`, seed 17: one delivery is missing after 9 s | Not traced; probably the last row. On an earlier commit the seed gave 1.24 times, because the second report took 7 s. |
 | `--zone-cut`, seed 33: one delivery is later than 10 s after the heal | Its subscription timed out 3 s after the heal, when the view no longer justified an extension. The first read left the epoch incomplete, and the next came after 7 s. |
+| `--zone-cut`, seeds 75 and 95: one delivery from the cut's first 2 s is late | In 95 the sender dialed across the cut for 2.6 s, for a proxy outside the message's groups, while its view was incomplete. 75 is not traced. |
 | An idle phone whose two proxies pause together waits up to five minutes | Nobody can alert it. A third connection would make that rarer, at the price of a wake-up and a proof for each of its admissions. |
 | A proxy or fanout that silently drops deliveries | Only the witness shows it, after the epoch. |
