@@ -245,7 +245,7 @@ impl Validator {
         match ledger.finish_commit(context, &mut self.recovery.incarnations, commit, is_durable) {
             Ok(waiters) => {
                 for (peer, request) in &waiters.page_requests {
-                    self.send_page(context, chain, *peer, request.clone());
+                    self.send_pages(context, chain, *peer, request.clone());
                 }
                 for answer in &waiters.merge_answers {
                     self.recovery.count_answer(context.id, chain, answer.clone());

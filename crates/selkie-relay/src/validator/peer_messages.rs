@@ -6,6 +6,7 @@ use selkie_rln::Nullifier;
 
 use super::epoch_records::{EpochRecords, Insertion, Origin};
 use super::records::{Record, RecordLog};
+use super::recovery::PAGES_PER_REQUEST;
 use super::{Completion, Validator, ValidatorEvent, VoteRequest, send_validation};
 use crate::Lane;
 use crate::chain::Chain;
@@ -146,14 +147,29 @@ impl Validator {
         }
     }
 
-    pub(super) fn send_page(&self, context: &mut Context, chain: &Chain, peer: RelayId, request: wire::MergeRequest) {
+    pub(super) fn send_pages(
+        &self,
+        context: &mut Context,
+        chain: &Chain,
+        peer: RelayId,
+        mut request: wire::MergeRequest,
+    ) {
         let epoch = Epoch(request.epoch);
         let Some(ledger) = self.ledger.as_ref().filter(|ledger| !ledger.has_closed(epoch)) else { return };
         let records = ledger.epochs.get(&epoch).map(EpochRecords::as_slice).unwrap_or_default();
         // The lease may not reach the epoch of a request that only announces an incarnation.
         let Some(roster) = chain.get_directory().get_roster(epoch) else { return };
-        let page = self.recovery.make_page(context.id, peer, request, roster, records);
-        send_validation(context, peer, Validation::MergePage(page));
+        // Pages have no flow control, so a slow link gets one at a time.
+        let page_count = if context.peers.are_links_slow() { 1 } else { PAGES_PER_REQUEST };
+        for page_number in 1..=page_count {
+            let page = self.recovery.make_page(context.id, peer, request.clone(), roster, records);
+            let is_continued = !page.is_last && page_number < page_count;
+            request.cursor = page.next_cursor;
+            send_validation(context, peer, Validation::MergePage(wire::MergePage { is_continued, ..page }));
+            if !is_continued {
+                break;
+            }
+        }
     }
 
     fn handle_merge_page(

@@ -6,13 +6,8 @@ use selkie_rln::{Nullifier, Share, ShareValue, Signal};
 use selkie_storage::{SegmentId, Storage, StorageError};
 
 const RECORD_BYTES: usize = 96;
-/// The most records in one handoff or storage record.
+/// The most records in one merge page, handoff or storage record.
 pub const MAX_PAGE_RECORDS: usize = 2048;
-/// The same for a merge, in which each page costs a round trip. A cell has three such pages in an epoch at the peak.
-pub const MAX_MERGE_PAGE_RECORDS: usize = 8192;
-const _: () = assert!(
-    MAX_MERGE_PAGE_RECORDS * RECORD_BYTES <= selkie_transport::FrameLimits::PEER.max_outbound_frame_bytes * 3 / 4
-);
 
 /// A share and its nullifier.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,9 +25,9 @@ impl Record {
 
     pub fn decode_list(bytes: &[u8]) -> Result<Vec<Self>, Rejection> {
         let chunks = split_chunks::<RECORD_BYTES>("records", bytes)?;
-        if chunks.len() > MAX_MERGE_PAGE_RECORDS {
+        if chunks.len() > MAX_PAGE_RECORDS {
             return Err(Rejection::malformed(format!(
-                "{} records exceed the page size {MAX_MERGE_PAGE_RECORDS}",
+                "{} records exceed the page size {MAX_PAGE_RECORDS}",
                 chunks.len()
             )));
         }

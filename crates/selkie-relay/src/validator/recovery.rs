@@ -8,7 +8,7 @@ use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{Epoch, Group, RelayId, Roster, wire};
 
 use super::incarnations::{ClaimOutcome, Incarnations};
-use super::records::{MAX_MERGE_PAGE_RECORDS, Record};
+use super::records::{MAX_PAGE_RECORDS, Record};
 use super::send_validation;
 use crate::chain::Chain;
 use crate::context::Context;
@@ -20,9 +20,11 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// An earlier start may have voted by a clock that was this far ahead.
 const CLOCK_MARGIN: Duration = Duration::from_secs(5);
 /// Bounds the records that one peer can make this validator hold for one epoch. It is above what a core can vote on.
-const MAX_MERGE_PAGES: usize = 64;
+const MAX_MERGE_PAGES: usize = 256;
 /// Bounds the work for one page, which leaves out the records of the cells that the requester is not in.
-const MAX_SCANNED_RECORDS: usize = 4 * MAX_MERGE_PAGE_RECORDS;
+const MAX_SCANNED_RECORDS: usize = 4 * MAX_PAGE_RECORDS;
+/// The most pages that answer one request. A cell has twelve in an epoch at the peak.
+pub const PAGES_PER_REQUEST: usize = 4;
 /// The cursor of a request that only announces an incarnation.
 const END_CURSOR: u64 = u64::MAX;
 
@@ -149,9 +151,10 @@ impl Recovery {
         let groups = roster.list_cells_of(own_id);
         let recovered_groups = groups.filter(|&group| self.is_recovered(Epoch(request.epoch), group));
         wire::MergePage {
-            records: Record::encode_list(shared.take(MAX_MERGE_PAGE_RECORDS)),
+            records: Record::encode_list(shared.take(MAX_PAGE_RECORDS)),
             next_cursor: request.cursor.saturating_add(scanned_count as u64),
             is_last: scanned_count == unread.len(),
+            is_continued: false,
             incarnations: self.incarnations.list_claims(),
             recovered_groups: recovered_groups.map(|group| group.position() as u32).collect(),
             request: Some(request),
@@ -194,8 +197,13 @@ impl Recovery {
         (merge.unanswered_count, merge.cursor) = (0, page.next_cursor);
         if !page.is_last {
             merge.full_page_count += 1;
-            merge.next_request_time = Duration::ZERO;
-            self.send_request(context, peer, epoch);
+            if page.is_continued && merge.full_page_count < MAX_MERGE_PAGES {
+                // On a slow link, an earlier request would repeat the pages that are under way.
+                (merge.unanswered_count, merge.next_request_time) = (1, context.uptime + 4 * REQUEST_TIMEOUT);
+            } else {
+                merge.next_request_time = Duration::ZERO;
+                self.send_request(context, peer, epoch);
+            }
             return Some(None);
         }
         merge.next_request_time = context.uptime + POLL_INTERVAL;

@@ -23,7 +23,7 @@ fn merge_requests_wait_for_a_validator_that_starts_later() {
 }
 
 #[test]
-fn merge_of_twenty_seconds_at_the_peak_takes_one_page() {
+fn merge_of_twenty_seconds_at_the_peak_takes_one_round_trip() {
     let mut cluster = Cluster::start();
     let message = make_message(&cluster, EPOCH, 0, b"hello");
     let share = Share { x: message.envelope.ballot().x, y: message.proof.y };
@@ -31,7 +31,7 @@ fn merge_of_twenty_seconds_at_the_peak_takes_one_page() {
     let records = Vec::from_iter((0..8000).map(|index| Record { nullifier: make_nullifier(index), share }));
     let continued_count = count_frames(
         &mut cluster,
-        |body| matches!(body, Body::Validation(message) if matches!(&message.body, Some(Validation::MergePage(page)) if !page.is_last)),
+        |body| matches!(body, Body::Validation(message) if matches!(&message.body, Some(Validation::MergeRequest(request)) if (1..8000).contains(&request.cursor))),
     );
     for relay_id in cluster.list_relays() {
         cluster.kill_relay(relay_id);
