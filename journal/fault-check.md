@@ -394,3 +394,83 @@ that was 175 ms late closed its coordinator's window, which refused 305 of 800 m
 | Tests of the pacer, congestion, deferred frames, the node cache and votes at stores | Removed with their code. `Context::defer` and the new pacer have no unit test |
 | The simulator's loss model, and link delays that count from the write | Sound, but they change latencies, which no longer compare with earlier runs |
 | `copied_database_skips…`, `store_message_at_seal`, `unreachable_stores…`, clock, format, protocol, validator, window and registration tests, the retry count, the oracle | As strict, or stricter |
+
+## The repeat with flow control
+
+Another new recorder and checker drove the `selkie` program, the Python bindings and, for joiners and misbehaving members,
+`Session`, with real proofs, in the dev profile. Each relay and phone had its own network namespace, and `tbf` limited links
+each way, with a queue of 200 ms. The checker reads messages and checkpoints from the disks by the documented formats, and
+found 22 of 22 faults planted in a record or in copies of its files.
+
+Every scenario is judged by P2, P4 and P5, one checkpoint per height, no honest member slashed, and true send states. The fault
+schedule adds P1, P3, removed members and invalid proofs. It has the faults and load of the last section for 250 s, six
+subscribers per message, a phone killed every 5 s, and 180 s to drain. The last check's subscriber count and queue length were
+not recorded; at 1 Mbit/s, `f1f8b4d` misses more deliveries here than its predecessor did there.
+
+**At `e70ed04` all 620 rows passed,** in one run of all scenarios at once, on a shared 32-vCPU machine.
+
+| Scenario, on 9 relays unless stated | Rows | Figures |
+|---|---|---|
+| The fault schedule; at 10 Mbit/s; on 16 relays | 30 each | About 1,080 messages and 6,750 deliveries each; P1 at most 1.4 s, P3 4.9 s; at least 4 copies |
+| The fault schedule at 1 Mbit/s | 30 | P1 3.1 s, P3 5.7 s; drained in 116 s; the median delivery took 9 s, the slowest 243 s |
+| Nine wipes with `--check` between: 32 MB at 10 Mbit/s, 2.6 MB at 1 | 47 each | The check passed after 56 to 59 s, each time with all 7 copies |
+| A phone's catch-up of 4.9 MB at 10, 1 and 0.25 Mbit/s | 25 | 5, 42 and 176 s; from open epochs at 1 Mbit/s, 103 s |
+| A catch-up of 2.6 MB with the relays at 1 Mbit/s too | 21 | 36 s |
+| Single 64 KiB messages at 100, 10, 5, 2 and 1 Mbit/s | 37 | 12 to 19 copies sent; at most 6.8 s at 1 Mbit/s |
+| Starts with two clocks at +8 days, +8 hours and -8 days; phones' wrong clocks | 39 | No copy deleted |
+| Registry restore; with three keys lost | 37; 40 | |
+| 1, 3 and 9 relays change their address | 43 | Running apps resume without a restart |
+| Import, two kinds of copy and a shared home; an import during a partition | 51; 22 | |
+| Full disks of a phone and of two relays, `channel leave`, withdrawal, a late joiner; expiry | 38; 25 | |
+| Upgrade of relays and homes that `6a3a3ed` wrote, then `set-cells` and a wipe | 28 | |
+
+Not covered: lying relays, CPU overload, floods, latency and random loss, power loss, damaged files, zones, Kotlin, frames
+between relays, and the privacy that needs 20 relays.
+
+### Failures in the earlier runs
+
+| Commit | Scenario | Failure |
+|---|---|---|
+| `f1f8b4d` | Faults at 1 Mbit/s | 798 of 996 sends pending, 16 deliveries missing, a slashing after 48 s |
+| `f1f8b4d` | Single messages at 1 Mbit/s | One took over 60 s; up to 329 copies |
+| `f1f8b4d` | Catch-up and wipes at 1 Mbit/s | `wait_until_caught_up` returned with 0 and 1 of 40 messages |
+| `f1f8b4d` | Addresses | Running apps ignored the new network file |
+| `f1f8b4d` | Import during a partition | **The honest member was slashed** |
+| `085f4cc` | Faults at 1 Mbit/s | 3 sends pending, 145 deliveries missing, 23 messages on 6 disks, and `--check` failed |
+| `c2fc0b5` | Faults at 1 Mbit/s, one of two runs | One phone lacked three 64 KiB messages. The other run drained in 140 s |
+
+The first whole pass, at `bafc874`, passed every row, but drained 1 Mbit/s in 179 s of the 180. Since `5438bcb` that scenario
+has passed all six of the check's runs, in 116 to 138 s. In both late failures, one or two relays with six to eight phone
+connections still sent while most others were idle.
+
+The check itself was wrong three times. The last two replacements were reviewed separately, and found as strict.
+
+- A trial misread the bindings' enum names and was discarded.
+- P1's admission row failed with 11.1 s at `f1f8b4d` (10 Mbit/s) and at `5438bcb` (16 relays). In the second run the probe's own
+  proofs were timed, and took 5 to 10 s, because about 100 started at the heal. It now proves while the relay is unreachable.
+  The clock, limit and cases are unchanged.
+- One row expected a `Moved` home to receive. Another expected 30 messages within 150 s of an import, and failed at `085f4cc`:
+  **an import now halves the quota for an hour,** a regression by design. That row now demands three full epochs' quota.
+
+### Reading the changes since `f1f8b4d`
+
+No way was found to lose an accepted message through flow control, the second hop, the merge pages or the registry's changes, or
+to pass an invalid proof with the new batch weights. The Ed25519 field arithmetic and the relay's timers were not reviewed.
+
+| Finding, read and not run unless stated | Outcome |
+|---|---|
+| An older network file could undo a known restore; a full disk gave two misleading errors (run) | Fixed in `3316d40` |
+| An importing home counted the other home's ids as spare | Fixed in `d5967ca` |
+| A Kotlin block that times out while it handles a message gets it again | Documented |
+| For its first hour an importing home cannot send without the registry, and its quota does not show that | The first is documented |
+| Two copies of a home that never exported can still be slashed in a partition | Documented |
+| A wiped or lying store counts among the four answers that end `wait_until_caught_up` | Documented |
+
+| Change to a test, rig or audit rule | Verdict |
+|---|---|
+| `9f91cf9`: client tests use real relays, and fewer of them | **Weaker** in size. The idle budgets run among 9 and 20 relays, not 400, and among 120 only on request. Two deadlines grew by 3 and 4 s, and a prepared send's by 275 ms, to follow real relays. Stricter in having no stand-in |
+| `b9c60b6`, `81cc9c6`: `no_sender_beside` compares messages of one time and size | The old rule had false alarms. **Slightly weaker** for one member, who gets one trial in 3 s; stricter for a leak of all members. `coordinator_avoidance` restores a lost comparison |
+| `3209103`: the simulator's joiners have their own runtime | As strict. The generator's queueing no longer counts, so P1's figures do not compare with earlier runs |
+| `f2d20aa`, after a failure: the late entry store is the most used one | As strict: 38 events instead of 3, with the same seed and assertion |
+| `e70ed04`: the merge test counts further requests instead of pages | As strict: it still forbids a second round trip |
+| The harness and the liar follow deadlines instead of ticks; rigs and the audit reassemble fragments; signature, restore and address tests | As strict, or stricter. No existing workload or oracle changed |
