@@ -443,7 +443,7 @@ The first whole pass, at `bafc874`, passed every row, but drained 1 Mbit/s in 17
 has passed all six of the check's runs, in 116 to 138 s. In both late failures, one or two relays with six to eight phone
 connections still sent while most others were idle.
 
-The check itself was wrong three times. The last two replacements were reviewed separately, and found as strict.
+The check itself had these errors. The replacements for P1 and for the quota were reviewed separately, and found as strict.
 
 - A trial misread the bindings' enum names and was discarded.
 - P1's admission row failed with 11.1 s at `f1f8b4d` (10 Mbit/s) and at `5438bcb` (16 relays). In the second run the probe's own
