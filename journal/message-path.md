@@ -111,6 +111,6 @@ reason why [1,000 relays cost more](harness.md#what-a-message-costs). Longer slo
 
 ## Not done
 
-- The 25 ms tick and the sleep in Tokio's park hook remain beside `poll_timeout`.
+- The 25 ms tick and the sleep in Tokio's park hook were [removed later](event-loop.md).
 - The relay's source grew from 14,300 to 16,800 lines, with the round's repair, witness and capacity code.
 - Loads above five times the peak were not run.
