@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use clap::Parser;
 use rayon::prelude::*;
@@ -51,6 +52,13 @@ fn main() -> ExitCode {
             .with_writer(std::io::stderr)
             .init();
     }
+    // Tokio catches a task's panic, so the seed may pass although a replica has lost that task.
+    static HAS_PANICKED: AtomicBool = AtomicBool::new(false);
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        HAS_PANICKED.store(true, Ordering::Relaxed);
+        print_panic(panic);
+    }));
     let generate_scenario = match (tamper, zone_cut) {
         (true, _) => Scenario::generate_with_tampering,
         (_, true) => Scenario::generate_zone_cut,
@@ -72,5 +80,5 @@ fn main() -> ExitCode {
         .map(run_seed)
         .reduce(Default::default, |left, right| (left.0 + right.0, left.1.merge(right.1)));
     println!("{totals}\n{} passed, {failed_count} failed", count - failed_count);
-    ExitCode::from(u8::from(failed_count > 0))
+    ExitCode::from(u8::from(failed_count > 0 || HAS_PANICKED.load(Ordering::Relaxed)))
 }

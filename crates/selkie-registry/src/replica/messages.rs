@@ -10,12 +10,57 @@ use crate::raft::snapshot_store::Descriptor;
 use crate::raft::{Entry, LogId, Membership, Refusal, Types, Vote};
 use crate::state::{Outcome, SignedObservation};
 
+/// Leaves room for openraft's additions, which panic on overflow.
+const MAX_LOG_INDEX: u64 = u64::MAX / 2;
+
 #[derive(Serialize, Deserialize)]
 pub enum Message {
     Request { id: u64, request: PeerRequest },
     Response { id: u64, response: PeerResponse },
     Heartbeat(Heartbeat),
     Signatures(Vec<CheckpointSignatures>),
+}
+
+impl Message {
+    /// Returns whether every log index in the message is below [`MAX_LOG_INDEX`].
+    pub fn has_valid_log_indices(&self) -> bool {
+        let is_valid = |log_id: Option<LogId>| log_id.is_none_or(|log_id| log_id.index < MAX_LOG_INDEX);
+        let are_valid = |entries: &[Entry]| entries.iter().all(|entry| is_valid(Some(entry.log_id)));
+        match self {
+            Self::Request { request, .. } => match request {
+                PeerRequest::Append(append) => {
+                    is_valid(append.prev_log_id) && is_valid(append.leader_commit) && are_valid(&append.entries)
+                }
+                PeerRequest::PreVote(request) | PeerRequest::Vote(request) => is_valid(request.last_log_id),
+                PeerRequest::CatchUp { purged, .. } => is_valid(*purged),
+                PeerRequest::GetEntries { previous } | PeerRequest::GetEntryHashes { previous } => is_valid(*previous),
+                PeerRequest::GetSnapshotChunk { .. }
+                | PeerRequest::GetReport
+                | PeerRequest::Forward(_)
+                | PeerRequest::Attest(_) => true,
+            },
+            Self::Response { response, .. } => match response {
+                PeerResponse::Append(Ok(log_end)) => is_valid(*log_end),
+                PeerResponse::Append(Err(StreamAppendError::Conflict(log_id))) => is_valid(Some(*log_id)),
+                PeerResponse::Vote(response) => is_valid(response.last_log_id),
+                PeerResponse::Report(report) => {
+                    let mut metas = report.snapshots.iter().map(|snapshot| &snapshot.meta);
+                    is_valid(report.last_log_id)
+                        && metas.all(|meta| is_valid(meta.last_log_id) && is_valid(*meta.last_membership.log_id()))
+                }
+                PeerResponse::Entries(entries) => entries.as_deref().is_none_or(are_valid),
+                PeerResponse::Append(Err(StreamAppendError::HigherVote(_)))
+                | PeerResponse::Unavailable
+                | PeerResponse::CaughtUp
+                | PeerResponse::SnapshotChunk(_)
+                | PeerResponse::EntryHashes(_)
+                | PeerResponse::Outcome(_)
+                | PeerResponse::Signature(_) => true,
+            },
+            Self::Heartbeat(heartbeat) => is_valid(heartbeat.applied_end),
+            Self::Signatures(_) => true,
+        }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -151,7 +151,8 @@ impl Node {
         if !self.peers.is_trusted(from) {
             return;
         }
-        match codec::decode(encoded) {
+        match codec::decode::<Message>(encoded) {
+            Ok(message) if !message.has_valid_log_indices() => {}
             Ok(Message::Request { request, .. }) if !self.admit_peer_request(from, &request) => {}
             Ok(Message::Request { id, request }) => self.handle_peer_request(from, id, request, encoded.len()),
             Ok(Message::Response { id, response }) => self.peers.handle_response(from, id, response),

@@ -20,8 +20,6 @@ use crate::state::decode_directory;
 const MAX_TERM_STEP: u64 = 1 << 20;
 /// The longest valid command is an order to cut in which each replica names the most dead relays.
 const MAX_ENTRY_BYTES: usize = 3072;
-/// Leaves room for openraft's unchecked additions.
-const MAX_LOG_INDEX: u64 = u64::MAX / 2;
 
 /// Lets each replica do something twice in a row, and then once in each interval.
 struct RateLimit {
@@ -65,7 +63,6 @@ impl InterruptionLimits {
 pub fn is_log_continuation(previous: Option<LogId>, entries: &[Entry], vote: Vote) -> bool {
     let log_ids = || previous.into_iter().chain(entries.iter().map(|entry| entry.log_id));
     entries.len() <= MAX_ENTRIES_PER_MESSAGE
-        && previous.is_none_or(|log_id| log_id.index < MAX_LOG_INDEX)
         && entries.iter().zip(previous.next_index()..).all(|(entry, index)| entry.log_id.index == index)
         && log_ids().map(|log_id| log_id.leader_id).chain([vote.leader_id]).is_sorted()
 }

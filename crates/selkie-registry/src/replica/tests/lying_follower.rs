@@ -199,3 +199,18 @@ async fn winner_of_an_election_cannot_replace_committed_entries() {
     followers.iter().for_each(|&index| cluster.edit_messages(index, |_| {}));
     expect_progress(&cluster, followers).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn largest_log_index_in_a_response_stops_no_replication() {
+    let (cluster, leader, liar, _) = start_cluster().await;
+    let vote = get_vote(&cluster.get_node(leader));
+    cluster.edit_messages(liar, |message| {
+        if let Message::Response { response: PeerResponse::Append(Ok(Some(log_end))), .. } = message {
+            log_end.index = u64::MAX;
+        }
+    });
+    cluster.register_member(&TestMember::new(1)).await;
+    cluster.edit_messages(liar, |_| {});
+    expect_progress(&cluster, vec![leader, liar]).await;
+    assert_eq!(get_vote(&cluster.get_node(leader)), vote);
+}
