@@ -407,7 +407,8 @@ schedule adds P1, P3, removed members and invalid proofs. It has the faults and 
 subscribers per message, a phone killed every 5 s, and 180 s to drain. The last check's subscriber count and queue length were
 not recorded; at 1 Mbit/s, `f1f8b4d` misses more deliveries here than its predecessor did there.
 
-**At `e70ed04` all 620 rows passed,** in one run of all scenarios at once, on a shared 32-vCPU machine.
+**At `e70ed04` all 620 rows passed,** in one run of all scenarios at once, on a shared 32-vCPU machine. The table has that
+run. **A whole repeat after the last fix, at `b11aafe`, passed all 620 too;** at 1 Mbit/s it drained in 141 s, and P1 took 5.3 s.
 
 | Scenario, on 9 relays unless stated | Rows | Figures |
 |---|---|---|
@@ -440,7 +441,7 @@ between relays, and the privacy that needs 20 relays.
 | `c2fc0b5` | Faults at 1 Mbit/s, one of two runs | One phone lacked three 64 KiB messages. The other run drained in 140 s |
 
 The first whole pass, at `bafc874`, passed every row, but drained 1 Mbit/s in 179 s of the 180. Since `5438bcb` that scenario
-has passed all six of the check's runs, in 116 to 138 s. In both late failures, one or two relays with six to eight phone
+has passed all seven of the check's runs, in 116 to 141 s. In both late failures, one or two relays with six to eight phone
 connections still sent while most others were idle.
 
 The check itself had these errors. The replacements for P1 and for the quota were reviewed separately, and found as strict.
@@ -473,4 +474,4 @@ to pass an invalid proof with the new batch weights. The Ed25519 field arithmeti
 | `3209103`: the simulator's joiners have their own runtime | As strict. The generator's queueing no longer counts, so P1's figures do not compare with earlier runs |
 | `f2d20aa`, after a failure: the late entry store is the most used one | As strict: 38 events instead of 3, with the same seed and assertion |
 | `e70ed04`: the merge test counts further requests instead of pages | As strict: it still forbids a second round trip |
-| The harness and the liar follow deadlines instead of ticks; rigs and the audit reassemble fragments; signature, restore and address tests | As strict, or stricter. No existing workload or oracle changed |
+| The harness and the liar follow deadlines instead of ticks; rigs and the audit reassemble fragments; signature, restore and address tests; `selkie-dst` fails on any panic | As strict, or stricter. No existing workload or oracle changed |
