@@ -184,3 +184,58 @@ though no delivery took over 1.1 s. They were not traced.
 
 In `crashes` the slow seconds are 69 to 76, when a tenth of the relays die. The slowest deliveries took 36 s, which suggests that they
 came only after their epoch's seal, and one acceptance took 72 s. The same workload on 80 relays had a p99 of 447 ms, at an earlier commit.
+
+## Full size with real delays
+
+`e70ed04` ran on 189 machines in eight sites, with the round trips applied to the packets.
+[The documentation](../docs/performance.md#full-size) has the results. The earlier runs had simulated delays and older processors,
+so only part of each difference is the code's.
+
+| | `07edcdd` | `e70ed04` |
+|---|---|---|
+| `peak`: delivery p99, and CPU time per message | 439 ms, 4.3 ms | 455 ms, 3.2 ms |
+| `botnet`: delivery p99 | 625 ms, four relays a machine | 490 ms, three relays a machine |
+| `crashes`: delivery p99, and the worst second's | 1,000 ms, 33 s | 502 ms, 0.92 s |
+
+The guess above, that deliveries waited for the epoch's end, was wrong. A broadcast's sender that the workload takes offline for
+30 s is enough to set a second's p99. With a twentieth of the load, 400 relays of the old code had a worst second of 0.9 s.
+[Another entry](slowest-messages.md) has the causes that we found.
+
+**The machines were a limit.** `/proc/stat`, sampled every 5 s, showed about 50% steal time on the worst relay machine throughout,
+and 74% on a phone machine during the peak's only slow seconds, 134 to 144, when the generator lagged by up to 1.35 s. We ranked
+the machines by steal time beforehand and gave the relays the best of each site. That did not remove it.
+
+In `partition`, 31% of the deliveries within the cut-off zone took under 2 s. Its senders use their whole quota, of which a
+cut-off Europe keeps about 40%. The backlog after the heal takes 19 s, in which the busiest phone machines reach 90% and lag by up to
+1.9 s, so the relays' share of that time is not known. The repeat on 80 relays with twice the phones was not made.
+
+| Also at `e70ed04` | Result |
+|---|---|
+| Real power loss on 20 relays: all four machines twice, then one | All 178,817 messages accepted and delivered once, each on seven disks |
+| `liar`, `clock-skew` and `tampering` on 20 relays, with real delays | All accepted, no violation |
+| `soak` | Level disks and memory, no gap in the acceptance |
+| Deterministic simulation: 10,080 plain seeds, 2,100 with `--tamper` and 2,100 with `--replicas` | All passed, but one printed a panic |
+| The voting model in groups of 7 and 8, at `c1818cb` | 21 and 84 million states, no violation |
+
+The panic was a defect: a follower that reported the largest log index ended the leader's replication to it. Tokio caught the
+panic, so the seed passed. `b11aafe` bounds every index that a replica receives, and makes any panic fail the simulation; 1,500
+`--replicas` seeds then passed.
+
+`starved-botnet` had a delivery p99 of 69 s without IFMA, against 1.3 s at `07edcdd` with it. No control was run on one machine, so a
+regression is not ruled out. With IFMA, `saturation` cost 1.13 ms per message at `f1f8b4d` and 0.98 ms at `5e3e345`.
+
+### The incomplete ramp
+
+`ramp.toml` ran once at full size. Four of its 55 phone machines never started, because the power loss test had ended their
+launchers, one failed for a reason that was not kept, and the histories of twelve more were not collected. About 91% of the load
+was offered. **No promise can be judged:** the checker takes the missing senders' messages for invalid, and the missing subscribers
+for waiting. Between the other 38 machines:
+
+| Share of the nominal load | Delivery p99 | Deferred | Busiest relay's share of a core |
+|---|---|---|---|
+| 91% of the peak | 478 ms | 0 | 34% |
+| 91% of 2.5 times the peak | 543 ms | 0 | 52% |
+| 91% of 5 times the peak | 48 s | 47% | 96% |
+
+In the last phase they had 65% of their offered rate accepted, and every message in the end. The slowest registration took 8.4 s. The overload
+began within 3 s of the step, so it did not need an epoch's start, as it had on 80 relays. It was not profiled.

@@ -19,7 +19,7 @@ They come from logs of each phone's requests, in virtual time and on real relays
 | Cause | Change | Its own gain |
 |---|---|---|
 | A starting validator dropped merge requests, which were repeated after 2 s. Each step of its start reached other relays up to 1 s late. A backlog then left in rounds of 1, 2 and 4 messages. | The requests wait, the steps are announced at once, and one acceptance releases eight messages unless there was an overload. | Together: restart in virtual time, slowest 5.5 to 3.4 s |
-| A merge page covered 2,048 records of all the peer's cells. A relay says that it votes once any of its cells has recovered, so `NO_QUORUM` turned into quick timeouts for 9 s more. Inferred from the replies on 80 real relays. | A page has 2,048 records of shared cells. | Computed: 18 to 6 round trips for three cells in mid-epoch |
+| A merge page covered 2,048 records of all the peer's cells. A relay says that it votes once any of its cells has recovered, so `NO_QUORUM` turned into quick timeouts for 9 s more. Inferred from the replies on 80 real relays. | One request gets four pages of 2,048 records, of shared cells only. | Computed: 18 to 2 round trips for three cells in mid-epoch |
 | The restart coincided with a freeze, and 12,000 phones made 300,000 reads in 4 s. | Reads that only confirm a delivered epoch are spread over 30 s. | Not measured alone |
 | A subscription that had ended waited up to 10 s for the failover budget. | The budget only keeps a slow request in place. | Five failing fanouts in a row cost under 2 s each. The price: 1,043 subscriptions instead of 506 in the test of saturated links, before flow control |
 | A retry could take the last id, so that a later message waited for the next epoch. Found by reading. | It takes only a spare one. | |
