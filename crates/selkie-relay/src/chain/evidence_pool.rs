@@ -1,8 +1,8 @@
 //! Evidence that no checkpoint has acted on yet.
 //!
 //! The relay that finds two shares, the *origin*, stores the evidence, sends it to every relay that is or becomes
-//! reachable, and submits it to the registry. In case the origin fails, relays also pull what they lack from random
-//! peers, and slowly submit what they hold.
+//! reachable, and submits it to the registry. In case the origin fails, relays also store what they receive, pull what
+//! they lack from random peers, and slowly submit what they hold.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -77,10 +77,12 @@ pub struct EvidencePool {
     settled: VecDeque<(Timestamp, OffenderId)>,
     pull_time: Duration,
     takeover_time: Duration,
+    /// The last restore of the registry that has answered the settled reports.
+    restore_time: Timestamp,
 }
 
 impl EvidencePool {
-    /// Restores this relay's own reports, except those that `blocklist` shows to be done.
+    /// Restores the stored reports, except those that `blocklist` shows to be done.
     pub fn load(context: &mut Context, storage: &Storage, blocklist: &mut Blocklist) -> Result<Self, StorageError> {
         let (writer, reports) = LogWriter::<wire::EvidenceReport>::open(storage, SEGMENT)?;
         let mut pool = Self {
@@ -96,9 +98,16 @@ impl EvidencePool {
             settled: VecDeque::new(),
             pull_time: Duration::ZERO,
             takeover_time: Duration::ZERO,
+            restore_time: Timestamp::default(),
         };
-        for evidence in reports.iter().filter_map(|report| decode_evidence(report).ok()) {
-            pool.insert_own_report(context, blocklist, &evidence);
+        // Newest first, because the older reports of an origin that is over its limit have been settled and dropped.
+        for report in reports.iter().rev() {
+            let Ok(evidence) = decode_evidence(report) else { continue };
+            if report.origin == context.id.0 {
+                pool.insert_own_report(context, blocklist, &evidence);
+            } else if pool.has_room_for(RelayId(report.origin)) && pool.is_new(blocklist, &evidence) {
+                pool.insert_report(context, blocklist, evidence.secret(), copy_report(report, &evidence));
+            }
         }
         Ok(pool)
     }
@@ -140,13 +149,11 @@ impl EvidencePool {
     ) -> Result<(), Rejection> {
         for report in reports.iter().take(MAX_PAGE_REPORT_COUNT) {
             let Some(origin) = directory.get_relay(RelayId(report.origin)) else { continue };
-            let foreign_count = self.entries.len() - self.count_reports(self.own_id);
-            if self.count_reports(origin.id) >= MAX_REPORTS_PER_ORIGIN || foreign_count >= MAX_REPORT_COUNT {
+            if !self.has_room_for(origin.id) {
                 continue;
             }
             let evidence = decode_evidence(report)?;
-            let id = OffenderId::derive(evidence.secret());
-            if self.entries.contains_key(&id) || blocklist.is_slashed(id) {
+            if !self.is_new(blocklist, &evidence) {
                 continue;
             }
             if !origin.public_key.has_signed(&hash_report(&context.network.id, evidence.secret()), &report.signature) {
@@ -156,11 +163,21 @@ impl EvidencePool {
                 self.report_evidence(context, blocklist, &evidence);
                 continue;
             }
-            let (evidence_copy, signature) = (Some(evidence.to_wire()), Bytes::copy_from_slice(&report.signature));
-            let report = wire::EvidenceReport { evidence: evidence_copy, origin: origin.id.0, signature };
+            let report = copy_report(report, &evidence);
+            self.writer.append_record(report.clone());
             self.insert_report(context, blocklist, evidence.secret(), report);
         }
         Ok(())
+    }
+
+    fn has_room_for(&self, origin: RelayId) -> bool {
+        let foreign_count = self.entries.len() - self.count_reports(self.own_id);
+        self.count_reports(origin) < MAX_REPORTS_PER_ORIGIN && foreign_count < MAX_REPORT_COUNT
+    }
+
+    fn is_new(&self, blocklist: &Blocklist, evidence: &Evidence) -> bool {
+        let id = OffenderId::derive(evidence.secret());
+        !self.entries.contains_key(&id) && !blocklist.is_slashed(id)
     }
 
     fn insert_report(
@@ -232,15 +249,38 @@ impl EvidencePool {
         while let Some((id, outcome)) = self.calls.poll_finished() {
             self.handle_outcome(context, id, outcome);
         }
-        while let Some((_, id)) = self.settled.pop_front_if(|(time, _)| *time + SETTLED_LIFETIME <= head_time) {
-            if self.get_open_report(&id).is_none() {
-                self.remove_report(id);
-                blocklist.remove_suspect(id);
-            }
-        }
+        self.expire_settled_reports(context, directory.replicas().restore_time(), blocklist, head_time);
         self.push_own_reports(context);
         self.pull_reports(context);
         self.submit_reports(context, directory);
+    }
+
+    /// A restore voids the answers: it loses a slashing that no checkpoint has published. It can also unlist an
+    /// offender, who may register again, so for the evidence retention after it a report is repeated and not dropped.
+    fn expire_settled_reports(
+        &mut self,
+        context: &Context,
+        restore_time: Timestamp,
+        blocklist: &mut Blocklist,
+        head_time: Timestamp,
+    ) {
+        let is_restored = std::mem::replace(&mut self.restore_time, restore_time) != restore_time;
+        let is_repeated = is_restored || head_time < restore_time + context.network.parameters().evidence_retention();
+        while let Some((_, id)) =
+            self.settled.pop_front_if(|(time, _)| is_restored || *time + SETTLED_LIFETIME <= head_time)
+        {
+            match self.entries.get_mut(&id) {
+                Some(entry) if !entry.is_settled() => {}
+                Some(entry) if is_repeated => {
+                    entry.answered_by.clear();
+                    self.submissions.extend((entry.report.origin == self.own_id.0).then_some((context.uptime, id)));
+                }
+                _ => {
+                    self.remove_report(id);
+                    blocklist.remove_suspect(id);
+                }
+            }
+        }
     }
 
     fn push_own_reports(&mut self, context: &mut Context) {
@@ -322,8 +362,7 @@ impl EvidencePool {
     }
 
     pub fn start_write(&mut self, context: &mut Context) {
-        let entries = self.entries.values().filter(|entry| entry.report.origin == self.own_id.0);
-        let export_state = || entries.map(|entry| entry.report.clone()).collect();
+        let export_state = || self.entries.values().map(|entry| entry.report.clone()).collect();
         self.writer.start_write(context, export_state, |is_written| Completion::EvidenceWrite { is_written });
     }
 
@@ -339,6 +378,12 @@ fn pop_due(schedule: &mut BTreeSet<(Duration, OffenderId)>, context: &mut Contex
 
 fn decode_evidence(report: &wire::EvidenceReport) -> Result<Evidence, Rejection> {
     Evidence::from_wire(require_field("evidence", report.evidence.as_ref())?)
+}
+
+/// Copies `report`, whose decoded `evidence` is given, out of the buffer that it was read from.
+fn copy_report(report: &wire::EvidenceReport, evidence: &Evidence) -> wire::EvidenceReport {
+    let signature = Bytes::copy_from_slice(&report.signature);
+    wire::EvidenceReport { evidence: Some(evidence.to_wire()), origin: report.origin, signature }
 }
 
 pub fn hash_report(network_id: &NetworkId, secret: &IdentitySecret) -> Hash {

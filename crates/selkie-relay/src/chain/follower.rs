@@ -14,6 +14,7 @@ use super::broadcast::list_recipients;
 use super::ledger::Ledger;
 use super::log_writer::LogWriter;
 use super::paging::take_page;
+use super::past_deltas::convert_past_deltas;
 use super::{Completion, send_chain_message, send_registry_message};
 use crate::context::Context;
 use crate::timers::Timer;
@@ -66,7 +67,7 @@ impl Follower {
             report_time: Duration::ZERO,
             reported_directory_hash: None,
         };
-        let mut bodies = records.into_iter().filter_map(|record| record.body);
+        let mut bodies = convert_past_deltas(records.into_iter().filter_map(|record| record.body)).into_iter();
         if let Err(error) = bodies.try_for_each(|body| follower.apply_record(network, &body)) {
             tracing::warn!(%error, height = follower.get_height(), "the stored chain is invalid above this height");
             follower.writer.request_rewrite();
@@ -191,6 +192,16 @@ impl Follower {
         }
     }
 
+    /// Takes the deltas that continue the held ones backward, whoever sends them.
+    pub fn handle_deltas(&mut self, context: &mut Context, mut page: wire::ChainDeltas) {
+        let added_count = self.ledger_mut().map_or(0, |ledger| ledger.prepend_deltas(&page.deltas));
+        if added_count > 0 {
+            page.deltas.truncate(added_count);
+            self.writer.append_record(wire::ChainMessage { body: Some(Body::Deltas(page)) });
+            self.history_fetch_time = context.uptime;
+        }
+    }
+
     fn apply_and_store(&mut self, network: &Network, body: Body) -> Result<(), Rejection> {
         self.apply_record(network, &body)?;
         self.writer.append_record(wire::ChainMessage { body: Some(body) });
@@ -212,8 +223,8 @@ impl Follower {
                 }
                 return Ok(());
             }
-            (Body::PastDelta(delta), Some(ledger)) => {
-                ledger.retain_past_delta(delta);
+            (Body::Deltas(page), Some(ledger)) => {
+                ledger.prepend_deltas(&page.deltas);
                 return Ok(());
             }
             _ => return Err(Rejection::malformed("the record is no snapshot, update or history")),
@@ -260,12 +271,23 @@ impl Follower {
         send_chain_message(context, peer, Body::History(wire::ChainHistory { checkpoints }));
     }
 
+    pub fn serve_deltas(&self, context: &mut Context, peer: RelayId, height: u64) {
+        let Some(ledger) = self.ledger() else { return };
+        let deltas = take_page(&mut ledger.list_deltas_before(height).cloned().peekable(), 0);
+        send_chain_message(context, peer, Body::Deltas(wire::ChainDeltas { deltas }));
+    }
+
     pub fn handle_timeout(&mut self, context: &mut Context) {
-        if let Some(gap_height) = self.get_gap_height().filter(|_| context.is_due(self.history_fetch_time))
+        let requests = [
+            self.get_gap_height().map(Body::GetHistoryBefore),
+            self.ledger_mut().and_then(Ledger::find_delta_gap_height).map(Body::GetDeltasBefore),
+        ];
+        if requests.iter().any(Option::is_some)
+            && context.is_due(self.history_fetch_time)
             && let Some(peer) = context.peers.list_reachable().choose(&mut context.rng)
         {
             self.history_fetch_time = context.uptime + HISTORY_FETCH_INTERVAL;
-            send_chain_message(context, peer, Body::GetHistoryBefore(gap_height));
+            requests.into_iter().flatten().for_each(|request| send_chain_message(context, peer, request));
         }
         if context.is_due(self.report_time) {
             self.request_updates(context, context.id);

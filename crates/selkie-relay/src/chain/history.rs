@@ -1,4 +1,4 @@
-//! The hash-linked checkpoints of the last day, and the root window that follows from them.
+//! The hash-linked checkpoints of the last days, and the root window that follows from them.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
@@ -9,13 +9,14 @@ use selkie_rln::MerkleRoot;
 
 /// An admission proof may use any root that was current this recently.
 pub const ADMISSION_ROOT_AGE: Duration = Duration::from_secs(24 * 3600);
-/// A day of one checkpoint per second takes about 32 MiB. Beyond the limit, admissions need a younger root.
+/// A day of one checkpoint per second takes about 35 MiB. Beyond the limit, admissions need a younger root.
 const MAX_HISTORY_BYTES: usize = 48 << 20;
 
 struct Entry {
     time: Timestamp,
     root: MerkleRoot,
     previous_hash: Hash,
+    delta_hash: Hash,
     encoded: Bytes,
 }
 
@@ -28,13 +29,14 @@ pub struct History {
     /// The greatest height at which each root was current.
     root_heights: HashMap<MerkleRoot, u64>,
     used_bytes: usize,
+    max_age: Duration,
 }
 
 impl Entry {
     /// Copies `encoded`, which would otherwise keep its whole frame allocated.
     fn new(checkpoint: &Checkpoint, encoded: &[u8]) -> Self {
-        let Checkpoint { time, root, previous_hash, .. } = *checkpoint;
-        Self { time, root, previous_hash, encoded: Bytes::copy_from_slice(encoded) }
+        let Checkpoint { time, root, previous_hash, delta_hash, .. } = *checkpoint;
+        Self { time, root, previous_hash, delta_hash, encoded: Bytes::copy_from_slice(encoded) }
     }
 
     /// Includes the entry of `root_heights`.
@@ -44,18 +46,21 @@ impl Entry {
 }
 
 impl History {
-    pub fn new(checkpoint: &Checkpoint, encoded: &[u8]) -> Self {
+    /// The history reaches back for `unbonding_period`, the age of the oldest backup that a restore accepts, or for
+    /// [`ADMISSION_ROOT_AGE`] if that is longer.
+    pub fn new(checkpoint: &Checkpoint, encoded: &[u8], unbonding_period: Duration) -> Self {
         let mut history = Self {
             entries: VecDeque::new(),
             first_height: checkpoint.height,
             root_heights: HashMap::new(),
             used_bytes: 0,
+            max_age: unbonding_period.max(ADMISSION_ROOT_AGE),
         };
         history.append_checkpoint(checkpoint, encoded);
         history
     }
 
-    /// Adds the successor of the head, and drops the checkpoints whose roots nothing accepts any more.
+    /// Adds the successor of the head, and drops the checkpoints that are no longer needed.
     pub fn append_checkpoint(&mut self, checkpoint: &Checkpoint, encoded: &[u8]) {
         self.used_bytes += self.entries.push_back_mut(Entry::new(checkpoint, encoded)).count_bytes();
         self.root_heights.insert(checkpoint.root, checkpoint.height);
@@ -73,8 +78,7 @@ impl History {
     /// Whether the history needs, and has room for, no checkpoint before `entry`.
     fn is_complete_from(&self, entry: &Entry) -> bool {
         let head_time = self.entries[self.entries.len() - 1].time;
-        entry.time + ADMISSION_ROOT_AGE <= head_time
-            || self.used_bytes - self.entries[0].count_bytes() > MAX_HISTORY_BYTES
+        entry.time + self.max_age <= head_time || self.used_bytes - self.entries[0].count_bytes() > MAX_HISTORY_BYTES
     }
 
     /// Adds the predecessor of the oldest checkpoint, which that checkpoint's `previous_hash` authenticates.
@@ -90,7 +94,7 @@ impl History {
         Ok(checkpoint)
     }
 
-    /// The height of the oldest checkpoint, unless the history is full or reaches the oldest useful root.
+    /// The height of the oldest checkpoint, unless the history is full or reaches `max_age`.
     pub fn get_gap_height(&self) -> Option<u64> {
         let has_room = self.used_bytes < MAX_HISTORY_BYTES;
         (self.first_height > 1 && has_room && !self.is_complete_from(&self.entries[0])).then_some(self.first_height)
@@ -101,6 +105,12 @@ impl History {
         let count = usize::try_from(height.saturating_sub(self.first_height)).ok();
         let count = count.filter(|&count| count <= self.entries.len()).unwrap_or(0);
         self.entries.range(..count).rev().map(|entry| &entry.encoded)
+    }
+
+    /// The `delta_hash` of the checkpoint at `height`, if it is held.
+    pub fn get_delta_hash(&self, height: u64) -> Option<Hash> {
+        let entry = self.entries.get(usize::try_from(height.checked_sub(self.first_height)?).ok()?)?;
+        Some(entry.delta_hash)
     }
 
     /// Accepts the root of `epoch` and every later one.
@@ -146,7 +156,7 @@ mod tests {
             replica_set_version: 0,
         };
         let encoded = vec![0; 1 << 20];
-        let mut history = History::new(&make_checkpoint(2), &encoded);
+        let mut history = History::new(&make_checkpoint(2), &encoded, Duration::ZERO);
         assert_eq!(history.get_gap_height(), Some(2));
         (3..=100).for_each(|height| history.append_checkpoint(&make_checkpoint(height), &encoded));
         assert_eq!((history.entries.len(), history.root_heights.len(), history.get_gap_height()), (48, 48, None));

@@ -16,11 +16,10 @@ use selkie_rln::{BUCKET_COUNT, TreeNode, UpperTree};
 use super::history::History;
 use super::leaf_log::{LeafChange, LeafLog};
 use super::paging::take_page;
+use super::past_deltas::PastDeltas;
 
 /// The roots of the previous, the current and the next epoch.
 const MAX_EPOCH_ROOT_COUNT: usize = 3;
-/// About 70,000 leaf changes.
-const MAX_PAST_DELTA_BYTES: usize = 8 << 20;
 
 /// The chain's state at one checkpoint.
 #[derive(Clone)]
@@ -43,9 +42,7 @@ pub struct Ledger {
     /// Where `updates` start: the oldest epoch root, or the snapshot.
     base: Version,
     updates: VecDeque<wire::ChainUpdate>,
-    /// The encoded deltas before `updates`, oldest first. A restore of the registry takes the removals from them.
-    past_deltas: VecDeque<Bytes>,
-    past_delta_bytes: usize,
+    past_deltas: PastDeltas,
     pub history: History,
     pub leaf_log: LeafLog,
 }
@@ -61,29 +58,28 @@ impl Ledger {
             .ok()
             .filter(|tree| tree.get_root() == checkpoint.root)
             .ok_or_else(|| refuse_mismatch("bucket_roots", &checkpoint))?;
-        Ok(Self::start_at(Version { signed, checkpoint, directory, successor: Bytes::new(), tree }))
+        Ok(Self::start_at(network, Version { signed, checkpoint, directory, successor: Bytes::new(), tree }))
     }
 
     /// Verifies the update at height 1 and starts at it.
     pub fn from_first_update(network: &Network, update: &wire::ChainUpdate) -> Result<Self, Rejection> {
         let verified = VerifiedUpdate::new(network, &network.genesis, &network.id.0, update)?;
-        let mut ledger = Self::start_at(verified.to_version(UpperTree::new()));
+        let mut ledger = Self::start_at(network, verified.to_version(UpperTree::new()));
         ledger.unhashed_bucket_roots = verified.bucket_roots;
         ledger.base = ledger.get_hashed_head().clone();
         Ok(ledger)
     }
 
-    fn start_at(head: Version) -> Self {
+    fn start_at(network: &Network, head: Version) -> Self {
         Self {
-            history: History::new(&head.checkpoint, &head.signed.checkpoint),
+            history: History::new(&head.checkpoint, &head.signed.checkpoint, network.parameters().unbonding()),
+            past_deltas: PastDeltas::new(head.checkpoint.height),
             leaf_log: LeafLog::new(head.checkpoint.height),
             base: head.clone(),
             head,
             unhashed_bucket_roots: Vec::new(),
             epoch_roots: VecDeque::new(),
             updates: VecDeque::new(),
-            past_deltas: VecDeque::new(),
-            past_delta_bytes: 0,
         }
     }
 
@@ -118,22 +114,28 @@ impl Ledger {
             self.epoch_roots.pop_front();
             let base = self.epoch_roots[0].clone();
             let retained = self.updates.split_off((base.checkpoint.height - self.base.checkpoint.height) as usize);
-            mem::replace(&mut self.updates, retained).iter().for_each(|update| self.retain_past_delta(&update.delta));
+            for (height, update) in (self.base.checkpoint.height + 1..).zip(mem::replace(&mut self.updates, retained)) {
+                self.past_deltas.append_delta(height, &update.delta);
+            }
             self.base = base;
         }
     }
 
-    pub fn retain_past_delta(&mut self, delta: &[u8]) {
-        self.past_deltas.extend((!delta.is_empty()).then(|| Bytes::copy_from_slice(delta)));
-        self.past_delta_bytes += delta.len();
-        while let Some(oldest) = self.past_deltas.pop_front_if(|_| self.past_delta_bytes > MAX_PAST_DELTA_BYTES) {
-            self.past_delta_bytes -= oldest.len();
-        }
+    /// Adds the prefix of `deltas` that continues the held deltas backward, and returns its length.
+    pub fn prepend_deltas(&mut self, deltas: &[Bytes]) -> usize {
+        self.past_deltas.prepend_deltas(&self.history, deltas)
     }
 
-    /// Every encoded delta that is still held.
-    pub fn list_deltas(&self) -> impl Iterator<Item = &Bytes> {
-        self.past_deltas.iter().chain(self.updates.iter().map(|update| &update.delta))
+    /// Returns the height below which the history lacks deltas that there is room for.
+    pub fn find_delta_gap_height(&mut self) -> Option<u64> {
+        self.past_deltas.find_gap_height(&self.history)
+    }
+
+    /// The encoded deltas below `height` that are held and not empty, newest first.
+    pub fn list_deltas_before(&self, height: u64) -> impl Iterator<Item = &Bytes> {
+        let update_count = height.saturating_sub(self.base.checkpoint.height + 1).try_into().unwrap_or(usize::MAX);
+        let recent = self.updates.iter().take(update_count).rev().map(|update| &update.delta);
+        recent.filter(|delta| !delta.is_empty()).chain(self.past_deltas.list_before(height))
     }
 
     /// The newest checkpoint.
@@ -182,9 +184,11 @@ impl Ledger {
         let (snapshot, updates) = self.export_after(0);
         let mut checkpoints = self.history.list_before(self.base.checkpoint.height).cloned().peekable();
         let pages = std::iter::from_fn(|| Some(take_page(&mut checkpoints, 0)).filter(|page| !page.is_empty()));
+        let mut deltas = self.past_deltas.list_before(u64::MAX).cloned().peekable();
+        let delta_pages = std::iter::from_fn(|| Some(take_page(&mut deltas, 0)).filter(|page| !page.is_empty()));
         let bodies = (snapshot.map(Body::Snapshot).into_iter())
             .chain(pages.map(|checkpoints| Body::History(wire::ChainHistory { checkpoints })))
-            .chain(self.past_deltas.iter().cloned().map(Body::PastDelta))
+            .chain(delta_pages.map(|deltas| Body::Deltas(wire::ChainDeltas { deltas })))
             .chain(updates.cloned().map(Body::Update));
         bodies.map(|body| wire::ChainMessage { body: Some(body) }).collect()
     }

@@ -12,6 +12,7 @@ mod leaf_log;
 mod ledger;
 mod log_writer;
 mod paging;
+mod past_deltas;
 mod peer_budget;
 mod request_queue;
 mod restore;
@@ -203,6 +204,8 @@ impl Chain {
             Body::History(history) => self.follower.handle_history(context, history),
             Body::GetUpdatesAfter(height) => self.follower.serve_updates(context, peer, height),
             Body::GetHistoryBefore(height) => self.follower.serve_history(context, peer, height),
+            Body::Deltas(page) => self.follower.handle_deltas(context, page),
+            Body::GetDeltasBefore(height) => self.follower.serve_deltas(context, peer, height),
             Body::Call(call) => self.trees.handle_call(context, self.follower.ledger_mut(), peer, call),
             Body::Reply(reply) => {
                 self.gateway.handle_reply(context, peer, &reply);

@@ -24,7 +24,7 @@ impl PeerBudgets {
         let answer_bytes = match body {
             // This relay's own calls bound the replies that it reads.
             Body::Reply(_) => return true,
-            Body::GetUpdatesAfter(_) | Body::GetHistoryBefore(_) => MAX_PAGE_BYTES,
+            Body::GetUpdatesAfter(_) | Body::GetHistoryBefore(_) | Body::GetDeltasBefore(_) => MAX_PAGE_BYTES,
             Body::Call(_) | Body::GetEvidence(_) => LOOKUP_COST_BYTES,
             _ => 0,
         };

@@ -27,7 +27,7 @@ pub async fn restore_registry(order: &RestoreOrder, storage: &Storage) -> io::Re
 
 pub(super) fn describe_chain(ledger: &mut Ledger) -> Result<PublishedChain, Rejection> {
     let bucket_roots = ledger.get_hashed_head().tree.get_bucket_roots();
-    let deltas = ledger.list_deltas().cloned().chain([Bytes::new()]);
+    let deltas = ledger.list_deltas_before(u64::MAX).cloned().chain([Bytes::new()]);
     let deltas: HashMap<_, _> = deltas.map(|delta| (hash_bytes(&delta), delta)).collect();
     let head = Checkpoint::clone(ledger.checkpoint());
     let mut history = Vec::new();

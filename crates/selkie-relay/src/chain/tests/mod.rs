@@ -6,6 +6,7 @@ mod gateway;
 mod lying_peer;
 mod offenders;
 mod registry;
+mod restore;
 mod roots;
 mod signatures;
 mod trees;

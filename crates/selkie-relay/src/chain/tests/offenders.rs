@@ -8,6 +8,7 @@ use selkie_storage::{Disk, MemoryDisk};
 
 use super::cluster::{Cluster, REPLICA_COUNT, SECOND, START_EPOCH};
 use super::registry::make_secret;
+use super::signatures::make_restored_snapshot;
 use crate::chain::evidence_pool::{MAX_REPORTS_PER_ORIGIN, hash_report};
 
 fn make_evidence(number: u64) -> Evidence {
@@ -234,4 +235,38 @@ fn evidence_after_a_damaged_record_is_kept() {
     cluster.disks[5].flip_bit("evidence-0.seg", 50 * 8);
     cluster.restart_node(5);
     wait_until_blocked(&mut cluster, 1, 1, |index| index == 5);
+}
+
+#[test]
+fn evidence_outlives_the_disk_of_its_origin_and_a_restart_of_every_relay() {
+    let mut cluster = Cluster::start(9);
+    cluster.partition(|index| index >= REPLICA_COUNT);
+    report_offender(&mut cluster, 8, 0);
+    cluster.run_for(2 * SECOND);
+    cluster.disks[8] = MemoryDisk::new().into();
+    (0..9).for_each(|index| cluster.restart_node(index));
+    cluster.heal();
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.registry.has_changes());
+}
+
+#[test]
+fn evidence_that_the_registry_has_answered_is_submitted_again_after_a_restore() {
+    let mut cluster = Cluster::start(9);
+    report_offender(&mut cluster, 8, 99);
+    cluster.run_for(30 * SECOND);
+    let settled_count = count_submissions(&cluster);
+    let restored = make_restored_snapshot(&cluster, &cluster.network.operator_keys);
+    for index in 0..9 {
+        cluster.deliver_chain_message(index, index, chain_message::Body::Snapshot(restored.clone()));
+    }
+    cluster.run_for(30 * SECOND);
+    assert_eq!(count_submissions(&cluster), 2 * settled_count);
+
+    // The restored registry has refused it too, but an unlisted offender may still register.
+    let node = &mut cluster.nodes[8];
+    let (directory, head_time) = (node.chain.get_directory().clone(), node.context.now + 3600 * SECOND);
+    node.chain.evidence.handle_timeout(&mut node.context, &directory, &mut node.chain.blocklist, head_time);
+    cluster.run_for(SECOND);
+    assert_eq!(count_submissions(&cluster), 2 * settled_count + 1);
 }

@@ -93,7 +93,7 @@ fn admission_accepts_the_roots_of_one_day() {
     assert!(chain.check_admission_root(replace_time + 24 * HOUR - SECOND, &root).is_ok());
     assert_eq!(chain.check_admission_root(replace_time + 24 * HOUR, &root).unwrap_err().code, RejectionCode::StaleRoot);
 
-    cluster.skip_to(replace_time + 25 * HOUR);
+    cluster.skip_to(replace_time + 49 * HOUR);
     cluster.add_member(2);
     assert_eq!([1, 2].map(|height| judge_root(&cluster, 0, cluster.get_time().epoch(), height)), [UNKNOWN, ACCEPTED]);
 }

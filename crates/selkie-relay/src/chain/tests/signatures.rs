@@ -39,7 +39,7 @@ fn surplus_data_in_an_update_is_neither_kept_nor_passed_on() {
 }
 
 /// Returns the registry's head as the checkpoint of a restore onto relays 4 to 8, which `keys` signs.
-fn make_restored_snapshot(cluster: &Cluster, keys: &RelayKeys) -> wire::ChainSnapshot {
+pub fn make_restored_snapshot(cluster: &Cluster, keys: &RelayKeys) -> wire::ChainSnapshot {
     let (network, snapshot) = (&cluster.network.network, cluster.registry.make_snapshot());
     let public_keys = cluster.network.relay_keys[4..].iter().map(|keys| keys.public_key().as_bytes().to_vec().into());
     let mut directory = wire::Directory::decode(snapshot.directory).unwrap();
