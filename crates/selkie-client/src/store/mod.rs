@@ -40,8 +40,12 @@ use crate::view::ClockOffset;
 use crate::{Error, Result};
 
 /// Element `n` takes the schema from version `n + 1` to the next.
-const MIGRATIONS: [&str; 3] =
-    [include_str!("schema-v2.sql"), include_str!("schema-v3.sql"), include_str!("schema-v4.sql")];
+const MIGRATIONS: [&str; 4] = [
+    include_str!("schema-v2.sql"),
+    include_str!("schema-v3.sql"),
+    include_str!("schema-v4.sql"),
+    include_str!("schema-v5.sql"),
+];
 const SCHEMA_VERSION: u32 = 1 + MIGRATIONS.len() as u32;
 /// How long a statement waits for another process's write.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);

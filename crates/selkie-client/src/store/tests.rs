@@ -182,8 +182,8 @@ fn another_network_or_a_newer_version_is_refused() {
     let path = directory.path().join("client.sqlite");
     let store = Store::open(&path, &NETWORK_ID).unwrap();
     assert!(matches!(Store::open(&path, &NetworkId([8; 32])), Err(Error::WrongNetwork)));
-    store.connection.pragma_update(None, "user_version", 5).unwrap();
-    assert!(matches!(Store::open(&path, &NETWORK_ID), Err(Error::UnsupportedStoreVersion { version: 5, .. })));
+    store.connection.pragma_update(None, "user_version", 6).unwrap();
+    assert!(matches!(Store::open(&path, &NETWORK_ID), Err(Error::UnsupportedStoreVersion { version: 6, .. })));
 }
 
 #[test]

@@ -1,0 +1,24 @@
+-- Takes the phone's database from version 4 to version 5.
+
+-- The epoch in which the registry was last seen out of reach, and the end of the ids that a home may then use.
+ALTER TABLE device ADD COLUMN cut_off_epoch INTEGER;
+ALTER TABLE device ADD COLUMN cut_off_end_id INTEGER;
+-- The name of the file outside the home that mirrors binding_count, the number of bindings so far.
+ALTER TABLE device ADD COLUMN counter_name TEXT;
+UPDATE device SET counter_name = hex(randomblob(16));
+ALTER TABLE device ADD COLUMN binding_count INTEGER NOT NULL DEFAULT 0;
+
+-- Grows with each change of the state or leaf. An answer is stored only for the revision that it was requested for.
+ALTER TABLE member ADD COLUMN revision INTEGER NOT NULL DEFAULT 0;
+-- A credential that the issuer may have spent on this identity, until the voucher is stored. Empty if it is unknown.
+ALTER TABLE member ADD COLUMN credential TEXT;
+UPDATE member SET credential = '' WHERE state = 'unregistered';
+-- A checkpoint from before this time can precede a withdrawal that this home has requested.
+ALTER TABLE member ADD COLUMN withdrawal_deadline_ms INTEGER NOT NULL DEFAULT 0;
+
+-- Leaves that another home of the member may still take for its own.
+CREATE TABLE foreign_leaves (sequence INTEGER PRIMARY KEY, leaf_index INTEGER NOT NULL UNIQUE) STRICT;
+
+-- Whether the unconfirmed message becomes pending again once this home is active.
+ALTER TABLE outbox ADD COLUMN is_held INTEGER NOT NULL DEFAULT 0;
+CREATE INDEX held_outbox ON outbox (sequence) WHERE is_held;
