@@ -4,7 +4,7 @@
 //! sanitizer. For AddressSanitizer, run `cargo +nightly fuzz run TARGET`.
 //!
 //! The targets `relay`, `phone`, `membership` and `replica` edit Protocol Buffers field by field and recompute
-//! checksums, because edits of raw bytes rarely pass the first signature. `replica` ignores openraft's own assertions.
+//! checksums, because edits of raw bytes rarely pass the first signature.
 //! Options of standard types, and what the simulator reads from its own child processes, are not fuzzed.
 
 mod cluster;

@@ -47,17 +47,6 @@ struct Script<'a> {
     intact_count: Cell<u8>,
 }
 
-/// Keeps openraft's assertions from counting as findings. It trusts the other replicas, so an edited message can fail
-/// one; that stops Raft, which the replica then restarts.
-pub fn ignore_raft_panics() {
-    let report_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |info| {
-        if !info.location().is_some_and(|location| location.file().contains("/openraft-")) {
-            report_panic(info);
-        }
-    }));
-}
-
 /// Takes the steps that `input` describes.
 pub fn run_script(input: &[u8]) {
     let numbers = vec![FIRST_EPOCH.0, get_relay_id(1).0.into()];

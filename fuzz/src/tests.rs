@@ -15,6 +15,7 @@ fn unpatched_keys_are_read_to_their_last_point() {
 /// Each target asserts that its network works before it takes the first step.
 #[test]
 fn scripts_start_on_a_working_network() {
+    selkie_registry::exit_on_task_panic();
     for run_script in [membership::run_script, phone::run_script, relay::run_script, replica::run_script] {
         run_script(&[]);
     }

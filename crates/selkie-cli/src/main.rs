@@ -82,6 +82,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    selkie_registry::exit_on_panic();
     let cli = Cli::parse();
     start_logging(match cli.command {
         Command::Relay(_) => "warn,selkie=info,openraft=off",
@@ -101,6 +102,8 @@ fn start_logging(default_filter: &str) {
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)
+        // Reporting a failed write would write to standard error again, and panic.
+        .log_internal_errors(false)
         .with_ansi(io::stderr().is_terminal())
         .init();
 }

@@ -61,6 +61,7 @@ fn cut_off_zone_delivers_for_ten_minutes_and_the_heal_completes_its_messages() {
 
 #[test]
 fn no_tampering_replica_stops_the_registry() {
+    selkie_registry::exit_on_task_panic();
     assert!(run_seeds(REPLICA_SEED_COUNT, run_replicas).0["registrations"] >= REPLICA_SEED_COUNT);
 }
 

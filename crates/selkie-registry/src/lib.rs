@@ -7,7 +7,9 @@ mod blocks;
 mod bulk_load;
 mod codec;
 mod genesis_check;
+mod http_server;
 pub mod issuer;
+mod panics;
 mod raft;
 mod replica;
 mod request;
@@ -19,6 +21,8 @@ mod testing;
 
 pub use bulk_load::write_bulk_load_file;
 pub use genesis_check::has_edited_genesis;
+pub use http_server::serve_http;
+pub use panics::{exit_on_panic, exit_on_task_panic};
 pub use replica::{Clock, Outbound, Replica, ReplicaConfig};
 pub use request::{Request, sign_command, verify_request};
 pub use restore::{RestoreOrder, Restored, restore_backup};

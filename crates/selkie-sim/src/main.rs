@@ -41,6 +41,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    selkie_registry::exit_on_panic();
     execute_command(Command::parse()).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::from(2)
@@ -50,7 +51,8 @@ fn main() -> ExitCode {
 fn execute_command(command: Command) -> Result<ExitCode> {
     let default_filter = if matches!(command, Command::Relay { .. }) { "info,openraft=off" } else { "warn" };
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| default_filter.into());
-    let terminal = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(std::io::stderr).with_filter(filter);
+    let terminal = tracing_subscriber::fmt::layer().with_ansi(false).log_internal_errors(false);
+    let terminal = terminal.with_writer(std::io::stderr).with_filter(filter);
     let tap = if let Command::Relay { config, .. } = &command { Some(Tap::create(config)?) } else { None };
     tracing_subscriber::registry().with(terminal).with(tap.as_ref().map(Tap::build_log_layer)).init();
     match command {

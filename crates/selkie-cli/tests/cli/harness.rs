@@ -3,6 +3,7 @@
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -10,16 +11,17 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// Only ends a test that hangs. It exceeds two epochs, for which a command may have to wait.
 const HANG_TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Lets one test at a time run a network, so that a small machine is not overloaded.
-pub async fn reserve_machine() -> MutexGuard<'static, ()> {
-    static MACHINE: Mutex<()> = Mutex::const_new(());
-    MACHINE.lock().await
+/// Lets one test for every four cores run a network, so that a small machine is not overloaded.
+pub async fn reserve_machine() -> SemaphorePermit<'static> {
+    static MACHINE: LazyLock<Semaphore> =
+        LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().unwrap().get().div_ceil(4)));
+    MACHINE.acquire().await.unwrap()
 }
 
 pub async fn finish<T>(future: impl Future<Output = T>) -> T {
@@ -73,7 +75,7 @@ impl Workspace {
         self.0.path().join(name)
     }
 
-    fn build_command(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
+    pub fn build_command(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_selkie"));
         command
             .args(arguments)

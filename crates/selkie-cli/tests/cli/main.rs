@@ -4,6 +4,7 @@ mod cells;
 mod ceremony;
 mod commands;
 mod harness;
+mod log_failure;
 mod operations;
 mod promises;
 mod restore;

@@ -28,10 +28,12 @@ use ledger::Ledger;
 pub use ledger::repair_ledger;
 pub use reqwest::Url;
 
-use crate::run_blocking;
+use crate::{run_blocking, serve_http};
 
 const MAX_BODY_BYTES: usize = 64 * 1024;
 const MAX_CONCURRENT_REQUESTS: usize = 256;
+/// With a connection to the hook for each request in progress, this stays within the usual limit of 1,024 open files.
+const MAX_CONNECTION_COUNT: usize = 512;
 const HOOK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Who gets a voucher.
@@ -135,7 +137,7 @@ impl Issuer {
             .with_state(Arc::new(self));
         // Requests are idempotent, so nothing is gained by waiting for open connections.
         tokio::select! {
-            result = axum::serve(listener, router).into_future() => result,
+            never = serve_http(listener, router, MAX_CONNECTION_COUNT) => match never {},
             () = shutdown => Ok(()),
         }
     }
@@ -241,7 +243,8 @@ impl Failure {
 
 impl From<JsonRejection> for Failure {
     fn from(rejection: JsonRejection) -> Self {
-        Self(rejection.status(), rejection.body_text())
+        let is_too_large = rejection.status() == StatusCode::PAYLOAD_TOO_LARGE;
+        Self(if is_too_large { rejection.status() } else { StatusCode::BAD_REQUEST }, rejection.body_text())
     }
 }
 

@@ -20,6 +20,7 @@ use super::{RelayStatus, Shared};
 use crate::Counters;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const MAX_CONNECTION_COUNT: usize = 64;
 
 type Gauge<T = u64> = gauge::Gauge<T, AtomicU64>;
 
@@ -104,8 +105,7 @@ pub(super) async fn serve_metrics(shared: Arc<Shared>, listener: TcpListener) {
         .route("/health", get(async || "ok\n"))
         .route("/ready", get(get_readiness))
         .with_state(shared);
-    // `serve` retries failed accepts and never returns.
-    _ = axum::serve(listener, router).await;
+    selkie_registry::serve_http(listener, router, MAX_CONNECTION_COUNT).await;
 }
 
 async fn get_metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {

@@ -54,6 +54,7 @@ impl RunningRelay {
 
     /// Starts a relay whose wall clock is `clock_skew` ahead.
     pub fn start_with_skew(config: &Config, clock_skew: Duration) -> Self {
+        selkie_registry::exit_on_task_panic();
         let (config, (observer, status)) = (config.clone(), watch::channel(RelayStatus::default()));
         let (shutdown, shutdown_signal) = oneshot::channel();
         let thread = thread::spawn(move || {

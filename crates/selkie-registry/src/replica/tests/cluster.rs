@@ -82,6 +82,7 @@ impl Cluster {
 
     /// Creates nine stopped relays.
     pub fn new(bulk_load_file: Option<PathBuf>) -> Self {
+        crate::exit_on_task_panic();
         let TestNetwork { network, relay_keys, operator_keys } = make_network(9);
         let make_relay = |keys| Relay { keys, disk: Arc::default(), replica: None, clock_skew: Duration::ZERO };
         let state = State {
