@@ -2,6 +2,9 @@
 //!
 //! A relay's clock is *checked* once it has the time from such a majority, either directly or from peers whose clocks
 //! are checked. So a minority can keep the time and pass it on, but can neither set nor move it.
+//!
+//! The monotonic clock of a paused virtual machine stands still, and its wall clock jumps ahead afterwards. Such a relay
+//! takes its wall clock's time if two checked peers have that time. They wait for this before they follow a majority back.
 
 #[cfg(test)]
 mod cluster_tests;
@@ -26,6 +29,11 @@ pub(crate) const MAX_DISAGREEMENT_MS: u64 = 3000;
 /// With this many checked peers their median is trusted at once, and with fewer after [`SPARSE_SAMPLE_DELAY`].
 const SUFFICIENT_SAMPLE_COUNT: usize = 4;
 const SPARSE_SAMPLE_DELAY: Duration = Duration::from_secs(2);
+/// A time that agrees with the wall clock is kept this long against peers that are far behind. Epochs never reopen, so
+/// going back stops the relay for as long as the step.
+const BACKWARD_STEP_DELAY: Duration = Duration::from_secs(60);
+/// One of this many checked peers is honest.
+const MIN_CONFIRMING_PEER_COUNT: usize = 2;
 /// The fewest clocks of which a majority includes an honest relay's.
 const MIN_VOTER_COUNT: usize = 3;
 /// Replicas sign no checkpoint that is this far ahead of the network time.
@@ -58,11 +66,26 @@ pub(crate) struct NetworkClock {
     start_time: Duration,
     update_time: Duration,
     last_reading: Timestamp,
+    /// Wall time minus uptime at the last update.
+    wall_offset_ms: i64,
+    /// Whether the wall clock has jumped ahead since it last agreed with the network time.
+    has_wall_clock_jumped: bool,
+    /// The uptime since which a step backward has been delayed.
+    backward_step_time: Option<Duration>,
 }
 
 impl NetworkClock {
     pub fn new(own_id: RelayId, now: Now) -> Self {
-        Self { own_id, offset_ms: None, start_time: now.uptime, update_time: now.uptime, last_reading: Timestamp(0) }
+        Self {
+            own_id,
+            offset_ms: None,
+            start_time: now.uptime,
+            update_time: now.uptime,
+            last_reading: Timestamp(0),
+            wall_offset_ms: compute_offset(now.wall_time, now.uptime),
+            has_wall_clock_jumped: false,
+            backward_step_time: None,
+        }
     }
 
     pub fn is_checked(&self) -> bool {
@@ -109,8 +132,12 @@ impl NetworkClock {
         let mut samples: Vec<_> = peer_samples.chain([own_sample]).collect();
         samples.sort_unstable_by_key(|sample| sample.offset_ms);
         let checked_samples: Vec<_> = samples.iter().copied().filter(|sample| sample.is_checked).collect();
+        self.record_wall_clock(now);
         let offset_ms = match self.offset_ms {
-            Some(offset_ms) => Some(correct_offset(offset_ms, head, &checked_samples)),
+            Some(_) if self.is_jump_confirmed(&checked_samples) => Some(self.wall_offset_ms),
+            Some(offset_ms) => {
+                Some(self.delay_backward_step(now, offset_ms, correct_offset(offset_ms, head, &checked_samples)))
+            }
             None => self.inherit_offset(now, &checked_samples).or_else(|| elect_offset(head, &samples)),
         };
         // Epochs before the newest checkpoint are frozen, so a network whose clocks are behind it resumes from there.
@@ -118,6 +145,33 @@ impl NetworkClock {
             let is_behind = add_offset(now.uptime, offset_ms) + MAX_CHECKPOINT_LEAD < head.time;
             if is_behind { compute_offset(head.time, now.uptime) } else { offset_ms }
         });
+    }
+
+    fn agrees_with_wall_clock(&self, offset_ms: i64) -> bool {
+        offset_ms.abs_diff(self.wall_offset_ms) <= MAX_DISAGREEMENT_MS
+    }
+
+    fn record_wall_clock(&mut self, now: Now) {
+        let previous_ms = std::mem::replace(&mut self.wall_offset_ms, compute_offset(now.wall_time, now.uptime));
+        let is_far_ahead_of =
+            |offset_ms: i64| self.wall_offset_ms > offset_ms.saturating_add_unsigned(MAX_DISAGREEMENT_MS);
+        self.has_wall_clock_jumped =
+            (self.has_wall_clock_jumped || is_far_ahead_of(previous_ms)) && self.offset_ms.is_some_and(is_far_ahead_of);
+    }
+
+    fn is_jump_confirmed(&self, checked_samples: &[ClockSample]) -> bool {
+        let is_confirming =
+            |sample: &&ClockSample| sample.relay_id != self.own_id && self.agrees_with_wall_clock(sample.offset_ms);
+        self.has_wall_clock_jumped && checked_samples.iter().filter(is_confirming).count() >= MIN_CONFIRMING_PEER_COUNT
+    }
+
+    /// Returns `corrected_ms`, or `offset_ms` during [`BACKWARD_STEP_DELAY`].
+    fn delay_backward_step(&mut self, now: Now, offset_ms: i64, corrected_ms: i64) -> i64 {
+        let is_doubtful = corrected_ms < offset_ms.saturating_sub_unsigned(MAX_DISAGREEMENT_MS)
+            && self.agrees_with_wall_clock(offset_ms);
+        self.backward_step_time = is_doubtful.then(|| self.backward_step_time.unwrap_or(now.uptime));
+        let is_delayed = self.backward_step_time.is_some_and(|time| now.uptime < time + BACKWARD_STEP_DELAY);
+        if is_delayed { offset_ms } else { corrected_ms }
     }
 
     fn get_reported_offset(&self, now: Now) -> i64 {

@@ -97,3 +97,27 @@ fn a_small_correction_backward_is_a_standstill() {
     assert_eq!(fixture.measure_error(&[3000; 8], &[]), Some(3000));
     assert_eq!([(); 4].map(|()| fixture.measure_error(&[0; 8], &[]).unwrap()), [2000, 1000, 0, 0]);
 }
+
+#[test]
+fn relay_of_a_suspended_majority_takes_the_time_of_its_wall_clock_and_two_peers() {
+    let mut fixture = Fixture::new(-HOUR_MS);
+    fixture.measure_error(&[-HOUR_MS; 8], &[]);
+    fixture.wall_error_ms = 0;
+    let make_errors = |running_count| [vec![0; running_count], vec![-HOUR_MS; 8 - running_count]].concat();
+    assert_eq!(fixture.measure_error(&make_errors(1), &[]), Some(-HOUR_MS));
+    assert_eq!(fixture.measure_error(&make_errors(2), &[]), Some(0));
+    assert_eq!(fixture.measure_error(&make_errors(2), &[]), Some(0));
+}
+
+#[test]
+fn running_relay_follows_a_majority_backward_only_after_a_delay() {
+    let mut fixture = Fixture::new(0);
+    fixture.measure_error(&[0; 8], &[]);
+    let errors_ms = [[0; 2].as_slice(), &[-HOUR_MS; 6]].concat();
+    for _ in 0..BACKWARD_STEP_DELAY.as_secs() {
+        assert_eq!(fixture.measure_error(&errors_ms, &[]), Some(0));
+    }
+    for _ in 0..3 {
+        assert_eq!(fixture.measure_error(&errors_ms, &[]), Some(-HOUR_MS));
+    }
+}
