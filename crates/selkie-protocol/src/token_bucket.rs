@@ -45,6 +45,11 @@ impl TokenBucket {
         self.updated_at = now;
     }
 
+    /// Raises a negative balance, so that it reaches zero within `max_delay` of the last charge.
+    pub fn limit_refill_delay(&mut self, max_delay: Duration) {
+        self.balance = self.balance.max(-self.rate.per_second * max_delay.as_secs_f64());
+    }
+
     /// Returns how long a negative balance takes to reach zero.
     pub fn get_refill_delay(&self, now: Duration) -> Option<Duration> {
         let balance = self.get_balance(now);

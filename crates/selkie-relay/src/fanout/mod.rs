@@ -35,6 +35,7 @@ use self::source::{Fetches, Offer, Source};
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::fair_queue::FairQueue;
+use crate::flow::Subject;
 use crate::role::Role;
 use crate::store::{CLOCK_SLACK, Entry, MAX_PAGE_ENTRIES, check_count};
 use crate::stream::{SealedRequest, StreamKey};
@@ -200,6 +201,21 @@ impl Fanout {
         Ok(true)
     }
 
+    /// Ends the subscriptions with the most queued bytes, which would otherwise close a link that all phones share.
+    fn shed_queued_subscriptions(&mut self, context: &mut Context) {
+        for (proxy, stream_id) in context.flow.list_overflowing_streams() {
+            let key = StreamKey { proxy, stream_id };
+            if context.flow.is_overflowing(proxy)
+                && let Some(responder) = self.epochs.list_subscriptions().find_map(|(_, epoch)| epoch.remove(key))
+            {
+                context.flow.cancel_frames(proxy, Subject::Stream(stream_id));
+                // The phone cannot open a sealed reply that follows a gap.
+                let detail = "the link from the fanout has too many queued deliveries";
+                responder.refuse_openly(context, Rejection::new(RejectionCode::Overloaded, detail));
+            }
+        }
+    }
+
     fn get_source(&mut self, store: RelayId) -> &mut Source {
         self.sources.entry(store).or_insert_with(|| Source::new(store))
     }
@@ -248,6 +264,7 @@ impl Role for Fanout {
         for (_, subscriptions) in self.epochs.list_subscriptions() {
             subscriptions.shed_largest(context);
         }
+        self.shed_queued_subscriptions(context);
         self.registrar.send_batches(context, &mut self.epochs);
     }
 

@@ -101,6 +101,14 @@ impl Link {
         self.queued_bytes
     }
 
+    pub fn is_too_long(&self) -> bool {
+        self.queue.len() > MAX_QUEUE_LENGTH
+    }
+
+    pub fn list_frames(&self) -> impl Iterator<Item = &QueuedFrame> {
+        self.queue.iter()
+    }
+
     pub fn contains(&self, subject: Subject) -> bool {
         self.queue.iter().any(|frame| frame.subject == subject)
     }
@@ -142,7 +150,7 @@ impl Link {
         let max_bytes = if allowance.are_links_slow { max_bytes.min(ramp_bytes) } else { max_bytes };
         let (fragment_bytes, mut whole_bytes) = ((max_bytes / FRAGMENTS_PER_WINDOW).max(MIN_FRAGMENT_BYTES), 0);
         while let Some(frame) = self.queue.front() {
-            let is_overflowing = self.queued_bytes > allowance.max_queued_bytes || self.queue.len() > MAX_QUEUE_LENGTH;
+            let is_overflowing = self.queued_bytes > allowance.max_queued_bytes || self.is_too_long();
             let fits = |byte_count| is_overflowing || self.flight_bytes + whole_bytes + byte_count <= max_bytes;
             if self.remainder.is_empty() && fits(frame.byte_count) {
                 if (whole_bytes..whole_bytes + frame.byte_count).contains(&MAX_UNANNOUNCED_BYTES) {

@@ -11,6 +11,7 @@ mod notices;
 mod tests;
 mod window;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -81,6 +82,27 @@ impl Flow {
             self.links.entry(peer).and_modify(|link| link.cancel_frames(subject));
             self.has_changed = true;
         }
+    }
+
+    /// Whether [`Self::take_frames`] could pass frames for `peer` to the driver regardless of the window.
+    pub fn is_overflowing(&self, peer: RelayId) -> bool {
+        self.links.get(&peer).is_some_and(Link::is_too_long) || self.count_queued_bytes() > MAX_QUEUED_BYTES
+    }
+
+    /// The peer and id of each stream that waits on an overflowing link, by descending number of queued bytes.
+    pub fn list_overflowing_streams(&self) -> Vec<(RelayId, u64)> {
+        let is_full = self.count_queued_bytes() > MAX_QUEUED_BYTES;
+        let mut byte_counts = BTreeMap::<_, usize>::new();
+        for &peer in self.busy_ids.iter().filter(|peer| is_full || self.links[peer].is_too_long()) {
+            for frame in self.links[&peer].list_frames() {
+                if let Subject::Stream(stream_id) = frame.subject {
+                    *byte_counts.entry((peer, stream_id)).or_default() += frame.byte_count;
+                }
+            }
+        }
+        let mut streams = Vec::from_iter(byte_counts);
+        streams.sort_by_key(|&(_, byte_count)| Reverse(byte_count));
+        streams.into_iter().map(|(stream, _)| stream).collect()
     }
 
     /// Takes the frames that the windows allow now, with their recipients.

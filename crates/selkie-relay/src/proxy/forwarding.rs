@@ -12,8 +12,8 @@ use selkie_rln::Nullifier;
 
 use super::connection::{OpenRequest, Route};
 use super::limits::{
-    MAX_HELD_BYTES, MAX_HELD_REQUEST_BYTES, MAX_HOLD_DURATION, MAX_UNAUTHENTICATED_REQUESTS, MIN_COUNTED_REPLY_BYTES,
-    create_quota_rejection, get_request_limits,
+    MAX_CHARGED_DELIVERY_BYTES, MAX_HELD_BYTES, MAX_HELD_REQUEST_BYTES, MAX_HOLD_DURATION,
+    MAX_UNAUTHENTICATED_REQUESTS, MIN_COUNTED_REPLY_BYTES, create_quota_rejection, get_request_limits,
 };
 use super::{ConnectionId, Proxy};
 use crate::context::Context;
@@ -144,6 +144,9 @@ impl Proxy {
                 if stream.reply_bytes > max_bytes {
                     let detail = format!("the replies of relay {peer} exceed {max_bytes} bytes");
                     let rejection = Rejection::new(RejectionCode::Unreachable, detail);
+                    return self.end_streams(context, key..=key, |_| true, &rejection);
+                }
+                if let Err(rejection) = self.charge_delivery(context, &stream, &reply) {
                     return self.end_streams(context, key..=key, |_| true, &rejection);
                 }
                 if reply.is_last {
@@ -302,6 +305,23 @@ impl Proxy {
         if let Some(connection) = self.connections.get_mut(&id) {
             connection.requests.insert(request_id, OpenRequest { kind, route });
         }
+    }
+
+    /// Charges the start of a subscription to its member. Fails without a charge if the quota is used up.
+    fn charge_delivery(
+        &mut self,
+        context: &Context,
+        stream: &Stream,
+        reply: &wire::SealedReply,
+    ) -> Result<(), Rejection> {
+        if stream.kind == RequestKind::Subscribe
+            && stream.reply_bytes <= MAX_CHARGED_DELIVERY_BYTES
+            && let Some(member) = stream.requester.and_then(|(id, _)| self.get_member_mut(id))
+        {
+            member.quotas.check_deliveries(context.uptime)?;
+            member.quotas.deliveries.charge(context.uptime, reply.ciphertext.len() as f64);
+        }
+        Ok(())
     }
 
     fn deliver_reply(&mut self, context: &mut Context, stream: &Stream, reply: wire::SealedReply) {

@@ -62,6 +62,12 @@ const ADMISSION_RATE: Rate = Rate { per_second: 0.2, burst: 30.0 };
 /// Requests, and the replies to everything but subscriptions.
 const BYTE_RATE: Rate = Rate { per_second: MIB as f64, burst: 128.0 * MIB as f64 };
 
+/// The first [`MAX_CHARGED_DELIVERY_BYTES`] of each subscription's replies.
+const DELIVERY_RATE: Rate = Rate { per_second: MIB as f64, burst: 32.0 * MIB as f64 };
+/// More than one member can send in an epoch. The rest is free, so the quota stops a member that subscribes to the same
+/// messages many times, and not one whose channels are busy.
+pub(super) const MAX_CHARGED_DELIVERY_BYTES: usize = 3 * MIB / 2;
+
 /// The limits for one kind of forwarded request.
 pub(crate) struct RequestLimits {
     /// Open at once on a member's connection, held ones included.
@@ -99,6 +105,7 @@ pub(super) struct Quotas {
     pub(super) frames: TokenBucket,
     pub(super) admissions: TokenBucket,
     pub(super) bytes: TokenBucket,
+    pub(super) deliveries: TokenBucket,
     requests: [TokenBucket; KIND_COUNT],
 }
 
@@ -109,6 +116,7 @@ impl Quotas {
             frames: TokenBucket::new(FRAME_RATE),
             admissions: TokenBucket::new(ADMISSION_RATE),
             bytes: TokenBucket::new(BYTE_RATE),
+            deliveries: TokenBucket::new(DELIVERY_RATE),
             requests: std::array::from_fn(|index| TokenBucket::new(get_rate(index))),
         }
     }
@@ -118,6 +126,14 @@ impl Quotas {
             return Ok(());
         }
         Err(create_quota_rejection(format!("the member exceeds {} bytes per second", BYTE_RATE.per_second)))
+    }
+
+    pub(super) fn check_deliveries(&self, now: Duration) -> Result<(), Rejection> {
+        if self.deliveries.get_refill_delay(now).is_none() {
+            return Ok(());
+        }
+        let per_second = DELIVERY_RATE.per_second;
+        Err(create_quota_rejection(format!("the member's new subscriptions exceed {per_second} bytes per second")))
     }
 
     pub(super) fn take_request(
@@ -131,6 +147,9 @@ impl Quotas {
             return Err(create_quota_rejection(format!(
                 "the member exceeds {per_second} {kind:?} requests per second"
             )));
+        }
+        if kind == RequestKind::Subscribe {
+            self.check_deliveries(now)?;
         }
         // Members can still publish and subscribe while their history downloads are over quota.
         if kind == RequestKind::Read || kind == RequestKind::Tree || sealed_bytes > MAX_REGULAR_REQUEST_BYTES {

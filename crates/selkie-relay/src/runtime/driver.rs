@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::{ClientFrame, PeerFrame, client_frame, peer_frame};
-use selkie_protocol::{Rate, RelayId, RequestKind, TokenBucket};
+use selkie_protocol::{Rate, RelayId};
 use selkie_storage::Storage;
 use tokio::time::sleep;
 
+use super::bandwidth_budget::BandwidthBudget;
 use super::event_loop::run_ready_tasks;
 use super::inbox::{Input, Receivers};
 use super::lanes::Lanes;
@@ -34,8 +35,7 @@ pub(super) struct Driver {
     registry: RegistryHandle,
     mesh: Mesh,
     phones: PhoneTable,
-    /// Bytes sent to relays and phones.
-    bandwidth_budget: TokenBucket,
+    bandwidth_budget: BandwidthBudget,
     status: RelayStatus,
     maintenance_count: u128,
 }
@@ -52,7 +52,7 @@ impl Driver {
         Self {
             mesh: Mesh::new(shared.clone(), relay.get_network().genesis.clone()),
             phones: PhoneTable::default(),
-            bandwidth_budget: TokenBucket::new(bandwidth),
+            bandwidth_budget: BandwidthBudget::new(bandwidth),
             status: RelayStatus::default(),
             maintenance_count: 0,
             shared,
@@ -142,11 +142,10 @@ impl Driver {
         }
     }
 
-    /// Over the bandwidth budget, bulk downloads are refused. Messages, votes and repairs are never held back.
+    /// Over the bandwidth budget, reads are refused. Messages, votes and repairs are never held back.
     fn handle_phone_frame(&mut self, id: ConnectionId, frame: ClientFrame) {
         if let Some(client_frame::Body::Forward(forward)) = &frame.body
-            && matches!(forward.kind(), RequestKind::Read | RequestKind::Tree)
-            && self.bandwidth_budget.get_refill_delay(self.shared.get_uptime()).is_some()
+            && self.bandwidth_budget.is_refused(self.shared.get_uptime(), forward.kind())
         {
             self.shared.metrics.shed_requests.inc();
             let refusal = create_overload_refusal(frame.request_id, "the relay is over its bandwidth budget");
@@ -200,7 +199,7 @@ impl Driver {
             Action::Spawn(lane, task) => return self.lanes.submit_task(lane, task),
         };
         self.status.sent_bytes += sent_bytes as u64;
-        self.bandwidth_budget.charge(self.shared.get_uptime(), sent_bytes as f64);
+        self.bandwidth_budget.charge_bytes(self.shared.get_uptime(), sent_bytes);
     }
 
     fn run_maintenance(&mut self) {

@@ -3,6 +3,7 @@
 //! The core and all sockets share one thread, so a frame is read, handled and answered without a thread
 //! switch. Proofs, disk access and the registry replica run on threads of their own.
 
+mod bandwidth_budget;
 #[cfg(target_os = "linux")]
 mod congestion;
 mod cpu_meter;

@@ -174,3 +174,32 @@ fn first_message_for_a_confirmed_liar_is_refused_and_the_next_passes() {
     }
     assert_eq!(harness.opened_streams.len(), 2);
 }
+
+/// Opens a subscription, and answers it with `reply_count` of the largest messages.
+fn replay_large_messages(harness: &mut Harness, member: ConnectionId, reply_count: usize) -> Vec<Output> {
+    let mut outputs = harness.forward_request(member, RequestKind::Subscribe);
+    let reply = wire::SealedReply { ciphertext: vec![0; 66_000].into(), ..Default::default() };
+    for _ in 0..reply_count {
+        harness.answer_stream(harness.get_target(), stream_reply::Body::Reply(reply.clone()));
+    }
+    outputs.extend(harness.take_outputs(member));
+    outputs
+}
+
+#[test]
+fn repeated_subscriptions_use_up_a_quota_and_a_busy_one_does_not() {
+    let mut harness = Harness::new();
+    let (repeater, reader) = (harness.connect_member(1), harness.connect_member(2));
+    let outputs = Vec::from_iter((0..60).flat_map(|_| replay_large_messages(&mut harness, repeater, 20)));
+    let reply_count = outputs.iter().filter(|output| matches!(output, Reply(_))).count();
+    assert!((500..520).contains(&reply_count), "reply_count is {reply_count}");
+    assert_eq!(outputs.last(), Some(&Refusal(RejectionCode::QuotaExceeded)));
+    assert_eq!((harness.opened_streams.len(), harness.cancelled_streams.len()), (26, 1));
+
+    for _ in 0..3 {
+        let outputs = replay_large_messages(&mut harness, reader, 1000);
+        assert_eq!(outputs.iter().filter(|output| matches!(output, Reply(_))).count(), 1000);
+    }
+    harness.run_for(Duration::from_secs(5));
+    assert_eq!(replay_large_messages(&mut harness, repeater, 20).len(), 20);
+}

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, MAX_SUBSCRIBE_TAGS, RejectionCode, RelayId, RequestKind, Tag, wire};
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::{Epoch, MAX_PAYLOAD_BYTES, MAX_SUBSCRIBE_TAGS, RejectionCode, RelayId, RequestKind, Tag, wire};
 
 use super::phone::Stream;
-use crate::test_cluster::{Cluster, EPOCH, TAG};
+use crate::test_cluster::{Cluster, EPOCH, TAG, TESTER};
 
 const SUBSCRIBED_EPOCH: Epoch = Epoch(EPOCH.0 + 1);
 /// Subscriptions of the largest size. Among nine relays, the last one exceeds the share.
@@ -85,4 +86,34 @@ fn restarted_fanout_has_its_whole_share_again() {
     }
     cluster.run_for(Duration::from_secs(15));
     assert_prompt_delivery(&mut cluster, fanout);
+}
+
+/// The tester acknowledges no large frame, so whatever it receives has bypassed flow control.
+#[test]
+fn repeated_replays_are_ended_before_they_overflow_the_link() {
+    let mut cluster = Cluster::start();
+    let (fanout, stores) = cluster.select_fanout();
+    for _ in 0..20 {
+        let message = cluster.make_message_with(EPOCH, TAG.into(), MAX_PAYLOAD_BYTES);
+        cluster.write_message(&message, &stores);
+    }
+    cluster.disconnect_link(fanout, TESTER);
+    cluster.received.clear();
+    cluster.connect_link(fanout, TESTER);
+    let ping = cluster.received.iter().find_map(|(from, _, body)| match body {
+        Body::Ping(ping) if *from == fanout => Some(ping.clone()),
+        _ => None,
+    });
+    cluster.send_frame(TESTER, fanout, Body::Pong(ping.unwrap()));
+
+    let request = wire::Subscribe { epoch: EPOCH.0, tags: Tag::encode_list([[9; 16].into()]), ..Default::default() };
+    let mut quiet_stream = Stream::open(&mut cluster, fanout, RequestKind::Subscribe, &request);
+    let request = wire::Subscribe { tags: Tag::encode_list([TAG.into()]), ..request };
+    let mut streams = [(); 128].map(|()| Stream::open(&mut cluster, fanout, RequestKind::Subscribe, &request));
+    cluster.run_for(Duration::from_secs(3));
+    let received_bytes: usize = cluster.received.iter().map(|(.., body)| body.encoded_len()).sum();
+    assert!(received_bytes < 1 << 20, "received_bytes is {received_bytes}");
+    let refusals = Vec::from_iter(streams.iter_mut().filter_map(|stream| stream.poll_replies(&cluster).refusal));
+    assert!(refusals.len() >= 100 && refusals.iter().all(|&code| code == RejectionCode::Overloaded), "{refusals:?}");
+    assert_eq!(quiet_stream.poll_replies(&cluster).refusal, None);
 }
