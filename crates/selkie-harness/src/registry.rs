@@ -139,7 +139,7 @@ impl Registry {
         };
         let bucket_indices = BTreeSet::from_iter(leaf_indices.map(|index| index / BUCKET_LEAF_COUNT));
         let bucket_roots = bucket_indices.into_iter().map(describe_bucket).collect();
-        wire::TreeDelta { leaves, bucket_roots, leaves_omitted: is_bulk_load }
+        wire::TreeDelta { leaves, bucket_roots, leaves_omitted: is_bulk_load, registrations: Vec::new() }
     }
 
     /// The frame in which a replica sends `body`.

@@ -1,5 +1,8 @@
 //! Builds, from one replica's backup and one relay's chain, the files from which five replicas start again.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
@@ -11,7 +14,7 @@ use selkie_storage::Storage;
 use crate::codec::to_invalid_data;
 use crate::raft::log_store::{Log, LogStore};
 use crate::raft::state_machine::{Applied, StateMachine};
-use crate::raft::{Command, Entry, LogId, Membership, SnapshotMeta, StoredMembership, Vote};
+use crate::raft::{Entry, LogId, Membership, SnapshotMeta, StoredMembership, Vote};
 use crate::state::{PublishedChain, Registry};
 
 /// The operator's part of a restore.
@@ -26,6 +29,8 @@ pub struct RestoreOrder {
     pub now: Timestamp,
     /// Accepts a backup that is older than the unbonding period, although refunded stakes may then be valid again.
     pub allow_old_backup: bool,
+    /// Accepts a chain that lacks changes since the backup, although they are then undone.
+    pub allow_incomplete_chain: bool,
 }
 
 /// The result of [`restore_backup`].
@@ -38,32 +43,37 @@ pub struct Restored {
     pub backup_height: u64,
     /// The members that are active after the restore.
     pub member_count: u64,
-    /// The checkpoints since the backup whose removals the chain no longer has.
+    /// The checkpoints since the backup whose changes the chain lacks.
     pub unknown_checkpoint_count: u64,
 }
 
 /// Replaces the copy of a backup in `storage` with the state from which `order.replicas` continue `chain`. Blocks.
 pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storage: &Storage) -> io::Result<Restored> {
-    let RestoreOrder { network, operator_keys, replicas, now, allow_old_backup } = order;
+    let RestoreOrder { network, operator_keys, replicas, now, allow_old_backup, allow_incomplete_chain } = order;
     if operator_keys.public_key() != network.operator_key {
         return Err(to_invalid_data("the key is not the network's operator_key"));
     }
     let log = LogStore::open(storage.clone())?;
     let machine = StateMachine::open(network.clone(), storage.clone(), None)?;
-    let mut registry = replay_log(&log.read_log(), &machine, chain.head.height)?;
+    let mut registry = replay_log(&log.read_log(), &machine, chain)?;
     let backup_height = registry.get_height();
-    let Some(missed_count) = chain.head.height.checked_sub(backup_height) else {
+    if chain.head.height < backup_height {
         let detail = format!("the chain ends at height {}, below the backup's {backup_height}", chain.head.height);
         return Err(to_invalid_data(detail));
-    };
+    }
     if !allow_old_backup {
         registry.check_backup_age(chain)?;
     }
-    let known = chain.history.iter().filter(|(checkpoint, delta)| checkpoint.height > backup_height && delta.is_some());
-    let unknown_checkpoint_count = missed_count - known.count() as u64;
+    let unknown_checkpoint_count = registry.replay_chain(chain)?;
+    if unknown_checkpoint_count > 0 && !allow_incomplete_chain {
+        return Err(to_invalid_data(format!(
+            "the chain lacks the changes of {unknown_checkpoint_count} checkpoint(s) since the backup, so removed members \
+             could return and later ones would be dropped. Use a newer backup or the chain of a relay that has been \
+             running for some minutes, or pass --allow-incomplete-chain"
+        )));
+    }
 
     let restore_time = Timestamp(chain.directory.replicas().restore_time().max(chain.head.time).max(*now).0 + 1);
-    registry.replay_chain(chain)?;
     let cut = registry.continue_chain(chain, operator_keys, replicas, restore_time)?;
     let member_count = registry.get_member_count();
     let meta = make_meta(cut.directory.replicas(), restore_time);
@@ -88,8 +98,9 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
     Ok(Restored { update, restore_time, backup_height, member_count, unknown_checkpoint_count })
 }
 
-/// Applies every entry, committed or not, except the cuts above `max_height`, which no relay has seen.
-fn replay_log(log: &Log, machine: &StateMachine, max_height: u64) -> io::Result<Registry> {
+/// Applies the log up to its last checkpoint that `chain` also has. The entries after that may be uncommitted, so they
+/// count only if `chain` does not show what was committed in their place. Cuts above the head of `chain` are skipped.
+fn replay_log(log: &Log, machine: &StateMachine, chain: &PublishedChain) -> io::Result<Registry> {
     let snapshot_end = machine.snapshots.get_current_end();
     let entries = log.list_entries_after(snapshot_end);
     if snapshot_end.is_none() {
@@ -101,13 +112,30 @@ fn replay_log(log: &Log, machine: &StateMachine, max_height: u64) -> io::Result<
             None => return Err(to_invalid_data("the backup has neither a registry snapshot nor a whole registry log")),
         }
     }
+    let copy_state = || machine.applied.borrow().registry.clone();
+    let has_conflict =
+        |state: &Registry| state.get_cuts().back().is_some_and(|cut| chain.conflicts_with(&cut.checkpoint));
+    let mut published = copy_state();
+    if has_conflict(&published) {
+        let height = published.get_height();
+        return Err(to_invalid_data(format!(
+            "the backup and the chain have different checkpoints at height {height}: they belong to different registries"
+        )));
+    }
     for entry in entries.into_iter().flatten() {
-        let is_cut = matches!(entry.payload, EntryPayload::Normal(Command::Cut(_) | Command::AttestedCut(_)));
-        let is_unseen = is_cut && machine.applied.borrow().registry.get_height() >= max_height;
+        let is_cut = matches!(&entry.payload, EntryPayload::Normal(command) if command.is_cut());
+        let is_unseen = is_cut && published.get_height() >= chain.head.height;
         let payload = if is_unseen { EntryPayload::Blank } else { entry.payload.clone() };
         machine.apply_entry(Entry { log_id: entry.log_id, payload })?.ok();
+        if is_cut && !is_unseen {
+            let state = copy_state();
+            if has_conflict(&state) {
+                return Ok(published);
+            }
+            published = state;
+        }
     }
-    Ok(machine.applied.borrow().registry.clone())
+    Ok(if chain.has_delta(published.get_height() + 1) { published } else { copy_state() })
 }
 
 /// The term and the index are the time in milliseconds, and so above those of any log that may still turn up.

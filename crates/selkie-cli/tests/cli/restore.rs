@@ -100,8 +100,8 @@ async fn registry_is_restored_after_the_loss_of_five_disks_and_then_of_three_key
     deployment.workspace.expect_failure(&restore.replace("net/operator", "a/relay"), 1, "operator_key").await;
     assert_eq!(deployment.workspace.run_json(&restore).await["unknown_checkpoint_count"], 0);
     deployment.install_files(&replicas);
-    deployment.wait_for_member_count(2).await;
-    assert_eq!(deployment.workspace.run_json("--home late status").await["membership"], "unlisted");
+    deployment.wait_for_member_count(3).await;
+    assert_eq!(deployment.workspace.run_json("--home late status").await["membership"], "active");
     // The home has kept its voucher, so it needs neither the issuer nor a credential.
     let network_file = std::fs::read_to_string(deployment.workspace.join("net/network.toml")).unwrap();
     let without_issuer = network_file.replace("\"http://", "\"https://");

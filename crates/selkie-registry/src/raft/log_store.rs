@@ -13,7 +13,7 @@ use selkie_storage::{SegmentId, Storage};
 use serde::{Deserialize, Serialize};
 
 use super::group_commit::GroupCommit;
-use super::{Command, Entry, LogId, MAX_ENTRIES_PER_MESSAGE, Membership, Types, Vote, select_higher_vote};
+use super::{Entry, LogId, MAX_ENTRIES_PER_MESSAGE, Membership, Types, Vote, select_higher_vote};
 use crate::{codec, run_blocking};
 
 const SEGMENT: SegmentId = SegmentId { kind: "registry-log", number: 0 };
@@ -70,9 +70,8 @@ impl Log {
     /// Returns the number of checkpoints that the entries after `previous` cut.
     pub fn count_cuts_after(&self, previous: Option<LogId>) -> u64 {
         let entries = self.list_entries_after(previous).into_iter().flatten();
-        entries
-            .filter(|entry| matches!(entry.payload, EntryPayload::Normal(Command::Cut(_) | Command::AttestedCut(_))))
-            .count() as u64
+        entries.filter(|entry| matches!(entry.payload, EntryPayload::Normal(ref command) if command.is_cut())).count()
+            as u64
     }
 
     /// Returns the membership of the last entry that has one.

@@ -46,7 +46,17 @@ pub enum Command {
     DropRelay {
         relay_id: u32,
     },
+    /// Only in the logs of release 0.2.0.
     AttestedCut(AttestedCut),
+    /// Raises the checkpoints to version 2.
+    AttestedCutV2(AttestedCut),
+}
+
+impl Command {
+    /// Returns whether the command appends a checkpoint.
+    pub fn is_cut(&self) -> bool {
+        matches!(self, Self::Cut(_) | Self::AttestedCut(_) | Self::AttestedCutV2(_))
+    }
 }
 
 /// openraft logs commands, so only their kind is printed.
@@ -54,7 +64,7 @@ impl fmt::Display for Command {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::Request(_) => "Request",
-            Self::Cut(_) | Self::AttestedCut(_) => "Cut",
+            Self::Cut(_) | Self::AttestedCut(_) | Self::AttestedCutV2(_) => "Cut",
             Self::Handover(_) => "Handover",
             Self::DropRelay { .. } => "DropRelay",
         })

@@ -53,7 +53,7 @@ impl Node {
             let elapsed = last_cut_time.map_or(Duration::MAX, |time| start_time - time);
             if self.is_cut_due(elapsed, start_time < takeover_end_time)
                 && let Some(cut) = self.plan_cut()
-                && raft.client_write(Command::AttestedCut(cut)).await.is_ok()
+                && raft.client_write(Command::AttestedCutV2(cut)).await.is_ok()
             {
                 last_cut_time = Some(start_time);
             }

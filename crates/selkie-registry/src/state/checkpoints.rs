@@ -22,8 +22,8 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 const URGENT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(200);
 /// Signed checkpoints that the state keeps, in case a power cut comes before any relay has stored them.
 const RETAINED_SIGNED_CUT_COUNT: u64 = 64;
-/// The `version` of every checkpoint but those that a version 1 log has cut.
-const CHECKPOINT_VERSION: u32 = 1;
+/// The `version` of every checkpoint but those that an earlier release has cut.
+pub(super) const CHECKPOINT_VERSION: u32 = 2;
 
 /// The leader's command to cut a checkpoint.
 #[derive(Clone, Serialize, Deserialize)]
@@ -80,20 +80,30 @@ impl Registry {
     /// Applies the `Cut` of a version 1 log, which rests on the leader's word.
     pub fn apply_unattested_cut(&mut self, order: CutOrder) -> io::Result<()> {
         if self.requires_attestation() {
-            return self.apply_attested_cut(&AttestedCut { order, observations: Vec::new() });
+            return self.apply_attested_cut(&AttestedCut { order, observations: Vec::new() }, 1);
         }
         self.append_checkpoint(&order, 0, None)
     }
 
     /// Returns whether the entries of a version 1 log have ended.
     pub(super) fn requires_attestation(&self) -> bool {
+        self.get_checkpoint_version() > 0
+    }
+
+    /// Returns whether the next delta lists its registrations.
+    pub(super) fn publishes_registrations(&self) -> bool {
+        self.get_checkpoint_version() >= 2
+    }
+
+    /// Returns the `version` of the last checkpoint, or 0.
+    pub(super) fn get_checkpoint_version(&self) -> u32 {
         let checkpoint = self.cuts.back().and_then(|cut| wire::Checkpoint::decode(cut.encoded.clone()).ok());
-        checkpoint.is_some_and(|checkpoint| checkpoint.version > 0)
+        checkpoint.map_or(0, |checkpoint| checkpoint.version)
     }
 
     /// Appends the checkpoint of a trusted `order`. Fails if this state has another `genesis_digest`.
-    pub(super) fn cut_checkpoint(&mut self, order: &CutOrder) -> io::Result<()> {
-        self.append_checkpoint(order, CHECKPOINT_VERSION, None)
+    pub(super) fn cut_checkpoint(&mut self, order: &CutOrder, version: u32) -> io::Result<()> {
+        self.append_checkpoint(order, version, None)
     }
 
     /// The same, if the relays do not have this state's tree but one with `published_roots` as its bucket roots.
@@ -123,6 +133,7 @@ impl Registry {
 
         let pending = std::mem::take(&mut self.ledger.pending);
         let mut delta = self.update_tree(&pending.leaves).map_err(to_invalid_data)?;
+        delta.registrations = pending.registrations.iter().map(|registration| registration.to_bytes()).collect();
         // No request precedes the first checkpoint, so its leaves are those of the bulk load.
         if let Some(published_roots) = published_roots.or(previous.is_none().then_some(&[])) {
             delta = self.compare_buckets(published_roots);
@@ -193,6 +204,6 @@ impl Registry {
             (root != published).then(|| wire::NodeChange::new(index as u32, root.as_bytes()))
         };
         let bucket_roots: Vec<_> = (0..roots.len().max(published_roots.len())).filter_map(describe_change).collect();
-        wire::TreeDelta { leaves: Vec::new(), leaves_omitted: !bucket_roots.is_empty(), bucket_roots }
+        wire::TreeDelta { leaves_omitted: !bucket_roots.is_empty(), bucket_roots, ..wire::TreeDelta::default() }
     }
 }

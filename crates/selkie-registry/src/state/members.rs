@@ -2,6 +2,7 @@
 
 use std::io::{self, Read, Write};
 
+use bytes::Bytes;
 use selkie_protocol::{Rejection, RejectionCode, hash_parts};
 use selkie_rln::Commitment;
 use selkie_voucher::OwnerPublicKey;
@@ -89,6 +90,32 @@ impl Member {
     }
 }
 
+/// What a restore needs to add a member: its record without the status, and the hash of its voucher.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Registration {
+    member: [u8; KEY_BYTES + OWNER_BYTES],
+    voucher: [u8; VOUCHER_BYTES],
+}
+
+impl Registration {
+    /// Describes the registration of `commitment` with the voucher of `owner_key`.
+    pub fn new(commitment: &Commitment, owner_key: &OwnerPublicKey) -> Self {
+        let Member([member @ .., _, _, _, _]) = Member::new(commitment, owner_key, 0);
+        Self { member, voucher: hash_voucher(owner_key) }
+    }
+
+    /// Returns an entry of a delta's `registrations`.
+    pub fn to_bytes(self) -> Bytes {
+        [&self.member[..], &self.voucher].concat().into()
+    }
+
+    /// Decodes the result of [`Self::to_bytes`].
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (member, voucher) = bytes.split_first_chunk()?;
+        Some(Self { member: *member, voucher: voucher.try_into().ok()? })
+    }
+}
+
 /// The members by commitment, and the spent vouchers. Nothing is ever removed.
 #[derive(Clone)]
 pub struct Members {
@@ -124,6 +151,17 @@ impl Members {
     /// Records that the voucher of `owner_key` has registered a commitment.
     pub fn spend_voucher(&mut self, owner_key: &OwnerPublicKey) {
         self.spent_vouchers.insert(hash_voucher(owner_key));
+    }
+
+    /// Spends the voucher of `registration`, and adds its member with `status` unless it has a record. Returns the member.
+    pub fn add_registration(&mut self, registration: &Registration, status: Status) -> io::Result<Member> {
+        let mut record = [0; RECORD_BYTES];
+        record[..KEY_BYTES + OWNER_BYTES].copy_from_slice(&registration.member);
+        let existing = self.records.get(&std::array::from_fn(|index| record[index]))?;
+        let member = existing.map_or(Member(record).with_status(status), Member);
+        self.insert(member);
+        self.spent_vouchers.insert(registration.voucher);
+        Ok(member)
     }
 
     /// Returns the most that [`Self::write_to`] writes after a compaction.

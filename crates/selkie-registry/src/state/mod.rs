@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 pub use checkpoints::{Cut, CutOrder};
 use leaves::LeafAllocator;
 pub use members::MemberBlocks;
-use members::{Member, Members, MembersBuilder};
+use members::{Member, Members, MembersBuilder, Registration};
 pub use observations::{AttestedCut, MAX_DEAD_RELAY_COUNT, Observation, SignedObservation, compute_majority_floor};
 pub use requests::{Outcome, Preview};
 pub use restore::PublishedChain;
@@ -75,6 +75,9 @@ struct PendingChanges {
     leaves: BTreeMap<u32, [u8; 32]>,
     slashed_secrets: Vec<Bytes>,
     has_withdrawals: bool,
+    /// Empty before the first checkpoint of version 2, from which on a snapshot ends with them.
+    #[serde(skip)]
+    registrations: Vec<Registration>,
 }
 
 impl Registry {

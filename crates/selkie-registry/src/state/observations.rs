@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::{EPOCH_DURATION, Hash, RelayId, RelayKeys, Timestamp, hash_parts};
@@ -15,6 +16,10 @@ use crate::SIGNATURE_BYTES;
 
 /// How far a checkpoint's time may exceed the observed one, which has aged on its way into the log.
 const MAX_OBSERVATION_AGE_MS: u64 = 2000;
+/// A running registry cuts a checkpoint in every epoch, so a longer interval is an outage.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(180);
+/// How long relays have after an outage to reconnect and submit their evidence.
+const OUTAGE_REFUND_DELAY: Duration = Duration::from_secs(3600);
 /// One relay is dropped in each epoch, so an observation need not name many.
 pub const MAX_DEAD_RELAY_COUNT: usize = 64;
 
@@ -93,10 +98,15 @@ impl Registry {
     /// Appends a checkpoint. Fails if a majority started from another state than this one, which is then unusable.
     ///
     /// An order without a majority still makes a checkpoint, so that a log's height is its number of cuts, but one that
-    /// advances neither the time nor any withdrawal.
-    pub fn apply_attested_cut(&mut self, AttestedCut { order, observations }: &AttestedCut) -> io::Result<()> {
+    /// advances neither the time nor any withdrawal. The checkpoint has at least `min_version`.
+    pub fn apply_attested_cut(
+        &mut self,
+        AttestedCut { order, observations }: &AttestedCut,
+        min_version: u32,
+    ) -> io::Result<()> {
+        let version = min_version.max(self.get_checkpoint_version());
         let Some(quorum) = self.verify_observations(&order.genesis_digest, observations) else {
-            return self.cut_checkpoint(&self.make_cut_order(Timestamp(0), 0, 0));
+            return self.cut_checkpoint(&self.make_cut_order(Timestamp(0), 0, 0), version);
         };
         let max_time_ms =
             quorum.compute_floor(|observation| observation.time_ms).saturating_add(MAX_OBSERVATION_AGE_MS);
@@ -107,7 +117,18 @@ impl Registry {
             genesis_digest: order.genesis_digest,
         };
         self.drop_dead_relay(&quorum, Timestamp(order.time_ms));
-        self.cut_checkpoint(&order)
+        if version >= 2 {
+            self.postpone_refunds_after_outage(Timestamp(max_time_ms));
+        }
+        self.cut_checkpoint(&order, version)
+    }
+
+    /// Relays hold evidence through an outage, and it must arrive before the offender's refund.
+    fn postpone_refunds_after_outage(&mut self, now: Timestamp) {
+        if self.cuts.back().is_some_and(|cut| now.duration_since(cut.checkpoint.time) > MIN_OUTAGE_DURATION) {
+            let delay = OUTAGE_REFUND_DELAY.min(self.network.parameters().unbonding());
+            self.ledger.withdrawals.postpone_refunds(now + delay);
+        }
     }
 
     /// Drops one relay with the first checkpoint of an epoch, so that stores can repair between changes.

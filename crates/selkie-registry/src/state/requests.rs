@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Registry;
 use super::checkpoints::MAX_CHANGES_PER_CHECKPOINT;
-use super::members::{Member, Status};
+use super::members::{Member, Registration, Status};
 use super::roster::to_conflict;
 use super::withdrawals::Progress;
 use crate::Request;
@@ -119,9 +119,9 @@ impl Registry {
             Request::GetBucket { .. } | Request::GetStatus => return Err(Rejection::malformed("request is a query")),
         };
         let pending = &self.ledger.pending;
-        if matches!(plan, Plan::Change(_))
-            && pending.leaves.len() + pending.slashed_secrets.len() >= MAX_CHANGES_PER_CHECKPOINT
-        {
+        // A member that joins and leaves within one checkpoint frees its leaf, but not its registration.
+        let change_count = pending.leaves.len().max(pending.registrations.len()) + pending.slashed_secrets.len();
+        if matches!(plan, Plan::Change(_)) && change_count >= MAX_CHANGES_PER_CHECKPOINT {
             let detail = format!("the next checkpoint has its limit of {MAX_CHANGES_PER_CHECKPOINT} changes");
             return Err(Rejection::new(RejectionCode::Overloaded, detail));
         }
@@ -233,6 +233,9 @@ impl Registry {
                 let leaf_index = self.fill_leaf(commitment);
                 self.members.insert(Member::new(commitment, owner_key, leaf_index));
                 self.members.spend_voucher(owner_key);
+                if self.publishes_registrations() {
+                    self.ledger.pending.registrations.push(Registration::new(commitment, owner_key));
+                }
                 Outcome::Registered { leaf_index }
             }
             Change::Relocate(member, commitment) => {

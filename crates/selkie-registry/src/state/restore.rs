@@ -1,6 +1,5 @@
 //! Brings the state of a backup up to the chain that the relays hold, and continues that chain with other replicas.
 
-use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
@@ -8,8 +7,9 @@ use selkie_protocol::{Checkpoint, Directory, Epoch, RelayKeys, Timestamp, sign_r
 use selkie_rln::{BUCKET_LEAF_COUNT, Commitment, IdentitySecret, TreeNode};
 use selkie_voucher::OwnerPublicKey;
 
+use super::checkpoints::CHECKPOINT_VERSION;
 use super::leaves::LeafAllocator;
-use super::members::{Member, Status};
+use super::members::{Member, Registration, Status};
 use super::{Cut, Registry};
 use crate::codec::to_invalid_data;
 
@@ -23,6 +23,25 @@ pub struct PublishedChain {
     pub bucket_roots: Vec<TreeNode>,
     /// Consecutive checkpoints that end with `head`, each with its delta if the relay still has it.
     pub history: Vec<(Checkpoint, Option<wire::TreeDelta>)>,
+}
+
+impl PublishedChain {
+    /// Returns whether the chain has another checkpoint than `checkpoint` at its height.
+    pub fn conflicts_with(&self, checkpoint: &Checkpoint) -> bool {
+        let own_hash = (self.find_entry(checkpoint.height).map(|(own, _)| own.hash))
+            .or_else(|| self.find_entry(checkpoint.height + 1).map(|(successor, _)| successor.previous_hash));
+        own_hash.is_some_and(|own_hash| own_hash != checkpoint.hash)
+    }
+
+    /// Returns whether the chain has the delta of the checkpoint at `height`.
+    pub fn has_delta(&self, height: u64) -> bool {
+        self.find_entry(height).is_some_and(|(_, delta)| delta.is_some())
+    }
+
+    fn find_entry(&self, height: u64) -> Option<&(Checkpoint, Option<wire::TreeDelta>)> {
+        let index = self.history.binary_search_by_key(&height, |(checkpoint, _)| checkpoint.height).ok()?;
+        Some(&self.history[index])
+    }
 }
 
 impl Registry {
@@ -42,15 +61,29 @@ impl Registry {
         Ok(())
     }
 
-    /// Applies the slashings, withdrawals and relocations that `chain` has above this state. A delta names no owner key,
-    /// so it cannot restore a registration; that member's voucher is unspent again.
-    pub fn replay_chain(&mut self, chain: &PublishedChain) -> io::Result<()> {
+    /// Applies the changes of members that `chain` has above this state. Returns the number of checkpoints whose changes
+    /// it does not have in full.
+    pub fn replay_chain(&mut self, chain: &PublishedChain) -> io::Result<u64> {
         let (own_height, withdrawn) = (self.get_height(), Status::Withdrawn { height: chain.head.height + 1 });
+        let mut unknown_count = chain.head.height.saturating_sub(own_height);
         for (checkpoint, delta) in chain.history.iter().filter(|(checkpoint, _)| checkpoint.height > own_height) {
+            // A new member counts as withdrawn unless the delta also puts it into a leaf.
+            for encoded in delta.iter().flat_map(|delta| &delta.registrations) {
+                let registration = Registration::from_bytes(encoded).ok_or_else(|| {
+                    to_invalid_data(format!("height {} has a malformed registration", checkpoint.height))
+                })?;
+                let member = self.members.add_registration(&registration, withdrawn)?;
+                if matches!(member.get_status(), Status::Active { .. }) {
+                    self.deactivate_member(member, withdrawn);
+                }
+                self.ledger.pending.has_withdrawals = true;
+            }
             checkpoint.slashed_secrets.iter().try_for_each(|secret| self.replay_slashing(secret))?;
-            delta.iter().try_for_each(|delta| self.replay_delta(delta, withdrawn))?;
+            if let Some(delta) = delta {
+                unknown_count -= u64::from(self.replay_leaves(delta, withdrawn)?);
+            }
         }
-        Ok(())
+        Ok(unknown_count)
     }
 
     /// Appends the successor of the head of `chain`, in which the operator hands the registry to `replicas`.
@@ -77,7 +110,12 @@ impl Registry {
         self.ledger.command_sequence = restore_time.0;
 
         // The checkpoint keeps the time of the head, because the operator's clock is only one clock.
-        self.cut_checkpoint_over(&self.make_cut_order(Timestamp(0), 0, 0), &chain.bucket_roots)?;
+        let order = self.make_cut_order(Timestamp(0), 0, 0);
+        if self.tree.get_root() == chain.head.root {
+            self.cut_checkpoint(&order, CHECKPOINT_VERSION)?;
+        } else {
+            self.cut_checkpoint_over(&order, &chain.bucket_roots)?;
+        }
         self.cuts.pop_front();
         self.rebuild_allocator();
         Ok(self.cuts[0].clone())
@@ -85,7 +123,7 @@ impl Registry {
 
     fn replay_slashing(&mut self, secret: &IdentitySecret) -> io::Result<()> {
         let commitment = secret.compute_commitment();
-        // The operator's key stands in for the unknown owner of a commitment that registered after the backup.
+        // The operator's key stands in for the unknown owner of a commitment whose registration the chain lacks.
         let owner_key = OwnerPublicKey::from_bytes(self.network.operator_key.as_bytes()).map_err(to_invalid_data)?;
         let unknown = Member::new(&commitment, &owner_key, 0).with_status(Status::Slashed);
         self.deactivate_member(
@@ -95,38 +133,41 @@ impl Registry {
         Ok(())
     }
 
-    fn replay_delta(&mut self, delta: &wire::TreeDelta, withdrawn: Status) -> io::Result<()> {
-        let mut vacated = HashMap::new();
+    /// Returns whether `delta` lists its leaves, and every commitment that enters one has a record.
+    fn replay_leaves(&mut self, delta: &wire::TreeDelta, withdrawn: Status) -> io::Result<bool> {
+        // A relocated member is withdrawn here and activated below, whatever the order of its two leaves.
         for change in &delta.leaves {
-            vacated.extend(self.withdraw_leaf(&change.previous, withdrawn)?.map(|member| (&change.previous, member)));
-        }
-        for change in &delta.leaves {
-            // A member that is still in the leaf has left it in a checkpoint whose delta is lost.
+            // The occupant differs from `previous` if this state has a pending change, or if a delta is lost.
             let hashed = *self.tree.get_leaf(change.index).map_err(to_invalid_data)?.as_bytes();
             let occupant = self.ledger.pending.leaves.get(&change.index).copied().unwrap_or(hashed);
-            let is_applied = occupant == change.value[..];
-            if !is_applied {
-                self.withdraw_leaf(&occupant, withdrawn)?;
-            }
-            if let Some(member) = vacated.get(&change.value) {
-                self.members.insert(member.with_status(Status::Active { leaf_index: change.index }));
-                self.ledger.pending.leaves.insert(change.index, change.value[..].try_into().map_err(to_invalid_data)?);
-                self.ledger.member_count += 1;
+            for leaf in [&change.previous[..], &occupant, &change.value] {
+                self.withdraw_leaf(leaf, withdrawn)?;
             }
         }
-        Ok(())
+        let mut is_complete = !delta.leaves_omitted;
+        for change in &delta.leaves {
+            let Ok(commitment) = Commitment::from_bytes(&change.value) else { continue };
+            match self.members.get(&commitment).map_err(io::Error::other)? {
+                Some(member) if matches!(member.get_status(), Status::Withdrawn { .. }) => {
+                    self.members.insert(member.with_status(Status::Active { leaf_index: change.index }));
+                    self.ledger.pending.leaves.insert(change.index, *commitment.as_bytes());
+                    self.ledger.member_count += 1;
+                }
+                _ => is_complete = false,
+            }
+        }
+        Ok(is_complete)
     }
 
-    /// Gives the status `withdrawn` to the active member whose commitment is `leaf`, and returns that member.
-    fn withdraw_leaf(&mut self, leaf: &[u8], withdrawn: Status) -> io::Result<Option<Member>> {
-        let Ok(commitment) = Commitment::from_bytes(leaf) else { return Ok(None) };
+    /// Gives the status `withdrawn` to the active member whose commitment is `leaf`.
+    fn withdraw_leaf(&mut self, leaf: &[u8], withdrawn: Status) -> io::Result<()> {
+        let Ok(commitment) = Commitment::from_bytes(leaf) else { return Ok(()) };
         let member = self.members.get(&commitment).map_err(io::Error::other)?;
-        let Some(member) = member.filter(|member| matches!(member.get_status(), Status::Active { .. })) else {
-            return Ok(None);
-        };
-        self.deactivate_member(member, withdrawn);
-        self.ledger.pending.has_withdrawals = true;
-        Ok(Some(member))
+        if let Some(member) = member.filter(|member| matches!(member.get_status(), Status::Active { .. })) {
+            self.deactivate_member(member, withdrawn);
+            self.ledger.pending.has_withdrawals = true;
+        }
+        Ok(())
     }
 
     /// A replayed relocation takes its leaf without the allocator.

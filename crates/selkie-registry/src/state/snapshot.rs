@@ -47,7 +47,11 @@ impl Registry {
             has_new_directory: cut.has_new_directory,
             directory: (index == 0 || cut.has_new_directory).then(|| cut.directory.encoded().clone()),
         };
-        write_item(output, &self.cuts.iter().enumerate().map(store_cut).collect::<Vec<_>>())
+        write_item(output, &self.cuts.iter().enumerate().map(store_cut).collect::<Vec<_>>())?;
+        if self.publishes_registrations() {
+            write_item(output, &self.ledger.pending.registrations)?;
+        }
+        Ok(())
     }
 
     /// Reads what [`Self::write_snapshot`] wrote.
@@ -76,6 +80,10 @@ impl Registry {
             return Err(to_invalid_data("the registry snapshot's tree does not have the root of its last checkpoint"));
         }
         let directory = decode_directory(directory)?;
-        Ok(Self { network, members, tree, directory, cuts, ledger })
+        let mut registry = Self { network, members, tree, directory, cuts, ledger };
+        if registry.publishes_registrations() {
+            registry.ledger.pending.registrations = read_item(input)?;
+        }
+        Ok(registry)
     }
 }

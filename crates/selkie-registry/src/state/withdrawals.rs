@@ -67,6 +67,11 @@ impl Withdrawals {
             || self.unbonding.front().is_some_and(|batch| batch.refund_time_ms <= now.0)
     }
 
+    /// Makes no further stake refundable before `time`.
+    pub fn postpone_refunds(&mut self, time: Timestamp) {
+        self.unbonding.iter_mut().for_each(|batch| batch.refund_time_ms = batch.refund_time_ms.max(time.0));
+    }
+
     /// Moves withdrawals on. All but one relay of every leased group hold the chain up to `confirmed_height`.
     pub fn advance_time(&mut self, now: Timestamp, confirmed_height: u64, unbonding_period: Duration) {
         let removed = std::iter::from_fn(|| self.leaving.pop_front_if(|batch| batch.is_over(now, confirmed_height)));

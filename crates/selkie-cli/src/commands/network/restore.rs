@@ -43,6 +43,9 @@ pub struct Arguments {
     /// Accept a backup that is older than the unbonding period; members that were refunded since can regain their stake
     #[arg(long)]
     allow_old_backup: bool,
+    /// Accept a chain that lacks changes since the backup; those registrations, removals and takeovers are undone
+    #[arg(long)]
+    allow_incomplete_chain: bool,
 }
 
 pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<()> {
@@ -56,6 +59,7 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
         replicas: arguments.replicas.iter().map(|path| Ok(read_entry_file(path)?.to_wire()?)).collect::<Result<_>>()?,
         now: environment.clock.get_time(),
         allow_old_backup: arguments.allow_old_backup,
+        allow_incomplete_chain: arguments.allow_incomplete_chain,
     };
 
     let spinner = start_spinner("Restoring the registry");
@@ -76,7 +80,7 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
     let height = chain.head.height;
     let text = format!(
         "The backup is at height {backup_height} and the chain at {height}; {relay_count} relay(s) answered, and none is \
-         ahead.\nRestored {member_count} member(s). The removals of {unknown_checkpoint_count} checkpoint(s) are unknown.\n\
+         ahead.\nRestored {member_count} member(s). The changes of {unknown_checkpoint_count} checkpoint(s) are unknown.\n\
          Stop the five replicas, delete their data/registry-* files, copy {output_directory}/*.seg into each data/, and \
          start them.\nThen publish {output_directory}/network.toml, and restart the issuer with it: it revokes the former \
          replicas' keys."

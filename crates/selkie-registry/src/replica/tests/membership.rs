@@ -63,7 +63,15 @@ async fn withdrawal_waits_for_a_cut_off_side_and_ends_in_a_refund_certificate() 
     cluster.isolate_relays([8]);
     let status = get_status_after(Duration::ZERO).await;
     assert_eq!(status.state(), MemberState::Removed);
-    let status = get_status_after(Timestamp(status.refund_time_ms).duration_since(cluster.get_time())).await;
+    // The jump is an outage to the registry, so it ends an hour before the refund, and the rest passes in short steps.
+    let (refund_time, step) = (Timestamp(status.refund_time_ms), Duration::from_secs(120));
+    let status = get_status_after(refund_time.duration_since(cluster.get_time()) - 31 * step).await;
+    assert_eq!((status.state(), status.refund_time_ms), (MemberState::Removed, refund_time.0));
+    while cluster.get_time() + step < refund_time {
+        cluster.advance_clock(step);
+        sleep(Duration::from_secs(2)).await;
+    }
+    let status = get_status_after(refund_time.duration_since(cluster.get_time())).await;
     assert_eq!(status.state(), MemberState::Refunded);
 }
 

@@ -120,7 +120,7 @@ fn state_from_another_bulk_load_or_network_is_refused() {
     };
     assert!(load_members([1, 1]).is_err());
     let order = load_members([1, 2]).unwrap().make_cut_order(fixture.now, 0, 0);
-    assert!(load_members([2, 1]).unwrap().cut_checkpoint(&order).is_err());
+    assert!(load_members([2, 1]).unwrap().cut_checkpoint(&order, super::CHECKPOINT_VERSION).is_err());
 
     let mut other_file = make_network(9).network.file.clone();
     other_file.parameters.lease_s += 1;

@@ -7,7 +7,7 @@ use selkie_protocol::{RejectionCode, Timestamp};
 use selkie_voucher::{OwnerKey, Statement};
 
 use super::Fixture;
-use crate::state::Outcome;
+use crate::state::{Observation, Outcome};
 use crate::testing::{START_EPOCH, TestMember, make_request};
 
 const SCALAR_MODULUS: &[u8] = b"01000000fffffffffe5bfeff02a4bd5305d8a10908d83933487d9d2953a7ed73";
@@ -168,4 +168,28 @@ fn invalid_evidence_removes_nobody() {
             .expect_refusal(&make_request(Body::Slash(wire::Evidence { second_x, second_y, ..valid.clone() })), code);
     }
     assert_eq!(fixture.registry.get_member_count(), 1);
+}
+
+#[test]
+fn evidence_that_waited_through_an_outage_precedes_the_refund() {
+    fn cut_attested_after(fixture: &mut Fixture, duration: Duration) {
+        fixture.now = fixture.now + duration;
+        let observation = Observation { time_ms: fixture.now.0, confirmed_height: u64::MAX, ..Observation::default() };
+        let sign_observation = |keys| fixture.registry.sign_observation(keys, observation.clone());
+        let observations: Vec<_> = fixture.keys.relay_keys[..5].iter().map(sign_observation).collect();
+        let cut = fixture.registry.make_attested_cut(fixture.now, &observations).unwrap();
+        fixture.registry.apply_attested_cut(&cut, 2).unwrap();
+    }
+    let mut fixture = Fixture::new(9);
+    let members = [1, 2].map(|seed| register_member(&mut fixture, seed));
+    let withdrawals = members.each_ref().map(|member| member.make_withdrawal(&fixture.network));
+    withdrawals.iter().for_each(|withdrawal| fixture.expect_outcome(withdrawal, Outcome::Leaving));
+    for duration in [SECOND, 120 * SECOND, 2 * fixture.network.parameters().unbonding()] {
+        cut_attested_after(&mut fixture, duration);
+    }
+    assert!(matches!(fixture.apply_request(&withdrawals[0]), Ok(Outcome::Removed { .. })));
+    fixture.expect_outcome(&members[0].make_slashing(&fixture.network), Outcome::Slashed);
+
+    (0..61).for_each(|_| cut_attested_after(&mut fixture, 60 * SECOND));
+    fixture.expect_outcome(&withdrawals[1], Outcome::Refunded);
 }

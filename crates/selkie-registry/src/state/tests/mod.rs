@@ -10,6 +10,7 @@ use std::time::Duration;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::{Network, RejectionCode, Timestamp, wire};
 
+use super::checkpoints::CHECKPOINT_VERSION;
 use super::{Cut, Outcome, Registry};
 use crate::testing::{ISSUER_KEY, START_EPOCH, make_network};
 use crate::verify_request;
@@ -52,7 +53,7 @@ impl Fixture {
     fn cut_after(&mut self, duration: Duration) -> Arc<Cut> {
         self.now = self.now + duration;
         let order = self.registry.make_cut_order(self.now, self.confirmed_height, self.registry.get_height());
-        self.registry.cut_checkpoint(&order).unwrap();
+        self.registry.cut_checkpoint(&order, CHECKPOINT_VERSION).unwrap();
         self.registry.get_cuts().back().unwrap().clone()
     }
 

@@ -27,10 +27,11 @@ impl Fixture {
 
     /// Restores `backup` onto four of the replicas and a new relay.
     fn restore_backup(&mut self, backup: Registry, chain: &PublishedChain) {
-        let known = chain.directory.replicas().ids().skip(1).map(|id| chain.directory.get_relay(id).unwrap().to_wire());
+        let genesis = self.network.genesis.clone();
+        let known = genesis.replicas().ids().skip(1).map(|id| genesis.get_relay(id).unwrap().to_wire());
         let replicas: Vec<_> = known.chain([make_new_relay(9).1]).collect();
         self.registry = backup;
-        self.registry.replay_chain(chain).unwrap();
+        assert_eq!(self.registry.replay_chain(chain).unwrap(), 0);
         let cut = self.registry.continue_chain(chain, &self.keys.operator_keys, &replicas, self.now).unwrap();
         assert_eq!(cut.checkpoint.previous_hash, chain.head.hash);
         self.reload_snapshot();
@@ -56,7 +57,7 @@ fn change_member(registry: &mut Registry, member: &TestMember, rng: &mut ChaCha2
 }
 
 #[test]
-fn every_member_of_a_backup_gets_the_status_that_the_chain_gave_it() {
+fn every_member_gets_the_status_that_the_chain_gave_it() {
     let members: Vec<_> = (0..60).map(TestMember::new).collect();
     for seed in 0..10 {
         let (rng, mut fixture, mut backup) = (&mut ChaCha20Rng::seed_from_u64(seed), Fixture::new(9), None);
@@ -70,22 +71,24 @@ fn every_member_of_a_backup_gets_the_status_that_the_chain_gave_it() {
             backup = backup.or_else(|| (step == 50 + seed).then(|| fixture.registry.clone()));
         }
         let (backup, lost) = (backup.unwrap(), fixture.registry.clone());
-        fixture.restore_backup(backup.clone(), &fixture.describe_chain());
+        fixture.restore_backup(backup, &fixture.describe_chain());
 
+        assert_eq!(fixture.registry.tree.get_root(), lost.tree.get_root(), "seed {seed}");
         for member in &members {
-            match [&backup, &lost, &fixture.registry].map(|registry| get_status(registry, member)) {
-                [Some(_), Some(Status::Active { leaf_index }), restored] => {
-                    assert!(restored == Some(Status::Active { leaf_index }), "seed {seed}");
-                    assert_eq!(fixture.registry.tree.get_leaf(leaf_index), Ok(member.get_commitment().into()));
-                }
-                [Some(_), Some(Status::Withdrawn { .. }), restored] => {
+            match [&lost, &fixture.registry].map(|registry| get_status(registry, member)) {
+                [Some(Status::Withdrawn { .. }), restored] => {
                     assert!(matches!(restored, Some(Status::Withdrawn { .. })), "seed {seed}");
                 }
-                [_, Some(Status::Slashed), restored] => assert!(restored == Some(Status::Slashed), "seed {seed}"),
-                _ => {
-                    let outcome = fixture.apply_request(&member.make_registration(&fixture.network));
-                    assert!(matches!(outcome, Ok(Outcome::Registered { .. })), "seed {seed}");
-                }
+                [expected, restored] => assert!(restored == expected, "seed {seed}"),
+            }
+            if get_status(&lost, member).is_some() {
+                let with_same_voucher = TestMember { owner_key: member.owner_key.clone(), ..TestMember::new(99) };
+                fixture.expect_refusal(
+                    &with_same_voucher.make_registration(&fixture.network),
+                    RejectionCode::VoucherSpent,
+                );
+                let record = fixture.registry.members.get(&member.get_commitment()).unwrap().unwrap();
+                assert!(record.is_owned_by(&member.owner_key.get_public_key()), "seed {seed}");
             }
         }
         let leaves = fixture.cut_after(SECOND).tree.as_ref().unwrap().get_bucket(0).unwrap().get_leaves();
@@ -130,4 +133,40 @@ fn backup_is_refused_once_a_later_member_can_have_been_refunded() {
     assert_eq!(accepted_count, 47);
     let error = backup.check_backup_age(&fixture.describe_chain()).unwrap_err();
     assert!(error.to_string().contains("unbonding_s is 172800"), "{error}");
+}
+
+#[test]
+fn members_newer_than_the_backup_are_refunded_or_slashed_after_two_restores() {
+    let (mut fixture, [withdrawer, offender]) = (Fixture::new(9), [1, 2].map(TestMember::new));
+    let (backup, withdrawal) = (fixture.registry.clone(), withdrawer.make_withdrawal(&fixture.network));
+    for member in [&withdrawer, &offender] {
+        fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
+    }
+    fixture.reload_snapshot();
+    fixture.cut_after(SECOND);
+    fixture.expect_outcome(&withdrawal, Outcome::Leaving);
+    fixture.cut_after(SECOND);
+    let first_chain = fixture.describe_chain();
+    fixture.restore_backup(backup.clone(), &first_chain);
+    fixture.cut_after(SECOND);
+    let mut second_chain = fixture.describe_chain();
+    second_chain.history.splice(..0, first_chain.history);
+    fixture.restore_backup(backup, &second_chain);
+
+    fixture.expect_refusal(&withdrawer.make_registration(&fixture.network), RejectionCode::CommitmentUsed);
+    fixture.expect_outcome(&offender.make_slashing(&fixture.network), Outcome::Slashed);
+    fixture.cut_after(200 * SECOND);
+    fixture.cut_after(fixture.network.parameters().unbonding());
+    fixture.expect_outcome(&withdrawal, Outcome::Refunded);
+}
+
+#[test]
+fn member_that_joins_before_the_backup_and_leaves_after_it_within_one_checkpoint_stays_withdrawn() {
+    let (mut fixture, member) = (Fixture::new(9), TestMember::new(1));
+    fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
+    let backup = fixture.registry.clone();
+    fixture.expect_outcome(&member.make_withdrawal(&fixture.network), Outcome::Leaving);
+    fixture.cut_after(SECOND);
+    fixture.restore_backup(backup, &fixture.describe_chain());
+    assert_eq!(fixture.registry.get_member_count(), 0);
 }

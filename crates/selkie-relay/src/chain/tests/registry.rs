@@ -93,6 +93,7 @@ impl TestRegistry {
             leaves: changes.iter().filter(|_| !leaves_omitted).map(describe_leaf).collect(),
             bucket_roots: buckets.into_iter().map(describe_bucket).collect(),
             leaves_omitted,
+            registrations: Vec::new(),
         };
         let delta = Bytes::from(delta.encode_to_vec());
         let signed = self.network.sign_checkpoint(&wire::Checkpoint {

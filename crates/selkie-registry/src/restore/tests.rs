@@ -1,0 +1,111 @@
+//! Restores from the log of a backup, with the chain of a registry that has applied other entries.
+
+use prost::Message;
+use selkie_protocol::testing::TestNetwork;
+use selkie_storage::MemoryDisk;
+
+use super::*;
+use crate::raft::Command;
+use crate::state::AttestedCut;
+use crate::testing::{START_EPOCH, TestMember, make_network};
+
+#[derive(Clone, Copy)]
+enum Step {
+    Cut,
+    /// A cut of release 0.2.0, whose delta names no owners.
+    Version1Cut,
+    Register(u64),
+    Withdraw(u64),
+}
+use Step::{Cut, Register, Version1Cut, Withdraw};
+
+fn make_entries(network: &Arc<Network>, steps: &[Step]) -> Vec<Entry> {
+    let order = Registry::new(network.clone()).make_cut_order(START_EPOCH.start_time(), 0, 0);
+    let cut = AttestedCut { order, observations: Vec::new() };
+    let commands = steps.iter().map(|&step| match step {
+        Cut => Command::AttestedCutV2(cut.clone()),
+        Version1Cut => Command::AttestedCut(cut.clone()),
+        Register(seed) => Command::Request(TestMember::new(seed).make_registration(network)),
+        Withdraw(seed) => Command::Request(TestMember::new(seed).make_withdrawal(network)),
+    });
+    let membership = Membership::new_with_defaults(vec![collect_ids(network.genesis.replicas())], []);
+    let payloads = [EntryPayload::Membership(membership)].into_iter().chain(commands.map(EntryPayload::Normal));
+    let leader_id = Vote::new(1, 0).leader_id;
+    (0..).zip(payloads).map(|(index, payload)| Entry { log_id: LogId::new(leader_id, index), payload }).collect()
+}
+
+fn make_storage() -> Storage {
+    Storage::new(Arc::new(MemoryDisk::new())).unwrap()
+}
+
+fn make_chain(network: &Arc<Network>, steps: &[Step]) -> PublishedChain {
+    let machine = StateMachine::open(network.clone(), make_storage(), None).unwrap();
+    for entry in make_entries(network, steps) {
+        assert!(machine.execute_entry(entry).unwrap().is_ok());
+    }
+    let cuts = machine.applied.borrow().registry.get_cuts().clone();
+    let history = cuts.iter().map(|cut| (cut.checkpoint.clone(), wire::TreeDelta::decode(cut.delta.clone()).ok()));
+    let head = cuts.back().unwrap();
+    PublishedChain {
+        head: head.checkpoint.clone(),
+        directory: head.directory.clone(),
+        bucket_roots: head.tree.as_ref().unwrap().get_bucket_roots(),
+        history: history.collect(),
+    }
+}
+
+async fn restore_log(
+    keys: &TestNetwork,
+    steps: &[Step],
+    chain: &PublishedChain,
+    allow_incomplete_chain: bool,
+) -> io::Result<Restored> {
+    let (network, storage) = (keys.network.clone(), make_storage());
+    let entries = make_entries(&network, steps).into();
+    LogStore::open(storage.clone())?.rewrite_log(move |log| log.entries = entries).await?;
+    let replicas = network.genesis.replicas().ids().map(|id| network.genesis.get_relay(id).unwrap().to_wire());
+    let order = RestoreOrder {
+        replicas: replicas.collect(),
+        network,
+        operator_keys: keys.operator_keys.clone(),
+        now: START_EPOCH.start_time(),
+        allow_old_backup: false,
+        allow_incomplete_chain,
+    };
+    restore_backup(&order, chain, &storage).await
+}
+
+#[tokio::test]
+async fn uncommitted_entries_of_a_backup_do_not_replace_what_the_chain_has_published() {
+    let keys = make_network(5);
+    let chain = make_chain(&keys.network, &[Cut, Register(1), Cut, Withdraw(1), Cut]);
+    for steps in [&[Cut, Register(1), Cut, Register(2), Cut][..], &[Cut, Register(1), Cut, Register(2)]] {
+        assert_eq!(restore_log(&keys, steps, &chain, false).await.unwrap().member_count, 0);
+    }
+}
+
+#[tokio::test]
+async fn entries_after_the_head_of_the_chain_are_kept_and_published() {
+    let keys = make_network(5);
+    let chain = make_chain(&keys.network, &[Cut, Register(1), Cut]);
+    let restored = restore_log(&keys, &[Cut, Register(1), Cut, Register(2), Cut], &chain, false).await.unwrap();
+    let delta = wire::TreeDelta::decode(restored.update.delta).unwrap();
+    assert_eq!((restored.member_count, delta.leaves.len(), delta.registrations.len()), (2, 1, 1));
+}
+
+#[tokio::test]
+async fn chain_that_lacks_a_change_since_the_backup_is_refused_unless_the_operator_allows_it() {
+    let keys = make_network(5);
+    let make_complete_chain = || make_chain(&keys.network, &[Cut, Register(1), Cut, Withdraw(1), Cut, Cut]);
+    let (mut without_delta, mut without_checkpoint) = (make_complete_chain(), make_complete_chain());
+    without_delta.history[2].1 = None;
+    without_checkpoint.history.drain(..3);
+    let without_owner = make_chain(&keys.network, &[Version1Cut, Register(1), Version1Cut, Register(2), Cut]);
+    for (cut, chain) in [(Cut, without_delta), (Cut, without_checkpoint), (Version1Cut, without_owner)] {
+        let steps = [cut, Register(1), cut];
+        let error = restore_log(&keys, &steps, &chain, false).await.err().unwrap();
+        assert!(error.to_string().contains("--allow-incomplete-chain"), "{error}");
+        let restored = restore_log(&keys, &steps, &chain, true).await.unwrap();
+        assert_eq!((restored.member_count, restored.unknown_checkpoint_count), (1, 1));
+    }
+}
