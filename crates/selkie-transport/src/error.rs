@@ -10,9 +10,9 @@ pub enum TransportError {
     Io(#[from] io::Error),
     #[error("the remote offered no supported ALPN protocol; it runs an incompatible version")]
     UnsupportedProtocol,
-    #[error("the relay speaks wire version 1, expected 2: its operator must upgrade it")]
+    #[error("the relay speaks wire version 1: its operator must upgrade it")]
     OutdatedRelay,
-    #[error("the relay has refused wire version 2: upgrade this program")]
+    #[error("the relay has refused this wire version: upgrade the older of the two programs")]
     VersionRefused,
     #[error("frame length {length} exceeds the maximum of {maximum} bytes")]
     FrameTooLarge { length: usize, maximum: usize },

@@ -28,7 +28,7 @@ use crate::{
 /// Names the protocol between a phone and its proxy, and its version.
 pub const PHONE_ALPN: &[u8] = b"selkie-phone/2";
 /// Names the protocol between relays, and its version.
-pub const RELAY_ALPN: &[u8] = b"selkie-relay/2";
+pub const RELAY_ALPN: &[u8] = b"selkie-relay/3";
 /// A relay of wire version 1 closes a connection that does not offer this without an alert, as a flooded relay does. So a
 /// dialer offers it last, and refuses a relay that selects it.
 const OUTDATED_PHONE_ALPN: &[u8] = b"selkie-phone/1";
@@ -205,7 +205,9 @@ mod tests {
     #[tokio::test]
     async fn another_wire_version_gets_an_alert_and_another_protocol_gets_nothing() {
         let relay = Endpoint::new(&[1; 32]);
-        for (protocol, expects_alert) in [("selkie-phone/1", true), ("selkie-relay/1", true), ("h2", false)] {
+        for (protocol, expects_alert) in
+            [("selkie-phone/1", true), ("selkie-relay/1", true), ("selkie-relay/2", true), ("h2", false)]
+        {
             let config = create_client_config(&relay.public_key(), &[protocol.as_bytes()]);
             let (near, far) = duplex(PIPE_BYTES);
             let (dialed, accepted) = tokio::join!(run_client_handshake(near, config), relay.accept(far));

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use rustix::time::{ClockId, clock_gettime};
 use selkie_protocol::{Rate, RelayId, RelayKeys};
 use selkie_transport::Endpoint;
 use tokio::sync::oneshot;
@@ -24,6 +25,15 @@ use crate::Now;
 
 /// The part of the bandwidth budget that unauthenticated connections may use.
 const UNAUTHENTICATED_BANDWIDTH_SHARE: f64 = 0.25;
+
+/// Unlike `Instant`, this clock runs while the machine is suspended, so the network time does too.
+fn read_boot_time() -> Duration {
+    #[cfg(target_os = "linux")]
+    let time = clock_gettime(ClockId::Boottime);
+    #[cfg(not(target_os = "linux"))]
+    let time = clock_gettime(ClockId::Monotonic);
+    time.try_into().expect("the time since boot is not negative")
+}
 
 pub(super) struct Shared {
     pub(super) relay_id: RelayId,
@@ -44,7 +54,7 @@ pub(super) struct Shared {
     /// `None` once the relay stops.
     tasks: Mutex<Option<JoinSet<()>>>,
     next_id: AtomicU64,
-    started_at: Instant,
+    started_at: Duration,
 }
 
 impl Shared {
@@ -66,12 +76,12 @@ impl Shared {
             download_gate: Gate::new(Rate { per_second, burst: 2.0 * per_second }, MAX_WAITING_DOWNLOADS),
             tasks: Mutex::new(Some(JoinSet::new())),
             next_id: AtomicU64::new(0),
-            started_at: Instant::now(),
+            started_at: read_boot_time(),
         }
     }
 
     pub(super) fn get_uptime(&self) -> Duration {
-        self.started_at.elapsed()
+        read_boot_time() - self.started_at
     }
 
     pub(super) fn read_clocks(&self) -> Now {
