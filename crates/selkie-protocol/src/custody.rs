@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::hash::take_prefix;
-use crate::{Directory, Epoch, Group, RelayInfo, TagPrefix, hash_parts};
+use crate::{Directory, Epoch, Group, Hash, RelayInfo, TagPrefix, hash_parts};
 
 impl Directory {
     /// The relays that hold the messages of `prefix` in `epoch`, as of `current_epoch`. Readers ask these.
@@ -23,6 +23,33 @@ impl Directory {
         group: Group<'a>,
         current_epoch: Epoch,
     ) -> Vec<&'a Arc<RelayInfo>> {
+        self.apply_departures(epoch, group, current_epoch, |_| {})
+    }
+
+    /// The past, present and future custodians of `group`: its members, then the successor of each published departure.
+    ///
+    /// Those that have not departed copy the group, so a successor starts before its predecessor leaves. Those without
+    /// an `end_epoch` are the custodians after all published departures.
+    pub fn list_group_holders<'a>(&'a self, epoch: Epoch, group: Group<'a>) -> Vec<&'a Arc<RelayInfo>> {
+        let mut holders: Vec<_> = group.members().collect();
+        self.apply_departures(epoch, group, Epoch(u64::MAX), |successor| holders.push(successor));
+        holders
+    }
+
+    /// Identifies the departures after `current_epoch` and their successors, which can change until they are leased.
+    pub fn hash_future_departures(&self, current_epoch: Epoch) -> Hash {
+        let rosters = self.list_departures_after(current_epoch).filter_map(|end_epoch| self.get_roster(end_epoch));
+        hash_parts("selkie departures v1", &[Vec::from_iter(rosters.map(|roster| *roster.hash())).as_flattened()])
+    }
+
+    /// Returns the custodians as of `current_epoch`, and calls `visit` with each successor.
+    fn apply_departures<'a>(
+        &'a self,
+        epoch: Epoch,
+        group: Group<'a>,
+        current_epoch: Epoch,
+        mut visit: impl FnMut(&'a Arc<RelayInfo>),
+    ) -> Vec<&'a Arc<RelayInfo>> {
         let mut custodians: Vec<_> = group.members().collect();
         loop {
             let departures = custodians.iter().enumerate().filter_map(|(index, relay)| Some((relay.end_epoch?, index)));
@@ -34,7 +61,10 @@ impl Directory {
             let ring = self.get_roster(end_epoch).map_or(&[][..], |roster| roster.relays());
             let (before, after) = ring.split_at(draw.checked_rem(ring.len() as u64).unwrap_or(0) as usize);
             match after.iter().chain(before).find(|relay| custodians.iter().all(|other| other.id != relay.id)) {
-                Some(successor) => custodians[index] = successor,
+                Some(successor) => {
+                    custodians[index] = successor;
+                    visit(successor);
+                }
                 None => drop(custodians.remove(index)),
             }
         }

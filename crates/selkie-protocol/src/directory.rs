@@ -177,6 +177,11 @@ impl Directory {
         self.departure_epochs.range(..=epoch).next_back().copied()
     }
 
+    /// The distinct `end_epoch`s after `epoch`, in ascending order.
+    pub(crate) fn list_departures_after(&self, epoch: Epoch) -> impl Iterator<Item = Epoch> {
+        self.departure_epochs.range(epoch.next()..).copied()
+    }
+
     /// The newest replica set.
     pub fn replicas(&self) -> &ReplicaSet {
         &self.replica_sets[self.replica_sets.len() - 1]

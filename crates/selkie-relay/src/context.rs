@@ -51,6 +51,8 @@ pub(crate) struct Context {
     pub has_lost_disk: bool,
     /// The store's [`crate::Relay::get_repair_backlog`] at its last timeout.
     pub repair_backlog_epochs: u64,
+    /// The store's [`crate::Relay::get_custody`].
+    pub custody: wire::CustodyReport,
     /// Monotonic time, for timeouts.
     pub uptime: Duration,
     pub rng: ChaCha12Rng,
@@ -79,6 +81,7 @@ impl Context {
             is_clock_checked: false,
             has_lost_disk: false,
             repair_backlog_epochs: 1,
+            custody: wire::CustodyReport::default(),
             uptime: now.uptime,
             rng: ChaCha12Rng::from_seed(random_seed),
             peers: Peers::new(id, ChaCha12Rng::from_seed(selkie_protocol::hash_bytes(&random_seed))),

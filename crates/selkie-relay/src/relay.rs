@@ -135,6 +135,11 @@ impl Relay {
         self.context.repair_backlog_epochs
     }
 
+    /// Which epochs the store has completed for its present and future groups, and how many it cannot complete.
+    pub fn get_custody(&self) -> &wire::CustodyReport {
+        &self.context.custody
+    }
+
     /// Totals since the start.
     pub fn get_counters(&self) -> &Counters {
         &self.context.counters

@@ -35,6 +35,7 @@ impl EpochTotals {
             is_ready: context.peers.is_ready(),
             chain_height: heartbeat.chain_height,
             repair_backlog_epochs: context.repair_backlog_epochs,
+            custody: Some(context.custody.clone()),
             accepted_messages: current.accepted_messages - previous.accepted_messages,
             deliveries: current.deliveries - previous.deliveries,
             rejections: rejections.filter(|rejection| rejection.count > 0).collect(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use selkie_protocol::wire::Coverage;
-use selkie_protocol::{Directory, Epoch, MessageId, RelayId, Roster, STORE_GROUP_SIZE};
+use selkie_protocol::{Directory, Epoch, MessageId, RelayId, RelayInfo, Roster, STORE_GROUP_SIZE};
 use selkie_storage::{SegmentId, Storage, StorageError};
 
 use super::entry::Entry;
@@ -50,6 +50,8 @@ pub(crate) struct RepairPlan {
 pub(super) struct IncompleteGroup {
     pub members: Vec<RelayId>,
     pub custodians: Vec<RelayId>,
+    /// All relays that may hold messages of the group, departed ones included.
+    pub holders: Vec<RelayId>,
     pub coverage: Coverage,
     pub digest: Bytes,
 }
@@ -59,6 +61,16 @@ impl FrozenEpoch {
         let group = self.roster.get_group(position as usize, STORE_GROUP_SIZE);
         let custodians = self.directory.get_group_custodians(self.epoch, group, self.current_epoch);
         custodians.into_iter().map(|relay| relay.id).collect()
+    }
+
+    fn list_holders(&self, position: u32) -> Vec<&Arc<RelayInfo>> {
+        self.directory.list_group_holders(self.epoch, self.roster.get_group(position as usize, STORE_GROUP_SIZE))
+    }
+
+    /// Whether the store is a custodian of the group at `position`, or becomes one with a published departure.
+    fn needs_group(&self, position: u32) -> bool {
+        let holders = self.list_holders(position);
+        holders.iter().any(|relay| relay.id == self.store_id && !relay.has_departed(self.current_epoch))
     }
 
     /// Writes the epoch's index if it is missing or stale, which freezes the epoch on disk, and returns what is left.
@@ -80,7 +92,7 @@ impl FrozenEpoch {
         }
         let incomplete_positions: Vec<u32> = (0..self.roster.relays().len() as u32)
             .filter(|position| coverages.get(position) != Some(&Coverage::Complete))
-            .filter(|&position| self.list_custodians(position).contains(&self.store_id))
+            .filter(|&position| self.needs_group(position))
             .collect();
         if incomplete_positions.is_empty() && (header.is_some() || coverages.is_empty()) {
             return Ok(RepairPlan::default());
@@ -94,6 +106,7 @@ impl FrozenEpoch {
         let describe_group = |position: u32| IncompleteGroup {
             members: self.roster.get_group(position as usize, STORE_GROUP_SIZE).ids().collect(),
             custodians: self.list_custodians(position),
+            holders: self.list_holders(position).into_iter().map(|relay| relay.id).collect(),
             coverage: coverages[&position],
             digest: header.groups[&position].digest.clone(),
         };

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, Rejection, RejectionCode};
+use selkie_protocol::{Epoch, Hash, Rejection, RejectionCode};
 use selkie_storage::{SegmentId, Storage, StorageError};
 
 use super::Completion;
@@ -30,11 +30,11 @@ pub(super) struct Lifecycle {
     first_unindexed_epoch: Epoch,
     /// The epochs that have been frozen by the clock and have not expired. `None` until the clock has been checked.
     retained_epochs: Option<Range<Epoch>>,
-    /// The `end_epoch` of the last relay that left.
-    last_departure: Option<Epoch>,
+    /// The `end_epoch` of the last relay that left, and the hash of the departures to come.
+    departures: (Option<Epoch>, Hash),
 }
 
-/// What changes when the clock passes a freeze time, or a relay leaves.
+/// What changes when the clock passes a freeze time, or a departure is published or takes effect.
 pub(super) struct LifecycleStep {
     /// Newly frozen epochs, or all retained ones if they may have new custodians.
     pub epochs_to_reconcile: Range<Epoch>,
@@ -55,7 +55,7 @@ impl Lifecycle {
             has_recorded_loss: false,
             first_unindexed_epoch: newest_indexed_epoch.map_or(Epoch(0), Epoch::next),
             retained_epochs: None,
-            last_departure: None,
+            departures: Default::default(),
         })
     }
 
@@ -117,8 +117,9 @@ impl Lifecycle {
             None => (context.now - retention).epoch().max(network_start),
         };
         let end_epoch = context.now.first_unfrozen_epoch().min(chain.get_lease_end_epoch());
-        let last_departure = chain.get_directory().find_last_departure(context.now.epoch());
-        let has_departure = std::mem::replace(&mut self.last_departure, last_departure) != last_departure;
+        let (directory, epoch) = (chain.get_directory(), context.now.epoch());
+        let departures = (directory.find_last_departure(epoch), directory.hash_future_departures(epoch));
+        let has_departure = std::mem::replace(&mut self.departures, departures) != departures;
         if end_epoch <= first_epoch {
             let epochs = self.retained_epochs.clone().filter(|_| has_departure)?;
             return Some(LifecycleStep { first_retained_epoch: epochs.start, epochs_to_reconcile: epochs });

@@ -15,6 +15,7 @@ use super::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, check_count};
 use super::index::read_index;
 use super::log::read_message;
 use super::open_index::OpenIndexes;
+use super::reconciler::UnrecoverableEpochs;
 
 /// The index headers and prefixes that one slice looks up.
 const SLICE_STEPS: usize = 256;
@@ -40,6 +41,15 @@ impl LogGeneration {
 pub(crate) struct StoreView {
     pub directory: Arc<Directory>,
     pub open_indexes: OpenIndexes,
+    pub unrecoverable_epochs: UnrecoverableEpochs,
+}
+
+/// Whether a store has every accepted message of a prefix.
+#[derive(Clone, Copy)]
+enum Completeness {
+    Incomplete,
+    Unrecoverable,
+    Complete,
 }
 
 /// A `Read` or `ListPrefixes` in progress.
@@ -52,6 +62,8 @@ pub(crate) struct Lookup {
     next_location: Location,
     is_truncated: bool,
     complete: Vec<u8>,
+    /// Empty until a bit is set.
+    unrecoverable: Vec<u8>,
     entries: Vec<Entry>,
     prefix_indices: Vec<u32>,
     messages: Vec<Bytes>,
@@ -77,6 +89,7 @@ impl Lookup {
             next_location: generation.decode_cursor(&read.cursor).unwrap_or(Location::FIRST),
             is_truncated: false,
             complete: vec![0; queries.len().div_ceil(8)],
+            unrecoverable: Vec::new(),
             entries: Vec::new(),
             prefix_indices: Vec::new(),
             messages: Vec::new(),
@@ -123,15 +136,23 @@ impl Lookup {
         end_index: usize,
     ) -> Result<(), StorageError> {
         if let Some(index) = view.open_indexes.get(&epoch) {
-            let list_entries = |first, max_count| Ok((index.list_entries(first, max_count), false));
+            let list_entries = |first, max_count| Ok((index.list_entries(first, max_count), Completeness::Incomplete));
             return self.search_prefixes(storage, end_index, list_entries);
         }
         let Some(roster) = view.directory.get_roster(epoch) else { return Ok(()) };
+        let unrecoverable = view.unrecoverable_epochs.get(&epoch);
         let result = read_index(storage, epoch, |index| {
             self.search_prefixes(storage, end_index, |first, max_count| {
                 let position = roster.get_stores(first.prefix).position() as u32;
                 let entries = index.list_entries(position, first, max_count, |entry| entry.prefix == first.prefix)?;
-                Ok((entries, index.header.get_coverage(position) == Some(Coverage::Complete)))
+                let completeness = if index.header.get_coverage(position) == Some(Coverage::Complete) {
+                    Completeness::Complete
+                } else if unrecoverable.is_some_and(|groups| groups.positions.contains(&position)) {
+                    Completeness::Unrecoverable
+                } else {
+                    Completeness::Incomplete
+                };
+                Ok((entries, completeness))
             })
         });
         result.map(drop)
@@ -142,12 +163,12 @@ impl Lookup {
         &mut self,
         storage: &Storage,
         end_index: usize,
-        mut list_entries: impl FnMut(Entry, usize) -> Result<(Vec<Entry>, bool), StorageError>,
+        mut list_entries: impl FnMut(Entry, usize) -> Result<(Vec<Entry>, Completeness), StorageError>,
     ) -> Result<(), StorageError> {
         while self.next_index < end_index {
             let (epoch, prefix) = self.queries[self.next_index];
             let first = Entry::make_lower_bound(prefix, self.next_location);
-            let (entries, is_complete) = list_entries(first, MAX_PAGE_ENTRIES + 1 - self.entries.len())?;
+            let (entries, completeness) = list_entries(first, MAX_PAGE_ENTRIES + 1 - self.entries.len())?;
             for entry in entries {
                 if self.entries.len() == MAX_PAGE_ENTRIES || self.message_bytes >= MAX_PAGE_BYTES {
                     (self.is_truncated, self.next_location) = (true, entry.location);
@@ -161,8 +182,13 @@ impl Lookup {
                 self.entries.push(entry);
                 self.prefix_indices.push(self.next_index as u32);
             }
-            if is_complete {
-                mark_prefix_complete(&mut self.complete, self.next_index);
+            match completeness {
+                Completeness::Complete => mark_prefix_complete(&mut self.complete, self.next_index),
+                Completeness::Unrecoverable => {
+                    self.unrecoverable.resize(self.complete.len(), 0);
+                    mark_prefix_complete(&mut self.unrecoverable, self.next_index);
+                }
+                Completeness::Incomplete => {}
             }
             (self.next_index, self.next_location) = (self.next_index + 1, Location::FIRST);
         }
@@ -183,6 +209,7 @@ impl Lookup {
             cursor: self.get_cursor(),
             ids: MessageId::encode_list(self.entries.iter().map(|entry| entry.id)),
             prefix_indices: self.prefix_indices,
+            unrecoverable: self.unrecoverable.into(),
             complete: self.complete.into(),
             truncated: self.is_truncated,
             next_prefix_index: self.next_index as u32,

@@ -86,6 +86,8 @@ use crate::timers::Timer;
 pub(crate) const MAX_FUTURE_EPOCHS: u64 = 3;
 /// An intact store's reconciliation of an epoch counts as repair only from this long after the freeze.
 const ROUTINE_MERGE_TIME: Duration = Duration::from_secs(10);
+/// A custody report visits every unrecoverable epoch, so it is built at most this often.
+const CUSTODY_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) enum Completion {
     BatchWritten(BatchResult, Option<StorageError>),
@@ -115,6 +117,8 @@ pub(crate) struct Store {
     fetcher: Fetcher,
     scrubber: Scrubber,
     generation: LogGeneration,
+    /// The earliest uptime of the next custody report.
+    report_time: Duration,
 }
 
 pub(crate) fn send_to_store(context: &mut Context, store: RelayId, body: store_message::Body) {
@@ -146,6 +150,7 @@ impl Store {
             fetcher: Fetcher::default(),
             scrubber: Scrubber::default(),
             generation: LogGeneration(context.rng.random()),
+            report_time: Duration::ZERO,
         })
     }
 
@@ -314,8 +319,8 @@ impl Store {
 
     fn apply_lifecycle_step(&mut self, context: &mut Context, step: LifecycleStep) {
         let LifecycleStep { epochs_to_reconcile: epochs, first_retained_epoch } = step;
-        self.reconciler.schedule.add_epochs(epochs.start.through(epochs.end.previous()));
-        self.reconciler.schedule.remove_expired(first_retained_epoch);
+        self.reconciler.add_epochs(epochs.start.through(epochs.end.previous()));
+        self.reconciler.remove_expired(first_retained_epoch);
         let expired_epochs: Vec<_> =
             self.writer.indexes.range(..first_retained_epoch).map(|(&epoch, _)| epoch).collect();
         for epoch in expired_epochs {
@@ -353,6 +358,11 @@ impl Role for Store {
         self.fetcher.handle_timeout(context, &holdings);
         self.scrubber.start_check(context, self.lifecycle.get_retained_epochs());
         context.repair_backlog_epochs = self.count_backlog_epochs(context);
+        if context.uptime >= self.report_time {
+            self.report_time = context.uptime + CUSTODY_REPORT_INTERVAL;
+            let end_epoch = self.lifecycle.get_retained_epochs().end;
+            context.custody = self.reconciler.report_custody(chain.get_directory().hash(), end_epoch);
+        }
     }
 
     fn flush(&mut self, context: &mut Context, chain: &Chain) {
@@ -360,8 +370,11 @@ impl Role for Store {
         self.writer.start_batch(context);
         let holdings = Holdings { store_id: context.id, chain, writer: &self.writer, reconciler: &self.reconciler };
         self.fetcher.send_requests(context, &holdings);
-        let get_view =
-            || StoreView { directory: chain.get_directory().clone(), open_indexes: self.writer.indexes.clone() };
+        let get_view = || StoreView {
+            directory: chain.get_directory().clone(),
+            open_indexes: self.writer.indexes.clone(),
+            unrecoverable_epochs: self.reconciler.unrecoverable_epochs.clone(),
+        };
         self.peer_reads.start_slice(context, get_view);
         self.phone_reads.start_slice(context, self.generation, get_view);
     }

@@ -164,8 +164,7 @@ fn validate_request(
     Ok(match selkie_protocol::require_field("body", request.body)? {
         store_request::Body::ListGroup(wire::ListGroup { position, first_entry, digest }) => {
             let group = chain.get_roster(epoch)?.get_group(position as usize, STORE_GROUP_SIZE);
-            let custodians = chain.get_directory().get_group_custodians(epoch, group, context.now.epoch());
-            if !custodians.iter().any(|relay| relay.id == requester) {
+            if !chain.get_directory().list_group_holders(epoch, group).iter().any(|relay| relay.id == requester) {
                 let detail = format!("relay {requester} is no custodian of group {position} in epoch {epoch}");
                 return Err(Rejection::new(RejectionCode::WrongRelay, detail));
             }

@@ -2,9 +2,11 @@
 //! lost disk and taking over from a departed relay are all the same job.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::{CertifiedMessage, Epoch, RelayId};
+use bytes::Bytes;
+use selkie_protocol::{CertifiedMessage, Epoch, RelayId, wire};
 use selkie_storage::StorageError;
 
 use super::Completion;
@@ -25,6 +27,19 @@ const MAX_JOBS: usize = 32;
 const MERGE_DELAY: Duration = Duration::from_secs(1);
 /// An incomplete epoch is logged once, after this many retries, which take about a minute.
 const STALL_WARNING_RETRIES: u32 = 6;
+/// An epoch counts as unrecoverable after this many retries. They take about 15 s, in which a running departed relay
+/// has written its index and linked to a restarted store.
+const UNRECOVERABLE_RETRIES: u32 = 4;
+
+/// The groups of an epoch that no merge of all reachable stores could complete.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct UnrecoverableGroups {
+    pub positions: BTreeSet<u32>,
+    /// The holders that could not be merged.
+    missing_ids: BTreeSet<RelayId>,
+}
+
+pub(crate) type UnrecoverableEpochs = Arc<BTreeMap<Epoch, UnrecoverableGroups>>;
 
 /// One attempt to complete an epoch.
 struct Job {
@@ -34,17 +49,20 @@ struct Job {
     complete_positions: Vec<u32>,
     /// The stores that an incomplete group needs.
     failed_sources: Vec<RelayId>,
+    unrecoverable: UnrecoverableGroups,
     running_append_count: usize,
     has_copied: bool,
     has_disk_failed: bool,
+    /// Set if the epoch was added again after the job's start, so its plan may lack groups.
+    is_outdated: bool,
     /// The attempts without progress that preceded this one.
     failure_count: u32,
 }
 
 enum MergeResult {
     Complete,
-    /// Every custodian is merged, but too many disks were lost to vouch for the result.
-    Unrecoverable,
+    /// Every custodian is merged, but too many members have lost their disks or are among these failed sources.
+    Unrecoverable(Vec<RelayId>),
     /// These stores could not be merged.
     Failed(Vec<RelayId>),
 }
@@ -55,6 +73,8 @@ pub(super) struct Reconciler {
     jobs: BTreeMap<Epoch, Job>,
     /// Epochs whose index must be rebuilt. Each stays here until that has succeeded.
     damaged_epochs: BTreeSet<Epoch>,
+    /// The epochs whose incomplete groups are all unrecoverable. Each is retried until it expires.
+    pub unrecoverable_epochs: UnrecoverableEpochs,
 }
 
 /// Merges all of the group's other stores at once, and returns the result as soon as it is known.
@@ -64,9 +84,9 @@ fn poll_merge(
     listing: Listing,
     group: &IncompleteGroup,
 ) -> Option<MergeResult> {
-    let IncompleteGroup { members, custodians, .. } = group;
+    let IncompleteGroup { members, custodians, holders, .. } = group;
     let (mut tally, mut failed_sources, mut is_running) = (Tally::default(), Vec::new(), false);
-    for id in members.iter().chain(custodians.iter().filter(|id| !members.contains(id))) {
+    for id in holders {
         let own_state = (*id == context.id).then_some(TransferState::Finished(group.coverage));
         match own_state.unwrap_or_else(|| fetcher.poll_transfer(context, *id, listing)) {
             TransferState::Finished(coverage) => {
@@ -84,7 +104,7 @@ fn poll_merge(
     } else if tally.is_complete(members.len(), custodians.len()) {
         Some(MergeResult::Complete)
     } else if tally.custodian_count == custodians.len() {
-        Some(MergeResult::Unrecoverable)
+        Some(MergeResult::Unrecoverable(failed_sources))
     } else {
         Some(MergeResult::Failed(failed_sources))
     }
@@ -95,9 +115,48 @@ impl Reconciler {
         self.jobs.get(&epoch)?.plan.as_ref()
     }
 
-    /// Counts the frozen epochs that are incomplete, or have not been examined yet.
+    /// Counts the frozen epochs that are incomplete but not unrecoverable, or have not been examined yet.
     pub fn count_pending_epochs(&self) -> usize {
-        self.schedule.len() + self.jobs.keys().filter(|&&epoch| !self.schedule.contains(epoch)).count()
+        let running_count = self.jobs.keys().filter(|&&epoch| !self.schedule.contains(epoch)).count();
+        (self.schedule.len() + running_count).saturating_sub(self.unrecoverable_epochs.len())
+    }
+
+    /// Reports the progress with the epochs before `end_epoch`, which must all have been scheduled for `directory_hash`.
+    pub fn report_custody(&self, directory_hash: &[u8], end_epoch: Epoch) -> wire::CustodyReport {
+        let is_recoverable = |epoch: &Epoch| !self.unrecoverable_epochs.contains_key(epoch);
+        let first_epochs =
+            [self.schedule.list_epochs().find(is_recoverable), self.jobs.keys().copied().find(is_recoverable)];
+        let missing_ids = self.unrecoverable_epochs.values().flat_map(|groups| &groups.missing_ids);
+        wire::CustodyReport {
+            directory_hash: Bytes::copy_from_slice(directory_hash),
+            complete_end_epoch: first_epochs.into_iter().flatten().fold(end_epoch, Epoch::min).0,
+            unrecoverable_epochs: self.unrecoverable_epochs.len() as u64,
+            missing_relay_ids: BTreeSet::from_iter(missing_ids).into_iter().map(|id| id.0).collect(),
+        }
+    }
+
+    /// Has `epochs` examined again, because they are newly frozen, damaged, or may have new custodians.
+    pub fn add_epochs(&mut self, epochs: impl IntoIterator<Item = Epoch>) {
+        for epoch in epochs {
+            self.set_unrecoverable(epoch, None);
+            self.jobs.entry(epoch).and_modify(|job| job.is_outdated = true);
+            self.schedule.add_epochs([epoch]);
+        }
+    }
+
+    pub fn remove_expired(&mut self, first_retained_epoch: Epoch) {
+        self.schedule.remove_expired(first_retained_epoch);
+        Arc::make_mut(&mut self.unrecoverable_epochs).retain(|&epoch, _| epoch >= first_retained_epoch);
+    }
+
+    fn set_unrecoverable(&mut self, epoch: Epoch, groups: Option<UnrecoverableGroups>) {
+        if self.unrecoverable_epochs.get(&epoch) != groups.as_ref() {
+            let epochs = Arc::make_mut(&mut self.unrecoverable_epochs);
+            match groups {
+                Some(groups) => epochs.insert(epoch, groups),
+                None => epochs.remove(&epoch),
+            };
+        }
     }
 
     pub fn is_pending(&self, epoch: Epoch) -> bool {
@@ -147,6 +206,8 @@ impl Reconciler {
                 plan: None,
                 complete_positions: Vec::new(),
                 failed_sources: Vec::new(),
+                unrecoverable: UnrecoverableGroups::default(),
+                is_outdated: false,
                 running_append_count: 0,
                 has_copied: false,
                 has_disk_failed: false,
@@ -211,14 +272,24 @@ impl Reconciler {
         }
     }
 
-    /// Ends the epoch's job, and schedules a retry if one can add anything.
+    /// Ends the epoch's job, and schedules a retry unless the epoch is complete.
     pub fn finish_job(&mut self, context: &Context, epoch: Epoch, has_succeeded: bool) {
-        let Some(job) = self.jobs.remove(&epoch) else { return };
-        if !has_succeeded || job.has_disk_failed || !job.failed_sources.is_empty() {
-            if job.failure_count == STALL_WARNING_RETRIES {
-                let failed_sources: BTreeSet<_> = job.failed_sources.iter().map(RelayId::to_string).collect();
-                tracing::warn!(%epoch, ?failed_sources, "the epoch is still incomplete");
-            }
+        let Some(mut job) = self.jobs.remove(&epoch) else { return };
+        let has_failed = !has_succeeded || job.has_disk_failed || !job.failed_sources.is_empty();
+        let is_complete = !has_failed && job.unrecoverable.positions.is_empty();
+        let was_unrecoverable = self.unrecoverable_epochs.contains_key(&epoch);
+        let is_unrecoverable = !(is_complete || has_failed || job.is_outdated)
+            && (was_unrecoverable || job.failure_count >= UNRECOVERABLE_RETRIES);
+        job.failed_sources.extend(&job.unrecoverable.missing_ids);
+        let list_sources = || BTreeSet::from_iter(job.failed_sources.iter().map(RelayId::to_string));
+        if has_failed && job.failure_count == STALL_WARNING_RETRIES {
+            tracing::warn!(%epoch, failed_sources = ?list_sources(), "the epoch is still incomplete");
+        } else if is_unrecoverable && !was_unrecoverable {
+            let failed_sources = list_sources();
+            tracing::warn!(%epoch, ?failed_sources, "the epoch is unrecoverable: too many stores have left or lost it");
+        }
+        self.set_unrecoverable(epoch, is_unrecoverable.then_some(job.unrecoverable));
+        if !is_complete {
             let failure_count = if job.has_copied { 0 } else { job.failure_count };
             self.schedule.delay_epoch(context, epoch, failure_count, job.failed_sources);
         }
@@ -232,7 +303,7 @@ impl Reconciler {
         } else if self.damaged_epochs.insert(epoch) {
             tracing::warn!(%epoch, %error, "the store will repair the epoch from its peers");
             if epoch < lifecycle.get_first_open_epoch() {
-                self.schedule.add_epochs([epoch]);
+                self.add_epochs([epoch]);
             }
         }
         is_damage
@@ -252,8 +323,9 @@ impl Job {
             match poll_merge(context, fetcher, Listing { epoch, position: Some(position) }, group) {
                 Some(MergeResult::Complete) => self.complete_positions.push(position),
                 Some(MergeResult::Failed(sources)) => self.failed_sources.extend(sources),
-                Some(MergeResult::Unrecoverable) => {
-                    tracing::warn!(%epoch, position, "the group stays incomplete: too many of its stores have lost their disks");
+                Some(MergeResult::Unrecoverable(sources)) => {
+                    self.unrecoverable.positions.insert(position);
+                    self.unrecoverable.missing_ids.extend(sources);
                 }
                 None => return true,
             }

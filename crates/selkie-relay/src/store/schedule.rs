@@ -32,6 +32,11 @@ impl Schedule {
         self.retries.contains_key(&epoch)
     }
 
+    /// The waiting epochs, oldest first.
+    pub fn list_epochs(&self) -> impl Iterator<Item = Epoch> {
+        self.retries.keys().copied()
+    }
+
     pub fn add_epochs(&mut self, epochs: impl IntoIterator<Item = Epoch>) {
         for epoch in epochs {
             self.remove_epoch(epoch);
@@ -53,7 +58,7 @@ impl Schedule {
     /// Ends the delays that are over.
     pub fn handle_timeout(&mut self, context: &mut Context) {
         if self.awaited_peers.extract_if(.., |&peer| context.peers.is_reachable(peer)).count() > 0 {
-            self.add_epochs(self.retries.keys().copied().collect::<Vec<_>>());
+            self.add_epochs(Vec::from_iter(self.list_epochs()));
         }
         while self.delayed.first().is_some_and(|&(retry_time, _)| context.is_due(retry_time)) {
             self.due.extend(self.delayed.pop_first().map(|(_, epoch)| epoch));

@@ -51,7 +51,11 @@ fn measure_lookup_of_a_day_of_50_channels() {
         queries.push(wire::EpochQuery { epoch: epoch.0, prefixes });
     }
 
-    let view = StoreView { directory: network.network.genesis.clone(), open_indexes: BTreeMap::new() };
+    let view = StoreView {
+        directory: network.network.genesis.clone(),
+        open_indexes: BTreeMap::new(),
+        unrecoverable_epochs: Default::default(),
+    };
     for _ in 0..3 {
         let (start_time, mut slice_count, mut listed_count) = (Instant::now(), 0, 0);
         for queries in queries.chunks(80) {

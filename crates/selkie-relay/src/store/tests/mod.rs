@@ -3,6 +3,7 @@
 mod backfill;
 mod backlog;
 mod delivery;
+mod departures;
 mod formats;
 mod measurements;
 mod model;

@@ -334,6 +334,7 @@ fn epoch_whose_copies_were_all_wiped_is_never_reported_complete() {
         for &store in &stores {
             assert_eq!(cluster.read_tag(store, EPOCH), ReadResult::default(), "is_frozen = {is_frozen}");
             assert_eq!(cluster.get_repair_backlog(store), 0);
+            assert!(cluster.get_relay(store).get_custody().unrecoverable_epochs > 0);
         }
     }
 }

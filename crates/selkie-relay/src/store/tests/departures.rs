@@ -1,0 +1,82 @@
+//! The handover from relays that leave the roster together.
+
+use std::time::Duration;
+
+use selkie_protocol::{Epoch, RelayId, Tag, is_prefix_complete};
+
+use super::phone::make_read;
+use crate::test_cluster::{Cluster, ClusterPlan, EPOCH, TAG};
+
+const SECOND: Duration = Duration::from_secs(1);
+const END_EPOCH: Epoch = Epoch(EPOCH.0 + 3);
+
+/// Starts 15 relays, of which all seven stores of [`TAG`] leave at [`END_EPOCH`]. Returns those and their successors.
+fn start_cluster() -> (Cluster, Vec<RelayId>, Vec<RelayId>) {
+    let departures = (0..7).map(|index| (index, END_EPOCH)).collect();
+    let cluster = Cluster::start_with(ClusterPlan { relay_count: 15, departures, ..ClusterPlan::default() });
+    let (stores, successors) = (cluster.list_stores(), list_successors(&cluster, EPOCH));
+    (cluster, stores, successors)
+}
+
+fn list_successors(cluster: &Cluster, epoch: Epoch) -> Vec<RelayId> {
+    let custodians = cluster.directory.get_custodians(epoch, Tag::from(TAG).prefix(), END_EPOCH);
+    custodians.iter().map(|relay| relay.id).collect()
+}
+
+fn is_unrecoverable(cluster: &mut Cluster, store: RelayId) -> bool {
+    let listing = cluster.send_read(store, &make_read(EPOCH, [Tag::from(TAG).prefix()])).listing.unwrap();
+    is_prefix_complete(&listing.unrecoverable, 0)
+}
+
+#[test]
+fn successors_copy_the_frozen_epochs_before_the_departure() {
+    let (mut cluster, stores, successors) = start_cluster();
+    let id = cluster.store_message(&stores[..4]);
+    cluster.run_until(END_EPOCH.start_time());
+    stores.iter().for_each(|&store| cluster.kill_relay(store));
+    cluster.run_for(50 * SECOND);
+    cluster.assert_complete(&successors, EPOCH, &[id]);
+}
+
+#[test]
+fn successors_report_the_last_epoch_only_once_they_hold_it() {
+    let (mut cluster, stores, _) = start_cluster();
+    let last_epoch = END_EPOCH.previous();
+    let successors = list_successors(&cluster, last_epoch);
+    cluster.run_until(last_epoch.freeze_time() - SECOND);
+    let message = cluster.make_message_with(last_epoch, TAG.into(), 1);
+    assert_eq!(cluster.write_message(&message, &stores[..4]), [Ok(()); 4]);
+    let is_reported =
+        |cluster: &Cluster, relay_id| cluster.get_relay(relay_id).get_custody().complete_end_epoch >= END_EPOCH.0;
+    while !successors.iter().all(|&relay_id| is_reported(&cluster, relay_id)) {
+        assert!(cluster.get_time() < last_epoch.freeze_time() + 10 * SECOND, "a successor is still incomplete");
+        for &relay_id in successors.iter().filter(|&&relay_id| is_reported(&cluster, relay_id)) {
+            assert_eq!(cluster.list_durable_ids(relay_id), [message.envelope().id()]);
+        }
+        cluster.run_for(SECOND / 20);
+    }
+    stores.iter().for_each(|&store| cluster.kill_relay(store));
+    cluster.assert_complete(&successors, last_epoch, &[message.envelope().id()]);
+}
+
+#[test]
+fn epoch_of_cut_off_relays_is_unrecoverable_until_they_return_after_their_departure() {
+    let (mut cluster, stores, successors) = start_cluster();
+    cluster.set_partition(&stores);
+    let id = cluster.store_message(&stores[..4]);
+    cluster.run_until(END_EPOCH.start_time() + 900 * SECOND);
+    for &relay_id in &successors {
+        let custody = cluster.get_relay(relay_id).get_custody();
+        assert!(custody.unrecoverable_epochs > 0);
+        assert!(stores.iter().all(|store| custody.missing_relay_ids.contains(&store.0)));
+        assert!(is_unrecoverable(&mut cluster, relay_id));
+    }
+
+    cluster.set_partition(&[]);
+    cluster.run_for(45 * SECOND);
+    cluster.assert_complete(&successors, EPOCH, &[id]);
+    for &relay_id in &successors {
+        assert_eq!(cluster.get_relay(relay_id).get_custody().unrecoverable_epochs, 0);
+        assert!(!is_unrecoverable(&mut cluster, relay_id));
+    }
+}
