@@ -13,7 +13,7 @@ use crate::sealing::OpeningKey;
 use crate::{Hash, Rejection, SealingKey, hash_parts, to_array};
 
 /// The first four bytes of a relay's public key, big-endian. The registry admits no two relays with one id.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RelayId(pub u32);
 
 impl fmt::Display for RelayId {

@@ -160,7 +160,8 @@ impl CommandSigner {
         }
         let end_epoch = self.wait_for_directory(|directory| directory.get_relay(id)?.end_epoch).await?;
         let text = format!(
-            "Relay {name} ({id}) is out of the roster from {}. Keep it running until then.",
+            "Relay {name} ({id}) is out of the roster from {}. Keep it running beyond then, until \
+             `selkie network status` shows its handover as done.",
             describe_epoch(end_epoch)
         );
         Ok((text, json!({ "id": id.to_string(), "end_epoch": end_epoch.0 })))

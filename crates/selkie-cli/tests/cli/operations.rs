@@ -113,6 +113,41 @@ async fn a_network_is_created_from_nothing_and_survives_a_rolling_restart() {
     workspace.expect_failure(CHECK, 1, "epoch(s) to repair").await;
 }
 
+#[tokio::test]
+async fn any_relay_can_be_taken_down_whenever_the_check_passes() {
+    let (machine, workspace, mut ports) = (reserve_machine().await, Workspace::new(), PortReservations::default());
+    init_relays(&workspace, &mut ports).await;
+    let issuer_address = ports.reserve_any().unwrap();
+    let settings = format!("--issuer-url http://{issuer_address} --test-key");
+    workspace.run(&format!("network create --dir net --name test {settings} {REPLICAS}")).await;
+    let mut relays = Vec::from(NAMES.map(|name| start_relay(&workspace, name)));
+    let _issuer = start_issuer(&workspace, issuer_address);
+    register_invited_member(&workspace).await;
+    workspace.run("channel create chat").await;
+    workspace.run("send chat 0").await;
+    drop(machine);
+
+    let change_roster = async |action| {
+        workspace.run(&format!("roster {action} --network net/network.toml --key net/operator.key")).await
+    };
+    wait_until_check_passes(&workspace).await;
+    relays.remove(4).stop(Signal::TERM).await;
+    workspace.run("send chat 1").await;
+    change_roster("admit f/entry.toml").await;
+    change_roster("replace-replica e f").await;
+
+    // Five replicas run again, but f is joining. A pass would allow a stop that leaves three of four receipts.
+    for _ in 0..4 {
+        if workspace.run_with_input(CHECK.split(' '), b"").await.status.success() {
+            relays.remove(0).stop(Signal::TERM).await;
+            break;
+        }
+    }
+    workspace.run("send chat 2 --timeout 100").await;
+    workspace.expect_failure(CHECK, 1, "have none to spare without e").await;
+    assert_eq!(workspace.run("listen chat --count 3").await.lines().count(), 3);
+}
+
 fn read_setting(workspace: &Workspace, file: &str, key: &str) -> String {
     let table: toml::Table = std::fs::read_to_string(workspace.join(file)).unwrap().parse().unwrap();
     table[key].as_str().unwrap().into()

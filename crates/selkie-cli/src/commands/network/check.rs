@@ -1,59 +1,190 @@
-//! `selkie network status --check`: whether it is safe to take one more relay down.
+//! `selkie network status --check`: whether, with any one more relay down, messages flow, the registry commits and
+//! nothing is lost.
 //!
-//! A group of stores works, and keeps every accepted message, with two of its relays gone. One volunteer may therefore
-//! be absent already. A running relay that is not ready or has a repair backlog is recovering, and is waited for.
+//! A group of stores keeps every accepted message with two of its relays gone. One volunteer may therefore be absent
+//! already, if each roster has the relays for its quorums. A running relay that is not ready or has a repair backlog is
+//! recovering, and is waited for.
+
+use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
+use selkie_protocol::{Directory, Epoch, Roster, STORE_GROUP_SIZE, WRITE_QUORUM};
 
+use super::departures::{Departure, Handover};
 use super::status::RelayReport;
 
-/// Fails with every reason not to take a relay down. The relay `ignored_name` counts as unreachable.
-pub(super) fn check_relays(relays: &[RelayReport], ignored_name: Option<&str>) -> Result<()> {
-    if let Some(name) = ignored_name {
-        ensure!(relays.iter().any(|relay| relay.name == name), "--ignore: no relay is named {name:?}");
+/// What the check judges.
+pub(super) struct CheckInput<'a> {
+    pub epoch: Epoch,
+    pub directory: &'a Directory,
+    pub relays: &'a [RelayReport],
+    pub departures: &'a [Departure],
+    /// This relay counts as unreachable.
+    pub ignored_name: Option<&'a str>,
+    pub allows_lost_epochs: bool,
+}
+
+/// Fails with every reason not to take a relay down.
+pub(super) fn check_network(input: &CheckInput) -> Result<()> {
+    if let Some(name) = input.ignored_name {
+        ensure!(input.relays.iter().any(|relay| relay.name == name), "--ignore: no relay is named {name:?}");
     }
-    let (mut reasons, mut absent_names) = (Vec::new(), Vec::new());
-    if !relays.iter().any(|relay| relay.replica.as_deref() == Some("leader")) {
-        reasons.push("the registry has no leader".into());
-    }
-    for RelayReport { name, roster, replica, state, repair_backlog_epochs, .. } in relays {
-        let is_absent = ["unreachable", "incompatible"].contains(state) || ignored_name == Some(name);
-        match (replica.as_deref(), repair_backlog_epochs) {
-            (Some(_), _) if is_absent => reasons.push(format!("replica {name} is absent")),
-            (Some(phase), _) if !["leader", "running"].contains(&phase) => {
-                reasons.push(format!("replica {name} is {phase}"))
-            }
-            _ if *roster == "joining" => {}
-            _ if is_absent => absent_names.push(name.as_str()),
-            _ if *state != "ready" => reasons.push(format!("{name} is not ready")),
-            (_, Some(epoch_count @ 1..)) => reasons.push(format!("{name} has {epoch_count} epoch(s) to repair")),
-            _ => {}
-        }
-    }
-    if absent_names.len() > 1 {
-        reasons.push(format!("too many relays are absent: {}", absent_names.join(", ")));
-    }
+    let mut reasons = input.list_relay_reasons();
+    reasons.extend(input.find_roster_reason());
+    reasons.extend(input.list_custody_reasons());
     ensure!(reasons.is_empty(), "it is not safe to take a relay down: {}", reasons.join("; "));
     Ok(())
 }
 
+/// Returns how many relays of `roster` may be down while every cell and every group of stores has its quorum.
+fn count_spare_relays(roster: &Roster) -> usize {
+    let spare_store_count = roster.get_group(0, STORE_GROUP_SIZE).size() - WRITE_QUORUM;
+    roster.list_cells().map(|cell| cell.size() - cell.vote_quorum()).fold(spare_store_count, usize::min)
+}
+
+impl CheckInput<'_> {
+    fn is_absent(&self, relay: &RelayReport) -> bool {
+        ["unreachable", "incompatible"].contains(&relay.state) || self.ignored_name == Some(&relay.name)
+    }
+
+    fn list_relay_reasons(&self) -> Vec<String> {
+        let (mut reasons, mut absent_names) = (Vec::new(), Vec::new());
+        if !self.relays.iter().any(|relay| relay.replica.as_deref() == Some("leader")) {
+            reasons.push("the registry has no leader".into());
+        }
+        for relay in self.relays {
+            let RelayReport { name, roster, replica, state, repair_backlog_epochs, .. } = relay;
+            let is_absent = self.is_absent(relay);
+            match (replica.as_deref(), repair_backlog_epochs) {
+                (Some(_), _) if is_absent => reasons.push(format!("replica {name} is absent")),
+                (Some(phase), _) if !["leader", "running"].contains(&phase) => {
+                    reasons.push(format!("replica {name} is {phase}"))
+                }
+                _ if *roster == "joining" => {}
+                _ if is_absent => absent_names.push(name.as_str()),
+                _ if *state != "ready" => reasons.push(format!("{name} is not ready")),
+                (_, Some(epoch_count @ 1..)) => reasons.push(format!("{name} has {epoch_count} epoch(s) to repair")),
+                _ => {}
+            }
+        }
+        if absent_names.len() > 1 {
+            reasons.push(format!("too many relays are absent: {}", absent_names.join(", ")));
+        }
+        reasons
+    }
+
+    /// Names the first roster, from the current one on, that has no relay to spare.
+    fn find_roster_reason(&self) -> Option<String> {
+        let changes = self.directory.relays().flat_map(|relay| [Some(relay.first_epoch), relay.end_epoch]).flatten();
+        let epochs: BTreeSet<_> = changes.filter(|&epoch| epoch > self.epoch).chain([self.epoch]).collect();
+        epochs.into_iter().find_map(|epoch| {
+            let roster = self.directory.get_roster(epoch)?;
+            let absent_relays =
+                self.relays.iter().filter(|relay| self.is_absent(relay) && roster.get_position(relay.id).is_some());
+            let absent_names: Vec<_> = absent_relays.map(|relay| relay.name.as_str()).collect();
+            (absent_names.len() >= count_spare_relays(roster)).then(|| {
+                let (relay_count, names) = (roster.relays().len(), absent_names.join(", "));
+                format!("the {relay_count} relays of epoch {epoch} have none to spare without {names}")
+            })
+        })
+    }
+
+    fn list_custody_reasons(&self) -> impl Iterator<Item = String> {
+        let present_relays = self.relays.iter().filter(|relay| !self.is_absent(relay) && !self.allows_lost_epochs);
+        let losses = present_relays.filter_map(|relay| {
+            let epoch_count = relay.lost_epochs.filter(|&epoch_count| epoch_count > 0)?;
+            Some(format!("{} has {epoch_count} lost epoch(s)", relay.name))
+        });
+        let handovers = (self.departures.iter())
+            .filter(|departure| departure.end_epoch <= self.epoch.0 && departure.handover == Handover::Pending)
+            .map(|departure| format!("the handover from {} is pending", departure.name));
+        losses.chain(handovers)
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use prost::Message;
+    use selkie_protocol::testing::TestNetwork;
+    use selkie_protocol::wire;
+
+    use super::super::departures::list_departures;
     use super::*;
 
-    /// Checks `relay_count` healthy relays named by their index, of which 0 leads and 1 to 4 follow, after `edit`.
-    fn list_reasons(relay_count: usize, ignored_name: Option<&str>, edit: fn(&mut [RelayReport])) -> String {
-        let make_relay = |index: usize| {
-            let mut relay = RelayReport::default();
-            (relay.name, relay.roster, relay.state) = (index.to_string(), "active", "ready");
-            relay.replica = (index < 5).then(|| if index == 0 { "leader" } else { "running" }.into());
-            relay.repair_backlog_epochs = Some(0);
-            relay
-        };
-        let mut relays: Vec<_> = (0..relay_count).map(make_relay).collect();
-        edit(&mut relays);
-        let error = check_relays(&relays, ignored_name).err().map(|error| error.to_string()).unwrap_or_default();
-        error.trim_start_matches("it is not safe to take a relay down: ").into()
+    const EPOCH: Epoch = Epoch(10);
+
+    /// Healthy relays named by their index, of which 0 leads and 1 to 4 follow.
+    struct Fixture {
+        entries: Vec<wire::RelayEntry>,
+        relays: Vec<RelayReport>,
+        ignored_name: Option<&'static str>,
+        allows_lost_epochs: bool,
+    }
+
+    impl Fixture {
+        fn new(relay_count: usize) -> Self {
+            let (mut entries, mut relays) = (Vec::new(), Vec::new());
+            for (index, info) in TestNetwork::new(relay_count).network.genesis.relays().enumerate() {
+                let mut relay = RelayReport::default();
+                (relay.id, relay.name, relay.roster, relay.state) = (info.id, index.to_string(), "active", "ready");
+                relay.replica = (index < 5).then(|| if index == 0 { "leader" } else { "running" }.into());
+                relay.repair_backlog_epochs = Some(0);
+                entries.push(wire::RelayEntry { name: relay.name.clone(), first_epoch: 0, ..info.to_wire() });
+                relays.push(relay);
+            }
+            Self { entries, relays, ignored_name: None, allows_lost_epochs: false }
+        }
+
+        fn list_reasons(&self) -> String {
+            let encoded = wire::Directory { relays: self.entries.clone(), ..Default::default() }.encode_to_vec();
+            let directory = &Directory::decode(&TestNetwork::new(5).network, encoded.into()).unwrap();
+            let departures = &list_departures(directory, Epoch(0), &Default::default());
+            let Self { ref relays, ignored_name, allows_lost_epochs, .. } = *self;
+            let input = CheckInput { epoch: EPOCH, directory, relays, departures, ignored_name, allows_lost_epochs };
+            let error = check_network(&input).err().map(|error| error.to_string()).unwrap_or_default();
+            error.trim_start_matches("it is not safe to take a relay down: ").into()
+        }
+    }
+
+    fn list_reasons(relay_count: usize, ignored_name: Option<&'static str>, edit: fn(&mut [RelayReport])) -> String {
+        let mut fixture = Fixture { ignored_name, ..Fixture::new(relay_count) };
+        edit(&mut fixture.relays);
+        fixture.list_reasons()
+    }
+
+    #[test]
+    fn joining_replica_does_not_stand_in_for_an_absent_relay() {
+        let mut fixture = Fixture::new(6);
+        fixture.relays[5].state = "unreachable";
+        (fixture.relays[4].roster, fixture.relays[4].state, fixture.entries[4].first_epoch) =
+            ("joining", "not_ready", 70);
+        assert_eq!(fixture.list_reasons(), "the 5 relays of epoch 10 have none to spare without 5");
+    }
+
+    #[test]
+    fn roster_after_a_published_change_needs_a_spare_relay_too() {
+        let mut fixture = Fixture::new(7);
+        (fixture.relays[6].state, fixture.entries[5].end_epoch) = ("unreachable", Some(70));
+        assert_eq!(fixture.list_reasons(), "");
+        fixture.entries[4].end_epoch = Some(70);
+        assert_eq!(fixture.list_reasons(), "the 5 relays of epoch 70 have none to spare without 6");
+    }
+
+    #[test]
+    fn lost_epoch_fails_the_check_unless_it_is_allowed() {
+        let mut fixture = Fixture::new(9);
+        fixture.relays[8].lost_epochs = Some(2);
+        assert_eq!(fixture.list_reasons(), "8 has 2 lost epoch(s)");
+        fixture.allows_lost_epochs = true;
+        assert_eq!(fixture.list_reasons(), "");
+    }
+
+    #[test]
+    fn pending_handover_of_a_departed_relay_fails_the_check() {
+        let mut fixture = Fixture::new(9);
+        fixture.relays.pop();
+        fixture.entries[8].end_epoch = Some(EPOCH.0);
+        assert_eq!(fixture.list_reasons(), "the handover from 8 is pending");
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod check;
 mod create;
+mod departures;
 mod restore;
 mod status;
 

@@ -9,10 +9,11 @@ use anyhow::{Context, Result};
 use data_encoding::HEXLOWER;
 use futures_util::{StreamExt, stream};
 use selkie_client::{Environment, Error, NetworkView, Session};
-use selkie_protocol::{EPOCH_DURATION, Epoch, RelayId, RelayInfo, wire};
-use serde::Serialize;
+use selkie_protocol::{Directory, EPOCH_DURATION, Epoch, RelayId, RelayInfo, wire};
+use serde::{Serialize, Serializer};
 
-use super::check::check_relays;
+use super::check::{CheckInput, check_network};
+use super::departures::{Departure, list_departures, render_departures};
 use crate::commands::cells::CellsReport;
 use crate::output::{Output, format_time, render_table, start_spinner};
 use crate::timeout::apply_timeout;
@@ -34,6 +35,9 @@ pub struct Arguments {
     /// Count this relay as the one that may be absent, whatever it reports
     #[arg(long, value_name = "NAME", requires = "check")]
     ignore: Option<String>,
+    /// Pass although epochs are lost, which otherwise fail the check until they expire
+    #[arg(long, requires = "check")]
+    allow_lost_epochs: bool,
 }
 
 #[derive(Serialize)]
@@ -53,12 +57,16 @@ struct Report {
     deliveries_per_s: f64,
     rejections: BTreeMap<String, u64>,
     relays: Vec<RelayReport>,
+    departures: Vec<Departure>,
+    #[serde(skip)]
+    directory: Arc<Directory>,
 }
 
 #[derive(Default, Serialize)]
 pub(super) struct RelayReport {
     pub name: String,
-    id: String,
+    #[serde(serialize_with = "serialize_id")]
+    pub id: RelayId,
     address: String,
     region: String,
     /// `active`, `joining` or `leaving`.
@@ -69,6 +77,10 @@ pub(super) struct RelayReport {
     pub state: &'static str,
     /// The epochs for which the relay lacks messages, or cannot tell yet.
     pub repair_backlog_epochs: Option<u64>,
+    /// The epochs that it cannot complete from the reachable relays.
+    pub lost_epochs: Option<u64>,
+    #[serde(skip)]
+    custody: Option<wire::CustodyReport>,
     version: Option<String>,
     height: Option<u64>,
     /// The smallest size class, in bytes, for which the relay's disk lacks room.
@@ -80,13 +92,25 @@ pub(super) struct RelayReport {
     rejections: BTreeMap<String, u64>,
 }
 
+fn serialize_id<S: Serializer>(id: &RelayId, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(id)
+}
+
 pub async fn print_status(arguments: &Arguments, output: Output) -> Result<()> {
     let spinner = start_spinner("Querying the relays");
     let redial_deadline = Instant::now() + if arguments.check { START_TIMEOUT } else { Duration::ZERO };
     let report = build_report(&Environment::load(&arguments.network)?, redial_deadline).await?;
     drop(spinner);
     output.print_result(render_report(&report), serde_json::to_value(&report)?)?;
-    if arguments.check { check_relays(&report.relays, arguments.ignore.as_deref()) } else { Ok(()) }
+    let input = CheckInput {
+        epoch: Epoch(report.epoch),
+        directory: &report.directory,
+        relays: &report.relays,
+        departures: &report.departures,
+        ignored_name: arguments.ignore.as_deref(),
+        allows_lost_epochs: arguments.allow_lost_epochs,
+    };
+    if arguments.check { check_network(&input) } else { Ok(()) }
 }
 
 pub async fn connect_to_network(environment: &Environment) -> Result<Session> {
@@ -112,7 +136,10 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
         *total = total.saturating_add(*count);
     }
     let leader = registry.as_ref().and_then(|status| directory.get_relay(RelayId(status.leader_id?)));
+    let custody_reports = relays.iter().filter_map(|relay| Some((relay.id, relay.custody.as_ref()?))).collect();
+    let first_retained_epoch = (session.get_time() - environment.network.parameters().retention()).epoch();
     Ok(Report {
+        departures: list_departures(&directory, first_retained_epoch, &custody_reports),
         name: environment.network.file.name.clone(),
         epoch: epoch.0,
         height: checkpoint.height,
@@ -126,6 +153,7 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
         deliveries_per_s: relays.iter().map(|relay| relay.deliveries_per_s).sum(),
         rejections,
         relays,
+        directory,
     })
 }
 
@@ -150,7 +178,7 @@ async fn query_relay(
         Some(_) => "leaving",
         None => "active",
     };
-    let report = RelayReport { name, id: relay.id.to_string(), address, region, roster, ..RelayReport::default() };
+    let report = RelayReport { name, id: relay.id, address, region, roster, ..RelayReport::default() };
     let statistics = loop {
         let query = async { Session::connect(environment, relay.clone()).await?.fetch_statistics().await };
         match apply_timeout(QUERY_TIMEOUT, query).await {
@@ -167,6 +195,8 @@ async fn query_relay(
     RelayReport {
         state: if statistics.is_ready { "ready" } else { "not_ready" },
         repair_backlog_epochs: Some(statistics.repair_backlog_epochs),
+        lost_epochs: statistics.custody.as_ref().map(|custody| custody.unrecoverable_epochs),
+        custody: statistics.custody,
         version: Some(statistics.version.chars().filter(char::is_ascii_graphic).take(32).collect()),
         height: Some(statistics.chain_height),
         limited_size_class: statistics.limited_size_class,
@@ -198,6 +228,8 @@ fn render_report(report: &Report) -> String {
     };
     let rejections: Vec<_> = report.rejections.iter().map(|(code, count)| format!("{code} {count}")).collect();
     let rejections = if rejections.is_empty() { "none".into() } else { rejections.join(", ") };
+    let mut tables = vec![render_relays(&report.relays)];
+    tables.extend((!report.departures.is_empty()).then(|| render_departures(&report.departures)));
     format!(
         "network     {name}, epoch {epoch}\n\
          registry    {registry}\n\
@@ -207,7 +239,7 @@ fn render_report(report: &Report) -> String {
          last epoch  {accepted_per_s:.2} accepted/s, {deliveries_per_s:.2} deliveries/s\n\
          rejections  {rejections}\n\n{}",
         lease_end_epoch.saturating_sub(epoch + 1),
-        render_relays(&report.relays)
+        tables.join("\n\n")
     )
 }
 
@@ -228,6 +260,7 @@ fn render_relays(relays: &[RelayReport]) -> String {
         "ROSTER",
         "STATE",
         "REPAIR",
+        "LOST",
         "REPLICA",
         "VERSION",
         "HEIGHT",
@@ -243,6 +276,7 @@ fn render_relays(relays: &[RelayReport]) -> String {
             relay.roster,
             relay.state,
             &relay.repair_backlog_epochs.map_or("-".into(), |epoch_count| epoch_count.to_string()),
+            &relay.lost_epochs.map_or("-".into(), |epoch_count| epoch_count.to_string()),
             relay.replica.as_deref().unwrap_or("-"),
             relay.version.as_deref().unwrap_or("-"),
             &relay.height.map_or("-".into(), |height| height.to_string()),

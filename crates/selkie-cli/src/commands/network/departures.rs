@@ -1,0 +1,138 @@
+//! Whether a leaving or departed relay may be stopped, according to the relays that stay.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, STORE_GROUP_SIZE, WRITE_QUORUM, wire};
+use serde::Serialize;
+
+use crate::output::{describe_epoch, render_table};
+
+/// The custody reports of the relays that have answered.
+pub(super) type CustodyReports<'a> = BTreeMap<RelayId, &'a wire::CustodyReport>;
+
+#[derive(Serialize)]
+pub(super) struct Departure {
+    pub name: String,
+    id: String,
+    pub end_epoch: u64,
+    pub handover: Handover,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Handover {
+    /// One of the relay's groups is complete on fewer than [`WRITE_QUORUM`] relays that stay.
+    Pending,
+    /// An unrecoverable epoch lacks the relay's copy.
+    Missing,
+    Done,
+}
+
+/// Lists the relays that have an `end_epoch`. `first_epoch` is the oldest retained one.
+pub(super) fn list_departures(directory: &Directory, first_epoch: Epoch, reports: &CustodyReports) -> Vec<Departure> {
+    let pending_ids = list_pending_relays(directory, first_epoch, reports);
+    let describe = |relay: &Arc<RelayInfo>| {
+        let end_epoch = relay.end_epoch?.0;
+        // One relay that names it may be lying.
+        let is_missing = reports.values().filter(|report| report.missing_relay_ids.contains(&relay.id.0)).count() > 1;
+        let handover = match (is_missing, pending_ids.contains(&relay.id)) {
+            (true, _) => Handover::Missing,
+            (false, true) => Handover::Pending,
+            (false, false) => Handover::Done,
+        };
+        Some(Departure { name: relay.name.clone(), id: relay.id.to_string(), end_epoch, handover })
+    };
+    let mut departures: Vec<_> = directory.relays().filter_map(describe).collect();
+    departures.sort_by(|left, right| (left.end_epoch, &left.name).cmp(&(right.end_epoch, &right.name)));
+    departures
+}
+
+/// Returns the holders of the groups that are complete on fewer than [`WRITE_QUORUM`] relays that stay.
+fn list_pending_relays(directory: &Directory, first_epoch: Epoch, reports: &CustodyReports) -> BTreeSet<RelayId> {
+    let current_reports = reports.iter().filter(|(_, report)| report.directory_hash == directory.hash()[..]);
+    let end_epochs: BTreeMap<_, _> = current_reports.map(|(&id, report)| (id, report.complete_end_epoch)).collect();
+    let last_departure = directory.relays().filter_map(|relay| relay.end_epoch).max().unwrap_or_default();
+    let mut pending_ids = BTreeSet::new();
+    for epoch in (first_epoch.0..last_departure.0).map(Epoch) {
+        let Some(roster) = directory.get_roster(epoch) else { continue };
+        let is_complete = |relay: &RelayInfo| {
+            relay.end_epoch.is_none() && end_epochs.get(&relay.id).is_some_and(|&end_epoch| epoch.0 < end_epoch)
+        };
+        let groups = (0..roster.relays().len()).map(|position| roster.get_group(position, STORE_GROUP_SIZE));
+        for group in groups.filter(|group| group.members().any(|relay| relay.end_epoch.is_some())) {
+            let holders = directory.list_group_holders(epoch, group);
+            if holders.iter().filter(|relay| is_complete(relay)).count() < WRITE_QUORUM {
+                pending_ids.extend(holders.iter().map(|relay| relay.id));
+            }
+        }
+    }
+    pending_ids
+}
+
+pub(super) fn render_departures(departures: &[Departure]) -> String {
+    let render_row = |departure: &Departure| {
+        let handover = match departure.handover {
+            Handover::Pending => "pending: keep it running",
+            Handover::Missing => "missing: start it, a lost epoch needs its copy",
+            Handover::Done => "done: it may stop",
+        };
+        [departure.name.clone(), describe_epoch(Epoch(departure.end_epoch)), handover.into()]
+    };
+    render_table(["REMOVED RELAY", "OUT OF THE ROSTER FROM", "HANDOVER"], departures.iter().map(render_row))
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    const END_EPOCH: u64 = 10;
+
+    /// Five of ten relays leave at [`END_EPOCH`], when the others join. Returns the first one's handover once all relays
+    /// are complete up to then, and `edit` has changed the reports of those that stay.
+    fn get_handover(edit: fn(&mut [wire::CustodyReport], RelayId)) -> Handover {
+        let network = TestNetwork::new(10).network;
+        let mut relays: Vec<_> = network.genesis.relays().map(|relay| relay.to_wire()).collect();
+        relays[..5].iter_mut().for_each(|relay| (relay.first_epoch, relay.end_epoch) = (0, Some(END_EPOCH)));
+        relays[5..].iter_mut().for_each(|relay| relay.first_epoch = END_EPOCH);
+        let encoded = wire::Directory { relays, ..Default::default() }.encode_to_vec();
+        let directory = Directory::decode(&network, encoded.into()).unwrap();
+        let ids: Vec<_> = directory.relays().map(|relay| relay.id).collect();
+        let directory_hash = directory.hash().to_vec().into();
+        let report = wire::CustodyReport { directory_hash, complete_end_epoch: END_EPOCH, ..Default::default() };
+        let mut reports = vec![report; 10];
+        edit(&mut reports[5..], ids[0]);
+        let departures = list_departures(&directory, Epoch(0), &ids.iter().copied().zip(&reports).collect());
+        assert_eq!(departures.len(), 5);
+        departures.iter().find(|departure| departure.id == ids[0].to_string()).unwrap().handover
+    }
+
+    #[test]
+    fn handover_needs_the_last_epoch_on_four_relays_that_stay() {
+        assert_eq!(get_handover(|reports, _| reports[0].complete_end_epoch = 0), Handover::Done);
+        let delay_two = |reports: &mut [wire::CustodyReport], _| {
+            reports[..2].iter_mut().for_each(|report| report.complete_end_epoch -= 1)
+        };
+        assert_eq!(get_handover(delay_two), Handover::Pending);
+    }
+
+    #[test]
+    fn report_for_another_directory_does_not_count() {
+        let outdate_two = |reports: &mut [wire::CustodyReport], _| {
+            reports[..2].iter_mut().for_each(|report| report.directory_hash = vec![0; 32].into())
+        };
+        assert_eq!(get_handover(outdate_two), Handover::Pending);
+    }
+
+    #[test]
+    fn relay_is_missing_once_two_stores_name_it() {
+        assert_eq!(get_handover(|reports, id| reports[0].missing_relay_ids.push(id.0)), Handover::Done);
+        let name_twice = |reports: &mut [wire::CustodyReport], id: RelayId| {
+            reports[..2].iter_mut().for_each(|report| report.missing_relay_ids.push(id.0))
+        };
+        assert_eq!(get_handover(name_twice), Handover::Missing);
+    }
+}
