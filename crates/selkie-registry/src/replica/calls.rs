@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use super::call_limiter::Caller;
 use super::messages::{Attestation, PeerRequest};
 use super::node::Node;
+use super::replacement::find_pending_replacement;
 use super::signer::Head;
 use super::submission::FORWARD_TIMEOUT;
 use crate::Request;
@@ -27,7 +28,7 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(6);
 /// Checked before a call waits in memory. The longest valid request is an operator command.
 const MAX_REQUEST_BYTES: usize = 2048;
 /// A replica that is further behind the others takes no requests from phones. Slashings make five checkpoints a second.
-const MAX_LAG_HEIGHT: u64 = 5;
+pub const MAX_LAG_HEIGHT: u64 = 5;
 
 impl Node {
     /// Answers `call` in a task, or refuses it at once.
@@ -195,14 +196,17 @@ impl Node {
     }
 
     fn get_status(&self) -> wire::RegistryStatus {
-        let heartbeats = self.peers.list_reachable();
+        let (heartbeats, applied) = (self.peers.list_reachable(), self.machine.applied.borrow().clone());
+        let (registry, membership) = (&applied.registry, applied.meta.last_membership.membership());
+        let is_voter = |id: RelayId| membership.get_joint_config().iter().all(|voter_ids| voter_ids.contains(&id.0));
         let describe_replica = |relay_id: RelayId| {
             let heartbeat = heartbeats.get(&relay_id);
             let recovery_id = heartbeat.and_then(|heartbeat| heartbeat.recovery_id);
             let phase = match (heartbeat, recovery_id) {
                 (None, _) => ReplicaPhase::Unreachable,
                 (Some(_), Some(_)) => ReplicaPhase::Recovering,
-                (Some(_), None) => ReplicaPhase::Running,
+                (Some(_), None) if is_voter(relay_id) => ReplicaPhase::Running,
+                (Some(_), None) => ReplicaPhase::Learner,
             };
             let height = heartbeat.map_or(0, |heartbeat| heartbeat.signed_height);
             wire::ReplicaStatus {
@@ -215,16 +219,17 @@ impl Node {
         let leader_id = self.get_raft().and_then(|raft| raft.server_metrics().borrow_watched().current_leader);
         let is_running = |id| heartbeats.get(&RelayId(id)).is_some_and(|heartbeat| heartbeat.recovery_id.is_none());
         let leader_id = leader_id.filter(|&id| is_running(id) && self.get_majority_time().is_some());
-        let replicas = self.host.directory.borrow().replicas().ids().map(describe_replica).collect();
-        let height = self.get_signed_height();
-        self.read_registry(|registry| wire::RegistryStatus {
+        wire::RegistryStatus {
             leader_id,
             member_count: registry.get_member_count(),
-            height,
+            height: self.get_signed_height(),
             command_sequence: registry.get_command_sequence(),
-            replicas,
+            replicas: self.get_newest_directory().replicas().ids().map(describe_replica).collect(),
             lease_end_epoch: registry.get_lease_end_epoch().0,
-        })
+            pending_replacement: find_pending_replacement(registry),
+            signer_ids: registry.get_directory().replicas().ids().map(|id| id.0).collect(),
+            voter_ids: membership.voter_ids().collect(),
+        }
     }
 }
 

@@ -1,15 +1,11 @@
 //! The leader's duties: cutting checkpoints and replacing replicas.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use openraft::ReadPolicy;
-use openraft::rt::WatchReceiver;
-use selkie_protocol::{RelayId, wire};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::messages::Attestation;
 use super::node::Node;
 use super::signer::CLOCK_TOLERANCE;
 use crate::raft::{Command, Raft};
@@ -19,9 +15,6 @@ use crate::state::AttestedCut;
 const CUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The requests that an election has delayed all reach the new leader within this time.
 const TAKEOVER_PERIOD: Duration = Duration::from_secs(2);
-const REPLICA_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// An attempt to change the Raft membership starts again after this long, with the newest replica set.
-const MEMBERSHIP_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Node {
     /// Performs the leader's duties in each term that this replica wins.
@@ -80,50 +73,5 @@ impl Node {
             });
             is_signing_stalled || registry.is_cut_due(now, confirmed_height.unwrap_or(0), elapsed, is_new_leader)
         })
-    }
-
-    /// The handover comes first, because the checkpoint that publishes it is what starts the new replica.
-    async fn replace_replicas(&self, raft: &Raft) -> Infallible {
-        loop {
-            if let Some(handover) = self.collect_handover().await {
-                raft.client_write(Command::Handover(handover)).await.ok();
-            }
-            timeout(MEMBERSHIP_CHANGE_TIMEOUT, self.update_membership(raft)).await.ok();
-            sleep(REPLICA_CHECK_INTERVAL).await;
-        }
-    }
-
-    async fn collect_handover(&self) -> Option<wire::ReplicaHandover> {
-        let (public_keys, directory) = self.read_registry(|registry| {
-            Some((registry.get_next_replicas()?.clone(), registry.get_directory().clone()))
-        })?;
-        let replicas = directory.replicas();
-        let attestation = Attestation::Handover { version: replicas.version() + 1, public_keys: public_keys.clone() };
-        let is_valid = |signature: &_| replicas.is_handover_signature(&public_keys, signature);
-        let signatures = self.collect_attestations(replicas, &attestation, is_valid).await?;
-        Some(wire::ReplicaHandover { public_keys, signatures, restore_time_ms: 0 })
-    }
-
-    /// Makes the newest replica set the voters, once each new replica has the log and has applied it.
-    async fn update_membership(&self, raft: &Raft) -> Option<()> {
-        let replica_ids: BTreeSet<u32> =
-            self.read_registry(|registry| registry.get_directory().replicas().ids().map(|id| id.0).collect());
-        let stored = raft.server_metrics().borrow_watched().membership_config.clone();
-        let membership = stored.membership();
-        if membership.get_joint_config()[..] == [replica_ids.clone()] {
-            return Some(());
-        }
-        let (heartbeats, signed_height) = (self.peers.list_reachable(), self.get_signed_height().max(1));
-        for &id in replica_ids.iter().filter(|&&id| membership.voter_ids().all(|voter_id| voter_id != id)) {
-            heartbeats.get(&RelayId(id)).filter(|heartbeat| heartbeat.recovery_id.is_none())?;
-            raft.add_learner(id, (), true).await.ok()?;
-            // Raft waits only for the entries to be stored. A replica reports a height once it has computed it too.
-            while self.peers.list_reachable().get(&RelayId(id))?.signed_height < signed_height {
-                sleep(REPLICA_CHECK_INTERVAL).await;
-            }
-        }
-        raft.change_membership(replica_ids, false).await.ok()?;
-        tracing::info!("the registry's voters are now the newest replica set");
-        Some(())
     }
 }

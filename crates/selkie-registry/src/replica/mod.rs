@@ -15,6 +15,7 @@ mod progress;
 mod raft_checks;
 mod raft_network;
 mod recovery;
+mod replacement;
 mod signer;
 mod single_flight;
 mod snapshots;
@@ -23,6 +24,7 @@ mod submission;
 mod tests;
 mod transfer;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -42,6 +44,8 @@ use node::Node;
 
 /// The wait before the state is loaded again after a failure.
 const OPEN_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// A relay starts its replica once this many replicas treat it as a successor. One of them may lie.
+const MIN_INVITER_COUNT: usize = 2;
 
 /// Returns the relay's network time.
 pub type Clock = Arc<dyn Fn() -> Timestamp + Send + Sync>;
@@ -77,6 +81,8 @@ struct Host {
     directory: watch::Sender<Arc<Directory>>,
     /// The height of the relay's chain, likewise.
     chain_height: AtomicU64,
+    /// The replicas that have sent replication messages while this one was idle.
+    inviter_ids: watch::Sender<BTreeSet<RelayId>>,
     runtime: Handle,
     tasks: TaskTracker,
     shutdown: CancellationToken,
@@ -91,6 +97,7 @@ impl Replica {
             config,
             outbound,
             chain_height: AtomicU64::new(0),
+            inviter_ids: watch::Sender::default(),
             runtime: Handle::current(),
             tasks: TaskTracker::new(),
             shutdown: CancellationToken::new(),
@@ -122,6 +129,7 @@ impl Replica {
             (Body::Replication(encoded) | Body::BulkReplication(encoded), Some(node)) => {
                 node.handle_replication(from, &encoded)
             }
+            (Body::Replication(_), None) => self.host.record_invitation(from),
             (Body::ConfirmedHeight(height), Some(node)) => node.record_confirmation(from, height),
             (Body::GetUpdatesAfter(height), Some(node)) if is_from_own_relay => node.send_updates_after(height),
             _ => {}
@@ -152,11 +160,15 @@ impl Drop for Replica {
     }
 }
 
-/// Waits until the relay is a replica, and loads its state.
+/// Waits until the relay is a replica or the successor of one, and loads its state.
 async fn open_node(host: &Arc<Host>) -> Arc<Node> {
     if !LogStore::exists(&host.config.storage) {
         let is_replica = |directory: &Arc<Directory>| directory.replicas().contains(host.id);
-        host.directory.subscribe().wait_for(is_replica).await.ok();
+        let (mut directory, mut inviter_ids) = (host.directory.subscribe(), host.inviter_ids.subscribe());
+        tokio::select! {
+            _ = directory.wait_for(is_replica) => {}
+            _ = inviter_ids.wait_for(|ids| ids.len() >= MIN_INVITER_COUNT) => {}
+        }
     }
     loop {
         let host = host.clone();
@@ -175,6 +187,14 @@ impl Host {
 
     fn get_chain_height(&self) -> u64 {
         self.chain_height.load(Ordering::Relaxed)
+    }
+
+    fn record_invitation(&self, from: RelayId) {
+        let directory = self.directory.borrow().clone();
+        self.inviter_ids.send_modify(|ids| {
+            ids.insert(from);
+            ids.retain(|&id| directory.replicas().contains(id));
+        });
     }
 
     fn observe_message(&self, body: &registry_message::Body) {

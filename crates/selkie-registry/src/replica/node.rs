@@ -207,7 +207,8 @@ impl Node {
         }
     }
 
-    /// During a replacement the newest replica set and the Raft membership differ, and both take part.
+    /// During a replacement the newest replica set and the Raft membership differ, and both take part. The membership
+    /// has the successor as a learner.
     fn list_replica_ids(&self) -> BTreeSet<RelayId> {
         let memberships = [self.find_membership(), self.recovery.get_reported_membership()];
         let nodes = memberships.iter().flatten().flat_map(Membership::nodes).map(|(&id, ())| RelayId(id));

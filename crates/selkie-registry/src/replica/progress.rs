@@ -22,7 +22,7 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 const STALL_MEMORY: Duration = Duration::from_secs(120);
 /// A leader sends an append at least once in each round trip.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a checkpoint or a handover may be due. It exceeds an election and a commit at round trips of 2 s.
+/// How long a checkpoint or a step of a replacement may be due. It exceeds an election and a commit at round trips of 2 s.
 const DUTY_TIMEOUT: Duration = Duration::from_secs(8);
 const DUTY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A complaint lasts until the next replica that the relay asks, 3 s later, has the same cause.
@@ -97,13 +97,11 @@ impl Node {
     /// Watches this replica's Raft, the leader's duties and the other replicas' complaints.
     pub async fn monitor_progress(&self, raft: &Raft) -> Infallible {
         let find_due_cut = || self.is_cut_due(Duration::MAX, false).then(|| self.get_signed_height());
-        let find_due_handover =
-            || self.read_registry(|registry| registry.get_next_replicas().map(|_| registry.get_command_sequence()));
         tokio::select! {
             never = self.monitor_raft(raft) => never,
             never = self.monitor_duty(DUTY_TIMEOUT, find_due_cut) => never,
             never = self.monitor_duty(APPEND_TIMEOUT, || Some(self.progress.lock().append_count)) => never,
-            never = self.monitor_duty(DUTY_TIMEOUT, find_due_handover) => never,
+            never = self.monitor_duty(DUTY_TIMEOUT, || self.plan_replacement_step()) => never,
             never = self.monitor_cut_rate() => never,
             never = self.monitor_complaints() => never,
         }
@@ -122,15 +120,20 @@ impl Node {
         }
     }
 
-    /// `find_due_work` returns a number that changes whenever the leader finishes some of that work.
-    async fn monitor_duty(&self, duty_timeout: Duration, find_due_work: impl Fn() -> Option<u64>) -> Infallible {
+    /// `find_due_work` returns a value that changes whenever the leader finishes some of that work.
+    async fn monitor_duty<T: PartialEq>(
+        &self,
+        duty_timeout: Duration,
+        find_due_work: impl Fn() -> Option<T>,
+    ) -> Infallible {
         let (mut last_state, mut repeat_count) = (None, 0);
         loop {
             let state = self.get_reachable_leader_id().zip(find_due_work());
-            repeat_count = if std::mem::replace(&mut last_state, state) == state { repeat_count + 1 } else { 0 };
+            repeat_count = if state == last_state { repeat_count + 1 } else { 0 };
             if DUTY_CHECK_INTERVAL * repeat_count >= duty_timeout {
-                self.report_stalled_leader(state.map(|(leader_id, _)| leader_id));
+                self.report_stalled_leader(state.as_ref().map(|&(leader_id, _)| leader_id));
             }
+            last_state = state;
             sleep(DUTY_CHECK_INTERVAL).await;
         }
     }

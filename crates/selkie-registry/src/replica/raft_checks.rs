@@ -8,10 +8,11 @@ use std::time::Duration;
 use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
-use selkie_protocol::{PublicKey, RelayId};
+use selkie_protocol::RelayId;
 use tokio::time::Instant;
 
 use super::node::Node;
+use super::replacement::collect_key_ids;
 use crate::codec;
 use crate::raft::{Entry, LogId, MAX_ENTRIES_PER_MESSAGE, Membership, Types, Vote};
 use crate::state::decode_directory;
@@ -20,6 +21,8 @@ use crate::state::decode_directory;
 const MAX_TERM_STEP: u64 = 1 << 20;
 /// The longest valid command is an order to cut in which each replica names the most dead relays.
 const MAX_ENTRY_BYTES: usize = 3072;
+/// Learners that no known replica set has: a successor, and the one before it if its handover is still to be applied.
+const MAX_UNLISTED_LEARNER_COUNT: usize = 2;
 
 /// Lets each replica do something twice in a row, and then once in each interval.
 struct RateLimit {
@@ -113,16 +116,18 @@ impl Node {
         entry.log_id.index < applied_count || self.is_valid_membership(membership)
     }
 
-    /// Returns whether `membership` consists of signed replica sets that are no older than the applied voters.
+    /// Returns whether the voters of `membership` are signed replica sets that are no older than the applied voters.
+    ///
+    /// A learner has no vote, and the command that names it may be unapplied or cancelled, so only their number counts.
     pub fn is_valid_membership(&self, membership: &Membership) -> bool {
         let applied = self.machine.applied.borrow().meta.last_membership.clone();
-        let sets = self.list_replica_sets();
+        let (sets, configurations) = (self.list_replica_sets(), membership.get_joint_config());
         let first_index = sets.iter().position(|set| applied.membership().get_joint_config().contains(set));
-        let (sets, configurations) = (&sets[first_index.unwrap_or(0)..], membership.get_joint_config());
+        let unlisted_nodes = membership.nodes().filter(|(id, ())| !sets.iter().any(|set| set.contains(id)));
         (1..=2).contains(&configurations.len())
-            && configurations.iter().all(|voter_ids| sets.contains(voter_ids))
+            && configurations.iter().all(|voter_ids| sets[first_index.unwrap_or(0)..].contains(voter_ids))
             && membership.voter_ids().all(|id| membership.get_node(&id).is_some())
-            && membership.nodes().all(|(id, ())| sets.iter().any(|set| set.contains(id)))
+            && unlisted_nodes.count() <= MAX_UNLISTED_LEARNER_COUNT
     }
 
     /// Returns whether `sender` asks for a vote for itself, in a plausible term, and may get this replica's.
@@ -171,9 +176,8 @@ impl Node {
     /// Returns the ids of each replica set that the chain has had, oldest first.
     pub fn list_replica_sets(&self) -> Vec<BTreeSet<u32>> {
         let genesis = self.machine.network.genesis.replicas().ids().map(|id| id.0).collect();
-        let later = decode_directory(&self.get_newest_directory()).handovers.into_iter().map(|handover| {
-            handover.public_keys.iter().flat_map(|key| PublicKey::from_bytes(key)).map(|key| key.relay_id().0).collect()
-        });
+        let handovers = decode_directory(&self.get_newest_directory()).handovers;
+        let later = handovers.iter().map(|handover| collect_key_ids(&handover.public_keys));
         [genesis].into_iter().chain(later).collect()
     }
 

@@ -211,8 +211,14 @@ impl Registry {
         if sequence != expected_sequence {
             return Err(to_conflict(format!("command has sequence {sequence}, expected {expected_sequence}")));
         }
-        if self.ledger.next_replicas.is_some() {
-            return Err(Rejection::new(RejectionCode::NotReady, "a replica handover is in progress"));
+        let is_cancellation = matches!(action, Action::CancelReplacement(_));
+        if self.ledger.next_replicas.is_some() && !is_cancellation {
+            let detail =
+                "a replica's replacement is pending; start its successor, or cancel it with the reverse command";
+            return Err(Rejection::new(RejectionCode::NotReady, detail));
+        }
+        if self.ledger.next_replicas.is_none() && is_cancellation {
+            return Err(to_conflict("no replacement of a replica is pending"));
         }
         let editor = self.edit_directory();
         let (directory, next_replicas) = match action {
@@ -222,6 +228,7 @@ impl Registry {
             Action::ReplaceReplica(replacement) => {
                 (self.directory.clone(), Some(editor.list_next_replicas(replacement)?))
             }
+            Action::CancelReplacement(_) => (self.directory.clone(), None),
             Action::ForceRecovery(_) => return Err(Rejection::malformed("force_recovery is not a log command")),
         };
         Ok(Plan::Change(Change::Command { digest, directory, next_replicas }))

@@ -8,4 +8,5 @@ mod lying_follower;
 mod membership;
 mod old_registry;
 mod operator;
+mod replacement;
 mod snapshots;
