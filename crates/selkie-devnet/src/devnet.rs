@@ -9,13 +9,14 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use selkie_protocol::{MIN_RELAY_COUNT, Network, Parameters, REPLICA_COUNT, RelayId, RelayKeys, Timestamp};
-use selkie_registry::issuer::{Issuer, Policy};
+use selkie_registry::issuer::{Issuer, LedgerStorage, Policy};
 use selkie_relay::Config;
 use selkie_storage::Storage;
 use selkie_voucher::IssuerSecretKey;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
+use crate::layout::PROVING_KEY_FILE;
 use crate::{Blueprint, Layout, PortReservations, RelayBlueprint, RelayProcess};
 
 const DEFAULT_RELAY_COUNT: usize = 9;
@@ -157,6 +158,14 @@ impl Devnet {
 
 fn create_network(layout: &Layout, relay_count: usize, ports: &mut PortReservations) -> Result<()> {
     ensure!(RELAY_COUNTS.contains(&relay_count), "the relay count {relay_count} is outside {RELAY_COUNTS:?}");
+    let proving_key_file = layout.get_directory().join(PROVING_KEY_FILE);
+    let relay_directories = (0..relay_count).map(|index| layout.get_relay(index).directory);
+    for path in [proving_key_file, layout.get_operator_key_file(), layout.get_issuer_key_file()]
+        .into_iter()
+        .chain(relay_directories)
+    {
+        ensure!(!path.exists(), "{} already exists, without a network.toml beside it", path.display());
+    }
     let rng = &mut rand::rng();
     let mut relays = Vec::new();
     for index in 0..relay_count {
@@ -190,7 +199,11 @@ fn create_network(layout: &Layout, relay_count: usize, ports: &mut PortReservati
 /// Serves vouchers to anyone, until the returned set is dropped.
 async fn start_issuer(layout: &Layout, network: Arc<Network>, address: SocketAddr) -> Result<JoinSet<()>> {
     let key = IssuerSecretKey::from_pem(&fs_err::read_to_string(layout.get_issuer_key_file())?)?;
-    let issuer = Issuer::open(network, key, Storage::open(&layout.get_issuer_directory())?, Policy::Open)?;
+    let storage = LedgerStorage {
+        data: Storage::open(&layout.get_issuer_directory())?,
+        mirror: Storage::open(&layout.get_issuer_mirror_directory())?,
+    };
+    let issuer = Issuer::open(network, key, storage, Policy::Open)?;
     let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
     Ok(JoinSet::from_iter([async { _ = issuer.serve(listener, std::future::pending()).await }]))
 }

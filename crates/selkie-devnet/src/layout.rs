@@ -55,6 +55,11 @@ impl Layout {
         self.0.join("issuer")
     }
 
+    /// Returns the directory of the second copy of the issuer's ledger.
+    pub fn get_issuer_mirror_directory(&self) -> PathBuf {
+        self.0.join("issuer.pem.ledger")
+    }
+
     /// Returns the paths of the relay at `index`.
     pub fn get_relay(&self, index: usize) -> RelayLayout {
         let directory = self.0.join(format!("relay-{index}"));

@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::sync::{Arc, LazyLock};
 
 use selkie_protocol::StatusStatement;
-use selkie_registry::issuer::{InvitationKey, Issuer, OpenError, Policy};
+use selkie_registry::issuer::{InvitationKey, Issuer, LedgerStorage, OpenError, Policy};
 use selkie_storage::{MemoryDisk, SegmentId, Storage};
 use selkie_voucher::api::{IssueRequest, IssueResponse, RefundRequest};
 use selkie_voucher::{BlindedVoucher, IssuerSecretKey, OwnerKey, Statement};
@@ -38,6 +38,7 @@ fn create_owner() -> OwnerKey {
 pub(super) fn open_issuer(records: &[&[u8]]) -> Result<Issuer, OpenError> {
     let storage = Storage::new(Arc::new(MemoryDisk::new())).unwrap();
     storage.append(SegmentId { kind: "issuer", number: 0 }, records).unwrap();
+    let storage = LedgerStorage { data: storage, mirror: Storage::new(Arc::new(MemoryDisk::new())).unwrap() };
     Issuer::open(TEST.network.clone(), IssuerSecretKey::from_pem(ISSUER_PEM).unwrap(), storage, Policy::Invitations)
 }
 

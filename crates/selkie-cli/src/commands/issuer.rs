@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use selkie_protocol::Network;
-use selkie_registry::issuer::{InvitationKey, Issuer, Policy, Url, repair_ledger};
+use selkie_registry::issuer::{InvitationKey, Issuer, LedgerStorage, Policy, Url, repair_ledger};
 use selkie_storage::Storage;
 use selkie_voucher::IssuerSecretKey;
 use serde_json::json;
@@ -28,9 +28,9 @@ pub enum Command {
         #[arg(long, value_name = "N", default_value_t = 1)]
         count: u32,
     },
-    /// Keep the intact records of a damaged ledger. The codes and refunds of the others then work once more
+    /// Keep the intact records of a damaged copy of the ledger. The next start takes the others from the second copy
     Repair {
-        /// The --data directory of the stopped issuer
+        /// The --data or --mirror directory of the stopped issuer
         #[arg(long, value_name = "DIR")]
         data: PathBuf,
     },
@@ -44,9 +44,13 @@ pub struct RunArguments {
     /// The issuer.pem that `selkie network create` has written
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// Holds the ledger of used codes and paid refunds. Back it up: without it each can be used again
+    /// Holds the ledger of used codes and paid refunds
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    /// Holds a second copy of the ledger, best on another disk. If both are lost, each code and refund works again
+    /// [default: the path of --key, with .ledger appended]
+    #[arg(long, value_name = "DIR")]
+    mirror: Option<PathBuf>,
     /// The socket to bind. It serves plain HTTP, so put a TLS proxy in front of it
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7480")]
     listen: SocketAddr,
@@ -78,7 +82,12 @@ async fn run_issuer(arguments: RunArguments, output: Output) -> Result<()> {
         None => Policy::Invitations,
     };
     let (network, key) = (Arc::new(Network::load(&arguments.network)?), read_issuer_key(&arguments.key)?);
-    let issuer = Issuer::open(network, key, Storage::open(&arguments.data)?, policy)?;
+    let mirror_directory = arguments.mirror.unwrap_or_else(|| arguments.key.with_added_extension("ledger"));
+    let storage = LedgerStorage {
+        data: Storage::open(&arguments.data)?,
+        mirror: Storage::open(&mirror_directory).context("cannot open --mirror, the second copy of the ledger")?,
+    };
+    let issuer = Issuer::open(network, key, storage, policy)?;
     let listener = TcpListener::bind(arguments.listen)
         .await
         .with_context(|| format!("cannot bind --listen {}", arguments.listen))?;

@@ -100,14 +100,23 @@ fn create_relay(arguments: &InitArguments, output: Output) -> Result<()> {
 
     let [key_file, config_file, entry_file, network_file] =
         [KEY_FILE, CONFIG_FILE, ENTRY_FILE, NETWORK_FILE].map(|name| arguments.dir.join(name));
+    for path in [&key_file, &config_file, &entry_file] {
+        ensure!(!path.exists(), "{} already exists", path.display());
+    }
+    // --dir may be the directory of --network.
+    let has_network_file = network_file.exists();
+    if let Some(network) = network.as_ref().filter(|_| has_network_file) {
+        let is_same = Network::load(&network_file).is_ok_and(|existing| existing.to_toml() == network.to_toml());
+        ensure!(is_same, "{} already exists, and differs from --network", network_file.display());
+    }
     fs_err::create_dir_all(&arguments.dir)?;
-    // Fails if the directory already holds a relay, before anything in it is overwritten.
     write_key_file(&key_file, &keys)?;
     fs_err::write(&config_file, config.to_toml())?;
     fs_err::write(&entry_file, toml::to_string(&entry)?)?;
     let retention = network.as_ref().map_or(Parameters::default(), |network| *network.parameters()).retention();
     let disk = DiskReport::measure(&arguments.dir, &config, retention)?;
     let next_step = match network {
+        Some(_) if has_network_file => "Then".into(),
         Some(network) => fs_err::write(&network_file, network.to_toml()).map(|()| "Then".into())?,
         None => format!("Save the network file as {}, then", network_file.display()),
     };

@@ -1,12 +1,14 @@
-//! `selkie ceremony`, alone and with snarkjs.
+//! `selkie ceremony`, alone and with snarkjs, and the commands that write beside its keys.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use selkie_devnet::PortReservations;
 use selkie_groth16::snarkjs;
 use tokio::process::Command;
 
 use crate::harness::{Workspace, get_stdout, reserve_machine};
+use crate::operations::{REPLICAS, init_relay};
 
 /// The snarkjs that `tests/snarkjs/package-lock.json` pins, installed under the target directory.
 struct Snarkjs {
@@ -96,4 +98,28 @@ async fn a_sample_proof_verifies_and_no_command_overwrites_a_file() {
     workspace.expect_failure("ceremony import --zkey out/circuit.r1cs --dir keys", 1, "not a snarkjs .zkey").await;
     workspace.expect_failure("ceremony prove --proving-key key.json --dir keys", 1, "not a Selkie proving key").await;
     assert!(!workspace.join("keys").exists());
+}
+
+#[tokio::test]
+async fn setup_commands_refuse_to_overwrite_the_files_of_another_network() {
+    let (workspace, mut ports) = (Workspace::new(), PortReservations::default());
+    for name in ["a", "b", "c", "d", "e"] {
+        init_relay(&workspace, &mut ports, name).await;
+    }
+    let create = format!("network create --name test --issuer-url http://127.0.0.1:1 --test-key {REPLICAS}");
+    workspace.run(&format!("{create} --dir net")).await;
+    let init = "relay init --name g --region local --address 127.0.0.1:1 --allow-test-key --network net/network.toml";
+    for (index, (command, name)) in
+        [(&create[..], "proving.key"), ("devnet", "proving.key"), (init, "network.toml"), (init, "relay.toml")]
+            .iter()
+            .enumerate()
+    {
+        let directory = workspace.join(format!("case-{index}"));
+        fs::create_dir(&directory).unwrap();
+        fs::write(directory.join(name), "original").unwrap();
+        workspace.expect_failure(&format!("{command} --dir case-{index}"), 1, "already exists").await;
+        assert_eq!(fs::read_to_string(directory.join(name)).unwrap(), "original");
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 1, "{command}");
+    }
+    workspace.run(&format!("{init} --dir net")).await;
 }

@@ -16,16 +16,16 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
 use selkie_protocol::{Hash, Network, StatusStatement, hash_bytes, hash_parts};
-use selkie_storage::{Storage, StorageError};
+use selkie_storage::StorageError;
 use selkie_voucher::api::{ErrorResponse, IssueRequest, IssueResponse, REFUNDS_PATH, RefundRequest, VOUCHERS_PATH};
 use selkie_voucher::{IssuerPublicKey, IssuerSecretKey, OwnerPublicKey, Statement, VoucherError};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub use invitation::InvitationKey;
 use ledger::Ledger;
-pub use ledger::repair_ledger;
+pub use ledger::{LedgerStorage, repair_ledger};
 pub use reqwest::Url;
 
 use crate::{run_blocking, serve_http};
@@ -34,6 +34,7 @@ const MAX_BODY_BYTES: usize = 64 * 1024;
 const MAX_CONCURRENT_REQUESTS: usize = 256;
 /// With a connection to the hook for each request in progress, this stays within the usual limit of 1,024 open files.
 const MAX_CONNECTION_COUNT: usize = 512;
+const MAX_HOOK_RESPONSE_BYTES: usize = 256 * 1024;
 const HOOK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Who gets a voucher.
@@ -46,7 +47,8 @@ pub enum Policy {
     /// The holder of an unused credential that the operator's service accepts.
     ///
     /// The issuer posts `{"credential": "..."}` to `url`. A 2xx status accepts it and a 4xx status refuses it. The
-    /// issuer itself keeps credentials single-use, and may ask about one again after a crash.
+    /// issuer itself keeps credentials single-use, and may ask about one again after a crash. A service that accepts
+    /// several spellings of one credential must answer with the same kind of object, holding the canonical spelling.
     Hook { url: Url },
 }
 
@@ -57,24 +59,25 @@ pub enum OpenError {
     #[error("the issuer key does not match issuer.public_key in the network file")]
     WrongKey,
     /// Without its ledger, it could honor a credential twice.
-    #[error("cannot read the issuer's ledger: {0}")]
-    Ledger(io::Error),
+    #[error("cannot open the issuer's ledger in {name}: {cause}")]
+    Ledger { name: &'static str, cause: io::Error },
     /// The ledger has lost records, and the file is left as it was.
     #[error(
-        "the issuer's ledger has lost spent credentials: {0}. Restore the file from a backup, or run \
-         `selkie issuer repair`, after which the lost credentials work once more"
+        "the issuer's ledger in {name} is damaged: {cause}. Run `selkie issuer repair` on that directory; the next \
+         start takes the lost records from the other copy, and credentials that both have lost work once more"
     )]
-    DamagedLedger(StorageError),
+    DamagedLedger { name: &'static str, cause: StorageError },
     /// The hook could not be called.
     #[error("cannot create the hook's HTTP client: {0}")]
     Hook(reqwest::Error),
 }
 
-impl From<StorageError> for OpenError {
-    fn from(error: StorageError) -> Self {
-        match error {
-            StorageError::Corrupt { .. } => Self::DamagedLedger(error),
-            _ => Self::Ledger(io::Error::other(error)),
+impl OpenError {
+    /// Describes a failure of the copy in the directory of the option `name`.
+    fn from_storage(name: &'static str, cause: StorageError) -> Self {
+        match cause {
+            StorageError::Corrupt { .. } => Self::DamagedLedger { name, cause },
+            _ => Self::Ledger { name, cause: io::Error::other(cause) },
         }
     }
 }
@@ -95,9 +98,10 @@ enum Check {
     Hook { url: Url, client: reqwest::Client },
 }
 
-#[derive(Serialize)]
-struct HookRequest<'a> {
-    credential: &'a str,
+/// The body of a request to the hook, and optionally of its response.
+#[derive(Serialize, Deserialize)]
+struct HookBody {
+    credential: String,
 }
 
 struct Failure(StatusCode, String);
@@ -107,7 +111,7 @@ impl Issuer {
     pub fn open(
         network: Arc<Network>,
         key: IssuerSecretKey,
-        storage: Storage,
+        storage: LedgerStorage,
         policy: Policy,
     ) -> Result<Self, OpenError> {
         if network.file.issuer.public_key.parse::<IssuerPublicKey>() != Ok(key.get_public_key()) {
@@ -147,42 +151,48 @@ impl Issuer {
         self.request_permits.try_acquire().map_err(|_| Failure(StatusCode::TOO_MANY_REQUESTS, error))
     }
 
-    /// Returns the claim that pays for a voucher, or `None` if vouchers are free.
-    async fn check_credential(self: &Arc<Self>, credential: Option<&str>) -> Result<Option<Hash>, Failure> {
+    /// Returns the claims that pay for a voucher, which are none if vouchers are free.
+    async fn check_credential(self: &Arc<Self>, credential: Option<&str>) -> Result<Vec<Hash>, Failure> {
         let require_credential =
             |name| credential.ok_or_else(|| Failure::forbid(format!("this network requires {name}")));
         match &self.check {
-            Check::Open => Ok(None),
+            Check::Open => Ok(Vec::new()),
             Check::Invitations => {
                 let serial = self.invitation_key.verify_code(require_credential("an invitation code")?);
                 let serial = serial.ok_or_else(|| Failure::forbid("the invitation code is not valid"))?;
-                Ok(Some(hash_parts("selkie invitation claim v1", &[&serial])))
+                Ok(vec![hash_parts("selkie invitation claim v1", &[&serial])])
             }
             Check::Hook { url, client } => {
                 let credential = require_credential("a credential")?;
-                let claim = hash_parts("selkie hook claim v1", &[credential.as_bytes()]);
-                let issuer = self.clone();
-                if !run_blocking(move || issuer.ledger.is_spent(&claim)).await {
-                    call_hook(client, url, credential).await?;
+                let hash_credential = |text: &str| hash_parts("selkie hook claim v1", &[text.as_bytes()]);
+                let (claim, issuer) = (hash_credential(credential), self.clone());
+                if run_blocking(move || issuer.ledger.is_spent(&claim)).await {
+                    return Ok(vec![claim]);
                 }
-                Ok(Some(claim))
+                // The submitted spelling is spent last, so that a retry with it needs no further call.
+                let canonical = call_hook(client, url, credential).await?;
+                Ok(canonical.as_deref().map(hash_credential).into_iter().chain([claim]).collect())
             }
         }
     }
 
-    /// Uses the private key only after `claim` is durably spent on `blinded_message`. Otherwise the holder of a spent
+    /// Uses the private key only after `claims` are durably spent on `blinded_message`. Otherwise the holder of a spent
     /// claim could time any number of signatures that it does not get.
-    fn sign_message(&self, claim: Option<Hash>, blinded_message: &[u8]) -> Result<Json<IssueResponse>, Failure> {
+    fn sign_message(
+        &self,
+        claims: impl IntoIterator<Item = Hash>,
+        blinded_message: &[u8],
+    ) -> Result<Json<IssueResponse>, Failure> {
         let reject_message = |error: VoucherError| Failure(StatusCode::BAD_REQUEST, error.to_string());
         self.key.check_blinded(blinded_message).map_err(reject_message)?;
-        self.spend_claim(claim, blinded_message)?;
+        claims.into_iter().try_for_each(|claim| self.spend_claim(&claim, blinded_message))?;
         #[cfg(test)]
         tests::SIGNATURE_COUNT.with(|count| count.update(|count| count + 1));
         Ok(Json(IssueResponse { blind_signature: self.key.sign_blinded(blinded_message).map_err(reject_message)? }))
     }
 
-    fn spend_claim(&self, claim: Option<Hash>, blinded_message: &[u8]) -> Result<(), Failure> {
-        match claim.map_or(Ok(true), |claim| self.ledger.spend_claim(&claim, &hash_bytes(blinded_message))) {
+    fn spend_claim(&self, claim: &Hash, blinded_message: &[u8]) -> Result<(), Failure> {
+        match self.ledger.spend_claim(claim, &hash_bytes(blinded_message)) {
             Ok(true) => Ok(()),
             Ok(false) => Err(Failure(StatusCode::CONFLICT, "the credential or refund is already used".into())),
             Err(error) => {
@@ -207,9 +217,9 @@ async fn issue_voucher(
     request: Result<Json<IssueRequest>, JsonRejection>,
 ) -> Result<Json<IssueResponse>, Failure> {
     let (Json(request), _permit) = (request?, issuer.admit_request()?);
-    let claim = issuer.check_credential(request.credential.as_deref()).await?;
+    let claims = issuer.check_credential(request.credential.as_deref()).await?;
     let issuer = issuer.clone();
-    run_blocking(move || issuer.sign_message(claim, &request.blinded_message)).await
+    run_blocking(move || issuer.sign_message(claims, &request.blinded_message)).await
 }
 
 async fn issue_refund(
@@ -221,18 +231,29 @@ async fn issue_refund(
     run_blocking(move || issuer.sign_message(Some(issuer.verify_refund(&request)?), &request.blinded_message)).await
 }
 
-async fn call_hook(client: &reqwest::Client, url: &Url, credential: &str) -> Result<(), Failure> {
-    let response = client.post(url.clone()).json(&HookRequest { credential }).send().await;
-    match response.map(|response| response.status()).map_err(reqwest::Error::without_url) {
-        Ok(status) if status.is_success() => Ok(()),
-        Ok(status) if status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS => {
-            Err(Failure::forbid("the operator's check refused the credential"))
-        }
-        result => {
-            tracing::warn!(?result, "the issuer's hook failed");
-            Err(Failure(StatusCode::BAD_GATEWAY, "the operator's check is unavailable".into()))
+/// Returns the canonical spelling of an accepted `credential`, if the hook's response has one.
+async fn call_hook(client: &reqwest::Client, url: &Url, credential: &str) -> Result<Option<String>, Failure> {
+    let report_failure = |cause: &dyn std::fmt::Debug| {
+        tracing::warn!(?cause, "the issuer's hook failed");
+        Failure(StatusCode::BAD_GATEWAY, "the operator's check is unavailable".into())
+    };
+    let report_error = |error: reqwest::Error| report_failure(&error.without_url());
+    let request = client.post(url.clone()).json(&HookBody { credential: credential.into() });
+    let mut response = request.send().await.map_err(report_error)?;
+    let status = response.status();
+    if status.is_client_error() && status != StatusCode::TOO_MANY_REQUESTS {
+        return Err(Failure::forbid("the operator's check refused the credential"));
+    } else if !status.is_success() {
+        return Err(report_failure(&status));
+    }
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await.map_err(report_error)? {
+        body.extend_from_slice(&chunk);
+        if body.len() > MAX_HOOK_RESPONSE_BYTES {
+            return Err(report_failure(&format_args!("the response exceeds {MAX_HOOK_RESPONSE_BYTES} bytes")));
         }
     }
+    Ok(Json::<HookBody>::from_bytes(&body).ok().map(|Json(body)| body.credential))
 }
 
 impl Failure {

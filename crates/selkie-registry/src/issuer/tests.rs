@@ -10,7 +10,7 @@ use selkie_storage::{Disk, DiskFault, MemoryDisk, Storage};
 use selkie_voucher::{IssuerClient, IssuerError, OwnerKey, Voucher};
 use tokio::net::TcpListener;
 
-use super::{InvitationKey, Issuer, OpenError, Policy, repair_ledger};
+use super::{InvitationKey, Issuer, LedgerStorage, OpenError, Policy, repair_ledger};
 use crate::testing::{ISSUER_KEY, load_disk, make_network, save_disk};
 
 thread_local! {
@@ -24,14 +24,22 @@ async fn bind_loopback() -> (TcpListener, String) {
     (listener, url)
 }
 
-async fn start_issuer(policy: Policy, disk: &Arc<MemoryDisk>) -> IssuerClient {
-    start_issuer_of(make_network(5).network, policy, disk).await
+fn open_copies([data, mirror]: [&Arc<MemoryDisk>; 2]) -> LedgerStorage {
+    LedgerStorage { data: Storage::new(data.clone()).unwrap(), mirror: Storage::new(mirror.clone()).unwrap() }
 }
 
-async fn start_issuer_of(network: Arc<Network>, policy: Policy, disk: &Arc<MemoryDisk>) -> IssuerClient {
+fn add_empty_mirror(data: Storage) -> LedgerStorage {
+    LedgerStorage { data, mirror: Storage::new(Arc::new(MemoryDisk::new())).unwrap() }
+}
+
+/// Starts an issuer whose mirror is empty.
+async fn start_issuer(policy: Policy, disk: &Arc<MemoryDisk>) -> IssuerClient {
+    start_issuer_of(make_network(5).network, policy, [disk, &Arc::default()]).await
+}
+
+async fn start_issuer_of(network: Arc<Network>, policy: Policy, disks: [&Arc<MemoryDisk>; 2]) -> IssuerClient {
     let (listener, url) = bind_loopback().await;
-    let issuer =
-        Issuer::open(network.clone(), ISSUER_KEY.clone(), Storage::new(disk.clone()).unwrap(), policy).unwrap();
+    let issuer = Issuer::open(network.clone(), ISSUER_KEY.clone(), open_copies(disks), policy).unwrap();
     tokio::spawn(issuer.serve(listener, std::future::pending()));
     IssuerClient::new(&url, &network.file.issuer.public_key, &network.id.0).unwrap()
 }
@@ -54,7 +62,7 @@ async fn open_issuer_needs_no_credential_but_the_network_key() {
     let client = start_issuer(Policy::Open, &Arc::default()).await;
     assert_eq!(get_status(client.request_voucher(&make_key(1), None).await), 200);
     let storage = Storage::new(Arc::new(MemoryDisk::new())).unwrap();
-    let result = Issuer::open(TestNetwork::new(5).network, ISSUER_KEY.clone(), storage, Policy::Open);
+    let result = Issuer::open(TestNetwork::new(5).network, ISSUER_KEY.clone(), add_empty_mirror(storage), Policy::Open);
     assert!(matches!(result, Err(OpenError::WrongKey)));
 }
 
@@ -98,7 +106,12 @@ async fn damaged_ledger_is_refused_by_name_and_its_repair_revives_only_the_lost_
         let disk = Arc::new(MemoryDisk::clone(&disk));
         damage_disk(&disk);
         let storage = Storage::new(disk.clone()).unwrap();
-        let result = Issuer::open(make_network(5).network, ISSUER_KEY.clone(), storage.clone(), Policy::Invitations);
+        let result = Issuer::open(
+            make_network(5).network,
+            ISSUER_KEY.clone(),
+            add_empty_mirror(storage.clone()),
+            Policy::Invitations,
+        );
         assert!(result.err().unwrap().to_string().contains(FILE_NAME));
 
         assert_eq!(repair_ledger(&storage).unwrap(), codes.len() - lost_count);
@@ -110,11 +123,63 @@ async fn damaged_ledger_is_refused_by_name_and_its_repair_revives_only_the_lost_
     }
 }
 
+#[tokio::test]
+async fn spent_codes_outlive_the_loss_rollback_or_truncation_of_either_copy() {
+    const FILE_NAME: &str = "issuer-0.seg";
+    let start_on = async |disks: &[Arc<MemoryDisk>; 2]| {
+        start_issuer_of(make_network(5).network, Policy::Invitations, disks.each_ref()).await
+    };
+    let copy_disks = |disks: &[Arc<MemoryDisk>; 2]| disks.each_ref().map(|disk| Arc::new(MemoryDisk::clone(disk)));
+    let codes: Vec<_> = (0..6).map(|_| InvitationKey::new(&ISSUER_KEY).generate_code(&mut rand::rng())).collect();
+    let disks = Default::default();
+    let (client, mut old_disks) = (start_on(&disks).await, Default::default());
+    for code in &codes {
+        old_disks = copy_disks(&disks);
+        assert_eq!(get_status(client.request_voucher(&make_key(1), Some(code)).await), 200);
+    }
+    for index in 0..2 {
+        let truncate_copy = |length| {
+            let disk = Arc::new(MemoryDisk::clone(&disks[index]));
+            disk.truncate(FILE_NAME, length).map(|()| disk).unwrap()
+        };
+        for faulty_disk in [Arc::default(), old_disks[index].clone()].into_iter().chain([0, 20, 145].map(truncate_copy))
+        {
+            let mut disks = copy_disks(&disks);
+            disks[index] = faulty_disk;
+            start_on(&disks).await;
+            // The first start has completed the faulty copy, which now suffices.
+            disks[1 - index] = Arc::default();
+            let client = start_on(&disks).await;
+            assert_eq!(get_status(client.request_voucher(&make_key(2), Some(&codes[5])).await), 409);
+            assert_eq!(get_status(client.request_voucher(&make_key(1), Some(&codes[5])).await), 200);
+        }
+    }
+}
+
+#[tokio::test]
+async fn every_spelling_that_the_hook_maps_to_one_credential_buys_the_same_voucher() {
+    let normalize_credential = async |Json(body): Json<serde_json::Value>| {
+        Json(serde_json::json!({ "credential": body["credential"].as_str().unwrap().to_lowercase(), "amount": 5 }))
+    };
+    let (listener, url) = bind_loopback().await;
+    tokio::spawn(
+        axum::serve(listener, Router::new().route("/", axum::routing::post(normalize_credential))).into_future(),
+    );
+    let client = start_issuer(Policy::Hook { url: url.parse().unwrap() }, &Arc::default()).await;
+    for (seed, credential, status) in
+        [(1, "Paid", 200), (2, "PAID", 409), (2, "paid", 409), (1, "PAID", 200), (1, "Paid", 200), (2, "other", 200)]
+    {
+        assert_eq!(get_status(client.request_voucher(&make_key(seed), Some(credential)).await), status, "{credential}");
+    }
+}
+
 #[test]
 fn private_key_is_used_only_for_a_signature_that_the_caller_gets() {
     let disk = Arc::new(MemoryDisk::new());
     let storage = Storage::new(disk.clone()).unwrap();
-    let issuer = Issuer::open(make_network(5).network, ISSUER_KEY.clone(), storage, Policy::Invitations).unwrap();
+    let issuer =
+        Issuer::open(make_network(5).network, ISSUER_KEY.clone(), add_empty_mirror(storage), Policy::Invitations)
+            .unwrap();
     for (byte, fault, status) in [(0xff, None, 400), (3, Some(DiskFault::Full), 503), (1, None, 200), (2, None, 409)] {
         disk.set_fault(fault);
         let result = issuer.sign_message(Some([7; 32]), &[byte; 256]);
@@ -171,7 +236,7 @@ async fn refund_needs_a_majority_and_the_owner_key_and_is_paid_once() {
 async fn replicas_from_before_a_restore_cannot_certify_a_refund() {
     let (keys, owner_key) = (make_network(5), make_key(1));
     let network = Network::new(NetworkFile { restore_time_ms: Some(1), ..keys.network.file.clone() }).unwrap();
-    let client = start_issuer_of(Arc::new(network), Policy::Invitations, &Arc::default()).await;
+    let client = start_issuer_of(Arc::new(network), Policy::Invitations, [&Arc::default(), &Arc::default()]).await;
     let certificate = keys.certify_status(StatusStatement::REFUNDED, owner_key.get_public_key().as_bytes(), 5);
     assert_eq!(get_status(client.request_refund(&owner_key, &certificate, &make_key(2)).await), 403);
 }

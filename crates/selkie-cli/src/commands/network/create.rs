@@ -101,10 +101,19 @@ pub fn create_network(arguments: &Arguments, output: Output) -> Result<()> {
     })?;
     drop(spinner);
 
+    // --dir may be the directory of --proving-key.
+    let has_proving_key = proving_key_file.exists();
+    ensure!(
+        !has_proving_key || fs_err::read(proving_key_file)? == proving_key,
+        "{} already exists, and holds another key",
+        proving_key_file.display()
+    );
     fs_err::create_dir_all(&arguments.dir)?;
     write_key_file(operator_key_file, &operator_keys)?;
     create_secret_file(issuer_key_file, &issuer_key.to_pem())?;
-    fs_err::write(proving_key_file, proving_key)?;
+    if !has_proving_key {
+        fs_err::write(proving_key_file, proving_key)?;
+    }
     fs_err::write(network_file, network.to_toml())?;
 
     let id = HEXLOWER.encode(&network.id.0);
