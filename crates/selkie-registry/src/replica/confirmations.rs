@@ -8,6 +8,8 @@ use tokio::time::Instant;
 
 /// A relay that is silent for this long is dead.
 const DEAD_RELAY_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The same during a partition.
+const MIN_PARTITION_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// If more than one relay in this many is silent, the cause is more likely a partition.
 const PARTITION_DIVISOR: usize = 5;
 /// A relay confirms every few seconds, so one that is silent for this long is cut off or down.
@@ -20,55 +22,85 @@ struct Confirmation {
 
 /// The last confirmation of each relay in the directory. It is not replicated: relays send theirs to every replica.
 #[derive(Default)]
-pub struct Confirmations(BTreeMap<RelayId, Confirmation>);
+pub struct Confirmations {
+    relays: BTreeMap<RelayId, Confirmation>,
+    /// Since when the network has looked partitioned, if it does.
+    partition_start_time: Option<Instant>,
+    /// When it last had for [`SILENCE_TIMEOUT`]. A shorter period follows any pause of this replica.
+    partition_time: Option<Instant>,
+}
 
 impl Confirmations {
     /// Tracks exactly the relays of `directory`. A new one counts as heard from `now`.
     pub fn track_relays(&mut self, directory: &Directory, now: Instant) {
-        self.0.retain(|&relay_id, _| directory.get_relay(relay_id).is_some());
+        self.relays.retain(|&relay_id, _| directory.get_relay(relay_id).is_some());
         for relay in directory.relays() {
-            self.0.entry(relay.id).or_insert(Confirmation { height: 0, time: now });
+            self.relays.entry(relay.id).or_insert(Confirmation { height: 0, time: now });
+        }
+        self.partition_start_time =
+            self.is_partitioned(directory, now).then(|| self.partition_start_time.unwrap_or(now));
+        if self.partition_start_time.is_some_and(|start_time| now - start_time >= SILENCE_TIMEOUT) {
+            self.partition_time = Some(now);
         }
     }
 
     /// Records that a relay holds the chain up to `height`.
     pub fn record_height(&mut self, relay_id: RelayId, height: u64, now: Instant) {
-        if let Some(confirmation) = self.0.get_mut(&relay_id) {
+        if let Some(confirmation) = self.relays.get_mut(&relay_id) {
             *confirmation = Confirmation { height, time: now };
         }
     }
 
-    /// Returns the height that all but one relay of every validator group hold, in every open or leased roster.
+    /// Returns the height that all but one relay of every validator group hold in the open epochs, and without which
+    /// no group of a later leased epoch has a quorum, even with a liar. Relays may start late for those epochs.
     pub fn compute_confirmed_height(&self, directory: &Directory, now: Timestamp, lease_end_epoch: Epoch) -> u64 {
-        let epochs = now.open_epochs().start().through(lease_end_epoch.previous());
-        let mut rosters: Vec<_> = epochs.filter_map(|epoch| directory.get_roster(epoch)).collect();
-        rosters.dedup_by_key(|roster| *roster.hash());
-        let groups = (rosters.into_iter()).flat_map(|roster| roster.list_cells());
-        let get_height = |relay_id| self.0.get(&relay_id).map_or(0, |confirmation| confirmation.height);
-        let second_lowest_heights =
-            groups.map(|group| *group.ids().map(get_height).collect::<Vec<_>>().select_nth_unstable(1).1);
-        second_lowest_heights.min().unwrap_or(0)
+        let open_epochs = now.open_epochs();
+        let epochs = open_epochs.start().through(lease_end_epoch.previous());
+        let mut rosters: Vec<_> = epochs.filter_map(|epoch| Some((epoch, directory.get_roster(epoch)?))).collect();
+        rosters.dedup_by_key(|(_, roster)| *roster.hash());
+        let get_height = |relay_id| self.relays.get(&relay_id).map_or(0, |confirmation| confirmation.height);
+        let heights = rosters.into_iter().flat_map(|(epoch, roster)| {
+            let is_open = open_epochs.contains(&epoch);
+            roster.list_cells().map(move |group| {
+                let max_unconfirmed_count = if is_open { 1 } else { group.vote_quorum() - 2 };
+                *group.ids().map(get_height).collect::<Vec<_>>().select_nth_unstable(max_unconfirmed_count).1
+            })
+        });
+        heights.min().unwrap_or(0)
     }
 
-    /// Returns the relays to drop. The far side of a partition gets `partition_timeout` to return.
-    pub fn list_dead_relays(&self, directory: &Directory, now: Instant, partition_timeout: Duration) -> Vec<RelayId> {
-        let staying_relays = directory.relays().filter(|relay| relay.end_epoch.is_none());
-        let list_silent = |timeout| {
-            let is_silent =
-                move |relay_id: &RelayId| self.0.get(relay_id).is_some_and(|last| now - last.time >= timeout);
-            staying_relays.clone().map(|relay| relay.id).filter(is_silent)
+    /// Returns the relays to drop. The far side of a partition gets a day to return, or `evidence_retention` if that is
+    /// longer. That timeout also holds for [`DEAD_RELAY_TIMEOUT`] after the partition, while the side reconnects.
+    pub fn list_dead_relays(&self, directory: &Directory, now: Instant, evidence_retention: Duration) -> Vec<RelayId> {
+        let was_partitioned = self.partition_time.is_some_and(|time| now - time < DEAD_RELAY_TIMEOUT);
+        let timeout = if was_partitioned || self.is_partitioned(directory, now) {
+            evidence_retention.max(MIN_PARTITION_TIMEOUT)
+        } else {
+            DEAD_RELAY_TIMEOUT
         };
-        let is_partitioned = list_silent(SILENCE_TIMEOUT).count() * PARTITION_DIVISOR > staying_relays.clone().count();
-        list_silent(if is_partitioned { partition_timeout.max(DEAD_RELAY_TIMEOUT) } else { DEAD_RELAY_TIMEOUT })
-            .collect()
+        self.list_silent_relays(directory, now, timeout)
+    }
+
+    fn is_partitioned(&self, directory: &Directory, now: Instant) -> bool {
+        let staying_count = directory.relays().filter(|relay| relay.end_epoch.is_none()).count();
+        self.list_silent_relays(directory, now, SILENCE_TIMEOUT).len() * PARTITION_DIVISOR > staying_count
+    }
+
+    /// Returns the relays that are not leaving, and have been silent for `timeout`.
+    fn list_silent_relays(&self, directory: &Directory, now: Instant, timeout: Duration) -> Vec<RelayId> {
+        let is_silent = |relay_id: &RelayId| self.relays.get(relay_id).is_some_and(|last| now - last.time >= timeout);
+        directory.relays().filter(|relay| relay.end_epoch.is_none()).map(|relay| relay.id).filter(is_silent).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use prost::Message;
     use selkie_protocol::testing::TestNetwork;
+    use selkie_protocol::wire;
 
     use super::*;
+    use crate::testing::make_new_relay;
 
     const DAY: Duration = Duration::from_secs(86_400);
 
@@ -108,5 +140,43 @@ mod tests {
             let (network, confirmations, now) = confirm_except(silent_positions, delay);
             assert_eq!(confirmations.list_dead_relays(&network.network.genesis, now, DAY).len(), expected_count);
         }
+    }
+
+    #[test]
+    fn relays_that_have_not_started_delay_the_height_only_if_they_could_form_a_quorum_with_a_liar() {
+        let network = TestNetwork::new(5);
+        for (joining_count, epoch, expected_height) in [(2, 5, 9), (3, 5, 9), (4, 5, 0), (2, 8, 0)] {
+            let mut directory = wire::Directory::decode(network.network.genesis.encoded().clone()).unwrap();
+            let make_entry = |seed| wire::RelayEntry { first_epoch: 8, ..make_new_relay(seed).1 };
+            directory.relays.extend((1..=joining_count).map(make_entry));
+            let directory = Directory::decode(&network.network, directory.encode_to_vec().into()).unwrap();
+            let (mut confirmations, now) = (Confirmations::default(), Instant::now());
+            confirmations.track_relays(&directory, now);
+            for relay in directory.relays().filter(|relay| relay.first_epoch < Epoch(8)) {
+                confirmations.record_height(relay.id, 9, now);
+            }
+            let height = confirmations.compute_confirmed_height(&directory, Epoch(epoch).start_time(), Epoch(9));
+            assert_eq!(height, expected_height, "joining_count {joining_count}, epoch {epoch}");
+        }
+    }
+
+    #[test]
+    fn relays_that_reconnect_last_after_a_partition_get_an_hour() {
+        let (network, mut confirmations, heal_time) = confirm_except(&[1, 2, 3, 4, 5], 2 * DEAD_RELAY_TIMEOUT);
+        let (directory, relays) = (&network.network.genesis, network.roster().relays());
+        confirmations.track_relays(directory, heal_time - SILENCE_TIMEOUT);
+        confirmations.track_relays(directory, heal_time);
+        for (delay, expected_count) in [(Duration::from_secs(1), 0), (DEAD_RELAY_TIMEOUT, 2)] {
+            let now = heal_time + delay;
+            relays[..4].iter().chain(&relays[6..]).for_each(|relay| confirmations.record_height(relay.id, 9, now));
+            confirmations.track_relays(directory, now);
+            assert_eq!(confirmations.list_dead_relays(directory, now, DAY).len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn partitioned_side_gets_a_day_whatever_the_evidence_retention() {
+        let (network, confirmations, now) = confirm_except(&[1, 2, 3, 4, 5], DAY / 2);
+        assert_eq!(confirmations.list_dead_relays(&network.network.genesis, now, DEAD_RELAY_TIMEOUT), []);
     }
 }

@@ -1,7 +1,8 @@
 //! Network time: set by a majority of the roster's wall clocks, and carried forward by the monotonic clock.
 //!
 //! A relay's clock is *checked* once it has the time from such a majority, either directly or from peers whose clocks
-//! are checked. So a minority can keep the time and pass it on, but can neither set nor move it.
+//! are checked. So a minority can keep the time and pass it on, but can neither set nor move it. Right after a
+//! restore of the registry, a majority of the new replicas stands in for a roster whose majority is absent.
 //!
 //! The monotonic clock of a paused virtual machine stands still, and its wall clock jumps ahead afterwards. Such a relay
 //! takes its wall clock's time if two checked peers have that time. They wait for this before they follow a majority back.
@@ -138,7 +139,9 @@ impl NetworkClock {
             Some(offset_ms) => {
                 Some(self.delay_backward_step(now, offset_ms, correct_offset(offset_ms, head, &checked_samples)))
             }
-            None => self.inherit_offset(now, &checked_samples).or_else(|| elect_offset(head, &samples)),
+            None => self
+                .inherit_offset(now, &checked_samples)
+                .or_else(|| elect_offset(head, &samples, self.has_waited(now))),
         };
         // Epochs before the newest checkpoint are frozen, so a network whose clocks are behind it resumes from there.
         self.offset_ms = offset_ms.map(|offset_ms| {
@@ -182,19 +185,34 @@ impl NetworkClock {
         })
     }
 
+    /// Whether the peers have had the time to connect.
+    fn has_waited(&self, now: Now) -> bool {
+        now.uptime >= self.start_time + SPARSE_SAMPLE_DELAY
+    }
+
     /// The time of a network that is running.
     fn inherit_offset(&self, now: Now, checked_samples: &[ClockSample]) -> Option<i64> {
-        let has_waited = now.uptime >= self.start_time + SPARSE_SAMPLE_DELAY;
-        let is_sufficient = has_waited || checked_samples.len() >= SUFFICIENT_SAMPLE_COUNT;
+        let is_sufficient = self.has_waited(now) || checked_samples.len() >= SUFFICIENT_SAMPLE_COUNT;
         Votes::count_all(checked_samples).find_agreed_offset().filter(|_| is_sufficient)
     }
 }
 
 /// The time of a network that is starting.
-fn elect_offset(head: &ChainHead<'_>, samples: &[ClockSample]) -> Option<i64> {
+fn elect_offset(head: &ChainHead<'_>, samples: &[ClockSample], has_waited: bool) -> Option<i64> {
     // A majority of an outdated roster can be a minority. One peer may lie about its height.
     let is_roster_current = samples.iter().filter(|sample| sample.chain_height > head.height).count() <= 1;
-    Votes::count_roster(head, samples).find_agreed_offset().filter(|_| is_roster_current)
+    let mut votes = Votes::count_roster(head, samples);
+    if has_waited && votes.find_median_range().is_none() && is_restore_in_progress(head) {
+        votes = Votes::count_replicas(head, samples);
+    }
+    votes.find_agreed_offset().filter(|_| is_roster_current)
+}
+
+/// Whether the replicas of a restore have yet to sign a checkpoint or to enter the roster, whose majority may be lost.
+fn is_restore_in_progress(head: &ChainHead<'_>) -> bool {
+    let replicas = head.directory.replicas();
+    let is_joining = |relay_id| head.directory.get_relay(relay_id).is_some_and(|it| it.first_epoch > head.roster_epoch);
+    replicas.restore_time() > Timestamp(0) && (head.time <= replicas.restore_time() || replicas.ids().any(is_joining))
 }
 
 /// Follows a majority of the roster. Fewer peers correct only a monotonic clock that has stopped, as in a suspension.
@@ -228,6 +246,12 @@ impl Votes {
             sorted_offsets_ms: voters.map(|sample| sample.offset_ms).collect(),
             voter_count: head.directory.relays().filter(|relay| relay.is_active(head.roster_epoch)).count(),
         }
+    }
+
+    fn count_replicas(head: &ChainHead<'_>, sorted_samples: &[ClockSample]) -> Self {
+        let replicas = head.directory.replicas();
+        let voters = sorted_samples.iter().filter(|sample| replicas.contains(sample.relay_id));
+        Self { sorted_offsets_ms: voters.map(|sample| sample.offset_ms).collect(), voter_count: replicas.keys().len() }
     }
 
     /// Where the median of all voters lies, whatever the absent ones' clocks show. `None` without a majority.

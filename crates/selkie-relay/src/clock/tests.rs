@@ -1,4 +1,7 @@
+use bytes::Bytes;
+use prost::Message;
 use selkie_protocol::testing::TestNetwork;
+use selkie_protocol::{sign_restore, wire};
 
 use super::*;
 
@@ -119,5 +122,44 @@ fn running_relay_follows_a_majority_backward_only_after_a_delay() {
     }
     for _ in 0..3 {
         assert_eq!(fixture.measure_error(&errors_ms, &[]), Some(-HOUR_MS));
+    }
+}
+
+#[test]
+fn majority_of_restored_replicas_sets_the_time_until_they_are_all_in_the_roster() {
+    // The roster has relays 0 to 8. The restore is onto relays 0 and 1, and 9 to 11, which join in epoch 100.
+    let (keys, restore_time) = (TestNetwork::new(12), Epoch(50).start_time());
+    let mut directory = wire::Directory::decode(keys.network.genesis.encoded().clone()).unwrap();
+    let public_keys =
+        [0, 1, 9, 10, 11].map(|index| Bytes::copy_from_slice(keys.relay_keys[index].public_key().as_bytes()));
+    let joining = directory.relays.iter_mut().filter(|entry| public_keys[2..].contains(&entry.public_key));
+    joining.for_each(|entry| entry.first_epoch = 100);
+    directory.handovers.push(sign_restore(
+        &keys.operator_keys,
+        keys.network.genesis.replicas(),
+        public_keys.into(),
+        restore_time,
+    ));
+    let directory = Directory::decode(&keys.network, directory.encode_to_vec().into()).unwrap();
+
+    for (head_epoch, peers, is_checked) in [
+        (49, &[(1, 0), (9, 0), (10, 0), (11, HOUR_MS)][..], true),
+        (99, &[(9, 0), (10, 0)], true),
+        (99, &[(9, 0), (10, HOUR_MS)], false),
+        (99, &[(2, 0), (3, 0), (9, 0)], false),
+        (100, &[(1, 0), (9, 0), (10, 0), (11, 0)], false),
+    ] {
+        let make_now = |uptime| Now { uptime, wall_time: add_offset(uptime, TRUE_OFFSET_MS) };
+        let mut clock = NetworkClock::new(keys.relay_keys[0].relay_id(), make_now(Duration::ZERO));
+        let samples = peers.iter().map(|&(index, error_ms): &(usize, i64)| ClockSample {
+            relay_id: keys.relay_keys[index].relay_id(),
+            offset_ms: TRUE_OFFSET_MS + error_ms,
+            is_checked: false,
+            chain_height: 1,
+        });
+        let roster_epoch = Epoch(head_epoch);
+        let head = ChainHead { height: 1, time: roster_epoch.start_time(), directory: &directory, roster_epoch };
+        clock.handle_timeout(make_now(Duration::from_secs(30)), &head, samples);
+        assert_eq!(clock.is_checked(), is_checked, "head_epoch {head_epoch}, peers {peers:?}");
     }
 }
