@@ -87,6 +87,18 @@ impl NetworkView {
         self.unreachable_relays.len() + 1 >= self.directory.relays().count()
     }
 
+    /// Whether the proxy is cut off from most relays.
+    pub(crate) fn is_minority(&self) -> bool {
+        let roster = self.directory.get_roster(self.checkpoint.time.epoch());
+        roster.is_some_and(|roster| 2 * self.unreachable_relays.len() > roster.relays().len())
+    }
+
+    /// Whether the proxy reaches a majority of the registry's replicas.
+    pub(crate) fn can_reach_registry(&self) -> bool {
+        let replicas = self.directory.replicas();
+        replicas.ids().filter(|&relay_id| self.is_reachable(relay_id)).count() >= replicas.majority()
+    }
+
     /// Returns the round-trip time from the proxy to `region`.
     pub(crate) fn get_round_trip(&self, region: &str) -> Duration {
         self.round_trips.iter().find(|(name, _)| name == region).map_or(MAX_ROUND_TRIP, |&(_, round_trip)| round_trip)

@@ -13,6 +13,7 @@ use selkie_protocol::{
 };
 use selkie_rln::{Bucket, IdentitySecret, Nullifier, Signal};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 pub use self::link::Replies;
 use self::link::{Link, REQUEST_TIMEOUT};
@@ -27,6 +28,9 @@ use crate::{Environment, Error, MemberPath, NetworkView, Result};
 /// [`Session::connect_any`] tries another relay after this long for each attempt in progress. Overloaded relays are all
 /// slow, and a constant delay would multiply their handshakes.
 const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// How long a relay that reaches the registry is sought once another that is not isolated has answered. On the smaller side
+/// of a partition there is none, and each attempt would run into its timeout.
+const REGISTRY_SEARCH_DURATION: Duration = Duration::from_secs(3);
 const MAX_CONNECT_ATTEMPTS: usize = 16;
 
 /// A low-level connection for operator tools, tests and load generators.
@@ -69,7 +73,7 @@ impl Session {
         Self::connect_among(environment, &environment.network.genesis, &Downloads::default(), &[]).await
     }
 
-    /// Tries the relays of `avoided_ids` last, and takes an isolated relay only if no other answers.
+    /// Tries the relays of `avoided_ids` last, and takes one that cannot reach the registry only if no other answers.
     ///
     /// A region's relays fail together, so after two attempts in the environment's region the order is round-robin.
     pub(crate) async fn connect_among(
@@ -80,8 +84,9 @@ impl Session {
     ) -> Result<Self> {
         let epoch = environment.clock.get_time().epoch();
         let (mut attempts, mut tried) = (JoinSet::new(), Vec::<Arc<RelayInfo>>::new());
-        let (mut last_error, mut isolated_session) = (Error::Timeout(REQUEST_TIMEOUT), None);
-        loop {
+        let (mut last_error, mut fallbacks) = (Error::Timeout(REQUEST_TIMEOUT), Vec::<Self>::new());
+        let mut search_end_time = None;
+        while search_end_time.is_none_or(|time| Instant::now() < time) {
             let rank = |relay: &RelayInfo| {
                 let is_allowed = tried.len() < MAX_CONNECT_ATTEMPTS && tried.iter().all(|other| other.id != relay.id);
                 let is_home = environment.region.as_ref() == Some(&relay.region);
@@ -96,16 +101,22 @@ impl Session {
             }
             match downloads.apply_timeout(CONNECT_HEDGE_DELAY * attempts.len() as u32, attempts.join_next()).await {
                 Ok(Some(attempt)) => match attempt.expect("a connection attempt does not panic") {
-                    Ok(session) if session.get_view().is_isolated() => isolated_session = Some(session),
+                    Ok(session) if !session.get_view().can_reach_registry() => {
+                        if !session.get_view().is_isolated() {
+                            search_end_time.get_or_insert(Instant::now() + REGISTRY_SEARCH_DURATION);
+                        }
+                        fallbacks.push(session);
+                    }
                     Ok(session) => return Ok(session),
                     // A relay's refusal says more than another's closed port.
                     Err(_) if matches!(last_error, Error::Refused(_)) && last_error.is_retryable() => {}
                     Err(error) => last_error = error,
                 },
-                Ok(None) => return isolated_session.ok_or(last_error),
+                Ok(None) => break,
                 Err(_) => {}
             }
         }
+        fallbacks.into_iter().min_by_key(|session| session.get_view().unreachable_relays.len()).ok_or(last_error)
     }
 
     /// The relay at the other end.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use selkie_client::Invite;
 use selkie_protocol::RelayId;
 
+use crate::frames::Input;
 use crate::world::World;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -48,6 +49,60 @@ fn open_epoch_is_read_without_a_replay_and_with_three_stores_that_lack_the_messa
         wait_until_caught_up(&mut world, SECOND);
         assert_eq!(world.take_texts(), ["missed"], "seed {seed}");
     }
+}
+
+#[test]
+fn neither_a_liar_nor_wiped_stores_end_the_request_early() {
+    for (seed, wiped_count) in (0..24).zip([0, 2].into_iter().cycle()) {
+        let (mut world, stores) = create_suspended_world(seed);
+        // Of the write quorum `stores[3..]`, one store lies, and the wiped ones have not copied the message again yet.
+        for &store in &stores[4..4 + wiped_count] {
+            world.relays.send_input(Input::Wipe(store));
+        }
+        world.run_for(seed as u32 % 3 * 4 * SECOND + 2 * SECOND);
+        let holders = &stores[4 + wiped_count..];
+        world.relays.hiding = world.relays.test.list_relay_ids().filter(|id| !holders.contains(id)).collect();
+        world.core.resume(world.time);
+        wait_until_caught_up(&mut world, 2 * SECOND);
+        assert_eq!(world.take_texts(), ["missed"], "seed {seed}");
+    }
+}
+
+#[test]
+fn three_of_nine_relays_down_delay_no_request() {
+    for seed in 0..6 {
+        let mut world = World::connect(9, seed);
+        for index in 0..8 {
+            world
+                .core
+                .join_channel(world.time, &format!("channel-{index}"), &Invite::generate(&mut world.rng))
+                .unwrap();
+        }
+        world.core.suspend(world.time);
+        world.relays.dead = world.relays.test.list_relay_ids().skip(6).collect();
+        world.run_for(100 * SECOND);
+        for _ in 0..6 {
+            world.core.resume(world.time);
+            wait_until_caught_up(&mut world, 2 * SECOND);
+            world.core.suspend(world.time);
+            world.run_for(SECOND);
+        }
+    }
+}
+
+#[test]
+fn retry_serves_the_request_beside_blocked_holes() {
+    let mut world = World::connect(7, 1);
+    world.core.suspend(world.time);
+    let relay_ids = Vec::from_iter(world.relays.test.list_relay_ids());
+    world.relays.dead = relay_ids[4..].iter().copied().collect();
+    world.run_for(100 * SECOND);
+    world.core.resume(world.time);
+    world.run_for(SECOND);
+    // The frozen epoch gets its four answers and is blocked, and the open epoch lacks one.
+    world.relays.unanswered_read = Some(world.time.epoch());
+    wait_until_caught_up(&mut world, 30 * SECOND);
+    assert_eq!(world.relays.unanswered_read, None);
 }
 
 #[test]
@@ -113,7 +168,7 @@ fn only_a_request_reads_the_open_epoch_and_later_messages_still_arrive() {
     world.run_for(10 * SECOND);
     let queries = world.relays.reads.iter().flat_map(|seen| &seen.content.queries);
     let query_count = queries.filter(|query| query.epoch == world.time.epoch().0).count();
-    assert_eq!((query_count, world.take_texts()), (4, vec!["later".into(), "missed".into()]));
+    assert_eq!((query_count, world.take_texts()), (5, vec!["later".into(), "missed".into()]));
 }
 
 #[test]

@@ -134,6 +134,12 @@ impl Cluster {
             }
             Input::Store(message) => self.store_message(message),
             Input::Kill(relay_id) => _ = self.harness.stop_relay(self.get_index(relay_id)),
+            Input::Wipe(relay_id) => {
+                let index = self.get_index(relay_id);
+                self.harness.stop_relay(index);
+                self.disks[index] = Arc::default();
+                self.start_relay(index);
+            }
             Input::Restart(relay_id) => self.start_relay(self.get_index(relay_id)),
         }
     }

@@ -37,6 +37,8 @@ pub enum Input {
     Store(wire::CertifiedEnvelope),
     Kill(RelayId),
     Restart(RelayId),
+    /// Restarts the relay on an empty disk.
+    Wipe(RelayId),
 }
 
 #[allow(clippy::large_enum_variant)]

@@ -13,7 +13,7 @@ use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, client_frame, proxy_frame, reply, stream_reply};
 use selkie_protocol::{
-    Envelope, Rejection, RejectionCode, RelayId, ReplyOpener, ReplySealer, RequestKind, TagPrefix, Timestamp,
+    Envelope, Epoch, Rejection, RejectionCode, RelayId, ReplyOpener, ReplySealer, RequestKind, TagPrefix, Timestamp,
     WRITE_QUORUM, compute_epoch_digest, hash_message_ids, open_request, seal_request,
 };
 use selkie_rln::{MerkleRoot, UpperTree};
@@ -76,6 +76,8 @@ pub struct Relays {
     pub withholding_proxy: Option<(RelayId, Option<RejectionCode>)>,
     /// While set, no store or fanout is complete for any epoch.
     pub is_completion_blocked: bool,
+    /// The next read of this epoch gets no answer.
+    pub unanswered_read: Option<Epoch>,
     /// No relay delivers this message: it is on the other side of a partition.
     pub other_side_envelope: Option<wire::Envelope>,
     /// The verdicts of the next publishes, last first. Then comes `default_verdict`.
@@ -121,6 +123,7 @@ impl Relays {
             false_view: None,
             withholding_proxy: None,
             is_completion_blocked: false,
+            unanswered_read: None,
             other_side_envelope: None,
             verdicts,
             default_verdict: Verdict::Accept,
@@ -290,7 +293,8 @@ impl Relays {
                         "the prefix is another store's"
                     );
                 }
-                self.reseal_request(open, &seen.content);
+                let is_read = |epoch: &mut Epoch| seen.content.queries.iter().any(|query| query.epoch == epoch.0);
+                self.reseal_request(open, &seen.content).is_muted = self.unanswered_read.take_if(is_read).is_some();
                 self.reads.push(seen);
             }
             _ => {

@@ -84,6 +84,26 @@ fn tenth_of_the_relays_are_isolated_while_phones_arrive() {
 }
 
 #[test]
+fn reconnecting_phones_leave_relays_that_reach_only_each_other() {
+    for (relay_count, minority_count) in [(9, 2), (9, 3), (20, 6)] {
+        let mut network = Network::start(relay_count, 40, get_seed());
+        let mut relays = Vec::from_iter(0..relay_count);
+        relays.sort_by_key(|&relay| network.regions[relay]);
+        network.minority_relays = relays[..minority_count].iter().copied().collect();
+        network.advance_time(10 * SECOND);
+        for _ in 0..4 {
+            (0..40).for_each(|phone| network.update_phone(phone, ClientCore::handle_network_change));
+            network.advance_time(SECOND);
+        }
+        // With 6 of 20, some groups have no quorum on either side until their messages move to the next epoch.
+        let max_delay = if relay_count == 9 { 15 * SECOND } else { 300 * SECOND };
+        network.start_traffic(0..40, 40, 1);
+        network.advance_time(max_delay);
+        find_slowest(&network.take_latencies());
+    }
+}
+
+#[test]
 fn tenth_of_the_relays_crash() {
     let seconds = run_fault(&mut start_network(), 5, |network| {
         draw_tenth(network).into_iter().for_each(|relay| drop(network.harness.stop_relay(relay)));

@@ -59,6 +59,8 @@ pub struct Network {
     pub regions: Vec<RegionIndex>,
     /// These relays reach only phones.
     pub isolated_relays: BTreeSet<usize>,
+    /// These relays reach only each other and phones.
+    pub minority_relays: BTreeSet<usize>,
     /// These reach only each other.
     pub cut_off_nodes: BTreeSet<Node>,
     pub misbehaviors: BTreeMap<usize, Misbehavior>,
@@ -143,7 +145,9 @@ impl Model for Network {
             return true;
         }
         let (Node::Relay(sender), Node::Relay(receiver)) = (route.sender, route.receiver) else { return false };
-        self.isolated_relays.contains(&sender) || self.isolated_relays.contains(&receiver)
+        self.isolated_relays.contains(&sender)
+            || self.isolated_relays.contains(&receiver)
+            || self.minority_relays.contains(&sender) != self.minority_relays.contains(&receiver)
     }
 
     fn receive_packet(&mut self, route: Route, packet: Packet) {
@@ -208,6 +212,7 @@ impl Network {
             rng,
             regions,
             isolated_relays: BTreeSet::new(),
+            minority_relays: BTreeSet::new(),
             cut_off_nodes: BTreeSet::new(),
             misbehaviors: BTreeMap::new(),
             connection_count: 0,

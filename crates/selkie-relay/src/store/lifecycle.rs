@@ -104,6 +104,14 @@ impl Lifecycle {
         }
     }
 
+    /// Returns the epoch after the last one whose log is lost, or may still turn out to be.
+    pub fn get_lost_end_epoch(&self, context: &Context) -> Epoch {
+        let start_time = context.now - (context.uptime - self.start_uptime);
+        let start_epoch = *(start_time + CLOCK_SLACK).open_epochs().end();
+        let undecided_epoch = self.get_log_history(context, start_epoch).is_none().then_some(start_epoch);
+        self.last_lost_epoch.max(undecided_epoch).map_or(Epoch(0), Epoch::next)
+    }
+
     /// Freezes the epochs whose time has come. Only a leased epoch is frozen, which bounds the harm of a wrong clock.
     pub fn advance(&mut self, context: &Context, chain: &Chain) -> Option<LifecycleStep> {
         if !context.is_clock_checked {

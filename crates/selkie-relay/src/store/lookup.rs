@@ -42,6 +42,7 @@ pub(crate) struct StoreView {
     pub directory: Arc<Directory>,
     pub open_indexes: OpenIndexes,
     pub unrecoverable_epochs: UnrecoverableEpochs,
+    pub lost_end_epoch: Epoch,
 }
 
 /// Whether a store has every accepted message of a prefix.
@@ -64,6 +65,7 @@ pub(crate) struct Lookup {
     complete: Vec<u8>,
     /// Empty until a bit is set.
     unrecoverable: Vec<u8>,
+    lost_end_epoch: Epoch,
     entries: Vec<Entry>,
     prefix_indices: Vec<u32>,
     messages: Vec<Bytes>,
@@ -90,6 +92,7 @@ impl Lookup {
             is_truncated: false,
             complete: vec![0; queries.len().div_ceil(8)],
             unrecoverable: Vec::new(),
+            lost_end_epoch: Epoch(0),
             entries: Vec::new(),
             prefix_indices: Vec::new(),
             messages: Vec::new(),
@@ -112,6 +115,7 @@ impl Lookup {
 
     /// Runs one slice. A prefix that cannot be read stays incomplete; the error and its epoch are returned.
     pub fn run_slice(&mut self, storage: &Storage, view: &StoreView) -> Result<(), (Epoch, StorageError)> {
+        self.lost_end_epoch = self.lost_end_epoch.max(view.lost_end_epoch);
         let mut remaining_steps = SLICE_STEPS;
         while !self.is_finished() && remaining_steps > 0 {
             let epoch = self.queries[self.next_index].0;
@@ -213,6 +217,7 @@ impl Lookup {
             complete: self.complete.into(),
             truncated: self.is_truncated,
             next_prefix_index: self.next_index as u32,
+            lost_end_epoch: self.lost_end_epoch.0,
         }
     }
 

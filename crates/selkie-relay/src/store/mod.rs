@@ -370,7 +370,9 @@ impl Role for Store {
         self.writer.start_batch(context);
         let holdings = Holdings { store_id: context.id, chain, writer: &self.writer, reconciler: &self.reconciler };
         self.fetcher.send_requests(context, &holdings);
+        let lost_end_epoch = self.lifecycle.get_lost_end_epoch(context);
         let get_view = || StoreView {
+            lost_end_epoch,
             directory: chain.get_directory().clone(),
             open_indexes: self.writer.indexes.clone(),
             unrecoverable_epochs: self.reconciler.unrecoverable_epochs.clone(),

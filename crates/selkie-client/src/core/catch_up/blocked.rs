@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use selkie_protocol::{Epoch, RelayId, Timestamp};
 
+use super::hole::Hole;
 use crate::NetworkView;
 use crate::core::context::Context;
 use crate::core::proxies::Proxies;
@@ -22,6 +23,8 @@ const BLOCK_DURATION: Range<Duration> = Duration::from_secs(120)..Duration::from
 #[derive(Default)]
 pub struct BlockedHoles {
     holes: BTreeSet<(Epoch, ChannelId)>,
+    /// Whether one of `holes` has too few answers for a catch-up request.
+    pub lacks_answers: bool,
     end_time: Timestamp,
     /// Those of the last view.
     unreachable_relays: Vec<RelayId>,
@@ -40,11 +43,15 @@ impl BlockedHoles {
 
     pub fn clear(&mut self) {
         self.holes.clear();
+        self.lacks_answers = false;
     }
 
-    pub fn add_holes(&mut self, context: &mut Context, holes: impl Iterator<Item = (Epoch, ChannelId)>) {
+    pub fn add_holes<'a>(&mut self, context: &mut Context, holes: impl Iterator<Item = &'a Hole>) {
         let was_empty = self.is_empty();
-        self.holes.extend(holes);
+        for hole in holes {
+            self.holes.insert((hole.epoch, hole.channel_id));
+            self.lacks_answers |= hole.lacks_answers();
+        }
         if was_empty && !self.is_empty() {
             self.end_time = context.now + context.draw_duration(BLOCK_DURATION);
         }
@@ -64,6 +71,10 @@ impl BlockedHoles {
     /// Unblocks all holes if it is time to, and returns whether there were any. Call it between rounds.
     pub fn take_release(&mut self, now: Timestamp) -> bool {
         let is_due = std::mem::take(&mut self.has_relay_returned) || now >= self.end_time;
-        is_due && !std::mem::take(&mut self.holes).is_empty()
+        let is_released = is_due && !self.is_empty();
+        if is_released {
+            self.clear();
+        }
+        is_released
     }
 }

@@ -1,6 +1,7 @@
 //! Reads the holes in the cursors from the stores. A hole that stays open is retried, and holds nothing else up.
 
 mod blocked;
+mod hole;
 mod preview;
 mod round;
 
@@ -89,7 +90,7 @@ impl CatchUp {
                         round.is_requested = true;
                         self.request_progress = RequestProgress::Failed;
                     }
-                    if is_requested && self.blocked.is_empty() {
+                    if is_requested && !self.blocked.lacks_answers {
                         round.add_live_epochs(context, mailbox, subscriber);
                         self.request_progress = RequestProgress::Serving;
                     }
@@ -97,7 +98,8 @@ impl CatchUp {
                 } else if let Some(&(epoch, _)) = mailbox.disputes.first()
                     && context.is_due(self.next_dispute_time)
                 {
-                    self.round = Some(Round::from_disputes(context, mailbox, subscriber, epoch));
+                    let round = Round::from_disputes(context, mailbox, subscriber, epoch);
+                    self.round.insert(round).is_requested = is_requested;
                     self.next_dispute_time = context.now + context.draw_duration(DISPUTE_INTERVAL);
                 } else {
                     return;

@@ -17,10 +17,11 @@ use rand::RngExt;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
     COMPLETE_STORE_QUORUM, Epoch, MessageId, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind, TagPrefix,
-    Timestamp, WRITE_QUORUM, is_prefix_complete,
+    Timestamp,
 };
 
 use super::blocked::BlockedHoles;
+use super::hole::{Hole, Quorum};
 use super::preview::Preview;
 use crate::NetworkView;
 use crate::core::RequestId;
@@ -29,7 +30,7 @@ use crate::core::mailbox::{MAX_IDS_PER_REQUEST, Mailbox};
 use crate::core::proxies::{Proxies, Proxy, Reply, Route, Schedule};
 use crate::core::subscriber::Subscriber;
 use crate::error::reject_unexpected_reply;
-use crate::store::{Channel, ChannelId};
+use crate::store::Channel;
 use crate::view::{draw_relay, verify_message};
 
 /// Holes per round: over a day of 50 channels. Further rounds take the older ones.
@@ -66,72 +67,13 @@ pub struct Round {
     queued: VecDeque<Batch>,
     open: BTreeMap<RequestId, Batch>,
     paused: VecDeque<Batch>,
+    /// These wait for an admitted proxy other than their store.
+    unrouted: Vec<Batch>,
+    /// The epoch as of which the round's custodians are chosen, so that no store answers twice.
+    custody_epoch: Epoch,
     resume_time: Timestamp,
     /// When the last new message arrived.
     delivery_time: Timestamp,
-}
-
-/// Which answers close a hole.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Quorum {
-    /// Two complete stores. No other quorum moves the cursor.
-    Complete,
-    /// Any two stores, because a subscription still serves the epoch.
-    AnyTwo,
-    /// So many stores that every write quorum includes one of them.
-    Intersecting,
-}
-
-struct Hole {
-    channel_id: ChannelId,
-    epoch: Epoch,
-    prefix: TagPrefix,
-    /// Bit i is set once custodian i was asked.
-    asked_mask: u8,
-    /// The first store that reported the hole complete.
-    first_complete_store: Option<RelayId>,
-    is_closed: bool,
-    /// The stores that have listed the hole.
-    answer_count: usize,
-    /// Set if too few custodians are reachable for any to become complete: the answers after which it is blocked.
-    max_answer_count: Option<usize>,
-    /// Set by the first wave.
-    custodian_count: usize,
-    quorum: Quorum,
-}
-
-impl Hole {
-    fn new(channel: &Channel, epoch: Epoch, quorum: Quorum) -> Self {
-        Self {
-            channel_id: channel.id,
-            epoch,
-            prefix: channel.invite.derive_tag(epoch).prefix(),
-            asked_mask: 0,
-            first_complete_store: None,
-            is_closed: false,
-            answer_count: 0,
-            max_answer_count: None,
-            custodian_count: 0,
-            quorum,
-        }
-    }
-
-    /// Returns the size of [`Quorum::Intersecting`].
-    fn get_intersecting_count(&self) -> usize {
-        self.custodian_count.saturating_sub(WRITE_QUORUM) + 1
-    }
-
-    fn count_missing_answers(&self) -> usize {
-        self.get_intersecting_count().saturating_sub(self.answer_count)
-    }
-
-    /// Whether the phone has all that its side of a partition can supply.
-    fn is_blocked(&self) -> bool {
-        self.max_answer_count.is_some_and(|count| {
-            // If one store was complete before the partition, a third can still close the hole.
-            self.answer_count >= count && (self.first_complete_store.is_none() || count < COMPLETE_STORE_QUORUM)
-        })
-    }
 }
 
 /// The prefixes that one request asks of one store.
@@ -156,6 +98,12 @@ struct Entry {
     prefix: TagPrefix,
     /// `None` for padding.
     hole_index: Option<usize>,
+    /// Whether the store was in the prefix's group during the epoch.
+    is_member: bool,
+}
+
+fn create_hole(channel: &Channel, epoch: Epoch, quorum: Quorum) -> Hole {
+    Hole::new(channel.id, epoch, channel.invite.derive_tag(epoch).prefix(), quorum)
 }
 
 impl Round {
@@ -181,7 +129,7 @@ impl Round {
                     && !blocked.contains(epoch, channel.id)
                     && !mailbox.disputes.contains(&(epoch, channel.id))
             });
-            holes.extend(channels.map(|channel| Hole::new(channel, epoch, Quorum::Complete)));
+            holes.extend(channels.map(|channel| create_hole(channel, epoch, Quorum::Complete)));
         }
         Self { remainder_end, ..Self::from_holes(context, holes) }
     }
@@ -192,7 +140,11 @@ impl Round {
         let disputes = mailbox.disputes.extract_if(.., |&(disputed_epoch, _)| disputed_epoch == epoch);
         let channels = disputes.filter_map(|(_, channel_id)| mailbox.channels.get(&channel_id));
         let holes = channels.map(|channel| {
-            Hole::new(channel, epoch, if subscriber.covers(epoch, channel) { Quorum::AnyTwo } else { Quorum::Complete })
+            create_hole(
+                channel,
+                epoch,
+                if subscriber.covers(epoch, channel) { Quorum::AnyTwo } else { Quorum::Complete },
+            )
         });
         Self::from_holes(context, holes.collect())
     }
@@ -202,7 +154,7 @@ impl Round {
         let keys = BTreeSet::from_iter(subscriber.list_covered().chain(mailbox.disputes.iter().copied()));
         for (epoch, channel_id) in keys.into_iter().filter(|&(epoch, _)| epoch <= context.get_network_time().epoch()) {
             let channel = mailbox.channels.get(&channel_id);
-            self.holes.extend(channel.map(|channel| Hole::new(channel, epoch, Quorum::Intersecting)));
+            self.holes.extend(channel.map(|channel| create_hole(channel, epoch, Quorum::Intersecting)));
         }
     }
 
@@ -218,6 +170,8 @@ impl Round {
             queued: VecDeque::new(),
             open: BTreeMap::new(),
             paused: VecDeque::new(),
+            unrouted: Vec::new(),
+            custody_epoch: context.get_network_time().epoch(),
             resume_time: now,
             delivery_time: now,
         }
@@ -239,6 +193,9 @@ impl Round {
             !is_expired
         });
         self.paused.retain(|batch| batch.is_needed(&self.holes));
+        self.unrouted
+            .retain(|batch| batch.is_needed(&self.holes) && !context.is_timed_out(batch.progress_time + READ_TIMEOUT));
+        self.queued.extend(self.unrouted.extract_if(.., |batch| batch.choose_proxy(context.now, proxies).is_some()));
         while self.queued.is_empty() && self.has_further_reads() {
             if let Some(&late_id) = self.open.keys().next() {
                 if !context.is_timed_out(self.wave_deadline + 2 * view.get_longest_round_trip()) {
@@ -257,7 +214,8 @@ impl Round {
             context.wake_at(self.wave_deadline);
         }
         let is_needed = |batch: &Batch| batch.is_needed(&self.holes);
-        if self.queued.is_empty() && !self.has_further_reads() && !self.open.values().any(is_needed) {
+        let is_waiting = self.open.values().chain(&self.unrouted).any(is_needed);
+        if self.queued.is_empty() && !self.has_further_reads() && !is_waiting {
             for &request_id in self.open.keys() {
                 proxies.cancel_request(context, request_id);
             }
@@ -276,11 +234,11 @@ impl Round {
 
     /// Whether the stores that have not answered for some hole can be the only ones with an accepted message.
     pub fn lacks_answers(&self) -> bool {
-        self.holes.iter().any(|hole| !hole.is_closed && hole.count_missing_answers() > 0)
+        self.holes.iter().any(Hole::lacks_answers)
     }
 
-    pub fn list_blocked_holes(&self) -> impl Iterator<Item = (Epoch, ChannelId)> {
-        self.holes.iter().filter(|hole| hole.is_blocked()).map(|hole| (hole.epoch, hole.channel_id))
+    pub fn list_blocked_holes(&self) -> impl Iterator<Item = &Hole> {
+        self.holes.iter().filter(|hole| hole.is_blocked())
     }
 
     pub fn handle_reply(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &mut Mailbox, reply: Reply) {
@@ -314,18 +272,18 @@ impl Round {
     /// Assigns each open hole to its next stores. All holes rank the stores alike, which makes the batches few.
     fn plan_wave(&mut self, context: &mut Context, proxies: &Proxies, view: &NetworkView) {
         self.wave_count += 1;
-        let (current_epoch, mut ranks) = (context.get_network_time().epoch(), BTreeMap::new());
+        let mut ranks = BTreeMap::new();
         let unfrozen_epoch = context.get_network_time().first_unfrozen_epoch();
         let mut entries = BTreeMap::<(RelayId, bool), (&Arc<RelayInfo>, Vec<Entry>)>::new();
         for (hole_index, hole) in self.holes.iter_mut().enumerate().filter(|(_, hole)| !hole.is_closed) {
-            let custodians = view.directory.get_custodians(hole.epoch, hole.prefix, current_epoch);
+            let custodians = view.directory.get_custodians(hole.epoch, hole.prefix, self.custody_epoch);
             self.open_epoch_stores
                 .extend(custodians.iter().filter(|_| hole.epoch >= unfrozen_epoch).map(|store| store.id));
             let reachable_count = custodians.iter().filter(|store| view.is_reachable(store.id)).count();
-            let roster = view.directory.get_roster(hole.epoch);
-            let quorum = roster.map_or(0, |roster| roster.get_stores(hole.prefix).completeness_quorum());
+            let group = view.directory.get_roster(hole.epoch).map(|roster| roster.get_stores(hole.prefix));
+            let quorum = group.map_or(0, |group| group.completeness_quorum());
             let can_block = reachable_count < quorum && hole.quorum != Quorum::Intersecting;
-            hole.custodian_count = custodians.len();
+            hole.member_count = group.map_or(0, |group| group.size());
             let can_intersect = reachable_count >= hole.get_intersecting_count();
             let answer_count =
                 if can_intersect && self.is_requested { hole.get_intersecting_count() } else { COMPLETE_STORE_QUORUM };
@@ -358,7 +316,9 @@ impl Round {
             candidates.sort_unstable();
             for (_, index) in candidates.into_iter().take(store_count) {
                 hole.asked_mask |= 1 << index;
-                let entry = Entry { epoch: Reverse(hole.epoch), prefix: hole.prefix, hole_index: Some(hole_index) };
+                let is_member = group.is_some_and(|group| group.contains(custodians[index].id));
+                let entry =
+                    Entry { epoch: Reverse(hole.epoch), prefix: hole.prefix, hole_index: Some(hole_index), is_member };
                 let key = (custodians[index].id, hole.epoch >= unfrozen_epoch);
                 entries.entry(key).or_insert((custodians[index], Vec::new())).1.push(entry);
             }
@@ -369,8 +329,10 @@ impl Round {
     }
 
     fn send_batch(&mut self, context: &mut Context, proxies: &mut Proxies, mailbox: &Mailbox, mut batch: Batch) {
-        let rank = |proxy: &Proxy| (proxy.is_admitted() && proxy.relay.id != batch.store.id).then_some(());
-        let Some(proxy) = proxies.choose_proxy(context.now, rank) else { return };
+        let Some(proxy) = batch.choose_proxy(context.now, proxies) else {
+            context.wake_at(batch.progress_time + READ_TIMEOUT);
+            return self.unrouted.push(batch);
+        };
         let Some(schedule) = self.draw_schedule(context, proxies, proxy.relay.id, &batch) else { return };
         let queries = batch.entries.chunk_by(|left, right| left.epoch == right.epoch).map(|entries| wire::EpochQuery {
             epoch: entries[0].epoch.0.0,
@@ -479,19 +441,8 @@ impl Round {
         };
         for (index, entry) in batch.entries.drain(..final_count).enumerate() {
             let Some(hole) = entry.hole_index.map(|index| &mut self.holes[index]) else { continue };
-            hole.answer_count += 1;
-            if hole.quorum == Quorum::Intersecting {
-                hole.is_closed = hole.count_missing_answers() == 0;
-                continue;
-            }
-            if hole.quorum == Quorum::Complete && !is_prefix_complete(&listing.complete, index) {
-                continue;
-            }
-            if *hole.first_complete_store.get_or_insert(batch.store.id) != batch.store.id && !hole.is_closed {
-                hole.is_closed = true;
-                if hole.quorum == Quorum::Complete {
-                    mailbox.mark_complete(hole.channel_id, hole.epoch);
-                }
+            if hole.add_answer(batch.store.id, entry.is_member, listing, index) {
+                mailbox.mark_complete(hole.channel_id, hole.epoch);
             }
         }
         if final_count > 0 {
@@ -511,6 +462,10 @@ impl Round {
 }
 
 impl Batch {
+    fn choose_proxy<'a>(&self, now: Timestamp, proxies: &'a Proxies) -> Option<&'a Proxy> {
+        proxies.choose_proxy(now, |proxy| (proxy.is_admitted() && proxy.relay.id != self.store.id).then_some(()))
+    }
+
     fn is_needed(&self, holes: &[Hole]) -> bool {
         self.entries.iter().filter_map(|entry| entry.hole_index).any(|index| !holes[index].is_closed)
     }
@@ -524,7 +479,7 @@ impl Batch {
             let draws = (0..PADDING_DRAWS_PER_RELAY * roster.relays().len())
                 .map(|_| context.rng.random::<[u8; TagPrefix::BYTES]>().into());
             let prefix = draws.into_iter().find(|&prefix| roster.get_stores(prefix).contains(store.id))?;
-            Some(Entry { epoch, prefix, hole_index: None })
+            Some(Entry { epoch, prefix, hole_index: None, is_member: false })
         });
         let mut entries: Vec<_> = entries.iter().copied().chain(padding).collect();
         entries.sort_unstable();

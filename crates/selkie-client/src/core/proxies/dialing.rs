@@ -23,7 +23,7 @@ const MAX_RACING_DIALS: usize = 8;
 /// A phone counts as arriving for this long after it has gone online or changed its network.
 const ARRIVAL_PERIOD: Duration = Duration::from_secs(10);
 /// It doubles once `MAX_PROXIES` dials have failed and no connection shows how long the round trip is.
-const CONNECT_TIMEOUTS: Range<Duration> = Duration::from_secs(6)..Duration::from_secs(12);
+pub(super) const CONNECT_TIMEOUTS: Range<Duration> = Duration::from_secs(6)..Duration::from_secs(12);
 /// When a region fails, its phones spread their first connections over all relays within this round trip. The nearest region alone would take
 /// seconds for their handshakes.
 const EVACUATION_DISTANCE: Duration = Duration::from_millis(100);

@@ -23,6 +23,7 @@ const MAX_UNREADY_COUNT: u32 = 25;
 
 impl Proxies {
     pub fn handle_connected(&mut self, context: &mut Context, connection_id: ConnectionId) -> Result<()> {
+        self.adopt_majority_dial(context, connection_id);
         let directory = self.directory.clone();
         let Some(proxy) = self.find_proxy_mut(connection_id) else { return Ok(()) };
         proxy.handle_connected(context.now);

@@ -5,6 +5,7 @@ mod cover;
 mod delays;
 mod dialing;
 mod frames;
+mod minority;
 mod outage;
 mod proxy;
 mod rotation;
@@ -24,6 +25,7 @@ use selkie_protocol::{
 };
 use selkie_rln::IdentitySecret;
 
+use self::minority::MajoritySearch;
 use self::outage::Outage;
 pub use self::proxy::Proxy;
 use self::spread::MAX_SPREAD_FAILURES;
@@ -75,6 +77,8 @@ pub struct Proxies {
     redial_time: Timestamp,
     /// Set while no admitted proxy answers.
     outage: Option<Outage>,
+    /// Set while proxies are cut off from most relays.
+    majority_search: Option<MajoritySearch>,
     /// Until then the phone opens only the proxies that it needs at once.
     standby_time: Timestamp,
     /// When the phone went online, or last changed its network.
@@ -144,6 +148,7 @@ impl Proxies {
             failed_dial_count: 0,
             redial_time: Timestamp(0),
             outage: None,
+            majority_search: None,
             standby_time: Timestamp(0),
             arrival_time: now,
             upload_backoff: Default::default(),
@@ -379,6 +384,7 @@ impl Proxies {
         while let Some(proxy) = self.proxies.last() {
             self.close_proxy(context, proxy.connection_id);
         }
+        self.end_majority_search(context);
         self.home_region.clone_from(&context.environment.region);
         self.home_round_trips.clear();
         self.avoided_until.clear();
@@ -428,6 +434,7 @@ impl Proxies {
         }) {
             self.fail_proxy(context, failed.connection_id);
         }
+        self.advance_majority_search(context);
         let proxy_count = self.proxies.len();
         self.advance_dialing(context)?;
         self.advance_spread(context)?;
@@ -473,6 +480,9 @@ impl Proxies {
 
     /// Closes a connection that does not work, and prefers other relays for a while.
     pub fn fail_proxy(&mut self, context: &mut Context, connection_id: ConnectionId) {
+        if self.take_majority_dial(connection_id).is_some() {
+            return context.actions.push_back(Action::Close(connection_id));
+        }
         let Some(relay_id) = self.find_proxy(connection_id).map(|proxy| proxy.relay.id) else { return };
         self.avoid_relay(context.now, relay_id);
         self.close_proxy(context, connection_id);

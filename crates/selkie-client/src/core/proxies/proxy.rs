@@ -182,11 +182,7 @@ impl Proxy {
 
     /// Whether its time is distrusted, or it is cut off from most relays.
     pub fn is_suspected(&self, now: Timestamp) -> bool {
-        let is_isolated = |view: &NetworkView| {
-            let roster = view.directory.get_roster(view.checkpoint.time.epoch());
-            roster.is_some_and(|roster| 2 * view.unreachable_relays.len() > roster.relays().len())
-        };
-        now < self.distrust_end_time || self.view.as_ref().is_some_and(is_isolated)
+        now < self.distrust_end_time || self.view.as_ref().is_some_and(NetworkView::is_minority)
     }
 
     /// Returns when a request last failed, if that is recent. The phone cannot tell whether the proxy or the target is

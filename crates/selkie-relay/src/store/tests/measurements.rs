@@ -52,6 +52,7 @@ fn measure_lookup_of_a_day_of_50_channels() {
     }
 
     let view = StoreView {
+        lost_end_epoch: Epoch(0),
         directory: network.network.genesis.clone(),
         open_indexes: BTreeMap::new(),
         unrecoverable_epochs: Default::default(),
