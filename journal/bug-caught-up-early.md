@@ -1,0 +1,20 @@
+# `wait_until_caught_up` returned without accepted messages
+
+Found by a model-run test of the stores: after two of five relays had left, 16 of 208 readers returned early, some with none
+of 54 messages. The documents already admitted the same for a wiped or lying store.
+
+**Cause.** The call waited for enough answers to meet every write quorum, but counted any custodian. A successor was in no
+write quorum, and a wiped store has forgotten its part in one. With exactly one common store, one lie was enough too.
+
+**Fix.** The quorum comes from the size of the epoch's own group. An answer counts if its store is a member that has not lost
+the epoch, which `Listing.lost_end_epoch` now says, or has merged the others. The phone asks five of seven, so two of the
+answers come from every write quorum. It settles for four when the round has asked everyone, since three stores may be down.
+The script then passed in both variants.
+
+**What remains.** With three stores down, a fourth that lies can still end the wait early. Four answers are all that exist, so
+the alternative is to wait for a fifth, which would break the promise that three relays may be down.
+
+**Cost.** One more read per channel and open epoch. After a departure that leaves under four members, the call waits until the
+successors have merged the epoch, which takes until its freeze.
+
+**Tests.** `neither_a_liar_nor_wiped_stores_end_the_request_early`, `successors_serve_no_request_until_they_are_complete`.
