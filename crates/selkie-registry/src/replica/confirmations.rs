@@ -14,6 +14,8 @@ const MIN_PARTITION_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const PARTITION_DIVISOR: usize = 5;
 /// A relay confirms every few seconds, so one that is silent for this long is cut off or down.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A replica that is paused or cut off from most replicas for this long has missed confirmations that were sent.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(300);
 
 struct Confirmation {
     height: u64,
@@ -28,6 +30,10 @@ pub struct Confirmations {
     partition_start_time: Option<Instant>,
     /// When it last had for [`SILENCE_TIMEOUT`]. A shorter period follows any pause of this replica.
     partition_time: Option<Instant>,
+    /// When this replica last ran with recent confirmations from a majority of the replicas.
+    connected_time: Option<Instant>,
+    /// When its last outage ended, or the present during one. Silence counts only from then, as after a restart.
+    outage_end_time: Option<Instant>,
 }
 
 impl Confirmations {
@@ -37,10 +43,22 @@ impl Confirmations {
         for relay in directory.relays() {
             self.relays.entry(relay.id).or_insert(Confirmation { height: 0, time: now });
         }
+        self.track_outage(directory, now);
         self.partition_start_time =
             self.is_partitioned(directory, now).then(|| self.partition_start_time.unwrap_or(now));
         if self.partition_start_time.is_some_and(|start_time| now - start_time >= SILENCE_TIMEOUT) {
             self.partition_time = Some(now);
+        }
+    }
+
+    fn track_outage(&mut self, directory: &Directory, now: Instant) {
+        if self.connected_time.is_some_and(|time| now - time >= MIN_OUTAGE_DURATION) {
+            self.outage_end_time = Some(now);
+        }
+        let replicas = directory.replicas();
+        let confirmations = replicas.ids().filter_map(|relay_id| self.relays.get(&relay_id));
+        if confirmations.filter(|last| now - last.time < SILENCE_TIMEOUT).count() >= replicas.majority() {
+            self.connected_time = Some(now);
         }
     }
 
@@ -88,13 +106,16 @@ impl Confirmations {
 
     /// Returns the relays that are not leaving, and have been silent for `timeout`.
     fn list_silent_relays(&self, directory: &Directory, now: Instant, timeout: Duration) -> Vec<RelayId> {
-        let is_silent = |relay_id: &RelayId| self.relays.get(relay_id).is_some_and(|last| now - last.time >= timeout);
+        let get_silence = |last: &Confirmation| now - last.time.max(self.outage_end_time.unwrap_or(last.time));
+        let is_silent = |relay_id: &RelayId| self.relays.get(relay_id).is_some_and(|last| get_silence(last) >= timeout);
         directory.relays().filter(|relay| relay.end_epoch.is_none()).map(|relay| relay.id).filter(is_silent).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use prost::Message;
     use selkie_protocol::testing::TestNetwork;
     use selkie_protocol::wire;
@@ -160,17 +181,35 @@ mod tests {
         }
     }
 
+    /// Runs a replica of 20 relays through `periods`, each a duration and the relays that it cannot hear, or `None` for a
+    /// pause. The replicas are the relays 0 to 4. Returns the most dead relays that it lists at once in each period.
+    fn count_dead_relays<const N: usize>(periods: [(Duration, Option<Range<usize>>); N]) -> [usize; N] {
+        const STEP: Duration = Duration::from_secs(30);
+        let (keys, mut confirmations, mut now) = (TestNetwork::new(20), Confirmations::default(), Instant::now());
+        let directory = &keys.network.genesis;
+        confirmations.track_relays(directory, now);
+        periods.map(|(duration, silent_indices)| {
+            let (end_time, mut max_count) = (now + duration, 0);
+            while let Some(silent_indices) = silent_indices.as_ref().filter(|_| now < end_time) {
+                now += STEP;
+                for (_, keys) in keys.relay_keys.iter().enumerate().filter(|(index, _)| !silent_indices.contains(index))
+                {
+                    confirmations.record_height(keys.relay_id(), 9, now);
+                }
+                confirmations.track_relays(directory, now);
+                max_count = max_count.max(confirmations.list_dead_relays(directory, now, DAY).len());
+            }
+            now = end_time;
+            max_count
+        })
+    }
+
     #[test]
-    fn relays_that_reconnect_last_after_a_partition_get_an_hour() {
-        let (network, mut confirmations, heal_time) = confirm_except(&[1, 2, 3, 4, 5], 2 * DEAD_RELAY_TIMEOUT);
-        let (directory, relays) = (&network.network.genesis, network.roster().relays());
-        confirmations.track_relays(directory, heal_time - SILENCE_TIMEOUT);
-        confirmations.track_relays(directory, heal_time);
-        for (delay, expected_count) in [(Duration::from_secs(1), 0), (DEAD_RELAY_TIMEOUT, 2)] {
-            let now = heal_time + delay;
-            relays[..4].iter().chain(&relays[6..]).for_each(|relay| confirmations.record_height(relay.id, 9, now));
-            confirmations.track_relays(directory, now);
-            assert_eq!(confirmations.list_dead_relays(directory, now, DAY).len(), expected_count);
+    fn relay_that_is_restarting_when_a_partition_or_an_outage_ends_gets_an_hour() {
+        const MINUTE: Duration = Duration::from_secs(60);
+        for fault in [(120 * MINUTE, Some(10..20)), (120 * MINUTE, None), (2 * DAY, Some(2..20)), (2 * DAY, None)] {
+            let counts = count_dead_relays([fault.clone(), (59 * MINUTE, Some(19..20)), (2 * MINUTE, Some(19..20))]);
+            assert_eq!(counts, [0, 0, 1], "fault {fault:?}");
         }
     }
 

@@ -118,10 +118,24 @@ async fn operator_forces_one_recovery_and_the_command_forces_no_other() {
 async fn relay_that_stays_dead_is_dropped_after_the_lease() {
     let cluster = Cluster::start().await;
     cluster.kill_relay(8);
-    advance(Duration::from_secs(3600)).await;
+    // One jump of an hour would be a pause of the replicas, during which a relay's silence proves nothing.
+    for _ in 0..60 {
+        advance(Duration::from_secs(58)).await;
+        sleep(Duration::from_secs(2)).await;
+    }
     sleep(Duration::from_secs(130)).await;
     let directory = cluster.get_directory();
     let removed: Vec<_> = directory.relays().filter(|relay| relay.end_epoch.is_some()).collect();
     assert_eq!(removed.iter().map(|relay| relay.id).collect::<Vec<_>>(), [cluster.get_keys(8).relay_id()]);
     assert!(removed[0].end_epoch.unwrap().start_time() > cluster.get_time() + Duration::from_secs(3400));
+}
+
+#[tokio::test(start_paused = true)]
+async fn relay_that_is_restarting_when_the_replicas_resume_from_a_long_pause_is_not_dropped() {
+    let cluster = Cluster::start().await;
+    cluster.kill_relay(8);
+    advance(Duration::from_secs(7200)).await;
+    sleep(Duration::from_secs(130)).await;
+    assert!(cluster.get_chain().last().unwrap().time + Duration::from_secs(70) > cluster.get_time());
+    assert!(cluster.get_directory().relays().all(|relay| relay.end_epoch.is_none()));
 }
