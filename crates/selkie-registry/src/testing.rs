@@ -124,3 +124,14 @@ pub fn save_disk(fixture: &str, disk: &MemoryDisk) {
 fn get_fixture_directory(fixture: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures").join(fixture)
 }
+
+/// Returns a handover to the replica set `version`, in which the first five relays follow themselves.
+pub fn make_handover(keys: &TestNetwork, version: u32) -> wire::ReplicaHandover {
+    let public_keys: Vec<_> = keys.relay_keys[..5].iter().map(encode_public_key).collect();
+    let sign_as = |(signer_index, signer)| wire::ReplicaSignature {
+        signer_index,
+        signature: selkie_protocol::sign_handover(signer, &keys.network.id, version, &public_keys),
+    };
+    let signatures = (0..3).zip(&keys.relay_keys).map(sign_as).collect();
+    wire::ReplicaHandover { public_keys, signatures, restore_time_ms: 0 }
+}

@@ -31,6 +31,8 @@ pub use reqwest::Url;
 use crate::{run_blocking, serve_http};
 
 const MAX_BODY_BYTES: usize = 64 * 1024;
+/// A refund's certificate has every handover of the registry: up to 128 KiB, in hexadecimal.
+const MAX_REFUND_BODY_BYTES: usize = 260 * 1024;
 const MAX_CONCURRENT_REQUESTS: usize = 256;
 /// With a connection to the hook for each request in progress, this stays within the usual limit of 1,024 open files.
 const MAX_CONNECTION_COUNT: usize = 512;
@@ -135,9 +137,8 @@ impl Issuer {
     /// Serves HTTP on `listener` until `shutdown` completes.
     pub async fn serve(self, listener: TcpListener, shutdown: impl Future<Output = ()>) -> io::Result<()> {
         let router = Router::new()
-            .route(VOUCHERS_PATH, post(issue_voucher))
-            .route(REFUNDS_PATH, post(issue_refund))
-            .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+            .route(VOUCHERS_PATH, post(issue_voucher).layer(DefaultBodyLimit::max(MAX_BODY_BYTES)))
+            .route(REFUNDS_PATH, post(issue_refund).layer(DefaultBodyLimit::max(MAX_REFUND_BODY_BYTES)))
             .with_state(Arc::new(self));
         // Requests are idempotent, so nothing is gained by waiting for open connections.
         tokio::select! {

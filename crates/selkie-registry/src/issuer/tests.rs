@@ -3,6 +3,7 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use axum::{Json, Router};
+use prost::Message;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire;
 use selkie_protocol::{Network, NetworkFile, StatusStatement};
@@ -11,7 +12,7 @@ use selkie_voucher::{IssuerClient, IssuerError, OwnerKey, Voucher};
 use tokio::net::TcpListener;
 
 use super::{InvitationKey, Issuer, LedgerStorage, OpenError, Policy, repair_ledger};
-use crate::testing::{ISSUER_KEY, load_disk, make_network, save_disk};
+use crate::testing::{ISSUER_KEY, load_disk, make_handover, make_network, save_disk};
 
 thread_local! {
     /// The private-key operations of this thread.
@@ -239,6 +240,16 @@ async fn replicas_from_before_a_restore_cannot_certify_a_refund() {
     let client = start_issuer_of(Arc::new(network), Policy::Invitations, [&Arc::default(), &Arc::default()]).await;
     let certificate = keys.certify_status(StatusStatement::REFUNDED, owner_key.get_public_key().as_bytes(), 5);
     assert_eq!(get_status(client.request_refund(&owner_key, &certificate, &make_key(2)).await), 403);
+}
+
+#[tokio::test]
+async fn refund_is_paid_after_300_replacements_of_a_replica() {
+    let (keys, owner_key) = (make_network(5), make_key(1));
+    let encoded = keys.certify_status(StatusStatement::REFUNDED, owner_key.get_public_key().as_bytes(), 3);
+    let handovers = (1..=300).map(|version| make_handover(&keys, version)).collect();
+    let certificate = wire::MemberCertificate { handovers, ..wire::MemberCertificate::decode(&encoded[..]).unwrap() };
+    let client = start_issuer(Policy::Invitations, &Arc::default()).await;
+    assert_eq!(get_status(client.request_refund(&owner_key, &certificate.encode_to_vec(), &make_key(2)).await), 200);
 }
 
 const FIXTURE: &str = "issuer-v1";

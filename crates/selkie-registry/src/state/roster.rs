@@ -10,6 +10,8 @@ use selkie_protocol::{
 
 /// Leaves room for the largest tree delta in the frame that carries a checkpoint.
 const MAX_DIRECTORY_BYTES: usize = 256 * 1024;
+/// A member certificate has every handover, and relays pass on responses of up to 128 KiB. The rest is for restores.
+const MAX_HANDOVER_COUNT: u32 = 300;
 
 /// Derives new directories from the current one.
 pub struct DirectoryEditor<'a> {
@@ -83,6 +85,9 @@ impl DirectoryEditor<'_> {
     /// Returns the keys of the replica set after `replacement`.
     pub fn list_next_replicas(&self, replacement: &wire::ReplaceReplica) -> Result<Vec<Bytes>, Rejection> {
         let replicas = self.directory.replicas();
+        if replicas.version() >= MAX_HANDOVER_COUNT {
+            return Err(to_conflict(format!("the replica set has had its limit of {MAX_HANDOVER_COUNT} changes")));
+        }
         let old_id = self.resolve_key(&replacement.old_public_key)?;
         let new_id = self.resolve_key(&replacement.new_public_key)?;
         let Some(index) = replicas.ids().position(|id| id == old_id) else {

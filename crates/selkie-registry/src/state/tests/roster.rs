@@ -1,16 +1,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use prost::Message;
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 use selkie_protocol::wire::{self, operator_command::Action};
-use selkie_protocol::{Epoch, Network, NetworkFile, RejectionCode, RelayKeys, sign_handover};
+use selkie_protocol::{Directory, Epoch, Network, NetworkFile, RejectionCode, RelayKeys, sign_handover};
 
 use super::Fixture;
-use crate::sign_command;
 use crate::state::roster::decode_directory;
-use crate::state::{Outcome, Registry};
-use crate::testing::{encode_public_key, make_new_relay};
+use crate::state::{Outcome, Preview, Registry};
+use crate::testing::{encode_public_key, make_handover, make_new_relay};
+use crate::{Request, sign_command};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -195,5 +196,20 @@ fn no_sequence_of_commands_changes_a_leased_or_retained_roster() {
             assert!(matches!(fixture.run_command(action), Ok(()) | Err(RejectionCode::Conflict)));
         }
         assert!(fixture.registry.get_command_sequence() > 40, "seed {seed}");
+    }
+}
+
+#[test]
+fn replacement_is_refused_before_the_handovers_outgrow_a_member_certificate() {
+    for (handover_count, is_refused) in [(299, false), (300, true)] {
+        let mut fixture = Fixture::new(9);
+        let mut directory = decode_directory(fixture.registry.get_directory());
+        directory.handovers = (1..=handover_count).map(|version| make_handover(&fixture.keys, version)).collect();
+        fixture.registry.directory =
+            Directory::decode(&fixture.network, directory.encode_to_vec().into()).unwrap().into();
+        let [old_public_key, new_public_key] = [0, 5].map(|index| encode_public_key(&fixture.keys.relay_keys[index]));
+        let action = Action::ReplaceReplica(wire::ReplaceReplica { old_public_key, new_public_key });
+        let request = Request::Command { sequence: 1, action, digest: [1; 32] };
+        assert_eq!(matches!(fixture.registry.preview_request(&request), Preview::Refused(_)), is_refused);
     }
 }
