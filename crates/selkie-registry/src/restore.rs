@@ -73,7 +73,7 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
         )));
     }
 
-    let restore_time = Timestamp(chain.directory.replicas().restore_time().max(chain.head.time).max(*now).0 + 1);
+    let restore_time = Timestamp(network.get_restore_time(&chain.directory).max(chain.head.time).max(*now).0 + 1);
     let cut = registry.continue_chain(chain, operator_keys, replicas, restore_time)?;
     let member_count = registry.get_member_count();
     let meta = make_meta(cut.directory.replicas(), restore_time);

@@ -113,6 +113,9 @@ async fn registry_is_restored_after_the_loss_of_five_disks_and_then_of_three_key
     deployment.stop_relays(&replicas).await;
     let next_replicas = "--replicas a/entry.toml b/entry.toml f/entry.toml g/entry.toml new/entry.toml";
     deployment.workspace.run(&format!("{RESTORE} --backup a/data --chain h/data {next_replicas}")).await;
+    let next_file = fs::read_to_string(deployment.workspace.join("restored/network.toml")).unwrap();
+    assert!(next_file.contains("name = \"new\""), "a phone that has only this file must find the new replicas");
+    assert!(deployment.workspace.join("restored/proving.key").exists());
     deployment.stop_relays(&["f", "g"]).await;
     deployment.install_files(&["a", "b", "f", "g", "new"]);
     deployment.wait_for_member_count(3).await;

@@ -4,10 +4,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use data_encoding::HEXLOWER;
 use fs_err::File;
 use futures_util::future::join_all;
 use selkie_client::{Environment, Session};
-use selkie_protocol::{Network, NetworkFile};
+use selkie_protocol::{Directory, Epoch, Network, NetworkFile, RelayInfo, RelaySection};
 use selkie_registry::{PublishedChain, RestoreOrder, Restored};
 use selkie_relay::read_key_file;
 use selkie_storage::Storage;
@@ -71,8 +72,9 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
     copy_files(&arguments.chain, "chain-", staging_directory.path()).context("cannot read --chain")?;
     let (chain, restored) = selkie_relay::restore_registry(&order, &Storage::open(staging_directory.path())?).await?;
     let relay_count = check_head(&environment, &chain).await?;
-    let file = NetworkFile { restore_time_ms: Some(restored.restore_time.0), ..environment.network.file.clone() };
-    fs_err::write(staging_directory.path().join("network.toml"), Network::new(file)?.to_toml())?;
+    let network = make_next_network(&environment.network, &restored)?;
+    fs_err::write(staging_directory.path().join("network.toml"), network.to_toml())?;
+    copy_proving_key(&arguments.network, &network, staging_directory.path())?;
     fs_err::rename(staging_directory.path(), &arguments.dir)?;
     drop(spinner);
 
@@ -93,6 +95,41 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
         "unknown_checkpoint_count": unknown_checkpoint_count,
     });
     Ok(output.print_result(text, json)?)
+}
+
+/// A phone that gets this file forgets the directory that the former replicas have signed, so the file also lists the
+/// relays that have joined since `network` was written, and the next replicas at their current addresses.
+fn make_next_network(network: &Network, restored: &Restored) -> Result<Network> {
+    let directory = Directory::decode(network, restored.update.directory.clone())?;
+    let mut file = NetworkFile { restore_time_ms: Some(restored.restore_time.0), ..network.file.clone() };
+    for section in &mut file.relays {
+        let relay_id = RelayInfo::from_wire(section.to_wire()?)?.id;
+        if let Some(address) = directory.get_address(relay_id).filter(|_| directory.replicas().contains(relay_id)) {
+            section.address = address.into();
+        }
+    }
+    let is_missing = |relay: &RelayInfo| relay.end_epoch.is_none() && network.genesis.get_relay(relay.id).is_none();
+    file.relays.extend(directory.relays().filter(|relay| is_missing(relay)).map(|relay| RelaySection {
+        name: relay.name.clone(),
+        address: relay.address.clone(),
+        region: relay.region.clone(),
+        public_key: HEXLOWER.encode(relay.public_key.as_bytes()),
+        sealing_key: HEXLOWER.encode(&relay.sealing_key.to_bytes()),
+        // The first replicas are part of the network's id.
+        is_replica: false,
+        declines_coordination: relay.declines_coordination(Epoch(u64::MAX)),
+    }));
+    Ok(Network::new(file)?)
+}
+
+/// A phone reads the proving key from beside the network file. The operator need not have a copy.
+fn copy_proving_key(network_file: &Path, network: &Network, target_directory: &Path) -> Result<()> {
+    let name = &network.file.proof.proving_key_file;
+    let source_file = network_file.with_file_name("").join(name);
+    if name.parent() == Some(Path::new("")) && source_file.exists() {
+        fs_err::copy(source_file, target_directory.join(name))?;
+    }
+    Ok(())
 }
 
 /// Copies the files whose names start with `prefix`, and fails if there is none.
