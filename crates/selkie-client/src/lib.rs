@@ -43,7 +43,7 @@ mod view;
 
 pub use selkie_transport::{BoxedStream, ByteStream};
 
-pub use self::client::Client;
+pub use self::client::{ClaimedMessage, Client};
 pub use self::code::CodeError;
 pub use self::core::{Action, ClientCore, ConnectionId, Connectivity, Event, ProofId};
 pub use self::environment::{Clock, DialFuture, Dialer, Environment, SharedCache, SystemClock, TcpDialer};

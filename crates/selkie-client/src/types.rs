@@ -55,7 +55,7 @@ pub struct HistoryEntry {
     pub id: MessageUid,
     /// The content.
     pub payload: Vec<u8>,
-    /// The network time at which this phone queued or received it.
+    /// The network time at which this phone queued or received it, or the end of its epoch if it arrived after that.
     pub time: Timestamp,
     /// `None` for another member's message.
     pub send_state: Option<SendState>,

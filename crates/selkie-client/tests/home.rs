@@ -7,7 +7,9 @@ use std::time::Duration;
 use std::{fs, io};
 
 use rustix::fs::{FlockOperation, flock};
-use selkie_client::{BoxedStream, Client, Clock, DialFuture, Dialer, Environment, Identity, Membership, SystemClock};
+use selkie_client::{
+    BoxedStream, Client, Clock, DialFuture, Dialer, Environment, Error, Identity, Membership, SystemClock,
+};
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::{RelayId, Timestamp};
 use tempfile::{TempDir, tempdir};
@@ -136,4 +138,64 @@ async fn owner_that_caught_up_before_the_call_does_not_end_the_wait_of_another_p
         result = wait => result.unwrap(),
         _ = tokio::time::timeout(Duration::from_secs(60), answer_requests) => panic!("the answer was ignored"),
     }
+}
+
+#[tokio::test]
+async fn database_file_alone_has_every_commit_of_a_killed_client() {
+    let (home, client) = create_member();
+    client.create_channel("friends").unwrap();
+    client.send("friends", b"queued").unwrap();
+    // The files are as a kill would leave them.
+    std::mem::forget(client);
+    let copy = tempdir().unwrap();
+    fs::copy(home.path().join("client.sqlite"), copy.path().join("client.sqlite")).unwrap();
+    let status = open_client(copy.path()).get_status().unwrap();
+    assert_eq!((status.membership, status.channel_count, status.pending_count), (Membership::Active, 1, 1));
+}
+
+fn is_locked(home: &Path) -> bool {
+    flock(fs::File::open(home.join("owner.lock")).unwrap(), FlockOperation::NonBlockingLockShared).is_err()
+}
+
+#[tokio::test]
+async fn suspend_releases_the_lock_before_it_returns() {
+    let (home, client) = create_member();
+    for _ in 0..2 {
+        tokio::task::yield_now().await;
+        assert!(is_locked(home.path()));
+        client.suspend();
+        assert!(!is_locked(home.path()));
+        client.resume();
+    }
+}
+
+#[tokio::test]
+async fn send_that_waits_for_the_deletion_of_its_channel_queues_nothing() {
+    for enqueue in [Client::send, Client::try_send] {
+        let (home, client) = create_member();
+        client.create_channel("friends").unwrap();
+        let other_process = rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap();
+        other_process.execute_batch("BEGIN IMMEDIATE; DELETE FROM channels").unwrap();
+        std::thread::scope(|scope| {
+            let sender = scope.spawn(|| enqueue(&client, "friends", b"text"));
+            std::thread::sleep(Duration::from_millis(200));
+            other_process.execute_batch("COMMIT").unwrap();
+            assert!(matches!(sender.join().unwrap(), Err(Error::UnknownChannel(_))));
+        });
+        assert_eq!(client.get_status().unwrap().pending_count, 0);
+    }
+}
+
+#[tokio::test]
+async fn stale_clock_offset_does_not_put_the_quota_or_the_outbox_before_the_verified_time() {
+    let (home, client) = create_member();
+    client.create_channel("friends").unwrap();
+    let time = SystemClock.get_time();
+    let sql = "UPDATE device SET clock_offset_ms = -40 * 86400000, verified_time_ms = ?, first_usable_epoch = ?";
+    let database = rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap();
+    database.execute(sql, [time.0, time.epoch().0 - 2]).unwrap();
+    let quota = client.get_quota().unwrap();
+    assert_eq!((quota.epoch, quota.awaits_takeover), (time.epoch(), false));
+    client.try_send("friends", b"text").unwrap();
+    assert_eq!(client.list_history("friends", 1).unwrap()[0].time, time);
 }

@@ -89,10 +89,12 @@ impl Driver {
         let now = shared.get_time();
         self.handle_clock_step(state, now);
         self.update_role(state, now);
-        if let Some(request) = request {
+        if let (Some(Request::Ping), Some(ownership), Role::Owner) = (request, &shared.ownership, state.role) {
+            ownership.answer_ping();
+        } else if let Some(request) = request {
             state.core.reload(now);
             match request {
-                Request::Reload => {}
+                Request::Reload | Request::Ping => {}
                 Request::Connect => state.core.request_connection(now),
                 Request::Prepare => state.core.prepare(now),
                 Request::CatchUp => state.core.request_catch_up(now),
@@ -134,17 +136,30 @@ impl Driver {
     fn replace_socket(&mut self, error: &std::io::Error) {
         tracing::warn!(%error, "the owner's socket has failed");
         let state = &mut *self.shared.lock_state();
+        state.core.suspend(self.shared.get_time());
         (self.requests, state.role, self.announced.2) = (None, state.role.min(Role::Follower), Connectivity::default());
     }
 
     fn update_role(&mut self, state: &mut State, now: Timestamp) {
-        match (state.role, &self.shared.ownership) {
-            (Role::Suspended, Some(ownership)) if self.requests.take().is_some() => ownership.release(),
-            (Role::Follower, Some(ownership)) if self.requests.is_none() => match ownership.try_acquire() {
-                Ok(requests) => (self.requests, state.lock_error) = (requests, None),
-                Err(error) => state.lock_error = Some(error),
-            },
-            _ => {}
+        if let Some(ownership) = &self.shared.ownership {
+            if self.requests.take_if(|_| !ownership.is_held()).is_some() {
+                state.core.suspend(now);
+                state.role = state.role.min(Role::Follower);
+            }
+            if state.role == Role::Follower && self.requests.is_none() {
+                match ownership.try_acquire() {
+                    Ok(None) => {
+                        state.lock_error = None;
+                        ownership.check_owner();
+                    }
+                    Ok(requests) => {
+                        (self.requests, state.lock_error) = (requests, None);
+                        // The lock file now says that there is no connection.
+                        self.announced.2 = Connectivity::default();
+                    }
+                    Err(error) => state.lock_error = Some(error),
+                }
+            }
         }
         if state.role == Role::Follower && (self.requests.is_some() || self.shared.ownership.is_none()) {
             state.role = Role::Owner;

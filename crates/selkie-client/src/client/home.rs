@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use selkie_protocol::Network;
 
 use crate::proof::read_proving_key;
-use crate::{Error, Result};
+use crate::{Error, Result, Store};
 
 pub const DATABASE_FILE: &str = "client.sqlite";
 pub const NETWORK_FILE: &str = "network.toml";
@@ -19,13 +19,15 @@ pub fn create_directory(home: &Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(home).map_err(|error| Error::from_io(home, error))
 }
 
-/// Copies a network file and its proving key into `home`, unless it belongs to another network. Returns the file that it
-/// has replaced.
+/// Copies a network file and its proving key into `home`, unless it belongs to another network. Returns the file of the
+/// same network that it has replaced.
 pub fn install_network(home: &Path, network_file: &Path) -> Result<Option<Network>> {
     let mut network = Network::load(network_file)?;
     let installed_file = home.join(NETWORK_FILE);
     let previous = installed_file.exists().then(|| Network::load(&installed_file)).transpose()?;
-    if previous.as_ref().is_some_and(|previous| previous.id != network.id) {
+    // A restored database has no network file beside it, or a wrong one.
+    let network_id = Store::read_network_id(&home.join(DATABASE_FILE))?.or(previous.as_ref().map(|file| file.id));
+    if network_id.is_some_and(|network_id| network_id != network.id) {
         return Err(Error::WrongNetwork);
     }
     let key_file = network_file.with_file_name("").join(&network.file.proof.proving_key_file);
@@ -34,7 +36,7 @@ pub fn install_network(home: &Path, network_file: &Path) -> Result<Option<Networ
     create_directory(home)?;
     replace_file(&home.join(PROVING_KEY_FILE), &proving_key)?;
     replace_file(&installed_file, network.to_toml().as_bytes())?;
-    Ok(previous)
+    Ok(previous.filter(|previous| previous.id == network.id))
 }
 
 /// Detects that any process has replaced or edited a home's network file.

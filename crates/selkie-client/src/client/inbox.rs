@@ -5,6 +5,28 @@ use selkie_protocol::Epoch;
 use super::Client;
 use crate::{ExpiredPeriod, HistoryCursor, HistoryEntry, Message, Result};
 
+/// An unread message that no other call of [`Client::claim_message`] on the same client returns while this value lives.
+pub struct ClaimedMessage {
+    client: Client,
+    message: Message,
+}
+
+impl ClaimedMessage {
+    /// The message, which stays unread until [`Client::mark_read`].
+    pub fn message(&self) -> &Message {
+        &self.message
+    }
+}
+
+impl Drop for ClaimedMessage {
+    fn drop(&mut self) {
+        self.client.update_state(|state, _| {
+            state.claimed_sequences.remove(&self.message.sequence);
+            state.core.record_change();
+        });
+    }
+}
+
 impl Client {
     /// Waits for the oldest unread message of `channel`, or of any channel, and marks it as read. The phone's own
     /// messages arrive too. Cancelling the call loses nothing.
@@ -15,6 +37,26 @@ impl Client {
     /// Like [`Self::receive`], but the message stays unread until [`Self::mark_read`], and so survives a crash.
     pub async fn peek(&self, channel: Option<&str>) -> Result<Message> {
         self.wait_for(|state| state.core.peek_message(channel)).await
+    }
+
+    /// Like [`Self::peek`], for concurrent readers: it skips the messages that are claimed.
+    pub async fn claim_message(&self, channel: Option<&str>) -> Result<ClaimedMessage> {
+        self.wait_for(|state| {
+            let mut skip_count = 0;
+            while let Some(message) = state.core.store().find_unread(channel, skip_count)? {
+                if state.claimed_sequences.insert(message.sequence) {
+                    return Ok(Some(ClaimedMessage { client: self.clone(), message }));
+                }
+                skip_count += 1;
+            }
+            Ok(None)
+        })
+        .await
+    }
+
+    /// Marks `entries` of the history of `channel` as read, for an app that displays the history.
+    pub fn mark_entries_read(&self, channel: &str, entries: &[HistoryEntry]) -> Result<()> {
+        self.read_store(|store| store.mark_entries_read(channel, entries, self.environment().keeps_history))
     }
 
     /// Marks a message that [`Self::peek`] returned as read.

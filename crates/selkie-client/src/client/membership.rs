@@ -99,7 +99,6 @@ impl Client {
             store.request_takeover()?;
             channels.iter().try_for_each(|channel| store.import_channel(channel, self.shared.get_time()))
         })?;
-        self.shared.lock_state().core.store().flush_log();
         Ok(())
     }
 
@@ -173,7 +172,6 @@ impl Client {
             store.save_cached(CacheKey::VoucherSignature, &voucher.signature)?;
             store.save_cached(CacheKey::Tree, &tree)
         })?;
-        self.shared.lock_state().core.store().flush_log();
         Ok(())
     }
 

@@ -9,6 +9,8 @@ mod ownership;
 mod retry;
 mod routes;
 
+use std::collections::HashSet;
+use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -19,6 +21,7 @@ use tokio::task::JoinSet;
 
 use self::driver::Driver;
 use self::home::{DATABASE_FILE, NETWORK_FILE, NetworkFileWatcher};
+pub use self::inbox::ClaimedMessage;
 use self::ownership::{Ownership, REQUEST_INTERVAL, Request};
 use crate::{
     ClientCore, Connectivity, Environment, Error, Invite, MessageUid, Quota, Result, SendState, Status, Store,
@@ -44,8 +47,8 @@ struct DriverGuard {
 impl Drop for DriverGuard {
     fn drop(&mut self) {
         // The process may exit before the aborted task has closed the database.
-        if let Ok(state) = self.shared.state.lock() {
-            state.core.store().flush_log();
+        if let Ok(mut state) = self.shared.state.lock() {
+            self.shared.suspend(&mut state);
         }
     }
 }
@@ -68,9 +71,16 @@ struct State {
     dial_error: Option<Error>,
     /// `None` if the application has supplied the environment.
     network_file: Option<NetworkFileWatcher>,
+    /// The `sequence` of each [`ClaimedMessage`].
+    claimed_sequences: HashSet<i64>,
 }
 
 impl State {
+    fn resume(&mut self, now: Timestamp) {
+        self.role = self.role.max(Role::Follower);
+        self.core.reload(now);
+    }
+
     /// Returns the environment with the home's current network file. Call it before each dial.
     fn reload_environment(&mut self, now: Timestamp) -> Environment {
         let previous = self.core.environment().network.clone();
@@ -90,9 +100,44 @@ enum Role {
     Owner,
 }
 
+/// The locked [`State`]. A suspended client's database is open only as long as this.
+struct StateGuard<'a>(MutexGuard<'a, State>);
+
+impl Deref for StateGuard<'_> {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        &self.0
+    }
+}
+
+impl DerefMut for StateGuard<'_> {
+    fn deref_mut(&mut self) -> &mut State {
+        &mut self.0
+    }
+}
+
+impl Drop for StateGuard<'_> {
+    fn drop(&mut self) {
+        if self.role == Role::Suspended {
+            self.core.store_mut().close();
+        }
+    }
+}
+
 impl Shared {
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("no panic occurs while the state is locked")
+    fn lock_state(&self) -> StateGuard<'_> {
+        StateGuard(self.state.lock().expect("no panic occurs while the state is locked"))
+    }
+
+    /// Leaves the process without any lock on the home. The driver closes the sockets at its next step.
+    fn suspend(&self, state: &mut State) {
+        (state.role, state.connectivity, state.lock_error) = (Role::Suspended, Connectivity::default(), None);
+        state.core.suspend(self.get_time());
+        state.core.store_mut().close();
+        if let Some(ownership) = &self.ownership {
+            ownership.release();
+        }
     }
 
     fn get_time(&self) -> Timestamp {
@@ -150,6 +195,7 @@ impl Client {
             lock_error: None,
             dial_error: None,
             network_file: None,
+            claimed_sequences: HashSet::new(),
         });
         let shared =
             Arc::new(Shared { environment, ownership, state, wake: Notify::new(), changes: watch::Sender::new(()) });
@@ -239,6 +285,11 @@ impl Client {
             .await
     }
 
+    /// Waits until no message that was queued before `id` is pending.
+    pub async fn wait_for_earlier_messages(&self, id: MessageUid) -> Result<()> {
+        self.wait_for(|state| Ok((!state.core.store().has_earlier_pending(id)?).then_some(()))).await
+    }
+
     /// Returns what is left of the current epoch's quota.
     pub fn get_quota(&self) -> Result<Quota> {
         self.shared.lock_state().core.get_quota(self.shared.get_time())
@@ -289,22 +340,29 @@ impl Client {
 
     /// Closes all connections and lets another process take over, until [`Self::resume`]. Sends still queue.
     ///
-    /// Meanwhile the database file is complete after each call, so a plain copy of it or of the home is a backup.
+    /// Meanwhile the home's files are closed between calls, and a plain copy of the database file or of the home is a
+    /// backup. At other times the process must not open those files, because closing one releases SQLite's locks.
     pub fn suspend(&self) {
-        self.update_state(|state, now| {
-            (state.role, state.connectivity) = (Role::Suspended, Connectivity::default());
-            state.core.suspend(now);
-            state.core.store().set_write_through(true);
-            state.core.store().flush_log();
-        });
+        self.update_state(|state, _| self.shared.suspend(state));
     }
 
     /// Reconnects, sends what is queued and catches up.
     pub fn resume(&self) {
+        self.update_state(State::resume);
+    }
+
+    /// Suspends the client for the duration of `body`, and blocks all other calls meanwhile, so that no transaction is
+    /// open if `body` stops or ends the process. `body` must not use the client.
+    pub fn run_suspended<T>(&self, body: impl FnOnce() -> T) -> T {
         self.update_state(|state, _| {
-            state.role = state.role.max(Role::Follower);
-            state.core.store().set_write_through(false);
-        });
+            let was_suspended = state.role == Role::Suspended;
+            self.shared.suspend(state);
+            let result = body();
+            if !was_suspended {
+                state.resume(self.shared.get_time());
+            }
+            result
+        })
     }
 
     /// Reconnects at once. Call it when the device changes its network, instead of waiting for a timeout.
@@ -359,17 +417,21 @@ impl Client {
     }
 
     /// Calls `check` after each change, until it has a result or none can come.
-    async fn wait_for<T>(&self, check: impl Fn(&State) -> Result<Option<T>>) -> Result<T> {
-        let mut changes = self.watch_changes();
+    async fn wait_for<T>(&self, check: impl Fn(&mut State) -> Result<Option<T>>) -> Result<T> {
+        let (mut changes, mut checked_revision) = (self.watch_changes(), None);
         loop {
             {
-                let state = self.shared.lock_state();
-                // This comes first, because another process may store the result between the two reads.
-                let progress = state.lock_error.clone().map_or_else(|| state.core.check_progress(), Err);
-                if let Some(value) = check(&state)? {
-                    return Ok(value);
+                let mut state = self.shared.lock_state();
+                let revision = Some(state.core.get_revision());
+                // The suspension itself must not open the database again: the process may be frozen next.
+                if std::mem::replace(&mut checked_revision, revision) != revision || state.role != Role::Suspended {
+                    // This comes first, because another process may store the result between the two reads.
+                    let progress = state.lock_error.clone().map_or_else(|| state.core.check_progress(), Err);
+                    if let Some(value) = check(&mut state)? {
+                        return Ok(value);
+                    }
+                    progress?;
                 }
-                progress?;
             }
             changes.changed().await.expect("the client holds the sender");
         }

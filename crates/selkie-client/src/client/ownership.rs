@@ -4,18 +4,24 @@
 //! that holds the lock file, the *owner*, does all network work. The others write to the database, wake the owner with
 //! a datagram, and poll for the results and for the lock. The socket is on the loopback interface, because a FIFO or a
 //! Unix socket in the home would make copying it fail.
+//!
+//! A stopped process keeps its lock. So the others ping the owner, and delete the lock file of one that does not answer.
+//! They then compete for a new file. The former owner sees the deletion at its next step, and becomes a follower. Only the
+//! database guards the `message_id`s, so a step of it that overlaps the new owner's cannot reuse one.
 
 use std::collections::VecDeque;
 use std::fs::{File, OpenOptions};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use rand::RngExt;
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
+use tokio::time::Instant;
 
 use crate::store::OWNER_ONLY;
 use crate::{Connectivity, Error, Result};
@@ -25,6 +31,10 @@ const LOCK_FILE: &str = "owner.lock";
 const OBSOLETE_FIFO_FILE: &str = "owner.fifo";
 /// In the lock file, the [`Address`] follows one byte of connectivity.
 const ADDRESS_OFFSET: u64 = 1;
+/// Then come eight random bytes, which the owner changes after each [`Request::Ping`].
+const PING_ANSWER_OFFSET: u64 = ADDRESS_OFFSET + size_of::<Address>() as u64;
+/// The pings are [`REQUEST_INTERVAL`] apart.
+const MAX_UNANSWERED_PINGS: u32 = 4;
 /// Beyond this, the oldest waiter is forgotten, and counts as new when it repeats its request.
 const MAX_CATCH_UP_WAITERS: usize = 256;
 /// A process that waits for the owner repeats its request, because the owner can change.
@@ -44,6 +54,7 @@ pub enum Request {
     Prepare,
     /// The owner sends the datagram back once it has caught up.
     CatchUp,
+    Ping,
 }
 
 /// The owner's socket.
@@ -71,7 +82,7 @@ impl RequestReceiver {
             {
                 continue;
             }
-            let mut requests = [Request::Connect, Request::Prepare, Request::CatchUp].into_iter();
+            let mut requests = [Request::Connect, Request::Prepare, Request::CatchUp, Request::Ping].into_iter();
             let request = requests.find(|&request| request as u8 == datagram[self.address.len()]);
             if let Some(Request::CatchUp) = request {
                 self.catch_up_waiters.push_front((source, datagram));
@@ -90,38 +101,115 @@ impl RequestReceiver {
     }
 }
 
+struct LockFile {
+    file: File,
+    is_held: bool,
+    ping_time: Instant,
+    /// The owner's address and last answer.
+    last_answer: [u8; size_of::<Address>() + 8],
+    unanswered_count: u32,
+}
+
+impl LockFile {
+    fn open(path: &Path) -> io::Result<Self> {
+        let file =
+            OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(OWNER_ONLY).open(path)?;
+        Ok(Self { file, is_held: false, ping_time: Instant::now(), last_answer: [0; _], unanswered_count: 0 })
+    }
+
+    fn is_deleted(&self) -> bool {
+        self.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0)
+    }
+
+    fn write_bytes(&self, bytes: &[u8], offset: u64) {
+        (self.file.write_all_at(bytes, offset))
+            .unwrap_or_else(|error| tracing::warn!(%error, "cannot write the lock file"));
+    }
+
+    fn release(&mut self) {
+        if std::mem::take(&mut self.is_held) {
+            self.write_bytes(&[0], 0);
+            flock(&self.file, FlockOperation::Unlock)
+                .unwrap_or_else(|error| tracing::warn!(%error, "cannot release the lock file"));
+        }
+    }
+}
+
 /// This process's handle on the lock file.
 pub struct Ownership {
     lock_path: PathBuf,
-    lock: File,
+    lock: Mutex<LockFile>,
 }
 
 impl Ownership {
     pub fn open(home: &Path) -> Result<Self> {
         _ = std::fs::remove_file(home.join(OBSOLETE_FIFO_FILE));
-        let lock_path = home.join(LOCK_FILE);
-        let lock =
-            OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(OWNER_ONLY).open(&lock_path);
-        Ok(Self { lock: lock.map_err(|error| Error::from_io(&lock_path, error))?, lock_path })
+        let lock_path = std::path::absolute(home.join(LOCK_FILE)).map_err(|error| Error::from_io(home, error))?;
+        let lock = LockFile::open(&lock_path).map_err(|error| Error::from_io(&lock_path, error))?;
+        Ok(Self { lock: Mutex::new(lock), lock_path })
     }
 
-    /// Takes the lock unless another process has it.
+    /// Takes the lock unless another process has it. After an error this process does not hold it.
     pub fn try_acquire(&self) -> Result<Option<RequestReceiver>> {
-        let result = match flock(&self.lock, FlockOperation::NonBlockingLockExclusive) {
-            Ok(()) => RequestReceiver::bind_socket().and_then(|receiver| {
-                self.publish_connectivity(Connectivity::default());
-                self.lock.write_all_at(&receiver.address, ADDRESS_OFFSET).map(|()| Some(receiver))
-            }),
-            Err(Errno::WOULDBLOCK) => Ok(None),
-            Err(error) => Err(error.into()),
-        };
-        result.map_err(|error| Error::from_io(&self.lock_path, error))
+        self.try_acquire_with(RequestReceiver::bind_socket).map_err(|error| Error::from_io(&self.lock_path, error))
     }
 
+    fn try_acquire_with(
+        &self,
+        bind_socket: fn() -> io::Result<RequestReceiver>,
+    ) -> io::Result<Option<RequestReceiver>> {
+        let mut lock = self.lock_handle();
+        if lock.is_deleted() {
+            *lock = LockFile::open(&self.lock_path)?;
+        }
+        match flock(&lock.file, FlockOperation::NonBlockingLockExclusive) {
+            Err(Errno::WOULDBLOCK) => return Ok(None),
+            result => result?,
+        }
+        (lock.is_held, lock.unanswered_count) = (true, 0);
+        let result = bind_socket()
+            .and_then(|receiver| lock.file.write_all_at(&[&[0], &receiver.address[..]].concat(), 0).map(|()| receiver));
+        result.map(Some).inspect_err(|_| lock.release())
+    }
+
+    /// Whether this process has taken the lock, and has neither released it nor been displaced.
+    pub fn is_held(&self) -> bool {
+        let lock = self.lock_handle();
+        lock.is_held && !lock.is_deleted()
+    }
+
+    /// Does nothing unless this process has taken the lock.
     pub fn release(&self) {
-        self.publish_connectivity(Connectivity::default());
-        flock(&self.lock, FlockOperation::Unlock)
-            .unwrap_or_else(|error| tracing::warn!(%error, "cannot release the lock file"));
+        self.lock_handle().release();
+    }
+
+    /// Pings the owner if that is due, and displaces one that does not answer. It counts pings instead of time, because
+    /// this process may have been stopped too.
+    pub fn check_owner(&self) {
+        let lock = &mut *self.lock_handle();
+        if lock.ping_time.elapsed() < REQUEST_INTERVAL {
+            return;
+        }
+        let mut answer = lock.last_answer;
+        _ = lock.file.read_at(&mut answer, ADDRESS_OFFSET);
+        if std::mem::replace(&mut lock.last_answer, answer) != answer {
+            lock.unanswered_count = 0;
+        }
+        if lock.unanswered_count >= MAX_UNANSWERED_PINGS && !lock.is_deleted() {
+            tracing::info!("the process that holds the lock file does not answer");
+            std::fs::remove_file(&self.lock_path)
+                .unwrap_or_else(|error| tracing::warn!(%error, "cannot delete the lock file"));
+        }
+        (lock.ping_time, lock.unanswered_count) = (Instant::now(), lock.unanswered_count + 1);
+        self.send_request(Request::Ping);
+    }
+
+    pub fn answer_ping(&self) {
+        self.lock_handle().write_bytes(&rand::rng().random::<[u8; 8]>(), PING_ANSWER_OFFSET);
+    }
+
+    fn lock_handle(&self) -> MutexGuard<'_, LockFile> {
+        self.lock.lock().expect("no panic occurs while the handle is locked")
     }
 
     /// Without an owner it does nothing: the next one starts by reading the database.
@@ -153,24 +241,56 @@ impl Ownership {
     /// Returns the owner's socket address and the datagram for it, or `None` without an owner.
     fn build_datagram(&self, request: Request, id: [u8; 8]) -> io::Result<Option<(SocketAddr, Vec<u8>)>> {
         let mut address = Address::default();
-        let has_owner = flock(File::open(&self.lock_path)?, FlockOperation::NonBlockingLockShared)
-            == Err(Errno::WOULDBLOCK)
-            && self.lock.read_at(&mut address, ADDRESS_OFFSET)? == address.len();
+        let file = match File::open(&self.lock_path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        };
+        let has_owner = flock(&file, FlockOperation::NonBlockingLockShared) == Err(Errno::WOULDBLOCK)
+            && file.read_at(&mut address, ADDRESS_OFFSET)? == address.len();
         let target = (Ipv4Addr::LOCALHOST, u16::from_le_bytes([address[0], address[1]])).into();
         Ok(has_owner.then(|| (target, [&address[..], &[request as u8], &id].concat())))
     }
 
     pub fn publish_connectivity(&self, connectivity: Connectivity) {
         let level = u8::from(connectivity.is_connected) + u8::from(connectivity.is_subscribed);
-        self.lock
-            .write_all_at(&[level], 0)
-            .unwrap_or_else(|error| tracing::warn!(%error, "cannot write the lock file"));
+        self.lock_handle().write_bytes(&[level], 0);
     }
 
     /// The result is never `is_caught_up`: only [`Self::wait_for_catch_up`] can tell since when that holds.
     pub fn read_connectivity(&self) -> Connectivity {
         let mut content = [0];
-        let level = self.lock.read_exact_at(&mut content, 0).map_or(0, |()| content[0]);
+        let level = self.lock_handle().file.read_exact_at(&mut content, 0).map_or(0, |()| content[0]);
         Connectivity { is_connected: level > 0, is_subscribed: level > 1, is_caught_up: false }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn failed_bind_releases_the_lock() {
+        let home = tempfile::tempdir().unwrap();
+        let [first, second] = [(); 2].map(|()| Ownership::open(home.path()).unwrap());
+        assert!(first.try_acquire_with(|| Err(Errno::MFILE.into())).is_err());
+        assert!(second.try_acquire().unwrap().is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_owner_that_does_not_answer_is_displaced() {
+        let home = tempfile::tempdir().unwrap();
+        let [owner, follower] = [(); 2].map(|()| Ownership::open(home.path()).unwrap());
+        let _receiver = owner.try_acquire().unwrap().unwrap();
+        for is_answering in [true, false] {
+            for _ in 0..2 * MAX_UNANSWERED_PINGS {
+                tokio::time::advance(REQUEST_INTERVAL).await;
+                follower.check_owner();
+                if is_answering {
+                    owner.answer_ping();
+                }
+            }
+            assert_eq!((owner.is_held(), follower.try_acquire().unwrap().is_none()), (is_answering, is_answering));
+        }
+        assert!(owner.try_acquire().unwrap().is_none());
     }
 }

@@ -52,17 +52,17 @@ impl ClientCore {
 
     /// Queues a message for a joined channel.
     pub fn send(&mut self, now: Timestamp, channel: &str, payload: &[u8]) -> Result<MessageUid> {
-        self.send_to(now, &self.store().find_channel(channel)?.invite, payload)
+        self.enqueue_message(now, |store| Ok(store.find_channel(channel)?.invite), payload, false)
     }
 
     /// Queues a message for any channel.
     pub fn send_to(&mut self, now: Timestamp, invite: &Invite, payload: &[u8]) -> Result<MessageUid> {
-        self.enqueue_message(now, invite, payload, false)
+        self.enqueue_message(now, |_| Ok(invite.clone()), payload, false)
     }
 
     /// Queues a message only if the current epoch has quota for it.
     pub fn try_send(&mut self, now: Timestamp, channel: &str, payload: &[u8]) -> Result<MessageUid> {
-        self.enqueue_message(now, &self.store().find_channel(channel)?.invite, payload, true)
+        self.enqueue_message(now, |store| Ok(store.find_channel(channel)?.invite), payload, true)
     }
 
     /// Returns the state of a queued message.
@@ -97,7 +97,7 @@ impl ClientCore {
 
     /// Returns what is left of the current epoch's quota.
     pub fn get_quota(&self, now: Timestamp) -> Result<Quota> {
-        self.store().get_quota(self.store().load_clock_offset()?.to_network_time(now))
+        self.store().get_quota(self.store().estimate_network_time(now)?)
     }
 
     /// Returns the bytes of membership tree data that this core has received for its identity.
@@ -109,8 +109,7 @@ impl ClientCore {
     pub fn get_status(&self, now: Timestamp) -> Result<Status> {
         let store = self.store();
         let channels = store.load_channels()?;
-        let epochs =
-            get_readable_epochs(&self.context.environment.network, store.load_clock_offset()?.to_network_time(now));
+        let epochs = get_readable_epochs(&self.context.environment.network, store.estimate_network_time(now)?);
         let missing_epochs = channels.iter().flat_map(|channel| {
             let is_covered =
                 |epoch| self.online.as_ref().is_some_and(|online| online.subscriber.covers(epoch, channel));
@@ -154,6 +153,15 @@ impl ClientCore {
         &self.context.store
     }
 
+    /// Advances [`Self::get_revision`], so that waiting callers check again.
+    pub(crate) fn record_change(&mut self) {
+        self.context.revision += 1;
+    }
+
+    pub(crate) fn store_mut(&mut self) -> &mut Store {
+        &mut self.context.store
+    }
+
     pub(crate) fn environment(&self) -> &Environment {
         &self.context.environment
     }
@@ -172,16 +180,18 @@ impl ClientCore {
         Ok(self.store().load_member()?.map_or(Membership::Unregistered, |member| member.membership))
     }
 
+    /// Calls `find_invite` under the write lock, so that no other process can leave the channel before the commit.
     fn enqueue_message(
         &mut self,
         now: Timestamp,
-        invite: &Invite,
+        find_invite: impl FnOnce(&Store) -> Result<Invite>,
         payload: &[u8],
         requires_quota: bool,
     ) -> Result<MessageUid> {
         get_size_class(payload.len())?;
         let nonce = self.context.rng.random();
         let (uid, starts_takeover) = self.store().run_transaction(|| {
+            let invite = &find_invite(self.store())?;
             let Member { identity, membership, .. } = self.store().load_registered_member()?;
             if membership != Membership::Active {
                 return Err(Error::Membership(membership));
@@ -190,7 +200,7 @@ impl ClientCore {
                 return Err(Error::QuotaExhausted { epoch, resets_in });
             }
             let uid = derive_uid(identity.owner_key.expose_seed(), nonce, invite, payload);
-            self.store().enqueue_message(uid, invite, payload, self.context.clock_offset.to_network_time(now))?;
+            self.store().enqueue_message(uid, invite, payload, self.store().estimate_network_time(now)?)?;
             Ok((uid, self.store().request_takeover()?))
         })?;
         // The commit shows that the disk has room again.

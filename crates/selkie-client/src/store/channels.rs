@@ -106,21 +106,23 @@ impl Store {
             let channel = self.find_channel(name)?;
             self.execute("DELETE FROM outbox WHERE channel_secret = ?", [channel.invite.expose_secret()])?;
             self.execute("DELETE FROM channels WHERE id = ?", [channel.id.0])?;
-            self.execute("UPDATE device SET needs_vacuum = TRUE", []).map(drop)
+            // The value differs for each removal, so that an erasure that began earlier does not clear it.
+            self.execute("UPDATE device SET needs_vacuum = random() | 1", []).map(drop)
         })
     }
 
     /// Rewrites the database and empties its log if a channel was removed, so that no file holds the deleted rows.
     pub(crate) fn erase_deleted(&self) -> Result<()> {
-        if !self.query_value::<bool>("SELECT needs_vacuum FROM device", [])? {
+        let removal_id: i64 = self.query_value("SELECT needs_vacuum FROM device", [])?;
+        if removal_id == 0 {
             return Ok(());
         }
         self.connection.execute_batch("VACUUM")?;
-        if self.query_value("PRAGMA wal_checkpoint(TRUNCATE)", [])? {
+        if !self.connection.truncate_log()? {
             let detail = "a reader keeps a deleted channel in the log; the next start erases it";
             return Err(SqliteFailure(ffi::Error::new(ffi::SQLITE_BUSY), Some(detail.into())).into());
         }
-        self.execute("UPDATE device SET needs_vacuum = FALSE", []).map(drop)
+        self.execute("UPDATE device SET needs_vacuum = FALSE WHERE needs_vacuum = ?", [removal_id]).map(drop)
     }
 
     pub(crate) fn find_channel(&self, name: &str) -> Result<Channel> {
@@ -173,7 +175,7 @@ impl Store {
     /// Returns the date of `invite`. One that has none counts as made at `now`, by the phone's clock.
     fn get_invite_date(&self, invite: &Invite, now: Timestamp) -> Result<InviteDate> {
         let verified_time = self.load_verified_time()?;
-        let network_time = self.load_clock_offset()?.to_network_time(now).max(verified_time.unwrap_or_default());
+        let network_time = self.estimate_network_time(now)?;
         Ok(match invite.date {
             // The inviter's clock or this phone's is wrong, so the invite can be of any age.
             Some(date) if date.first_epoch > network_time.epoch() => InviteDate { first_epoch: Epoch(0), ..date },

@@ -11,6 +11,13 @@ use crate::{HistoryCursor, HistoryEntry, MessageUid, Result, SendState};
 const OUTBOX_SEQUENCE_OFFSET: i64 = 1 << 62;
 
 impl Store {
+    /// Whether a message that was queued before `uid` is pending.
+    pub(crate) fn has_earlier_pending(&self, uid: MessageUid) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox
+                                  WHERE is_pending AND sequence < (SELECT sequence FROM outbox WHERE uid = ?))";
+        self.query_value(sql, [uid.0])
+    }
+
     /// Returns the last `limit` messages of `channel` before `cursor`, oldest first. It reads about `3 * limit` rows.
     pub(crate) fn list_history(
         &self,

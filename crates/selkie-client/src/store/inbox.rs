@@ -5,11 +5,13 @@ use std::time::Duration;
 use selkie_protocol::{Epoch, Timestamp, hash_parts};
 
 use super::{ChannelId, Store};
-use crate::{Message, MessageUid, Result};
+use crate::{HistoryEntry, Message, MessageUid, Result};
 
 /// Read and settled messages are deleted this long after the network stops retaining them.
 pub const HISTORY_RETENTION: Duration = Duration::from_secs(30 * 86_400);
 const DIGEST_BYTES: usize = 16;
+/// How many deleted messages are still recognized. A sender that was offline can repeat a message at any later time.
+const MAX_PRUNED_DIGESTS: u32 = 1 << 20;
 
 /// Returns the inbox's unique key for a message.
 fn compute_digest(uid: &MessageUid, payload: &[u8]) -> selkie_protocol::Hash {
@@ -26,13 +28,16 @@ pub(crate) struct Delivery {
 }
 
 impl Store {
-    /// Adds `delivery`, unless the inbox has it already or the channel was left.
+    /// Adds `delivery`, which has arrived at `time`, unless it has arrived before or the channel was left.
     pub(crate) fn insert_delivery(&self, delivery: &Delivery, time: Timestamp) -> Result<()> {
         let Delivery { channel_id, uid, epoch, payload } = delivery;
         let digest = compute_digest(uid, payload);
+        // A catch-up reads the newest epoch first, and the history is ordered by this time.
+        let time = time.min(epoch.end_time() - Duration::from_millis(1));
         self.execute(
             "INSERT INTO inbox (channel_id, digest, uid, epoch, time_ms, is_own, payload)
-             SELECT id, ?2, ?3, ?4, ?5, ?7, ?6 FROM channels WHERE id = ?1
+             SELECT id, ?2, ?3, ?4, ?5, ?7, ?6 FROM channels
+             WHERE id = ?1 AND NOT EXISTS (SELECT 1 FROM pruned_digests WHERE channel_id = ?1 AND digest = ?2)
              ON CONFLICT DO NOTHING",
             (channel_id.0, &digest[..DIGEST_BYTES], uid.0, epoch.0, time.0, payload, self.is_own_message(delivery)?),
         )?;
@@ -41,15 +46,20 @@ impl Store {
 
     /// Returns the oldest unread message of `channel`, or of any channel.
     pub(crate) fn peek_unread(&self, channel: Option<&str>) -> Result<Option<Message>> {
+        self.find_unread(channel, 0)
+    }
+
+    /// Like [`Self::peek_unread`], after skipping the oldest `skip_count` messages.
+    pub(crate) fn find_unread(&self, channel: Option<&str>, skip_count: usize) -> Result<Option<Message>> {
         let channel_id = channel.map(|name| self.find_channel(name)).transpose()?.map(|channel| channel.id.0);
         let (index, condition) =
             if channel.is_some() { ("unread_channel_inbox", "channel_id = ?") } else { ("unread_inbox", "? IS NULL") };
         let sql = format!(
             "SELECT uid, name, epoch, payload, is_own, sequence
              FROM inbox INDEXED BY {index} CROSS JOIN channels ON channels.id = channel_id
-             WHERE NOT is_read AND {condition} ORDER BY epoch, sequence LIMIT 1"
+             WHERE NOT is_read AND {condition} ORDER BY epoch, sequence LIMIT 1 OFFSET ?"
         );
-        self.query_optional(&sql, [channel_id], |row| {
+        self.query_optional(&sql, (channel_id, skip_count), |row| {
             Ok(Message {
                 id: MessageUid(row.get(0)?),
                 channel: row.get(1)?,
@@ -68,6 +78,19 @@ impl Store {
         Ok(self.execute(sql, (keeps_payload, message.sequence, message.id.0))? == 1)
     }
 
+    /// Marks the received messages among `entries` of `channel` as read, including the echoes of sent ones.
+    pub(crate) fn mark_entries_read(&self, channel: &str, entries: &[HistoryEntry], keeps_payload: bool) -> Result<()> {
+        let sql = "UPDATE inbox SET is_read = TRUE, payload = iif(?, payload, x'')
+                   WHERE channel_id = ? AND digest = ? AND NOT is_read";
+        self.run_transaction(|| {
+            let channel_id = self.find_channel(channel)?.id;
+            entries.iter().try_for_each(|entry| {
+                let digest = compute_digest(&entry.id, &entry.payload);
+                self.execute(sql, (keeps_payload, channel_id.0, &digest[..DIGEST_BYTES])).map(drop)
+            })
+        })
+    }
+
     /// Undoes [`Self::mark_read`], which may have dropped the payload.
     pub(crate) fn mark_unread(&self, message: &Message) -> Result<()> {
         let sql = "UPDATE inbox SET is_read = FALSE, payload = ? WHERE sequence = ? AND uid = ?";
@@ -83,10 +106,18 @@ impl Store {
         let cutoff_time = signed_time - network_retention - HISTORY_RETENTION;
         self.run_transaction(|| {
             // These conditions let SQLite search the history's indexes, and not the tables with their payloads.
-            let sql = "DELETE FROM inbox WHERE channel_id IN (SELECT id FROM channels) AND time_ms < ? AND is_read";
-            self.execute(sql, [cutoff_time.0])?;
-            let sql = "DELETE FROM outbox WHERE sequence IN (SELECT sequence FROM outbox WHERE time_ms < ?) AND NOT is_pending";
-            self.execute(sql, [cutoff_time.0])?;
+            let source = "inbox WHERE channel_id IN (SELECT id FROM channels) AND time_ms < ? AND is_read";
+            let sql = format!(
+                "INSERT OR IGNORE INTO pruned_digests (channel_id, digest) SELECT channel_id, digest FROM {source}"
+            );
+            self.execute(&sql, [cutoff_time.0])?;
+            self.execute(&format!("DELETE FROM {source}"), [cutoff_time.0])?;
+            let sql = "DELETE FROM pruned_digests WHERE sequence <= (SELECT max(sequence) FROM pruned_digests) - ?";
+            self.execute(sql, [MAX_PRUNED_DIGESTS])?;
+            // A message can be accepted long after `time_ms`, which is by an unverified clock.
+            let sql = "DELETE FROM outbox WHERE sequence IN (SELECT sequence FROM outbox WHERE time_ms < ?)
+                       AND NOT is_pending AND ifnull(epoch, 0) < ?";
+            self.execute(sql, [cutoff_time.0, cutoff_time.epoch().0])?;
             self.execute("DELETE FROM admissions WHERE hour + 1 < ?", [signed_time.hour()])?;
             self.prune_bindings(signed_time.open_epochs().start().previous())
         })

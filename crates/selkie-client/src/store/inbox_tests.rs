@@ -33,6 +33,7 @@ fn count_instructions<T>(store: &mut Store, run_query: impl FnOnce(&Store) -> Re
     let handler_counter = counter.clone();
     store
         .connection
+        .connect_mut()
         .progress_handler(1, Some(move || handler_counter.fetch_add(1, Ordering::Relaxed) == u64::MAX))
         .unwrap();
     run_query(store).unwrap();
@@ -179,4 +180,42 @@ fn measure_a_million_messages() {
     print_duration("unread count", &|| store.count_unread().map(drop));
     print_duration("pruning", &|| store.prune(TIME, EPOCH_DURATION));
     print_duration("leaving", &|| store.remove_channel("quiet").and_then(|()| store.erase_deleted()));
+}
+
+#[test]
+fn history_is_in_epoch_order_after_a_catch_up_of_the_newest_epoch_first() {
+    let (store, channel) = create_store_with_channel();
+    for offset in (0..4).rev() {
+        let delivery = create_delivery(&channel, Epoch(EPOCH.0 + offset), &offset.to_string());
+        store.insert_delivery(&delivery, TIME + 3 * EPOCH_DURATION).unwrap();
+    }
+    let history = store.list_history("friends", None, 3).unwrap();
+    assert!(history.iter().map(|entry| &entry.payload).eq([b"1", b"2", b"3"]));
+    assert!(history.iter().map(|entry| entry.time.epoch().0 - EPOCH.0).eq(1..4));
+}
+
+#[test]
+fn repeat_of_a_pruned_message_is_not_delivered_again() {
+    let (store, channel) = create_store_with_channel();
+    store.insert_delivery(&create_delivery(&channel, EPOCH, "hello"), TIME).unwrap();
+    store.mark_read(&store.peek_unread(None).unwrap().unwrap(), true).unwrap();
+    let repeat_time = TIME + 2 * HISTORY_RETENTION;
+    store.prune(repeat_time, EPOCH_DURATION).unwrap();
+    assert_eq!(store.list_history("friends", None, 10).unwrap(), []);
+    for text in ["hello", "new"] {
+        store.insert_delivery(&create_delivery(&channel, repeat_time.epoch(), text), repeat_time).unwrap();
+    }
+    assert_eq!(store.count_unread().unwrap(), 1);
+}
+
+#[test]
+fn sent_message_is_retained_from_its_acceptance_on() {
+    let (store, channel) = create_store_with_channel();
+    let (uid, acceptance_time) = (MessageUid([7; 16]), TIME + 2 * HISTORY_RETENTION);
+    store.enqueue_message(uid, &channel.invite, b"text", TIME).unwrap();
+    store.accept_message(uid, acceptance_time.epoch(), true).unwrap();
+    store.prune(acceptance_time, EPOCH_DURATION).unwrap();
+    assert!(store.get_send_state(uid).is_ok());
+    store.prune(acceptance_time + 2 * HISTORY_RETENTION, EPOCH_DURATION).unwrap();
+    assert!(matches!(store.get_send_state(uid), Err(Error::UnknownMessage)));
 }

@@ -3,6 +3,7 @@
 mod bindings;
 mod cache;
 mod channels;
+mod database;
 mod expiry;
 mod history;
 mod inbox;
@@ -15,14 +16,9 @@ mod stamp;
 #[cfg(test)]
 mod tests;
 
-use std::fs::OpenOptions;
-use std::io::ErrorKind;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-use std::time::Duration;
 
-use rusqlite::config::DbConfig;
-use rusqlite::{Connection, OptionalExtension, Params, Row, TransactionBehavior};
+use rusqlite::{OptionalExtension, Params, Row, TransactionBehavior};
 use selkie_protocol::NetworkId;
 
 pub(crate) use cache::CacheKey;
@@ -35,6 +31,7 @@ pub use {
     channels::MAX_CHANNEL_NAME_BYTES, channels::MAX_CHANNELS, inbox::HISTORY_RETENTION, outbox::MAX_PENDING_MESSAGES,
 };
 
+use self::database::Database;
 use self::stamp::StampFile;
 use crate::view::ClockOffset;
 use crate::{Error, Result};
@@ -47,51 +44,44 @@ const MIGRATIONS: [&str; 4] = [
     include_str!("schema-v5.sql"),
 ];
 const SCHEMA_VERSION: u32 = 1 + MIGRATIONS.len() as u32;
-/// How long a statement waits for another process's write.
-const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
-/// SQLite's default.
-const MAX_LOG_PAGES: u32 = 1000;
-const STATEMENT_CACHE_CAPACITY: usize = 48;
 /// The permissions of every file that the library creates.
 pub(crate) const OWNER_ONLY: u32 = 0o600;
 
 /// A phone's keys, channels, outbox, inbox and `message_id` bindings.
 pub struct Store {
-    connection: Connection,
+    connection: Database,
     /// `None` for a database in memory.
     stamp: Option<StampFile>,
 }
 
 impl Store {
-    /// Opens the database at `path`, and creates it with owner-only permissions if it is missing.
+    /// Opens the database at `path`, creates it if it is missing, and makes it owner-only.
     ///
     /// A database that was copied or restored does not match the stamp file beside it, and its owner then skips the
     /// epochs in which the original might have sent.
     pub fn open(path: &Path, network_id: &NetworkId) -> Result<Self> {
-        // SQLite would create the file readable by all. Its journal files inherit these permissions.
-        match OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY).open(path) {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(Error::from_io(path, error)),
-            _ => {}
-        }
-        let connection = Connection::open(path)?;
-        connection.busy_timeout(BUSY_TIMEOUT)?;
-        connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON")?;
+        let connection = Database::open(path)?;
         Self { connection, stamp: Some(StampFile::open(path)?) }.initialize(network_id)
     }
 
     /// Creates a database that lasts as long as this value.
     pub fn open_in_memory(network_id: &NetworkId) -> Result<Self> {
-        let connection = Connection::open_in_memory()?;
-        // Most tables hold a few rows, and each takes a page.
-        connection.execute_batch("PRAGMA page_size = 1024")?;
+        let connection = Database::open_in_memory()?;
         Self { connection, stamp: None }.initialize(network_id)
     }
 
+    /// Returns the network of the database at `path`, or `None` if that is missing or empty.
+    pub(crate) fn read_network_id(path: &Path) -> Result<Option<NetworkId>> {
+        if !path.exists() {
+            return Ok(None);
+        }
+        let database = Database::open(path)?;
+        let connection = database.connect()?;
+        let read_id = || connection.query_row("SELECT network_id FROM device", [], |row| row.get(0).map(NetworkId));
+        Ok(connection.table_exists(None, "device")?.then(read_id).transpose()?)
+    }
+
     fn initialize(self, network_id: &NetworkId) -> Result<Self> {
-        self.connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
-        // Otherwise SQLite compiles a cached statement again whenever a bound value could change its plan.
-        self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
-        self.connection.execute_batch("PRAGMA foreign_keys = ON")?;
         self.run_transaction(|| {
             // Another process changes the stamp only under the write lock, which this transaction holds.
             let file_id = &self.stamp.as_ref().map(StampFile::read_stamp).transpose()?.unwrap_or_default();
@@ -122,29 +112,18 @@ impl Store {
 
     fn create_schema(&self, network_id: &NetworkId, file_id: &str) -> Result<()> {
         self.connection.execute_batch(include_str!("schema.sql"))?;
-        self.connection.execute("INSERT INTO device (network_id, file_id) VALUES (?, ?)", (network_id.0, file_id))?;
+        self.execute("INSERT INTO device (network_id, file_id) VALUES (?, ?)", (network_id.0, file_id))?;
         self.migrate_schema(1)
     }
 
     fn migrate_schema(&self, version: u32) -> Result<()> {
         MIGRATIONS[version as usize - 1..].iter().try_for_each(|sql| self.connection.execute_batch(sql))?;
-        Ok(self.connection.pragma_update(None, "user_version", SCHEMA_VERSION)?)
+        Ok(self.connection.connect()?.pragma_update(None, "user_version", SCHEMA_VERSION)?)
     }
 
-    /// Moves the write-ahead log into the database file, so that a copy of that file alone is complete. A failure
-    /// loses nothing.
-    pub(crate) fn flush_log(&self) {
-        if let Err(error) = self.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)") {
-            tracing::warn!(%error, "cannot move the write-ahead log into the database file");
-        }
-    }
-
-    /// Sets whether each commit reaches the database file itself, which costs two more fsyncs.
-    pub(crate) fn set_write_through(&self, is_enabled: bool) {
-        let page_count = if is_enabled { 1 } else { MAX_LOG_PAGES };
-        if let Err(error) = self.connection.pragma_update(None, "wal_autocheckpoint", page_count) {
-            tracing::warn!(%error, "cannot set wal_autocheckpoint");
-        }
+    /// Closes the database's files until the next use.
+    pub(crate) fn close(&mut self) {
+        self.connection.close();
     }
 
     /// Returns a number that changes when another connection commits.
@@ -163,23 +142,30 @@ impl Store {
         })
     }
 
-    /// Runs `body` under the database's write lock and commits with one fsync. It joins an enclosing transaction.
+    /// Runs `body` under the database's write lock and commits to the database file itself. It joins an enclosing transaction.
     pub(crate) fn run_transaction<T>(&self, body: impl FnOnce() -> Result<T>) -> Result<T> {
-        if !self.connection.is_autocommit() {
+        let connection = self.connection.connect()?;
+        if !connection.is_autocommit() {
             return body();
         }
-        let transaction = rusqlite::Transaction::new_unchecked(&self.connection, TransactionBehavior::Immediate)?;
+        let transaction = rusqlite::Transaction::new_unchecked(connection, TransactionBehavior::Immediate)?;
         let value = body()?;
         transaction.commit()?;
+        self.connection.flush_log();
         Ok(value)
     }
 
     fn execute(&self, sql: &str, parameters: impl Params) -> Result<usize> {
-        Ok(self.connection.prepare_cached(sql)?.execute(parameters)?)
+        let connection = self.connection.connect()?;
+        let row_count = connection.prepare_cached(sql)?.execute(parameters)?;
+        if row_count > 0 && connection.is_autocommit() {
+            self.connection.flush_log();
+        }
+        Ok(row_count)
     }
 
     fn query_value<T: rusqlite::types::FromSql>(&self, sql: &str, parameters: impl Params) -> Result<T> {
-        Ok(self.connection.prepare_cached(sql)?.query_row(parameters, |row| row.get(0))?)
+        Ok(self.connection.connect()?.prepare_cached(sql)?.query_row(parameters, |row| row.get(0))?)
     }
 
     fn query_optional<T>(
@@ -188,7 +174,7 @@ impl Store {
         parameters: impl Params,
         read_row: impl FnOnce(&Row) -> rusqlite::Result<T>,
     ) -> Result<Option<T>> {
-        Ok(self.connection.prepare_cached(sql)?.query_row(parameters, read_row).optional()?)
+        Ok(self.connection.connect()?.prepare_cached(sql)?.query_row(parameters, read_row).optional()?)
     }
 
     fn query_rows<T>(
@@ -197,6 +183,11 @@ impl Store {
         parameters: impl Params,
         read_row: impl FnMut(&Row) -> rusqlite::Result<T>,
     ) -> Result<Vec<T>> {
-        Ok(self.connection.prepare_cached(sql)?.query_map(parameters, read_row)?.collect::<Result<_, _>>()?)
+        Ok(self
+            .connection
+            .connect()?
+            .prepare_cached(sql)?
+            .query_map(parameters, read_row)?
+            .collect::<Result<_, _>>()?)
     }
 }

@@ -22,3 +22,14 @@ CREATE TABLE foreign_leaves (sequence INTEGER PRIMARY KEY, leaf_index INTEGER NO
 -- Whether the unconfirmed message becomes pending again once this home is active.
 ALTER TABLE outbox ADD COLUMN is_held INTEGER NOT NULL DEFAULT 0;
 CREATE INDEX held_outbox ON outbox (sequence) WHERE is_held;
+
+-- A message that has arrived after its epoch is dated at the end of that epoch.
+UPDATE inbox SET time_ms = epoch * 60000 + 59999 WHERE time_ms > epoch * 60000 + 59999;
+
+-- The keys of the messages that were last deleted from the inbox, so that a late repeat is not delivered again.
+CREATE TABLE pruned_digests (
+    sequence INTEGER PRIMARY KEY,
+    channel_id INTEGER NOT NULL REFERENCES channels ON DELETE CASCADE,
+    digest BLOB NOT NULL,
+    UNIQUE (channel_id, digest)
+) STRICT;

@@ -1,6 +1,8 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
+use rusqlite::Connection;
 use selkie_protocol::{Epoch, RejectionCode, Timestamp};
 use selkie_rln::{IdentitySecret, Signal};
 use selkie_voucher::OwnerKey;
@@ -182,7 +184,7 @@ fn another_network_or_a_newer_version_is_refused() {
     let path = directory.path().join("client.sqlite");
     let store = Store::open(&path, &NETWORK_ID).unwrap();
     assert!(matches!(Store::open(&path, &NetworkId([8; 32])), Err(Error::WrongNetwork)));
-    store.connection.pragma_update(None, "user_version", 6).unwrap();
+    store.connection.connect().unwrap().pragma_update(None, "user_version", 6).unwrap();
     assert!(matches!(Store::open(&path, &NETWORK_ID), Err(Error::UnsupportedStoreVersion { version: 6, .. })));
 }
 
