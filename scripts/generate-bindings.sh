@@ -14,7 +14,7 @@ for language in kotlin swift python; do
 done
 
 # Only the foreign language sees a cancellation that comes after Rust has returned, so `receive` is written there. See
-# crates/selkie-ffi/src/pending_receive.rs. uniffi never cancels a call from Swift.
+# pending_receive.rs and message_claim.rs in crates/selkie-ffi/src. uniffi never cancels a call from Swift.
 sed -i.bak -e '/^class ClientProtocol(/,/^"""/{/^"""/r /dev/stdin' -e '}' target/bindings/python/selkie.py <<'END'
     async def receive(self, channel: typing.Optional[str]) -> Message:
         """Waits for the oldest unread message and marks it as read. Cancelling the call loses nothing."""
@@ -27,34 +27,23 @@ sed -i.bak -e '/^class ClientProtocol(/,/^"""/{/^"""/r /dev/stdin' -e '}' target
 
 END
 sed -i.bak '/^public interface ClientInterface {/r /dev/stdin' target/bindings/kotlin/selkie/selkie.kt <<'END'
-    /** Waits for the oldest unread message and marks it as read. Cancelling the call loses nothing. */
+    /**
+     * Waits for the oldest unread message, passes it to `handle`, and marks it as read once `handle` has returned. If the
+     * call is cancelled before that, or `handle` throws, the message stays unread. Concurrent calls get different messages.
+     */
     @Throws(SelkieException::class)
-    suspend fun receive(channel: String?): Message =
-        kotlin.coroutines.intrinsics.suspendCoroutineUninterceptedOrReturn { caller ->
-            val call = startReceive()
-            val takeMessage = suspend {
-                try {
-                    call.takeMessage(channel)
-                } catch (error: kotlinx.coroutines.CancellationException) {
-                    kotlinx.coroutines.withContext(kotlinx.coroutines.NonCancellable) { call.cancel() }
-                    throw error
-                }
+    suspend fun receive(channel: String?, handle: suspend (Message) -> Unit) {
+        startClaim().use { claim ->
+            var isHandled = false
+            try {
+                handle(claim.claimMessage(channel))
+                isHandled = true
+            } finally {
+                kotlinx.coroutines.withContext(kotlinx.coroutines.NonCancellable) { claim.releaseMessage(isHandled) }
             }
-            // `withTimeout` drops its block's result if the timeout expires before the block returns. `resumeWith` runs
-            // the caller until it returns or suspends, so a timeout that completes the job meanwhile puts the message back.
-            takeMessage.createCoroutineUnintercepted(kotlin.coroutines.Continuation(caller.context) { result ->
-                val thread = Thread.currentThread()
-                val handler = caller.context[kotlinx.coroutines.Job]?.invokeOnCompletion { cause ->
-                    val isTimeout = cause is kotlinx.coroutines.TimeoutCancellationException
-                    if (isTimeout && result.isSuccess && Thread.currentThread() === thread) call.markUnread()
-                }
-                call.use { caller.resumeWith(result) }
-                handler?.dispose()
-            }).resumeWith(Result.success(Unit))
-            kotlin.coroutines.intrinsics.COROUTINE_SUSPENDED
         }
+    }
 END
-sed -i.bak '/^package /r /dev/stdin' target/bindings/kotlin/selkie/selkie.kt <<<'import kotlin.coroutines.intrinsics.createCoroutineUnintercepted'
 cat >>target/bindings/swift/Selkie.swift <<'END'
 
 extension ClientProtocol {

@@ -2,12 +2,14 @@
 //! asynchronous calls off the caller's thread.
 
 mod error;
+mod message_claim;
 mod pending_receive;
 mod types;
 
 use std::path::Path;
 
 pub use error::SelkieError;
+pub use message_claim::MessageClaim;
 pub use pending_receive::PendingReceive;
 use tokio::task::{JoinSet, spawn_blocking};
 pub use types::{ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, SendState, Status};
@@ -38,7 +40,8 @@ impl Client {
 
 #[uniffi::export(async_runtime = "tokio")]
 impl Client {
-    /// Opens the directory `home`, and first sets it up for the network in `network_file` if it is new.
+    /// Opens the directory `home`, and first installs `network_file` in it. A corrected file of the same network replaces
+    /// the old one.
     #[uniffi::constructor]
     pub async fn create(home: String, network_file: String) -> Result<Self> {
         let task = spawn_blocking(move || selkie_client::Client::create(Path::new(&home), Path::new(&network_file)));
@@ -127,7 +130,7 @@ impl Client {
         self.run_in_background(async move |client| client.wait_until_answered(id).await).await
     }
 
-    /// Waits until the sent message `id` is accepted or rejected.
+    /// Waits until the sent message `id` is accepted, rejected or unconfirmed.
     pub async fn wait_until_settled(&self, id: Vec<u8>) -> Result<SendState> {
         let id = types::parse_id(&id)?;
         self.run_in_background(async move |client| client.wait_until_settled(id).await).await
@@ -173,7 +176,7 @@ impl Client {
         self.0.get_dial_error().map(|error| error.to_string())
     }
 
-    /// Closes all connections until `go_online`. Call it before the app is suspended. Sends still queue.
+    /// Closes all connections until `go_online`. Call it before the app is suspended or copies its home. Sends still queue.
     pub fn go_offline(&self) {
         self.0.suspend();
     }

@@ -1,4 +1,4 @@
-//! The part of `receive` that is the same in every language.
+//! The part of `receive` that Python and Swift share.
 //!
 //! A foreign task can be cancelled after its Rust future has finished. uniffi then drops the result and tells Rust
 //! nothing, so `scripts/generate-bindings.sh` adds a `receive` in each language that calls [`PendingReceive::cancel`].
@@ -41,9 +41,10 @@ impl PendingReceive {
     pub async fn cancel(self: Arc<Self>) -> Result<()> {
         tokio::task::spawn_blocking(move || self.mark_unread()).await.expect("the client does not panic")
     }
+}
 
-    /// The same on the caller's thread.
-    pub fn mark_unread(&self) -> Result<()> {
+impl PendingReceive {
+    fn mark_unread(&self) -> Result<()> {
         Ok(self.message.blocking_lock().take().map_or(Ok(()), |message| self.client.0.mark_unread(&message))?)
     }
 }

@@ -1,14 +1,78 @@
+import kotlinx.coroutines.CompletableDeferred
+import kotlinx.coroutines.Dispatchers
+import kotlinx.coroutines.async
+import kotlinx.coroutines.awaitCancellation
+import kotlinx.coroutines.cancel
 import kotlinx.coroutines.cancelAndJoin
-import kotlinx.coroutines.isActive
+import kotlinx.coroutines.coroutineScope
+import kotlinx.coroutines.delay
+import kotlinx.coroutines.flow.flow
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
+import kotlinx.coroutines.withContext
 import kotlinx.coroutines.withTimeoutOrNull
-import kotlinx.coroutines.yield
 import selkie.Client
 import selkie.Membership
 import selkie.Message
 import selkie.SelkieException
 import selkie.SendState
+
+/** Cancels `receive` in each kind of scope, before, in and after its handler, and expects every message once. */
+suspend fun checkCancelledReceives(
+    sender: Client,
+    receiver: Client,
+) = coroutineScope {
+    val scopes =
+        listOf<suspend (suspend () -> Unit) -> Unit>(
+            { body -> withTimeoutOrNull(60_000) { body() } },
+            { body -> withContext(Dispatchers.IO) { body() } },
+            { body -> coroutineScope { async { body() }.await() } },
+            { body -> flow { emit(body()) }.collect {} },
+        )
+    for (runInScope in scopes) {
+        val ids = List(3) { sender.send("friends", ByteArray(1)).toList() }
+        while (receiver.getStatus().unreadCount < 3u) delay(10)
+        val handledIds = mutableListOf<List<Byte>>()
+
+        // The scope drops the block's result, but the handler has finished.
+        launch {
+            runInScope {
+                receiver.receive("friends") {
+                    handledIds.add(it.id.toList())
+                    cancel()
+                }
+            }
+        }.join()
+        check(receiver.getStatus().unreadCount == 2uL) { "a handled message is still unread" }
+
+        // A concurrent call gets the next message, and the cancelled handler's message stays unread.
+        val started = CompletableDeferred<Message>()
+        val job =
+            launch {
+                runInScope {
+                    receiver.receive("friends") {
+                        started.complete(it)
+                        awaitCancellation()
+                    }
+                }
+            }
+        started.await()
+        receiver.receive(null) { handledIds.add(it.id.toList()) }
+        job.cancelAndJoin()
+        check(receiver.peek("friends").id.contentEquals(started.await().id))
+
+        var delayNanoseconds = 0L
+        while (receiver.getStatus().unreadCount > 0u) {
+            val racingJob =
+                launch(Dispatchers.Default) { runInScope { receiver.receive("friends") { handledIds.add(it.id.toList()) } } }
+            delayNanoseconds += delayNanoseconds / 8 + 10_000
+            val cancelTime = System.nanoTime() + delayNanoseconds
+            while (System.nanoTime() < cancelTime) Thread.onSpinWait()
+            racingJob.cancelAndJoin()
+        }
+        check(handledIds.size == 3 && handledIds.containsAll(ids)) { "a cancellation has lost or repeated a message" }
+    }
+}
 
 /** Two members exchange a message on a live network. Arguments: a network file and a scratch directory. */
 fun main(arguments: Array<String>) =
@@ -26,31 +90,9 @@ fun main(arguments: Array<String>) =
         check(sender.waitUntilSettled(id) is SendState.Accepted)
         check(receiver.peek("friends").id.contentEquals(id))
 
-        // The timeout expires after `receive` has returned, so `withTimeoutOrNull` drops the result.
-        check(withTimeoutOrNull(500) { receiver.receive("friends").also { while (isActive) Thread.sleep(1) } } == null)
-        check(receiver.getStatus().unreadCount == 1uL) { "the timeout has lost a message" }
-
-        // The call is cancelled after the library has taken the message, and before its coroutine can resume.
-        var earlyMessage: Message? = null
-        val job = launch { earlyMessage = receiver.receive("friends") }
-        yield()
-        while (receiver.getStatus().unreadCount > 0u) Thread.sleep(1)
-        job.cancelAndJoin()
-        val message = earlyMessage ?: receiver.receive("friends")
-        check(message.id.contentEquals(id) && message.payload.decodeToString() == "grüß dich")
-
-        // A message that the block has handled before its next call stays read.
-        sender.send("friends", ByteArray(1))
-        receiver.peek("friends")
-        var handledCount = 0uL
-        withTimeoutOrNull(500) {
-            repeat(2) {
-                receiver.receive("friends")
-                handledCount++
-                while (isActive) Thread.sleep(1)
-            }
-        }
-        check(handledCount + receiver.getStatus().unreadCount == 1uL) { "the timeout has repeated a message" }
+        check(runCatching { receiver.receive("friends") { error("the handler fails") } }.isFailure)
+        receiver.receive("friends") { check(it.id.contentEquals(id) && it.payload.decodeToString() == "grüß dich") }
+        checkCancelledReceives(sender, receiver)
 
         val error = runCatching { sender.send("unknown", ByteArray(0)) }.exceptionOrNull()
         check(error is SelkieException.Invalid) { "expected SelkieException.Invalid, got $error" }
