@@ -56,6 +56,7 @@ impl Registry {
         let pending = &self.ledger.pending;
         let is_urgent = !pending.slashed_secrets.is_empty() || pending.leaves.len() >= MAX_CHANGES_PER_CHECKPOINT / 2;
         let has_changes = !pending.leaves.is_empty()
+            || self.get_checkpoint_version() < CHECKPOINT_VERSION
             || self.directory.hash() != last_cut.directory.hash()
             || self.compute_lease_end(now) > last_cut.checkpoint.lease_end_epoch
             || self.ledger.withdrawals.is_advance_due(now, confirmed_height);

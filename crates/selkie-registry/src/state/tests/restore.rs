@@ -10,7 +10,7 @@ use selkie_rln::TreeNode;
 use super::Fixture;
 use super::roster::make_layout;
 use crate::state::members::Status;
-use crate::state::{Outcome, PublishedChain, Registry};
+use crate::state::{Outcome, Preview, PublishedChain, Registry};
 use crate::testing::{START_EPOCH, TestMember, encode_public_key, make_new_relay};
 use crate::{Request, sign_command};
 
@@ -169,4 +169,21 @@ fn member_that_joins_before_the_backup_and_leaves_after_it_within_one_checkpoint
     fixture.cut_after(SECOND);
     fixture.restore_backup(backup, &fixture.describe_chain());
     assert_eq!(fixture.registry.get_member_count(), 0);
+}
+
+#[test]
+fn upgraded_registry_takes_no_registration_before_its_deltas_can_list_it() {
+    let mut fixture = Fixture::new(9);
+    let order = fixture.registry.make_cut_order(fixture.now, 0, 0);
+    fixture.registry.cut_checkpoint(&order, 1).unwrap();
+    let member = TestMember::new(1);
+    let request =
+        Request::Register { commitment: member.get_commitment(), owner_key: member.owner_key.get_public_key() };
+    let preview = fixture.registry.preview_request(&request);
+    assert!(matches!(preview, Preview::Refused(rejection) if rejection.code == RejectionCode::NotReady));
+    assert!(fixture.registry.is_cut_due(fixture.now, 0, SECOND, false));
+
+    fixture.cut_after(SECOND);
+    assert!(matches!(fixture.registry.preview_request(&request), Preview::Effective));
+    assert!(!fixture.registry.is_cut_due(fixture.now, 0, SECOND, false));
 }
