@@ -82,6 +82,9 @@ pub enum Error {
     /// A relay gave no answer in time.
     #[error("no answer from the network within {} s", .0.as_secs())]
     Timeout(Duration),
+    /// The task that does the network work has ended. Queued messages leave once the home is opened again.
+    #[error("the client's background task has panicked or its runtime has shut down; open the home again")]
+    DriverStopped,
     /// A relay refused the request, its answer was invalid, or the request was invalid before it left.
     #[error(transparent)]
     Refused(#[from] Rejection),

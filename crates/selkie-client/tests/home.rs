@@ -3,6 +3,7 @@
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -198,4 +199,72 @@ async fn stale_clock_offset_does_not_put_the_quota_or_the_outbox_before_the_veri
     assert_eq!((quota.epoch, quota.awaits_takeover), (time.epoch(), false));
     client.try_send("friends", b"text").unwrap();
     assert_eq!(client.list_history("friends", 1).unwrap()[0].time, time);
+}
+
+#[tokio::test]
+async fn invite_of_a_home_without_a_verified_time_does_not_depend_on_its_clock() {
+    struct FastClock;
+    impl Clock for FastClock {
+        fn get_time(&self) -> Timestamp {
+            SystemClock.get_time() + Duration::from_secs(600)
+        }
+    }
+    let environment = Environment { clock: Arc::new(FastClock), ..Environment::new(TestNetwork::new(5).network) };
+    let code = Client::open_with(None, environment.clone()).unwrap().create_channel("friends").unwrap().to_code();
+    // The joiner comes ten minutes later, when the inviter's time is no longer in the future.
+    let joiner = Client::open_with(None, environment).unwrap();
+    joiner.join_channel("friends", &code.parse().unwrap()).unwrap();
+    assert!(joiner.find_first_incomplete_epoch().unwrap().unwrap() <= SystemClock.get_time().epoch());
+}
+
+/// Panics in the driver's step, or else in one of its tasks.
+struct PanickingParts {
+    is_clock_failing: bool,
+}
+
+impl Dialer for PanickingParts {
+    fn dial(&self, _: RelayId, _: &str) -> DialFuture {
+        Box::pin(async { panic!("injected panic in a connection") })
+    }
+}
+
+impl Clock for PanickingParts {
+    fn get_time(&self) -> Timestamp {
+        static TASK_CALL_COUNT: AtomicU32 = AtomicU32::new(0);
+        let is_driver = self.is_clock_failing && tokio::task::try_id().is_some();
+        assert!(!is_driver || TASK_CALL_COUNT.fetch_add(1, Ordering::Relaxed) != 2, "injected panic in a step");
+        SystemClock.get_time()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn panic_in_the_background_fails_the_waiting_calls_and_releases_the_home() {
+    for is_clock_failing in [false, true] {
+        let (home, parts) = (tempdir().unwrap(), Arc::new(PanickingParts { is_clock_failing }));
+        let dialer: Arc<dyn Dialer> = if is_clock_failing { Arc::new(OfflineDialer) } else { parts.clone() };
+        let environment = Environment { dialer, clock: parts, ..Environment::new(TestNetwork::new(5).network) };
+        let client = Client::open_with(Some(home.path()), environment).unwrap();
+        client.adopt_identity(Identity::generate(&mut rand::rng()), 0).unwrap();
+        client.create_channel("friends").unwrap();
+        let id = client.send("friends", b"text").unwrap();
+        let result = tokio::time::timeout(Duration::from_secs(60), client.wait_until_settled(id)).await;
+        assert!(matches!(result, Ok(Err(Error::DriverStopped))), "{result:?}");
+        assert!(!is_locked(home.path()));
+        assert_eq!(open_client(home.path()).get_status().unwrap().pending_count, 1);
+    }
+}
+
+/// SIGSTOP cannot be deferred, and only the end of a process releases its lock on the database.
+#[tokio::test]
+#[should_panic(expected = "known issue: a process that is frozen in a commit blocks the others")]
+async fn known_issue_process_that_is_frozen_in_a_commit_blocks_writes() {
+    let (home, client) = create_member();
+    let frozen_process = rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap();
+    frozen_process.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let writer = std::thread::spawn(move || sender.send(client.create_channel("friends").is_ok()));
+    let is_written = receiver.recv_timeout(Duration::from_secs(6)) == Ok(true);
+    drop(frozen_process);
+    writer.join().unwrap().unwrap();
+    assert!(is_written, "known issue: a process that is frozen in a commit blocks the others");
 }

@@ -18,7 +18,7 @@ pub enum SelkieError {
     /// An argument is invalid, or the network refuses the request for good.
     #[error(transparent)]
     Invalid(Error),
-    /// The home directory, the network file or the proving key is unusable.
+    /// The home directory, the network file or the proving key is unusable, or the client must be created again.
     #[error(transparent)]
     Storage(Error),
 }
@@ -34,6 +34,7 @@ impl From<Error> for SelkieError {
             | Error::Database(_)
             | Error::UnsupportedStoreVersion { .. }
             | Error::Network(_)
+            | Error::DriverStopped
             | Error::ProvingKey { .. } => Self::Storage(error),
             _ => Self::Invalid(error),
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use selkie_protocol::{RelayInfo, Timestamp};
 use selkie_transport::FrameSender;
 use tokio::sync::mpsc;
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::Instant;
 
 use super::ownership::{Request, RequestReceiver};
@@ -46,6 +46,16 @@ pub(super) struct Driver {
     announced: (i64, u64, Connectivity),
 }
 
+impl Drop for Driver {
+    /// After a panic, another process takes the home over, and waiting calls fail.
+    fn drop(&mut self) {
+        let state = &mut *self.shared.lock_state();
+        state.is_driver_stopped = true;
+        self.shared.suspend(state);
+        self.shared.changes.send_replace(());
+    }
+}
+
 impl Driver {
     pub async fn run(shared: Arc<Shared>) {
         let (input_sender, mut input_receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
@@ -78,6 +88,7 @@ impl Driver {
                     Err(error) => driver.replace_socket(&error),
                 },
                 () = tokio::time::sleep(timeout) => {}
+                () = propagate_panics(&mut driver.tasks) => {}
             }
         }
     }
@@ -109,7 +120,6 @@ impl Driver {
             self.run_action(state, now, action);
         }
         self.update_registry_task(state.core.get_registry_task());
-        while self.tasks.try_join_next().is_some() {}
         self.announce_changes(state);
         if let Some(requests) = self.requests.as_mut().filter(|_| state.connectivity.is_caught_up) {
             requests.answer_waiters();
@@ -249,6 +259,16 @@ impl Driver {
             }
         }
     }
+}
+
+/// Removes the finished tasks and never returns. The core would wait for ever for the event of one that has panicked.
+async fn propagate_panics(tasks: &mut JoinSet<()>) {
+    while let Some(result) = tasks.join_next().await {
+        if let Err(Ok(payload)) = result.map_err(JoinError::try_into_panic) {
+            std::panic::resume_unwind(payload);
+        }
+    }
+    pending().await
 }
 
 async fn run_connection(

@@ -12,10 +12,10 @@ mod routes;
 use std::collections::HashSet;
 use std::ops::{Deref, DerefMut};
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rand::RngExt;
-use selkie_protocol::Timestamp;
+use selkie_protocol::{Epoch, Timestamp};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
@@ -23,6 +23,7 @@ use self::driver::Driver;
 use self::home::{DATABASE_FILE, NETWORK_FILE, NetworkFileWatcher};
 pub use self::inbox::ClaimedMessage;
 use self::ownership::{Ownership, REQUEST_INTERVAL, Request};
+use crate::invite::InviteDate;
 use crate::{
     ClientCore, Connectivity, Environment, Error, Invite, MessageUid, Quota, Result, SendState, Status, Store,
 };
@@ -47,9 +48,7 @@ struct DriverGuard {
 impl Drop for DriverGuard {
     fn drop(&mut self) {
         // The process may exit before the aborted task has closed the database.
-        if let Ok(mut state) = self.shared.state.lock() {
-            self.shared.suspend(&mut state);
-        }
+        self.shared.suspend(&mut self.shared.lock_state());
     }
 }
 
@@ -69,6 +68,7 @@ struct State {
     connectivity: Connectivity,
     lock_error: Option<Error>,
     dial_error: Option<Error>,
+    is_driver_stopped: bool,
     /// `None` if the application has supplied the environment.
     network_file: Option<NetworkFileWatcher>,
     /// The `sequence` of each [`ClaimedMessage`].
@@ -127,13 +127,16 @@ impl Drop for StateGuard<'_> {
 
 impl Shared {
     fn lock_state(&self) -> StateGuard<'_> {
-        StateGuard(self.state.lock().expect("no panic occurs while the state is locked"))
+        // A panic rolls its transaction back, so the database stays usable.
+        StateGuard(self.state.lock().unwrap_or_else(PoisonError::into_inner))
     }
 
     /// Leaves the process without any lock on the home. The driver closes the sockets at its next step.
     fn suspend(&self, state: &mut State) {
         (state.role, state.connectivity, state.lock_error) = (Role::Suspended, Connectivity::default(), None);
-        state.core.suspend(self.get_time());
+        if !state.is_driver_stopped {
+            state.core.suspend(self.get_time());
+        }
         state.core.store_mut().close();
         if let Some(ownership) = &self.ownership {
             ownership.release();
@@ -194,6 +197,7 @@ impl Client {
             connectivity: Connectivity::default(),
             lock_error: None,
             dial_error: None,
+            is_driver_stopped: false,
             network_file: None,
             claimed_sequences: HashSet::new(),
         });
@@ -211,7 +215,13 @@ impl Client {
 
     /// Creates and joins a channel, and returns the invite for its other subscribers.
     pub fn create_channel(&self, name: &str) -> Result<Invite> {
-        self.join_channel(name, &Invite::generate(&mut rand::rng()))?;
+        let mut invite = Invite::generate(&mut rand::rng());
+        if self.read_store(Store::load_verified_time)?.is_none() {
+            // Only the phone's clock could date the invite, and a fast one would hide the first messages from joiners.
+            let invite_epoch = self.shared.get_time().epoch();
+            invite = invite.with_date(InviteDate { first_epoch: Epoch(0), invite_epoch });
+        }
+        self.join_channel(name, &invite)?;
         self.get_invite(name)
     }
 
@@ -287,7 +297,25 @@ impl Client {
 
     /// Waits until no message that was queued before `id` is pending.
     pub async fn wait_for_earlier_messages(&self, id: MessageUid) -> Result<()> {
-        self.wait_for(|state| Ok((!state.core.store().has_earlier_pending(id)?).then_some(()))).await
+        self.wait_for(|state| Ok((state.core.store().count_earlier_pending(Some(id), Epoch(0))?.0 == 0).then_some(())))
+            .await
+    }
+
+    /// Counts the pending messages that were queued before `end_id`, or all of them.
+    pub fn count_pending(&self, end_id: Option<MessageUid>) -> Result<u64> {
+        Ok(self.read_store(|store| store.count_earlier_pending(end_id, Epoch(0)))?.0)
+    }
+
+    /// Waits until each message that [`Self::count_pending`] counts is settled or needs the quota of a later epoch.
+    pub async fn wait_until_flushed(&self, end_id: Option<MessageUid>) -> Result<()> {
+        self.wait_for(|state| {
+            let (store, quota) = (state.core.store(), state.core.get_quota(self.shared.get_time())?);
+            // The ids are read first, so that a binding by another process between the two reads is seen as pending.
+            let has_free_id = !quota.awaits_takeover && store.load_bindings(quota.epoch)?.len() < quota.limit.into();
+            let (pending_count, bound_count) = store.count_earlier_pending(end_id, quota.epoch)?;
+            Ok((if has_free_id { pending_count } else { bound_count } == 0).then_some(()))
+        })
+        .await
     }
 
     /// Returns what is left of the current epoch's quota.
@@ -298,6 +326,9 @@ impl Client {
     /// Returns a summary of the phone's state, without using the network.
     pub fn get_status(&self) -> Result<Status> {
         let state = self.shared.lock_state();
+        if state.is_driver_stopped {
+            return Err(Error::DriverStopped);
+        }
         let Connectivity { is_connected, is_subscribed, .. } = state.connectivity;
         Ok(Status { is_connected, is_subscribed, ..state.core.get_status(self.shared.get_time())? })
     }
@@ -422,6 +453,9 @@ impl Client {
         loop {
             {
                 let mut state = self.shared.lock_state();
+                if state.is_driver_stopped {
+                    return check(&mut state)?.ok_or(Error::DriverStopped);
+                }
                 let revision = Some(state.core.get_revision());
                 // The suspension itself must not open the database again: the process may be frozen next.
                 if std::mem::replace(&mut checked_revision, revision) != revision || state.role != Role::Suspended {

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::{Connection, MAIN_DB, OpenFlags, Transaction, TransactionBehavior, ffi};
 
 use super::OWNER_ONLY;
 use crate::{Error, Result};
@@ -78,11 +78,33 @@ impl Database {
         Ok(self.connect()?.execute_batch(sql)?)
     }
 
-    /// Copies the committed pages into the database file, so that this file alone is complete. A failure loses nothing.
-    pub fn flush_log(&self) {
-        if self.path.is_none() {
-            return;
+    /// Whether a statement would now commit to a file by itself.
+    pub fn is_file_autocommit(&self) -> Result<bool> {
+        Ok(self.path.is_some() && self.connect()?.is_autocommit())
+    }
+
+    /// Runs `body` under the write lock and commits to the database file itself. It joins an enclosing transaction.
+    pub fn run_transaction<T>(&self, body: impl FnOnce() -> Result<T>) -> Result<T> {
+        let connection = self.connect()?;
+        if !connection.is_autocommit() {
+            return body();
         }
+        let transaction = Transaction::new_unchecked(connection, TransactionBehavior::Immediate)?;
+        let Some(path) = &self.path else { return body().and_then(|value| Ok(transaction.commit().map(|()| value)?)) };
+        let committed_bytes = query_size(connection)?;
+        let value = body()?;
+        let new_bytes = query_size(connection)?;
+        // In a shorter file, another process's checkpoint could be writing the pages that the allocation zeroes.
+        if new_bytes > committed_bytes && fs::metadata(path).is_ok_and(|file| file.len() >= committed_bytes) {
+            allocate_file(connection, new_bytes)?;
+        }
+        transaction.commit()?;
+        self.flush_log();
+        Ok(value)
+    }
+
+    /// Copies the committed pages into the database file, so that this file alone is complete. A failure loses nothing.
+    fn flush_log(&self) {
         match self.run_checkpoint("PRAGMA wal_checkpoint(PASSIVE)", FLUSH_TIMEOUT) {
             Ok(true) => {}
             Ok(false) => tracing::debug!("another connection delays the checkpoint of the write-ahead log"),
@@ -117,6 +139,31 @@ fn configure_connection(connection: Connection) -> Result<Connection> {
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     connection.execute_batch("PRAGMA foreign_keys = ON")?;
     Ok(connection)
+}
+
+/// Returns the database's size in bytes, including the pages of the log and of the open transaction.
+fn query_size(connection: &Connection) -> Result<u64> {
+    let query = |sql| connection.prepare_cached(sql)?.query_row([], |row| row.get::<_, u64>(0));
+    Ok(query("PRAGMA page_count")? * query("PRAGMA page_size")?)
+}
+
+/// Extends the database file to `size_bytes`. A checkpoint that ran out of space would leave that file corrupt without its
+/// log. SQLite's own descriptor is used, because closing another would release the locks.
+#[expect(unsafe_code, reason = "rusqlite has no wrapper for sqlite3_file_control")]
+fn allocate_file(connection: &Connection, size_bytes: u64) -> Result<()> {
+    // SQLite ignores the size hint unless a chunk size is set.
+    let (mut chunk_bytes, mut size_bytes) = (1 as std::ffi::c_int, size_bytes as i64);
+    // SAFETY: The handle is open while `connection` is borrowed, and each opcode gets the integer type that it reads.
+    let code = unsafe {
+        let (handle, name) = (connection.handle(), MAIN_DB.as_ptr());
+        ffi::sqlite3_file_control(handle, name, ffi::SQLITE_FCNTL_CHUNK_SIZE, (&raw mut chunk_bytes).cast());
+        ffi::sqlite3_file_control(handle, name, ffi::SQLITE_FCNTL_SIZE_HINT, (&raw mut size_bytes).cast())
+    };
+    if code == ffi::SQLITE_OK {
+        return Ok(());
+    }
+    let detail = format!("cannot extend the database file to {size_bytes} bytes; the disk may be full");
+    Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), Some(detail)).into())
 }
 
 /// A restored copy can have any mode. This opens no file, because closing it would release SQLite's locks.

@@ -11,11 +11,12 @@ use crate::{HistoryCursor, HistoryEntry, MessageUid, Result, SendState};
 const OUTBOX_SEQUENCE_OFFSET: i64 = 1 << 62;
 
 impl Store {
-    /// Whether a message that was queued before `uid` is pending.
-    pub(crate) fn has_earlier_pending(&self, uid: MessageUid) -> Result<bool> {
-        let sql = "SELECT EXISTS (SELECT 1 FROM outbox
-                                  WHERE is_pending AND sequence < (SELECT sequence FROM outbox WHERE uid = ?))";
-        self.query_value(sql, [uid.0])
+    /// Counts the pending messages that were queued before `end_uid`, or all, and those of them that are bound in `epoch`.
+    pub(crate) fn count_earlier_pending(&self, end_uid: Option<MessageUid>, epoch: Epoch) -> Result<(u64, u64)> {
+        let sql = "SELECT count(*), count(*) FILTER (WHERE epoch = ?2) FROM outbox
+                   WHERE is_pending AND (?1 IS NULL OR sequence < (SELECT sequence FROM outbox WHERE uid = ?1))";
+        let counts = self.query_optional(sql, (end_uid.map(|uid| uid.0), epoch.0), |row| row.try_into())?;
+        Ok(counts.unwrap_or_default())
     }
 
     /// Returns the last `limit` messages of `channel` before `cursor`, oldest first. It reads about `3 * limit` rows.

@@ -18,7 +18,7 @@ mod tests;
 
 use std::path::Path;
 
-use rusqlite::{OptionalExtension, Params, Row, TransactionBehavior};
+use rusqlite::{OptionalExtension, Params, Row};
 use selkie_protocol::NetworkId;
 
 pub(crate) use cache::CacheKey;
@@ -142,26 +142,14 @@ impl Store {
         })
     }
 
-    /// Runs `body` under the database's write lock and commits to the database file itself. It joins an enclosing transaction.
+    /// See [`Database::run_transaction`].
     pub(crate) fn run_transaction<T>(&self, body: impl FnOnce() -> Result<T>) -> Result<T> {
-        let connection = self.connection.connect()?;
-        if !connection.is_autocommit() {
-            return body();
-        }
-        let transaction = rusqlite::Transaction::new_unchecked(connection, TransactionBehavior::Immediate)?;
-        let value = body()?;
-        transaction.commit()?;
-        self.connection.flush_log();
-        Ok(value)
+        self.connection.run_transaction(body)
     }
 
     fn execute(&self, sql: &str, parameters: impl Params) -> Result<usize> {
-        let connection = self.connection.connect()?;
-        let row_count = connection.prepare_cached(sql)?.execute(parameters)?;
-        if row_count > 0 && connection.is_autocommit() {
-            self.connection.flush_log();
-        }
-        Ok(row_count)
+        let execute = || Ok(self.connection.connect()?.prepare_cached(sql)?.execute(parameters)?);
+        if self.connection.is_file_autocommit()? { self.run_transaction(execute) } else { execute() }
     }
 
     fn query_value<T: rusqlite::types::FromSql>(&self, sql: &str, parameters: impl Params) -> Result<T> {
