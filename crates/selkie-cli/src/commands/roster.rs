@@ -1,5 +1,7 @@
 //! `selkie roster`: signed commands that change a live network's relays, cells and registry replicas.
 
+mod replacement;
+
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,6 +72,8 @@ enum Command {
         files: OperatorFiles,
     },
     /// Move a registry replica to another admitted relay. A majority of the replicas must be running
+    ///
+    /// The replacement is pending until the new relay has caught up. Meanwhile the reverse command cancels it.
     ReplaceReplica {
         /// The name or id of the replica to replace, which may be dead
         old: String,
@@ -106,7 +110,15 @@ type Summary = (String, serde_json::Value);
 
 pub async fn run_command(arguments: Arguments, output: Output) -> Result<()> {
     let spinner = start_spinner("Waiting for the registry");
-    let (text, json) = apply_timeout(Some(arguments.timeout), execute_command(arguments.command)).await??;
+    let advice = match &arguments.command {
+        Command::ReplaceReplica { old, new, .. } => Some(replacement::describe_timeout(old, new)),
+        _ => None,
+    };
+    let result = apply_timeout(Some(arguments.timeout), execute_command(arguments.command)).await;
+    let (text, json) = match advice {
+        Some(advice) => result.context(advice)??,
+        None => result??,
+    };
     drop(spinner);
     Ok(output.print_result(text, json)?)
 }
@@ -180,15 +192,6 @@ impl CommandSigner {
         Ok((text, json!({ "first_epoch": first_epoch })))
     }
 
-    async fn replace_replica(&self, old_label: &str, new_label: &str) -> Result<Summary> {
-        let (old, new) = (self.find_relay(old_label).await?, self.find_relay(new_label).await?);
-        let [old_public_key, new_public_key] = [&old, &new].map(|relay| relay.public_key.as_bytes().to_vec().into());
-        self.submit_action(Action::ReplaceReplica(wire::ReplaceReplica { old_public_key, new_public_key })).await?;
-        self.wait_until_running(&[new.id]).await?;
-        let text = format!("Relay {} has replaced {} as a registry replica.", new.name, old.name);
-        Ok((text, json!({ "old_id": old.id.to_string(), "new_id": new.id.to_string() })))
-    }
-
     async fn force_recovery(&self) -> Result<Summary> {
         let mut replicas = self.fetch_status().await?.replicas;
         replicas.retain(|replica| replica.phase() == ReplicaPhase::Recovering);
@@ -201,12 +204,13 @@ impl CommandSigner {
         Ok((format!("Resumed replica(s) {}.", labels.join(", ")), json!({ "resumed_ids": labels })))
     }
 
-    /// Signs `action` with the next sequence number, and again if another command takes that number first.
-    async fn submit_action(&self, action: Action) -> Result<()> {
+    /// Signs `action` with the next sequence number, and again if another command takes that number first. Returns
+    /// the number.
+    async fn submit_action(&self, action: Action) -> Result<u64> {
         let mut last_sequence = self.fetch_status().await?.command_sequence;
         loop {
             let request = sign_command(&self.environment.network, &self.keys, last_sequence + 1, action.clone());
-            let Err(error) = self.call_registry(&request).await else { return Ok(()) };
+            let Err(error) = self.call_registry(&request).await else { return Ok(last_sequence + 1) };
             sleep(RETRY_DELAY).await;
             let sequence = self.fetch_status().await?.command_sequence;
             if sequence <= last_sequence
@@ -246,7 +250,8 @@ impl CommandSigner {
         loop {
             let replicas = self.fetch_status().await?.replicas;
             let is_running = |id: &RelayId| {
-                replicas.iter().any(|replica| replica.relay_id == id.0 && replica.phase() == ReplicaPhase::Running)
+                let phase = replicas.iter().find(|replica| replica.relay_id == id.0).map(wire::ReplicaStatus::phase);
+                matches!(phase, Some(ReplicaPhase::Running | ReplicaPhase::Learner))
             };
             if relay_ids.iter().all(is_running) {
                 return Ok(());

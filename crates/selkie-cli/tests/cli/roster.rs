@@ -51,6 +51,29 @@ async fn new_relay_is_admitted_and_replaces_a_dead_replica() {
 }
 
 #[tokio::test]
+async fn replacement_by_a_dead_relay_stays_pending_until_it_is_cancelled_or_redirected() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_devnet().await;
+    ["relay-4", "relay-5"].into_iter().for_each(|name| workspace.kill_relay(name));
+    let leave_pending = async || {
+        let command = format!("roster replace-replica relay-0 relay-5 {OPERATOR} --timeout 10");
+        workspace.expect_failure(&command, 4, "cancel it with `replace-replica relay-5 relay-0`").await;
+    };
+    leave_pending().await;
+    let other_replacement = format!("roster replace-replica relay-1 relay-6 {OPERATOR}");
+    workspace.expect_failure(&other_replacement, 1, "cancel it with `replace-replica relay-5 relay-0`").await;
+    assert!(workspace.run(&format!("roster replace-replica relay-5 relay-0 {OPERATOR}")).await.contains("Cancelled"));
+    leave_pending().await;
+    let output = workspace.run(&format!("roster replace-replica relay-5 relay-6 {OPERATOR}")).await;
+    assert!(output.contains("relay-6 has replaced relay-0"), "{output}");
+
+    // A majority now needs the new voter.
+    ["relay-0", "relay-1"].into_iter().for_each(|name| workspace.kill_relay(name));
+    workspace.register_members(&["alice"]).await;
+    devnet.stop(Signal::TERM).await;
+}
+
+#[tokio::test]
 async fn operator_forces_the_recovery_of_a_replica_that_restarts_with_two_others_down() {
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
     let devnet = workspace.start_devnet().await;
