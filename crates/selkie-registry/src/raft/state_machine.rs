@@ -75,6 +75,11 @@ impl StateMachine {
         })
     }
 
+    /// Returns a machine with a copy of the applied state, on which only [`Self::execute_entry`] may be called.
+    pub fn copy_state(&self) -> Self {
+        Self { applied: watch::Sender::new(self.applied.borrow().clone()), ..self.clone() }
+    }
+
     /// Applies one entry. An error means that the disk fails, or that this replica's state differs from the leader's.
     pub fn apply_entry(&self, entry: Entry) -> io::Result<Result<Outcome, Rejection>> {
         let index = entry.log_id.index;

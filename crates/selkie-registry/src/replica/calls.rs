@@ -95,7 +95,7 @@ impl Node {
         let request = self.machine.verifier.verify_request(&encoded).await?;
         let outcome = match &*request {
             Request::GetStatus => Outcome::Done,
-            Request::GetBucket { bucket_index } => return self.get_bucket(*bucket_index),
+            Request::GetBucket { bucket_index } => return self.get_bucket(*bucket_index).await.map(Body::Bucket),
             Request::Command { action: Action::ForceRecovery(command), .. } => {
                 self.recovery.force_if_named(&command.recovery_ids);
                 let peer_ids = self.peers.list_reachable().into_keys().filter(|&id| id != self.host.id);
@@ -185,14 +185,6 @@ impl Node {
         .ok_or_else(|| Rejection::new(RejectionCode::NoQuorum, "too few replicas signed the member certificate"))?;
         let (owner_key, handovers) = (Bytes::copy_from_slice(owner_key), decode_directory(&directory).handovers);
         Ok(wire::MemberCertificate { owner_key, handovers, signatures }.encode_to_vec().into())
-    }
-
-    fn get_bucket(&self, bucket_index: u32) -> Result<Body, Rejection> {
-        let head = self.head.borrow().clone();
-        let head =
-            head.ok_or_else(|| Rejection::new(RejectionCode::NotReady, "the replica has no signed checkpoint"))?;
-        let leaves = encode_nodes(&head.tree.get_bucket(bucket_index).map_err(to_malformed)?.get_leaves());
-        Ok(Body::Bucket(wire::Bucket { bucket_index, height: head.get_height(), leaves }))
     }
 
     fn get_status(&self) -> wire::RegistryStatus {

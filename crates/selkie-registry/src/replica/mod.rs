@@ -1,6 +1,7 @@
 //! A registry replica inside a relay.
 
 mod broadcast_limiter;
+mod buckets;
 mod call_limiter;
 mod calls;
 mod confirmations;

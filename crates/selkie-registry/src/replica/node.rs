@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Host;
 use super::broadcast_limiter::BroadcastLimiter;
+use super::buckets::ReplayCache;
 use super::call_limiter::CallLimiter;
 use super::confirmations::Confirmations;
 use super::messages::{Heartbeat, Message};
@@ -47,6 +48,7 @@ pub struct Node {
     pub download_lock: tokio::sync::Mutex<()>,
     pub signer: Mutex<Signer>,
     pub head: watch::Sender<Option<Head>>,
+    pub replay_cache: ReplayCache,
     pub confirmations: Mutex<Confirmations>,
     pub progress: Mutex<Progress>,
     pub call_limiter: CallLimiter,
@@ -72,6 +74,7 @@ impl Node {
             interruption_limits: InterruptionLimits::new(),
             download_lock: tokio::sync::Mutex::default(),
             head: watch::Sender::new(None),
+            replay_cache: ReplayCache::default(),
             confirmations: Mutex::default(),
             progress: Mutex::default(),
             broadcast_limiter: BroadcastLimiter::new(),

@@ -1,7 +1,8 @@
 //! Verified buckets of the membership tree, fetched on demand and kept current with the leaf log.
 //!
 //! Each bucket has one *home* relay, which fetches it from a replica. Other relays fetch it from there, so the
-//! replicas serve a bucket about once however many phones ask for it.
+//! replicas serve a bucket about once however many phones ask for it. If no replica answers, the relays that keep
+//! the bucket do.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -9,12 +10,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lru::LruCache;
+use rand::seq::IteratorRandom;
 use selkie_protocol::wire::{registry_request, registry_response};
 use selkie_protocol::{RelayId, decode_nodes, encode_nodes, wire};
 use selkie_rln::{BUCKET_LEAF_COUNT, Bucket, TreeNode};
 
 use super::Completion;
 use super::calls::{Calls, Target, list_replicas};
+use super::kept_buckets::{is_kept_bucket, list_kept_buckets};
 use super::leaf_log::LeafLog;
 use super::ledger::Ledger;
 use crate::Lane;
@@ -24,6 +27,11 @@ use crate::context::Context;
 const MAX_CACHED_COUNT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 /// How long a bucket from a source that is ahead on the chain waits for its checkpoint.
 const MAX_CHECKPOINT_DELAY: Duration = Duration::from_millis(1500);
+/// One kept bucket is fetched in each interval: 64 kbit/s, and all of them in 35 minutes.
+const PREFETCH_INTERVAL: Duration = Duration::from_secs(4);
+/// A relay that has just started has more urgent work.
+const FIRST_PREFETCH_DELAY: Duration = Duration::from_secs(30);
+const MAX_ASKED_KEEPER_COUNT: usize = 8;
 
 /// A bucket's leaves at one height, without trailing empty ones.
 pub struct BucketLeaves {
@@ -60,12 +68,14 @@ pub struct BucketCache {
     calls: Calls<u32>,
     /// Buckets whose fetch has ended, with or without success.
     finished: Vec<u32>,
+    /// Set by the first flush.
+    prefetch_time: Option<Duration>,
 }
 
 impl BucketCache {
     pub fn new() -> Self {
         let buckets = LruCache::new(MAX_CACHED_COUNT);
-        Self { buckets, fetches: BTreeMap::new(), calls: Calls::new(), finished: Vec::new() }
+        Self { buckets, fetches: BTreeMap::new(), calls: Calls::new(), finished: Vec::new(), prefetch_time: None }
     }
 
     /// The encoded leaves of a cached bucket at `height`.
@@ -84,14 +94,39 @@ impl BucketCache {
         self.fetches.contains_key(&bucket_index)
     }
 
-    /// Fetches a bucket from a replica, or first from its home relay if `uses_home` is set.
-    pub fn start_fetch(&mut self, context: &mut Context, ledger: &Ledger, bucket_index: u32, uses_home: bool) {
+    /// Fetches a bucket from a replica. With `uses_home`, it asks its home relay before them and its keepers after them.
+    pub fn start_fetch(&mut self, context: &mut Context, ledger: &mut Ledger, bucket_index: u32, uses_home: bool) {
+        let bucket_count = count_buckets(ledger);
         let roster = ledger.directory().get_roster(context.now.epoch()).filter(|_| uses_home);
         let home = roster.map(|roster| roster.relays()[bucket_index as usize % roster.relays().len()].id);
         let mut targets = Vec::from_iter(home.filter(|&home| home != context.id).map(Target::Cache));
         targets.extend(list_replicas(context, ledger.directory()));
+        let keepers = (context.peers.list_reachable())
+            .filter(|&peer| uses_home && Some(peer) != home && is_kept_bucket(peer, bucket_count, bucket_index));
+        targets.extend(keepers.take(MAX_ASKED_KEEPER_COUNT).map(Target::Cache));
         self.fetches.insert(bucket_index, Fetch { targets, source: None, answer: None });
         self.call_remaining_targets(context, bucket_index);
+    }
+
+    /// Moves the kept buckets to the head, before the leaf log forgets their changes, and fetches one that is missing.
+    fn prefetch_bucket(&mut self, context: &mut Context, ledger: &mut Ledger) {
+        let prefetch_time = self.prefetch_time.get_or_insert(context.uptime + FIRST_PREFETCH_DELAY);
+        if context.uptime < *prefetch_time {
+            return;
+        }
+        *prefetch_time = context.uptime + PREFETCH_INTERVAL;
+        let bucket_count = count_buckets(ledger);
+        let is_missing = |&index: &u32| {
+            let bucket = self.buckets.get_mut(&index);
+            bucket
+                .and_then(|bucket| bucket.move_to_height(&ledger.leaf_log, index, ledger.checkpoint().height))
+                .is_none()
+                && !self.fetches.contains_key(&index)
+        };
+        let missing = list_kept_buckets(context.id, bucket_count).filter(is_missing);
+        if let Some(bucket_index) = missing.choose(&mut context.rng) {
+            self.start_fetch(context, ledger, bucket_index, true);
+        }
     }
 
     fn call_remaining_targets(&mut self, context: &mut Context, bucket_index: u32) {
@@ -111,6 +146,7 @@ impl BucketCache {
 
     /// Advances the fetches, and returns the buckets whose fetch has ended.
     pub fn flush(&mut self, context: &mut Context, ledger: &mut Ledger) -> Vec<u32> {
+        self.prefetch_bucket(context, ledger);
         while let Some((bucket_index, outcome)) = self.calls.poll_finished() {
             match outcome {
                 Ok((source, body)) => self.handle_answer(context, bucket_index, source, body),
@@ -159,6 +195,11 @@ impl BucketCache {
         self.fetches.remove(&bucket_index);
         self.finished.push(bucket_index);
     }
+}
+
+/// Returns the number of buckets up to the last one that is not empty.
+fn count_buckets(ledger: &mut Ledger) -> u32 {
+    ledger.get_hashed_head().tree.get_bucket_roots().len() as u32
 }
 
 /// Moves `bucket` to the head and hashes it off the core thread. Returns `None` if it cannot be moved.

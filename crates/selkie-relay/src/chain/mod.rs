@@ -8,6 +8,7 @@ mod evidence_pool;
 mod follower;
 mod gateway;
 mod history;
+mod kept_buckets;
 mod leaf_log;
 mod ledger;
 mod log_writer;

@@ -5,11 +5,12 @@ use rand::rngs::ChaCha20Rng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use selkie_protocol::RejectionCode;
+use selkie_protocol::wire::{self, registry_request, registry_response};
 use selkie_storage::{Disk, DiskFault, MemoryDisk};
 use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
-use crate::testing::TestMember;
+use crate::testing::{TestMember, make_request};
 
 /// Longer than every delay in recovery and elections.
 const SETTLE_TIME: Duration = Duration::from_secs(15);
@@ -343,6 +344,31 @@ async fn replicas_with_a_damaged_log_or_snapshot_recover_from_their_peers() {
         cluster.wait_until_running(0..5).await;
         cluster.register_member(&TestMember::new(3)).await;
         cluster.expect_member_count(0..5, 3).await;
+        (0..9).for_each(|index| cluster.kill_relay(index));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn recovering_replicas_serve_buckets_at_their_relays_checkpoint() {
+    for restarted_count in [1, 3] {
+        let cluster = Cluster::start().await;
+        let members = [1, 2, 3].map(TestMember::new);
+        for member in &members {
+            cluster.register_member(member).await;
+        }
+        sleep(Duration::from_secs(1)).await;
+        (0..5).for_each(|index| cluster.kill_relay(index));
+        (0..restarted_count).for_each(|index| cluster.start_relay(index));
+        sleep(SETTLE_TIME).await;
+        assert!(!cluster.is_running(0));
+
+        let request = make_request(registry_request::Body::GetBucket(wire::GetBucket { bucket_index: 0 }));
+        let Ok(registry_response::Body::Bucket(bucket)) = cluster.call_replica(0, &request).await else {
+            panic!("expected a bucket from one of {restarted_count} recovering replicas")
+        };
+        assert_eq!(bucket.height, cluster.get_chain().len() as u64);
+        assert_eq!(bucket.leaves, members.map(|member| *member.get_commitment().as_bytes()).concat());
+        assert_eq!(cluster.get_replica(0).unwrap().get_member_count(), Some(0), "the replay has changed the state");
         (0..9).for_each(|index| cluster.kill_relay(index));
     }
 }

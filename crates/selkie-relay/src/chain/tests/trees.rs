@@ -12,7 +12,7 @@ use selkie_protocol::{
 };
 use selkie_rln::{BUCKET_COUNT, BUCKET_LEAF_COUNT, Bucket, TreeNode, UpperPath};
 
-use super::cluster::{Cluster, SECOND, START_EPOCH};
+use super::cluster::{Cluster, REPLICA_COUNT, SECOND, START_EPOCH};
 
 /// A phone's copy of one bucket.
 #[derive(Default)]
@@ -191,4 +191,30 @@ fn a_flood_of_unadmitted_requests_is_refused_and_delays_no_member() {
     assert!(cluster.get_time().duration_since(start_time) <= SECOND / 4);
     let codes: Vec<_> = flood.into_iter().filter_map(|id| Some(cluster.wait_for_reply(id).err()?.code)).collect();
     assert!(codes.len() >= 488 && codes.iter().all(|&code| code == RejectionCode::Overloaded));
+}
+
+/// Cuts off the replicas after two minutes in which no phone has asked, restarts `restarted`, and asks relay 5.
+fn sync_without_replicas(restarted: std::ops::Range<usize>) -> Result<wire::Tree, Rejection> {
+    let mut cluster = Cluster::start(12);
+    cluster.add_member(BUCKET_LEAF_COUNT);
+    cluster.run_for(120 * SECOND);
+    cluster.add_member(BUCKET_LEAF_COUNT + 1);
+    cluster.run_for(SECOND);
+    cluster.partition(|index| index < REPLICA_COUNT);
+    restarted.for_each(|index| cluster.restart_node(index));
+    cluster.run_for(10 * SECOND);
+    Phone { bucket_index: 1, ..Phone::default() }.sync_bucket(&mut cluster, 5, None)
+}
+
+#[test]
+fn a_side_without_a_replica_serves_buckets_that_no_phone_has_asked_for() {
+    for restarted in [5..5, 5..11] {
+        assert_eq!(sync_without_replicas(restarted).unwrap().leaves.len(), 2 * 32);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: no bucket after a restart without replicas")]
+fn known_issue_side_without_a_replica_serves_buckets_after_all_of_it_has_restarted() {
+    assert!(sync_without_replicas(5..12).is_ok(), "known issue: no bucket after a restart without replicas");
 }
