@@ -210,7 +210,11 @@ impl Node {
         };
         let leader_id = self.get_raft().and_then(|raft| raft.server_metrics().borrow_watched().current_leader);
         let is_running = |id| heartbeats.get(&RelayId(id)).is_some_and(|heartbeat| heartbeat.recovery_id.is_none());
-        let leader_id = leader_id.filter(|&id| is_running(id) && self.get_majority_time().is_some());
+        // The relay then asks the other replicas, so one whose state may be stale names no leader.
+        let is_current = self.has_recovered()
+            && self.get_newest_directory().replicas().contains(self.host.id)
+            && self.get_signed_height() + MAX_LAG_HEIGHT >= self.host.get_chain_height();
+        let leader_id = leader_id.filter(|&id| is_current && is_running(id) && self.get_majority_time().is_some());
         wire::RegistryStatus {
             leader_id,
             member_count: registry.get_member_count(),

@@ -53,21 +53,25 @@ struct Call<C> {
     /// The targets that may still answer, in the order of asking.
     asked: Vec<RelayId>,
     last_rejection: Rejection,
+    /// The highest status from a replica that follows no leader. It is the answer only if no other replica follows one.
+    leaderless_status: Option<(RelayId, wire::RegistryStatus)>,
     hedge_time: Duration,
     deadline: Duration,
 }
 
 impl<C> Call<C> {
-    fn ask_next_target(&mut self, context: &mut Context, call_id: u64) {
+    /// Returns whether there was a target left.
+    fn ask_next_target(&mut self, context: &mut Context, call_id: u64) -> bool {
         self.hedge_time = context.uptime + HEDGE_DELAY;
         let mut targets = std::iter::from_fn(|| self.untried.pop_front());
-        let Some(target) = targets.find(|target| context.peers.is_reachable(target.relay_id())) else { return };
+        let Some(target) = targets.find(|target| context.peers.is_reachable(target.relay_id())) else { return false };
         self.asked.push(target.relay_id());
         let call = wire::RegistryCall { call_id, request: Some(self.request.clone()) };
         match target {
             Target::Replica(replica) => send_registry_message(context, replica, registry_message::Body::Call(call)),
             Target::Cache(peer) => send_chain_message(context, peer, chain_message::Body::Call(call)),
         }
+        true
     }
 }
 
@@ -95,6 +99,7 @@ impl<C> Calls<C> {
             untried: targets.into(),
             asked: Vec::new(),
             last_rejection: Rejection::new(RejectionCode::NoQuorum, "no registry replica is reachable"),
+            leaderless_status: None,
             hedge_time: context.uptime,
             deadline: context.uptime + CALL_TIMEOUT,
         };
@@ -120,6 +125,14 @@ impl<C> Calls<C> {
             Ok(body) if body.encoded_len() > MAX_RESPONSE_BYTES => {
                 Rejection::new(RejectionCode::NotReady, format!("the response exceeds {MAX_RESPONSE_BYTES} bytes"))
             }
+            Ok(registry_response::Body::Status(status))
+                if status.leader_id.is_none()
+                    && matches!(call.request.body, Some(registry_request::Body::GetStatus(_))) =>
+            {
+                let statuses = call.leaderless_status.take().into_iter().chain([(peer, status)]);
+                call.leaderless_status = statuses.max_by_key(|(_, status)| (status.height, status.command_sequence));
+                call.last_rejection
+            }
             Ok(body) => return self.finished.push_back((call.caller, Ok((peer, body)))),
             Err(rejection) => Rejection { code: RejectionCode::NotReady, ..rejection },
         };
@@ -144,8 +157,10 @@ impl<C> Calls<C> {
     }
 
     fn continue_call(&mut self, context: &mut Context, call_id: u64, mut call: Call<C>) {
-        call.ask_next_target(context, call_id);
-        if call.asked.is_empty() {
+        let has_asked = call.ask_next_target(context, call_id);
+        if let Some((peer, status)) = call.leaderless_status.take_if(|_| !has_asked) {
+            self.finished.push_back((call.caller, Ok((peer, registry_response::Body::Status(status)))));
+        } else if call.asked.is_empty() {
             self.finished.push_back((call.caller, Err(call.last_rejection)));
         } else {
             self.calls.insert(call_id, call);

@@ -5,7 +5,7 @@ use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::peer_frame::Body;
-use selkie_protocol::wire::{self, registry_request};
+use selkie_protocol::wire::{self, chain_message, registry_request, registry_response, reply};
 use selkie_protocol::{RejectionCode, RequestKind};
 use selkie_voucher::{IssuerSecretKey, OwnerKey, Statement};
 
@@ -90,4 +90,26 @@ fn a_call_passes_a_silent_replica_and_times_out_if_all_are_silent() {
 
     cluster.filter = Box::new(move |_, _, body| Some(body).filter(|body| !is_call(body)));
     assert_eq!(call_registry(&mut cluster, GET_STATUS), Err(RejectionCode::Timeout));
+}
+
+#[test]
+fn status_comes_from_a_replica_that_follows_a_leader_or_else_from_the_highest() {
+    for current_replica in (0..REPLICA_COUNT).map(Some).chain([None]) {
+        let mut cluster = Cluster::start(7);
+        cluster.filter = Box::new(move |from, _, mut body| {
+            if let Body::Chain(wire::ChainMessage { body: Some(chain_message::Body::Reply(reply)) }) = &mut body {
+                let leader_id = (current_replica == Some(from)).then_some(0);
+                let status = wire::RegistryStatus { leader_id, height: from as u64, ..Default::default() };
+                reply.response = Some(wire::RegistryResponse { body: Some(registry_response::Body::Status(status)) });
+            }
+            Some(body)
+        });
+        let request = wire::RegistryRequest { body: Some(GET_STATUS) };
+        let Ok(reply::Body::Registry(wire::RegistryResponse { body: Some(registry_response::Body::Status(status)) })) =
+            cluster.call_relay(REPLICA_COUNT, RequestKind::Registry, &request)
+        else {
+            panic!("expected a status")
+        };
+        assert_eq!(status.height as usize, current_replica.unwrap_or(REPLICA_COUNT - 1));
+    }
 }

@@ -139,7 +139,9 @@ impl TestRegistry {
                     leaves,
                 })
             }
-            registry_request::Body::GetStatus(_) => registry_response::Body::Status(wire::RegistryStatus::default()),
+            registry_request::Body::GetStatus(_) => {
+                registry_response::Body::Status(wire::RegistryStatus { leader_id: Some(0), ..Default::default() })
+            }
             registry_request::Body::Register(register)
                 if self.leaf_indices.contains_key(&TreeNode::from_bytes(&register.commitment).unwrap()) =>
             {
