@@ -10,7 +10,7 @@ use selkie_protocol::{
     CellsSection, Epoch, IssuerSection, NETWORK_FILE_VERSION, Network, NetworkFile, Parameters, ProofSection,
     RelayKeys, RelaySection,
 };
-use selkie_relay::{Config, create_secret_file, write_key_file};
+use selkie_relay::{Config, create_first_start_file, create_secret_file, write_key_file};
 use selkie_rln::{ProvingKey, VerifyingKey};
 use selkie_voucher::IssuerSecretKey;
 
@@ -96,6 +96,7 @@ impl RelayBlueprint {
         let layout = layout.get_relay(self.index);
         fs_err::create_dir_all(&layout.directory)?;
         write_key_file(&layout.key_file, &self.keys)?;
+        create_first_start_file(&layout.key_file)?;
         Ok(fs_err::write(&layout.config_file, config.to_toml())?)
     }
 }

@@ -60,6 +60,16 @@ impl Checkpoint {
         })
     }
 
+    /// Whether no chain can have both checkpoints. Times rise with heights, so they show it at any distance.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        let (lower, higher) = if self.height <= other.height { (self, other) } else { (other, self) };
+        match higher.height - lower.height {
+            0 => lower.hash != higher.hash,
+            1 => lower.hash != higher.previous_hash,
+            _ => lower.time >= higher.time,
+        }
+    }
+
     /// Whether this checkpoint is old enough to give the root of `epoch`. The last such checkpoint does.
     pub fn precedes_epoch(&self, epoch: Epoch) -> bool {
         self.time + EPOCH_ROOT_AGE <= epoch.start_time()

@@ -63,6 +63,7 @@ async fn start_replica(network: &TestNetwork, storage: &Storage, member_file: &P
         storage: storage.clone(),
         clock: Arc::new(|| SystemTime::now().into()),
         bulk_load_file: Some(member_file.into()),
+        is_first_start: true,
     };
     let published = Arc::new(Notify::new());
     let notifier = published.clone();

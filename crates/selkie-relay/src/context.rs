@@ -53,6 +53,8 @@ pub(crate) struct Context {
     pub repair_backlog_epochs: u64,
     /// The store's [`crate::Relay::get_custody`].
     pub custody: wire::CustodyReport,
+    /// The height of a signed checkpoint that this relay's chain cannot have, as of the last flush.
+    pub conflict_height: Option<u64>,
     /// Monotonic time, for timeouts.
     pub uptime: Duration,
     pub rng: ChaCha12Rng,
@@ -82,6 +84,7 @@ impl Context {
             has_lost_disk: false,
             repair_backlog_epochs: 1,
             custody: wire::CustodyReport::default(),
+            conflict_height: None,
             uptime: now.uptime,
             rng: ChaCha12Rng::from_seed(random_seed),
             peers: Peers::new(id, ChaCha12Rng::from_seed(selkie_protocol::hash_bytes(&random_seed))),

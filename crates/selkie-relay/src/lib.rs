@@ -36,7 +36,7 @@ pub use event::{Action, Event, Now};
 pub use key_file::{KeyFileError, create_secret_file, read_key_file, write_key_file};
 pub use proxy::{ClientAction, ClientEvent, ConnectionId};
 pub use relay::{Relay, RelaySetup};
-pub use runtime::{Environment, RelayStatus, RunError, SystemEnvironment, build_runtime, run};
+pub use runtime::{Environment, RelayStatus, RunError, SystemEnvironment, build_runtime, create_first_start_file, run};
 #[cfg(any(test, feature = "testing"))]
 pub use store::import_complete_epoch;
 pub use store::{compute_sustained_rate, scan_stored_messages};

@@ -12,7 +12,7 @@ use selkie_protocol::{
 };
 use selkie_storage::{Storage, StorageError};
 
-use crate::chain::Chain;
+use crate::chain::{Chain, Probe};
 use crate::clock::{ChainHead, NetworkClock};
 use crate::context::Context;
 use crate::coordinator::{Coordinator, Priority};
@@ -119,6 +119,11 @@ impl Relay {
         self.chain.get_directory()
     }
 
+    /// The height of the newest checkpoint, or 0.
+    pub fn get_chain_height(&self) -> u64 {
+        self.chain.get_height()
+    }
+
     /// What the relay tells its peers about itself.
     pub fn get_heartbeat(&self) -> &wire::Heartbeat {
         &self.context.peers.own_heartbeat
@@ -159,6 +164,21 @@ impl Relay {
     #[cfg(any(test, feature = "testing"))]
     pub(crate) fn set_timer_resolution(&mut self, resolution: Duration) {
         self.context.timers.resolution = resolution;
+    }
+
+    /// Returns what to send to a relay outside the directory that has dialed this one.
+    pub(crate) fn make_probe(&self) -> Probe {
+        self.chain.make_probe(&self.context)
+    }
+
+    /// Answers the probe of `peer`, whose directory lacks this relay.
+    pub(crate) fn answer_probe(&mut self, peer: RelayId, probe: wire::ChainMessage) -> Option<wire::ChainMessage> {
+        self.chain.answer_probe(&mut self.context, peer, probe)
+    }
+
+    /// Takes the answer to [`Relay::make_probe`].
+    pub(crate) fn handle_probe_answer(&mut self, answer: wire::ChainMessage) {
+        self.chain.handle_probe_answer(&mut self.context, answer);
     }
 
     /// Takes the next action.

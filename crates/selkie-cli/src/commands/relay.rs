@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use selkie_protocol::{Network, Parameters, RelayInfo, RelayKeys, RelaySection, parse_toml};
-use selkie_relay::{Config, SystemEnvironment, write_key_file};
+use selkie_relay::{Config, SystemEnvironment, create_first_start_file, write_key_file};
 use selkie_transport::PublicAddress;
 use serde_json::json;
 
@@ -111,6 +111,9 @@ fn create_relay(arguments: &InitArguments, output: Output) -> Result<()> {
     }
     fs_err::create_dir_all(&arguments.dir)?;
     write_key_file(&key_file, &keys)?;
+    if network.is_none() {
+        create_first_start_file(&key_file)?;
+    }
     fs_err::write(&config_file, config.to_toml())?;
     fs_err::write(&entry_file, toml::to_string(&entry)?)?;
     let retention = network.as_ref().map_or(Parameters::default(), |network| *network.parameters()).retention();

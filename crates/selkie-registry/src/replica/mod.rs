@@ -6,6 +6,7 @@ mod call_limiter;
 mod calls;
 mod confirmations;
 mod election;
+mod fork_guard;
 mod leader;
 mod log_copy;
 mod messages;
@@ -27,12 +28,12 @@ mod transfer;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, chain_message, peer_frame, registry_message};
-use selkie_protocol::{Directory, Network, Rejection, RejectionCode, RelayId, RelayKeys, Timestamp};
+use selkie_protocol::{Checkpoint, Directory, Network, Rejection, RejectionCode, RelayId, RelayKeys, Timestamp};
 use selkie_storage::Storage;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -41,6 +42,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::raft::log_store::LogStore;
 use crate::run_blocking;
+use fork_guard::ForkGuard;
 use node::Node;
 
 /// The wait before the state is loaded again after a failure.
@@ -65,6 +67,8 @@ pub struct ReplicaConfig {
     pub clock: Clock,
     /// The members that a test network starts with. Every replica needs the same file.
     pub bulk_load_file: Option<PathBuf>,
+    /// Whether the relay has never held a checkpoint. Only then may it start an empty registry.
+    pub is_first_start: bool,
 }
 
 /// The registry's part of a relay. It stays idle unless the relay is, or becomes, one of the replicas.
@@ -82,6 +86,9 @@ struct Host {
     directory: watch::Sender<Arc<Directory>>,
     /// The height of the relay's chain, likewise.
     chain_height: AtomicU64,
+    fork_guard: ForkGuard,
+    /// Set while the state cannot be loaded, or Raft has stopped for a storage error or a conflict.
+    has_failed: AtomicBool,
     /// The replicas that have sent replication messages while this one was idle.
     inviter_ids: watch::Sender<BTreeSet<RelayId>>,
     runtime: Handle,
@@ -98,6 +105,8 @@ impl Replica {
             config,
             outbound,
             chain_height: AtomicU64::new(0),
+            fork_guard: ForkGuard::default(),
+            has_failed: AtomicBool::new(false),
             inviter_ids: watch::Sender::default(),
             runtime: Handle::current(),
             tasks: TaskTracker::new(),
@@ -121,6 +130,9 @@ impl Replica {
         if is_from_own_relay {
             self.host.observe_message(&body);
         }
+        if let Body::ConfirmedHeight(height) = body {
+            self.host.fork_guard.record_height(&self.host.directory.borrow(), from, height);
+        }
         match (body, self.node.get()) {
             (Body::Call(call), Some(node)) => node.handle_call(from, call),
             (Body::Call(call), None) => {
@@ -140,6 +152,11 @@ impl Replica {
     /// Returns whether this replica believes that it is the Raft leader.
     pub fn is_leader(&self) -> bool {
         self.node.get().is_some_and(|node| node.is_leader())
+    }
+
+    /// Returns whether the relay is one of the replicas, and an error or a conflict has stopped this one.
+    pub fn has_failed(&self) -> bool {
+        self.host.has_failed.load(Ordering::Relaxed) && self.host.directory.borrow().replicas().contains(self.host.id)
     }
 
     /// Returns the number of members, or `None` if the relay is not a replica.
@@ -172,8 +189,10 @@ async fn open_node(host: &Arc<Host>) -> Arc<Node> {
         }
     }
     loop {
-        let host = host.clone();
-        match run_blocking(|| Node::open(host)).await {
+        let node_host = host.clone();
+        let result = run_blocking(|| Node::open(node_host)).await;
+        host.has_failed.store(result.is_err(), Ordering::Relaxed);
+        match result {
             Ok(node) => return Arc::new(node),
             Err(error) => tracing::error!(%error, "cannot load the registry's state"),
         }
@@ -205,10 +224,18 @@ impl Host {
             }
             registry_message::Body::Directory(encoded) => {
                 match Directory::decode(&self.config.network, encoded.clone()) {
-                    Ok(directory) => drop(self.directory.send_replace(Arc::new(directory))),
+                    Ok(directory) => {
+                        self.fork_guard.follow_directory(&self.directory.borrow(), &directory);
+                        self.directory.send_replace(Arc::new(directory));
+                    }
                     Err(error) => tracing::error!(%error, "the relay gave its replica an invalid directory"),
                 }
             }
+            registry_message::Body::Head(encoded) => match Checkpoint::decode(encoded) {
+                Ok(head) => self.fork_guard.record_head(head),
+                Err(error) => tracing::error!(%error, "the relay gave its replica an invalid checkpoint"),
+            },
+            registry_message::Body::ConflictHeight(height) => self.fork_guard.report_conflict(*height),
             _ => {}
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -86,8 +87,18 @@ impl Node {
 
     /// Runs until the replica is shut down.
     pub async fn run(self: Arc<Self>) {
+        let run_raft_until_fork = async {
+            let mut has_conflict = self.host.fork_guard.has_conflict.subscribe();
+            tokio::select! {
+                biased;
+                _ = has_conflict.wait_for(|&has_conflict| has_conflict) => {}
+                never = self.supervise_raft() => match never {},
+            }
+            self.host.has_failed.store(true, Ordering::Relaxed);
+            self.stop_raft().await
+        };
         let loops = async {
-            tokio::join!(self.send_heartbeats(), self.sign_checkpoints(), self.save_snapshots(), self.supervise_raft())
+            tokio::join!(self.send_heartbeats(), self.sign_checkpoints(), self.save_snapshots(), run_raft_until_fork)
         };
         self.host.shutdown.run_until_cancelled(loops).await;
         self.stop_raft().await;
@@ -250,6 +261,9 @@ impl Node {
 
     fn advance_signer(&self) {
         let cuts = self.read_registry(|registry| registry.get_cuts().clone());
+        if self.detect_fork() {
+            return self.signer.lock().forget_cuts();
+        }
         let relay_height = self.host.get_chain_height();
         // The lock is held while sending, so that the relay gets the checkpoints in order.
         let mut signer = self.signer.lock();
@@ -274,6 +288,7 @@ impl Node {
         let mut last_error = None;
         loop {
             let Err(error) = self.run_raft().await;
+            self.host.has_failed.store(true, Ordering::Relaxed);
             let had_started = self.stop_raft().await;
             let error = Some(error.to_string());
             if had_started || error != last_error {
@@ -302,6 +317,7 @@ impl Node {
             // This fails if another replica's campaign has arrived first, which then initializes this one.
             raft.initialize(voter_ids).await.ok();
         }
+        self.host.has_failed.store(false, Ordering::Relaxed);
         tracing::info!("the registry replica is running");
         let wait = raft.wait(None);
         tokio::select! {

@@ -149,6 +149,9 @@ impl Node {
     }
 
     async fn sign_attestation(&self, attestation: &Attestation) -> Option<Bytes> {
+        if self.detect_fork() {
+            return None;
+        }
         let (keys, network) = (&self.host.config.keys, &self.machine.network);
         match attestation {
             Attestation::Withdrawal { commitment, owner_key, outcome } => {

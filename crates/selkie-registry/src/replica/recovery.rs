@@ -15,6 +15,7 @@
 //!   unreachable, wiped or rolled back, one intact copy of every committed entry is among these or on its own disk.
 //!
 //! The log must also reach the newest checkpoint that the replica's relay knows, because going on would fork the chain.
+//! `fork_guard.rs` has what a registry needs beyond that when no majority of it runs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -46,6 +47,8 @@ pub struct Recovery {
     /// Random, so that a command that forces this recovery forces no later one.
     pub id: u64,
     is_forced: AtomicBool,
+    /// Set when no two peers can supply what this replica needs.
+    needs_single_source: AtomicBool,
     has_ended: AtomicBool,
     /// The membership of the best log seen so far, which can name replicas that this disk does not know.
     reported_membership: Mutex<Option<Membership>>,
@@ -66,19 +69,25 @@ impl Recovery {
         Self {
             id: rand::random(),
             is_forced: AtomicBool::new(false),
+            needs_single_source: AtomicBool::new(false),
             has_ended: AtomicBool::new(false),
             reported_membership: Mutex::default(),
             floor: Mutex::default(),
         }
     }
 
-    /// Obeys the operator's command to believe whichever peers answer, if `recovery_ids` names this recovery.
+    /// Obeys the operator's command to do without the peers that are silent, if `recovery_ids` names this recovery.
     pub fn force_if_named(&self, recovery_ids: &[u64]) {
         self.is_forced.fetch_or(recovery_ids.contains(&self.id), Ordering::Relaxed);
     }
 
     fn is_forced(&self) -> bool {
         self.is_forced.load(Ordering::Relaxed) && !self.has_ended.load(Ordering::Relaxed)
+    }
+
+    /// Lets a forced recovery believe a single peer from now on. Returns whether that is new.
+    fn allow_single_source(&self) -> bool {
+        self.is_forced() && !self.needs_single_source.swap(true, Ordering::Relaxed)
     }
 
     /// Returns whether this replica may vote for a candidate, itself included, whose log ends at `last_log_id`.
@@ -153,7 +162,8 @@ impl Node {
     /// Returns how many peers must hold a snapshot or entry before this replica adopts it.
     pub fn count_required_holders(&self) -> usize {
         let majority = self.host.directory.borrow().replicas().majority();
-        if self.recovery.is_forced() { 1 } else { majority.min(2) }
+        let needs_single_source = self.recovery.needs_single_source.load(Ordering::Relaxed);
+        if self.recovery.is_forced() && needs_single_source { 1 } else { majority.min(2) }
     }
 
     /// Returns once this replica can vote without contradicting an entry or vote that it may have acknowledged.
@@ -202,11 +212,13 @@ impl Node {
         // Each replica writes an entry of term 0 for itself at the first boot.
         let mut claims = round.rank_reports();
         claims.retain(|report| report.last_log_id.filter(|id| id.leader_id.term > 0) > last_log_id);
-        if last_log_id.is_none() && !claims.is_empty() {
+        let (is_unconfirmed, is_behind_chain) =
+            (last_log_id.is_none() && !claims.is_empty(), height < published_height);
+        let has_lowered_requirement = (is_unconfirmed || is_behind_chain) && self.recovery.allow_single_source();
+        if is_unconfirmed || has_lowered_requirement {
             return Err(io::Error::other("no second replica confirms the registry's state"));
         }
         // Raft can still deliver the published checkpoints if a running replica has them.
-        let is_behind_chain = height < published_height;
         let confirmed =
             if is_behind_chain { claims.iter().take(2).rfind(|report| report.is_running) } else { claims.get(1) };
         if is_behind_chain && confirmed.is_none() {
@@ -216,12 +228,32 @@ impl Node {
             );
             return Err(io::Error::other(detail));
         }
+        self.check_start(&round, last_log_id, height.max(published_height))?;
         let deadline = Instant::now() + UNCONFIRMED_LOG_TIMEOUT;
         *self.recovery.floor.lock() = LogFloor {
             confirmed: confirmed.and_then(|report| report.last_log_id),
             unconfirmed: claims.first().and_then(|report| Some((report.last_log_id?, deadline))),
         };
         Ok(())
+    }
+
+    /// Fails if this replica, whose log ends at `last_log_id`, could start a second chain after `height`.
+    fn check_start(&self, round: &Round, last_log_id: Option<LogId>, height: u64) -> io::Result<()> {
+        let Some(last_log_id) = last_log_id.filter(|id| id.leader_id.term > 0) else {
+            let detail = "no replica has the registry's state, and this relay has no first-start file; if the network \
+                          has ever run, bring back a replica's data or run `selkie network restore`";
+            // The file can be a copy from before the first start, so the other relays get the time to object.
+            return match self.host.config.is_first_start {
+                true => self.check_relay_heights(height, round.elapsed, true),
+                false => Err(io::Error::other(detail)),
+            };
+        };
+        if self.is_majority(|id| round.reports.get(&id).is_some_and(|report| report.is_running)) {
+            return Ok(());
+        }
+        // A restore ends the log at the index that equals its time. The relays that it has replaced may all be gone.
+        let is_restored = last_log_id.index == self.get_newest_directory().replicas().restore_time().0;
+        self.check_relay_heights(height, round.elapsed, is_restored || self.recovery.is_forced())
     }
 
     /// Fails unless enough voters have answered, or the recovery is forced.

@@ -103,6 +103,12 @@ impl Signer {
         }
     }
 
+    /// Makes this replica give no signature until the next [`Self::advance`].
+    pub fn forget_cuts(&mut self) {
+        self.cuts.clear();
+        self.signed.clear();
+    }
+
     /// Returns the first committed checkpoint that lacks signatures.
     pub fn get_unsigned_height(&self) -> Option<u64> {
         self.get_cut(self.next_height).map(|_| self.next_height)

@@ -11,6 +11,7 @@ use selkie_protocol::{Checkpoint, Directory, Hash, Network, Rejection, RelayId, 
 use selkie_storage::{SegmentId, Storage, StorageError};
 
 use super::broadcast::list_recipients;
+use super::conflicts::{Conflicts, make_head};
 use super::ledger::Ledger;
 use super::log_writer::LogWriter;
 use super::paging::take_page;
@@ -37,6 +38,7 @@ const ANNOUNCED_PEER_COUNT: usize = 8;
 pub struct Follower {
     ledger: Option<Ledger>,
     genesis: Arc<Directory>,
+    pub conflicts: Conflicts,
     writer: LogWriter<wire::ChainMessage>,
     durable_height: u64,
     /// Checkpoints with slashings that [`Follower::take_slashings`] has not returned yet.
@@ -58,6 +60,7 @@ impl Follower {
         let mut follower = Self {
             ledger: None,
             genesis: network.genesis.clone(),
+            conflicts: Conflicts::default(),
             writer,
             durable_height: 0,
             slashings: Vec::new(),
@@ -106,6 +109,13 @@ impl Follower {
         }
     }
 
+    /// Compares the head of `peer`, which is `None` for a relay outside the directory, with this chain.
+    pub fn handle_head(&mut self, context: &mut Context, peer: Option<RelayId>, head: wire::ChainHead) {
+        if let Some(ledger) = &self.ledger {
+            self.conflicts.check_head(context, ledger, peer, head);
+        }
+    }
+
     pub fn handle_announcement(&mut self, context: &mut Context, peer: RelayId, height: u64) {
         if height == self.get_height() + 1 {
             self.request_updates(context, peer);
@@ -118,8 +128,7 @@ impl Follower {
             tracing::debug!(%peer, %error, "refused chain data");
             // The peer's snapshot shows whether a restore has replaced this relay's chain.
             if !has_snapshot && peer != context.id {
-                self.ask_times.insert(peer, context.uptime);
-                send_chain_message(context, peer, Body::GetUpdatesAfter(0));
+                self.ask_peer(context, peer, 0);
             }
         }
         let height = self.get_height();
@@ -134,15 +143,15 @@ impl Follower {
     }
 
     fn apply_page(&mut self, context: &mut Context, peer: RelayId, page: wire::ChainPage) -> Result<(), Rejection> {
-        if let Some(snapshot) = page.snapshot
-            && self.needs_snapshot(context, peer, &snapshot)?
-        {
-            self.apply_record(&context.network, &Body::Snapshot(snapshot))?;
-            self.writer.request_rewrite();
-            self.history_fetch_time = context.uptime;
+        let was_asked = self.ask_times.get(&peer).is_some_and(|&time| context.uptime < time + SNAPSHOT_TIMEOUT);
+        if let Some(snapshot) = page.snapshot.filter(|_| was_asked || peer == context.id) {
+            self.handle_snapshot(context, Some(peer), snapshot)?;
         }
         for mut update in page.updates {
             let claimed = read_checkpoint(update.checkpoint.as_ref())?;
+            if let Some((ledger, signed)) = self.ledger.as_ref().zip(update.checkpoint.as_ref()) {
+                self.conflicts.check_checkpoint(context, ledger, Some(peer), signed, ledger.directory());
+            }
             if claimed.height == self.get_height() + 1 {
                 // No signature covers the presence of a directory that has not changed.
                 if update.directory == self.get_directory().encoded() && claimed.height > 1 {
@@ -159,26 +168,43 @@ impl Follower {
         Ok(())
     }
 
+    /// Replaces the chain with `snapshot` if it needs that. `peer` is `None` for a relay outside the directory.
+    pub fn handle_snapshot(
+        &mut self,
+        context: &mut Context,
+        peer: Option<RelayId>,
+        snapshot: wire::ChainSnapshot,
+    ) -> Result<(), Rejection> {
+        if self.needs_snapshot(context, peer, &snapshot)? {
+            self.apply_record(&context.network, &Body::Snapshot(snapshot))?;
+            self.writer.request_rewrite();
+            self.history_fetch_time = context.uptime;
+        }
+        Ok(())
+    }
+
     /// A chain with a later restore replaces this one at any height, and one with an earlier restore never does.
     fn needs_snapshot(
-        &self,
-        context: &Context,
-        peer: RelayId,
+        &mut self,
+        context: &mut Context,
+        peer: Option<RelayId>,
         snapshot: &wire::ChainSnapshot,
     ) -> Result<bool, Rejection> {
-        let was_asked = self.ask_times.get(&peer).is_some_and(|&time| context.uptime < time + SNAPSHOT_TIMEOUT);
-        if !was_asked && peer != context.id {
-            return Ok(false);
-        }
         let claimed = read_checkpoint(snapshot.checkpoint.as_ref())?;
         let directory = Directory::decode(&context.network, snapshot.directory.clone())?;
+        if let Some((ledger, signed)) = self.ledger.as_ref().zip(snapshot.checkpoint.as_ref()) {
+            self.conflicts.check_checkpoint(context, ledger, peer, signed, &directory);
+        }
         let (replicas, own_replicas) = (directory.replicas(), self.get_directory().replicas());
         if replicas.restore_time() != own_replicas.restore_time() {
             return Ok(replicas.restore_time() > own_replicas.restore_time());
         }
         let is_old_enough = self.ledger.is_none() || Timestamp(claimed.time_ms) <= context.now - MIN_SNAPSHOT_AGE;
         let is_later = claimed.height > self.get_height() && replicas.version() >= own_replicas.version();
-        Ok(is_later && (peer == context.id || is_old_enough))
+        // A relay outside the directory can deliver no update.
+        let is_only_way = is_old_enough || peer.is_none_or(|peer| peer == context.id);
+        let is_successor = self.ledger().is_some_and(|ledger| claimed.previous_hash[..] == ledger.checkpoint().hash);
+        Ok(is_later && is_only_way && (is_successor || self.conflicts.allows_snapshot_from(peer)))
     }
 
     /// Takes the checkpoints that continue the history backward, whoever sends them, for as long as it has a gap.
@@ -257,6 +283,9 @@ impl Follower {
     }
 
     pub fn serve_updates(&self, context: &mut Context, peer: RelayId, height: u64) {
+        if self.conflicts.is_diverged(peer) {
+            return self.send_head(context, peer);
+        }
         let Some((snapshot, updates)) = self.ledger().map(|ledger| ledger.export_after(height)) else { return };
         let used_bytes = snapshot.as_ref().map_or(0, Message::encoded_len);
         let updates = take_page(&mut updates.cloned().peekable(), used_bytes);
@@ -320,11 +349,21 @@ impl Follower {
         if peer == context.id {
             send_registry_message(context, peer, registry_message::Body::GetUpdatesAfter(height));
         } else {
-            self.ask_times.insert(peer, context.uptime);
             // A peer that keeps announcing what it does not deliver must not postpone the request to another.
             self.fetch_time.get_or_insert(context.uptime + FETCH_INTERVAL);
-            send_chain_message(context, peer, Body::GetUpdatesAfter(height));
+            self.ask_peer(context, peer, height);
         }
+    }
+
+    /// Only the peer can tell whether a snapshot far above this relay's head continues it, so the head goes first.
+    fn ask_peer(&mut self, context: &mut Context, peer: RelayId, height: u64) {
+        self.ask_times.insert(peer, context.uptime);
+        self.send_head(context, peer);
+        send_chain_message(context, peer, Body::GetUpdatesAfter(height));
+    }
+
+    fn send_head(&self, context: &mut Context, peer: RelayId) {
+        send_chain_message(context, peer, Body::Head(make_head(self.ledger())));
     }
 
     /// Confirms only what is on disk, because the registry concludes that this relay will never accept older roots.
@@ -334,13 +373,18 @@ impl Follower {
         if self.reported_directory_hash.replace(*directory.hash()) != Some(*directory.hash()) {
             send_registry_message(context, own_id, registry_message::Body::Directory(directory.encoded().clone()));
         }
+        if let Some(ledger) = self.ledger() {
+            let head = registry_message::Body::Head(ledger.signed_checkpoint().checkpoint.clone());
+            send_registry_message(context, own_id, head);
+        }
         for relay_id in directory.replicas().ids().filter(|&replica| replica != own_id).chain([own_id]) {
             send_registry_message(context, relay_id, registry_message::Body::ConfirmedHeight(self.durable_height));
         }
     }
 
-    /// Tells a replica that may have restarted how far the chain reaches.
+    /// Tells a peer that may have restarted which chain this is, and a replica how far it reaches.
     pub fn handle_link_up(&self, context: &mut Context, peer: RelayId) {
+        self.send_head(context, peer);
         if self.get_directory().replicas().contains(peer) {
             send_registry_message(context, peer, registry_message::Body::ConfirmedHeight(self.durable_height));
         }

@@ -32,6 +32,16 @@ pub struct Version {
     pub tree: UpperTree,
 }
 
+impl Version {
+    pub fn to_snapshot(&self) -> wire::ChainSnapshot {
+        wire::ChainSnapshot {
+            checkpoint: Some(self.signed.clone()),
+            directory: self.directory.encoded().clone(),
+            bucket_roots: encode_nodes(&self.tree.get_bucket_roots()),
+        }
+    }
+}
+
 pub struct Ledger {
     /// Its tree lacks `unhashed_bucket_roots`.
     head: Version,
@@ -171,11 +181,7 @@ impl Ledger {
     /// What a relay at `height` lacks: a snapshot if it is below the retained updates, then the updates.
     pub fn export_after(&self, height: u64) -> (Option<wire::ChainSnapshot>, impl Iterator<Item = &wire::ChainUpdate>) {
         let base_height = self.base.checkpoint.height;
-        let snapshot = (height < base_height).then(|| wire::ChainSnapshot {
-            checkpoint: Some(self.base.signed.clone()),
-            directory: self.base.directory.encoded().clone(),
-            bucket_roots: encode_nodes(&self.base.tree.get_bucket_roots()),
-        });
+        let snapshot = (height < base_height).then(|| self.base.to_snapshot());
         (snapshot, self.updates.iter().skip(height.saturating_sub(base_height).try_into().unwrap_or(usize::MAX)))
     }
 

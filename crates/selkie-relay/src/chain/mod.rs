@@ -4,6 +4,7 @@ mod blocklist;
 mod broadcast;
 mod bucket_cache;
 mod calls;
+mod conflicts;
 mod evidence_pool;
 mod follower;
 mod gateway;
@@ -15,6 +16,7 @@ mod log_writer;
 mod paging;
 mod past_deltas;
 mod peer_budget;
+mod probe;
 mod request_queue;
 mod restore;
 mod scan;
@@ -33,11 +35,13 @@ use selkie_storage::{Storage, StorageError};
 
 use self::blocklist::{Blocklist, HashedBatch, OffenderId};
 use self::bucket_cache::BucketLeaves;
+use self::conflicts::Conflicts;
 use self::evidence_pool::EvidencePool;
 use self::follower::Follower;
 use self::gateway::Gateway;
 use self::ledger::Ledger;
 use self::peer_budget::PeerBudgets;
+pub(crate) use self::probe::Probe;
 pub use self::restore::restore_registry;
 pub use self::scan::list_stored_checkpoints;
 use self::tree_service::TreeService;
@@ -175,13 +179,21 @@ impl Chain {
     }
 
     pub fn handle_message(&mut self, context: &mut Context, peer: RelayId, message: wire::ChainMessage) {
+        self.update_chain(context, |chain, context| {
+            if let Some(Err(error)) = message.body.map(|body| chain.dispatch_message(context, peer, body)) {
+                tracing::debug!(%peer, %error, "refused chain message");
+            }
+        });
+    }
+
+    /// Runs `update`, and then acts on the restore and the slashings that it has added to the chain.
+    fn update_chain(&mut self, context: &mut Context, update: impl FnOnce(&mut Self, &mut Context)) {
         context.trigger_timer(Timer::Chain);
         let restore_time = self.get_directory().replicas().restore_time();
-        if let Some(Err(error)) = message.body.map(|body| self.dispatch_message(context, peer, body)) {
-            tracing::debug!(%peer, %error, "refused chain message");
-        }
+        update(self, context);
         if restore_time != self.get_directory().replicas().restore_time() {
             self.trees.cache.clear_buckets();
+            self.follower.conflicts = Conflicts::default();
         }
         for checkpoint in self.follower.take_slashings() {
             for secret in &checkpoint.slashed_secrets {
@@ -200,6 +212,7 @@ impl Chain {
             Body::Snapshot(snapshot) => {
                 self.follower.handle_page(context, peer, wire::ChainPage { snapshot: Some(snapshot), updates: vec![] });
             }
+            Body::Head(head) => self.follower.handle_head(context, Some(peer), head),
             Body::AnnouncedHeight(height) => self.follower.handle_announcement(context, peer, height),
             Body::Page(page) => self.follower.handle_page(context, peer, page),
             Body::History(history) => self.follower.handle_history(context, history),
@@ -249,6 +262,7 @@ impl Chain {
             context.spawn(Lane::Chain, |_| Completion::Hashing(batch.compute_nullifiers()));
         }
         self.is_caught_up = self.compute_is_caught_up(context);
+        context.conflict_height = self.follower.conflicts.find_height(context);
         self.follower.fetch_updates(context);
         self.follower.start_write(context);
         self.evidence.start_write(context);

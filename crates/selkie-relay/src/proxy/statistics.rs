@@ -36,6 +36,7 @@ impl EpochTotals {
             chain_height: heartbeat.chain_height,
             repair_backlog_epochs: context.repair_backlog_epochs,
             custody: Some(context.custody.clone()),
+            conflict_height: context.conflict_height,
             accepted_messages: current.accepted_messages - previous.accepted_messages,
             deliveries: current.deliveries - previous.deliveries,
             rejections: rejections.filter(|rejection| rejection.count > 0).collect(),

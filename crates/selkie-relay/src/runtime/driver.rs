@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::wire::{ClientFrame, PeerFrame, client_frame, peer_frame};
+use selkie_protocol::wire::{ClientFrame, PeerFrame, client_frame, peer_frame, registry_message};
 use selkie_protocol::{Rate, RelayId};
 use selkie_storage::Storage;
 use tokio::time::sleep;
@@ -110,6 +110,9 @@ impl Driver {
             Input::DialEnded(relay_id) => {
                 self.mesh.handle_dial_ended(relay_id, self.shared.get_uptime(), self.relay.get_time().epoch());
             }
+            Input::UnknownRelayConnected(probe) => _ = probe.send(self.relay.make_probe()),
+            Input::ChainProbe { relay_id, probe, answer } => _ = answer.send(self.relay.answer_probe(relay_id, probe)),
+            Input::ChainProbeAnswer(answer) => self.relay.handle_probe_answer(answer),
             Input::PhoneOpened { id, sender, answers } => {
                 self.phones.insert_phone(id, sender, answers);
                 self.handle_event(Event::Client(ClientEvent::Connected(id)));
@@ -136,8 +139,14 @@ impl Driver {
 
     fn route_inbound_frame(&mut self, from: RelayId, frame: PeerFrame) {
         match frame.body {
-            Some(peer_frame::Body::Registry(_)) if !self.may_replica_reach(from) => {}
-            Some(peer_frame::Body::Registry(message)) => self.registry.handle_message(from, message),
+            Some(peer_frame::Body::Registry(message)) => {
+                // The replica's start waits for the heights that relays confirm as they link, which need no clock.
+                if self.may_replica_reach(from)
+                    || matches!(message.body, Some(registry_message::Body::ConfirmedHeight(_)))
+                {
+                    self.registry.handle_message(from, message);
+                }
+            }
             _ => self.handle_event(Event::Frame(from, frame)),
         }
     }
@@ -234,7 +243,7 @@ impl Driver {
 
     fn update_status(&mut self) {
         let heartbeat = self.relay.get_heartbeat();
-        let is_ready = self.relay.is_ready();
+        let is_ready = self.relay.is_ready() && !self.registry.has_failed();
         if is_ready != self.status.is_ready {
             tracing::info!(
                 is_ready,
@@ -243,6 +252,9 @@ impl Driver {
                 heartbeat.chain_height,
                 "readiness changed"
             );
+        }
+        if self.status.chain_height == 0 && heartbeat.chain_height > 0 {
+            self.shared.first_checkpoint.notify_one();
         }
         self.status.is_ready = is_ready;
         self.status.chain_height = heartbeat.chain_height;

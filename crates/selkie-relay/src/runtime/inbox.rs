@@ -7,13 +7,14 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use selkie_protocol::RelayId;
-use selkie_protocol::wire::{ClientFrame, PeerFrame};
+use selkie_protocol::wire::{ChainMessage, ClientFrame, PeerFrame};
 use selkie_transport::{FrameClass, FrameSender};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::frame_class::classify_received_frame;
 use super::phone::Answer;
+use crate::chain::Probe;
 use crate::fair_queue::FairQueue;
 use crate::{Completion, ConnectionId, Lane};
 
@@ -55,6 +56,13 @@ pub(super) enum Input {
         link_id: u64,
     },
     DialEnded(RelayId),
+    UnknownRelayConnected(oneshot::Sender<Probe>),
+    ChainProbe {
+        relay_id: RelayId,
+        probe: ChainMessage,
+        answer: oneshot::Sender<Option<ChainMessage>>,
+    },
+    ChainProbeAnswer(ChainMessage),
     PhoneOpened {
         id: ConnectionId,
         sender: FrameSender,

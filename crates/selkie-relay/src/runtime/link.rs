@@ -7,7 +7,8 @@
 use std::{io, sync::Arc, time::Duration};
 
 use prost::Message;
-use selkie_protocol::{Directory, RelayId, RelayInfo, wire::PeerFrame};
+use selkie_protocol::wire::{PeerFrame, peer_frame::Body};
+use selkie_protocol::{Directory, RelayId, RelayInfo};
 use selkie_transport::{
     BoxedStream, Connection, FrameLimits, PublicKey, ServerStream, TlsStream, TransportError, connect_tcp,
     connect_with_fallback,
@@ -15,6 +16,7 @@ use selkie_transport::{
 use tokio::{net::TcpStream, time::timeout};
 use tracing::{debug, warn};
 
+use super::chain_probe::{answer_probe, probe_chain};
 use super::{Input, Shared};
 
 /// Applies to the TCP and TLS handshakes together, and again to the hello.
@@ -42,13 +44,16 @@ pub(super) async fn dial_link(shared: Arc<Shared>, relay: Arc<RelayInfo>, file_d
     _ = shared.inboxes.control.send(Input::DialEnded(relay.id)).await;
 }
 
-/// Closes the connection unless `public_key` is in the directory.
+/// Starts no link unless `public_key` is in the directory.
 pub(super) async fn serve_accepted_link(shared: &Shared, stream: ServerStream<TcpStream>, public_key: PublicKey) {
     let (Ok(address), Ok(stream)) = (stream.get_ref().0.peer_addr(), prepare_stream(stream.into())) else { return };
     let relay_id = shared.known_relays.write().record_address(&public_key, address.ip());
     match relay_id {
         Some(relay_id) => serve_link(shared, relay_id, stream).await,
-        None => _ = shared.metrics.failed_handshakes.inc(),
+        None => {
+            shared.metrics.failed_handshakes.inc();
+            probe_chain(shared, stream).await;
+        }
     }
 }
 
@@ -70,8 +75,12 @@ async fn forward_frames(
     if shared.relay_id > relay_id {
         connection.sender().send_frame(&HELLO)?;
     }
-    if run_with_timeout(connection.receive_frame::<PeerFrame>()).await?.is_none() {
-        return Ok(());
+    match run_with_timeout(connection.receive_frame::<PeerFrame>()).await? {
+        None => return Ok(()),
+        Some(PeerFrame { body: Some(Body::Chain(probe)) }) => {
+            return answer_probe(shared, relay_id, probe, connection).await;
+        }
+        Some(_) => {}
     }
     _ = shared.inboxes.control.send(Input::LinkOpened { relay_id, link_id, sender: connection.sender().clone() }).await;
     while let Some(body) = connection.receive_body().await? {

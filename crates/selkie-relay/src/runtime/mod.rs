@@ -4,6 +4,7 @@
 //! switch. Proofs, disk access and the registry replica run on threads of their own.
 
 mod bandwidth_budget;
+mod chain_probe;
 #[cfg(target_os = "linux")]
 mod congestion;
 mod cpu_meter;
@@ -11,6 +12,7 @@ mod driver;
 mod environment;
 mod error;
 mod event_loop;
+mod first_start;
 mod frame_class;
 mod gate;
 mod inbox;
@@ -43,6 +45,7 @@ use tokio::task::JoinError;
 use tracing::{info, warn};
 
 use self::driver::Driver;
+use self::first_start::FirstStartFile;
 use self::inbox::{Input, create_inboxes};
 use self::lanes::Lanes;
 use self::listener::MAX_UNAUTHENTICATED_SOCKETS;
@@ -54,6 +57,7 @@ use crate::{Config, Relay, RelaySetup, Services, read_key_file};
 pub use self::environment::{Environment, RelayStatus, SystemEnvironment};
 pub use self::error::RunError;
 pub use self::event_loop::build_runtime;
+pub use self::first_start::create_first_start_file;
 
 const MAX_DEFAULT_VERIFIER_THREADS: usize = 4;
 /// The relay may exceed its bandwidth budget by this many seconds' worth.
@@ -110,7 +114,10 @@ async fn run_event_loop(
     let services =
         Services { storage: storage.clone(), verifier: Box::new(Groth16Verifiers::new(&network.verifying_key)) };
     let (lanes, workers) = Lanes::start(&shared, services, verifier_threads).map_err(RunError::Thread)?;
-    let registry = RegistryHost::start(&shared, network, keys, storage.clone(), config.bulk_load_file.clone())
+    let first_start_file = FirstStartFile::find(&config.key_file);
+    let is_first_start = first_start_file.is_some() && relay.get_chain_height() == 0;
+    let bulk_load_file = config.bulk_load_file.clone();
+    let registry = RegistryHost::start(&shared, network, keys, storage.clone(), bulk_load_file, is_first_start)
         .map_err(RunError::Thread)?;
     start_listeners(&shared, listeners);
 
@@ -119,6 +126,11 @@ async fn run_event_loop(
     let mut driver = tokio::spawn(driver.drive_relay(receivers));
     let outcome = tokio::select! {
         outcome = &mut driver => outcome,
+        Some(error) = async { first_start_file?.remove_after(&shared.first_checkpoint).await.err() } => {
+            driver.abort();
+            _ = driver.await;
+            Ok(Err(error))
+        }
         _ = stop_signal => {
             driver.abort();
             driver.await

@@ -43,6 +43,7 @@ impl RegistryHost {
         keys: Arc<RelayKeys>,
         storage: Storage,
         bulk_load_file: Option<PathBuf>,
+        is_first_start: bool,
     ) -> io::Result<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("Registry").enable_time().build()?;
         let now = shared.read_clocks();
@@ -53,7 +54,7 @@ impl RegistryHost {
         };
         let inbox = shared.inboxes.local.clone();
         let outbound = Arc::new(move |relay_id, frame| _ = inbox.send(Input::ReplicaFrame(relay_id, frame)));
-        let config = ReplicaConfig { network, keys, storage, clock, bulk_load_file };
+        let config = ReplicaConfig { network, keys, storage, clock, bulk_load_file, is_first_start };
         let replica = {
             let _guard = runtime.enter();
             Arc::new(Replica::start(config, outbound))
@@ -74,6 +75,10 @@ impl RegistryHandle {
 
     pub(super) fn is_leader(&self) -> bool {
         self.replica.is_leader()
+    }
+
+    pub(super) fn has_failed(&self) -> bool {
+        self.replica.has_failed()
     }
 
     pub(super) fn set_network_time(&self, time: Timestamp, uptime: Duration) {

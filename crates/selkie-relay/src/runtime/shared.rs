@@ -9,10 +9,11 @@ use parking_lot::{Mutex, RwLock};
 use rustix::time::{ClockId, clock_gettime};
 use selkie_protocol::{Rate, RelayId, RelayKeys};
 use selkie_transport::Endpoint;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::JoinSet;
 
 use super::Environment;
+use super::chain_probe::MAX_CONCURRENT_PROBES;
 use super::gate::Gate;
 use super::inbox::Inboxes;
 use super::known_relays::KnownRelays;
@@ -51,6 +52,9 @@ pub(super) struct Shared {
     pub(super) relay_tier: Arc<Tier>,
     /// Bytes sent to unauthenticated connections.
     pub(super) download_gate: Gate<oneshot::Sender<()>>,
+    pub(super) probe_permits: Semaphore,
+    /// Notified once the relay holds a checkpoint.
+    pub(super) first_checkpoint: Notify,
     /// `None` once the relay stops.
     tasks: Mutex<Option<JoinSet<()>>>,
     next_id: AtomicU64,
@@ -74,6 +78,8 @@ impl Shared {
             member_tier: Tier::new(),
             relay_tier: Tier::new(),
             download_gate: Gate::new(Rate { per_second, burst: 2.0 * per_second }, MAX_WAITING_DOWNLOADS),
+            probe_permits: Semaphore::new(MAX_CONCURRENT_PROBES),
+            first_checkpoint: Notify::new(),
             tasks: Mutex::new(Some(JoinSet::new())),
             next_id: AtomicU64::new(0),
             started_at: read_boot_time(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use selkie_protocol::Timestamp;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{ClientFrame, GetView, ProxyFrame, client_frame, proxy_frame};
-use selkie_relay::{Config, Environment, RelayStatus, RunError, run, write_key_file};
+use selkie_relay::{Config, Environment, RelayStatus, RunError, create_first_start_file, run, write_key_file};
 use selkie_transport::{ClientStream, Connection, FrameLimits, TransportError, connect_as_phone};
 use selkie_voucher::IssuerSecretKey;
 use tempfile::TempDir;
@@ -104,6 +104,7 @@ impl Cluster {
             let [key_file, data_directory] =
                 ["key", "data"].map(|name| directory.path().join(format!("{name}-{index}")));
             write_key_file(&key_file, &network.relay_keys[index]).unwrap();
+            create_first_start_file(&key_file).unwrap();
             let defaults = Config::new(&network_file, key_file, data_directory, get_address(index));
             Config { allow_test_key: true, metrics_address: get_address(RELAY_COUNT + index), ..defaults }
         };

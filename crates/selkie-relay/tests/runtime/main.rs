@@ -10,7 +10,9 @@ use std::net::Ipv4Addr;
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
-use selkie_protocol::wire::{ClientFrame, Forward, PeerFrame, client_frame, proxy_frame};
+use selkie_protocol::wire::{
+    ChainMessage, ClientFrame, Forward, PeerFrame, chain_message, client_frame, peer_frame, proxy_frame,
+};
 use selkie_relay::Config;
 use selkie_transport::{Connection, Endpoint, FrameLimits};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -79,6 +81,10 @@ async fn bad_input_closes_its_connection_and_no_phone_address_is_recorded() {
     let (outsider, relay_key) = (Endpoint::new(&[9; 32]), cluster.network.relay_keys[0].public_key());
     let stream = outsider.connect(cluster.connect_socket(PHONE_ADDRESS).await, relay_key.as_bytes()).await.unwrap();
     let mut link = Connection::new(stream, FrameLimits::PEER);
+    link.sender().send_frame(&PeerFrame::default()).unwrap();
+    // In place of the hello it gets the relay's head, which any phone can fetch too.
+    let probe = finish_in_time(link.receive_frame::<PeerFrame>()).await.unwrap().unwrap().body;
+    assert!(matches!(probe, Some(peer_frame::Body::Chain(ChainMessage { body: Some(chain_message::Body::Head(_)) }))));
     link.sender().send_frame(&PeerFrame::default()).unwrap();
     assert!(!matches!(finish_in_time(link.receive_frame::<PeerFrame>()).await, Ok(Some(_))));
 

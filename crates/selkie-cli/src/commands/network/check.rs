@@ -19,6 +19,7 @@ pub(super) struct CheckInput<'a> {
     pub directory: &'a Directory,
     pub relays: &'a [RelayReport],
     pub departures: &'a [Departure],
+    pub registry_problems: &'a [String],
     /// This relay counts as unreachable.
     pub ignored_name: Option<&'a str>,
     pub allows_lost_epochs: bool,
@@ -30,6 +31,7 @@ pub(super) fn check_network(input: &CheckInput) -> Result<()> {
         ensure!(input.relays.iter().any(|relay| relay.name == name), "--ignore: no relay is named {name:?}");
     }
     let mut reasons = input.list_relay_reasons();
+    reasons.extend_from_slice(input.registry_problems);
     reasons.extend(input.find_roster_reason());
     reasons.extend(input.list_custody_reasons());
     ensure!(reasons.is_empty(), "it is not safe to take a relay down: {}", reasons.join("; "));
@@ -140,7 +142,15 @@ mod tests {
             let directory = &Directory::decode(&TestNetwork::new(5).network, encoded.into()).unwrap();
             let departures = &list_departures(directory, Epoch(0), &Default::default());
             let Self { ref relays, ignored_name, allows_lost_epochs, .. } = *self;
-            let input = CheckInput { epoch: EPOCH, directory, relays, departures, ignored_name, allows_lost_epochs };
+            let input = CheckInput {
+                epoch: EPOCH,
+                directory,
+                relays,
+                departures,
+                registry_problems: &[],
+                ignored_name,
+                allows_lost_epochs,
+            };
             let error = check_network(&input).err().map(|error| error.to_string()).unwrap_or_default();
             error.trim_start_matches("it is not safe to take a relay down: ").into()
         }

@@ -14,6 +14,7 @@ use serde::{Serialize, Serializer};
 
 use super::check::{CheckInput, check_network};
 use super::departures::{Departure, list_departures, render_departures};
+use super::registry_check::list_registry_problems;
 use crate::commands::cells::CellsReport;
 use crate::output::{Output, format_time, render_table, start_spinner};
 use crate::timeout::apply_timeout;
@@ -51,7 +52,12 @@ struct Report {
     cells: CellsReport,
     /// The name of the registry's leader.
     leader: Option<String>,
+    /// `None` unless a replica that is up to date has answered.
     member_count: Option<u64>,
+    #[serde(skip)]
+    has_registry_answered: bool,
+    /// Why the registry does not work, beyond a missing leader or replica.
+    registry_problems: Vec<String>,
     /// Rates and counts are those of the last whole epoch, summed over the relays that answered.
     accepted_per_s: f64,
     deliveries_per_s: f64,
@@ -71,7 +77,7 @@ pub(super) struct RelayReport {
     region: String,
     /// `active`, `joining` or `leaving`.
     pub roster: &'static str,
-    /// `leader`, `running`, `recovering`, `unreachable` or `unknown`, for a replica.
+    /// `leader`, `running`, `learner`, `recovering`, `unreachable` or `unknown`, for a replica.
     pub replica: Option<String>,
     /// `ready`, `not_ready`, `incompatible` or `unreachable`.
     pub state: &'static str,
@@ -83,6 +89,8 @@ pub(super) struct RelayReport {
     custody: Option<wire::CustodyReport>,
     version: Option<String>,
     height: Option<u64>,
+    /// The height of a signed checkpoint that the relay has seen, and that its chain cannot have.
+    pub conflict_height: Option<u64>,
     /// The smallest size class, in bytes, for which the relay's disk lacks room.
     limited_size_class: Option<u32>,
     /// By how much its file system is too small for its disk budget.
@@ -107,6 +115,7 @@ pub async fn print_status(arguments: &Arguments, output: Output) -> Result<()> {
         directory: &report.directory,
         relays: &report.relays,
         departures: &report.departures,
+        registry_problems: &report.registry_problems,
         ignored_name: arguments.ignore.as_deref(),
         allows_lost_epochs: arguments.allow_lost_epochs,
     };
@@ -120,6 +129,7 @@ pub async fn connect_to_network(environment: &Environment) -> Result<Session> {
 async fn build_report(environment: &Environment, redial_deadline: Instant) -> Result<Report> {
     let session = connect_to_network(environment).await?;
     let (NetworkView { checkpoint, directory, .. }, epoch) = (session.get_view(), session.get_time().epoch());
+    let view_time = session.get_time();
     let registry = apply_timeout(QUERY_TIMEOUT, session.fetch_registry_status()).await.ok().and_then(Result::ok);
     let mut entries: Vec<_> = directory.relays().filter(|relay| !relay.has_departed(epoch)).collect();
     entries.sort_by_key(|relay| (&relay.region, relay.name.len(), &relay.name));
@@ -136,9 +146,12 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
         *total = total.saturating_add(*count);
     }
     let leader = registry.as_ref().and_then(|status| directory.get_relay(RelayId(status.leader_id?)));
+    // A replica that has restarted applies its log only once it has a leader.
+    let is_current = |status: &&wire::RegistryStatus| status.leader_id.is_some() || status.height >= checkpoint.height;
     let custody_reports = relays.iter().filter_map(|relay| Some((relay.id, relay.custody.as_ref()?))).collect();
     let first_retained_epoch = (session.get_time() - environment.network.parameters().retention()).epoch();
     Ok(Report {
+        registry_problems: list_registry_problems(checkpoint.time, view_time, registry.as_ref(), &relays),
         departures: list_departures(&directory, first_retained_epoch, &custody_reports),
         name: environment.network.file.name.clone(),
         epoch: epoch.0,
@@ -148,7 +161,8 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
         lease_end_epoch: checkpoint.lease_end_epoch.0,
         cells: CellsReport::new(&directory, epoch),
         leader: leader.map(|relay| relay.name.clone()),
-        member_count: registry.map(|status| status.member_count),
+        member_count: registry.as_ref().filter(is_current).map(|status| status.member_count),
+        has_registry_answered: registry.is_some(),
         accepted_per_s: relays.iter().map(|relay| relay.accepted_per_s).sum(),
         deliveries_per_s: relays.iter().map(|relay| relay.deliveries_per_s).sum(),
         rejections,
@@ -199,6 +213,7 @@ async fn query_relay(
         custody: statistics.custody,
         version: Some(statistics.version.chars().filter(char::is_ascii_graphic).take(32).collect()),
         height: Some(statistics.chain_height),
+        conflict_height: statistics.conflict_height,
         limited_size_class: statistics.limited_size_class,
         disk_shortfall_mb: Some(statistics.disk_shortfall_mb),
         accepted_per_s: statistics.accepted_messages as f64 / EPOCH_DURATION.as_secs_f64(),
@@ -224,8 +239,10 @@ fn render_report(report: &Report) -> String {
     let registry = match (&report.leader, report.member_count) {
         (Some(leader), Some(member_count)) => format!("leader {leader}, {member_count} member(s)"),
         (None, Some(member_count)) => format!("no leader, {member_count} member(s)"),
+        (_, None) if report.has_registry_answered => "no leader".into(),
         (_, None) => "no answer".into(),
     };
+    let registry = [&[registry], &report.registry_problems[..]].concat().join("; ");
     let rejections: Vec<_> = report.rejections.iter().map(|(code, count)| format!("{code} {count}")).collect();
     let rejections = if rejections.is_empty() { "none".into() } else { rejections.join(", ") };
     let mut tables = vec![render_relays(&report.relays)];

@@ -40,6 +40,8 @@ struct Relay {
     disk: Arc<MemoryDisk>,
     replica: Option<Arc<Replica>>,
     clock_skew: Duration,
+    /// Until the relay has held a checkpoint.
+    is_first_start: bool,
 }
 
 struct State {
@@ -84,7 +86,13 @@ impl Cluster {
     pub fn new(bulk_load_file: Option<PathBuf>) -> Self {
         crate::exit_on_task_panic();
         let TestNetwork { network, relay_keys, operator_keys } = make_network(9);
-        let make_relay = |keys| Relay { keys, disk: Arc::default(), replica: None, clock_skew: Duration::ZERO };
+        let make_relay = |keys| Relay {
+            keys,
+            disk: Arc::default(),
+            replica: None,
+            clock_skew: Duration::ZERO,
+            is_first_start: true,
+        };
         let state = State {
             relays: relay_keys.into_iter().map(make_relay).collect(),
             isolated: BTreeSet::new(),
@@ -123,6 +131,7 @@ impl Cluster {
         let (own_id, cluster) = (keys.relay_id(), self.clone());
         let storage = Storage::new(disk.clone()).unwrap().with_budget(self.state.lock().disk_budget_bytes);
         let config = ReplicaConfig {
+            is_first_start: self.with_relay(index, |relay| relay.is_first_start),
             network: self.network.clone(),
             keys,
             storage,
@@ -409,8 +418,9 @@ impl Cluster {
 
     /// Each running relay on the main side has the whole chain, as if its peers had passed it on at once.
     fn send_confirmations(&self) {
-        let state = self.state.lock();
+        let mut state = self.state.lock();
         let (height, directory) = (state.chain.len() as u64, state.directory.clone());
+        state.relays.iter_mut().for_each(|relay| relay.is_first_start &= height == 0);
         let relays = state.relays.iter().enumerate().filter(|(index, _)| !state.isolated.contains(index));
         let replicas: Vec<_> = relays.filter_map(|(_, relay)| relay.replica.clone()).collect();
         drop(state);

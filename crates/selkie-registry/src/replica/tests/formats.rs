@@ -50,7 +50,7 @@ fn start_from_fixture(fixture: &Fixture, holder_count: usize) -> Cluster {
     let cluster = Cluster::new(None);
     cluster.advance_clock(Duration::from_secs(30));
     (0..holder_count).for_each(|index| cluster.replace_disk(index, load_disk(fixture.directory_name)));
-    (0..5).for_each(|index| cluster.start_relay(index));
+    (0..9).for_each(|index| cluster.start_relay(index));
     cluster
 }
 

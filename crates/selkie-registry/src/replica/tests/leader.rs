@@ -9,6 +9,7 @@ use selkie_protocol::{Rejection, RejectionCode, wire};
 use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
+use super::forks::force_recovery;
 use crate::raft::Command;
 use crate::replica::messages::{Heartbeat, Message, PeerRequest, PeerResponse};
 use crate::state::{AttestedCut, CutOrder, Observation, Outcome};
@@ -66,6 +67,9 @@ async fn false_orders_of_a_leader_change_nothing_and_do_not_stop_the_chain() {
     (0..5).for_each(|index| cluster.kill_relay(index));
     cluster.advance_clock(7200 * SECOND);
     followers.iter().for_each(|&index| cluster.start_relay(index));
+    // No other relay can confirm that these disks are current.
+    sleep(SECOND).await;
+    force_recovery(&cluster, followers[0]).await;
     cluster.register_member(&TestMember::new(2)).await;
     assert!(cluster.get_chain().last().unwrap().lease_end_epoch > cluster.get_time().epoch());
     assert_eq!(cluster.get_directory().hash(), cluster.network.genesis.hash());

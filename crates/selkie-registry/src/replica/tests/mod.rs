@@ -2,6 +2,7 @@
 
 mod cluster;
 mod faults;
+mod forks;
 mod formats;
 mod leader;
 mod lying_follower;

@@ -53,6 +53,8 @@ pub struct Cluster {
     pub calls: Vec<(usize, registry_request::Body)>,
     /// The last height that each relay has confirmed to replica 0.
     pub confirmed_heights: BTreeMap<usize, u64>,
+    /// The conflict that each relay has reported to its own replica.
+    pub conflict_heights: BTreeMap<usize, u64>,
     indices: BTreeMap<RelayId, usize>,
     uptime: Duration,
     /// Added to `uptime` to get the network time.
@@ -77,6 +79,7 @@ impl Cluster {
             filter: Box::new(|_, _, body| Some(body)),
             calls: Vec::new(),
             confirmed_heights: BTreeMap::new(),
+            conflict_heights: BTreeMap::new(),
             indices: network.relay_keys.iter().enumerate().map(|(index, keys)| (keys.relay_id(), index)).collect(),
             network,
             uptime: Duration::ZERO,
@@ -248,6 +251,7 @@ impl Cluster {
             registry_message::Body::ConfirmedHeight(height) if replica == 0 => {
                 _ = self.confirmed_heights.insert(from, height)
             }
+            registry_message::Body::ConflictHeight(height) => _ = self.conflict_heights.insert(replica, height),
             registry_message::Body::Call(wire::RegistryCall { call_id, request }) => {
                 let request = request.unwrap().body.unwrap();
                 let response = Some(wire::RegistryResponse { body: Some(self.registry.answer_request(&request)) });

@@ -40,6 +40,7 @@ enum Output {
 struct Harness {
     network: TestNetwork,
     inner: harness::Harness<()>,
+    head_hash: selkie_protocol::Hash,
     next_id: u64,
     /// Selects the relay to which requests are forwarded.
     target_index: usize,
@@ -92,6 +93,7 @@ impl Harness {
         let mut harness = Self {
             inner,
             network,
+            head_hash: [0; 32],
             next_id: 0,
             target_index: 1,
             silent_peers: BTreeSet::new(),
@@ -121,7 +123,7 @@ impl Harness {
         let checkpoint = wire::Checkpoint {
             height,
             time_ms: now.0,
-            previous_hash: vec![0; 32].into(),
+            previous_hash: self.head_hash.to_vec().into(),
             root: get_root(),
             directory_hash: directory.hash().to_vec().into(),
             lease_end_epoch: now.epoch().0 + 600,
@@ -129,8 +131,10 @@ impl Harness {
             slashed_secrets: slashed_secrets.iter().map(|secret| secret.expose_bytes().to_vec().into()).collect(),
             ..wire::Checkpoint::default()
         };
+        let signed = self.network.sign_checkpoint(&checkpoint);
+        self.head_hash = selkie_protocol::hash_bytes(&signed.checkpoint);
         let snapshot = wire::ChainSnapshot {
-            checkpoint: Some(self.network.sign_checkpoint(&checkpoint)),
+            checkpoint: Some(signed),
             directory: directory.encoded().clone(),
             ..wire::ChainSnapshot::default()
         };

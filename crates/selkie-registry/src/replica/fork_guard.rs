@@ -1,0 +1,112 @@
+//! Keeps a replica from starting or continuing a second chain.
+//!
+//! Five replicas on empty or old disks agree with each other, so only the other relays can show that the chain has gone
+//! further. A registry therefore starts from nothing only on relays that have never held a checkpoint, and resumes from
+//! its disks only once enough relays have confirmed a height that it has. A replica that still finds itself on another
+//! chain than its relay, or whose relay has seen two, stops until the process restarts.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use selkie_protocol::{Checkpoint, Directory, RelayId};
+use tokio::sync::watch;
+
+use super::node::Node;
+
+/// Relays redial within 2 s. The ones that have not answered get this long, and so do those that no old directory lists.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What the relays have told a replica about the published chain.
+#[derive(Default)]
+pub struct ForkGuard {
+    /// The newest checkpoint of the replica's own relay.
+    head: Mutex<Option<Checkpoint>>,
+    /// The last height that each relay of the directory has confirmed.
+    heights: Mutex<BTreeMap<RelayId, u64>>,
+    /// Set once there are two chains, until a restore replaces both.
+    pub has_conflict: watch::Sender<bool>,
+}
+
+impl ForkGuard {
+    pub fn record_head(&self, head: Checkpoint) {
+        *self.head.lock() = Some(head);
+    }
+
+    pub fn record_height(&self, directory: &Directory, relay_id: RelayId, height: u64) {
+        if directory.get_relay(relay_id).is_some() {
+            self.heights.lock().insert(relay_id, height);
+        }
+    }
+
+    /// Forgets the relays that `directory` lacks, and the head, which can be that of a chain before a restore.
+    pub fn follow_directory(&self, previous: &Directory, directory: &Directory) {
+        if directory.replicas().restore_time() > previous.replicas().restore_time() {
+            self.has_conflict.send_replace(false);
+        }
+        self.heights.lock().retain(|&relay_id, _| directory.get_relay(relay_id).is_some());
+        *self.head.lock() = None;
+    }
+
+    pub fn get_head(&self) -> Option<Checkpoint> {
+        self.head.lock().clone()
+    }
+
+    /// Stops the replica.
+    pub fn report_conflict(&self, height: u64) {
+        if !self.has_conflict.send_replace(true) {
+            tracing::error!(
+                height,
+                "the registry has two chains; this relay's replica signs nothing until it restarts"
+            );
+        }
+    }
+}
+
+impl Node {
+    /// Returns whether this replica must stop, because its checkpoints and its relay's are not one chain.
+    pub fn detect_fork(&self) -> bool {
+        let guard = &self.host.fork_guard;
+        let restore_time = self.host.directory.borrow().replicas().restore_time();
+        if let Some(head) = guard.get_head() {
+            let is_contradicted = self.read_registry(|registry| {
+                registry.get_directory().replicas().restore_time() == restore_time
+                    && registry.get_cuts().iter().any(|cut| cut.checkpoint.contradicts(&head))
+            });
+            if is_contradicted {
+                guard.report_conflict(head.height);
+            }
+        }
+        *guard.has_conflict.borrow()
+    }
+
+    /// Fails unless the relays that are no replicas allow a registry without a running majority to resume at `height`.
+    ///
+    /// It takes half of them, rounded down, unless `is_ordered` says that the operator has ordered this start. Even then
+    /// two that are ahead prevent it; one may lie.
+    pub fn check_relay_heights(&self, height: u64, elapsed: Duration, is_ordered: bool) -> io::Result<()> {
+        let (directory, epoch) = (self.host.directory.borrow().clone(), self.host.get_time().epoch());
+        let relays = directory.relays().filter(|relay| !directory.replicas().contains(relay.id));
+        let active_count = relays.clone().filter(|relay| relay.is_active(epoch) && relay.end_epoch.is_none()).count();
+        let confirmed = self.host.fork_guard.heights.lock();
+        let heights = relays.filter_map(|relay| confirmed.get(&relay.id).copied());
+        let covered_count = heights.clone().filter(|&confirmed| confirmed <= height).count();
+        let ahead_count = heights.count() - covered_count;
+        if ahead_count >= 2 {
+            return Err(io::Error::other(format!("{ahead_count} relays hold checkpoints above height {height}")));
+        }
+        let required_count = match (elapsed < CONFIRMATION_TIMEOUT, is_ordered) {
+            (true, _) => active_count.max(1),
+            (false, false) => active_count / 2,
+            (false, true) => 0,
+        };
+        if covered_count < required_count {
+            return Err(io::Error::other(format!(
+                "{covered_count} of {required_count} other relays have confirmed that the chain ends at height {height}; \
+                 if the rest will not return, run `selkie roster force-recovery`"
+            )));
+        }
+        Ok(())
+    }
+}

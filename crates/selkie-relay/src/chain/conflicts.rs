@@ -1,0 +1,111 @@
+//! Finds signed checkpoints that this relay's chain cannot have, which show that the registry has signed two chains.
+//!
+//! Relays exchange their heads when they link, and before they ask for a snapshot. One that has found a conflict keeps
+//! its chain until a restore replaces it, and gives no snapshot to a peer on the other chain.
+
+use std::collections::BTreeMap;
+
+use prost::Message;
+use selkie_protocol::wire::registry_message;
+use selkie_protocol::{Checkpoint, Directory, Network, Rejection, RelayId, hash_bytes, wire};
+
+use super::ledger::Ledger;
+use super::send_registry_message;
+use crate::context::Context;
+
+/// The conflicts since the start or the last restore.
+#[derive(Default)]
+pub struct Conflicts {
+    /// The first one that a replica set has signed which this chain has not replaced.
+    height: Option<u64>,
+    /// The peers whose last head was on another chain, with its height.
+    peer_heights: BTreeMap<RelayId, u64>,
+}
+
+/// Returns the head of `ledger` for a peer. It is empty if there is no ledger.
+pub fn make_head(ledger: Option<&Ledger>) -> wire::ChainHead {
+    let describe_ledger = |ledger: &Ledger| {
+        let directory = wire::Directory::decode(ledger.directory().encoded().clone());
+        let handovers = directory.expect("a Directory was decoded from these bytes").handovers;
+        wire::ChainHead { checkpoint: Some(ledger.signed_checkpoint().clone()), handovers }
+    };
+    ledger.map(describe_ledger).unwrap_or_default()
+}
+
+/// Verifies `handovers`, and returns a directory without relays, which verifies their replicas' checkpoints.
+pub fn verify_handovers(network: &Network, handovers: Vec<wire::ReplicaHandover>) -> Result<Directory, Rejection> {
+    Directory::decode(network, wire::Directory { handovers, ..wire::Directory::default() }.encode_to_vec().into())
+}
+
+/// Returns the checkpoint in `signed`, unverified, if the chain of `ledger` cannot have it.
+fn find_contradiction(ledger: &Ledger, signed: &wire::SignedCheckpoint) -> Option<Checkpoint> {
+    let claimed = Checkpoint::decode(&signed.checkpoint).ok()?;
+    let own_encoded = ledger.history.list_before(claimed.height.saturating_add(1)).next();
+    let is_contradiction = claimed.contradicts(ledger.checkpoint())
+        || own_encoded.is_some_and(|encoded| hash_bytes(encoded) != claimed.hash);
+    // The chain that a restore has replaced may contradict the restored one.
+    (is_contradiction && claimed.time > ledger.directory().replicas().restore_time()).then_some(claimed)
+}
+
+impl Conflicts {
+    /// Returns the height of a conflict that this relay's own chain may be the wrong side of, or that a linked peer has.
+    pub fn find_height(&self, context: &Context) -> Option<u64> {
+        let linked = self.peer_heights.iter().find(|&(&peer, _)| context.peers.is_linked(peer));
+        self.height.or(linked.map(|(_, &height)| height))
+    }
+
+    /// Returns whether a snapshot from the same restore may replace this relay's chain.
+    pub fn allows_snapshot_from(&self, peer: Option<RelayId>) -> bool {
+        self.height.is_none() && !peer.is_some_and(|peer| self.is_diverged(peer))
+    }
+
+    pub fn is_diverged(&self, peer: RelayId) -> bool {
+        self.peer_heights.contains_key(&peer)
+    }
+
+    /// Compares the head of `peer`, which is `None` for a relay outside the directory, with the chain of `ledger`.
+    pub fn check_head(&mut self, context: &mut Context, ledger: &Ledger, peer: Option<RelayId>, head: wire::ChainHead) {
+        let wire::ChainHead { checkpoint, handovers } = head;
+        let Some(signed) = checkpoint.filter(|signed| find_contradiction(ledger, signed).is_some()) else {
+            return self.peer_heights.retain(|&diverged, _| Some(diverged) != peer);
+        };
+        if let Ok(directory) = verify_handovers(&context.network, handovers) {
+            self.check_checkpoint(context, ledger, peer, &signed, &directory);
+        }
+    }
+
+    /// Records a conflict if `signed` contradicts `ledger`, and a replica set of `directory` has signed it.
+    pub fn check_checkpoint(
+        &mut self,
+        context: &mut Context,
+        ledger: &Ledger,
+        peer: Option<RelayId>,
+        signed: &wire::SignedCheckpoint,
+        directory: &Directory,
+    ) {
+        let own_replicas = ledger.directory().replicas();
+        let Some(Checkpoint { height, replica_set_version, .. }) = find_contradiction(ledger, signed).filter(|_| {
+            directory.replicas().restore_time() == own_replicas.restore_time()
+                && directory.verify_checkpoint(signed).is_ok()
+        }) else {
+            return;
+        };
+        let is_new_peer =
+            peer.is_some_and(|peer| peer != context.id && self.peer_heights.insert(peer, height).is_none());
+        // Former replicas must not be able to stop their successors.
+        let is_first = self.height.is_none() && replica_set_version >= own_replicas.version();
+        if is_first {
+            self.height = Some(height);
+            send_registry_message(context, context.id, registry_message::Body::ConflictHeight(height));
+        }
+        if is_first || is_new_peer {
+            tracing::error!(
+                peer = peer.map(tracing::field::display),
+                height,
+                replica_set_version,
+                own_height = ledger.checkpoint().height,
+                "a signed checkpoint conflicts with this relay's chain, which only a restore now replaces"
+            );
+        }
+    }
+}
