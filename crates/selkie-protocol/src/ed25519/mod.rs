@@ -106,6 +106,28 @@ mod tests {
     }
 
     #[test]
+    fn sums_equal_those_of_curve25519_dalek_for_any_point_and_extreme_scalars() {
+        let derive_scalar = |seed: usize| Scalar::from_bytes_mod_order(crate::hash_bytes(&seed.to_le_bytes()));
+        let powers = [31, 32, 224, 251].map(|count| (0..count).fold(Scalar::ONE, |power, _| power + power));
+        let extremes =
+            [Scalar::ZERO, Scalar::ONE].into_iter().chain(powers).flat_map(|power| [power, power - Scalar::ONE]);
+        let scalars = Vec::from_iter(extremes.chain((0..9).map(derive_scalar)));
+        let mixed = (0..24).map(|index| EdwardsPoint::mul_base(&derive_scalar(index)) + EIGHT_TORSION[index % 8]);
+        let points = Vec::from_iter(mixed.chain(EIGHT_TORSION));
+        let tables = Vec::from_iter(points.iter().map(|point| comb::Table::new(point.compress().as_bytes())));
+        let (mut sums, mut expected) = (Vec::new(), Vec::new());
+        for index in 0..4000 {
+            let terms = [index, index / 21].map(|number| (number % points.len(), scalars[number % scalars.len()]));
+            sums.push(terms.map(|(point, scalar)| (&tables[point], scalar.to_bytes())));
+            expected
+                .push(terms.iter().map(|&(point, scalar)| points[point] * scalar).sum::<EdwardsPoint>().compress().0);
+        }
+        for compute_sums in [comb::compute_sums::<u64>, tables::compute_sums] {
+            assert!(comb::compress_points(&compute_sums(&sums)).eq(expected.iter().copied()));
+        }
+    }
+
+    #[test]
     fn small_order_components_get_the_verdicts_of_single_verification() {
         for signer in &EIGHT_TORSION.map(make_signer) {
             let sign = |(index, torsion)| {
