@@ -227,6 +227,13 @@ impl<'a> Group<'a> {
         self.size() / 2 + 1
     }
 
+    /// Peers in any state whose records suffice instead. Of a certificate's signers, the restarted validator and one more
+    /// may have lost their disks and one may lie, and these peers include one of the rest.
+    pub fn get_unrecovered_merge_quorum(&self) -> usize {
+        const UNRELIABLE_SIGNER_COUNT: usize = 3;
+        self.size() - self.vote_quorum().saturating_sub(UNRELIABLE_SIGNER_COUNT).max(1)
+    }
+
     /// Frozen stores that hold an honest copy of every accepted message between them.
     pub fn completeness_quorum(&self) -> usize {
         self.size() - 2

@@ -71,6 +71,7 @@ struct VotingModel {
     group_size: usize,
     vote_quorum: usize,
     merge_quorum: usize,
+    unrecovered_merge_quorum: usize,
     weakening: Weakening,
 }
 
@@ -89,7 +90,8 @@ impl VotingModel {
         let network = TestNetwork::new(group_size);
         let group = network.roster().get_group(0, VALIDATOR_GROUP_SIZE);
         let merge_quorum = group.merge_quorum() - usize::from(weakening == Weakening::SmallerMergeQuorum);
-        Self { group_size, vote_quorum: group.vote_quorum(), merge_quorum, weakening }
+        let unrecovered_merge_quorum = group.get_unrecovered_merge_quorum();
+        Self { group_size, vote_quorum: group.vote_quorum(), merge_quorum, unrecovered_merge_quorum, weakening }
     }
 
     fn can_finish_recovery(&self, state: &State, validator: usize) -> bool {
@@ -99,7 +101,8 @@ impl VotingModel {
             })
             .collect();
         let counts = |answer: &&Answer| answer.is_recovered || self.weakening == Weakening::CountUnrecoveredPeers;
-        answers.iter().filter(counts).count() + 1 >= self.merge_quorum || answers.len() + 1 == self.group_size - 1
+        answers.iter().filter(counts).count() + 1 >= self.merge_quorum
+            || answers.len() + 1 >= self.unrecovered_merge_quorum
     }
 
     fn merge(&self, state: &mut State, requester: usize, peer: usize) {

@@ -181,3 +181,16 @@ fn store_of_an_open_epoch_sees_neither_the_proxy_nor_its_region() {
         assert!(read.proxy != world.get_first_proxy() && get_region(read.proxy) == get_region(read.target));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the request ends without the message")]
+fn known_issue_liar_beside_three_dead_stores_does_not_end_the_request_early() {
+    let (mut world, stores) = create_suspended_world(1);
+    // The write quorum is `stores[3..]`, and the phone reaches only its liar.
+    world.relays.hiding = world.relays.test.list_relay_ids().collect();
+    world.relays.dead = stores[4..].iter().copied().collect();
+    world.core.resume(world.time);
+    world.core.request_catch_up(world.time);
+    let is_caught_up = run_until_caught_up(&mut world, 10 * SECOND);
+    assert!(!is_caught_up || !world.take_texts().is_empty(), "known issue: the request ends without the message");
+}

@@ -227,7 +227,8 @@ impl Recovery {
                 .collect();
             let recovered_peers =
                 answers.iter().filter(|answer| answer.recovered_groups.contains(&(group.position() as u32)));
-            if recovered_peers.count() >= group.merge_quorum() || answers.len() == group.size() - 1 {
+            if recovered_peers.count() >= group.merge_quorum() || answers.len() >= group.get_unrecovered_merge_quorum()
+            {
                 self.recovered.insert((epoch, group.position()));
             }
         }

@@ -118,3 +118,20 @@ fn notice_from_another_relay_than_the_coordinator_suppresses_no_handoff() {
     cluster.run_for(Duration::from_secs(3));
     assert!(evidence_count.get() > 0);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the offender is not exposed")]
+fn known_issue_coordinator_that_discards_the_second_share_hides_no_offender() {
+    let mut cluster = Cluster::start();
+    let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+    assert_eq!(publish(&mut cluster, &first, 0), Ok(()));
+    let (liar, has_evidence) = (list_validators(&cluster, &first)[1], Rc::new(Cell::new(false)));
+    let sink = has_evidence.clone();
+    cluster.filter = Box::new(move |from, _, body| {
+        sink.set(sink.get() || (from != liar && is_evidence(body)));
+        from != liar || !(is_evidence(body) || matches!(body, Body::Validation(_)))
+    });
+    assert!(publish(&mut cluster, &second, 1).is_err());
+    cluster.run_for(Duration::from_secs(30));
+    assert!(has_evidence.get(), "known issue: the offender is not exposed");
+}

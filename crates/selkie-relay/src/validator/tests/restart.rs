@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use selkie_rln::{Nullifier, Share};
 
-use super::{Body, Record, RecordLog, Validation, count_frames, make_message, publish};
+use super::{Body, Record, RecordLog, RejectionCode, Validation, count_frames, list_validators, make_message, publish};
 use crate::test_cluster::{Cluster, EPOCH};
 
 #[test]
@@ -20,6 +20,30 @@ fn merge_requests_wait_for_a_validator_that_starts_later() {
         let message = make_message(&cluster, EPOCH, message_id, b"hello");
         assert_eq!(publish(&mut cluster, &message, 0), Ok(()));
     }
+}
+
+/// Restarts all relays but `absent_count` validators of a message, and publishes it a few seconds later.
+fn publish_after_restart(absent_count: usize) -> Result<(), RejectionCode> {
+    let mut cluster = Cluster::start();
+    let message = make_message(&cluster, EPOCH, 0, b"hello");
+    let absent_ids = list_validators(&cluster, &message)[1..=absent_count].to_vec();
+    cluster.list_relays().into_iter().for_each(|relay_id| cluster.kill_relay(relay_id));
+    for relay_id in cluster.list_relays().into_iter().filter(|relay_id| !absent_ids.contains(relay_id)) {
+        cluster.start_relay(relay_id);
+    }
+    cluster.run_for(Duration::from_secs(3));
+    publish(&mut cluster, &message, 0)
+}
+
+#[test]
+fn restarted_cell_votes_with_one_member_down() {
+    assert_eq!(publish_after_restart(1), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restarted cell abstains")]
+fn known_issue_restarted_cell_votes_with_two_members_down() {
+    assert!(publish_after_restart(2).is_ok(), "known issue: a restarted cell abstains");
 }
 
 #[test]

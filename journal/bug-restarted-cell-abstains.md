@@ -1,0 +1,20 @@
+# A restarted cell refused messages for 85 s if one member stayed down
+
+Known from the design of [validator recovery](validator-recovery.md).
+
+**Cause.** A restarted validator needed the records of five recovered peers, or of all seven in any state. After a power cut
+nobody is recovered, so one absent member made the cell wait until the open epochs had closed.
+
+**Fix.** Six of the seven suffice. A certificate has five signers. The promise allows one liar and two lost disks, so two
+signers keep their records, and one of those is among any six. Groups of five or six have certificates of four votes, and
+still need everyone.
+
+The exhaustive model passes with the new rule for groups of 5 to 8, in exactly as many states as before. It has only two
+validators that restart, so there six peers always include five recovered ones. That is also the proof: a peer that restarted
+with its disk has the records of one that never stopped. The model finds two certificates with five peers in any state, so two
+absent members still mean a wait, which cannot be fixed under these assumptions.
+
+**Cost.** The old rule also survived a third lost disk in a cell that restarts as a whole, which was never promised.
+
+**Tests.** `restarted_cell_votes_with_one_member_down`, and `known_issue_restarted_cell_votes_with_two_members_down`, which is
+expected to fail.
