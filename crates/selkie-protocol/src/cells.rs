@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, NetworkId, Rejection, RelayInfo, VALIDATOR_GROUP_SIZE, hash_parts, wire};
+use crate::{
+    Directory, Epoch, NetworkId, Rejection, RejectionCode, RelayId, RelayInfo, VALIDATOR_GROUP_SIZE, hash_parts, wire,
+};
 
 /// A cell's first seats, which phones choose as coordinators.
 pub const COORDINATOR_SEATS: usize = 3;
@@ -51,7 +53,7 @@ impl CellsSection {
     pub fn to_wire(&self, first_epoch: Epoch, relays: &[wire::RelayEntry]) -> Result<wire::CellLayout, Rejection> {
         let mut regions = self.zones.iter().flat_map(|zone| &zone.regions);
         if let Some(region) = regions.find(|&region| relays.iter().all(|relay| relay.region != *region)) {
-            return Err(Rejection::malformed(format!("zones: no relay is in the region {region:.80?}")));
+            return Err(refuse_region(region));
         }
         let to_zone = |zone: &ZoneSection| wire::Zone { weight: zone.weight, regions: zone.regions.clone() };
         let layout = wire::CellLayout {
@@ -61,6 +63,10 @@ impl CellsSection {
         };
         layout.check_values().map(|()| layout)
     }
+}
+
+fn refuse_region(region: &str) -> Rejection {
+    Rejection::malformed(format!("zones: no relay is in the region {region:.80?}"))
 }
 
 /// A relay while the seats are given out.
@@ -96,7 +102,39 @@ impl Cell {
     }
 }
 
+impl wire::CompactCellLayout {
+    /// Returns the layout with the regions that its relays have in `directory`, from epoch 0.
+    pub fn expand_regions(&self, directory: &Directory) -> Result<wire::CellLayout, Rejection> {
+        let get_region = |&id: &u32| {
+            let region = directory.get_relay(RelayId(id)).map(|relay| relay.region.clone());
+            region.ok_or_else(|| {
+                Rejection::new(RejectionCode::Conflict, format!("zones: relay {} is unknown", RelayId(id)))
+            })
+        };
+        let expand_zone = |zone: &wire::CompactZone| {
+            let regions = zone.relay_ids.iter().map(get_region).collect::<Result<_, _>>()?;
+            Ok(wire::Zone { weight: zone.weight, regions })
+        };
+        let zones = self.zones.iter().map(expand_zone).collect::<Result<_, Rejection>>()?;
+        Ok(wire::CellLayout { first_epoch: 0, max_count: self.max_count, zones })
+    }
+}
+
 impl wire::CellLayout {
+    /// Replaces each region with one of its relays in `directory` that is not leaving.
+    pub fn compact_regions(&self, directory: &Directory) -> Result<wire::CompactCellLayout, Rejection> {
+        let find_relay_id = |region: &String| {
+            let relay = directory.relays().find(|relay| relay.region == *region && relay.end_epoch.is_none());
+            relay.map(|relay| relay.id.0).ok_or_else(|| refuse_region(region))
+        };
+        let compact_zone = |zone: &wire::Zone| {
+            let relay_ids = zone.regions.iter().map(find_relay_id).collect::<Result<_, _>>()?;
+            Ok(wire::CompactZone { weight: zone.weight, relay_ids })
+        };
+        let zones = self.zones.iter().map(compact_zone).collect::<Result<_, Rejection>>()?;
+        Ok(wire::CompactCellLayout { max_count: self.max_count, zones })
+    }
+
     /// Refuses a layout that cannot be placed, or only at a high cost.
     pub fn check_values(&self) -> Result<(), Rejection> {
         let is_valid = |zone: &wire::Zone| zone.weight > 0 && (1..=VALIDATOR_GROUP_SIZE).contains(&zone.regions.len());

@@ -9,7 +9,8 @@ use selkie_protocol::{
 use selkie_rln::{Commitment, IdentitySecret};
 use selkie_voucher::{IssuerPublicKey, OwnerPublicKey, Statement, Voucher, VoucherError};
 
-const MAX_COMMAND_BYTES: usize = 1024;
+/// The longest command is a compact layout of 32 zones with 8 regions each.
+const MAX_COMMAND_BYTES: usize = 1536;
 
 /// A request that [`verify_request`] has authenticated.
 pub enum Request {

@@ -183,7 +183,7 @@ impl CommandSigner {
         let directory = self.fetch_directory().await?;
         let relays = directory.relays().filter(|relay| relay.end_epoch.is_none()).map(|relay| relay.to_wire());
         let layout = cells.to_wire(Epoch(0), &Vec::from_iter(relays)).context("invalid [cells] table")?;
-        self.submit_action(Action::SetCellLayout(layout.clone())).await?;
+        self.submit_action(Action::SetCompactCellLayout(layout.compact_regions(&directory)?)).await?;
         let get_first_epoch = |directory: &Directory| {
             Some(directory.get_newest_cell_layout().filter(|newest| newest.has_same_cells(&layout))?.first_epoch)
         };

@@ -229,6 +229,9 @@ impl Registry {
             Action::AdmitRelay(entry) => (editor.admit_relay(entry.clone())?, None),
             Action::RemoveRelay(public_key) => (editor.remove_relay(editor.resolve_key(public_key)?)?, None),
             Action::SetCellLayout(layout) => (editor.set_cell_layout(layout.clone())?, None),
+            Action::SetCompactCellLayout(layout) => {
+                (editor.set_cell_layout(layout.expand_regions(&self.directory)?)?, None)
+            }
             Action::ReplaceReplica(replacement) => {
                 (self.directory.clone(), Some(editor.list_next_replicas(replacement)?))
             }

@@ -213,3 +213,21 @@ fn replacement_is_refused_before_the_handovers_outgrow_a_member_certificate() {
         assert_eq!(matches!(fixture.registry.preview_request(&request), Preview::Refused(_)), is_refused);
     }
 }
+
+#[test]
+fn largest_cell_layout_fits_in_a_command() {
+    let mut fixture = Fixture::new(9);
+    let regions = Vec::from_iter((1..=8).map(|seed| seed.to_string().repeat(255)));
+    for (seed, region) in (1..).zip(&regions) {
+        let entry = wire::RelayEntry { region: region.clone(), ..make_new_relay(seed).1 };
+        fixture.run_command(Action::AdmitRelay(entry)).unwrap();
+    }
+    let zones = vec![wire::Zone { weight: u32::MAX, regions }; 32];
+    let layout = wire::CellLayout { first_epoch: 0, max_count: 256, zones };
+    let mut compact = layout.compact_regions(fixture.registry.get_directory()).unwrap();
+    fixture.run_command(Action::SetCompactCellLayout(compact.clone())).unwrap();
+    assert_eq!(fixture.registry.get_directory().get_newest_cell_layout().unwrap().zones, layout.zones);
+
+    compact.zones[0].relay_ids[0] = make_new_relay(9).0.relay_id().0;
+    assert_eq!(fixture.run_command(Action::SetCompactCellLayout(compact)), Err(RejectionCode::Conflict));
+}
