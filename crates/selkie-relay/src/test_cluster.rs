@@ -63,6 +63,7 @@ pub struct Cluster {
     pub directory: Directory,
     pub disks: BTreeMap<RelayId, Arc<MemoryDisk>>,
     pub disk_budget_bytes: u64,
+    pub task_duration: Duration,
     /// How far relays' wall clocks are ahead.
     pub clock_skews: BTreeMap<RelayId, Duration>,
     pub filter: FrameFilter,
@@ -109,7 +110,7 @@ impl Model for Cluster {
     }
 
     fn get_task_duration(&mut self, _: Lane) -> Duration {
-        TASK_TIME
+        self.task_duration
     }
 }
 
@@ -156,6 +157,7 @@ impl Cluster {
             disks: network.relay_keys.iter().map(|keys| (keys.relay_id(), Arc::default())).collect(),
             network,
             disk_budget_bytes: u64::MAX,
+            task_duration: TASK_TIME,
             clock_skews: BTreeMap::new(),
             filter: Box::new(|_, _, _| true),
             downlinks: BTreeMap::new(),

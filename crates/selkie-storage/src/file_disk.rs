@@ -85,6 +85,10 @@ impl Disk for FileDisk {
         }
     }
 
+    fn close_file(&self, name: &str) {
+        self.open_files.lock().remove(name);
+    }
+
     fn write_at(&self, name: &str, offset: u64, data: &[u8]) -> io::Result<()> {
         self.open_for_writing(name)?.file.write_all_at(data, offset)
     }
@@ -110,7 +114,7 @@ impl Disk for FileDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.open_files.lock().remove(name);
+        self.close_file(name);
         match fs::remove_file(self.path.join(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             result => result.and_then(|()| self.directory.sync_all()),

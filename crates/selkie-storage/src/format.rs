@@ -10,7 +10,8 @@
 //!
 //! The checksum covers the offset, so neither zeroes nor a misplaced copy pass as a record. The salt is random and
 //! never leaves the disk, so no payload can imitate a record. The end marker is written after the fsync, which proves
-//! that the bytes before it are not a torn write. The next append overwrites it.
+//! that the bytes before it are not a torn write. The next append overwrites it. Its checksum also yields the salt
+//! of a file whose preambles are lost.
 //!
 //! Version 1 starts with `"selkie" version:u16le` alone, and its salt is 0.
 
@@ -24,6 +25,8 @@ pub const MAX_RECORD_BYTES: usize = 1 << 30;
 
 const MAGIC: &[u8; 6] = b"selkie";
 const VERSION_1_HEADER: &[u8; 8] = b"selkie\x01\x00";
+/// That of CRC-32, with the bits reversed.
+const CRC_POLYNOMIAL: u32 = 0xedb8_8320;
 const PREAMBLE_BYTES: usize = 12;
 pub(crate) const FILE_HEADER_BYTES: usize = 3 * PREAMBLE_BYTES;
 pub(crate) const RECORD_HEADER_BYTES: usize = 8;
@@ -97,6 +100,14 @@ impl FileHeader {
             }
         }
         bytes.starts_with(VERSION_1_HEADER).then_some(Self::VERSION_1)
+    }
+
+    /// Returns the header for which `bytes` is the end marker at `offset`, by running the CRC backward.
+    pub fn recover_from_end_marker(offset: u64, bytes: &[u8]) -> Option<Self> {
+        let checksum = u32::from_le_bytes(bytes.strip_prefix(&END_MARKER.to_le_bytes())?.try_into().ok()?);
+        let undo_bit = |state: u32, _| if state >> 31 == 1 { (state ^ CRC_POLYNOMIAL) << 1 | 1 } else { state << 1 };
+        let input = offset.to_le_bytes().into_iter().chain(END_MARKER.to_le_bytes());
+        Some(Self { salt: !input.rfold(!checksum, |state, byte| (0..8).fold(state, undo_bit) ^ u32::from(byte)) })
     }
 
     pub fn encode(self) -> Vec<u8> {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 
 use parking_lot::Mutex;
+use rustix::io::Errno;
 
 use crate::Disk;
 
@@ -12,6 +13,8 @@ use crate::Disk;
 pub enum DiskFault {
     /// Each write stores the first half of its data and fails.
     Full,
+    /// The same, with the error of an exhausted quota.
+    QuotaExceeded,
     /// Each sync fails. As on Linux, the data stays readable, but no later sync makes it durable.
     SyncFails,
     /// Each read fails.
@@ -37,9 +40,16 @@ struct MemoryFile {
     durable_bytes: usize,
     /// A failed sync dropped the bytes after `durable_bytes`; only rewriting them can make them durable.
     has_dropped_bytes: bool,
+    /// Reads and writes that include this offset fail, until the file is replaced.
+    bad_offset: Option<usize>,
 }
 
 impl MemoryFile {
+    fn check_medium(&self, offset: usize, length: usize) -> io::Result<()> {
+        let is_bad = self.bad_offset.is_some_and(|bad| (offset..offset.saturating_add(length)).contains(&bad));
+        if is_bad { Err(Errno::IO.into()) } else { Ok(()) }
+    }
+
     fn mark_dirty(&mut self, offset: usize) {
         if offset <= self.durable_bytes {
             (self.durable_bytes, self.has_dropped_bytes) = (offset, false);
@@ -61,6 +71,11 @@ impl MemoryDisk {
     /// Inverts one bit of the file `name`, as a failing medium would. Panics if the file has no such bit.
     pub fn flip_bit(&self, name: &str, bit_index: usize) {
         self.state.lock().files.get_mut(name).expect("the file exists").data[bit_index / 8] ^= 1 << (bit_index % 8);
+    }
+
+    /// Gives the file `name` a bad sector at `offset`, which fails with `EIO`. Panics if the file is missing.
+    pub fn mark_bad_sector(&self, name: &str, offset: usize) {
+        self.state.lock().files.get_mut(name).expect("the file exists").bad_offset = Some(offset);
     }
 
     /// Drops everything that was not synced, except for the first `torn_bytes` unsynced bytes of each file.
@@ -92,15 +107,22 @@ impl Disk for MemoryDisk {
             return Err(io::Error::other("injected read failure"));
         }
         let file = state.files.get(name).ok_or(ErrorKind::NotFound)?;
+        file.check_medium(offset as usize, length)?;
         let tail = file.data.get(offset as usize..).unwrap_or_default();
         Ok(tail[..length.min(tail.len())].to_vec())
     }
 
     fn write_at(&self, name: &str, offset: u64, data: &[u8]) -> io::Result<()> {
         let mut state = self.state.lock();
-        let is_full = state.fault == Some(DiskFault::Full);
+        let error_kind = match state.fault {
+            Some(DiskFault::Full) => Some(ErrorKind::StorageFull),
+            Some(DiskFault::QuotaExceeded) => Some(ErrorKind::QuotaExceeded),
+            _ => None,
+        };
+        let is_full = error_kind.is_some();
         let data = if is_full { &data[..data.len() / 2] } else { data };
         let file = state.files.entry(name.to_owned()).or_default();
+        file.check_medium(offset as usize, data.len())?;
         let range = offset as usize..offset as usize + data.len();
         // Bytes that are written over themselves stay as durable as they were.
         let old_data = file.data.get(range.start..).unwrap_or_default();
@@ -111,7 +133,7 @@ impl Disk for MemoryDisk {
         file.has_dropped_bytes &= is_full || !range.contains(&file.durable_bytes);
         file.data.resize(file.data.len().max(range.end), 0);
         file.data[range].copy_from_slice(data);
-        if is_full { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+        error_kind.map_or(Ok(()), |kind| Err(kind.into()))
     }
 
     fn truncate(&self, name: &str, length: u64) -> io::Result<()> {

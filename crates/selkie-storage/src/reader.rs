@@ -5,13 +5,16 @@ use std::ops::Range;
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 
+use crate::disk::read_surviving;
 use crate::format::{
     END_MARKER, FILE_HEADER_BYTES, FORMAT_VERSION, FileHeader, PADDING_FLAG, RECORD_HEADER_BYTES, split_version,
 };
 use crate::{Disk, Location, SegmentId, StorageError};
 
-/// Bounds the checksum work per byte of a search. A longer record directly after a damaged length is lost with it.
+/// Bounds the checksum work per byte of a search. A longer record is found by its end instead.
 const MAX_SEARCHED_RECORD_BYTES: usize = 256 * 1024;
+/// Bounds the checksum work for bytes that only look like the length of such a record.
+const MAX_FALSE_LONG_RECORDS: usize = 16;
 
 enum Item {
     Record(Bytes),
@@ -28,6 +31,8 @@ pub(crate) struct Layout {
     pub damaged_ranges: Vec<Range<u64>>,
     /// The length of the unfinished append after `end`.
     pub torn_bytes: u64,
+    /// The start of the first read that has met a bad block, or an early end of the file.
+    pub unreadable_offset: Option<u64>,
 }
 
 /// Decodes a segment's records through a read-ahead buffer.
@@ -40,6 +45,7 @@ pub struct SegmentReader<'a> {
     read_ahead_bytes: usize,
     buffer: Bytes,
     buffer_offset: u64,
+    unreadable_offset: Option<u64>,
 }
 
 impl<'a> SegmentReader<'a> {
@@ -51,7 +57,17 @@ impl<'a> SegmentReader<'a> {
         read_ahead_bytes: usize,
     ) -> Self {
         let (file_name, buffer) = (segment.to_string(), Bytes::new());
-        Self { disk, segment, cached_header, file_name, file_bytes, read_ahead_bytes, buffer, buffer_offset: 0 }
+        Self {
+            disk,
+            segment,
+            cached_header,
+            file_name,
+            file_bytes,
+            read_ahead_bytes,
+            buffer,
+            buffer_offset: 0,
+            unreadable_offset: None,
+        }
     }
 
     /// Returns whether the segment is missing or has no bytes.
@@ -82,11 +98,11 @@ impl<'a> SegmentReader<'a> {
         if header.is_none_or(|header| !start.starts_with(&header.encode())) {
             let has_records = start.iter().skip(FILE_HEADER_BYTES).any(|&byte| byte != 0);
             if !has_records && header != Some(FileHeader::VERSION_1) && (!is_synced || self.is_empty()) {
-                return Ok(Layout { torn_bytes: self.file_bytes, ..layout });
+                return Ok(Layout { torn_bytes: self.file_bytes, unreadable_offset: self.unreadable_offset, ..layout });
             }
             layout.damaged_ranges.push(0..header.map_or(self.file_bytes, FileHeader::get_first_offset));
         }
-        let Some(header) = header else { return Ok(layout) };
+        let Some(header) = header else { return Ok(Layout { unreadable_offset: self.unreadable_offset, ..layout }) };
         layout.end = header.get_first_offset();
         while layout.end < self.file_bytes {
             let offset = layout.end;
@@ -111,7 +127,7 @@ impl<'a> SegmentReader<'a> {
                 }
             }
         }
-        Ok(layout)
+        Ok(Layout { unreadable_offset: self.unreadable_offset, ..layout })
     }
 
     /// Returns `None` if the header is torn or damaged beyond recovery. A header of a later version is an error.
@@ -124,7 +140,14 @@ impl<'a> SegmentReader<'a> {
                 (None, Some((version, _))) if version > FORMAT_VERSION => {
                     return Err(StorageError::UnsupportedVersion { segment: self.segment, version });
                 }
-                (None, _) => self.read_item(FileHeader::VERSION_1, Location::FIRST.0)?.map(|_| FileHeader::VERSION_1),
+                (None, _) if self.read_item(FileHeader::VERSION_1, Location::FIRST.0)?.is_some() => {
+                    Some(FileHeader::VERSION_1)
+                }
+                (None, _) => {
+                    let offset = self.file_bytes.saturating_sub(RECORD_HEADER_BYTES as u64);
+                    let marker = self.read_up_to(offset, RECORD_HEADER_BYTES)?;
+                    FileHeader::recover_from_end_marker(offset, &marker).filter(|_| offset >= FILE_HEADER_BYTES as u64)
+                }
             };
         }
         Ok(*header)
@@ -149,7 +172,12 @@ impl<'a> SegmentReader<'a> {
     /// Returns the offset of the first intact item after the damaged one at `offset`.
     fn find_next_item(&mut self, header: FileHeader, offset: u64) -> Result<Option<u64>, StorageError> {
         // Without a salt, the result of a search may be part of a payload.
-        let found_offset = if header == FileHeader::VERSION_1 { None } else { self.search_item(header, offset)? };
+        let found_offset = if header == FileHeader::VERSION_1 {
+            None
+        } else {
+            let short_offset = self.search_item(header, offset)?;
+            self.search_long_records(header, offset, short_offset.unwrap_or(self.file_bytes))?.or(short_offset)
+        };
         match self.read_declared_end(offset)?.filter(|&end| found_offset.is_none_or(|found| end < found)) {
             Some(end) if self.read_item(header, end)?.is_some() => Ok(Some(end)),
             _ => Ok(found_offset),
@@ -182,6 +210,38 @@ impl<'a> SegmentReader<'a> {
         Ok(None)
     }
 
+    /// Returns the start of the run of long records after the record header at `damaged_offset` that ends at `end`.
+    fn search_long_records(
+        &mut self,
+        header: FileHeader,
+        damaged_offset: u64,
+        mut end: u64,
+    ) -> Result<Option<u64>, StorageError> {
+        let (first_offset, mut found_offset) = (damaged_offset + RECORD_HEADER_BYTES as u64, None);
+        let last_offset = end.saturating_sub((RECORD_HEADER_BYTES + MAX_SEARCHED_RECORD_BYTES) as u64);
+        let mut false_count = 0;
+        for window_offset in
+            Vec::from_iter((first_offset..last_offset).step_by(MAX_SEARCHED_RECORD_BYTES)).into_iter().rev()
+        {
+            let window = self.read_up_to(window_offset, MAX_SEARCHED_RECORD_BYTES + RECORD_HEADER_BYTES - 1)?;
+            for (index, record_header) in window.windows(RECORD_HEADER_BYTES).enumerate().rev() {
+                let (offset, length) =
+                    (window_offset + index as u64, get_checksummed_length({ record_header }.get_u32_le()));
+                if length <= MAX_SEARCHED_RECORD_BYTES || offset + (RECORD_HEADER_BYTES + length) as u64 != end {
+                    continue;
+                }
+                if self.read_item(header, offset)?.is_some() {
+                    (end, found_offset) = (offset, Some(offset));
+                } else if false_count == MAX_FALSE_LONG_RECORDS {
+                    return Ok(found_offset);
+                } else {
+                    false_count += 1;
+                }
+            }
+        }
+        Ok(found_offset)
+    }
+
     /// Version 1 wrote no end marker, so only the shape of the tail shows that it is not a torn write: a torn record
     /// is short or ends in zeroes, and nothing follows it.
     fn is_version_1_tail_damaged(&mut self, offset: u64) -> Result<bool, StorageError> {
@@ -207,7 +267,9 @@ impl<'a> SegmentReader<'a> {
         }
         if offset < self.buffer_offset || offset + length as u64 > self.buffer_offset + self.buffer.len() as u64 {
             let read_bytes = available_bytes.min(length.max(self.read_ahead_bytes) as u64) as usize;
-            let data = self.disk.read_at(&self.file_name, offset, read_bytes).map_err(self.segment.wrap_error())?;
+            let (data, is_lost) =
+                read_surviving(self.disk, &self.file_name, offset, read_bytes).map_err(self.segment.wrap_error())?;
+            self.unreadable_offset = self.unreadable_offset.or(is_lost.then_some(offset));
             (self.buffer, self.buffer_offset) = (data.into(), offset);
         }
         let start = (offset - self.buffer_offset) as usize;

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
+use crate::disk::read_surviving;
 use crate::format::{FileHeader, MAX_RECORD_BYTES, PADDING_FLAG, RECORD_HEADER_BYTES, parse_file_name};
 use crate::reader::Layout;
 use crate::{Disk, FileDisk, Location, SegmentId, SegmentReader, StorageError};
@@ -170,11 +171,12 @@ impl Storage {
         }
         let _file_lock = entry.file_lock.write();
         if let Err(error) = disk.rename(&temporary_name, &name) {
-            // Either file may now have the name. The next scan finds the true length.
+            // Either file may now have the name. The next scan finds the end of its records.
             if entry.length.load(Relaxed) > 0 {
+                let file = disk.list_files().ok().and_then(|files| files.into_iter().find(|file| file.0 == name));
                 *state = SegmentState::Unscanned;
                 *entry.header.lock() = None;
-                self.set_length(&entry, entry.length.load(Relaxed).max(data.len() as u64));
+                self.set_length(&entry, file.map_or(entry.length.load(Relaxed).max(data.len() as u64), |file| file.1));
             }
             return Err(segment.wrap_error()(error));
         }
@@ -193,8 +195,9 @@ impl Storage {
 
     /// Calls `visit` with each record in order. If the scan succeeds, all of them are durable.
     ///
-    /// A torn write at the end is dropped. Damage to synced bytes is [`StorageError::Corrupt`], after `visit` has seen
-    /// every intact record, and the file stays as it is until [`Storage::discard_damage`].
+    /// A torn write at the end is dropped. Damage to synced bytes, a bad sector, and a file that was deleted or
+    /// truncated since this process first saw it are [`StorageError::Corrupt`], after `visit` has seen every intact
+    /// record. The file stays as it is until [`Storage::discard_damage`].
     ///
     /// Records share 256 KiB read buffers, so copy any that you keep for long.
     /// `visit` must not write to or scan the same segment.
@@ -268,6 +271,20 @@ impl Storage {
         Ok(numbers)
     }
 
+    /// Returns the segments of `kind` whose files are missing or shorter than this process has known them.
+    ///
+    /// A segment that another thread replaces or removes during the call may be among them.
+    pub fn list_truncated(&self, kind: &'static str) -> Result<Vec<SegmentId>, StorageError> {
+        let get_length = |(name, entry): (&String, &Arc<Segment>)| {
+            let (_, number) = parse_file_name(name).filter(|name| name.0 == kind)?;
+            Some((SegmentId { kind, number }, entry.length.load(Relaxed)))
+        };
+        let mut lengths: Vec<_> = self.shared.segments.lock().iter().filter_map(get_length).collect();
+        let files = BTreeMap::from_iter(self.shared.disk.list_files().map_err(StorageError::List)?);
+        lengths.retain(|(segment, length)| files.get(&segment.to_string()).unwrap_or(&0) < length);
+        Ok(lengths.into_iter().map(|(segment, _)| segment).collect())
+    }
+
     /// Removes the segment, if it exists.
     pub fn remove(&self, segment: SegmentId) -> Result<(), StorageError> {
         let Some(entry) = self.get_segment(segment) else { return Ok(()) };
@@ -320,14 +337,18 @@ impl Storage {
     }
 
     /// Restores a damaged header, and overwrites damaged records with padding, or cuts the file at the first of them.
+    /// A file with unreadable bytes is repaired in a copy, which then replaces it.
     fn repair_file(&self, segment: SegmentId, keeps_prefix_only: bool) -> Result<(), StorageError> {
         let entry = self.get_segment(segment).unwrap_or_default();
         let mut state = entry.state.lock();
-        let Layout { mut end, damaged_ranges, .. } = self.read_layout(segment, &entry, *state, |_, _| {})?;
-        if damaged_ranges.is_empty() {
+        let (disk, name) = (&*self.shared.disk, segment.to_string());
+        disk.close_file(&name);
+        let Layout { mut end, damaged_ranges, unreadable_offset, .. } =
+            self.read_layout(segment, &entry, *state, |_, _| {})?;
+        if damaged_ranges.is_empty() && unreadable_offset.is_none() {
             return Ok(());
         }
-        let (disk, name, header) = (&*self.shared.disk, segment.to_string(), *entry.header.lock());
+        let (header, mut patches) = (*entry.header.lock(), Vec::new());
         for range in damaged_ranges {
             let (offset, length) = (range.start, (range.end - range.start) as usize);
             tracing::warn!(%segment, offset, length, "discarding damaged bytes");
@@ -342,6 +363,22 @@ impl Storage {
                     break;
                 }
             };
+            patches.push((offset, patch));
+        }
+        if unreadable_offset.is_some() {
+            tracing::warn!(%segment, intact_bytes = end, "replacing a file that is missing, truncated or unreadable");
+            let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
+            (copy_patched(disk, &name, &temporary_name, end, &patches))
+                .inspect_err(|_| remove_temporary_file(disk, &temporary_name))
+                .map_err(segment.wrap_error())?;
+            let _file_lock = entry.file_lock.write();
+            disk.rename(&temporary_name, &name).map_err(segment.wrap_error())?;
+            *state = SegmentState::DirtyTail;
+            self.set_length(&entry, end);
+            self.write_end_marker(&name, &entry);
+            return Ok(());
+        }
+        for (offset, patch) in patches {
             disk.write_at(&name, offset, &patch).map_err(segment.wrap_error())?;
         }
         disk.truncate(&name, end).map_err(segment.wrap_error())?;
@@ -401,7 +438,19 @@ fn get_file_bytes(end: u64) -> u64 {
 }
 
 fn check_layout(segment: SegmentId, layout: &Layout) -> Result<(), StorageError> {
-    layout.damaged_ranges.first().map_or(Ok(()), |range| Err(StorageError::Corrupt { segment, offset: range.start }))
+    let offset = layout.damaged_ranges.first().map(|range| range.start).or(layout.unreadable_offset);
+    offset.map_or(Ok(()), |offset| Err(StorageError::Corrupt { segment, offset }))
+}
+
+/// Durably writes the file `to` with what is left of the first `length` bytes of `from`, and `patches` at their offsets.
+fn copy_patched(disk: &dyn Disk, from: &str, to: &str, length: u64, patches: &[(u64, Vec<u8>)]) -> io::Result<()> {
+    disk.truncate(to, 0)?;
+    for offset in (0..length).step_by(SCAN_READ_AHEAD_BYTES) {
+        let (data, _) = read_surviving(disk, from, offset, SCAN_READ_AHEAD_BYTES.min((length - offset) as usize))?;
+        disk.write_at(to, offset, &data)?;
+    }
+    patches.iter().try_for_each(|(offset, patch)| disk.write_at(to, *offset, patch))?;
+    disk.truncate(to, length).and_then(|()| disk.sync(to))
 }
 
 /// A leftover temporary file only wastes space, so failing to remove it is not an error.
@@ -412,13 +461,13 @@ fn remove_temporary_file(disk: &dyn Disk, name: &str) {
 }
 
 /// Makes the first `length` bytes of an earlier process's file durable. An fsync alone is not enough: after a failed
-/// one, Linux keeps the pages readable but marks them clean. A full disk refuses the rewrite and must stay readable.
+/// one, Linux keeps the pages readable but marks them clean. A full disk or quota refuses the rewrite, and must stay readable.
 fn sync_inherited_file(disk: &dyn Disk, name: &str, length: u64) -> io::Result<()> {
     let mut offsets = (length.saturating_sub(REWRITTEN_TAIL_BYTES)..length).step_by(SCAN_READ_AHEAD_BYTES);
     let rewritten =
         offsets.try_for_each(|offset| disk.write_at(name, offset, &disk.read_at(name, offset, SCAN_READ_AHEAD_BYTES)?));
     match rewritten {
-        Err(error) if error.kind() != io::ErrorKind::StorageFull => Err(error),
+        Err(error) if !matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Err(error),
         _ => disk.sync(name),
     }
 }

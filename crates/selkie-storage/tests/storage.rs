@@ -126,9 +126,11 @@ fn records_behind_a_failed_fsync_are_durable_once_a_later_process_has_read_them(
 
 #[test]
 fn a_full_disk_stays_readable_after_a_restart() {
-    let (disk, _) = create_storage(&["before"]);
-    disk.set_fault(Some(DiskFault::Full));
-    assert_eq!(scan_text(&open_storage(&disk)), ["before"]);
+    for fault in [DiskFault::Full, DiskFault::QuotaExceeded] {
+        let (disk, _) = create_storage(&["before"]);
+        disk.set_fault(Some(fault));
+        assert_eq!(scan_text(&open_storage(&disk)), ["before"]);
+    }
 }
 
 #[test]
@@ -210,8 +212,71 @@ fn records_between_zeroed_ranges_are_kept() {
 }
 
 #[test]
-fn lost_header_is_damage_and_the_segment_starts_again() {
+fn long_records_after_a_damaged_length_are_kept() {
+    let long_record = "x".repeat(300_000);
+    let disk = create_storage(&["first", &long_record, &long_record, "last"]).0;
+    disk.write_at(FILE_NAME, 36, &[0; 8]).unwrap();
+    let storage = open_storage(&disk);
+    storage.discard_damage(SEGMENT).unwrap();
+    assert_eq!(scan_text(&storage).iter().map(String::len).collect::<Vec<_>>(), [300_000, 300_000, 4]);
+}
+
+#[test]
+fn bad_sector_costs_only_its_records() {
+    let record = "x".repeat(992);
+    for (offset, expected_indexes) in [(0, [0..0, 5..20]), (5000, [0..4, 9..20]), (20_035, [0..16, 0..0])] {
+        for is_restarted in [false, true] {
+            let (disk, storage) = create_storage(&[record.as_str(); 20]);
+            disk.mark_bad_sector(FILE_NAME, offset);
+            let storage = if is_restarted { open_storage(&disk) } else { storage };
+            assert!(matches!(storage.check_segment(SEGMENT), Err(StorageError::Corrupt { .. })));
+            let mut records = storage.scan_intact(SEGMENT).unwrap();
+            let indexes: Vec<_> = records.iter().map(|(location, _)| location.0 / 1000).collect();
+            assert_eq!(indexes, Vec::from_iter(expected_indexes.clone().into_iter().flatten()));
+            records.push((storage.append(SEGMENT, ["new"]).unwrap()[0], "new".into()));
+            disk.lose_power(0);
+            assert_eq!(open_storage(&disk).scan(SEGMENT).unwrap(), records);
+        }
+    }
+}
+
+#[test]
+fn other_read_errors_discard_nothing() {
+    let (disk, storage) = create_storage(&["first"]);
+    disk.set_fault(Some(DiskFault::ReadFails));
+    assert!(matches!(storage.scan_intact(SEGMENT), Err(StorageError::Io { .. })));
+    disk.set_fault(None);
+    assert_eq!(scan_text(&storage), ["first"]);
+}
+
+#[test]
+fn file_that_is_deleted_while_it_is_open_is_damage() {
+    let directory = tempfile::tempdir().unwrap();
+    let storage = Storage::open(directory.path()).unwrap();
+    storage.append(SEGMENT, ["first"]).unwrap();
+    assert_eq!(storage.list_truncated(SEGMENT.kind).unwrap(), []);
+    std::fs::remove_file(directory.path().join(FILE_NAME)).unwrap();
+    assert_eq!(storage.list_truncated(SEGMENT.kind).unwrap(), [SEGMENT]);
+    storage.discard_damage(SEGMENT).unwrap();
+    storage.append(SEGMENT, ["new"]).unwrap();
+    drop(storage);
+    assert_eq!(scan_text(&Storage::open(directory.path()).unwrap()), ["new"]);
+}
+
+#[test]
+fn lost_header_costs_only_the_records_beside_it() {
     let disk = create_storage(&["first", "second"]).0;
+    disk.write_at(FILE_NAME, 0, &[0; 40]).unwrap();
+    let storage = open_storage(&disk);
+    assert!(matches!(storage.scan(SEGMENT), Err(StorageError::Corrupt { offset: 0, .. })));
+    storage.discard_damage(SEGMENT).unwrap();
+    assert_eq!(scan_text(&open_storage(&disk)), ["second"]);
+}
+
+#[test]
+fn lost_header_without_an_end_marker_is_damage_and_the_segment_starts_again() {
+    let disk = create_storage(&["first", "second"]).0;
+    disk.truncate(FILE_NAME, 63).unwrap();
     disk.write_at(FILE_NAME, 0, &[0; 40]).unwrap();
     let storage = open_storage(&disk);
     assert!(matches!(storage.scan(SEGMENT), Err(StorageError::Corrupt { offset: 0, .. })));

@@ -30,6 +30,11 @@ pub enum RunError {
     Storage { path: PathBuf, cause: StorageError },
     #[error("cannot delete {path}, with which an empty data_directory would start a second registry: {cause}")]
     FirstStartFile { path: PathBuf, cause: io::Error },
+    #[error(
+        "data_directory {0} was written with another network_file or key_file; \
+         use this relay's own directory, or an empty one"
+    )]
+    ForeignData(PathBuf),
     #[error("cannot listen on {key} {address}: {cause}")]
     Bind { key: &'static str, address: SocketAddr, cause: io::Error },
     #[error("cannot start a worker thread: {0}")]

@@ -8,6 +8,7 @@ mod chain_probe;
 #[cfg(target_os = "linux")]
 mod congestion;
 mod cpu_meter;
+mod data_owner;
 mod driver;
 mod environment;
 mod error;
@@ -94,6 +95,9 @@ async fn run_event_loop(
     let setup = load_setup(&config)?;
     let to_storage_error = |cause| RunError::Storage { path: config.data_directory.clone(), cause };
     let storage = open_storage(&config, &*environment).map_err(to_storage_error)?;
+    if !data_owner::claim_storage(&storage, &setup.network.id, &setup.keys.public_key()).map_err(to_storage_error)? {
+        return Err(RunError::ForeignData(config.data_directory));
+    }
     raise_file_limit(&config);
 
     let per_second = f64::from(config.bandwidth_budget_mbit_s.get()) * 1e6 / 8.0;

@@ -84,8 +84,8 @@ impl FrozenEpoch {
         if header.is_none() {
             let coverage = match history {
                 LogHistory::Uninterrupted => Coverage::Intact,
-                LogHistory::Unknown | LogHistory::Damaged => Coverage::Unknown,
-                LogHistory::Lost => Coverage::Lost,
+                LogHistory::Unknown => Coverage::Unknown,
+                LogHistory::Lost | LogHistory::Damaged => Coverage::Lost,
             };
             let own_groups = self.roster.list_groups_of(self.store_id, STORE_GROUP_SIZE);
             coverages.extend(own_groups.map(|group| (group.position() as u32, coverage)));

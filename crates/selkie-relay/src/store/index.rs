@@ -31,7 +31,7 @@ pub(super) struct IndexHeader {
     version: u32,
     /// The log's length when it was indexed. A shorter log has lost records.
     #[prost(uint64, tag = 2)]
-    log_bytes: u64,
+    pub log_bytes: u64,
     /// By ring position.
     #[prost(btree_map = "uint32, message", tag = 3)]
     pub groups: BTreeMap<u32, GroupHeader>,

@@ -47,7 +47,7 @@ use rand::RngExt;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, store_message};
 use selkie_protocol::{Epoch, MIN_RELAY_COUNT, RelayId};
-use selkie_storage::{Storage, StorageError};
+use selkie_storage::{SegmentId, Storage, StorageError};
 
 use self::archive::{LogHistory, RepairPlan};
 use self::backfill::Backfill;
@@ -101,6 +101,7 @@ pub(crate) enum Completion {
     LossRecorded(Result<(), StorageError>),
     Fetched(Fetched),
     EpochScrubbed { epoch: Epoch, log_bytes: u64, error: Option<StorageError> },
+    LengthsChecked(Result<Vec<SegmentId>, StorageError>),
 }
 
 pub(crate) struct Store {
@@ -234,6 +235,16 @@ impl Store {
                     self.handle_disk_error(context, epoch, &error);
                 }
             }
+            Completion::LengthsChecked(Ok(truncated_segments)) => {
+                for segment in truncated_segments {
+                    self.handle_disk_error(
+                        context,
+                        Epoch(segment.number),
+                        &StorageError::Corrupt { segment, offset: 0 },
+                    );
+                }
+            }
+            Completion::LengthsChecked(Err(error)) => tracing::warn!(%error, "cannot check the lengths of the files"),
             Completion::CapacityMeasured(Ok(capacity_bytes)) => self.capacity.capacity_bytes = capacity_bytes,
             Completion::CapacityMeasured(Err(error)) => tracing::warn!(%error, "the store keeps its last capacity"),
             Completion::PhoneSliceRead(lookup, failure) => {
@@ -329,6 +340,7 @@ impl Store {
         context.spawn(Lane::Archive, move |services| {
             Completion::EpochsExpired(archive::remove_expired(&services.storage, first_retained_epoch))
         });
+        scrubber::check_file_lengths(context);
     }
 }
 

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use rand::RngExt;
 use selkie_protocol::Epoch;
+use selkie_storage::{Storage, StorageError};
 
 use super::Completion;
-use super::index::{get_index_segment, read_index};
-use super::log::get_log_segment;
+use super::index::{INDEX_KIND, get_index_segment, read_index};
+use super::log::{LOG_KIND, get_log_segment};
 use crate::Lane;
 use crate::context::Context;
 
@@ -42,14 +43,34 @@ impl Scrubber {
             epoch
         });
         context.spawn(Lane::Archive, move |services| {
-            let (storage, segments) = (&services.storage, [get_log_segment(epoch), get_index_segment(epoch)]);
-            let checked = segments.into_iter().try_for_each(|segment| storage.check_segment(segment).map(drop));
-            let error = checked.and_then(|()| read_index(storage, epoch, |_| Ok(()))).err();
-            Completion::EpochScrubbed { epoch, log_bytes: storage.get_length(segments[0]), error }
+            let (storage, error) = (&services.storage, check_epoch(&services.storage, epoch).err());
+            Completion::EpochScrubbed { epoch, log_bytes: storage.get_length(get_log_segment(epoch)), error }
         });
     }
 
     pub fn finish_check(&mut self, uptime: Duration, log_bytes: u64) {
         self.due_time = uptime + Duration::from_secs(log_bytes / BYTES_PER_SECOND).max(MIN_INTERVAL);
     }
+}
+
+fn check_epoch(storage: &Storage, epoch: Epoch) -> Result<(), StorageError> {
+    let segment = get_log_segment(epoch);
+    let torn_bytes = storage.check_segment(segment)?;
+    let intact_bytes = storage.get_length(segment).saturating_sub(torn_bytes);
+    storage.check_segment(get_index_segment(epoch))?;
+    // An indexed record was synced, so its loss is damage even if it looks like a torn write.
+    match read_index(storage, epoch, |index| Ok(index.header.log_bytes))? {
+        Some(log_bytes) if intact_bytes < log_bytes => Err(StorageError::Corrupt { segment, offset: intact_bytes }),
+        _ => Ok(()),
+    }
+}
+
+/// Starts to look for deleted and truncated files of all epochs, which takes no reading.
+pub(super) fn check_file_lengths(context: &mut Context) {
+    context.spawn(Lane::Archive, |services| {
+        let list_truncated = |kind| services.storage.list_truncated(kind);
+        Completion::LengthsChecked(
+            list_truncated(LOG_KIND).and_then(|logs| Ok([logs, list_truncated(INDEX_KIND)?].concat())),
+        )
+    });
 }

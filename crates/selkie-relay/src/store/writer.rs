@@ -86,7 +86,7 @@ impl Writer {
 
     /// Refuses a write that would need the disk or the queue when either is unavailable.
     pub fn check_capacity(&self, needs_disk: bool) -> Result<(), Rejection> {
-        if needs_disk && self.group_commit.has_failed() {
+        if needs_disk && self.group_commit.is_failing() {
             return Err(reject_failed_disk());
         }
         if self.queued_bytes >= MAX_QUEUED_BYTES || self.queued.len() >= MAX_QUEUED_WRITES {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use prost::Message;
 use rand::Rng;
-use selkie_protocol::{Directory, Hash, NetworkId, RelayId, hash_parts, wire};
+use selkie_protocol::{Directory, Hash, NetworkId, PublicKey, RelayId, hash_parts, wire};
 use selkie_storage::{SegmentId, Storage, StorageError};
 
 use crate::context::Context;
@@ -14,6 +14,13 @@ const SEGMENT: SegmentId = SegmentId { kind: "incarnations-v1", number: 0 };
 fn hash_claim(network_id: &NetworkId, claim: &wire::Incarnation) -> Hash {
     let numbers = [claim.relay_id.into(), claim.number, claim.boot_nonce].map(u64::to_le_bytes);
     hash_parts("selkie incarnation v1", &[&network_id.0, numbers.as_flattened()])
+}
+
+/// Whether `storage` has intact claims, of which none shows a start of `public_key` in the network `network_id`.
+pub(crate) fn has_only_foreign_claims(storage: &Storage, network_id: &NetworkId, public_key: &PublicKey) -> bool {
+    let is_own = |claim: wire::Incarnation| public_key.has_signed(&hash_claim(network_id, &claim), &claim.signature);
+    let records = storage.scan(SEGMENT).unwrap_or_default();
+    !records.is_empty() && !records.into_iter().any(|(_, bytes)| wire::Incarnation::decode(bytes).is_ok_and(is_own))
 }
 
 /// What [`Incarnations::merge_claim`] did to this relay's own number.

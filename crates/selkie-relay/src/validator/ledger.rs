@@ -108,7 +108,7 @@ impl Ledger {
     }
 
     pub fn is_disk_failing(&self) -> bool {
-        self.group_commit.has_failed()
+        self.group_commit.is_failing()
     }
 
     /// The records of `epoch`, unless it has left memory or is not about to open.

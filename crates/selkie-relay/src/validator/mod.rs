@@ -23,6 +23,7 @@ use selkie_storage::{Storage, StorageError};
 use self::epoch_records::{Insertion, Origin};
 use self::handoff::Handoff;
 use self::incarnations::Incarnations;
+pub(crate) use self::incarnations::has_only_foreign_claims;
 use self::intake::{Intake, Verdicts, VerifiedRequest};
 use self::ledger::{Commit, Durable, Ledger, StoredState, Waiters};
 use self::records::Record;

@@ -148,3 +148,15 @@ async fn unauthenticated_downloads_stay_within_their_share_of_the_bandwidth_budg
     assert!((100_000.0..allowed_bytes).contains(&(received_bytes as f64)), "{received_bytes} of {allowed_bytes}");
     stop_relays(relays);
 }
+
+#[tokio::test]
+async fn relay_refuses_the_data_directory_of_another_relay() {
+    let cluster = Cluster::create(Ipv4Addr::new(127, 77, 7, 1));
+    let mut owner = RunningRelay::start(&cluster.configs[0]);
+    owner.wait_until_listening().await;
+    owner.stop().unwrap();
+    let data_directory = cluster.configs[0].data_directory.clone();
+    let config = selkie_relay::Config { data_directory, ..cluster.configs[1].clone() };
+    let error = RunningRelay::start(&config).stop().unwrap_err();
+    assert!(error.to_string().contains("another network_file or key_file"), "{error}");
+}

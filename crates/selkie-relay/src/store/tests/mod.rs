@@ -2,6 +2,7 @@
 
 mod backfill;
 mod backlog;
+mod damage;
 mod delivery;
 mod departures;
 mod formats;
