@@ -36,9 +36,12 @@ impl Directory {
         holders
     }
 
-    /// Identifies the departures after `current_epoch` and their successors, which can change until they are leased.
-    pub fn hash_future_departures(&self, current_epoch: Epoch) -> Hash {
-        let rosters = self.list_departures_after(current_epoch).filter_map(|end_epoch| self.get_roster(end_epoch));
+    /// Identifies the last departures up to `current_epoch`, the later ones, and their successors. A relay whose lease
+    /// has ended can learn of a departure after its `end_epoch`.
+    pub fn hash_recent_departures(&self, current_epoch: Epoch) -> Hash {
+        let end_epochs =
+            self.find_last_departure(current_epoch).into_iter().chain(self.list_departures_after(current_epoch));
+        let rosters = end_epochs.filter_map(|end_epoch| self.get_roster(end_epoch));
         hash_parts("selkie departures v1", &[Vec::from_iter(rosters.map(|roster| *roster.hash())).as_flattened()])
     }
 
@@ -109,6 +112,13 @@ mod tests {
                 previous = custodians;
             }
         }
+    }
+
+    #[test]
+    fn second_departure_of_a_past_epoch_changes_the_hash() {
+        let departures = [(0, 0, Some(10)), (1, 0, Some(10))];
+        let [first, second] = [1, 2].map(|count| make_directory(12, &departures[..count]));
+        assert_ne!(first.hash_recent_departures(Epoch(11)), second.hash_recent_departures(Epoch(11)));
     }
 
     #[test]

@@ -30,7 +30,7 @@ pub(super) struct Lifecycle {
     first_unindexed_epoch: Epoch,
     /// The epochs that have been frozen by the clock and have not expired. `None` until the clock has been checked.
     retained_epochs: Option<Range<Epoch>>,
-    /// The `end_epoch` of the last relay that left, and the hash of the departures to come.
+    /// The `end_epoch` of the last relay that left, and the hash of that and the later departures.
     departures: (Option<Epoch>, Hash),
 }
 
@@ -126,7 +126,7 @@ impl Lifecycle {
         };
         let end_epoch = context.now.first_unfrozen_epoch().min(chain.get_lease_end_epoch());
         let (directory, epoch) = (chain.get_directory(), context.now.epoch());
-        let departures = (directory.find_last_departure(epoch), directory.hash_future_departures(epoch));
+        let departures = (directory.find_last_departure(epoch), directory.hash_recent_departures(epoch));
         let has_departure = std::mem::replace(&mut self.departures, departures) != departures;
         if end_epoch <= first_epoch {
             let epochs = self.retained_epochs.clone().filter(|_| has_departure)?;

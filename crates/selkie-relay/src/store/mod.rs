@@ -32,6 +32,7 @@ mod notifier;
 mod open_index;
 mod peer_reads;
 mod phone_reads;
+mod progress;
 mod receipts;
 mod reconciler;
 mod schedule;
@@ -68,6 +69,7 @@ use self::notifier::{Notice, Notifier};
 pub(crate) use self::notifier::{ShortDigest, get_registration_share};
 use self::peer_reads::{PeerRead, PeerReads, RequesterRole};
 use self::phone_reads::PhoneReads;
+use self::progress::ProgressMarks;
 use self::receipts::Receipts;
 use self::reconciler::Reconciler;
 use self::scrubber::Scrubber;
@@ -117,6 +119,7 @@ pub(crate) struct Store {
     backfill: Backfill,
     fetcher: Fetcher,
     scrubber: Scrubber,
+    progress_marks: ProgressMarks,
     generation: LogGeneration,
     /// The earliest uptime of the next custody report.
     report_time: Duration,
@@ -137,9 +140,11 @@ impl Store {
         let log_numbers = storage.list(log::LOG_KIND)?.into_iter();
         let open_epochs = log_numbers.filter(|number| indexed_numbers.binary_search(number).is_err()).map(Epoch);
         open_epochs.clone().try_for_each(|epoch| storage.discard_damage(log::get_log_segment(epoch)))?;
+        let newest_indexed_epoch = indexed_numbers.last().copied().map(Epoch);
+        let generation = LogGeneration(context.rng.random());
         Ok(Self {
             capacity: Capacity::load(context, storage)?,
-            lifecycle: Lifecycle::load(context, storage, indexed_numbers.last().copied().map(Epoch))?,
+            lifecycle: Lifecycle::load(context, storage, newest_indexed_epoch)?,
             writer: Writer::load(storage, open_epochs)?,
             attestations: Attestations::new(Timer::Store),
             receipts: Receipts::default(),
@@ -150,7 +155,8 @@ impl Store {
             backfill: Backfill::default(),
             fetcher: Fetcher::default(),
             scrubber: Scrubber::default(),
-            generation: LogGeneration(context.rng.random()),
+            generation,
+            progress_marks: ProgressMarks::new(u64::from_le_bytes(generation.0), newest_indexed_epoch),
             report_time: Duration::ZERO,
         })
     }
@@ -181,6 +187,9 @@ impl Store {
             Some(store_message::Body::ReceiptRefusal(refusal)) => {
                 let Some(statement) = refusal.statement.first_chunk() else { return };
                 return self.receipts.handle_answer(context, peer, statement, None);
+            }
+            Some(store_message::Body::ProgressMark(mark)) => {
+                return self.progress_marks.handle_mark(context, peer, mark);
             }
             None => return,
         };
@@ -262,6 +271,9 @@ impl Store {
             }
             Completion::RepairPlanned { epoch, was_damaged, result: Ok(plan) } => {
                 self.writer.remove_epoch(epoch);
+                if !plan.groups.is_empty() {
+                    self.progress_marks.announce_index(context, epoch);
+                }
                 self.reconciler.handle_plan(context, epoch, was_damaged, plan);
                 self.reconcile_epochs(context, chain);
             }
@@ -313,7 +325,7 @@ impl Store {
         let is_routine = self.reconciler.is_pending(last_epoch)
             && is_intact(last_epoch)
             && context.now < last_epoch.freeze_time() + ROUTINE_MERGE_TIME;
-        let epoch_count = open_count + self.reconciler.count_pending_epochs() - usize::from(is_routine);
+        let epoch_count = open_count + self.reconciler.count_pending_epochs().saturating_sub(usize::from(is_routine));
         // A store without a checked clock or a lease has not examined its frozen epochs yet.
         epoch_count.max(usize::from(self.lifecycle.get_retained_epochs().is_empty())) as u64
     }
@@ -370,7 +382,8 @@ impl Role for Store {
         self.fetcher.handle_timeout(context, &holdings);
         self.scrubber.start_check(context, self.lifecycle.get_retained_epochs());
         context.repair_backlog_epochs = self.count_backlog_epochs(context);
-        if context.uptime >= self.report_time {
+        // Without a checked clock, the lifecycle has not scheduled the epochs for this directory.
+        if context.is_clock_checked && context.uptime >= self.report_time {
             self.report_time = context.uptime + CUSTODY_REPORT_INTERVAL;
             let end_epoch = self.lifecycle.get_retained_epochs().end;
             context.custody = self.reconciler.report_custody(chain.get_directory().hash(), end_epoch);
@@ -391,6 +404,10 @@ impl Role for Store {
         };
         self.peer_reads.start_slice(context, get_view);
         self.phone_reads.start_slice(context, self.generation, get_view);
+    }
+
+    fn handle_link_up(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {
+        self.progress_marks.handle_link_up(context, peer);
     }
 
     fn handle_link_down(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {

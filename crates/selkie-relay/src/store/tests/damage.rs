@@ -1,11 +1,13 @@
-//! Files that are deleted, truncated or unreadable.
+//! Files that are deleted, truncated, unreadable or rolled back.
 
 use std::time::Duration;
 
 use selkie_protocol::Epoch;
+use selkie_protocol::wire::peer_frame::Body;
+use selkie_protocol::wire::{self, store_message};
 use selkie_storage::{Disk, MemoryDisk};
 
-use crate::test_cluster::{Cluster, EPOCH};
+use crate::test_cluster::{Cluster, ClusterPlan, EPOCH};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -93,4 +95,52 @@ fn relay_is_not_ready_while_a_write_hangs() {
     assert!(!cluster.get_relay(store).is_ready());
     cluster.run_for(16 * SECOND);
     assert!(cluster.get_relay(store).is_ready());
+}
+
+/// Rolls the first `count` stores back, all at once, to copies from before a message that only they hold, while the
+/// other stores are down. Returns how many stores then call the message's epoch complete.
+fn count_complete_after_rollback(relay_count: usize, count: usize) -> usize {
+    let mut cluster = Cluster::start_with(ClusterPlan { relay_count, ..ClusterPlan::default() });
+    let stores = cluster.list_stores();
+    let (holders, others) = stores.split_at(count);
+    cluster.run_past_freeze(EPOCH);
+    let copies: Vec<_> = holders.iter().map(|store| MemoryDisk::clone(&cluster.disks[store])).collect();
+    others.iter().for_each(|&store| cluster.kill_relay(store));
+    let epoch = cluster.get_time().epoch();
+    cluster.store_message(holders);
+    cluster.run_past_freeze(epoch);
+    holders.iter().for_each(|&store| cluster.kill_relay(store));
+    others.iter().for_each(|&store| cluster.start_relay(store));
+    holders.iter().zip(copies).for_each(|(&store, copy)| cluster.replace_disk(store, copy));
+    cluster.run_for(120 * SECOND);
+    stores.iter().filter(|&&store| cluster.read_tag(store, epoch).is_complete).count()
+}
+
+#[test]
+fn rollback_within_an_incarnation_leaves_the_epoch_incomplete() {
+    assert_eq!(count_complete_after_rollback(9, 4), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a rollback of every relay")]
+fn known_issue_rollback_of_every_relay_at_once_is_not_detected() {
+    assert_eq!(count_complete_after_rollback(5, 5), 0, "known issue: a rollback of every relay looks like an outage");
+}
+
+#[test]
+fn forged_progress_mark_does_not_make_a_restart_count_as_a_loss() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    cluster.run_past_freeze(EPOCH);
+    let (epoch, id) = (cluster.get_time().epoch(), cluster.store_message(&stores[..4]));
+    cluster.filter = Box::new(|_, _, body| {
+        if let Body::Store(wire::StoreMessage { body: Some(store_message::Body::ProgressMark(mark)) }) = body {
+            mark.epoch += 1;
+        }
+        true
+    });
+    stores.iter().for_each(|&store| cluster.kill_relay(store));
+    stores.iter().for_each(|&store| cluster.start_relay(store));
+    cluster.run_past_freeze(epoch);
+    cluster.assert_complete(&stores, epoch, &[id]);
 }

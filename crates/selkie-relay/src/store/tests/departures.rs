@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use selkie_protocol::{Epoch, RelayId, Tag, is_prefix_complete};
 
-use super::phone::make_read;
+use super::phone::{ReadResult, make_read};
 use crate::test_cluster::{Cluster, ClusterPlan, EPOCH, TAG};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -78,5 +78,48 @@ fn epoch_of_cut_off_relays_is_unrecoverable_until_they_return_after_their_depart
     for &relay_id in &successors {
         assert_eq!(cluster.get_relay(relay_id).get_custody().unrecoverable_epochs, 0);
         assert!(!is_unrecoverable(&mut cluster, relay_id));
+    }
+}
+
+#[test]
+fn epoch_completes_when_four_of_its_stores_stop_at_their_departure_and_one_returns() {
+    let departures = (0..4).map(|index| (index, END_EPOCH)).collect();
+    let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 12, departures, ..ClusterPlan::default() });
+    let (stores, last_epoch) = (cluster.list_stores(), END_EPOCH.previous());
+    let successors = list_successors(&cluster, last_epoch);
+    let first_id = cluster.store_message(&stores[..4]);
+    cluster.run_until(END_EPOCH.start_time() - 10 * SECOND);
+    let last_id = cluster.store_message(&stores[..4]);
+    cluster.run_until(END_EPOCH.start_time());
+    stores[..4].iter().for_each(|&store| cluster.kill_relay(store));
+    cluster.run_for(120 * SECOND);
+    cluster.assert_complete(&list_successors(&cluster, EPOCH), EPOCH, &[first_id]);
+    // The three members that stay cannot tell whether they have every message of the last epoch.
+    assert!(successors.iter().all(|&store| cluster.get_relay(store).get_custody().unrecoverable_epochs == 1));
+
+    cluster.start_relay(stores[0]);
+    cluster.run_for(45 * SECOND);
+    cluster.assert_complete(&successors, last_epoch, &[last_id]);
+}
+
+#[test]
+fn epochs_of_a_long_outage_complete_once_the_absent_store_is_dropped() {
+    let end_epoch = Epoch(EPOCH.0 + 130);
+    let mut cluster = Cluster::start_with(ClusterPlan { departures: vec![(0, end_epoch)], ..ClusterPlan::default() });
+    let (mut relays, stores) = (cluster.list_relays(), cluster.list_stores());
+    let id = cluster.store_message(&stores[..4]);
+    relays.iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
+    cluster.run_for(7200 * SECOND);
+    relays.retain(|&relay_id| relay_id != stores[0]);
+    relays.iter().for_each(|&relay_id| cluster.start_relay(relay_id));
+    cluster.run_until(end_epoch.start_time() - SECOND);
+    assert_eq!(cluster.read_tag(stores[6], EPOCH), ReadResult { ids: vec![id], is_complete: false });
+    assert!(cluster.get_repair_backlog(stores[6]) >= 120);
+
+    cluster.run_for(120 * SECOND);
+    cluster.assert_complete(&stores[1..], EPOCH, &[id]);
+    for relay_id in relays {
+        assert_eq!(cluster.get_repair_backlog(relay_id), 0);
+        assert_eq!(cluster.get_relay(relay_id).get_custody().unrecoverable_epochs, 0);
     }
 }
