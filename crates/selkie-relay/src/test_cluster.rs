@@ -63,7 +63,8 @@ pub struct Cluster {
     pub directory: Directory,
     pub disks: BTreeMap<RelayId, Arc<MemoryDisk>>,
     pub disk_budget_bytes: u64,
-    pub task_duration: Duration,
+    /// The tasks of these lanes take the given time.
+    pub task_durations: BTreeMap<Lane, Duration>,
     /// How far relays' wall clocks are ahead.
     pub clock_skews: BTreeMap<RelayId, Duration>,
     pub filter: FrameFilter,
@@ -109,8 +110,8 @@ impl Model for Cluster {
         (*to != from && (self.filter)(from, *to, body)).then_some(action)
     }
 
-    fn get_task_duration(&mut self, _: Lane) -> Duration {
-        self.task_duration
+    fn get_task_duration(&mut self, lane: Lane) -> Duration {
+        self.task_durations.get(&lane).copied().unwrap_or(TASK_TIME)
     }
 }
 
@@ -157,7 +158,7 @@ impl Cluster {
             disks: network.relay_keys.iter().map(|keys| (keys.relay_id(), Arc::default())).collect(),
             network,
             disk_budget_bytes: u64::MAX,
-            task_duration: TASK_TIME,
+            task_durations: BTreeMap::new(),
             clock_skews: BTreeMap::new(),
             filter: Box::new(|_, _, _| true),
             downlinks: BTreeMap::new(),

@@ -390,6 +390,10 @@ impl Follower {
         }
     }
 
+    pub fn is_write_stalled(&self) -> bool {
+        self.writer.is_stalled()
+    }
+
     pub fn start_write(&mut self, context: &mut Context) {
         let (ledger, height) = (self.ledger.as_ref(), self.get_height());
         let export_state = || ledger.map(Ledger::export_records).unwrap_or_default();

@@ -48,6 +48,10 @@ impl<M: Message + Default + 'static> LogWriter<M> {
         }
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.group_commit.is_stalled()
+    }
+
     pub fn request_rewrite(&mut self) {
         self.needs_rewrite = true;
         self.unwritten.clear();

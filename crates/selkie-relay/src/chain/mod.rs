@@ -131,6 +131,11 @@ impl Chain {
         self.is_caught_up
     }
 
+    /// Whether the write of a checkpoint hangs, which shows a hung disk while no message is stored.
+    pub fn is_write_stalled(&self) -> bool {
+        self.follower.is_write_stalled()
+    }
+
     /// Accepts the root of `epoch` and every later one.
     pub fn check_root(&self, epoch: Epoch, root: &MerkleRoot) -> Result<(), Rejection> {
         self.get_ledger()?.history.check_root(epoch, root)

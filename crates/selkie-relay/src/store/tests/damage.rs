@@ -7,6 +7,7 @@ use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, store_message};
 use selkie_storage::{Disk, MemoryDisk};
 
+use crate::Lane;
 use crate::test_cluster::{Cluster, ClusterPlan, EPOCH};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -86,7 +87,7 @@ fn epoch_whose_logs_were_all_deleted_is_unrecoverable_and_not_complete() {
 fn relay_is_not_ready_while_a_write_hangs() {
     let mut cluster = Cluster::start();
     let store = cluster.list_stores()[0];
-    cluster.task_duration = 30 * SECOND;
+    cluster.task_durations.insert(Lane::Messages, 30 * SECOND);
     let message = cluster.make_message();
     cluster.send_write(message.to_wire(), &[store]);
     cluster.run_for(5 * SECOND);
@@ -94,6 +95,21 @@ fn relay_is_not_ready_while_a_write_hangs() {
     cluster.run_for(10 * SECOND);
     assert!(!cluster.get_relay(store).is_ready());
     cluster.run_for(16 * SECOND);
+    assert!(cluster.get_relay(store).is_ready());
+}
+
+#[test]
+fn relay_without_messages_is_not_ready_while_a_checkpoint_write_hangs() {
+    let mut cluster = Cluster::start();
+    let store = cluster.list_stores()[0];
+    cluster.task_durations.insert(Lane::Chain, 30 * SECOND);
+    cluster.replace_disk(store, MemoryDisk::new());
+    cluster.run_for(8 * SECOND);
+    assert!(cluster.get_relay(store).is_ready());
+    cluster.task_durations.clear();
+    cluster.run_for(7 * SECOND);
+    assert!(!cluster.get_relay(store).is_ready());
+    cluster.run_for(20 * SECOND);
     assert!(cluster.get_relay(store).is_ready());
 }
 
