@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use selkie_client::{Error, MessageUid};
 
-use crate::output::OutputError;
+use crate::output::{OutputError, print_notice};
 use crate::timeout::TimedOut;
 
 const FAILED: u8 = 1;
@@ -43,7 +43,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if io_error.is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
         return BROKEN_PIPE.into();
     }
-    eprintln!("error: {error:#}");
+    print_notice(format_args!("error: {error:#}"));
     ExitCode::from(match error.downcast_ref() {
         _ if error.is::<TimedOut>() => TIMED_OUT,
         _ if error.is::<MayBeDelivered>() => MAY_BE_DELIVERED,

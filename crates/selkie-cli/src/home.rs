@@ -1,31 +1,45 @@
 //! The member's home directory.
 
+use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use selkie_client::Client;
 
+use crate::signals::SignalGuard;
+
 const DEFAULT_DIRECTORY_NAME: &str = ".selkie";
 
-/// The directory of `--home`, or the default one if the user has a home directory.
-pub struct Home(Option<PathBuf>);
+pub struct Home {
+    /// The directory of `--home`, or the default one if the user has a home directory.
+    directory: Option<PathBuf>,
+    signal_guard: OnceCell<SignalGuard>,
+}
 
 impl Home {
     pub fn new(directory: Option<PathBuf>) -> Self {
-        Self(directory.or_else(|| Some(std::env::home_dir()?.join(DEFAULT_DIRECTORY_NAME))))
+        let directory = directory.or_else(|| Some(std::env::home_dir()?.join(DEFAULT_DIRECTORY_NAME)));
+        Self { directory, signal_guard: OnceCell::new() }
     }
 
     pub fn get_directory(&self) -> Result<&Path> {
-        self.0.as_deref().context("HOME is not set: pass --home DIR")
+        self.directory.as_deref().context("HOME is not set: pass --home DIR")
     }
 
     /// Opens a home that `register` or `identity import` has created.
     pub fn open_client(&self) -> Result<Client> {
-        Ok(Client::open(self.get_directory()?)?)
+        self.open_guarded(Client::open)
     }
 
     /// Opens the home, after creating it for `network_file` if necessary.
     pub fn create_client(&self, network_file: &Path) -> Result<Client> {
-        Ok(Client::create(self.get_directory()?, network_file)?)
+        self.open_guarded(|directory| Client::create(directory, network_file))
+    }
+
+    fn open_guarded(&self, open: impl FnOnce(&Path) -> selkie_client::Result<Client>) -> Result<Client> {
+        let (directory, guard) = (self.get_directory()?, SignalGuard::install()?);
+        let client = guard.open_client(|| open(directory))?;
+        assert!(self.signal_guard.set(guard).is_ok(), "a command opens its home once");
+        Ok(client)
     }
 }

@@ -1,10 +1,14 @@
 //! The `selkie` program. Each group of commands is one module of [`commands`].
 
+// The printing macros panic if the write fails.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod commands;
 mod exit_code;
 mod home;
 mod output;
 mod shutdown;
+mod signals;
 mod timeout;
 
 use std::io::{self, IsTerminal};
@@ -12,7 +16,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::error::ErrorKind;
+use clap::{CommandFactory, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
@@ -83,7 +88,7 @@ enum Command {
 
 fn main() -> ExitCode {
     selkie_registry::exit_on_panic();
-    let cli = Cli::parse();
+    let cli = parse_arguments();
     start_logging(match cli.command {
         Command::Relay(_) => "warn,selkie=info,openraft=off",
         // Log lines would overwrite the screen.
@@ -94,6 +99,23 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit_code::report_error(&error),
     }
+}
+
+/// `send CHANNEL -h` is a usage error, because the exit status 0 of the help would say that the text `-h` was accepted.
+fn parse_arguments() -> Cli {
+    Cli::try_parse().unwrap_or_else(|error| {
+        let has_channel = || {
+            let command = Cli::command().ignore_errors(true).disable_help_flag(true);
+            command.try_get_matches().is_ok_and(|matches| {
+                matches.subcommand_matches("send").is_some_and(|arguments| arguments.contains_id("name"))
+            })
+        };
+        if error.kind() == ErrorKind::DisplayHelp && has_channel() {
+            let text = "nothing was sent: put `--` before a text that is an option, or run `selkie send --help`\n";
+            clap::Error::raw(ErrorKind::ArgumentConflict, text).exit();
+        }
+        error.exit()
+    })
 }
 
 /// `SELKIE_LOG` overrides `default_filter`.

@@ -3,6 +3,8 @@
 use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use comfy_table::{Table, presets};
@@ -10,6 +12,20 @@ use indicatif::{ProgressBar, ProgressFinish};
 use selkie_protocol::{Epoch, Timestamp};
 
 const SPINNER_INTERVAL: Duration = Duration::from_millis(100);
+
+static IS_STDOUT_CLOSED: AtomicBool = AtomicBool::new(false);
+
+/// Runs before Rust's runtime, which replaces a closed standard output with `/dev/null`.
+#[expect(unsafe_code, reason = "no safe interface runs code before the runtime starts")]
+#[used]
+#[cfg_attr(target_vendor = "apple", unsafe(link_section = "__DATA,__mod_init_func"))]
+#[cfg_attr(not(target_vendor = "apple"), unsafe(link_section = ".init_array"))]
+static DETECT_CLOSED_STDOUT: extern "C" fn() = {
+    extern "C" fn detect_closed_stdout() {
+        IS_STDOUT_CLOSED.store(io::stdout().as_fd().try_clone_to_owned().is_err(), Ordering::Relaxed);
+    }
+    detect_closed_stdout
+};
 
 /// Standard output has failed.
 #[derive(Debug, thiserror::Error)]
@@ -25,10 +41,22 @@ pub struct Output {
 impl Output {
     /// Prints `json` on one line if `--json` was given, and `text` otherwise.
     pub fn print_result(self, text: impl Display, json: serde_json::Value) -> io::Result<()> {
-        let mut stdout = io::stdout().lock();
-        let result = if self.is_json { writeln!(stdout, "{json}") } else { writeln!(stdout, "{text}") };
-        result.map_err(|error| io::Error::new(error.kind(), OutputError(error)))
+        if self.is_json { print_line(json) } else { print_line(text) }
     }
+}
+
+/// Writes `text` and a line break to standard output.
+pub fn print_line(text: impl Display) -> io::Result<()> {
+    let result = match IS_STDOUT_CLOSED.load(Ordering::Relaxed) {
+        true => Err(io::ErrorKind::BrokenPipe.into()),
+        false => writeln!(io::stdout(), "{text}"),
+    };
+    result.map_err(|error| io::Error::new(error.kind(), OutputError(error)))
+}
+
+/// Writes `text` and a line break to standard error. A failure changes neither the command nor its exit status.
+pub fn print_notice(text: impl Display) {
+    _ = writeln!(io::stderr(), "{text}");
 }
 
 /// Shows a spinner with `message` until the returned value is dropped, if standard error is a terminal.

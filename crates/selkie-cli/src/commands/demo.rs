@@ -11,7 +11,7 @@ use selkie_devnet::Devnet;
 use selkie_protocol::{Epoch, MESSAGE_LIMIT, RejectionCode, RetryClass};
 use selkie_rln::IdentitySecret;
 
-use crate::output::start_spinner;
+use crate::output::{print_line, start_spinner};
 use crate::shutdown::watch_signals;
 use crate::timeout::apply_timeout;
 
@@ -28,8 +28,7 @@ pub async fn run_demo() -> Result<()> {
         () = watch_signals()? => bail!("interrupted"),
     }
     directory.close()?;
-    println!("Stopped the relays and removed their files. Every check passed.");
-    Ok(())
+    Ok(print_line("Stopped the relays and removed their files. Every check passed.")?)
 }
 
 async fn run_network(directory: &Path) -> Result<()> {
@@ -83,7 +82,8 @@ struct StepLogger {
 
 impl StepLogger {
     fn print_line(&self, text: impl Display) {
-        println!("[{:4.1} s] {text}", self.start_time.elapsed().as_secs_f64());
+        // The last line reports a failed output, after the relays have stopped.
+        _ = print_line(format_args!("[{:4.1} s] {text}", self.start_time.elapsed().as_secs_f64()));
     }
 
     async fn run_step<T, E>(&self, name: &'static str, step: impl Future<Output = Result<T, E>>) -> Result<T>

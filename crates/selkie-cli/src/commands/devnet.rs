@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use selkie_devnet::Devnet;
 
-use crate::output::start_spinner;
+use crate::output::{print_line, print_notice, start_spinner};
 use crate::shutdown::watch_signals;
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -31,19 +31,20 @@ pub async fn run_devnet(arguments: Arguments) -> Result<()> {
     };
     drop(spinner);
     let network_file = devnet.get_layout().get_network_file();
-    eprintln!(
+    print_notice(format_args!(
         "{} relays are running. To join: selkie register --network {}",
         devnet.get_relay_count(),
         network_file.display()
-    );
-    println!("ready");
+    ));
+    // The network is of use even if nothing reads this line.
+    _ = print_line("ready");
     while tokio::time::timeout(EXIT_POLL_INTERVAL, &mut shutdown).await.is_err() {
         for (index, status) in devnet.poll_exits()? {
             let config_file = devnet.get_layout().get_relay(index).config_file;
-            eprintln!(
+            print_notice(format_args!(
                 "Relay {index} has ended ({status}). To restart it: selkie relay --config {}",
                 config_file.display()
-            );
+            ));
         }
     }
     devnet.stop().await

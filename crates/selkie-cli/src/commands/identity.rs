@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::member::explain_membership;
 use crate::home::Home;
-use crate::output::{Output, start_spinner};
+use crate::output::{Output, print_notice, start_spinner};
 
 /// After this long, `import` leaves the takeover to the next command.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -45,8 +45,10 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
             let json = json!({ "channels": channels, "is_taken_over": matches!(takeover, Ok(Ok(()))) });
             match takeover {
                 Ok(Ok(())) => {}
-                Ok(Err(error)) => eprintln!("This home cannot send yet: {:#}", explain_membership(error)),
-                Err(_) => eprintln!("The network did not answer; the other home works until this one goes online"),
+                Ok(Err(error)) => {
+                    print_notice(format_args!("This home cannot send yet: {:#}", explain_membership(error)))
+                }
+                Err(_) => print_notice("The network did not answer; the other home works until this one goes online"),
             }
             output.print_result(format_args!("imported the identity and {} channel(s)", channels.len()), json)?;
         }

@@ -7,16 +7,19 @@ use anyhow::{Context, Result};
 use data_encoding::BASE64;
 use selkie_client::{Client, Error, Message};
 use serde_json::json;
+use tokio::task::JoinSet;
 
 use super::message::report_outages;
+use super::network_wait::{MIN_NETWORK_WAIT, wait_for_network};
+use super::outbox::flush_outbox;
 use crate::home::Home;
-use crate::output::{Output, escape_controls, format_time};
+use crate::output::{Output, escape_controls, format_time, print_notice};
 use crate::timeout::{TimedOut, parse_seconds};
 
 /// How long `listen` lets older epochs arrive before it prints, so that the backlog is in epoch order.
 const CATCH_UP_DELAY: Duration = Duration::from_secs(2);
-/// A shorter `--timeout` is extended, until the client has caught up, to at most this.
-const MIN_NETWORK_WAIT: Duration = Duration::from_secs(3);
+/// How long a line that is being written at the timeout may take. After that, its message stays unread.
+const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 const NOT_CURRENT: &str = "the network may hold messages that have not arrived";
 
 #[derive(clap::Args)]
@@ -26,23 +29,38 @@ pub struct Arguments {
     /// Exit after this many messages
     #[arg(long, value_name = "N")]
     count: Option<u64>,
-    /// Exit after this long, or after up to 3 s of catching up; with status 4 if --count was not reached, and else with 5 if the network has not answered
+    /// Exit after this long, or after up to 15 s of catching up; with status 4 if --count was not reached or the output is blocked, and else with 5 if the network has not answered
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
 }
 
 pub async fn print_messages(arguments: Arguments, home: &Home, output: Output) -> Result<()> {
-    let (client, Arguments { name, count, timeout }) = (home.open_client()?, arguments);
-    let mut printed_count = 0;
+    let client = home.open_client()?;
+    client.get_invite(&arguments.name)?;
+    let result = print_until_done(&client, arguments, output).await;
+    flush_outbox(&client, None, None).await;
+    result
+}
+
+async fn print_until_done(
+    client: &Client,
+    Arguments { name, count, timeout }: Arguments,
+    output: Output,
+) -> Result<()> {
+    let (mut printed_count, mut write) = (0, JoinSet::<Result<()>>::new());
     let print_all = async {
         let catch_up_delay = timeout.map_or(CATCH_UP_DELAY, |timeout| CATCH_UP_DELAY.min(timeout / 2));
         // Messages that are already in the inbox are printed whatever the outcome.
         _ = tokio::time::timeout(catch_up_delay, client.wait_until_caught_up()).await;
         while count.is_none_or(|count| printed_count < count) {
-            // Marked only once printed, so that a closed pipe or a kill loses no message.
-            let message = client.peek(Some(&name)).await?;
-            print_message(&message, output)?;
-            client.mark_read(&message)?;
+            let (message, client) = (client.peek(Some(&name)).await?, client.clone());
+            // A full pipe must not block this thread, which does the network work of the whole home.
+            write.spawn_blocking(move || {
+                print_message(&message, output)?;
+                // Marked only once printed, so that a closed pipe or a kill loses no message.
+                Ok(client.mark_read(&message)?)
+            });
+            write.join_next().await.expect("the set has a task")??;
             printed_count += 1;
         }
         Ok(())
@@ -50,19 +68,25 @@ pub async fn print_messages(arguments: Arguments, home: &Home, output: Output) -
     let watch_expiry = async {
         let mut changes = client.watch_changes();
         loop {
-            report_expired(&client, &name)?;
+            report_expired(client, &name)?;
             changes.changed().await?;
         }
     };
     let (timeout, has_caught_up) = tokio::select! {
         biased;
         result = watch_expiry => return result,
-        result = report_outages(&client, print_all) => return result,
-        outcome = wait_for_timeout(&client, timeout) => outcome,
+        result = report_outages(client, print_all) => return result,
+        outcome = wait_for_timeout(client, timeout) => outcome,
     };
+    let last_write = tokio::time::timeout(LAST_WRITE_TIMEOUT, write.join_next()).await;
+    if let Some(result) = last_write.map_err(|_| TimedOut(timeout)).context("standard output is blocked")? {
+        result??;
+        printed_count += 1;
+    }
     let is_current = has_caught_up && client.get_status()?.is_connected;
     match count {
         None if is_current => Ok(()),
+        Some(count) if printed_count == count => Ok(()),
         None => Err(Error::Timeout(timeout.max(MIN_NETWORK_WAIT))).context(NOT_CURRENT),
         Some(count) => {
             let cause = if is_current { String::new() } else { format!(", and {NOT_CURRENT}") };
@@ -74,16 +98,16 @@ pub async fn print_messages(arguments: Arguments, home: &Home, output: Output) -
 /// Waits for `timeout`, or for ever without one. Returns it, and whether the client has caught up.
 async fn wait_for_timeout(client: &Client, timeout: Option<Duration>) -> (Duration, bool) {
     let Some(timeout) = timeout else { return std::future::pending().await };
-    let catch_up = tokio::time::timeout(timeout.max(MIN_NETWORK_WAIT), client.wait_until_caught_up());
-    let (outcome, ()) = tokio::join!(catch_up, tokio::time::sleep(timeout));
-    (timeout, matches!(outcome, Ok(Ok(()))))
+    let catch_up = wait_for_network(client, timeout, client.wait_until_caught_up());
+    let (has_caught_up, ()) = tokio::join!(catch_up, tokio::time::sleep(timeout));
+    (timeout, has_caught_up)
 }
 
 /// Names each period of `channel` that has expired unread, once, on standard error.
 fn report_expired(client: &Client, channel: &str) -> Result<()> {
     for period in client.list_expired(Some(channel))? {
         let [start, end] = [period.epochs.start, period.epochs.end].map(|epoch| format_time(epoch.start_time()));
-        eprintln!("Any messages sent from {start} to {end} expired before this home could read them");
+        print_notice(format_args!("Any messages sent from {start} to {end} expired before this home could read them"));
         client.dismiss_expired(&period)?;
     }
     Ok(())

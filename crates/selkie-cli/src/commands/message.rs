@@ -5,19 +5,25 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use selkie_client::{Client, Membership, MessageUid, SendState};
+use selkie_client::{Client, Error, Membership, MessageUid, SendState};
 use selkie_protocol::MAX_PAYLOAD_BYTES;
 use serde_json::json;
+use tokio::time::Instant;
 
 use super::member::explain_membership;
+use super::network_wait::wait_for_network;
+use super::outbox::flush_outbox;
 use crate::exit_code::MayBeDelivered;
 use crate::home::Home;
-use crate::output::{Output, start_spinner};
+use crate::output::{Output, print_notice, start_spinner};
 use crate::shutdown::watch_signals;
-use crate::timeout::{apply_timeout, parse_seconds};
+use crate::timeout::{TimedOut, apply_timeout, parse_seconds};
 
 /// How long a command is without a relay before it says so.
 const OFFLINE_NOTICE_DELAY: Duration = Duration::from_secs(10);
+
+/// The context of a failure after which the same `send` may be repeated.
+const NOTHING_QUEUED: &str = "nothing was queued";
 
 #[derive(clap::Args)]
 pub struct SendArguments {
@@ -32,7 +38,7 @@ pub struct SendArguments {
     /// If this epoch's quota is used up, fail and queue nothing instead of waiting for the next epoch
     #[arg(long)]
     no_wait: bool,
-    /// Stop waiting after this long. The message stays queued, and the next `send` or `listen` retries it
+    /// Stop waiting after this long. With status 4 the message stays queued, and the next `send`, `listen` or `chat` retries it
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
 }
@@ -40,31 +46,64 @@ pub struct SendArguments {
 pub async fn send_message(arguments: SendArguments, home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
     let payload = arguments.text.map_or_else(read_standard_input, |text| Ok(text.into_bytes()))?;
-    let (needs_takeover, quota) = (client.needs_takeover()?, client.get_quota()?);
-    if needs_takeover && arguments.no_wait && client.get_status()?.membership == Membership::Active {
-        // Nothing will be queued, so nothing else would start the takeover.
+    let (mut interruption, start_time) = (pin!(watch_signals()?), Instant::now());
+    let get_remaining_time = || arguments.timeout.map(|timeout| timeout.saturating_sub(start_time.elapsed()));
+    if arguments.no_wait && client.get_status()?.membership == Membership::Active {
         client.get_invite(&arguments.name)?;
-        apply_timeout(arguments.timeout, client.take_over()).await.context("nothing was queued")??;
+        tokio::select! {
+            result = refresh_quota(&client, get_remaining_time) => result.context(NOTHING_QUEUED)?,
+            () = &mut interruption => return Err(anyhow!("interrupted").context(NOTHING_QUEUED)),
+        }
     }
-    let interruption = watch_signals()?;
+    let quota = client.get_quota()?;
     let enqueue = if arguments.no_wait { Client::try_send } else { Client::send };
     let id = enqueue(&client, &arguments.name, &payload).map_err(explain_membership)?;
     if quota.awaits_takeover {
-        eprintln!(
-            "This home was copied or imported, or a write to it has failed; taking over from any other, which can take 80 s"
+        print_notice(
+            "This home was copied or imported, or a write to it has failed; taking over from any other, which can take 80 s",
         );
     } else if quota.remaining == 0 && !arguments.no_wait {
-        eprintln!("No quota is left in epoch {}; waiting {:.0} s for more", quota.epoch, quota.resets_in.as_secs_f64());
+        let seconds = quota.resets_in.as_secs_f64();
+        print_notice(format_args!("No quota is left in epoch {}; waiting {seconds:.0} s for more", quota.epoch));
     }
     let spinner = start_spinner("Sending");
-    let wait =
-        async { Ok(apply_timeout(arguments.timeout, report_outages(&client, wait_for_outcome(&client, id))).await??) };
+    let wait = async {
+        let outcome = apply_timeout(get_remaining_time(), report_outages(&client, wait_for_outcome(&client, id))).await;
+        Ok(outcome.map_err(|_| TimedOut(arguments.timeout.unwrap_or_default()))??)
+    };
     let state = tokio::select! {
         state = wait => state,
-        () = interruption => Err(anyhow!("interrupted")),
+        () = &mut interruption => Err(anyhow!("interrupted")),
     };
     drop(spinner);
-    match state.context(MayBeDelivered::Queued(id))? {
+    let result = report_outcome(id, state.context(MayBeDelivered::Queued(id))?, output);
+    tokio::select! {
+        () = flush_outbox(&client, Some(id), get_remaining_time()) => {}
+        () = interruption => {}
+    }
+    result
+}
+
+/// Does what `--no-wait` must do before it judges the quota, because it may queue nothing that would start this work.
+async fn refresh_quota(client: &Client, get_remaining_time: impl Fn() -> Option<Duration>) -> Result<()> {
+    if client.needs_takeover()? {
+        // The exit status of `TimedOut` would say that the message is queued.
+        apply_timeout(get_remaining_time(), client.take_over())
+            .await
+            .map_err(|TimedOut(time)| Error::Timeout(time))??;
+    }
+    // A connection measures the network time. Without one, the last measurement decides.
+    let connect = wait_for_network(client, Duration::ZERO, client.wait_until_connected());
+    let is_connected = apply_timeout(get_remaining_time().map(|time| time / 2), connect).await.unwrap_or(false);
+    if is_connected && client.get_quota()?.remaining == 0 {
+        // Pending messages reserve the quota of every epoch until they have left.
+        flush_outbox(client, None, get_remaining_time()).await;
+    }
+    Ok(())
+}
+
+fn report_outcome(id: MessageUid, state: SendState, output: Output) -> Result<()> {
+    match state {
         SendState::Accepted { epoch } => {
             let json = json!({ "id": id.to_string(), "epoch": epoch.0 });
             Ok(output.print_result(format_args!("accepted {id} in epoch {epoch}"), json)?)
@@ -78,7 +117,7 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
 /// Waits until the message `id` is settled, and says on standard error when an overload has deferred it.
 async fn wait_for_outcome(client: &Client, id: MessageUid) -> selkie_client::Result<SendState> {
     if client.wait_until_answered(id).await? == SendState::Pending {
-        eprintln!("The network is overloaded; retrying");
+        print_notice("The network is overloaded; retrying");
     }
     client.wait_until_settled(id).await
 }
@@ -93,7 +132,7 @@ pub async fn report_outages<T>(client: &Client, work: impl Future<Output = T>) -
         let is_connected = client.get_status().is_ok_and(|status| status.is_connected);
         if std::mem::replace(&mut was_connected, is_connected) && !is_connected {
             let cause = client.get_dial_error().map(|error| format!(" ({error})")).unwrap_or_default();
-            eprintln!("No relay has accepted a connection; retrying{cause}");
+            print_notice(format_args!("No relay has accepted a connection; retrying{cause}"));
         }
     }
 }

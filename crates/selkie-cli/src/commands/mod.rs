@@ -12,6 +12,8 @@ pub mod listen;
 pub mod member;
 pub mod message;
 pub mod network;
+mod network_wait;
+mod outbox;
 pub mod relay;
 pub mod roster;
 pub mod verify;

@@ -1,5 +1,7 @@
 //! Many processes on one home directory.
 
+mod faults;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;

@@ -69,8 +69,11 @@ fn read_version(path: &Path) -> Option<(u64, SystemTime)> {
     Some((metadata.ino(), metadata.modified().ok()?))
 }
 
-/// Writes `path` atomically, with owner-only permissions.
+/// Writes `path` atomically, with owner-only permissions. An equal file stays, so that a home opens on a full disk.
 fn replace_file(path: &Path, content: &[u8]) -> Result<()> {
+    if std::fs::read(path).is_ok_and(|existing| existing == content) {
+        return Ok(());
+    }
     let write = || {
         let mut file = tempfile::NamedTempFile::new_in(path.with_file_name("."))?;
         file.write_all(content)?;

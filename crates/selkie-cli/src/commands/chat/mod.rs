@@ -8,15 +8,18 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use crossterm::event::{DisableBracketedPaste, EnableBracketedPaste, Event, EventStream, KeyCode, KeyModifiers};
 use futures_util::StreamExt;
-use ratatui::DefaultTerminal;
+use ratatui::backend::Backend;
+use ratatui::{DefaultTerminal, Terminal};
 use selkie_client::Client;
 use tui_input::InputRequest;
 use tui_input::backend::crossterm::EventHandler;
 
 use self::screen::Screen;
+use super::outbox::flush_outbox;
 use crate::home::Home;
 
-const MAX_SHOWN_MESSAGES: usize = 500;
+/// How many more messages are loaded when the view reaches the oldest loaded one.
+const PAGE_MESSAGES: usize = 500;
 const SCROLL_STEP_LINES: usize = 10;
 /// The quota's countdown changes once a second.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,7 +32,7 @@ pub struct Arguments {
 
 pub async fn run_chat(arguments: Arguments, home: &Home) -> Result<()> {
     let client = home.open_client()?;
-    let history = client.list_history(&arguments.name, MAX_SHOWN_MESSAGES)?;
+    let history = client.list_history(&arguments.name, PAGE_MESSAGES)?;
     let screen = Screen::new(arguments.name, history, client.get_status()?);
     ensure!(io::stdin().is_terminal() && io::stdout().is_terminal(), "chat needs a terminal; use `send` and `listen`");
     let mut terminal = ratatui::try_init()?;
@@ -38,25 +41,46 @@ pub async fn run_chat(arguments: Arguments, home: &Home) -> Result<()> {
     let result = run_event_loop(&client, &mut terminal, screen).await;
     ratatui::restore();
     crossterm::execute!(io::stdout(), DisableBracketedPaste)?;
+    flush_outbox(&client, None, None).await;
     result
 }
 
 async fn run_event_loop(client: &Client, terminal: &mut DefaultTerminal, mut screen: Screen) -> Result<()> {
     let (mut events, mut changes) = (EventStream::new(), client.watch_changes());
     loop {
-        screen.status = client.get_status()?;
-        terminal.draw(|frame| screen.render(frame))?;
+        draw_screen(client, terminal, &mut screen)?;
         tokio::select! {
             event = events.next() => match event.transpose()? {
                 Some(event) if !is_quit(&event) => handle_input(client, &mut screen, &event),
                 _ => return Ok(()),
             },
-            // Marks what is shown as read. A removed member receives nothing, and the status line says so.
-            Ok(_) = client.receive(Some(&screen.channel)) => {}
-            Ok(()) = changes.changed() => screen.history = client.list_history(&screen.channel, MAX_SHOWN_MESSAGES)?,
+            Ok(()) = changes.changed() => {
+                screen.history = client.list_history(&screen.channel, screen.history.len().max(PAGE_MESSAGES))?;
+            }
             () = tokio::time::sleep(REFRESH_INTERVAL) => {}
         }
     }
+}
+
+/// Loads the older messages that the view needs, draws it, and marks the messages that it shows as read.
+fn draw_screen(
+    client: &Client,
+    terminal: &mut Terminal<impl Backend<Error: Send + Sync + 'static>>,
+    screen: &mut Screen,
+) -> Result<()> {
+    // Each message takes at least one line.
+    let line_count = screen.scroll_lines + usize::from(terminal.size()?.height);
+    if let Some(oldest) = screen.history.first().filter(|_| screen.history.len() < line_count) {
+        let limit = line_count - screen.history.len() + PAGE_MESSAGES;
+        screen.history.splice(..0, client.list_history_before(&screen.channel, oldest.cursor, limit)?);
+    }
+    screen.status = client.get_status()?;
+    terminal.draw(|frame| screen.render(frame))?;
+    if screen.status.unread_count > 0 {
+        // After a failure they stay unread, and the next frame tries again.
+        _ = client.mark_entries_read(&screen.channel, &screen.history[screen.shown_indices.clone()]);
+    }
+    Ok(())
 }
 
 fn is_quit(event: &Event) -> bool {
@@ -87,5 +111,47 @@ fn handle_input(client: &Client, screen: &mut Screen, event: &Event) {
     }
     if was_empty && !screen.input.value().is_empty() {
         client.prepare();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use ratatui::backend::TestBackend;
+    use selkie_client::Environment;
+    use selkie_protocol::hash_parts;
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn every_message_of_a_backlog_is_shown_or_unread() {
+        const MESSAGE_COUNT: usize = PAGE_MESSAGES + 140;
+        let home = tempfile::tempdir().unwrap();
+        let client = Client::open_with(Some(home.path()), Environment::new(TestNetwork::new(5).network)).unwrap();
+        client.create_channel("chat").unwrap();
+        let mut database = rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap();
+        let transaction = database.transaction().unwrap();
+        for index in 0..MESSAGE_COUNT {
+            let payload = format!("text-{index}").into_bytes();
+            let digest = hash_parts("selkie inbox digest v1", &[&[0; 16], &payload]);
+            let sql = "INSERT INTO inbox (channel_id, digest, uid, epoch, time_ms, is_own, payload)
+                       SELECT id, ?, zeroblob(16), 1, 60000, FALSE, ? FROM channels";
+            transaction.execute(sql, (&digest[..16], &payload)).unwrap();
+        }
+        transaction.commit().unwrap();
+
+        let history = client.list_history("chat", PAGE_MESSAGES).unwrap();
+        let mut screen = Screen::new("chat".into(), history, client.get_status().unwrap());
+        let (mut terminal, mut shown_texts) = (Terminal::new(TestBackend::new(60, 24)).unwrap(), HashSet::new());
+        for _ in 0..MESSAGE_COUNT / SCROLL_STEP_LINES {
+            draw_screen(&client, &mut terminal, &mut screen).unwrap();
+            let content = terminal.backend().to_string();
+            shown_texts.extend(content.split(' ').filter(|word| word.starts_with("text-")).map(String::from));
+            assert_eq!(shown_texts.len() + client.get_status().unwrap().unread_count as usize, MESSAGE_COUNT);
+            handle_input(&client, &mut screen, &Event::Key(KeyCode::PageUp.into()));
+        }
+        assert_eq!(shown_texts.len(), MESSAGE_COUNT);
     }
 }

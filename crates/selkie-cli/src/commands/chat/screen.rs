@@ -1,5 +1,7 @@
 //! What the chat shows.
 
+use std::ops::Range;
+
 use ratatui::Frame;
 use ratatui::layout::{Constraint, Layout, Rect};
 use ratatui::style::Stylize;
@@ -20,13 +22,15 @@ pub struct Screen {
     pub input: Input,
     /// How far the view is above the newest line.
     pub scroll_lines: usize,
+    /// The entries of `history` whose first line the last frame has shown.
+    pub shown_indices: Range<usize>,
     /// Why the last message was not queued. Its text stays in `input`.
     pub error: Option<String>,
 }
 
 impl Screen {
     pub fn new(channel: String, history: Vec<HistoryEntry>, status: Status) -> Self {
-        Self { channel, history, status, input: Input::default(), scroll_lines: 0, error: None }
+        Self { channel, history, status, input: Input::default(), scroll_lines: 0, shown_indices: 0..0, error: None }
     }
 
     pub fn render(&mut self, frame: &mut Frame<'_>) {
@@ -44,10 +48,15 @@ impl Screen {
             .title(Line::from(" UTC ").dim().right_aligned())
             .padding(Padding::horizontal(1));
         let (width, height) = (usize::from(block.inner(area).width), usize::from(block.inner(area).height));
-        let newest_first = self.history.iter().rev().flat_map(|entry| format_entry(entry, width).into_iter().rev());
-        let mut lines: Vec<Line<'_>> = newest_first.take(self.scroll_lines + height).collect();
+        let newest_first = self.history.iter().enumerate().rev().flat_map(|(entry_index, entry)| {
+            let lines = format_entry(entry, width).into_iter().enumerate().rev();
+            lines.map(move |(line_index, line)| ((line_index == 0).then_some(entry_index), line))
+        });
+        let lines: Vec<_> = newest_first.take(self.scroll_lines + height).collect();
         self.scroll_lines = lines.len().saturating_sub(height);
-        lines.reverse();
+        let (entry_indices, lines): (Vec<_>, Vec<Line<'_>>) = lines.into_iter().rev().take(height).unzip();
+        let mut entry_indices = entry_indices.into_iter().flatten();
+        self.shown_indices = entry_indices.next().map_or(0..0, |first| first..first + 1 + entry_indices.count());
         frame.render_widget(Paragraph::new(lines).block(block), area);
     }
 

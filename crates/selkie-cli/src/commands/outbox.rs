@@ -1,0 +1,32 @@
+//! Sends the queued messages before a command exits, because no process may remain to do it.
+
+use std::time::Duration;
+
+use selkie_client::{Client, MessageUid};
+
+use super::network_wait::wait_for_network;
+use crate::output::print_notice;
+
+/// It exceeds the time for the proofs of one epoch's quota.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Sends the pending messages, or those before `end_id`, as far as the quota, the network and `timeout` allow. Says on
+/// standard error how many remain.
+pub async fn flush_outbox(client: &Client, end_id: Option<MessageUid>, timeout: Option<Duration>) {
+    let count_pending = || client.count_pending(end_id).unwrap_or_default();
+    if count_pending() == 0 {
+        return;
+    }
+    let flush = async {
+        if wait_for_network(client, Duration::ZERO, client.wait_until_connected()).await {
+            // A failure leaves the messages queued, which the notice below reports.
+            _ = client.wait_until_flushed(end_id).await;
+        }
+    };
+    _ = tokio::time::timeout(timeout.map_or(FLUSH_TIMEOUT, |timeout| timeout.min(FLUSH_TIMEOUT)), flush).await;
+    if let pending_count @ 1.. = count_pending() {
+        print_notice(format_args!(
+            "{pending_count} earlier message(s) are still queued, and leave with the next `send`, `listen` or `chat`"
+        ));
+    }
+}

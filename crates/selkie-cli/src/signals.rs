@@ -1,0 +1,56 @@
+//! Keeps a signal from stopping or ending the process in the middle of a write to its home.
+//!
+//! A stopped process would keep the home's locks, and an ended one could leave the database file incomplete.
+
+use std::sync::{Arc, Mutex};
+
+use nix::sys::signal::{SigSet, Signal, raise};
+use selkie_client::Client;
+
+const DEFERRED_SIGNALS: [Signal; 4] = [Signal::SIGHUP, Signal::SIGINT, Signal::SIGTERM, Signal::SIGTSTP];
+
+/// Suspends its client around each of the [`DEFERRED_SIGNALS`]. The signal keeps its disposition, so `nohup` and
+/// [`watch_signals`](crate::shutdown::watch_signals) still work.
+pub struct SignalGuard(Arc<Mutex<Option<Client>>>);
+
+impl SignalGuard {
+    /// Call it before any other thread starts, because threads inherit the signal mask.
+    pub fn install() -> anyhow::Result<Self> {
+        let signals = SigSet::from_iter(DEFERRED_SIGNALS);
+        signals.thread_block()?;
+        let guard = Self(Arc::default());
+        let client = guard.0.clone();
+        std::thread::Builder::new().name("Signals".into()).spawn(move || {
+            while let Ok(signal) = signals.wait() {
+                match &*client.lock().expect("a panic ends the process") {
+                    Some(client) => client.run_suspended(|| deliver_signal(signal)),
+                    None => deliver_signal(signal),
+                }
+                .expect("the signal is valid");
+            }
+        })?;
+        Ok(guard)
+    }
+
+    /// Defers the signals while `open` runs, and then guards the client that it returns.
+    pub fn open_client(&self, open: impl FnOnce() -> selkie_client::Result<Client>) -> selkie_client::Result<Client> {
+        let mut client = self.0.lock().expect("a panic ends the process");
+        Ok(client.insert(open()?).clone())
+    }
+}
+
+impl Drop for SignalGuard {
+    fn drop(&mut self) {
+        // A task that is blocked on standard output can still have a clone, so the drop alone may not close the files.
+        if let Some(client) = self.0.lock().expect("a panic ends the process").take() {
+            client.suspend();
+        }
+    }
+}
+
+/// Lets `signal` take effect on this thread. After a stop, it returns once the process has continued.
+fn deliver_signal(signal: Signal) -> nix::Result<()> {
+    raise(signal)?;
+    SigSet::from(signal).thread_unblock()?;
+    SigSet::from(signal).thread_block()
+}

@@ -1,0 +1,291 @@
+//! Copies, kills, stops and failed output of the processes on a home.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::ExitStatusExt;
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
+use selkie_client::Client;
+use selkie_protocol::MESSAGE_LIMIT;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+use tokio::sync::SemaphorePermit;
+
+use crate::harness::{Process, Workspace, finish, get_stdout, poll_until, reserve_machine};
+
+/// A devnet on which `alice` and `bob` share the channel `chat`.
+struct Fixture {
+    workspace: Workspace,
+    devnet: Process,
+    _machine: SemaphorePermit<'static>,
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+        let devnet = workspace.start_devnet().await;
+        workspace.register_members(&["alice", "bob"]).await;
+        workspace.share_channel(&["alice", "bob"]).await;
+        Self { workspace, devnet, _machine }
+    }
+
+    /// Returns a shell that becomes `selkie --home alice` with `line`, which can have redirections.
+    fn build_shell_command(&self, line: &str) -> Command {
+        self.build_script("", line)
+    }
+
+    /// The same, after the shell commands of `prefix`.
+    fn build_script(&self, prefix: &str, line: &str) -> Command {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("{prefix} exec \"$0\" --home alice {line}"), env!("CARGO_BIN_EXE_selkie")]);
+        // The kernel discards SIGTSTP in an orphaned process group.
+        command.current_dir(self.workspace.join("")).env("HOME", self.workspace.join("")).process_group(0);
+        command.stdin(Stdio::null()).kill_on_drop(true);
+        command
+    }
+
+    async fn get_exit_status(&self, line: &str) -> Option<i32> {
+        finish(self.build_shell_command(line).status()).await.unwrap().code()
+    }
+
+    /// Starts `listen` on `alice`, and waits for its first line.
+    async fn start_listener(&self, prefix: &str) -> Child {
+        let mut listener = self.build_script(prefix, "listen chat").stdout(Stdio::piped()).spawn().unwrap();
+        finish(BufReader::new(listener.stdout.as_mut().unwrap()).read_line(&mut String::new())).await.unwrap();
+        listener
+    }
+
+    fn query_count(&self, home: &str, sql: &str) -> u32 {
+        let database = rusqlite::Connection::open(self.workspace.join(home).join("client.sqlite")).unwrap();
+        database.query_row(sql, [], |row| row.get(0)).unwrap()
+    }
+
+    fn count_pending(&self) -> u32 {
+        self.query_count("alice", "SELECT count(*) FROM outbox WHERE is_pending")
+    }
+
+    fn queue_messages(&self, payload: &[u8], message_count: u16) {
+        let client = Client::open(&self.workspace.join("alice")).unwrap();
+        client.suspend();
+        for _ in 0..message_count {
+            client.send("chat", payload).unwrap();
+        }
+    }
+
+    /// Puts a copy of the database of `alice` into the new directory `home`.
+    fn copy_database(&self, home: &str) {
+        fs::create_dir(self.workspace.join(home)).unwrap();
+        fs::copy(self.workspace.join("alice/client.sqlite"), self.workspace.join(home).join("client.sqlite")).unwrap();
+    }
+
+    async fn stop(self) {
+        self.devnet.stop(Signal::TERM).await;
+    }
+}
+
+fn get_pid(child: &Child) -> Pid {
+    Pid::from_raw(child.id().unwrap() as i32).unwrap()
+}
+
+#[tokio::test]
+async fn app_that_has_copied_its_suspended_home_still_shares_it() {
+    let fixture = Fixture::start().await;
+    let client = Client::open(&fixture.workspace.join("alice")).unwrap();
+    client.suspend();
+    assert_eq!(client.list_channels().unwrap(), ["chat"]);
+    fixture.workspace.copy_home("alice", "backup");
+    client.resume();
+    assert_eq!(client.list_channels().unwrap(), ["chat"]);
+    fixture.workspace.run("--home alice channel list").await;
+
+    client.create_channel("by-app").unwrap();
+    fixture.workspace.run("--home alice channel create by-cli").await;
+    assert_eq!(client.list_channels().unwrap(), ["chat", "by-app", "by-cli"]);
+    assert_eq!(fixture.workspace.run("--home alice channel list").await, "chat\nby-app\nby-cli");
+    fixture.stop().await;
+}
+
+#[tokio::test]
+async fn restored_database_becomes_owner_only_and_decides_the_network() {
+    let fixture = Fixture::start().await;
+    let workspace = &fixture.workspace;
+    let mut other_devnet = workspace.spawn("devnet --dir other");
+    assert_eq!(other_devnet.read_line().await, "ready");
+    other_devnet.stop(Signal::TERM).await;
+    for (home, has_wrong_file) in [("restored", false), ("misconfigured", true)] {
+        fixture.copy_database(home);
+        let database_file = workspace.join(home).join("client.sqlite");
+        fs::set_permissions(&database_file, fs::Permissions::from_mode(0o644)).unwrap();
+        if has_wrong_file {
+            fs::copy(workspace.join("other/network.toml"), workspace.join(home).join("network.toml")).unwrap();
+        }
+        let wrong_command = format!("--home {home} register --network other/network.toml");
+        workspace.expect_failure(&wrong_command, 1, "another network").await;
+        workspace.run(&format!("--home {home} register --network net/network.toml")).await;
+        assert_eq!(workspace.run(&format!("--home {home} channel list")).await, "chat");
+        assert_eq!(database_file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    fixture.stop().await;
+}
+
+#[tokio::test]
+async fn stopped_listener_does_not_block_a_send_and_continues_afterwards() {
+    let fixture = Fixture::start().await;
+    for signal in [Signal::TSTP, Signal::STOP] {
+        fixture.workspace.run("--home bob send chat first").await;
+        let mut listener = fixture.start_listener("").await;
+        // SIGSTOP cannot be deferred until a commit ends, so the listener must be idle.
+        poll_until(async || {
+            (fixture.query_count("alice", "SELECT count(*) FROM inbox WHERE NOT is_read") == 0).then_some(())
+        })
+        .await;
+        let database = rusqlite::Connection::open(fixture.workspace.join("alice/client.sqlite")).unwrap();
+        database.execute_batch(if signal == Signal::STOP { "BEGIN IMMEDIATE" } else { "" }).unwrap();
+        kill_process(get_pid(&listener), signal).unwrap();
+        assert!(waitpid(Some(get_pid(&listener)), WaitOptions::UNTRACED).unwrap().unwrap().1.stopped());
+        drop(database);
+
+        fixture.workspace.run("--home alice send chat second --timeout 60").await;
+        kill_process(get_pid(&listener), Signal::CONT).unwrap();
+        fixture.workspace.run("--home bob send chat third").await;
+        let mut lines = BufReader::new(listener.stdout.take().unwrap()).lines();
+        let mut texts = [finish(lines.next_line()).await, finish(lines.next_line()).await].map(Result::unwrap);
+        texts.sort();
+        assert_eq!(texts, [Some("second".into()), Some("third".into())]);
+        kill_process(get_pid(&listener), Signal::TERM).unwrap();
+        finish(listener.wait()).await.unwrap();
+    }
+    fixture.stop().await;
+}
+
+#[tokio::test]
+async fn listener_with_a_full_pipe_keeps_working_and_times_out() {
+    let fixture = Fixture::start().await;
+    for _ in 0..4 {
+        let arguments = "--home bob send chat --stdin".split(' ');
+        get_stdout(&fixture.workspace.run_with_input(arguments, &[b'x'; 50_000]).await);
+    }
+    let listener = fixture.start_listener("").await;
+    fixture.workspace.run("--home bob send chat late").await;
+    // No other client is on the home, so only the listener can receive it.
+    poll_until(async || (fixture.query_count("alice", "SELECT count(*) FROM inbox") == 5).then_some(())).await;
+    fixture.workspace.run("--home alice send chat reply --timeout 60").await;
+    drop(listener);
+
+    let mut listener = fixture.build_shell_command("listen chat --timeout 1").stdout(Stdio::piped()).spawn().unwrap();
+    assert_eq!(finish(listener.wait()).await.unwrap().code(), Some(4));
+    assert!(fixture.workspace.run("--home alice listen chat --timeout 10").await.contains("late"));
+    fixture.stop().await;
+}
+
+#[tokio::test]
+async fn closed_standard_output_leaves_messages_unread() {
+    let fixture = Fixture::start().await;
+    fixture.workspace.run("--home bob send chat hello").await;
+    assert_eq!(fixture.get_exit_status("listen chat --count 1 >&-").await, Some(141));
+    assert_eq!(fixture.workspace.run("--home alice listen chat --count 1").await, "hello");
+    assert_eq!(fixture.get_exit_status("channel list 1<>/dev/null").await, Some(0));
+    fixture.stop().await;
+}
+
+#[tokio::test]
+async fn failed_standard_error_does_not_change_the_exit_status() {
+    let fixture = Fixture::start().await;
+    assert_eq!(fixture.get_exit_status("send chat hello >/dev/full 2>&1").await, Some(7));
+    assert_eq!(fixture.get_exit_status("send unknown hello 2>/dev/full").await, Some(1));
+    fixture.stop().await;
+}
+
+#[tokio::test]
+async fn send_also_completes_the_messages_that_were_queued_before() {
+    let fixture = Fixture::start().await;
+    fixture.queue_messages(&[b'x'; 60_000], MESSAGE_LIMIT / 2);
+    fixture.workspace.run("--home alice send chat last").await;
+    assert_eq!(fixture.count_pending(), 0);
+    fixture.stop().await;
+}
+
+#[tokio::test]
+async fn short_listen_sends_the_outbox() {
+    let fixture = Fixture::start().await;
+    for options in ["--count 0", "--timeout 0"] {
+        fixture.queue_messages(b"queued", 3);
+        fixture.get_exit_status(&format!("listen chat {options}")).await;
+        assert_eq!(fixture.count_pending(), 0, "{options}");
+    }
+    fixture.stop().await;
+}
+
+#[tokio::test]
+async fn send_without_waiting_sends_an_outbox_that_reserves_the_whole_quota() {
+    let fixture = Fixture::start().await;
+    fixture.queue_messages(b"queued", MESSAGE_LIMIT);
+    // The status is 0 if an epoch has begun meanwhile.
+    assert!(matches!(fixture.get_exit_status("send chat last --no-wait").await, Some(0 | 3)));
+    assert!(fixture.count_pending() < MESSAGE_LIMIT.into());
+    fixture.stop().await;
+}
+
+#[tokio::test]
+async fn timeout_before_the_message_is_queued_allows_a_repeat() {
+    let Fixture { workspace, devnet, _machine } = Fixture::start().await;
+    devnet.stop(Signal::TERM).await;
+    workspace.copy_home("alice", "copy");
+    workspace.expect_failure("--home copy send chat hello --no-wait --timeout 0.2", 5, "nothing was queued").await;
+}
+
+#[tokio::test]
+async fn database_file_that_cannot_grow_has_every_queued_message() {
+    let fixture = Fixture::start().await;
+    fixture.queue_messages(&[b'x'; 60_000], 2);
+    // The log still has room, as when a disk fills up between a commit and its checkpoint.
+    let block_count = fixture.workspace.join("alice/client.sqlite").metadata().unwrap().len() / 512;
+    let line = format!("send chat {} --timeout 0", "x".repeat(60_000));
+    let prefix = format!("trap '' XFSZ; ulimit -f {block_count};");
+    let mut command = fixture.build_script(&prefix, &line);
+    let status = finish(command.status()).await.unwrap().code();
+    fixture.copy_database("backup");
+    assert_eq!(
+        fixture.query_count("backup", "SELECT count(*) FROM pragma_integrity_check WHERE integrity_check != 'ok'"),
+        0
+    );
+    assert_eq!((status, fixture.query_count("backup", "SELECT count(*) FROM outbox")), (Some(1), 2));
+    // Opening the home does not need the space for another proving key.
+    let mut command = fixture.build_script(&prefix, "register --network net/network.toml");
+    assert!(finish(command.status()).await.unwrap().success());
+    fixture.stop().await;
+}
+
+#[tokio::test]
+async fn signal_closes_the_database_and_keeps_its_disposition() {
+    let fixture = Fixture::start().await;
+    for (prefix, signals) in [("", &[Signal::HUP][..]), ("trap '' HUP;", &[Signal::HUP, Signal::TERM])] {
+        fixture.workspace.run("--home bob send chat hello").await;
+        let mut listener = fixture.start_listener(prefix).await;
+        signals.iter().for_each(|&signal| kill_process(get_pid(&listener), signal).unwrap());
+        assert_eq!(finish(listener.wait()).await.unwrap().signal(), signals.last().map(|signal| signal.as_raw()));
+        assert!(!fixture.workspace.join("alice/client.sqlite-wal").exists());
+    }
+    fixture.stop().await;
+}
+
+#[tokio::test]
+async fn short_listen_waits_for_a_connection_that_is_only_slow() {
+    let fixture = Fixture::start().await;
+    // An owner that answers no ping delays the connection by five seconds.
+    let lock_file = fs::File::open(fixture.workspace.join("alice/owner.lock")).unwrap();
+    lock_file.lock().unwrap();
+    assert_eq!(fixture.get_exit_status("listen chat --timeout 0").await, Some(0));
+    fixture.stop().await;
+}
+
+#[tokio::test]
+async fn help_option_in_place_of_the_text_is_not_reported_as_sent() {
+    let workspace = Workspace::new();
+    for text in ["-h", "--help"] {
+        workspace.expect_failure(&format!("send chat {text}"), 2, "nothing was sent").await;
+        workspace.expect_failure(&format!("send chat -- {text}"), 1, "register first").await;
+        assert!(workspace.run(&format!("send {text}")).await.contains("Usage"));
+    }
+}
