@@ -57,7 +57,7 @@ impl Layout {
 
     /// Returns the directory of the second copy of the issuer's ledger.
     pub fn get_issuer_mirror_directory(&self) -> PathBuf {
-        self.0.join("issuer.pem.ledger")
+        self.0.join("issuer-mirror")
     }
 
     /// Returns the paths of the relay at `index`.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use selkie_protocol::Network;
 use selkie_registry::issuer::{InvitationKey, Issuer, LedgerStorage, Policy, Url, repair_ledger};
-use selkie_storage::Storage;
+use selkie_storage::{Storage, StorageError};
 use selkie_voucher::IssuerSecretKey;
 use serde_json::json;
 use tokio::net::TcpListener;
@@ -48,7 +48,7 @@ pub struct RunArguments {
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// Holds a second copy of the ledger, best on another disk. If both are lost, each code and refund works again
-    /// [default: the path of --key, with .ledger appended]
+    /// [default: KEY.ledger, or DATA/mirror if that cannot be created]
     #[arg(long, value_name = "DIR")]
     mirror: Option<PathBuf>,
     /// The socket to bind. It serves plain HTTP, so put a TLS proxy in front of it
@@ -82,10 +82,11 @@ async fn run_issuer(arguments: RunArguments, output: Output) -> Result<()> {
         None => Policy::Invitations,
     };
     let (network, key) = (Arc::new(Network::load(&arguments.network)?), read_issuer_key(&arguments.key)?);
-    let mirror_directory = arguments.mirror.unwrap_or_else(|| arguments.key.with_added_extension("ledger"));
     let storage = LedgerStorage {
         data: Storage::open(&arguments.data)?,
-        mirror: Storage::open(&mirror_directory).context("cannot open --mirror, the second copy of the ledger")?,
+        mirror: (arguments.mirror.as_deref())
+            .map_or_else(|| open_default_mirror(&arguments.key, &arguments.data), Storage::open)
+            .context("cannot open the second copy of the ledger; --mirror sets its directory")?,
     };
     let issuer = Issuer::open(network, key, storage, policy)?;
     let listener = TcpListener::bind(arguments.listen)
@@ -94,6 +95,18 @@ async fn run_issuer(arguments: RunArguments, output: Output) -> Result<()> {
     let (shutdown, address) = (watch_signals()?, listener.local_addr()?);
     output.print_result(format_args!("The issuer listens on http://{address}"), json!({ "address": address }))?;
     Ok(issuer.serve(listener, shutdown).await?)
+}
+
+/// The key is often on a read-only mount. A copy in `data_directory` still covers the loss or truncation of one file.
+fn open_default_mirror(key_file: &Path, data_directory: &Path) -> Result<Storage, StorageError> {
+    let directory = key_file.with_added_extension("ledger");
+    match Storage::open(&directory) {
+        Err(error) if !directory.exists() => {
+            tracing::warn!(%error, "both copies of the ledger are in --data; pass --mirror to keep one elsewhere");
+            Storage::open(&data_directory.join("mirror"))
+        }
+        result => result,
+    }
 }
 
 fn print_invitations(key_file: &Path, count: u32, output: Output) -> Result<()> {
@@ -107,4 +120,23 @@ fn print_invitations(key_file: &Path, count: u32, output: Output) -> Result<()> 
 
 fn read_issuer_key(path: &Path) -> Result<IssuerSecretKey> {
     IssuerSecretKey::from_pem(&fs_err::read_to_string(path)?).with_context(|| format!("--key {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_mirror_is_in_the_data_directory_only_if_it_cannot_be_beside_the_key() {
+        let workspace = tempfile::tempdir().unwrap();
+        let [key_file, data_directory] = ["issuer.pem", "data"].map(|name| workspace.path().join(name));
+        fs_err::write(&key_file, "").unwrap();
+        let _mirror = open_default_mirror(&key_file, &data_directory).unwrap();
+        assert!(matches!(open_default_mirror(&key_file, &data_directory), Err(StorageError::Locked { .. })));
+        assert!(!data_directory.exists());
+
+        // Not even root can create a directory inside a file.
+        open_default_mirror(&key_file.join("issuer.pem"), &data_directory).unwrap();
+        assert!(data_directory.join("mirror").exists());
+    }
 }
