@@ -14,8 +14,9 @@ use selkie_storage::Storage;
 use crate::codec::to_invalid_data;
 use crate::raft::log_store::{Log, LogStore};
 use crate::raft::state_machine::{Applied, StateMachine};
-use crate::raft::{Entry, LogId, Membership, SnapshotMeta, StoredMembership, Vote};
+use crate::raft::{Command, Entry, LogId, Membership, SnapshotMeta, StoredMembership, Vote};
 use crate::state::{PublishedChain, Registry};
+use crate::{Request, verify_request};
 
 /// The operator's part of a restore.
 pub struct RestoreOrder {
@@ -122,20 +123,52 @@ fn replay_log(log: &Log, machine: &StateMachine, chain: &PublishedChain) -> io::
             "the backup and the chain have different checkpoints at height {height}: they belong to different registries"
         )));
     }
+    let (mut pending_entries, mut is_contradicted) = (Vec::new(), false);
     for entry in entries.into_iter().flatten() {
         let is_cut = matches!(&entry.payload, EntryPayload::Normal(command) if command.is_cut());
         let is_unseen = is_cut && published.get_height() >= chain.head.height;
         let payload = if is_unseen { EntryPayload::Blank } else { entry.payload.clone() };
         machine.apply_entry(Entry { log_id: entry.log_id, payload })?.ok();
+        pending_entries.push(entry);
         if is_cut && !is_unseen {
             let state = copy_state();
-            if has_conflict(&state) {
-                return Ok(published);
+            is_contradicted = has_conflict(&state);
+            if is_contradicted {
+                break;
             }
             published = state;
+            pending_entries.clear();
         }
     }
-    Ok(if chain.has_delta(published.get_height() + 1) { published } else { copy_state() })
+    match chain.get_delta(published.get_height() + 1) {
+        Some(delta) if delta.registrations.is_empty() => {
+            apply_published_registrations(&machine.network, &mut published, &pending_entries, delta)?;
+        }
+        None if !is_contradicted => return Ok(copy_state()),
+        _ => {}
+    }
+    Ok(published)
+}
+
+/// Applies the registrations among `entries` whose members enter a leaf in `delta`. The delta names no owners for the
+/// registrations that release 0.2.0 has committed.
+fn apply_published_registrations(
+    network: &Network,
+    registry: &mut Registry,
+    entries: &[&Entry],
+    delta: &wire::TreeDelta,
+) -> io::Result<()> {
+    let issuer_key = network.file.issuer.public_key.parse().map_err(to_invalid_data)?;
+    for entry in entries {
+        if let EntryPayload::Normal(Command::Request(encoded)) = &entry.payload
+            && let Ok(request @ Request::Register { commitment, .. }) = &verify_request(network, &issuer_key, encoded)
+            && delta.leaves.iter().any(|change| change.value[..] == commitment.as_bytes()[..])
+        {
+            // A member that is refused here counts as an unknown change.
+            registry.apply_request(request).ok();
+        }
+    }
+    Ok(())
 }
 
 /// The term and the index are the time in milliseconds, and so above those of any log that may still turn up.

@@ -5,7 +5,6 @@ use selkie_protocol::testing::TestNetwork;
 use selkie_storage::MemoryDisk;
 
 use super::*;
-use crate::raft::Command;
 use crate::state::AttestedCut;
 use crate::testing::{START_EPOCH, TestMember, make_network};
 
@@ -108,4 +107,15 @@ async fn chain_that_lacks_a_change_since_the_backup_is_refused_unless_the_operat
         let restored = restore_log(&keys, &steps, &chain, true).await.unwrap();
         assert_eq!((restored.member_count, restored.unknown_checkpoint_count), (1, 1));
     }
+}
+
+#[tokio::test]
+async fn registrations_that_were_pending_at_the_upgrade_are_taken_from_the_backup() {
+    let keys = make_network(5);
+    let chain = make_chain(&keys.network, &[Version1Cut, Register(2), Register(3), Cut, Register(4), Cut]);
+    // Member 1 is in an entry that was never committed.
+    let steps = [Version1Cut, Register(1), Register(2), Register(3)];
+    let restored = restore_log(&keys, &steps, &chain, false).await.unwrap();
+    let checkpoint = selkie_protocol::Checkpoint::decode(&restored.update.checkpoint.unwrap().checkpoint).unwrap();
+    assert_eq!((restored.member_count, checkpoint.root), (3, chain.head.root));
 }

@@ -33,9 +33,9 @@ impl PublishedChain {
         own_hash.is_some_and(|own_hash| own_hash != checkpoint.hash)
     }
 
-    /// Returns whether the chain has the delta of the checkpoint at `height`.
-    pub fn has_delta(&self, height: u64) -> bool {
-        self.find_entry(height).is_some_and(|(_, delta)| delta.is_some())
+    /// Returns the delta of the checkpoint at `height`, if the chain has it.
+    pub fn get_delta(&self, height: u64) -> Option<&wire::TreeDelta> {
+        self.find_entry(height)?.1.as_ref()
     }
 
     fn find_entry(&self, height: u64) -> Option<&(Checkpoint, Option<wire::TreeDelta>)> {
