@@ -372,3 +372,26 @@ async fn recovering_replicas_serve_buckets_at_their_relays_checkpoint() {
         (0..9).for_each(|index| cluster.kill_relay(index));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn replica_has_failed_for_as_long_as_its_writes_do() {
+    let cluster = Cluster::start().await;
+    let (_, followers) = cluster.find_leader().await;
+    for fault in [Some(DiskFault::SyncFails), None] {
+        cluster.get_disk(followers[0]).set_fault(fault);
+        cluster.register_member(&TestMember::new(1)).await;
+        sleep(SETTLE_TIME).await;
+        let failed_indices = (0..9).filter(|&index| cluster.get_replica(index).unwrap().has_failed());
+        assert_eq!(Vec::from_iter(failed_indices), Vec::from_iter(fault.map(|_| followers[0])));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_that_is_far_behind_its_relay_names_no_leader() {
+    let cluster = Cluster::start().await;
+    let (_, followers) = cluster.find_leader().await;
+    assert!(cluster.get_status(followers[0]).await.leader_id.is_some());
+    let message = wire::RegistryMessage { body: Some(wire::registry_message::Body::ConfirmedHeight(100)) };
+    cluster.get_replica(followers[0]).unwrap().handle_message(cluster.get_keys(followers[0]).relay_id(), message);
+    assert_eq!(cluster.get_status(followers[0]).await.leader_id, None);
+}
