@@ -249,11 +249,7 @@ impl CommandSigner {
     async fn wait_until_running(&self, relay_ids: &[RelayId]) -> Result<()> {
         loop {
             let replicas = self.fetch_status().await?.replicas;
-            let is_running = |id: &RelayId| {
-                let phase = replicas.iter().find(|replica| replica.relay_id == id.0).map(wire::ReplicaStatus::phase);
-                matches!(phase, Some(ReplicaPhase::Running | ReplicaPhase::Learner))
-            };
-            if relay_ids.iter().all(is_running) {
+            if have_resumed(&replicas, relay_ids) {
                 return Ok(());
             }
             sleep(RETRY_DELAY).await;
@@ -282,5 +278,24 @@ impl CommandSigner {
                 result => return result,
             }
         }
+    }
+}
+
+/// Returns whether each of `relay_ids` runs, or is none of the `replicas`: the log that it has resumed can replace it.
+fn have_resumed(replicas: &[wire::ReplicaStatus], relay_ids: &[RelayId]) -> bool {
+    let mut named = replicas.iter().filter(|replica| relay_ids.contains(&RelayId(replica.relay_id)));
+    named.all(|replica| matches!(replica.phase(), ReplicaPhase::Running | ReplicaPhase::Learner))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forced_recovery_waits_for_no_replica_that_has_been_replaced() {
+        let replicas = [(1, ReplicaPhase::Running), (2, ReplicaPhase::Recovering)]
+            .map(|(relay_id, phase)| wire::ReplicaStatus { relay_id, phase: phase.into(), ..Default::default() });
+        assert!(have_resumed(&replicas, &[RelayId(1), RelayId(3)]));
+        assert!(!have_resumed(&replicas, &[RelayId(1), RelayId(2)]));
     }
 }
