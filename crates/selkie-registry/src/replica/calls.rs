@@ -213,7 +213,7 @@ impl Node {
         // The relay then asks the other replicas, so one whose state may be stale names no leader.
         let is_current = self.has_recovered()
             && self.get_newest_directory().replicas().contains(self.host.id)
-            && self.get_signed_height() + MAX_LAG_HEIGHT >= self.host.get_chain_height();
+            && registry.get_height() >= self.host.get_chain_height().max(1);
         let leader_id = leader_id.filter(|&id| is_current && is_running(id) && self.get_majority_time().is_some());
         wire::RegistryStatus {
             leader_id,

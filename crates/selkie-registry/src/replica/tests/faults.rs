@@ -387,11 +387,13 @@ async fn replica_has_failed_for_as_long_as_its_writes_do() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn replica_that_is_far_behind_its_relay_names_no_leader() {
+async fn replica_that_is_behind_its_relay_names_no_leader() {
     let cluster = Cluster::start().await;
     let (_, followers) = cluster.find_leader().await;
+    sleep(SETTLE_TIME).await;
+    let height = cluster.get_chain().len() as u64;
     assert!(cluster.get_status(followers[0]).await.leader_id.is_some());
-    let message = wire::RegistryMessage { body: Some(wire::registry_message::Body::ConfirmedHeight(100)) };
+    let message = wire::RegistryMessage { body: Some(wire::registry_message::Body::ConfirmedHeight(height + 1)) };
     cluster.get_replica(followers[0]).unwrap().handle_message(cluster.get_keys(followers[0]).relay_id(), message);
     assert_eq!(cluster.get_status(followers[0]).await.leader_id, None);
 }
