@@ -192,6 +192,12 @@ impl Client {
         self.run_in_background(async move |client| client.wait_until_caught_up().await).await
     }
 
+    /// Waits until each queued message is settled or needs the quota of a later epoch. A background task calls it before
+    /// `go_offline`. It keeps waiting while the phone is offline.
+    pub async fn wait_until_flushed(&self) -> Result<()> {
+        self.run_in_background(async move |client| client.wait_until_flushed(None).await).await
+    }
+
     /// Reconnects at once. Call it when the device changes its network.
     pub fn handle_network_change(&self) {
         self.0.handle_network_change();

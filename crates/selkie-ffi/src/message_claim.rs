@@ -1,6 +1,6 @@
-//! The Rust part of Kotlin's `receive`.
+//! The Rust part of `receive` with a handler.
 //!
-//! A cancelled Kotlin scope drops the result of its block, and no library can observe that. So `receive` passes the
+//! A cancelled scope or task group drops the result of its block, and no library can observe that. So `receive` passes the
 //! message to a handler, and it stays unread until the handler has returned.
 
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use tokio::sync::Mutex;
 
 use crate::{Client, Message, Result};
 
-/// One call of Kotlin's `receive`. Applications do not use it.
+/// One call of `receive`. Applications do not use it.
 #[derive(uniffi::Object)]
 pub struct MessageClaim {
     client: Client,
@@ -20,7 +20,7 @@ pub struct MessageClaim {
 
 #[uniffi::export]
 impl Client {
-    /// Starts a call of Kotlin's `receive`. Applications do not use it.
+    /// Starts a call of `receive`. Applications do not use it.
     pub fn start_claim(&self) -> MessageClaim {
         MessageClaim { client: Self(self.0.clone()), claim: Arc::default() }
     }

@@ -1,7 +1,7 @@
-//! The part of `receive` that Python and Swift share.
+//! The Rust part of Python's `receive` without a handler.
 //!
 //! A foreign task can be cancelled after its Rust future has finished. uniffi then drops the result and tells Rust
-//! nothing, so `scripts/generate-bindings.sh` adds a `receive` in each language that calls [`PendingReceive::cancel`].
+//! nothing, so `scripts/generate-bindings.sh` adds a `receive` that calls [`PendingReceive::cancel`].
 
 use std::sync::Arc;
 

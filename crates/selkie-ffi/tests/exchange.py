@@ -7,7 +7,7 @@ import sys
 import time
 from collections.abc import Callable
 
-from selkie import Client, Membership, SelkieError, SendState
+from selkie import Client, Membership, Message, SelkieError, SendState
 
 
 def expect_invalid(call: Callable[[], object], expected_text: str) -> None:
@@ -42,6 +42,28 @@ async def check_cancelled_receives(sender: Client, receiver: Client) -> None:
         with contextlib.suppress(asyncio.CancelledError):
             received_ids.append((await task).id)
     assert sorted(received_ids) == sorted(expected_ids)
+
+
+async def check_dropped_results(sender: Client, receiver: Client) -> None:
+    """Cancel a `gather` with one finished and one running handler, and expect only the second message to be unread."""
+    expected_ids = [sender.send("friends", bytes([index])) for index in range(2)]
+    await sender.wait_until_flushed()
+    assert sender.get_status().pending_count == 0
+    started_ids: list[bytes] = []
+
+    async def handle_message(message: Message) -> None:
+        started_ids.append(message.id)
+        if len(started_ids) == 2:
+            await asyncio.Event().wait()
+
+    calls = asyncio.gather(*(receiver.receive("friends", handle_message) for _ in range(2)))
+    while len(started_ids) < 2 or receiver.get_status().unread_count > 1:
+        await asyncio.sleep(0.01)
+    calls.cancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        await calls
+    assert sorted(started_ids) == sorted(expected_ids) and receiver.get_status().unread_count == 1
+    assert (await receiver.receive("friends", handle_message)).id == started_ids[1]
 
 
 async def check_event_loop_stays_free(sender: Client, receiver: Client, database_path: str) -> None:
@@ -85,6 +107,7 @@ async def exchange_messages(network_file: str, directory: str) -> None:
     assert receiver.list_expired(None) == []
 
     await check_cancelled_receives(sender, receiver)
+    await check_dropped_results(sender, receiver)
     await check_event_loop_stays_free(sender, receiver, f"{directory}/receiver/client.sqlite")
 
     expect_invalid(lambda: sender.send("friends", bytes(65537)), "payload_too_large")
