@@ -27,6 +27,10 @@ pub struct Mailbox {
     pub has_unconfirmed_epochs: bool,
     /// The messages received in epochs that are not complete yet, which relays need not send again.
     known_ids: BTreeSet<(Epoch, ChannelId, MessageId)>,
+    has_loaded_ids: bool,
+    unsaved_ids: Vec<(Epoch, ChannelId, MessageId)>,
+    /// The complete epochs whose ids the store still has.
+    unsaved_completions: Vec<(Epoch, ChannelId)>,
     unsaved_deliveries: Vec<Delivery>,
     unsaved_cursors: BTreeSet<ChannelId>,
     /// See [`Store::load_verified_time`](crate::Store::load_verified_time).
@@ -37,11 +41,17 @@ pub struct Mailbox {
 impl Mailbox {
     /// Loads the channels, and returns whether they differ from those held. The network time must be known.
     pub fn reload(&mut self, context: &Context) -> Result<bool> {
-        context.store.correct_future_dates(context.get_network_time().max(self.verified_time).epoch())?;
+        let network_time = context.get_network_time().max(self.verified_time);
+        context.store.correct_future_dates(network_time.epoch())?;
+        context.store.correct_future_times(network_time)?;
         let channels: BTreeMap<_, _> =
             context.store.load_channels()?.into_iter().map(|channel| (channel.id, channel)).collect();
         let get_key = |channel: &Channel| (channel.id, channel.first_epoch);
         let has_changed = !channels.values().map(get_key).eq(self.channels.values().map(get_key));
+        if !self.has_loaded_ids {
+            self.known_ids.extend(context.store.load_known_ids()?);
+            self.has_loaded_ids = true;
+        }
         self.known_ids.retain(|(epoch, channel_id, _)| {
             channels.get(channel_id).is_some_and(|channel| channel.needs_epoch(*epoch))
         });
@@ -63,6 +73,9 @@ impl Mailbox {
         }
         let is_new = self.known_ids.insert((epoch, channel_id, envelope.id()));
         let channel = self.channels.get(&channel_id).filter(|_| is_new);
+        if channel.is_some_and(|channel| channel.needs_epoch(epoch)) {
+            self.unsaved_ids.push((epoch, channel_id, envelope.id()));
+        }
         if let Some((uid, payload)) = channel.and_then(|channel| channel.invite.decrypt(epoch, envelope.payload())) {
             self.unsaved_deliveries.push(Delivery { channel_id, uid, epoch, payload });
         }
@@ -75,7 +88,9 @@ impl Mailbox {
         channel.complete_epochs.insert(epoch.0..epoch.next().0);
         self.unsaved_cursors.insert(channel_id);
         self.record_verified_time(epoch.freeze_time());
-        self.known_ids.extract_if(select_ids(epoch, channel_id), |_| true).for_each(drop);
+        if self.known_ids.extract_if(select_ids(epoch, channel_id), |_| true).count() > 0 {
+            self.unsaved_completions.push((epoch, channel_id));
+        }
     }
 
     /// Returns the `known_ids` field of a request for these channels and epochs.
@@ -95,19 +110,23 @@ impl Mailbox {
     /// Commits messages and cursors together, so that no cursor is ever ahead of the inbox.
     pub fn save(&mut self, context: &mut Context) -> Result<()> {
         let is_time_saved = self.verified_time.epoch() == self.saved_verified_epoch;
-        if self.unsaved_deliveries.is_empty() && self.unsaved_cursors.is_empty() && is_time_saved {
+        let has_messages = !self.unsaved_deliveries.is_empty() || !self.unsaved_ids.is_empty();
+        if !has_messages && self.unsaved_cursors.is_empty() && is_time_saved {
             return Ok(());
         }
         let (store, time) = (&context.store, context.get_network_time());
         store.run_transaction(|| {
             store.record_verified_time(self.verified_time)?;
             self.unsaved_deliveries.iter().try_for_each(|delivery| store.insert_delivery(delivery, time))?;
+            store.insert_known_ids(&self.unsaved_ids, MAX_REMEMBERED_IDS)?;
+            self.unsaved_completions.iter().try_for_each(|&(epoch, id)| store.delete_known_ids(epoch, id))?;
             let mut channels = self.unsaved_cursors.iter().filter_map(|channel_id| self.channels.get(channel_id));
             channels.try_for_each(|channel| store.save_cursor(channel))
         })?;
         if !std::mem::take(&mut self.unsaved_deliveries).is_empty() {
             context.last_activity_time = context.now;
         }
+        (self.unsaved_ids, self.unsaved_completions) = Default::default();
         self.unsaved_cursors.clear();
         self.saved_verified_epoch = self.verified_time.epoch();
         context.revision += 1;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, Timestamp, hash_parts};
+use selkie_protocol::{Epoch, MessageId, Timestamp, hash_parts};
 
 use super::{ChannelId, Store};
 use crate::{HistoryEntry, Message, MessageUid, Result};
@@ -42,6 +42,27 @@ impl Store {
             (channel_id.0, &digest[..DIGEST_BYTES], uid.0, epoch.0, time.0, payload, self.is_own_message(delivery)?),
         )?;
         Ok(())
+    }
+
+    /// Adds `ids`, and keeps the newest `max_count`. Call it in the transaction that inserts their deliveries.
+    pub(crate) fn insert_known_ids(&self, ids: &[(Epoch, ChannelId, MessageId)], max_count: usize) -> Result<()> {
+        for (epoch, channel_id, id) in ids {
+            let sql =
+                "INSERT OR IGNORE INTO known_ids (channel_id, epoch, id) SELECT id, ?, ? FROM channels WHERE id = ?";
+            self.execute(sql, (epoch.0, id.as_bytes(), channel_id.0))?;
+        }
+        let sql = "DELETE FROM known_ids WHERE sequence <= (SELECT max(sequence) FROM known_ids) - ?";
+        self.execute(sql, [max_count]).map(drop)
+    }
+
+    pub(crate) fn delete_known_ids(&self, epoch: Epoch, channel_id: ChannelId) -> Result<()> {
+        self.execute("DELETE FROM known_ids WHERE channel_id = ? AND epoch = ?", (channel_id.0, epoch.0)).map(drop)
+    }
+
+    pub(crate) fn load_known_ids(&self) -> Result<Vec<(Epoch, ChannelId, MessageId)>> {
+        self.query_rows("SELECT epoch, channel_id, id FROM known_ids", [], |row| {
+            Ok((Epoch(row.get(0)?), ChannelId(row.get(1)?), row.get::<_, [u8; MessageId::BYTES]>(2)?.into()))
+        })
     }
 
     /// Returns the oldest unread message of `channel`, or of any channel.

@@ -219,3 +219,19 @@ fn sent_message_is_retained_from_its_acceptance_on() {
     store.prune(acceptance_time + 2 * HISTORY_RETENTION, EPOCH_DURATION).unwrap();
     assert!(matches!(store.get_send_state(uid), Err(Error::UnknownMessage)));
 }
+
+#[test]
+fn sent_messages_stay_in_order_when_the_clock_jumps() {
+    let (store, channel) = create_store_with_channel();
+    let times = [TIME, TIME - HISTORY_RETENTION, TIME + HISTORY_RETENTION, TIME, TIME + HISTORY_RETENTION];
+    for (index, time) in (0..).zip(times) {
+        store.enqueue_message(MessageUid([index; 16]), &channel.invite, &[index], time).unwrap();
+        if index == 2 {
+            store.correct_future_times(TIME).unwrap();
+        }
+    }
+    store.accept_message(MessageUid([4; 16]), TIME.epoch(), true).unwrap();
+    let history = store.list_history("friends", None, 10).unwrap();
+    assert!(history.iter().map(|entry| entry.payload[0]).eq(0..5));
+    assert!(history.iter().all(|entry| entry.time.epoch() == TIME.epoch()));
+}

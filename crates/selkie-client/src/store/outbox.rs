@@ -39,10 +39,17 @@ impl Store {
             if self.count_pending()? >= MAX_PENDING_MESSAGES as u64 {
                 return Err(Error::LimitReached { name: "MAX_PENDING_MESSAGES", limit: MAX_PENDING_MESSAGES });
             }
-            let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, payload) VALUES (?, ?, ?, ?)";
+            // The history is ordered by this time, and the phone's clock may have been set back.
+            let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, payload) VALUES (?, ?,
+                       max(?, ifnull((SELECT time_ms FROM outbox ORDER BY sequence DESC LIMIT 1), 0)), ?)";
             self.execute(sql, (uid.0, invite.expose_secret(), time.0, payload))?;
             Ok(())
         })
+    }
+
+    /// Corrects the pending messages that a fast clock or an outdated offset has dated after `network_time`.
+    pub(crate) fn correct_future_times(&self, network_time: Timestamp) -> Result<()> {
+        self.execute("UPDATE outbox SET time_ms = ?1 WHERE is_pending AND time_ms > ?1", [network_time.0]).map(drop)
     }
 
     /// Returns the oldest `limit` pending messages after `sequence`.
@@ -87,8 +94,9 @@ impl Store {
     }
 
     pub(crate) fn accept_message(&self, uid: MessageUid, epoch: Epoch, keeps_payload: bool) -> Result<()> {
-        let sql = "UPDATE outbox SET is_pending = FALSE, epoch = ?, payload = iif(?, payload, x'') WHERE uid = ?";
-        self.execute(sql, (epoch.0, keeps_payload, uid.0))?;
+        let sql = "UPDATE outbox SET is_pending = FALSE, epoch = ?, payload = iif(?, payload, x''),
+                   time_ms = min(time_ms, ? - 1) WHERE uid = ?";
+        self.execute(sql, (epoch.0, keeps_payload, epoch.end_time().0, uid.0))?;
         Ok(())
     }
 

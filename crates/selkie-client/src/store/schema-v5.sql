@@ -25,6 +25,7 @@ CREATE INDEX held_outbox ON outbox (sequence) WHERE is_held;
 
 -- A message that has arrived after its epoch is dated at the end of that epoch.
 UPDATE inbox SET time_ms = epoch * 60000 + 59999 WHERE time_ms > epoch * 60000 + 59999;
+UPDATE outbox SET time_ms = epoch * 60000 + 59999 WHERE time_ms > epoch * 60000 + 59999;
 
 -- The keys of the messages that were last deleted from the inbox, so that a late repeat is not delivered again.
 CREATE TABLE pruned_digests (
@@ -32,4 +33,13 @@ CREATE TABLE pruned_digests (
     channel_id INTEGER NOT NULL REFERENCES channels ON DELETE CASCADE,
     digest BLOB NOT NULL,
     UNIQUE (channel_id, digest)
+) STRICT;
+
+-- The network's ids of the messages that were received in incomplete epochs, so that a new process does not fetch them again.
+CREATE TABLE known_ids (
+    sequence INTEGER PRIMARY KEY,
+    channel_id INTEGER NOT NULL REFERENCES channels ON DELETE CASCADE,
+    epoch INTEGER NOT NULL,
+    id BLOB NOT NULL,
+    UNIQUE (channel_id, epoch, id)
 ) STRICT;

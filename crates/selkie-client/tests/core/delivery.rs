@@ -125,6 +125,25 @@ fn catch_up_on_more_known_messages_than_a_request_can_name_downloads_only_the_mi
 }
 
 #[test]
+fn restarted_phone_does_not_download_the_messages_of_an_incomplete_epoch_again() {
+    let mut world = World::connect(9, 8);
+    let (invite, epoch) = (world.invite.clone(), world.time.epoch());
+    for index in 0..20 {
+        let message = world.certify_text(&invite, epoch, &format!("{index:60000}"));
+        world.relays.store_message(message, index < 19);
+    }
+    world.run_for(Duration::from_secs(1));
+    world.core.suspend(world.time);
+    world.run_for(2 * EPOCH_DURATION);
+    let start_bytes = world.costs.frame_bytes;
+    world.restart_phone();
+    world.run_for(Duration::from_secs(5));
+    assert_eq!((world.core.get_status(world.time).unwrap().unread_count, count_missing_epochs(&world)), (20, 0));
+    let frame_bytes = world.costs.frame_bytes - start_bytes;
+    assert!(frame_bytes < 5 * 65_536, "{frame_bytes} bytes");
+}
+
+#[test]
 fn fifty_channels_catch_up_on_a_day_in_few_round_trips() {
     let mut world = World::new(400, 7, 0);
     let invites: Vec<_> = (0..49).map(|_| Invite::generate(&mut world.rng)).collect();
