@@ -326,6 +326,16 @@ async fn entry_that_two_wipes_leave_on_one_follower_is_not_lost() {
 
 #[tokio::test(start_paused = true)]
 async fn replicas_with_a_damaged_log_or_snapshot_recover_from_their_peers() {
+    recover_from_damage(MemoryDisk::flip_bit).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_with_an_unreadable_log_or_snapshot_recover_from_their_peers() {
+    recover_from_damage(|disk, name, offset| disk.mark_bad_sector(name, offset / 8)).await;
+}
+
+/// `damage` gets a file's name and the offset of its middle, in bits.
+async fn recover_from_damage(damage: fn(&MemoryDisk, &str, usize)) {
     for damaged_prefix in ["registry-log", "registry-state", "registry-block", ""] {
         let cluster = Cluster::start().await;
         let (leader, followers) = cluster.find_leader().await;
@@ -337,7 +347,7 @@ async fn replicas_with_a_damaged_log_or_snapshot_recover_from_their_peers() {
             let files = disk.list_files().unwrap().into_iter().filter(|(name, _)| name.starts_with(damaged_prefix));
             let files: Vec<_> = files.collect();
             assert!(!files.is_empty(), "no file name starts with {damaged_prefix}");
-            files.into_iter().for_each(|(name, length)| disk.flip_bit(&name, length as usize * 8 / 2));
+            files.into_iter().for_each(|(name, length)| damage(&disk, &name, length as usize * 8 / 2));
             cluster.replace_disk(index, disk);
             cluster.start_relay(index);
         }
