@@ -112,7 +112,7 @@ async fn run_event_loop(
         relay.trust_wall_clock();
     }
     if relay.get_directory().get_relay(shared.relay_id).is_none() {
-        warn!(relay = %shared.relay_id, "this relay is not in its directory; no relay links to it before its admission");
+        warn!(relay = %shared.relay_id, "this relay is not in its directory; it links once it is admitted and a relay has dialed it");
     }
     let listeners = bind_listeners(&config, &shared).await?;
     let services =
