@@ -68,7 +68,7 @@ pub use nodes::{decode_nodes, encode_nodes};
 pub use placement::{
     Group, MIN_RELAY_COUNT, REPLICA_COUNT, Roster, STORE_GROUP_SIZE, VALIDATOR_GROUP_SIZE, WRITE_QUORUM,
 };
-pub use rate_limit::{ADMISSION_LIMIT, AdmissionScope, MESSAGE_LIMIT, MembershipProof};
+pub use rate_limit::{ADMISSION_LIMIT, AdmissionScope, MAX_AVOIDED_LEAVES, MESSAGE_LIMIT, MembershipProof};
 pub use reassembler::Reassembler;
 pub use receipt::{MAX_STORE_BATCH_DELAY, hash_receipt};
 pub use rejection::{Rejection, RetryClass, require_field};

@@ -9,6 +9,8 @@ use crate::{Ballot, Epoch, Hash, NetworkId, Rejection, RelayId, hash_parts, requ
 pub const MESSAGE_LIMIT: u16 = 20;
 /// Live connections per member and relay.
 pub const ADMISSION_LIMIT: u16 = 2;
+/// The most leaves of its other homes that a member can exclude from a relocation.
+pub const MAX_AVOIDED_LEAVES: usize = 16;
 
 impl NetworkId {
     /// The external nullifier of the messages in `epoch`.

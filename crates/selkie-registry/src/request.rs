@@ -4,7 +4,8 @@ use prost::Message;
 use selkie_protocol::wire::operator_command::Action;
 use selkie_protocol::wire::registry_request::Body;
 use selkie_protocol::{
-    Evidence, Hash, Network, PublicKey, Rejection, RejectionCode, RelayKeys, hash_parts, require_field, wire,
+    Evidence, Hash, MAX_AVOIDED_LEAVES, Network, PublicKey, Rejection, RejectionCode, RelayKeys, hash_parts,
+    require_field, wire,
 };
 use selkie_rln::{Commitment, IdentitySecret};
 use selkie_voucher::{IssuerPublicKey, OwnerPublicKey, Statement, Voucher, VoucherError};
@@ -22,7 +23,13 @@ pub enum Request {
     Withdraw { commitment: Commitment, owner_key: OwnerPublicKey },
     /// Signed by `owner_key`, which may or may not own `commitment`.
     #[non_exhaustive]
-    Locate { commitment: Commitment, owner_key: OwnerPublicKey, vacated_leaf_index: Option<u32>, nonce: u64 },
+    Locate {
+        commitment: Commitment,
+        owner_key: OwnerPublicKey,
+        vacated_leaf_index: Option<u32>,
+        avoided_leaves: Vec<u32>,
+        nonce: u64,
+    },
     /// Evidence that yields `secret`, whose commitment may or may not be registered.
     #[non_exhaustive]
     Slash { commitment: Commitment, secret: IdentitySecret },
@@ -45,7 +52,7 @@ impl Request {
             Self::Withdraw { commitment, owner_key } => {
                 hash_parts("withdraw", &[commitment.as_bytes(), owner_key.as_bytes()])
             }
-            Self::Locate { commitment, owner_key, vacated_leaf_index, nonce } => {
+            Self::Locate { commitment, owner_key, vacated_leaf_index, nonce, .. } => {
                 let leaf_bytes = vacated_leaf_index.map_or(u64::MAX, u64::from).to_le_bytes();
                 hash_parts("locate", &[commitment.as_bytes(), owner_key.as_bytes(), &leaf_bytes, &nonce.to_le_bytes()])
             }
@@ -68,7 +75,10 @@ pub fn verify_request(
         Body::Withdraw(withdraw) => {
             let commitment = Commitment::from_bytes(&withdraw.commitment)?;
             let owner_key = OwnerPublicKey::from_bytes(&withdraw.owner_key).map_err(to_rejection)?;
-            let statement = Statement::Withdraw { commitment: commitment.as_bytes() };
+            let statement = match withdraw.expiry_time_ms {
+                Some(expiry_time_ms) => Statement::WithdrawUntil { commitment: commitment.as_bytes(), expiry_time_ms },
+                None => Statement::Withdraw { commitment: commitment.as_bytes() },
+            };
             owner_key.verify_statement(&network.id.0, statement, &withdraw.signature).map_err(to_rejection)?;
             Ok(Request::Withdraw { commitment, owner_key })
         }
@@ -78,7 +88,11 @@ pub fn verify_request(
             let owner_key = OwnerPublicKey::from_bytes(&locate.owner_key).map_err(to_rejection)?;
             let statement = Statement::Locate { commitment: commitment.as_bytes(), vacated_leaf_index };
             owner_key.verify_statement(&network.id.0, statement, &locate.signature).map_err(to_rejection)?;
-            Ok(Request::Locate { commitment, owner_key, vacated_leaf_index, nonce: locate.nonce })
+            let avoided_leaves = locate.avoided_leaves.clone();
+            if avoided_leaves.len() > MAX_AVOIDED_LEAVES {
+                return Err(Rejection::malformed(format!("avoided_leaves has more than {MAX_AVOIDED_LEAVES} entries")));
+            }
+            Ok(Request::Locate { commitment, owner_key, vacated_leaf_index, avoided_leaves, nonce: locate.nonce })
         }
         Body::Slash(evidence) => {
             let secret = Evidence::from_wire(evidence)?.secret().clone();

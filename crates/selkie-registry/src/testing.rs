@@ -77,6 +77,7 @@ impl TestMember {
             commitment: commitment.to_vec().into(),
             signature: self.sign_statement(network, Statement::Withdraw { commitment: &commitment }),
             owner_key: self.owner_key.get_public_key().as_bytes().to_vec().into(),
+            expiry_time_ms: None,
         }))
     }
 

@@ -14,6 +14,8 @@ pub enum Statement<'a> {
     Register { commitment: &'a [u8; 32] },
     /// Withdraw the member `commitment`.
     Withdraw { commitment: &'a [u8; 32] },
+    /// The same, unless the registry gets the request after `expiry_time_ms`.
+    WithdrawUntil { commitment: &'a [u8; 32], expiry_time_ms: u64 },
     /// Report the state of the member `commitment`, and give it another leaf if it has `vacated_leaf_index`.
     Locate { commitment: &'a [u8; 32], vacated_leaf_index: Option<u32> },
     /// Pay the refund as a signature on `blinded_message`.
@@ -22,10 +24,14 @@ pub enum Statement<'a> {
 
 impl Statement<'_> {
     fn compute_digest(&self, network_id: &NetworkId) -> [u8; 32] {
-        let location;
+        let (location, withdrawal);
         let (context, subject): (_, &[u8]) = match *self {
             Self::Register { commitment } => ("selkie owner register v1", commitment),
             Self::Withdraw { commitment } => ("selkie owner withdraw v1", commitment),
+            Self::WithdrawUntil { commitment, expiry_time_ms } => {
+                withdrawal = [&commitment[..], &expiry_time_ms.to_le_bytes()].concat();
+                ("selkie owner withdraw v2", &withdrawal)
+            }
             Self::Locate { commitment, vacated_leaf_index } => {
                 location = [&commitment[..], &vacated_leaf_index.map_or(u64::MAX, u64::from).to_le_bytes()].concat();
                 ("selkie owner locate v1", &location)

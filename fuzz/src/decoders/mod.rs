@@ -191,6 +191,7 @@ pub(crate) fn build_registry_requests(test: &TestNetwork) -> Vec<wire::RegistryR
             commitment: commitment.to_vec().into(),
             signature: sign(selkie_voucher::Statement::Withdraw { commitment: &commitment }),
             owner_key,
+            expiry_time_ms: None,
         }),
         registry_request::Body::GetBucket(wire::GetBucket::default()),
     ];

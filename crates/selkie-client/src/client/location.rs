@@ -130,6 +130,7 @@ impl Client {
             signature: self.sign_statement(&member.identity, statement),
             owner_key: Bytes::copy_from_slice(owner_key.as_bytes()),
             vacated_leaf_index,
+            avoided_leaves: Vec::new(),
             nonce: rand::rng().random(),
         });
         let location = self.call_registry(request, |session, response| match response {

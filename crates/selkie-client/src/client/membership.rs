@@ -183,6 +183,7 @@ impl Client {
             commitment: Bytes::copy_from_slice(commitment.as_bytes()),
             signature: self.sign_statement(&member.identity, Statement::Withdraw { commitment: commitment.as_bytes() }),
             owner_key: Bytes::copy_from_slice(member.identity.owner_key.get_public_key().as_bytes()),
+            expiry_time_ms: None,
         });
         let (network, owner_key) = (&self.environment().network, member.identity.owner_key.get_public_key());
         let (membership, certificate) = self

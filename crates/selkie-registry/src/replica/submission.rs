@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use openraft::ReadPolicy;
 use openraft::rt::WatchReceiver;
+use selkie_protocol::wire::registry_request::Body;
 use selkie_protocol::{Rejection, RejectionCode, RelayId, wire};
 use tokio::time::{sleep, timeout};
 
@@ -47,8 +48,9 @@ impl Node {
             let raft =
                 self.get_raft().ok_or_else(|| Rejection::new(RejectionCode::NotReady, "the replica is recovering"))?;
             self.check_quorum()?;
-            if let Preview::Settled(result) = self.read_registry(|registry| registry.preview_request(request)) {
-                return result;
+            match self.read_registry(|registry| registry.preview_request(request)) {
+                Preview::Settled(result) if !can_be_outdated(request, &result) => return result,
+                _ => self.check_expiry(encoded)?,
             }
             let mut metrics = raft.server_metrics();
             let leader_id = metrics.borrow_watched().current_leader.map(RelayId);
@@ -105,6 +107,7 @@ impl Node {
                         return Ok(outcome);
                     }
                     (Preview::Settled(_), Ok(Outcome::Relocated { .. })) => {}
+                    (Preview::Settled(own), _) if can_be_outdated(request, &own) && own != claimed => {}
                     (Preview::Settled(result), _) => return result,
                     (Preview::Refused(own), Err(rejection)) if own.code == rejection.code => return Err(own),
                     // A replica that cannot read its state has nothing to compare with.
@@ -125,7 +128,12 @@ impl Node {
         request: &Request,
     ) -> Option<Result<Outcome, Rejection>> {
         let preview = || self.read_registry(|registry| registry.preview_request(request));
-        if let Preview::Refused(_) = preview() {
+        let needs_confirmation = match preview() {
+            Preview::Settled(result) => can_be_outdated(request, &result),
+            Preview::Refused(_) => true,
+            Preview::Effective => false,
+        };
+        if needs_confirmation {
             raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
         }
         Some(match preview() {
@@ -133,8 +141,31 @@ impl Node {
             Preview::Refused(rejection) => Err(rejection),
             Preview::Effective => {
                 self.log.group_commit.join_group().await;
+                if let Err(rejection) = self.check_expiry(encoded) {
+                    return Some(Err(rejection));
+                }
                 raft.client_write(Command::Request(encoded.clone())).await.ok()?.data.map_err(Into::into)
             }
         })
     }
+
+    /// Keeps a late withdrawal out of the log, so that a checkpoint from after its expiry shows its outcome.
+    fn check_expiry(&self, encoded: &wire::RegistryRequest) -> Result<(), Rejection> {
+        match &encoded.body {
+            Some(Body::Withdraw(wire::Withdraw { expiry_time_ms: Some(time_ms), .. }))
+                if *time_ms < self.host.get_time().0 =>
+            {
+                Err(Rejection::new(
+                    RejectionCode::Timeout,
+                    format!("the withdrawal's expiry_time_ms {time_ms} has passed"),
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Whether `result` tells a phone that it has the member's leaf, which an entry that this replica lacks can have changed.
+fn can_be_outdated(request: &Request, result: &Result<Outcome, Rejection>) -> bool {
+    matches!((request, result), (Request::Locate { .. }, Ok(Outcome::Registered { .. })))
 }

@@ -29,12 +29,15 @@ impl LeafAllocator {
         self.free_leaves.is_empty() && self.opened_count == LEAF_COUNT
     }
 
-    /// Takes an unused leaf.
-    pub fn allocate_leaf(&mut self) -> Option<u32> {
-        if self.free_leaves.is_empty() {
-            self.open_buckets();
+    /// Takes an unused leaf, and one of `avoided_leaves` only if there is no other.
+    pub fn allocate_leaf(&mut self, avoided_leaves: &[u32]) -> Option<u32> {
+        loop {
+            match self.free_leaves.iter().position(|leaf_index| !avoided_leaves.contains(leaf_index)) {
+                Some(index) => return self.free_leaves.remove(index),
+                None if self.opened_count == LEAF_COUNT => return self.free_leaves.pop_front(),
+                None => self.open_buckets(),
+            }
         }
-        self.free_leaves.pop_front()
     }
 
     /// Makes a leaf available again.
@@ -48,7 +51,8 @@ impl LeafAllocator {
         let end = ((full_count + open_count) * BUCKET_LEAF_COUNT).min(LEAF_COUNT);
         let mut leaves: Vec<u32> = (self.opened_count..end).collect();
         leaves.sort_by_key(|leaf_index| leaf_index % BUCKET_LEAF_COUNT);
-        *self = Self { free_leaves: leaves.into(), opened_count: end };
+        self.free_leaves.extend(leaves);
+        self.opened_count = end;
     }
 }
 
@@ -61,7 +65,7 @@ mod tests {
     #[test]
     fn large_tree_spreads_joins_over_buckets() {
         let mut allocator = LeafAllocator::new(2_000_000);
-        let leaves: BTreeSet<u32> = (0..1500).map(|_| allocator.allocate_leaf().unwrap()).collect();
+        let leaves: BTreeSet<u32> = (0..1500).map(|_| allocator.allocate_leaf(&[]).unwrap()).collect();
         assert_eq!(leaves.len(), 1500);
         assert!(leaves.first() >= Some(&2_000_000));
         let leaves: Vec<u32> = leaves.into_iter().collect();
@@ -72,10 +76,20 @@ mod tests {
     #[test]
     fn full_tree_reuses_released_leaves() {
         let mut allocator = LeafAllocator::new(LEAF_COUNT - 1);
-        assert_eq!(allocator.allocate_leaf(), Some(LEAF_COUNT - 1));
+        assert_eq!(allocator.allocate_leaf(&[]), Some(LEAF_COUNT - 1));
         assert!(allocator.is_exhausted());
-        assert_eq!(allocator.allocate_leaf(), None);
+        assert_eq!(allocator.allocate_leaf(&[]), None);
         allocator.release_leaf(7);
-        assert_eq!(allocator.allocate_leaf(), Some(7));
+        assert_eq!(allocator.allocate_leaf(&[]), Some(7));
+    }
+
+    #[test]
+    fn avoided_leaf_is_taken_only_if_the_tree_has_no_other() {
+        for (used_count, expected) in [(BUCKET_LEAF_COUNT, BUCKET_LEAF_COUNT), (LEAF_COUNT, 7)] {
+            let mut allocator = LeafAllocator::new(used_count);
+            [7, 8].into_iter().for_each(|leaf_index| allocator.release_leaf(leaf_index));
+            assert_eq!(allocator.allocate_leaf(&[7]), Some(8));
+            assert_eq!(allocator.allocate_leaf(&[7]), Some(expected));
+        }
     }
 }

@@ -67,7 +67,7 @@ pub enum Preview {
 /// A validated change.
 enum Change<'a> {
     Register { commitment: &'a Commitment, owner_key: &'a OwnerPublicKey },
-    Relocate(Member, &'a Commitment),
+    Relocate { member: Member, commitment: &'a Commitment, avoided_leaves: &'a [u32] },
     Withdraw(Member),
     Refund(Member),
     Slash(Member, &'a IdentitySecret),
@@ -115,8 +115,8 @@ impl Registry {
         let plan = match request {
             Request::Register { commitment, owner_key } => self.plan_registration(commitment, owner_key)?,
             Request::Withdraw { commitment, owner_key } => self.plan_withdrawal(commitment, owner_key)?,
-            Request::Locate { commitment, owner_key, vacated_leaf_index, .. } => {
-                self.plan_location(commitment, owner_key, *vacated_leaf_index)?
+            Request::Locate { commitment, owner_key, vacated_leaf_index, avoided_leaves, .. } => {
+                self.plan_location(commitment, owner_key, *vacated_leaf_index, avoided_leaves)?
             }
             Request::Slash { commitment, secret } => self.plan_slashing(commitment, secret)?,
             Request::Command { sequence, action, digest } => self.plan_command(*sequence, action, *digest)?,
@@ -176,6 +176,7 @@ impl Registry {
         commitment: &'a Commitment,
         owner_key: &OwnerPublicKey,
         vacated_leaf_index: Option<u32>,
+        avoided_leaves: &'a [u32],
     ) -> Result<Plan<'a>, Rejection> {
         let plan = self.plan_withdrawal(commitment, owner_key)?;
         let Plan::Change(Change::Withdraw(member)) = plan else { return Ok(plan) };
@@ -195,7 +196,7 @@ impl Registry {
                 "the next checkpoint has no capacity for this relocation",
             ));
         }
-        Ok(Plan::Change(Change::Relocate(member, commitment)))
+        Ok(Plan::Change(Change::Relocate { member, commitment, avoided_leaves }))
     }
 
     fn plan_slashing<'a>(&self, commitment: &Commitment, secret: &'a IdentitySecret) -> Result<Plan<'a>, Rejection> {
@@ -244,7 +245,7 @@ impl Registry {
     fn apply_change(&mut self, change: Change<'_>) -> Outcome {
         match change {
             Change::Register { commitment, owner_key } => {
-                let leaf_index = self.fill_leaf(commitment);
+                let leaf_index = self.fill_leaf(commitment, &[]);
                 self.members.insert(Member::new(commitment, owner_key, leaf_index));
                 self.members.spend_voucher(owner_key);
                 if self.publishes_registrations() {
@@ -252,8 +253,8 @@ impl Registry {
                 }
                 Outcome::Registered { leaf_index }
             }
-            Change::Relocate(member, commitment) => {
-                let leaf_index = self.fill_leaf(commitment);
+            Change::Relocate { member, commitment, avoided_leaves } => {
+                let leaf_index = self.fill_leaf(commitment, avoided_leaves);
                 self.deactivate_member(member, Status::Active { leaf_index });
                 Outcome::Relocated { leaf_index }
             }
@@ -282,8 +283,8 @@ impl Registry {
     }
 
     /// Puts `commitment` into an unused leaf, and returns its index.
-    fn fill_leaf(&mut self, commitment: &Commitment) -> u32 {
-        let leaf_index = self.ledger.leaves.allocate_leaf().expect("the plan found an unused leaf");
+    fn fill_leaf(&mut self, commitment: &Commitment, avoided_leaves: &[u32]) -> u32 {
+        let leaf_index = self.ledger.leaves.allocate_leaf(avoided_leaves).expect("the plan found an unused leaf");
         self.ledger.pending.leaves.insert(leaf_index, *commitment.as_bytes());
         self.ledger.member_count += 1;
         leaf_index

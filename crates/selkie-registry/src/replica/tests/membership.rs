@@ -4,6 +4,7 @@ use futures_util::future::join_all;
 use openraft::EntryPayload;
 use selkie_protocol::wire::{self, MemberState, registry_message, registry_request, registry_response};
 use selkie_protocol::{RejectionCode, Timestamp};
+use selkie_voucher::Statement;
 use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
@@ -160,5 +161,56 @@ async fn copies_of_a_request_in_progress_share_one_log_entry() {
         let responses = join_all((0..40).map(|index| cluster.call_replica(index % 5, request))).await;
         assert!(responses.iter().all(Result::is_ok));
         assert_eq!(count_logged_requests(), expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn withdrawal_that_arrives_after_its_expiry_has_no_effect() {
+    let cluster = Cluster::start().await;
+    let member = TestMember::new(1);
+    cluster.register_member(&member).await;
+    let commitment = *member.get_commitment().as_bytes();
+    let sign_withdrawal = |Timestamp(expiry_time_ms)| {
+        let statement = Statement::WithdrawUntil { commitment: &commitment, expiry_time_ms };
+        wire::Withdraw {
+            commitment: commitment.to_vec().into(),
+            signature: member.owner_key.sign_statement(&cluster.network.id.0, statement).to_vec().into(),
+            owner_key: member.owner_key.get_public_key().as_bytes().to_vec().into(),
+            expiry_time_ms: Some(expiry_time_ms),
+        }
+    };
+    let wrap = |withdrawal| make_request(registry_request::Body::Withdraw(withdrawal));
+    let expired = sign_withdrawal(cluster.get_time() - Duration::from_secs(1));
+    for index in 0..5 {
+        let rejection = cluster.call_replica(index, &wrap(expired.clone())).await.err().unwrap();
+        assert!(rejection.detail.contains("expiry_time_ms"), "{rejection}");
+    }
+    for expiry_time_ms in [None, Some(u64::MAX)] {
+        let response = cluster.call_replica(0, &wrap(wire::Withdraw { expiry_time_ms, ..expired.clone() })).await;
+        assert_eq!(response.err().unwrap().code, RejectionCode::Unauthorized);
+    }
+    cluster.expect_member_count(0..5, 1).await;
+    let timely = wrap(sign_withdrawal(cluster.get_time() + Duration::from_secs(15)));
+    assert_eq!(cluster.get_member_status(&timely).await.state(), MemberState::Leaving);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_that_was_just_cut_off_reports_no_leaf() {
+    for is_leader in [false, true] {
+        let cluster = Cluster::start().await;
+        let (member, (leader, followers)) = (TestMember::new(1), cluster.find_leader().await);
+        cluster.register_member(&member).await;
+        let commitment = *member.get_commitment().as_bytes();
+        let statement = Statement::Locate { commitment: &commitment, vacated_leaf_index: None };
+        let query = make_request(registry_request::Body::Locate(wire::Locate {
+            commitment: commitment.to_vec().into(),
+            signature: member.owner_key.sign_statement(&cluster.network.id.0, statement).to_vec().into(),
+            owner_key: member.owner_key.get_public_key().as_bytes().to_vec().into(),
+            ..Default::default()
+        }));
+        let index = if is_leader { leader } else { followers[0] };
+        assert!(matches!(cluster.call_replica(index, &query).await, Ok(registry_response::Body::Location(_))));
+        cluster.isolate_relays([index]);
+        assert!(cluster.call_replica(index, &query).await.is_err(), "is_leader = {is_leader}");
     }
 }

@@ -1,3 +1,4 @@
+use std::ops::Range;
 use std::time::Duration;
 
 use selkie_protocol::RejectionCode;
@@ -19,6 +20,7 @@ fn sign_location(fixture: &Fixture, member: &TestMember, vacated_leaf_index: Opt
         signature: member.owner_key.sign_statement(&fixture.network.id.0, statement).to_vec().into(),
         owner_key: member.owner_key.get_public_key().as_bytes().to_vec().into(),
         vacated_leaf_index,
+        avoided_leaves: Vec::new(),
         nonce: 0,
     }
 }
@@ -51,6 +53,17 @@ fn only_the_first_request_that_names_the_leaf_relocates_the_member() {
 }
 
 #[test]
+fn relocation_skips_the_avoided_leaves() {
+    let mut fixture = create_fixture(1);
+    let relocation = sign_location(&fixture, &TestMember::new(0), Some(0));
+    let avoid_leaves = |leaves: Range<u32>| {
+        make_request(Body::Locate(wire::Locate { avoided_leaves: leaves.collect(), ..relocation.clone() }))
+    };
+    fixture.expect_refusal(&avoid_leaves(1..18), RejectionCode::Malformed);
+    fixture.expect_outcome(&avoid_leaves(1..17), Outcome::Relocated { leaf_index: 17 });
+}
+
+#[test]
 fn withdrawn_or_unknown_member_gets_no_leaf() {
     let mut fixture = create_fixture(1);
     fixture.expect_outcome(&TestMember::new(0).make_withdrawal(&fixture.network), Outcome::Leaving);
@@ -66,7 +79,8 @@ fn signature_of_a_query_authorizes_no_change() {
     let query = sign_location(&fixture, &TestMember::new(0), None);
     let relocation = Body::Locate(wire::Locate { vacated_leaf_index: Some(0), ..query.clone() });
     let wire::Locate { commitment, signature, owner_key, .. } = query;
-    for body in [relocation, Body::Withdraw(wire::Withdraw { commitment, signature, owner_key })] {
+    for body in [relocation, Body::Withdraw(wire::Withdraw { commitment, signature, owner_key, expiry_time_ms: None })]
+    {
         fixture.expect_refusal(&make_request(body), RejectionCode::Unauthorized);
     }
 }

@@ -47,9 +47,13 @@ fn change_member(registry: &mut Registry, member: &TestMember, rng: &mut ChaCha2
     let (commitment, owner_key) = (member.get_commitment(), member.owner_key.get_public_key());
     let request = match (get_status(registry, member), rng.random_range(0..4)) {
         (None, _) => Request::Register { commitment, owner_key },
-        (Some(Status::Active { leaf_index }), 0 | 1) => {
-            Request::Locate { commitment, owner_key, vacated_leaf_index: Some(leaf_index), nonce: 0 }
-        }
+        (Some(Status::Active { leaf_index }), 0 | 1) => Request::Locate {
+            commitment,
+            owner_key,
+            vacated_leaf_index: Some(leaf_index),
+            avoided_leaves: Vec::new(),
+            nonce: 0,
+        },
         (_, 2) => Request::Slash { commitment, secret: member.secret.clone() },
         _ => Request::Withdraw { commitment, owner_key },
     };
