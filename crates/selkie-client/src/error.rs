@@ -52,6 +52,11 @@ pub enum Error {
     /// A home holds one identity.
     #[error("the home directory already holds another identity")]
     IdentityExists,
+    /// Replacing the home's identity would destroy the stake that its registration may have cost.
+    #[error(
+        "the home directory holds an unfinished registration that may have cost a stake: repeat it, or use another home"
+    )]
+    RegistrationUnfinished,
     /// The channel name is empty, too long, or has a control character.
     #[error("a channel name must have 1 to {} bytes and no control character", crate::MAX_CHANNEL_NAME_BYTES)]
     InvalidChannelName,

@@ -62,6 +62,10 @@ pub(crate) struct Backup {
     pub leaf_index: u32,
     pub included_height: Option<u64>,
     pub channels: Zeroizing<Vec<ExportedChannel>>,
+    /// With it, the member registers again after a restore of the registry.
+    pub voucher_signature: Option<Vec<u8>>,
+    /// See [`Store::list_foreign_leaves`](crate::Store::list_foreign_leaves).
+    pub foreign_leaves: Vec<u32>,
 }
 
 #[derive(Message, ZeroizeOnDrop)]
@@ -79,6 +83,10 @@ struct EncodedBackup {
     included_height: Option<u64>,
     #[prost(message, repeated, tag = "6")]
     channels: Vec<ExportedChannel>,
+    #[prost(bytes, optional, tag = "7")]
+    voucher_signature: Option<Vec<u8>>,
+    #[prost(uint32, repeated, tag = "8")]
+    foreign_leaves: Vec<u32>,
 }
 
 impl Backup {
@@ -90,6 +98,8 @@ impl Backup {
             leaf_index: self.leaf_index,
             included_height: self.included_height,
             channels: self.channels.to_vec(),
+            voucher_signature: self.voucher_signature.clone(),
+            foreign_leaves: self.foreign_leaves.clone(),
         };
         encode_code(BACKUP_LABEL, &Zeroizing::new(encoded.encode_to_vec()))
     }
@@ -107,6 +117,8 @@ impl Backup {
             leaf_index: encoded.leaf_index,
             included_height: encoded.included_height,
             channels: encoded.channels.clone().into(),
+            voucher_signature: encoded.voucher_signature.clone(),
+            foreign_leaves: encoded.foreign_leaves.clone(),
         })
     }
 }

@@ -1,4 +1,4 @@
-//! Divides an epoch's `message_id`s between the homes of an exported identity.
+//! Divides an epoch's `message_id`s between the homes of one member.
 //!
 //! A home that is cut off from the registry cannot notice a takeover, and can send until its last checkpoint's lease ends.
 //! It therefore uses only the lower half of the ids, which its successor leaves alone for that long.
@@ -18,23 +18,28 @@ pub fn get_takeover_epoch(time: Timestamp) -> Epoch {
     (time + MAX_CHECKPOINT_LAG + EPOCH_ROOT_AGE).epoch().next()
 }
 
-/// Returns the lowest id of `epoch` that no earlier home can use.
-pub fn get_first_id(epoch: Epoch, first_exclusive_epoch: Option<Epoch>) -> u16 {
-    if Some(epoch) < first_exclusive_epoch { CUT_OFF_ID_COUNT } else { 0 }
+/// Whether `head`, the newest checkpoint within reach at `network_time`, shows that the registry is out of reach. Even an
+/// idle registry cuts one in each epoch.
+pub fn is_cut_off(head: &Checkpoint, network_time: Timestamp) -> bool {
+    (network_time - MAX_CHECKPOINT_LAG).epoch() >= get_takeover_epoch(head.time)
 }
 
-/// Returns the ids of `epoch` that no other home can use. `confirmation` is the newest checkpoint known to hold the
-/// member at this home's leaf.
-pub fn list_own_ids(
-    epoch: Epoch,
-    first_exclusive_epoch: Option<Epoch>,
-    confirmation: Option<&Checkpoint>,
-) -> Range<u16> {
-    let end_id = match confirmation {
-        _ if first_exclusive_epoch.is_none() => MESSAGE_LIMIT,
+/// Returns the lowest id of `epoch` that no earlier home can use.
+pub fn get_first_id(epoch: Epoch, first_exclusive_epoch: Epoch) -> u16 {
+    if epoch < first_exclusive_epoch { CUT_OFF_ID_COUNT } else { 0 }
+}
+
+/// Returns the end of the ids of `epoch` that no later home can use. `confirmation` is the newest checkpoint known to
+/// hold the member at this home's leaf.
+pub fn get_end_id(epoch: Epoch, confirmation: Option<&Checkpoint>) -> u16 {
+    match confirmation {
         Some(checkpoint) if epoch < get_takeover_epoch(checkpoint.time) => MESSAGE_LIMIT,
         Some(checkpoint) if epoch < checkpoint.lease_end_epoch => CUT_OFF_ID_COUNT,
         _ => 0,
-    };
-    get_first_id(epoch, first_exclusive_epoch)..end_id
+    }
+}
+
+/// Returns the ids of `epoch` that no other home can use.
+pub fn list_own_ids(epoch: Epoch, first_exclusive_epoch: Epoch, confirmation: Option<&Checkpoint>) -> Range<u16> {
+    get_first_id(epoch, first_exclusive_epoch)..get_end_id(epoch, confirmation)
 }

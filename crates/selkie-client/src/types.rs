@@ -43,8 +43,9 @@ pub enum SendState {
         /// The cause's parameter and public values.
         detail: String,
     },
-    /// The member was removed while an attempt was unanswered. Subscribers may have the message, but a removed member
-    /// can neither ask nor retry.
+    /// This home can no longer send, and subscribers may have the message from an unanswered attempt or from a copy of
+    /// the home. If the home is [`Membership::Moved`] or [`Membership::Unlisted`], the message is *held*: it becomes
+    /// pending again once the home is active.
     Unconfirmed,
 }
 
@@ -89,13 +90,14 @@ pub struct ExpiredPeriod {
 pub struct Quota {
     /// The current epoch, by network time.
     pub epoch: Epoch,
-    /// Messages per epoch. It is halved for one lease after an exported identity was taken over.
+    /// Messages per epoch. Half of them are lost for one lease after a takeover, and the other half while the home is
+    /// cut off from the registry.
     pub limit: u16,
     /// `limit`, less the ids that are used and those that pending messages will take.
     pub remaining: u16,
     /// The time until the next epoch.
     pub resets_in: Duration,
-    /// Whether nothing remains because another home may have sent in this epoch.
+    /// Whether nothing remains because another home may have sent in this epoch, or this one before the machine started.
     pub awaits_takeover: bool,
 }
 

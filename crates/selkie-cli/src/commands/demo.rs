@@ -36,16 +36,17 @@ async fn run_network(directory: &Path) -> Result<()> {
     let (network_directory, program) = (directory.join("network"), std::env::current_exe()?);
     let devnet = logger.run_step("Starting the network", Devnet::start(&network_directory, None, &program)).await?;
     logger.print_line(format_args!("{} relay processes are running; 5 hold the registry.", devnet.get_relay_count()));
-    let result = run_members(&logger, directory, &devnet.get_layout().get_network_file()).await;
+    let result = run_members(&logger, &devnet.get_layout().get_network_file()).await;
     result.and(devnet.stop().await)
 }
 
-async fn run_members(logger: &StepLogger, directory: &Path, network_file: &Path) -> Result<()> {
-    let register = async |name: &str| {
-        let client = Client::create(&directory.join(name), network_file)?;
+async fn run_members(logger: &StepLogger, network_file: &Path) -> Result<()> {
+    let register = async || {
+        // A home on disk would leave its counter file behind.
+        let client = Client::open_with(None, Environment::load(network_file)?)?;
         client.register(None).await.map(|()| client)
     };
-    let register_all = async { tokio::try_join!(register("alice"), register("bob"), register("mallory")) };
+    let register_all = async { tokio::try_join!(register(), register(), register()) };
     let (alice, bob, mallory) = logger.run_step("Registering", register_all).await?;
     logger.print_line("Alice, Bob and Mallory have each spent a blind-signed voucher to register.");
 

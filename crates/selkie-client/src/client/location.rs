@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use selkie_protocol::wire::{self, registry_request, registry_response};
-use selkie_protocol::{Checkpoint, Rejection, RejectionCode};
+use selkie_protocol::{Checkpoint, Rejection, RejectionCode, Timestamp};
 use selkie_voucher::Statement;
 use tokio::time::sleep;
 
@@ -15,9 +15,10 @@ use super::retry::retry_request;
 use super::routes::RouteHistory;
 use crate::error::make_retryable;
 use crate::progress::Downloads;
-use crate::store::Member;
+use crate::shared_ids::is_cut_off;
+use crate::store::{Member, Transition};
 use crate::tree::check_newest_root;
-use crate::{Error, MemberPath, Membership, RegistryAnswer, RegistryTask, Result, Store};
+use crate::{Error, Identity, MemberPath, Membership, RegistryAnswer, RegistryTask, Result, Store};
 
 /// Nobody signs that a member is unknown, and a withdrawal takes one checkpoint to reach the tree. Such an answer counts
 /// once it is repeated after this long.
@@ -27,10 +28,48 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const WITHDRAWAL_POLL_INTERVAL: Duration = Duration::from_secs(20);
 const SLOW_POLL_INTERVAL: Duration = Duration::from_secs(600);
 
+/// How far [`Client::update_membership`] goes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Query {
+    /// Asks the registry only if the tree lacks the member, because that request names it.
+    Tree,
+    /// Always asks the registry, because a tree can be outdated.
+    Registry,
+    /// Has an active member relocated.
+    Relocation,
+}
+
+/// An answer with its evidence.
+struct Report {
+    answer: RegistryAnswer,
+    /// The time of the checkpoint that holds an active member.
+    time: Option<Timestamp>,
+    /// The replicas' certificate of a final state.
+    certificate: Bytes,
+}
+
+impl Report {
+    fn from_status(membership: Membership, certificate: Bytes) -> Self {
+        Self { answer: RegistryAnswer::Inactive(membership), time: None, certificate }
+    }
+
+    fn from_checkpoint(leaf_index: u32, checkpoint: &Checkpoint, is_relocated: bool) -> Self {
+        let Checkpoint { height, time, lease_end_epoch, .. } = *checkpoint;
+        let answer = if is_relocated {
+            RegistryAnswer::Relocated { leaf_index, height, time, lease_end_epoch }
+        } else {
+            RegistryAnswer::Located { leaf_index, height }
+        };
+        Self { answer, time: Some(time), certificate: Bytes::new() }
+    }
+}
+
 impl Client {
     /// Asks the network for the member's current state. It names only the member's bucket while the tree holds it.
+    ///
+    /// It fails if the relays within reach have no recent checkpoint, and while a failed withdrawal may still take effect.
     pub async fn refresh_membership(&self) -> Result<Membership> {
-        retry_request(|| self.update_membership(false)).await
+        retry_request(|| self.update_membership(Query::Tree)).await
     }
 
     /// Makes this the home that sends for the member, and its other homes [`Membership::Moved`]. They may send until
@@ -38,12 +77,12 @@ impl Client {
     ///
     /// An imported home does this by itself, and a copied one when it first sends. Cancelling the call stops only the wait.
     pub async fn take_over(&self) -> Result<()> {
-        self.refresh_membership().await?;
-        self.update_store(|store| match store.load_registered_member()?.membership {
-            Membership::Active => store.request_takeover(),
-            Membership::Moved => store.save_membership(Membership::Active).and(store.request_takeover()),
-            membership => Err(Error::Membership(membership)),
-        })?;
+        loop {
+            retry_request(|| self.update_membership(Query::Registry)).await?;
+            if self.apply_transition(&self.read_store(Store::load_registered_member)?, Transition::Takeover)? {
+                break;
+            }
+        }
         self.wait_for(|state| Ok((!state.core.store().needs_takeover()?).then_some(()))).await
     }
 
@@ -70,101 +109,128 @@ impl Client {
                 sleep(delay.min(SLOW_POLL_INTERVAL)).await;
             }
         }
+        let query = if task == RegistryTask::TakeOver { Query::Relocation } else { Query::Tree };
         loop {
-            if let Err(error) = retry_request(|| self.update_membership(task == RegistryTask::TakeOver)).await {
+            if let Err(error) = retry_request(|| self.update_membership(query)).await {
                 tracing::debug!(%error, ?task, "the registry task has failed");
             }
             sleep(interval).await;
         }
     }
 
-    async fn update_membership(&self, takes_over: bool) -> Result<Membership> {
+    /// Returns the replicas' certificate that `identity` is refunded. Unlike a withdrawal, asking for it changes nothing.
+    pub(super) async fn fetch_refund_certificate(&self, identity: &Identity) -> Result<Bytes> {
+        retry_request(|| async {
+            let member = self.read_store(Store::load_registered_member)?;
+            if member.identity.secret != identity.secret {
+                return Err(Error::Membership(member.membership));
+            }
+            match self.store_report(&member, Query::Tree).await? {
+                (Membership::Refunded, certificate) => Ok(certificate),
+                (membership, _) => Err(Error::Membership(membership)),
+            }
+        })
+        .await
+    }
+
+    /// Returns the registry's own answer about `identity`, and stores nothing.
+    pub(super) async fn query_registry(&self, identity: &Identity) -> Result<RegistryAnswer> {
+        retry_request(|| self.locate_member(identity, None)).await.map(|report| report.answer)
+    }
+
+    async fn update_membership(&self, query: Query) -> Result<Membership> {
         let Some(member) = self.read_store(Store::load_member)? else { return Ok(Membership::Unregistered) };
         if matches!(member.membership, Membership::Unregistered | Membership::Refunded) {
             return Ok(member.membership);
         }
-        let mut answer = self.find_member(&member).await?;
-        let is_doubtful = match answer {
+        self.store_report(&member, query).await.map(|(membership, _)| membership)
+    }
+
+    /// Asks about `member` and stores the answer. Returns the resulting state and any certificate of it.
+    async fn store_report(&self, member: &Member, query: Query) -> Result<(Membership, Bytes)> {
+        let mut report = self.find_member(member, query).await?;
+        let is_doubtful = match report.answer {
             RegistryAnswer::Inactive(Membership::Unlisted) => member.membership != Membership::Unlisted,
             RegistryAnswer::Located { .. } => member.membership == Membership::Leaving,
             _ => false,
         };
         if is_doubtful {
             sleep(CONFIRMATION_DELAY).await;
-            answer = self.find_member(&member).await?;
+            report = self.find_member(member, query).await?;
         }
-        if let (RegistryAnswer::Located { leaf_index, .. }, true) = (answer, takes_over) {
-            answer = self.locate_member(&member, Some(leaf_index)).await?;
+        if let (RegistryAnswer::Located { leaf_index, .. }, Query::Relocation) = (report.answer, query) {
+            report = self.locate_member(&member.identity, Some(leaf_index)).await?;
         }
         self.update_store(|store| {
-            // Another call may have stored a later answer in the meantime.
-            let stored = store.load_registered_member()?;
-            if (stored.identity.secret, stored.membership) == (member.identity.secret, member.membership) {
-                store.record_registry_answer(answer)?;
+            let deadline = store.load_withdrawal_deadline()?;
+            let is_relocated = matches!(report.answer, RegistryAnswer::Relocated { .. });
+            if !is_relocated && report.time.is_some_and(|time| time < deadline) {
+                return Err(reject_as_undecided("a withdrawal that got no answer may still take effect"));
             }
-            Ok(store.load_registered_member()?.membership)
+            if !store.apply_transition(member, Transition::Answer(report.answer))? {
+                return Err(reject_as_undecided("another call has changed the membership during the request"));
+            }
+            Ok((store.load_registered_member()?.membership, report.certificate))
         })
     }
 
-    /// Asks the registry only if the tree lacks the member, because that request names it.
-    async fn find_member(&self, member: &Member) -> Result<RegistryAnswer> {
-        if matches!(member.membership, Membership::Active | Membership::Moved)
-            && let Some(path) = self.fetch_own_path(member, member.leaf_index, &RouteHistory::default()).await?
+    async fn find_member(&self, member: &Member, query: Query) -> Result<Report> {
+        if query != Query::Registry
+            && matches!(member.membership, Membership::Active | Membership::Moved)
+            && let Some(path) =
+                self.fetch_own_path(&member.identity, member.leaf_index, &RouteHistory::default()).await?
         {
-            return Ok(RegistryAnswer::Located { leaf_index: member.leaf_index, height: path.checkpoint.height });
+            return Ok(Report::from_checkpoint(member.leaf_index, &path.checkpoint, false));
         }
-        match self.locate_member(member, None).await {
-            Err(Error::Refused(Rejection { code: RejectionCode::Conflict, .. })) => {
-                Ok(RegistryAnswer::Inactive(Membership::Unlisted))
-            }
-            result => result,
-        }
+        self.locate_member(&member.identity, None).await
     }
 
-    async fn locate_member(&self, member: &Member, vacated_leaf_index: Option<u32>) -> Result<RegistryAnswer> {
-        let (commitment, owner_key) =
-            (member.identity.secret.compute_commitment(), member.identity.owner_key.get_public_key());
+    async fn locate_member(&self, identity: &Identity, vacated_leaf_index: Option<u32>) -> Result<Report> {
+        let (commitment, owner_key) = (identity.secret.compute_commitment(), identity.owner_key.get_public_key());
         let statement = Statement::Locate { commitment: commitment.as_bytes(), vacated_leaf_index };
+        let avoided_leaves =
+            if vacated_leaf_index.is_some() { self.read_store(Store::list_foreign_leaves)? } else { Vec::new() };
         let request = registry_request::Body::Locate(wire::Locate {
             commitment: Bytes::copy_from_slice(commitment.as_bytes()),
-            signature: self.sign_statement(&member.identity, statement),
+            signature: self.sign_statement(identity, statement),
             owner_key: Bytes::copy_from_slice(owner_key.as_bytes()),
             vacated_leaf_index,
-            avoided_leaves: Vec::new(),
+            avoided_leaves,
             nonce: rand::rng().random(),
         });
-        let location = self.call_registry(request, |session, response| match response {
-            registry_response::Body::Location(location) => Ok(Ok(location)),
-            response => verify_status(
-                &self.environment().network,
-                &session.get_view().directory,
-                owner_key.as_bytes(),
-                response,
-            )
-            .map(Err),
-        });
-        let wire::Location { leaf_index, is_relocated } = match location.await? {
-            Ok(location) => location,
-            Err((membership, _)) => return Ok(RegistryAnswer::Inactive(membership)),
+        let location = self.call_registry(
+            |_| Ok(request.clone()),
+            |session, response| match response {
+                registry_response::Body::Location(location) => Ok(Ok(location)),
+                response => {
+                    let directory = &session.get_view().directory;
+                    verify_status(&self.environment().network, directory, owner_key.as_bytes(), response).map(Err)
+                }
+            },
+        );
+        let wire::Location { leaf_index, is_relocated } = match location.await {
+            Ok(Ok(location)) => location,
+            Ok(Err((membership, certificate))) => return Ok(Report::from_status(membership, certificate)),
+            Err(Error::Refused(Rejection { code: RejectionCode::Conflict, .. })) if vacated_leaf_index.is_none() => {
+                return Ok(Report::from_status(Membership::Unlisted, Bytes::new()));
+            }
+            Err(error) => return Err(error),
         };
         let routes = &RouteHistory::default();
-        let confirmation = retry_request(|| async {
-            let rejection = Rejection::new(RejectionCode::NotReady, "the newest root lacks the member's reported leaf");
-            self.fetch_own_path(member, leaf_index, routes).await?.ok_or(rejection.into())
-        });
-        let checkpoint = confirmation.await?.checkpoint;
-        Ok(if is_relocated && vacated_leaf_index.is_some_and(|vacated| vacated != leaf_index) {
-            let Checkpoint { height, time, lease_end_epoch, .. } = *checkpoint;
-            RegistryAnswer::Relocated { leaf_index, height, time, lease_end_epoch }
-        } else {
-            RegistryAnswer::Located { leaf_index, height: checkpoint.height }
-        })
+        let confirm_leaf = || async {
+            let path = self.fetch_own_path(identity, leaf_index, routes).await?;
+            path.ok_or_else(|| reject_as_undecided("the newest root lacks the member's reported leaf"))
+        };
+        let is_relocated = is_relocated && vacated_leaf_index.is_some_and(|vacated| vacated != leaf_index);
+        // A relocation is reported only once. Any other leaf may have been vacated since, so the caller asks again.
+        let path = if is_relocated { retry_request(confirm_leaf).await? } else { confirm_leaf().await? };
+        Ok(Report::from_checkpoint(leaf_index, &path.checkpoint, is_relocated))
     }
 
-    /// Returns the path to the newest root, if that has `member` at `leaf_index`.
+    /// Returns the path to the newest root, if that has `identity` at `leaf_index`.
     async fn fetch_own_path(
         &self,
-        member: &Member,
+        identity: &Identity,
         leaf_index: u32,
         routes: &RouteHistory,
     ) -> Result<Option<MemberPath>> {
@@ -172,6 +238,16 @@ impl Client {
         let path = session.fetch_path(leaf_index, None).await?;
         check_newest_root(&path.checkpoint, &session.get_view().checkpoint, session.get_time())
             .map_err(make_retryable)?;
-        Ok(Some(path).filter(|path| path.leaf == member.identity.secret.compute_commitment().into()))
+        if path.leaf != identity.secret.compute_commitment().into() {
+            return Ok(None);
+        }
+        if is_cut_off(&path.checkpoint, session.get_time()) {
+            return Err(reject_as_undecided("the relays within reach are cut off from the registry"));
+        }
+        Ok(Some(path))
     }
+}
+
+fn reject_as_undecided(detail: &'static str) -> Error {
+    Rejection::new(RejectionCode::NotReady, detail).into()
 }

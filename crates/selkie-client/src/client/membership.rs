@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::wire::{self, MemberState, registry_request, registry_response};
-use selkie_protocol::{Directory, Network, Rejection, Timestamp};
-use selkie_voucher::{IssuerClient, Statement, Voucher};
+use selkie_protocol::{Directory, EPOCH_DURATION, Network, Rejection, RejectionCode, Timestamp};
+use selkie_voucher::{IssuerClient, IssuerError, Statement, Voucher};
 
 use super::Client;
 use super::ownership::Request;
@@ -14,45 +14,55 @@ use super::routes::{Route, RouteHistory};
 use crate::error::{make_retryable, reject_unexpected_reply};
 use crate::identity::Backup;
 use crate::progress::Downloads;
-use crate::store::{CacheKey, Member};
-use crate::tree::BucketVersion;
-use crate::{Error, Identity, Membership, Result, Session, Store};
+use crate::store::{CacheKey, Member, Transition};
+use crate::tree::{BucketVersion, MAX_CHECKPOINT_LAG};
+use crate::{Error, Identity, Membership, RegistryAnswer, Result, Session, Store};
 
 /// After this long another relay is asked too. A registration usually takes one checkpoint interval.
 const HEDGE_DELAY: Duration = Duration::from_millis(2500);
+/// How long the registry accepts one request for a withdrawal.
+const WITHDRAWAL_LIFETIME: Duration = Duration::from_secs(15);
 
 impl Client {
     /// Gets a voucher from the network's issuer and spends it on a new identity. `credential` is what the issuer asks
     /// for, such as an invitation code.
     ///
-    /// The keys are stored first, so repeating the call after any failure or crash continues the same registration.
+    /// The keys, the credential and the voucher are stored as they come, so repeating the call after any failure or crash
+    /// continues the same registration, and spends no second credential. A registered home checks its state instead.
     pub async fn register(&self, credential: Option<&str>) -> Result<()> {
-        let member = self.update_store(|store| match store.load_member()? {
-            Some(member) => Ok(member),
-            None => save_unregistered(store, Identity::generate(&mut rand::rng())),
+        let (mut member, is_new) = self.update_store(|store| match store.load_member()? {
+            Some(member) => Ok((member, false)),
+            None => Ok((save_unregistered(store, Identity::generate(&mut rand::rng()))?, true)),
         })?;
-        match member.membership {
-            Membership::Unregistered => {}
-            // Another home of this identity may register it too.
-            Membership::Unlisted => self.update_store(Store::invalidate_bindings)?,
-            Membership::Active => return Ok(()),
-            membership => return Err(Error::Membership(membership)),
+        if !matches!(member.membership, Membership::Unregistered | Membership::Unlisted) {
+            // A restore of the registry may have dropped the member.
+            self.refresh_membership().await?;
+            member = self.read_store(Store::load_registered_member)?;
         }
-        let (issuer, owner_key) = (&self.create_issuer_client()?, &member.identity.owner_key);
-        let voucher = match self.read_store(|store| store.load_cached(CacheKey::VoucherSignature))? {
-            Some(signature) => Voucher { owner_key: owner_key.get_public_key(), signature },
-            None => retry_request(|| async move { Ok(issuer.request_voucher(owner_key, credential).await?) }).await?,
-        };
-        self.register_with(member.identity, voucher).await
+        if matches!(member.membership, Membership::Unregistered | Membership::Unlisted) {
+            let signature = self.obtain_voucher(&member.identity, credential).await?;
+            self.spend_voucher(&member, member.identity.clone(), signature, is_new).await?;
+        }
+        self.check_active()
     }
 
     /// Registers `identity`, which has never sent, with a voucher for its owner key that was obtained elsewhere.
     pub async fn register_with(&self, identity: Identity, voucher: Voucher) -> Result<()> {
-        let member = self.update_store(|store| match store.load_member()? {
-            Some(member) if member.identity.secret == identity.secret => Ok(member),
-            _ => save_unregistered(store, identity),
+        let (member, is_new) = self.update_store(|store| match store.load_member()? {
+            Some(member) if member.identity.secret == identity.secret => Ok((member, false)),
+            _ => Ok((save_unregistered(store, identity)?, true)),
         })?;
-        self.spend_voucher(member.identity, voucher, |_| Ok(())).await
+        if member.membership == Membership::Unregistered {
+            let network = &self.environment().network;
+            let issuer_key = network.file.issuer.public_key.parse().map_err(IssuerError::Voucher)?;
+            let own_voucher = Voucher { owner_key: member.identity.owner_key.get_public_key(), ..voucher.clone() };
+            if own_voucher.verify(&issuer_key, &network.id.0).is_ok() {
+                let key = CacheKey::VoucherSignature;
+                self.update_store(|store| store.save_voucher(&member.identity, key, &voucher.signature))?;
+            }
+        }
+        self.spend_voucher(&member, member.identity.clone(), voucher.signature, is_new).await?;
+        self.check_active()
     }
 
     /// Stores an identity that a bulk load has put at `leaf_index`, and that has never sent.
@@ -72,15 +82,21 @@ impl Client {
 
     /// Returns the identity and the channels as a secret code for [`Self::import_identity`].
     ///
-    /// This home keeps working until another imports the code, and then becomes [`Membership::Moved`]. From now on it
-    /// has half of the quota whenever it is cut off from the registry, and so could miss an import.
+    /// This home keeps working until another imports the code, and then becomes [`Membership::Moved`]. The code holds
+    /// no messages: those that are still queued here leave only from this home.
     pub fn export_identity(&self) -> Result<String> {
         self.update_store(|store| {
             let Member { identity, leaf_index, included_height, .. } = store.load_registered_member()?;
-            store.mark_exported()?;
-            let channels = store.export_channels()?.into();
-            Ok(Backup { network_id: self.environment().network.id.0, identity, leaf_index, included_height, channels }
-                .to_code())
+            let backup = Backup {
+                network_id: self.environment().network.id.0,
+                voucher_signature: store.load_voucher(&identity, CacheKey::VoucherSignature)?,
+                identity,
+                leaf_index,
+                included_height,
+                channels: store.export_channels()?.into(),
+                foreign_leaves: store.list_foreign_leaves()?,
+            };
+            Ok(backup.to_code())
         })
     }
 
@@ -88,14 +104,19 @@ impl Client {
     ///
     /// For one lease, an hour by default, half of the quota is left to the old home, which may be cut off.
     pub fn import_identity(&self, code: &str) -> Result<()> {
-        let Backup { network_id, identity, leaf_index, included_height, channels } = Backup::from_code(code)?;
+        let Backup { network_id, identity, leaf_index, included_height, channels, voucher_signature, foreign_leaves } =
+            Backup::from_code(code)?;
         if network_id != self.environment().network.id.0 {
             return Err(Error::WrongNetwork);
         }
+        let member = Member { included_height, ..Member::new(identity, Membership::Active, leaf_index) };
         self.update_store(|store| {
-            store.save_member(&Member { identity, membership: Membership::Active, leaf_index, included_height })?;
             store.invalidate_bindings()?;
-            store.mark_exported()?;
+            store.save_member(&member)?;
+            if let Some(signature) = &voucher_signature {
+                store.save_voucher(&member.identity, CacheKey::VoucherSignature, signature)?;
+            }
+            foreign_leaves.iter().chain([&leaf_index]).try_for_each(|&index| store.add_foreign_leaf(index))?;
             store.request_takeover()?;
             channels.iter().try_for_each(|channel| store.import_channel(channel, self.shared.get_time()))
         })?;
@@ -104,117 +125,214 @@ impl Client {
 
     /// Starts the withdrawal of the stake, or reports how far it has come. It cannot be undone.
     ///
-    /// A call that fails or is cancelled is never repeated. [`Self::refresh_membership`] shows whether it took effect.
+    /// A call that fails or is cancelled is never repeated, but its request can still be committed when the registry
+    /// returns. [`Self::refresh_membership`] shows whether it took effect, and fails for as long as that is open.
     pub async fn withdraw(&self) -> Result<Membership> {
-        self.request_withdrawal().await.map(|(membership, _)| membership)
+        let mut member = self.read_store(Store::load_registered_member)?;
+        loop {
+            let membership = self.request_withdrawal(&member.identity).await?;
+            if self.apply_transition(&member, Transition::Withdrawal(membership))? {
+                return Ok(membership);
+            }
+            let stored = self.read_store(Store::load_registered_member)?;
+            if stored.identity.secret != member.identity.secret {
+                return Ok(membership);
+            }
+            member = stored;
+        }
     }
 
     /// Once [`Self::withdraw`] reports [`Membership::Refunded`], spends the stake on a new identity in this home.
+    ///
+    /// Every home of the member gets the same new identity, so this one starts to [take it over](Self::take_over). If
+    /// another home has already withdrawn that identity too, this one follows it, and the error names its state.
     pub async fn claim_refund(&self) -> Result<()> {
-        // The request for the certificate would start a withdrawal.
-        let membership = self.refresh_membership().await?;
-        if membership != Membership::Refunded {
-            return Err(Error::Membership(membership));
+        loop {
+            let member = self.read_store(Store::load_registered_member)?;
+            let successor = member.identity.derive_successor();
+            let signature = self.obtain_refund(&member, &successor).await?;
+            self.spend_voucher(&member, successor, signature, false).await?;
+            let stored = self.read_store(Store::load_registered_member)?;
+            match stored.membership {
+                // Another call has changed the member during the request.
+                _ if stored.identity.secret == member.identity.secret => {}
+                Membership::Refunded => {}
+                Membership::Active => return self.update_store(Store::request_takeover).map(drop),
+                membership => return Err(Error::Membership(membership)),
+            }
         }
-        let (_, certificate) = self.request_withdrawal().await?;
-        let (withdrawn, _) = self.get_identity()?;
-        let successor = withdrawn.derive_successor();
-        let issuer = self.create_issuer_client()?;
-        let voucher = retry_request(|| async {
-            Ok(issuer.request_refund(&withdrawn.owner_key, &certificate, &successor.owner_key).await?)
-        })
-        .await?;
-        self.spend_voucher(successor, voucher, Store::remove_member).await
     }
 
-    /// Registers `identity`, and then stores it in one transaction with `prepare_store`.
+    /// Returns the signature of the voucher of `identity`, and stores it before anything else can fail.
+    async fn obtain_voucher(&self, identity: &Identity, credential: Option<&str>) -> Result<Vec<u8>> {
+        let key = CacheKey::VoucherSignature;
+        loop {
+            if let Some(signature) = self.read_store(|store| store.load_voucher(identity, key))? {
+                return Ok(signature);
+            }
+            let issuer = self.create_issuer_client()?;
+            let reserved = self.update_store(|store| store.reserve_credential(identity, credential))?;
+            let reserved = reserved.as_deref();
+            let error = match retry_request(|| async {
+                Ok(issuer.request_voucher(&identity.owner_key, reserved).await?)
+            })
+            .await
+            {
+                Ok(Voucher { signature, .. }) => {
+                    return self
+                        .update_store(|store| store.save_voucher(identity, key, &signature))
+                        .map(|()| signature);
+                }
+                Err(error) => error,
+            };
+            let is_refused = matches!(&error, Error::Issuer(cause) if matches!(**cause, IssuerError::Refused { .. }));
+            let Some(refused) = reserved.filter(|_| is_refused && !error.is_retryable()) else { return Err(error) };
+            self.update_store(|store| store.release_credential(refused))?;
+            if credential.is_none_or(|offered| offered == refused) {
+                return Err(error);
+            }
+        }
+    }
+
+    /// Returns the signature of the voucher that the refund of `member` buys for `successor`.
+    async fn obtain_refund(&self, member: &Member, successor: &Identity) -> Result<Vec<u8>> {
+        let key = CacheKey::RefundVoucherSignature;
+        if let Some(signature) = self.read_store(|store| store.load_voucher(&member.identity, key))? {
+            return Ok(signature);
+        }
+        let certificate = self.fetch_refund_certificate(&member.identity).await?;
+        let issuer = self.create_issuer_client()?;
+        let Voucher { signature, .. } = retry_request(|| async {
+            Ok(issuer.request_refund(&member.identity.owner_key, &certificate, &successor.owner_key).await?)
+        })
+        .await?;
+        self.update_store(|store| store.save_voucher(&member.identity, key, &signature)).map(|()| signature)
+    }
+
+    /// Registers `identity`, which is that of `original` or its successor, and stores the state that it then has.
+    /// `is_new` says that the caller has just stored its keys, so that no copy of the home holds them.
     async fn spend_voucher(
         &self,
+        original: &Member,
         identity: Identity,
-        voucher: Voucher,
-        prepare_store: fn(&Store) -> Result<()>,
+        voucher_signature: Vec<u8>,
+        is_new: bool,
     ) -> Result<()> {
-        let commitment = identity.secret.compute_commitment();
-        let statement = Statement::Register { commitment: commitment.as_bytes() };
-        let request = registry_request::Body::Register(wire::Register {
-            voucher: Some(wire::Voucher {
-                owner_key: Bytes::copy_from_slice(voucher.owner_key.as_bytes()),
-                signature: voucher.signature.clone().into(),
-            }),
-            commitment: Bytes::copy_from_slice(commitment.as_bytes()),
-            signature: self.sign_statement(&identity, statement),
-        });
-        let (leaf_index, height, tree) = self
-            .call_registry(request, |session, response| {
-                let registry_response::Body::Registered(registered) = response else {
-                    return Err(reject_unexpected_reply());
-                };
-                let wire::Registered { leaf_index, checkpoint, leaves, upper_path } = registered;
-                let tree = wire::Tree { checkpoint, is_whole_bucket: true, leaves, upper_path, ..Default::default() };
-                let path =
-                    BucketVersion::verify(self.environment(), &session.get_view().directory, leaf_index, None, &tree)?
-                        .path;
-                if path.leaf == commitment.into() {
-                    Ok((leaf_index, path.checkpoint.height, tree))
-                } else {
-                    Err(Rejection::malformed("the registration's root does not contain the member"))
-                }
-            })
-            .await?;
-        self.update_store(|store| {
-            prepare_store(store)?;
-            store.save_member(&Member {
-                identity,
-                membership: Membership::Active,
-                leaf_index,
-                included_height: Some(height),
-            })?;
-            store.save_cached(CacheKey::VoucherSignature, &voucher.signature)?;
-            store.save_cached(CacheKey::Tree, &tree)
-        })?;
+        let is_successor = identity.secret != original.identity.secret;
+        // The caller may have refreshed the member since.
+        let stored = self.read_store(Store::load_member)?;
+        let Some(basis) = stored.filter(|stored| stored.identity.secret == original.identity.secret) else {
+            return Ok(());
+        };
+        let has_no_copy = is_new || !self.read_store(|store| Ok(store.is_persistent()))?;
+        // The registry answers a repeated registration with the current leaf, which another home may have drawn.
+        let is_exclusive = !is_successor
+            && basis.membership == Membership::Unregistered
+            && (has_no_copy
+                || matches!(self.query_registry(&identity).await?, RegistryAnswer::Inactive(Membership::Unlisted)));
+        let (answer, tree) = match self.request_registration(&identity, &voucher_signature).await {
+            Ok((answer, tree)) => (answer, Some(Box::new(tree))),
+            Err(Error::Refused(Rejection { code: RejectionCode::CommitmentUsed, .. })) => {
+                (self.query_registry(&identity).await?, None)
+            }
+            Err(error) => return Err(error),
+        };
+        let (membership, leaf_index, height) = match answer {
+            RegistryAnswer::Located { leaf_index, height } | RegistryAnswer::Relocated { leaf_index, height, .. } => {
+                (Membership::Active, leaf_index, height)
+            }
+            RegistryAnswer::Inactive(membership) => (membership, 0, 0),
+        };
+        let transition = if is_successor || matches!(basis.membership, Membership::Unregistered | Membership::Unlisted)
+        {
+            let member = Member { included_height: Some(height), ..Member::new(identity, membership, leaf_index) };
+            Transition::Registration { member: member.into(), voucher_signature, tree, is_exclusive }
+        } else {
+            Transition::Answer(answer)
+        };
+        self.apply_transition(&basis, transition)?;
         Ok(())
     }
 
-    /// Returns the member's state and the replicas' certificate of it.
-    async fn request_withdrawal(&self) -> Result<(Membership, Bytes)> {
-        let member = self.read_store(Store::load_registered_member)?;
-        let commitment = member.identity.secret.compute_commitment();
-        let request = registry_request::Body::Withdraw(wire::Withdraw {
+    async fn request_registration(
+        &self,
+        identity: &Identity,
+        voucher_signature: &[u8],
+    ) -> Result<(RegistryAnswer, wire::Tree)> {
+        let commitment = identity.secret.compute_commitment();
+        let request = registry_request::Body::Register(wire::Register {
+            voucher: Some(wire::Voucher {
+                owner_key: Bytes::copy_from_slice(identity.owner_key.get_public_key().as_bytes()),
+                signature: Bytes::copy_from_slice(voucher_signature),
+            }),
             commitment: Bytes::copy_from_slice(commitment.as_bytes()),
-            signature: self.sign_statement(&member.identity, Statement::Withdraw { commitment: commitment.as_bytes() }),
-            owner_key: Bytes::copy_from_slice(member.identity.owner_key.get_public_key().as_bytes()),
-            expiry_time_ms: None,
+            signature: self.sign_statement(identity, Statement::Register { commitment: commitment.as_bytes() }),
         });
-        let (network, owner_key) = (&self.environment().network, member.identity.owner_key.get_public_key());
-        let (membership, certificate) = self
-            .call_registry(request, |session, response| {
-                verify_status(network, &session.get_view().directory, owner_key.as_bytes(), response)
-            })
-            .await?;
-        self.update_store(|store| {
-            // The cached root still holds the member, and the next start must not take it for the newest.
-            store.remove_cached(CacheKey::NewestRootPeriod)?;
-            store.save_membership(membership)
-        })?;
-        Ok((membership, certificate))
+        let check_response = |session: &Session, response| {
+            let registry_response::Body::Registered(registered) = response else {
+                return Err(reject_unexpected_reply());
+            };
+            let wire::Registered { leaf_index, checkpoint, leaves, upper_path } = registered;
+            let tree = wire::Tree { checkpoint, is_whole_bucket: true, leaves, upper_path, ..Default::default() };
+            let path =
+                BucketVersion::verify(self.environment(), &session.get_view().directory, leaf_index, None, &tree)?.path;
+            if path.leaf == commitment.into() {
+                Ok((RegistryAnswer::Located { leaf_index, height: path.checkpoint.height }, tree))
+            } else {
+                Err(Rejection::malformed("the registration's root does not contain the member"))
+            }
+        };
+        self.call_registry(|_| Ok(request.clone()), check_response).await
     }
 
-    /// Sends `request` through one relay after another, until `check_response` accepts an answer.
+    async fn request_withdrawal(&self, identity: &Identity) -> Result<Membership> {
+        let (commitment, owner_key) = (identity.secret.compute_commitment(), identity.owner_key.get_public_key());
+        let build_request = |session: &Session| {
+            // A proxy's false time must not leave the outcome open for long.
+            let expiry_time =
+                session.get_time().min(session.get_view().checkpoint.time + 2 * EPOCH_DURATION) + WITHDRAWAL_LIFETIME;
+            self.update_store(|store| store.extend_withdrawal_deadline(identity, expiry_time + MAX_CHECKPOINT_LAG))?;
+            let statement =
+                Statement::WithdrawUntil { commitment: commitment.as_bytes(), expiry_time_ms: expiry_time.0 };
+            Ok(registry_request::Body::Withdraw(wire::Withdraw {
+                commitment: Bytes::copy_from_slice(commitment.as_bytes()),
+                signature: self.sign_statement(identity, statement),
+                owner_key: Bytes::copy_from_slice(owner_key.as_bytes()),
+                expiry_time_ms: Some(expiry_time.0),
+            }))
+        };
+        let check_response = |session: &Session, response| {
+            verify_status(&self.environment().network, &session.get_view().directory, owner_key.as_bytes(), response)
+        };
+        self.call_registry(build_request, check_response).await.map(|(membership, _)| membership)
+    }
+
+    pub(super) fn apply_transition(&self, basis: &Member, transition: Transition) -> Result<bool> {
+        self.update_store(|store| store.apply_transition(basis, transition))
+    }
+
+    fn check_active(&self) -> Result<()> {
+        match self.read_store(Store::load_registered_member)?.membership {
+            Membership::Active => Ok(()),
+            membership => Err(Error::Membership(membership)),
+        }
+    }
+
+    /// Sends a request through one relay after another, until `check_response` accepts an answer.
     pub(super) async fn call_registry<T>(
         &self,
-        request: registry_request::Body,
+        build_request: impl Fn(&Session) -> Result<registry_request::Body>,
         check_response: impl Fn(&Session, registry_response::Body) -> Result<T, Rejection>,
     ) -> Result<T> {
-        let (request, check_response) = (&wire::RegistryRequest { body: Some(request) }, &check_response);
+        let (build_request, check_response) = (&build_request, &check_response);
         let (downloads, routes) = (&Downloads::default(), &RouteHistory::default());
         hedge_request(HEDGE_DELAY, || async move {
             downloads.wait_until_idle().await;
             let (session, route) = self.open_session(downloads, routes).await?;
+            let request = wire::RegistryRequest { body: Some(build_request(&session)?) };
             Ok(async move {
-                let response = session
-                    .call_registry(request.clone())
-                    .await
-                    .map_err(|error| routes.confirm_refusal(route, error))?;
+                let response =
+                    session.call_registry(request).await.map_err(|error| routes.confirm_refusal(route, error))?;
                 let response = response.body.ok_or_else(reject_unexpected_reply);
                 Ok(response.and_then(|response| check_response(&session, response)).map_err(make_retryable)?)
             })
@@ -233,7 +351,10 @@ impl Client {
         session.get_view().directory.replicas().check_unrevoked(directory.replicas().restore_time())?;
         // The core's proxies check each other's time.
         if !self.shared.lock_state().connectivity.is_connected {
-            self.update_store(|store| store.save_clock_offset(session.get_clock_offset()))?;
+            self.update_store(|store| {
+                store.save_clock_offset(session.get_clock_offset())?;
+                store.record_head(&session.get_view().checkpoint, session.get_time())
+            })?;
         }
         self.update_store(|store| store.record_verified_time(session.get_view().checkpoint.time))?;
         Ok((session, route))
@@ -269,8 +390,8 @@ pub(super) fn verify_status(
 }
 
 fn save_unregistered(store: &Store, identity: Identity) -> Result<Member> {
-    let member = Member { identity, membership: Membership::Unregistered, leaf_index: 0, included_height: None };
-    store.save_member(&member).map(|()| member)
+    store.save_member(&Member::new(identity, Membership::Unregistered, 0))?;
+    Ok(store.load_member()?.expect("this transaction has stored the member"))
 }
 
 #[cfg(test)]

@@ -47,8 +47,15 @@ struct DriverGuard {
 
 impl Drop for DriverGuard {
     fn drop(&mut self) {
+        let state = &mut *self.shared.lock_state();
+        // Another process may settle them, and nobody would be left to learn of a rejection.
+        if !state.is_driver_stopped
+            && let Err(error) = state.core.store().mark_pending_as_attempted()
+        {
+            tracing::debug!(%error, "cannot mark the pending messages as attempted");
+        }
         // The process may exit before the aborted task has closed the database.
-        self.shared.suspend(&mut self.shared.lock_state());
+        self.shared.suspend(state);
     }
 }
 
@@ -137,6 +144,7 @@ impl Shared {
         if !state.is_driver_stopped {
             state.core.suspend(self.get_time());
         }
+        state.core.request_copy_check();
         state.core.store_mut().close();
         if let Some(ownership) = &self.ownership {
             ownership.release();
@@ -259,7 +267,8 @@ impl Client {
         self.update_core(Request::Reload, |core, now| core.send(now, channel, payload))
     }
 
-    /// Like [`Self::send`], but without quota it fails with [`Error::QuotaExhausted`] and queues nothing.
+    /// Like [`Self::send`], but without quota it fails with [`Error::QuotaExhausted`] and queues nothing. A copied
+    /// home has no quota until the [takeover](Self::take_over) that this call starts.
     pub fn try_send(&self, channel: &str, payload: &[u8]) -> Result<MessageUid> {
         self.update_core(Request::Reload, |core, now| core.try_send(now, channel, payload))
     }
@@ -316,6 +325,11 @@ impl Client {
             Ok((if has_free_id { pending_count } else { bound_count } == 0).then_some(()))
         })
         .await
+    }
+
+    /// Returns the number of [`SendState::Unconfirmed`] messages that are sent once this home is active again.
+    pub fn count_held_messages(&self) -> Result<u64> {
+        self.read_store(Store::count_held_messages)
     }
 
     /// Returns what is left of the current epoch's quota.

@@ -124,6 +124,8 @@ pub struct ClientCore {
     /// Calls to `prepare` that the sender has not taken yet.
     prepare_count: usize,
     needs_reload: bool,
+    /// Whether the home's files may have been copied or replaced since they were last checked.
+    needs_copy_check: bool,
     needs_pass: bool,
     /// The last failure of the store or the prover, and when to try again.
     failure: Option<(Error, Timestamp)>,
@@ -166,6 +168,7 @@ impl ClientCore {
             is_connection_requested: false,
             prepare_count: 0,
             needs_reload: true,
+            needs_copy_check: false,
             needs_pass: true,
             failure: None,
             prune_time: now + FIRST_PRUNE_DELAY,
@@ -288,6 +291,11 @@ impl ClientCore {
         self.context.environment.network = network;
     }
 
+    /// Checks the home before its next use, because the application was free to copy or restore its files.
+    pub(crate) fn request_copy_check(&mut self) {
+        (self.needs_copy_check, self.needs_reload) = (true, true);
+    }
+
     /// Reads the store again, after another process has changed it.
     pub fn reload(&mut self, now: Timestamp) {
         self.set_time(now);
@@ -329,7 +337,9 @@ impl ClientCore {
             online.advance(&mut self.context, roots, &mut self.mailbox)?;
             self.directory = online.proxies.directory().clone();
         }
-        let has_attempt = self.online.as_ref().is_some_and(|online| online.sender.has_attempt());
+        // Without an admission, which a slashed member loses at once, an attempt can get no answer.
+        let has_attempt =
+            self.online.as_ref().is_some_and(|online| online.sender.has_attempt() && online.proxies.is_admitted());
         if (roots.is_removed || !member.membership.can_send()) && !has_attempt {
             self.stop_removed_member()?;
         }
@@ -337,6 +347,10 @@ impl ClientCore {
     }
 
     fn load_state(&mut self) -> Result<()> {
+        if self.needs_copy_check {
+            self.context.store.check_copies()?;
+            self.needs_copy_check = false;
+        }
         self.context.clock_offset = self.context.store.load_clock_offset()?;
         let stored = self.context.store.load_member()?.filter(|member| member.membership != Membership::Unregistered);
         self.registry_task = self.context.store.load_registry_task()?;
@@ -373,7 +387,10 @@ impl ClientCore {
         self.registry_task = self.context.store.load_registry_task()?;
         let settled_count = match self.context.store.load_registered_member()?.membership {
             Membership::Active => 0,
-            membership => self.context.store.abandon_pending(&reject_removed_member(membership))?,
+            membership => {
+                let can_return = matches!(membership, Membership::Moved | Membership::Unlisted);
+                self.context.store.abandon_pending(&reject_removed_member(membership), can_return)?
+            }
         };
         self.context.revision += u64::from(was_online || settled_count > 0);
         Ok(())

@@ -17,7 +17,7 @@ use crate::{
 impl ClientCore {
     /// Stores an identity that the registry holds at `leaf_index` and that has never sent.
     pub fn adopt_identity(&mut self, now: Timestamp, identity: Identity, leaf_index: u32) -> Result<()> {
-        let member = Member { identity, membership: Membership::Active, leaf_index, included_height: None };
+        let member = Member::new(identity, Membership::Active, leaf_index);
         self.update_store(now, |store| store.save_member(&member))
     }
 

@@ -53,7 +53,7 @@ pub struct Roots {
     /// The newest checkpoint that is known to hold the member.
     confirmation: Option<Arc<Checkpoint>>,
     /// See [`Store::load_first_exclusive_epoch`](crate::Store::load_first_exclusive_epoch).
-    pub first_exclusive_epoch: Option<Epoch>,
+    pub first_exclusive_epoch: Epoch,
     /// The period in which `latest` counts as the newest root.
     newest_period: Option<u64>,
     epoch_paths: BTreeMap<Epoch, Arc<MemberPath>>,
@@ -89,7 +89,7 @@ impl Roots {
             is_removed: false,
             latest: latest.map(|version| (version.path.clone(), version.path.checkpoint.time)),
             confirmation: latest.map(|version| version.path.checkpoint.clone()),
-            first_exclusive_epoch: None,
+            first_exclusive_epoch: Epoch(0),
             version,
             newest_period: context.store.load_cached(CacheKey::NewestRootPeriod)?,
             epoch_paths: BTreeMap::new(),
@@ -308,8 +308,7 @@ impl Roots {
         }
         self.failure_count = 0;
         // A relay can lag behind the proxy, and `require_ids` then asks again.
-        if self.confirmation.as_ref().is_some_and(|held| held.height >= height) && self.first_exclusive_epoch.is_some()
-        {
+        if self.confirmation.as_ref().is_some_and(|held| held.height >= height) {
             self.retry_time = context.now + HEDGE_MARGIN;
         }
         self.record_confirmation(&path.checkpoint);

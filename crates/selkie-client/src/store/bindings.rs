@@ -1,30 +1,73 @@
 //! Which signal each `message_id` is bound to. This table is what keeps an honest member from being slashed.
 
-use selkie_protocol::{Epoch, MESSAGE_LIMIT, Timestamp};
+use selkie_protocol::{Checkpoint, Epoch, MESSAGE_LIMIT, Timestamp};
 use selkie_rln::Signal;
 
 use super::Store;
-use crate::shared_ids::get_first_id;
+use super::counter::CounterFile;
+use super::stamp::StampFile;
+use crate::shared_ids::{get_end_id, get_first_id, is_cut_off};
 use crate::{MessageUid, Quota, Result};
 
 impl Store {
     /// Durably binds `message_id` to `x` for the outbox message `uid`. Returns whether a share of `x` may now leave the
     /// phone: not if the id is bound to another signal, or if the epoch's bindings may be incomplete.
     pub(crate) fn bind_message_id(&self, epoch: Epoch, message_id: u16, x: Signal, uid: MessageUid) -> Result<bool> {
-        self.run_transaction(|| {
+        let is_bound = self.run_transaction(|| {
             let is_bound = self.is_usable_epoch(epoch)?
                 && self.execute(
                     "INSERT INTO bindings VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET x = ?3 WHERE x = ?3",
                     (epoch.0, message_id, x.as_bytes()),
                 )? == 1;
             if is_bound {
-                self.execute("UPDATE outbox SET epoch = ? WHERE uid = ?", (epoch.0, uid.0))?;
+                self.execute("UPDATE outbox SET epoch = ? WHERE uid = ? AND is_pending", (epoch.0, uid.0))?;
                 if let Some(stamp) = &self.stamp {
-                    self.execute("UPDATE device SET file_id = ?", [stamp.renew_stamp()?])?;
+                    let sql = "UPDATE device SET file_id = ?, binding_count = binding_count + 1";
+                    self.execute(sql, [stamp.renew_stamp()?])?;
                 }
             }
             Ok(is_bound)
+        })?;
+        if is_bound && self.is_persistent() {
+            let (counter, binding_count) = self.load_counter()?;
+            counter.write_count(binding_count);
+        }
+        Ok(is_bound)
+    }
+
+    /// Makes a copied or rolled-back database take over before it sends. Call it whenever the files may have been copied.
+    pub(crate) fn check_copies(&self) -> Result<()> {
+        let Some(stamp) = &self.stamp else { return Ok(()) };
+        self.run_transaction(|| {
+            self.mark_pending_as_attempted()?;
+            // Another process changes the stamp only under the write lock, which this transaction holds.
+            let is_copy =
+                self.execute("UPDATE device SET file_id = ?1 WHERE file_id != ?1", [stamp.read_stamp()?])? > 0;
+            let (counter, binding_count) = self.load_counter()?;
+            if is_copy || counter.read_count() > binding_count {
+                self.execute("UPDATE device SET counter_name = hex(randomblob(16))", [])?;
+                self.invalidate_bindings()?;
+                if self.count_pending()? > 0 {
+                    self.request_takeover()?;
+                }
+            }
+            Ok(())
         })
+    }
+
+    fn load_counter(&self) -> Result<(CounterFile, u64)> {
+        let counter = CounterFile::new(&self.query_value::<String>("SELECT counter_name FROM device", [])?);
+        Ok((counter, self.query_value("SELECT binding_count FROM device", [])?))
+    }
+
+    /// Returns the first epoch of which this database holds every binding, or `None` before a takeover.
+    ///
+    /// The file system may have been rolled back while the machine was down, so no epoch that was open then counts.
+    pub(crate) fn get_first_usable_epoch(&self, network_time: Timestamp) -> Result<Option<Epoch>> {
+        let stored = self.query_value::<Option<u64>>("SELECT first_usable_epoch FROM device", [])?;
+        let boot_time = self.stamp.as_ref().and_then(StampFile::find_uptime).map(|uptime| network_time - uptime);
+        let first_epoch_after_boot = boot_time.map_or(Epoch(0), |time| time.open_epochs().end().next());
+        Ok(stored.map(|epoch| Epoch(epoch).max(first_epoch_after_boot)))
     }
 
     /// Returns each used `message_id` of `epoch` with its encoded signal.
@@ -34,7 +77,7 @@ impl Store {
     }
 
     /// Whether this database holds every binding that the identity has made in `epoch`.
-    pub(crate) fn is_usable_epoch(&self, epoch: Epoch) -> Result<bool> {
+    fn is_usable_epoch(&self, epoch: Epoch) -> Result<bool> {
         self.query_value("SELECT ifnull(first_usable_epoch <= ?, FALSE) FROM device", [epoch.0])
     }
 
@@ -57,15 +100,32 @@ impl Store {
         Ok(())
     }
 
+    /// Notes for [`Self::get_quota`] whether `head`, the newest checkpoint within reach, leaves the home fewer ids.
+    /// Returns whether that has changed.
+    pub(crate) fn record_head(&self, head: &Checkpoint, network_time: Timestamp) -> Result<bool> {
+        let epoch = network_time.epoch();
+        let end_id = if is_cut_off(head, network_time) { get_end_id(epoch, Some(head)) } else { MESSAGE_LIMIT };
+        let has_changed = end_id != self.load_end_id(epoch)?;
+        if has_changed {
+            self.execute("UPDATE device SET cut_off_epoch = ?, cut_off_end_id = ?", (epoch.0, end_id))?;
+        }
+        Ok(has_changed)
+    }
+
+    fn load_end_id(&self, epoch: Epoch) -> Result<u16> {
+        self.query_value("SELECT iif(cut_off_epoch = ?, cut_off_end_id, ?) FROM device", (epoch.0, MESSAGE_LIMIT))
+    }
+
     pub(crate) fn get_quota(&self, network_time: Timestamp) -> Result<Quota> {
         let epoch = network_time.epoch();
-        let sql = "SELECT (SELECT count(*) FROM bindings WHERE epoch = ?1)
+        let ids = get_first_id(epoch, self.load_first_exclusive_epoch()?)..self.load_end_id(epoch)?;
+        let sql = "SELECT (SELECT count(*) FROM bindings WHERE epoch = ?1 AND message_id < ?2)
                         + (SELECT count(*) FROM outbox WHERE is_pending AND NOT has_receipt AND epoch IS NOT ?1)";
-        let awaits_takeover = !self.is_usable_epoch(epoch)?;
-        let used_count = if awaits_takeover { MESSAGE_LIMIT } else { self.query_value(sql, [epoch.0])? };
-        let first_usable_epoch = Epoch(self.query_value("SELECT ifnull(first_usable_epoch, 0) FROM device", [])?);
-        let resets_in = epoch.next().max(first_usable_epoch).start_time().duration_since(network_time);
-        let limit = MESSAGE_LIMIT - get_first_id(epoch, self.load_first_exclusive_epoch()?);
+        let first_usable_epoch = self.get_first_usable_epoch(network_time)?;
+        let awaits_takeover = first_usable_epoch.is_none_or(|first_epoch| epoch < first_epoch);
+        let used_count = if awaits_takeover { MESSAGE_LIMIT } else { self.query_value(sql, (epoch.0, ids.end))? };
+        let resets_in = epoch.next().max(first_usable_epoch.unwrap_or(epoch)).start_time().duration_since(network_time);
+        let limit = ids.len() as u16;
         Ok(Quota { epoch, limit, remaining: limit.saturating_sub(used_count), resets_in, awaits_takeover })
     }
 }

@@ -16,6 +16,8 @@ pub(crate) enum CacheKey {
     NewestRootPeriod,
     /// The signature of the member's voucher, with which it registers again after a restore of the registry.
     VoucherSignature,
+    /// The same for the member's successor, from the refund until that is registered.
+    RefundVoucherSignature,
 }
 
 impl CacheKey {
@@ -25,6 +27,7 @@ impl CacheKey {
             Self::Tree => "tree",
             Self::NewestRootPeriod => "newest_root_period",
             Self::VoucherSignature => "voucher_signature",
+            Self::RefundVoucherSignature => "refund_voucher_signature",
         }
     }
 }

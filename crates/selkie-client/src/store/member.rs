@@ -17,11 +17,19 @@ pub(crate) struct Member {
     pub leaf_index: u32,
     /// The height of a checkpoint whose root contains the member. A later root without it shows a removal.
     pub included_height: Option<u64>,
+    /// Grows with each change of the state or leaf. See [`Store::apply_transition`].
+    pub revision: u64,
+}
+
+impl Member {
+    pub fn new(identity: Identity, membership: Membership, leaf_index: u32) -> Self {
+        Self { identity, membership, leaf_index, included_height: None, revision: 0 }
+    }
 }
 
 impl Store {
     pub(crate) fn load_member(&self) -> Result<Option<Member>> {
-        let sql = "SELECT secret, owner_seed, state, refund_time_ms, leaf_index, included_height FROM member";
+        let sql = "SELECT secret, owner_seed, state, refund_time_ms, leaf_index, included_height, revision FROM member";
         self.query_optional(sql, [], read_member)
     }
 
@@ -31,35 +39,42 @@ impl Store {
         member.ok_or(Error::Membership(Membership::Unregistered))
     }
 
-    /// Stores `member`. It can replace the same identity, or one whose registration never completed.
+    /// Stores `member`. It can replace the same identity, its refunded predecessor, or one that has cost no stake.
     pub(crate) fn save_member(&self, member: &Member) -> Result<()> {
         self.run_transaction(|| {
-            let is_replaceable = |stored: Member| {
-                stored.membership == Membership::Unregistered || stored.identity.secret == member.identity.secret
-            };
-            if !self.load_member()?.is_none_or(is_replaceable) {
-                return Err(Error::IdentityExists);
-            }
-            self.execute("DELETE FROM member", [])?;
             let Identity { secret, owner_key } = &member.identity;
-            self.execute(
-                "INSERT INTO member (secret, owner_seed, state, leaf_index, included_height) VALUES (?, ?, '', ?, ?)",
-                (secret.expose_bytes(), owner_key.expose_seed(), member.leaf_index, member.included_height),
-            )?;
+            if let Some(stored) = self.load_member()?.filter(|stored| stored.identity.secret != *secret) {
+                match stored.membership {
+                    Membership::Unregistered if self.may_hold_stake()? => return Err(Error::RegistrationUnfinished),
+                    Membership::Unregistered => {}
+                    _ if stored.identity.derive_successor().secret == *secret => {}
+                    _ => return Err(Error::IdentityExists),
+                }
+                self.remove_member()?;
+            }
+            let sql = "INSERT INTO member (secret, owner_seed, state) SELECT ?, ?, '' WHERE NOT EXISTS (SELECT 1 FROM member)";
+            self.execute(sql, (secret.expose_bytes(), owner_key.expose_seed()))?;
+            let sql = "UPDATE member SET leaf_index = ?, included_height = ?, revision = revision + 1";
+            self.execute(sql, (member.leaf_index, member.included_height))?;
             self.save_membership(member.membership)
         })
     }
 
-    pub(crate) fn save_membership(&self, membership: Membership) -> Result<()> {
+    /// Messages that were held for this home are pending again once it is active, and never after a withdrawal.
+    pub(super) fn save_membership(&self, membership: Membership) -> Result<()> {
         let refund_time_ms = match membership {
             Membership::Removed { refund_time } => Some(refund_time.0),
             _ => None,
         };
         self.execute(
-            "UPDATE member SET state = ?, refund_time_ms = ?, is_absent = FALSE",
+            "UPDATE member SET state = ?1, refund_time_ms = ?2, is_absent = FALSE, revision = revision + (state != ?1)",
             (membership.name(), refund_time_ms),
         )?;
-        Ok(())
+        match membership {
+            Membership::Active if self.requeue_held_messages()? > 0 => self.request_takeover().map(drop),
+            Membership::Removed { .. } | Membership::Refunded | Membership::Slashed => self.drop_held_messages(),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn save_included_height(&self, height: u64) -> Result<()> {
@@ -67,12 +82,48 @@ impl Store {
         Ok(())
     }
 
-    /// Deletes the identity and what was derived from it. Channels and messages stay.
-    pub(crate) fn remove_member(&self) -> Result<()> {
-        self.run_transaction(|| {
-            self.connection.execute_batch("DELETE FROM member; DELETE FROM admissions")?;
-            self.remove_cached(CacheKey::Tree)
+    /// Returns the credential to send for the voucher of `identity`: one whose earlier request got no answer, or else
+    /// `offered`, which is stored first.
+    pub(crate) fn reserve_credential(&self, identity: &Identity, offered: Option<&str>) -> Result<Option<String>> {
+        let sql = "UPDATE member SET credential = coalesce(nullif(credential, ''), ?, credential) WHERE secret = ?
+                   RETURNING nullif(credential, '')";
+        self.query_optional(sql, (offered, identity.secret.expose_bytes()), |row| row.get(0))?
+            .ok_or(Error::IdentityExists)
+    }
+
+    /// Forgets `credential`, which the issuer has refused.
+    pub(crate) fn release_credential(&self, credential: &str) -> Result<()> {
+        self.execute("UPDATE member SET credential = NULL WHERE credential = ?", [credential]).map(drop)
+    }
+
+    /// Stores the signature of a voucher under `key`, if the home still holds `identity`.
+    pub(crate) fn save_voucher(&self, identity: &Identity, key: CacheKey, signature: &Vec<u8>) -> Result<()> {
+        if self.execute("UPDATE member SET credential = NULL WHERE secret = ?", [identity.secret.expose_bytes()])? > 0 {
+            self.save_cached(key, signature)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the signature under `key`, if the home still holds `identity`.
+    pub(crate) fn load_voucher(&self, identity: &Identity, key: CacheKey) -> Result<Option<Vec<u8>>> {
+        self.run_transaction(|| match self.load_member()? {
+            Some(member) if member.identity.secret == identity.secret => self.load_cached(key),
+            _ => Ok(None),
         })
+    }
+
+    fn may_hold_stake(&self) -> Result<bool> {
+        Ok(self.query_value("SELECT credential IS NOT NULL FROM member", [])?
+            || self.load_cached::<Vec<u8>>(CacheKey::VoucherSignature)?.is_some())
+    }
+
+    /// Deletes the identity and what was derived from it. Channels and messages stay.
+    fn remove_member(&self) -> Result<()> {
+        self.connection.execute_batch("DELETE FROM member; DELETE FROM admissions; DELETE FROM foreign_leaves")?;
+        self.drop_held_messages()?;
+        [CacheKey::Tree, CacheKey::NewestRootPeriod, CacheKey::VoucherSignature, CacheKey::RefundVoucherSignature]
+            .into_iter()
+            .try_for_each(|key| self.remove_cached(key))
     }
 }
 
@@ -90,5 +141,5 @@ fn read_member(row: &Row) -> rusqlite::Result<Member> {
         _ => return Err(FromSqlError::InvalidType.into()),
     };
     let identity = Identity { secret, owner_key: OwnerKey::from_seed(&row.get(1)?) };
-    Ok(Member { identity, membership, leaf_index: row.get(4)?, included_height: row.get(5)? })
+    Ok(Member { identity, membership, leaf_index: row.get(4)?, included_height: row.get(5)?, revision: row.get(6)? })
 }

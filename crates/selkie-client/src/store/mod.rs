@@ -3,6 +3,7 @@
 mod bindings;
 mod cache;
 mod channels;
+mod counter;
 mod database;
 mod expiry;
 mod history;
@@ -12,6 +13,8 @@ mod inbox_tests;
 mod member;
 mod outbox;
 mod registry;
+#[cfg(test)]
+mod rollback_tests;
 mod stamp;
 #[cfg(test)]
 mod tests;
@@ -27,6 +30,7 @@ pub(crate) use expiry::get_oldest_retained_epoch;
 pub(crate) use inbox::Delivery;
 pub(crate) use member::Member;
 pub(crate) use outbox::Outgoing;
+pub(crate) use registry::Transition;
 pub use {
     channels::MAX_CHANNEL_NAME_BYTES, channels::MAX_CHANNELS, inbox::HISTORY_RETENTION, outbox::MAX_PENDING_MESSAGES,
 };
@@ -94,15 +98,7 @@ impl Store {
             if self.query_value::<[u8; 32]>("SELECT network_id FROM device", [])? != network_id.0 {
                 return Err(Error::WrongNetwork);
             }
-            if self.execute("UPDATE device SET file_id = ?1 WHERE file_id != ?1", [file_id])? > 0 {
-                self.invalidate_bindings()?;
-                // The original may have sent these, so none can be reported as rejected.
-                self.execute("UPDATE outbox SET epoch = 0 WHERE is_pending AND epoch IS NULL", [])?;
-                if self.count_pending()? > 0 {
-                    self.request_takeover()?;
-                }
-            }
-            Ok(())
+            self.check_copies()
         })?;
         if let Err(error) = self.erase_deleted() {
             tracing::warn!(%error, "the files still hold a channel that was left");

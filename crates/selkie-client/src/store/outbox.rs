@@ -101,17 +101,41 @@ impl Store {
     }
 
     pub(crate) fn reject_message(&self, uid: MessageUid, rejection: &Rejection) -> Result<()> {
-        let sql = "UPDATE outbox SET is_pending = FALSE, rejection_code = ?, rejection_detail = ? WHERE uid = ?";
+        let sql = "UPDATE outbox SET is_pending = FALSE, rejection_code = ?, rejection_detail = ?
+                   WHERE uid = ? AND is_pending";
         self.execute(sql, (rejection.code as i32, &rejection.detail, uid.0))?;
         Ok(())
     }
 
-    /// Ends every pending message, and returns their number. One that was never bound to an id gets `rejection`, and
-    /// the others become [`SendState::Unconfirmed`].
-    pub(crate) fn abandon_pending(&self, rejection: &Rejection) -> Result<usize> {
+    /// Records that another copy of the database may send the pending messages, so that none counts as rejected.
+    pub(crate) fn mark_pending_as_attempted(&self) -> Result<()> {
+        // Reading first spares an idle client the write lock.
+        if self.query_value("SELECT EXISTS (SELECT 1 FROM outbox WHERE is_pending AND epoch IS NULL)", [])? {
+            self.execute("UPDATE outbox SET epoch = 0 WHERE is_pending AND epoch IS NULL", [])?;
+        }
+        Ok(())
+    }
+
+    /// Ends every pending message, and returns their number. One that no home can have sent gets `rejection`. The
+    /// others become [`SendState::Unconfirmed`], and are *held* if this home `can_return` to being active.
+    pub(crate) fn abandon_pending(&self, rejection: &Rejection, can_return: bool) -> Result<usize> {
         let sql = "UPDATE outbox SET is_pending = FALSE, epoch = NULL, rejection_code = iif(epoch IS NULL, ?, NULL),
-                   rejection_detail = iif(epoch IS NULL, ?, NULL) WHERE is_pending";
-        self.execute(sql, (rejection.code as i32, &rejection.detail))
+                   rejection_detail = iif(epoch IS NULL, ?, NULL), is_held = ? AND epoch IS NOT NULL WHERE is_pending";
+        self.execute(sql, (rejection.code as i32, &rejection.detail, can_return))
+    }
+
+    pub(crate) fn count_held_messages(&self) -> Result<u64> {
+        self.query_value("SELECT count(*) FROM outbox WHERE is_held", [])
+    }
+
+    /// Makes the held messages pending again, and returns their number.
+    pub(super) fn requeue_held_messages(&self) -> Result<usize> {
+        self.execute("UPDATE outbox SET is_held = FALSE, is_pending = TRUE, epoch = 0 WHERE is_held", [])
+    }
+
+    /// Leaves the held messages unconfirmed for good.
+    pub(super) fn drop_held_messages(&self) -> Result<()> {
+        self.execute("UPDATE outbox SET is_held = FALSE WHERE is_held", []).map(drop)
     }
 
     /// Whether this member has sent `delivery`, from this home or another.

@@ -3,11 +3,29 @@
 //! One home at a time sends for a member: the one that got the member's current leaf. An imported or copied home *takes
 //! over* by having the member relocated. Every sender fetches its leaf for each epoch, so the others then stop.
 
-use selkie_protocol::Epoch;
+use selkie_protocol::{Epoch, MAX_AVOIDED_LEAVES, Timestamp, wire};
 
-use super::{CacheKey, Store};
+use super::{CacheKey, Member, Store};
 use crate::shared_ids::get_takeover_epoch;
-use crate::{Membership, RegistryAnswer, RegistryTask, Result};
+use crate::{Error, Identity, Membership, RegistryAnswer, RegistryTask, Result};
+
+/// A change of the membership that rests on an answer from the network.
+pub(crate) enum Transition {
+    /// The answer to a query or a relocation.
+    Answer(RegistryAnswer),
+    /// The answer to this home's withdrawal.
+    Withdrawal(Membership),
+    /// The registry knows `member`, which is the stored one or its successor.
+    Registration {
+        member: Box<Member>,
+        voucher_signature: Vec<u8>,
+        tree: Option<Box<wire::Tree>>,
+        /// Whether no other home can have been given the member's leaf.
+        is_exclusive: bool,
+    },
+    /// The user wants this home to send.
+    Takeover,
+}
 
 impl Store {
     /// Whether another home may be the one that sends.
@@ -22,15 +40,31 @@ impl Store {
         Ok(self.execute(sql, [])? > 0)
     }
 
-    /// Records that an identity code exists, with which another home can take over at any time.
-    pub(crate) fn mark_exported(&self) -> Result<()> {
-        self.execute("UPDATE device SET first_exclusive_epoch = 0 WHERE first_exclusive_epoch IS NULL", [])?;
-        Ok(())
+    /// Returns the first epoch in which no earlier home can send.
+    pub(crate) fn load_first_exclusive_epoch(&self) -> Result<Epoch> {
+        self.query_value("SELECT ifnull(first_exclusive_epoch, 0) FROM device", []).map(Epoch)
     }
 
-    /// Returns the first epoch in which no earlier home can send, or `None` if the identity was never exported.
-    pub(crate) fn load_first_exclusive_epoch(&self) -> Result<Option<Epoch>> {
-        Ok(self.query_value::<Option<u64>>("SELECT first_exclusive_epoch FROM device", [])?.map(Epoch))
+    /// Returns the leaves that other homes may take for their own, oldest first.
+    pub(crate) fn list_foreign_leaves(&self) -> Result<Vec<u32>> {
+        self.query_rows("SELECT leaf_index FROM foreign_leaves ORDER BY sequence", [], |row| row.get(0))
+    }
+
+    pub(crate) fn add_foreign_leaf(&self, leaf_index: u32) -> Result<()> {
+        self.execute("REPLACE INTO foreign_leaves (leaf_index) VALUES (?)", [leaf_index])?;
+        let sql = "DELETE FROM foreign_leaves
+                   WHERE sequence NOT IN (SELECT sequence FROM foreign_leaves ORDER BY sequence DESC LIMIT ?)";
+        self.execute(sql, [MAX_AVOIDED_LEAVES]).map(drop)
+    }
+
+    /// Records that a withdrawal of `identity` may be committed until `deadline`.
+    pub(crate) fn extend_withdrawal_deadline(&self, identity: &Identity, deadline: Timestamp) -> Result<()> {
+        let sql = "UPDATE member SET withdrawal_deadline_ms = max(withdrawal_deadline_ms, ?) WHERE secret = ?";
+        self.execute(sql, (deadline.0, identity.secret.expose_bytes())).map(drop)
+    }
+
+    pub(crate) fn load_withdrawal_deadline(&self) -> Result<Timestamp> {
+        self.query_value("SELECT withdrawal_deadline_ms FROM member", []).map(Timestamp)
     }
 
     /// Records that the tree no longer holds the member at `leaf_index`.
@@ -54,12 +88,45 @@ impl Store {
         })
     }
 
+    /// Applies `transition`, unless the member has changed since the caller read `basis` and made its request. Returns
+    /// whether it has applied it.
+    pub(crate) fn apply_transition(&self, basis: &Member, transition: Transition) -> Result<bool> {
+        self.run_transaction(|| {
+            let is_basis = |stored: &Member| {
+                (&stored.identity.secret, stored.revision) == (&basis.identity.secret, basis.revision)
+            };
+            let Some(stored) = self.load_member()?.filter(is_basis) else { return Ok(false) };
+            match transition {
+                Transition::Answer(answer) => self.record_registry_answer(answer)?,
+                Transition::Withdrawal(membership) => {
+                    // The cached root still holds the member, and the next start must not take it for the newest.
+                    self.remove_cached(CacheKey::NewestRootPeriod)?;
+                    self.save_membership(membership)?;
+                }
+                Transition::Registration { member, voucher_signature, tree, is_exclusive } => {
+                    if !is_exclusive {
+                        self.invalidate_bindings()?;
+                    }
+                    self.save_member(&member)?;
+                    self.save_voucher(&member.identity, CacheKey::VoucherSignature, &voucher_signature)?;
+                    tree.map_or(Ok(()), |tree| self.save_cached(CacheKey::Tree, &*tree))?;
+                }
+                Transition::Takeover if matches!(stored.membership, Membership::Active | Membership::Moved) => {
+                    self.save_membership(Membership::Active)?;
+                    self.request_takeover()?;
+                }
+                Transition::Takeover => return Err(Error::Membership(stored.membership)),
+            }
+            Ok(true)
+        })
+    }
+
     pub(crate) fn record_registry_answer(&self, answer: RegistryAnswer) -> Result<()> {
         let member = self.load_registered_member()?;
         match answer {
             RegistryAnswer::Inactive(membership) => {
-                if member.membership == Membership::Active {
-                    // Another home has withdrawn, and may claim the refund for the same successor.
+                if member.membership == Membership::Active || membership == Membership::Unlisted {
+                    // Another home has acted for the member, or may register it again.
                     self.invalidate_bindings()?;
                 }
                 self.save_membership(membership)
@@ -69,15 +136,25 @@ impl Store {
                 let is_displaced = leaf_index != member.leaf_index && !self.needs_takeover()?;
                 if is_displaced || member.membership == Membership::Moved {
                     self.invalidate_bindings()?;
+                    self.add_foreign_leaf(leaf_index)?;
                     return self.save_location(Membership::Moved, leaf_index, height);
+                }
+                if self.needs_takeover()? {
+                    self.add_foreign_leaf(leaf_index)?;
                 }
                 self.save_location(Membership::Active, leaf_index, height)
             }
+            // A relay has dropped `avoided_leaves`. The home that had this one would not notice the takeover, so it is repeated.
+            RegistryAnswer::Relocated { leaf_index, height, .. }
+                if self.list_foreign_leaves()?.contains(&leaf_index) =>
+            {
+                self.save_location(Membership::Active, leaf_index, height)
+            }
             RegistryAnswer::Relocated { leaf_index, height, time, lease_end_epoch } => {
-                // SQLite's `max` keeps a NULL.
+                self.add_foreign_leaf(member.leaf_index)?;
                 self.execute(
                     "UPDATE device SET first_usable_epoch = ?, is_takeover_requested = FALSE,
-                                       first_exclusive_epoch = max(first_exclusive_epoch, ?)",
+                                       first_exclusive_epoch = max(ifnull(first_exclusive_epoch, 0), ?)",
                     [get_takeover_epoch(time).0, lease_end_epoch.0],
                 )?;
                 self.remove_cached(CacheKey::NewestRootPeriod)?;
@@ -87,7 +164,8 @@ impl Store {
     }
 
     fn save_location(&self, membership: Membership, leaf_index: u32, height: u64) -> Result<()> {
-        self.execute("UPDATE member SET leaf_index = ?, included_height = ?", (leaf_index, height))?;
+        let sql = "UPDATE member SET leaf_index = ?1, included_height = ?2, revision = revision + (leaf_index != ?1)";
+        self.execute(sql, (leaf_index, height))?;
         self.save_membership(membership)
     }
 }

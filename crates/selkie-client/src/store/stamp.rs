@@ -7,33 +7,50 @@
 use std::fs::{File, OpenOptions};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
+
+use rustix::time::{ClockId, clock_gettime};
 
 use super::OWNER_ONLY;
 use crate::{Error, Result};
 
 pub struct StampFile {
     path: PathBuf,
-    file: File,
+    /// Returns at most the time since the machine has started.
+    pub get_uptime: fn() -> Duration,
 }
 
 impl StampFile {
     /// Opens or creates the stamp file of the database at `database_path`.
     pub fn open(database_path: &Path) -> Result<Self> {
-        let path = database_path.with_added_extension("stamp");
-        let file = OpenOptions::new().write(true).create(true).truncate(false).mode(OWNER_ONLY).open(&path);
-        Ok(Self { file: file.map_err(|error| Error::from_io(&path, error))?, path })
+        let get_uptime = || clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default();
+        let stamp = Self { path: database_path.with_added_extension("stamp"), get_uptime };
+        stamp.read_stamp().map(|_| stamp)
+    }
+
+    /// Returns the machine's uptime, unless the stamp was written since the machine started.
+    pub fn find_uptime(&self) -> Option<Duration> {
+        let uptime = (self.get_uptime)();
+        let modification_time = self.path.metadata().and_then(|metadata| metadata.modified());
+        let is_recent = modification_time.is_ok_and(|time| time.elapsed().is_ok_and(|age| age < uptime));
+        (!is_recent).then_some(uptime)
     }
 
     pub fn read_stamp(&self) -> Result<String> {
-        let metadata = self.file.metadata().map_err(|error| Error::from_io(&self.path, error))?;
-        let times = [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec()];
-        Ok(format!("{}:{times:?}", metadata.ino()))
+        self.access_file(|_| Ok(()))
     }
 
     /// Changes the stamp and returns it. A crash before it is committed looks like a restore, which is safe.
     pub fn renew_stamp(&self) -> Result<String> {
-        self.file.set_modified(SystemTime::now()).map_err(|error| Error::from_io(&self.path, error))?;
-        self.read_stamp()
+        self.access_file(|file| file.set_modified(SystemTime::now()))
+    }
+
+    /// Opens the path anew, because a restore can replace the file while the client is suspended.
+    fn access_file(&self, change: impl FnOnce(&File) -> std::io::Result<()>) -> Result<String> {
+        let file = OpenOptions::new().write(true).create(true).truncate(false).mode(OWNER_ONLY).open(&self.path);
+        let metadata = file.and_then(|file| change(&file).and_then(|()| file.metadata()));
+        let metadata = metadata.map_err(|error| Error::from_io(&self.path, error))?;
+        let times = [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec()];
+        Ok(format!("{}:{times:?}", metadata.ino()))
     }
 }

@@ -57,9 +57,7 @@ fn copied_database_skips_every_epoch_that_the_original_may_use() {
     let can_bind = |epoch| store.bind_message_id(epoch, 0, derive_signal("a"), UID).unwrap();
     assert!(!can_bind(Epoch(EPOCH.0 + 100)), "the original may still be sending");
     let identity = Identity::generate(&mut rand::rng());
-    store
-        .save_member(&Member { identity, membership: Membership::Active, leaf_index: 0, included_height: None })
-        .unwrap();
+    store.save_member(&Member::new(identity, Membership::Active, 0)).unwrap();
     let time = EPOCH.end_time() - Duration::from_secs(20);
     store
         .record_registry_answer(RegistryAnswer::Relocated {

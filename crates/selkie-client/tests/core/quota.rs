@@ -153,3 +153,21 @@ fn removed_members_unanswered_message_ends_as_unconfirmed() {
     assert_eq!(world.core.get_status(world.time).unwrap().pending_count, 0);
     assert_eq!(world.take_texts(), ["stored"]);
 }
+
+#[test]
+fn member_that_is_slashed_during_an_attempt_learns_it_before_the_epoch_closes() {
+    let mut world = World::connect(9, 9);
+    world.relays.default_verdict = Verdict::StoreWithoutAnswer;
+    let id = world.send("unanswered");
+    world.run_for(Duration::from_secs(1));
+    world.relays.chain.remove_member();
+    // The next message fetches a root that lacks the member, and then the proxies shut it out.
+    world.run_for(Duration::from_secs(4));
+    world.send("too late");
+    world.run_for(Duration::from_secs(2));
+    world.relays.paused.extend(world.relays.test.list_relay_ids());
+    world.relays.output.extend(world.relays.proxies.keys().map(|&connection_id| (connection_id, None)));
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.core.get_status(world.time).unwrap().membership, Membership::Slashed);
+    assert_eq!(world.core.get_send_state(id).unwrap(), SendState::Unconfirmed);
+}

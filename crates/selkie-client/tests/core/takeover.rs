@@ -161,3 +161,66 @@ fn another_home_recognizes_the_members_message_but_not_a_copy_of_its_id() {
         world.swap_home(&mut other_home);
     }
 }
+
+#[test]
+fn home_that_never_exported_and_its_copy_use_different_ids_across_a_cut() {
+    let mut world = World::connect(9, 1);
+    let (mut other_home, cut_time) = (world.copy_home(), world.time);
+    world.swap_home(&mut other_home);
+    world.send("starts the takeover");
+    world.run_until((cut_time + 3 * EPOCH_DURATION).epoch().start_time() + Duration::from_secs(11));
+    let counts = [Some(cut_time), None].map(|next_cut_time| {
+        let ids = world.send_many(20);
+        world.run_for(Duration::from_secs(20));
+        let counts = (world.list_accepted(&ids).len(), world.core.get_quota(world.time).unwrap().limit);
+        world.relays.chain.cut_time = next_cut_time;
+        world.swap_home(&mut other_home);
+        counts
+    });
+    assert_eq!(counts, [(10, 10), (10, 10)]);
+}
+
+#[test]
+fn message_that_an_earlier_run_has_queued_leaves_when_the_home_takes_over_again() {
+    let mut world = World::connect(9, 1);
+    world.relays.chain.advance(&world.relays.test, world.time);
+    world.relays.chain.relocate_member();
+    world.skip_offline_time(2 * EPOCH_DURATION, &[]);
+    let id = world.send("queued");
+    world.restart_phone();
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(
+        (get_membership(&world), world.core.get_send_state(id).unwrap()),
+        (Membership::Moved, SendState::Unconfirmed)
+    );
+
+    // The import of its own code makes the home take over.
+    world.import_own_code();
+    world.run_for(EPOCH_DURATION + NOTICE_PERIOD + Duration::from_secs(5));
+    assert_eq!((world.list_accepted(&[id]).len(), world.take_texts()), (1, vec!["queued".to_owned()]));
+}
+
+#[test]
+fn message_that_one_copy_has_delivered_is_not_rejected_in_the_other() {
+    for (is_sent_by_copy, ends_membership) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut world = World::connect(9, 1);
+        world.core.suspend(world.time);
+        let id = world.send("once");
+        let mut other_home = world.copy_home();
+        if is_sent_by_copy {
+            world.swap_home(&mut other_home)
+        } else {
+            world.restart_phone()
+        }
+        world.run_for(2 * EPOCH_DURATION);
+        assert_eq!(world.list_accepted(&[id]).len(), 1);
+        if ends_membership {
+            world.relays.chain.remove_member();
+        }
+        world.run_for(EPOCH_DURATION);
+        world.swap_home(&mut other_home);
+        world.run_for(2 * EPOCH_DURATION);
+        let state = world.core.get_send_state(id).unwrap();
+        assert!(matches!(state, SendState::Accepted { .. } | SendState::Unconfirmed), "{is_sent_by_copy}: {state:?}");
+    }
+}

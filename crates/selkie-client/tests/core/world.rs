@@ -245,6 +245,16 @@ impl World {
         new_home
     }
 
+    /// Exports the identity, and imports it into the same home.
+    pub fn import_own_code(&mut self) {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let environment = Environment { clock: Arc::new(FixedClock(self.time)), ..self.environment.clone() };
+        let (_guard, path) = (runtime.enter(), self.home.path());
+        let client = Client::open_with(Some(path), environment).unwrap();
+        client.import_identity(&client.export_identity().unwrap()).unwrap();
+        self.core.reload(self.get_phone_time());
+    }
+
     /// Stops the phone and starts the one in `home`, which then holds the stopped one.
     pub fn swap_home(&mut self, home: &mut TempDir) {
         std::mem::swap(&mut self.home, home);

@@ -137,6 +137,7 @@ impl Proxies {
             let directory = head.directory.encoded().clone();
             context.store.save_cached(CacheKey::View, &wire::View { directory, ..answer })?;
         }
+        context.revision += u64::from(context.store.record_head(&head.checkpoint, context.get_network_time())?);
         self.directory = head.directory.clone();
         let newest_time = self.proxies.iter().map(|proxy| proxy.view_time).max().unwrap_or_default();
         let fresh = self.proxies.iter().filter(|proxy| proxy.view_time + VIEW_MERGE_WINDOW >= newest_time);

@@ -47,7 +47,9 @@ impl SlotTable {
     pub fn load(context: &mut Context, secret: &IdentitySecret, epoch: Epoch) -> Result<Self> {
         let external_nullifier = context.environment.network.id.derive_external_nullifier(epoch);
         let bindings = context.store.load_bindings(epoch)?;
-        let slot_count = if context.store.is_usable_epoch(epoch)? { MESSAGE_LIMIT } else { 0 };
+        let first_usable_epoch = context.store.get_first_usable_epoch(context.get_network_time())?;
+        let slot_count =
+            if first_usable_epoch.is_some_and(|first_epoch| first_epoch <= epoch) { MESSAGE_LIMIT } else { 0 };
         let create_slot = |message_id| Slot {
             message_id,
             nullifier: secret.compute_nullifier(&external_nullifier, message_id),

@@ -1,0 +1,6 @@
+//! The membership calls of several homes against a model of the registry.
+
+mod network;
+mod registry;
+mod scenarios;
+mod sequences;

@@ -1,0 +1,199 @@
+//! One schedule for each way in which a member could lose its stake or get a wrong answer.
+
+use std::time::Duration;
+
+use selkie_client::{Clock, Error, Membership};
+use selkie_protocol::{EPOCH_DURATION, MESSAGE_LIMIT};
+use tokio::time::{sleep, timeout};
+
+use crate::network::{Home, Network};
+use crate::registry::UNBONDING_PERIOD;
+
+async fn withdraw_and_unbond(home: &Home) {
+    home.withdraw().await.unwrap();
+    sleep(UNBONDING_PERIOD).await;
+}
+
+/// Returns a home whose `register` has spent a code, and has then found no registry.
+async fn fail_registration(network: &Network) -> Home {
+    let home = network.create_home();
+    network.cut_off_registry();
+    assert!(home.register(Some(&network.create_code())).await.unwrap_err().is_retryable());
+    network.heal_cut(false);
+    home
+}
+
+#[tokio::test(start_paused = true)]
+async fn refund_in_two_homes_leaves_one_sender() {
+    let network = Network::start(0).await;
+    let (old, new) = (network.register_home().await, network.create_home());
+    let code = old.export_identity().unwrap();
+    withdraw_and_unbond(&old).await;
+    new.import_identity(&code).unwrap();
+    for home in [&new, &old] {
+        home.claim_refund().await.unwrap();
+        home.take_over().await.unwrap();
+    }
+    assert_eq!(new.refresh_membership().await.unwrap(), Membership::Moved);
+}
+
+#[tokio::test(start_paused = true)]
+async fn registration_that_a_copy_has_completed_leaves_one_sender() {
+    let network = Network::start(0).await;
+    let original = fail_registration(&network).await;
+    let copy = network.copy_home(&original);
+    for home in [&copy, &original] {
+        home.register(Some(&network.create_code())).await.unwrap();
+        home.take_over().await.unwrap();
+    }
+    assert_eq!(copy.refresh_membership().await.unwrap(), Membership::Moved);
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_answer_to_a_withdrawal_leaves_the_successor_active() {
+    let network = Network::start(0).await;
+    let home = network.register_home().await;
+    withdraw_and_unbond(&home).await;
+    network.lock_state().withdrawal_delay = Duration::from_secs(8);
+    let claim = async {
+        sleep(Duration::from_secs(1)).await;
+        network.lock_state().withdrawal_delay = Duration::ZERO;
+        home.claim_refund().await
+    };
+    let (membership, claim) = tokio::join!(home.withdraw(), claim);
+    assert_eq!((membership.unwrap(), claim.unwrap()), (Membership::Refunded, ()));
+    assert_eq!(home.refresh_membership().await.unwrap(), Membership::Active);
+    assert!(matches!(home.claim_refund().await, Err(Error::Membership(Membership::Active))));
+    assert_eq!(network.get_membership(&home), Membership::Active);
+}
+
+#[tokio::test(start_paused = true)]
+async fn import_keeps_a_registration_that_has_cost_a_code() {
+    let network = Network::start(0).await;
+    let code = network.register_home().await.export_identity().unwrap();
+    let error = fail_registration(&network).await.import_identity(&code).unwrap_err();
+    assert!(error.to_string().contains("unfinished registration"), "{error}");
+
+    let refused = network.create_home();
+    assert!(!refused.register(Some("mistyped")).await.unwrap_err().is_retryable());
+    refused.import_identity(&code).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_registration_spends_no_second_code_wherever_the_first_ended() {
+    let network = Network::start(0).await;
+    let home = fail_registration(&network).await;
+    home.register(None).await.unwrap();
+    assert!(!home.needs_takeover().unwrap());
+    for duration_ms in (10..300).step_by(20) {
+        let (home, codes) = (network.create_home(), [network.create_code(), network.create_code()]);
+        _ = timeout(Duration::from_millis(duration_ms), home.register(Some(&codes[0]))).await;
+        home.register(Some(&codes[1])).await.unwrap();
+        network.create_home().register(Some(&codes[1])).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn moved_member_registers_again_after_a_restore_without_a_code() {
+    for is_refunded in [false, true] {
+        let network = Network::start(0).await;
+        let old = network.register_home().await;
+        if is_refunded {
+            withdraw_and_unbond(&old).await;
+            old.claim_refund().await.unwrap();
+        }
+        let new = network.import_home(&old.export_identity().unwrap()).await;
+        network.lock_state().registry.forget_members(network.get_time());
+        assert_eq!(new.refresh_membership().await.unwrap(), Membership::Unlisted);
+        new.register(None).await.unwrap();
+        assert_eq!(network.get_membership(&new), Membership::Active);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn registration_after_a_restore_does_not_trust_the_stored_state() {
+    let network = Network::start(0).await;
+    let home = network.register_home().await;
+    network.lock_state().registry.forget_members(network.get_time());
+    home.register(None).await.unwrap();
+    assert_eq!(network.get_membership(&home), Membership::Active);
+}
+
+#[tokio::test(start_paused = true)]
+async fn displaced_home_that_is_cut_off_does_not_report_a_takeover() {
+    let network = Network::start(0).await;
+    let old = network.register_home().await;
+    let head = network.lock_state().registry.get_head(network.get_time());
+    let _new = network.import_home(&old.export_identity().unwrap()).await;
+    network.lock_state().cut_off_head = Some(head);
+    assert!(old.take_over().await.unwrap_err().is_retryable());
+    sleep(EPOCH_DURATION).await;
+    assert!(old.refresh_membership().await.unwrap_err().is_retryable());
+}
+
+#[tokio::test(start_paused = true)]
+async fn state_is_unknown_while_a_failed_withdrawal_can_take_effect() {
+    for is_committed in [false, true] {
+        let network = Network::start(0).await;
+        let home = network.register_home().await;
+        network.cut_off_registry();
+        assert!(timeout(Duration::from_secs(2), home.withdraw()).await.is_err());
+        let home = network.restart_home(home);
+        assert!(home.refresh_membership().await.unwrap_err().is_retryable());
+        network.heal_cut(is_committed);
+        sleep(EPOCH_DURATION).await;
+        let expected = if is_committed { Membership::Refunded } else { Membership::Active };
+        assert_eq!(home.refresh_membership().await.unwrap(), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn quota_shows_what_a_cut_off_home_can_send() {
+    let network = Network::start(0).await;
+    let original = network.register_home().await;
+    let imported = network.import_home(&network.register_home().await.export_identity().unwrap()).await;
+    let get_limits = async || {
+        sleep(2 * EPOCH_DURATION).await;
+        let mut limits = Vec::new();
+        for home in [&original, &imported] {
+            _ = timeout(Duration::from_secs(1), home.refresh_membership()).await;
+            let quota = home.get_quota().unwrap();
+            assert_eq!(quota.remaining, quota.limit);
+            limits.push(quota.limit);
+        }
+        limits
+    };
+    network.cut_off_registry();
+    assert_eq!(get_limits().await, [MESSAGE_LIMIT / 2, 0]);
+    network.heal_cut(false);
+    assert_eq!(get_limits().await, [MESSAGE_LIMIT, MESSAGE_LIMIT / 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn code_from_before_a_refund_follows_the_stake_through_later_withdrawals() {
+    let network = Network::start(0).await;
+    let (old, new) = (network.register_home().await, network.create_home());
+    let code = old.export_identity().unwrap();
+    for _ in 0..2 {
+        withdraw_and_unbond(&old).await;
+        old.claim_refund().await.unwrap();
+    }
+    old.withdraw().await.unwrap();
+    new.import_identity(&code).unwrap();
+    assert!(matches!(new.claim_refund().await, Err(Error::Membership(Membership::Removed { .. }))));
+    assert_eq!(new.get_commitment(), old.get_commitment());
+    sleep(UNBONDING_PERIOD).await;
+    new.claim_refund().await.unwrap();
+    assert_eq!(network.get_membership(&new), Membership::Active);
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_does_not_end_on_the_leaf_of_an_earlier_home() {
+    let network = Network::start(0).await;
+    let first = network.register_home().await;
+    let second = network.import_home(&first.export_identity().unwrap()).await;
+    // The first home's leaf is the next that the registry allocates.
+    network.lock_state().registry.free_leaves.rotate_right(1);
+    let _third = network.import_home(&second.export_identity().unwrap()).await;
+    assert_eq!(first.refresh_membership().await.unwrap(), Membership::Moved);
+}
