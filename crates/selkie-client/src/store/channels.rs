@@ -162,14 +162,37 @@ impl Store {
     }
 
     /// Joins a channel at its exported read position. Without one, it reads all that the network retains.
+    ///
+    /// A local channel with the same secret takes the exported name, and another that has this name gets a suffix.
     pub(crate) fn import_channel(&self, exported: &ExportedChannel, now: Timestamp) -> Result<()> {
         let secret = exported.secret.as_slice().try_into().map_err(|_| CodeError::Malformed)?;
         let invite_epoch = exported.invite_epoch.map_or(now.epoch(), Epoch);
         let date = InviteDate { first_epoch: Epoch(exported.first_epoch), invite_epoch };
+        let sql = "SELECT id FROM channels WHERE name = ? AND secret != ?";
+        if let Some(id) = self.query_optional(sql, (&exported.name, secret), |row| row.get::<_, i64>(0))? {
+            self.execute("UPDATE channels SET name = ? WHERE id = ?", (self.find_unused_name(&exported.name)?, id))?;
+        }
+        // The migration of an old home can have left two rows with one secret.
+        let sql = "UPDATE OR IGNORE channels SET name = ? WHERE secret = ?";
+        self.execute(sql, (&exported.name, secret))?;
         self.add_channel(&exported.name, &Invite::from_bytes(secret).with_date(date), now)?;
         let mut channel = self.find_channel(&exported.name)?;
         channel.complete_epochs.extend(decode_epochs(&exported.read_epochs));
         self.save_cursor(&channel)
+    }
+
+    /// Returns `name` with the lowest numeric suffix that no channel has, shortened to fit.
+    fn find_unused_name(&self, name: &str) -> Result<String> {
+        let mut number = 2;
+        loop {
+            let suffix = format!("-{number}");
+            let prefix = &name[..name.floor_char_boundary(MAX_CHANNEL_NAME_BYTES - suffix.len())];
+            let candidate = format!("{prefix}{suffix}");
+            if !self.query_value("SELECT EXISTS (SELECT 1 FROM channels WHERE name = ?)", [&candidate])? {
+                return Ok(candidate);
+            }
+            number += 1;
+        }
     }
 
     /// Returns the date of `invite`. One that has none counts as made at `now`, by the phone's clock.

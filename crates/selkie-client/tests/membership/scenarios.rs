@@ -197,3 +197,25 @@ async fn takeover_does_not_end_on_the_leaf_of_an_earlier_home() {
     let _third = network.import_home(&second.export_identity().unwrap()).await;
     assert_eq!(first.refresh_membership().await.unwrap(), Membership::Moved);
 }
+
+#[tokio::test(start_paused = true)]
+async fn import_renames_local_channels_that_conflict() {
+    let network = Network::start(0).await;
+    let first = network.register_home().await;
+    let [replaced, renamed] = ["friends", "work"].map(|name| first.create_channel(name).unwrap());
+    first.create_channel("friends-2").unwrap();
+    let second = network.create_home();
+    second.import_identity(&first.export_identity().unwrap()).unwrap();
+    for name in ["friends", "work"] {
+        second.leave_channel(name).unwrap();
+    }
+    let replacement = second.create_channel("friends").unwrap();
+    second.join_channel("office", &renamed).unwrap();
+    for _ in 0..2 {
+        first.import_identity(&second.export_identity().unwrap()).unwrap();
+        assert_eq!(first.list_channels().unwrap(), ["friends-3", "office", "friends-2", "friends"]);
+    }
+    for (name, expected) in [("friends", replacement), ("friends-3", replaced), ("office", renamed)] {
+        assert_eq!(first.get_invite(name).unwrap().to_code(), expected.to_code(), "{name}");
+    }
+}
