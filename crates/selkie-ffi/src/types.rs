@@ -89,7 +89,8 @@ pub enum SendState {
     Accepted { epoch: u64 },
     /// It was not stored and never will be. `code` is a rejection code in snake case.
     Rejected { code: String, detail: String },
-    /// The member was removed while an attempt was unanswered, so subscribers may or may not have it.
+    /// This home can no longer send, and subscribers may or may not have it. A moved or unlisted home sends it once it
+    /// is active again.
     Unconfirmed,
 }
 
@@ -190,6 +191,9 @@ pub struct Status {
     /// Minutes, summed over the channels, that the network deleted before this phone had read them.
     #[uniffi(default = 0)]
     pub expired_epoch_count: u64,
+    /// Whether there is no quota because another home may have sent. `take_over`, `send` and `try_send` end that.
+    #[uniffi(default = false)]
+    pub awaits_takeover: bool,
 }
 
 impl From<client::Status> for Status {
@@ -202,6 +206,7 @@ impl From<client::Status> for Status {
             pending_count: status.pending_count,
             unread_count: status.unread_count,
             expired_epoch_count: status.expired_epoch_count,
+            awaits_takeover: status.quota.awaits_takeover,
         }
     }
 }

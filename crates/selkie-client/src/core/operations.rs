@@ -60,7 +60,7 @@ impl ClientCore {
         self.enqueue_message(now, |_| Ok(invite.clone()), payload, false)
     }
 
-    /// Queues a message only if the current epoch has quota for it.
+    /// Queues a message only if the current epoch has quota for it. A copied home starts its takeover in either case.
     pub fn try_send(&mut self, now: Timestamp, channel: &str, payload: &[u8]) -> Result<MessageUid> {
         self.enqueue_message(now, |store| Ok(store.find_channel(channel)?.invite), payload, true)
     }
@@ -190,22 +190,27 @@ impl ClientCore {
     ) -> Result<MessageUid> {
         get_size_class(payload.len())?;
         let nonce = self.context.rng.random();
-        let (uid, starts_takeover) = self.store().run_transaction(|| {
+        let (result, starts_takeover) = self.store().run_transaction(|| {
             let invite = &find_invite(self.store())?;
             let Member { identity, membership, .. } = self.store().load_registered_member()?;
             if membership != Membership::Active {
                 return Err(Error::Membership(membership));
             }
+            // This is committed without a message too, because only the takeover gives a copied home any quota.
+            let starts_takeover = self.store().request_takeover()?;
             if requires_quota && let Quota { remaining: 0, epoch, resets_in, .. } = self.get_quota(now)? {
-                return Err(Error::QuotaExhausted { epoch, resets_in });
+                return Ok((Err(Error::QuotaExhausted { epoch, resets_in }), starts_takeover));
             }
             let uid = derive_uid(identity.owner_key.expose_seed(), nonce, invite, payload);
             self.store().enqueue_message(uid, invite, payload, self.store().estimate_network_time(now)?)?;
-            Ok((uid, self.store().request_takeover()?))
+            Ok((Ok(uid), starts_takeover))
         })?;
+        if starts_takeover {
+            self.reload(now);
+        }
+        let uid = result?;
         // The commit shows that the disk has room again.
         self.failure.take_if(|(error, _)| matches!(error, Error::Database(_)));
-        self.needs_reload |= starts_takeover;
         self.request_connection(now);
         self.context.revision += 1;
         if let Some(online) = &mut self.online {

@@ -224,3 +224,16 @@ fn message_that_one_copy_has_delivered_is_not_rejected_in_the_other() {
         assert!(matches!(state, SendState::Accepted { .. } | SendState::Unconfirmed), "{is_sent_by_copy}: {state:?}");
     }
 }
+
+#[test]
+fn copy_that_only_uses_try_send_takes_over() {
+    let mut world = World::connect(9, 1);
+    let mut other_home = world.copy_home();
+    world.swap_home(&mut other_home);
+    world.run_for(Duration::from_secs(5));
+    assert!(matches!(world.core.try_send(world.time, CHANNEL, b"early"), Err(Error::QuotaExhausted { .. })));
+    world.run_for(EPOCH_DURATION + NOTICE_PERIOD + Duration::from_secs(5));
+    let id = world.core.try_send(world.time, CHANNEL, b"later").unwrap();
+    world.run_for(Duration::from_secs(5));
+    assert_eq!((world.list_accepted(&[id]).len(), world.take_texts()), (1, vec!["later".to_owned()]));
+}
