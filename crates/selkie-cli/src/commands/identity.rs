@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use selkie_client::Client;
 use serde_json::json;
 
-use super::member::explain_membership;
+use super::member::{explain_membership, warn_of_queued_messages};
 use crate::home::Home;
 use crate::output::{Output, print_notice, start_spinner};
 
-/// After this long, `import` leaves the takeover to the next command.
+/// After this long, `import` or `refund` leaves the takeover to the next command.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
@@ -31,7 +32,9 @@ pub enum Command {
 pub async fn run_command(command: Command, home: &Home, output: Output) -> Result<()> {
     match command {
         Command::Export => {
-            let code = home.open_client()?.export_identity()?;
+            let client = home.open_client()?;
+            let code = client.export_identity()?;
+            warn_of_queued_messages(&client, "are not in the code, and leave only while this home is active")?;
             output.print_result(&code, json!({ "identity": code }))?;
         }
         Command::Import { network } => {
@@ -40,16 +43,8 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
             client.import_identity(&code)?;
             let channels = client.list_channels()?;
             let spinner = start_spinner("Taking over");
-            let takeover = tokio::time::timeout(TAKEOVER_TIMEOUT, client.take_over()).await;
+            let json = json!({ "channels": channels, "is_taken_over": finish_takeover(&client).await });
             drop(spinner);
-            let json = json!({ "channels": channels, "is_taken_over": matches!(takeover, Ok(Ok(()))) });
-            match takeover {
-                Ok(Ok(())) => {}
-                Ok(Err(error)) => {
-                    print_notice(format_args!("This home cannot send yet: {:#}", explain_membership(error)))
-                }
-                Err(_) => print_notice("The network did not answer; the other home works until this one goes online"),
-            }
             output.print_result(format_args!("imported the identity and {} channel(s)", channels.len()), json)?;
         }
         Command::TakeOver => {
@@ -60,4 +55,14 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
         }
     }
     Ok(())
+}
+
+/// Waits for a takeover that the home has started, and returns whether it is complete. If not, it says why.
+pub async fn finish_takeover(client: &Client) -> bool {
+    match tokio::time::timeout(TAKEOVER_TIMEOUT, client.take_over()).await {
+        Ok(Ok(())) => return true,
+        Ok(Err(error)) => print_notice(format_args!("This home cannot send yet: {:#}", explain_membership(error))),
+        Err(_) => print_notice("The network did not answer; any other home works until this one goes online"),
+    }
+    false
 }

@@ -4,11 +4,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use selkie_client::{Error, Membership, Status};
+use selkie_client::{Client, Error, Membership, Status};
 use serde_json::json;
 
+use super::identity::finish_takeover;
 use crate::home::Home;
-use crate::output::{Output, escape_controls, format_time, start_spinner};
+use crate::output::{Output, escape_controls, format_time, print_notice, start_spinner};
 
 /// After this long, `status` reports what the home last saw.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,13 +55,18 @@ pub async fn print_status(home: &Home, output: Output) -> Result<()> {
         quota.remaining = 0;
     }
     let resets_in_s = quota.resets_in.as_millis().div_ceil(1000);
+    let held_count = client.count_held_messages()?;
+    let held = match held_count {
+        0 => String::new(),
+        _ => format!("\nheld        {held_count} unconfirmed, sent once this home is active again"),
+    };
     let text = format!(
         "membership  {}{staleness}\n\
          quota       {} of {} left in epoch {}; resets in {resets_in_s} s\n\
          channels    {channel_count}\n\
          unread      {unread_count}\n\
          expired     {expired_epoch_count} unread epochs\n\
-         pending     {pending_count}",
+         pending     {pending_count}{held}",
         describe_membership(membership),
         quota.remaining,
         quota.limit,
@@ -78,19 +84,23 @@ pub async fn print_status(home: &Home, output: Output) -> Result<()> {
         "unread_count": unread_count,
         "expired_epoch_count": expired_epoch_count,
         "pending_count": pending_count,
+        "held_count": held_count,
     });
     Ok(output.print_result(text, json)?)
 }
 
 pub async fn withdraw_member(arguments: WithdrawArguments, home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
+    warn_of_queued_messages(&client, "cannot leave once the withdrawal has taken effect")?;
     let spinner = start_spinner("Withdrawing");
-    let context = "the withdrawal is unconfirmed and will not be retried; `selkie status` shows whether it has started";
+    let context = "the withdrawal is unconfirmed and will not be retried; once `selkie status` is current, it shows \
+                   whether the withdrawal has started";
     let mut membership = client.withdraw().await.context(context)?;
     while arguments.wait && membership == Membership::Leaving {
         spinner.set_message("Waiting for the last epoch that accepts this member to close");
         tokio::time::sleep(WITHDRAWAL_POLL_INTERVAL).await;
-        membership = client.withdraw().await.context("the withdrawal has started, but its progress is unknown")?;
+        membership =
+            client.refresh_membership().await.context("the withdrawal has started, but its progress is unknown")?;
     }
     drop(spinner);
     let json = json!({ "membership": membership.name(), "refund_time_ms": get_refund_time_ms(membership) });
@@ -101,9 +111,20 @@ pub async fn claim_refund(home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
     let spinner = start_spinner("Claiming the refund");
     client.claim_refund().await.context("no refund")?;
+    spinner.set_message("Taking over");
+    finish_takeover(&client).await;
     drop(spinner);
     let json = json!({ "membership": client.get_status()?.membership.name() });
     Ok(output.print_result("registered a new identity with the refunded stake", json)?)
+}
+
+/// Says on standard error that the home's queued messages, if it has any, have `consequence`.
+pub fn warn_of_queued_messages(client: &Client, consequence: &str) -> Result<()> {
+    let queued_count = client.get_status()?.pending_count + client.count_held_messages()?;
+    if queued_count > 0 {
+        print_notice(format_args!("{queued_count} queued message(s) {consequence}"));
+    }
+    Ok(())
 }
 
 /// Adds what the user can do to an error about the membership's state.
@@ -114,7 +135,7 @@ pub fn explain_membership(error: Error) -> anyhow::Error {
     }
 }
 
-fn describe_membership(membership: Membership) -> String {
+pub fn describe_membership(membership: Membership) -> String {
     match membership {
         Membership::Leaving => {
             "leaving: the member has withdrawn, and relays stop accepting it within about two epochs".into()

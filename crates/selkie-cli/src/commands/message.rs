@@ -10,7 +10,7 @@ use selkie_protocol::MAX_PAYLOAD_BYTES;
 use serde_json::json;
 use tokio::time::Instant;
 
-use super::member::explain_membership;
+use super::member::{describe_membership, explain_membership};
 use super::network_wait::wait_for_network;
 use super::outbox::flush_outbox;
 use crate::exit_code::MayBeDelivered;
@@ -60,7 +60,7 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
     let id = enqueue(&client, &arguments.name, &payload).map_err(explain_membership)?;
     if quota.awaits_takeover {
         print_notice(
-            "This home was copied or imported, or a write to it has failed; taking over from any other, which can take 80 s",
+            "Another home or an earlier state of this one may have used this epoch's quota; waiting for up to 80 s",
         );
     } else if quota.remaining == 0 && !arguments.no_wait {
         let seconds = quota.resets_in.as_secs_f64();
@@ -76,7 +76,7 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
         () = &mut interruption => Err(anyhow!("interrupted")),
     };
     drop(spinner);
-    let result = report_outcome(id, state.context(MayBeDelivered::Queued(id))?, output);
+    let result = report_outcome(&client, id, state.context(MayBeDelivered::Queued(id))?, output);
     tokio::select! {
         () = flush_outbox(&client, Some(id), get_remaining_time()) => {}
         () = interruption => {}
@@ -102,14 +102,17 @@ async fn refresh_quota(client: &Client, get_remaining_time: impl Fn() -> Option<
     Ok(())
 }
 
-fn report_outcome(id: MessageUid, state: SendState, output: Output) -> Result<()> {
+fn report_outcome(client: &Client, id: MessageUid, state: SendState, output: Output) -> Result<()> {
     match state {
         SendState::Accepted { epoch } => {
             let json = json!({ "id": id.to_string(), "epoch": epoch.0 });
             Ok(output.print_result(format_args!("accepted {id} in epoch {epoch}"), json)?)
         }
         SendState::Rejected { code, detail } => bail!("message {id} was rejected ({}): {detail}", code.name()),
-        SendState::Unconfirmed => bail!(MayBeDelivered::Unconfirmed(id)),
+        SendState::Unconfirmed => {
+            let membership = describe_membership(client.get_status()?.membership);
+            Err(anyhow!("the membership is {membership}").context(MayBeDelivered::Unconfirmed(id)))
+        }
         SendState::Pending => bail!(MayBeDelivered::Queued(id)),
     }
 }
