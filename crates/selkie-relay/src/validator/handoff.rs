@@ -18,9 +18,13 @@ use crate::context::Context;
 /// A share is handed off if no certificate is reported for it within this time.
 pub const HANDOFF_DELAY: Duration = Duration::from_millis(1500);
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(3);
-/// The newest epochs' backlogs stay in memory. Older ones wait on disk until a peer that lacks them is reachable.
+/// The newest epochs' backlogs stay in memory. Older ones wait on disk until a peer that lacks them can get a page.
 const RESIDENT_EPOCHS: u64 = 3;
-const MAX_LOADED_BACKLOGS: usize = 16;
+const MAX_LOADING_BACKLOGS: usize = 16;
+/// Unacknowledged pages for one peer. A day has 1,440 epochs, which then take 23 round trips.
+pub const MAX_WINDOW_PAGES: usize = 64;
+/// A peer gets no further page while this many records are unacknowledged.
+pub const MAX_WINDOW_RECORDS: usize = 4 * MAX_PAGE_RECORDS;
 
 enum Records {
     OnDisk,
@@ -31,15 +35,38 @@ enum Records {
 /// One epoch's uncertified shares.
 struct UncertifiedShares {
     records: Records,
+    /// The number of `records` when they were last in memory.
+    record_count: usize,
     /// For each peer that lacks some of `records`, the index of the first. `None` until the records have been seen.
     cursors: Option<BTreeMap<RelayId, usize>>,
 }
 
+impl UncertifiedShares {
+    const UNSEEN: Self = Self { records: Records::OnDisk, record_count: 0, cursors: None };
+}
+
 struct Page {
     handoff_id: u64,
-    epoch: Epoch,
+    record_count: usize,
     end_index: usize,
+}
+
+/// The unacknowledged pages of one peer, at most one for each epoch.
+struct Window {
+    pages: BTreeMap<Epoch, Page>,
+    /// When all of them are given up. Each acknowledgement renews it.
     deadline: Duration,
+}
+
+/// Whether `peer` can get a page of `epoch` now.
+fn can_send(context: &Context, windows: &BTreeMap<RelayId, Window>, peer: RelayId, epoch: Epoch) -> bool {
+    let max_record_count = if context.peers.are_links_slow() { MAX_PAGE_RECORDS } else { MAX_WINDOW_RECORDS };
+    context.peers.is_reachable(peer)
+        && windows.get(&peer).is_none_or(|Window { pages, .. }| {
+            pages.len() < MAX_WINDOW_PAGES
+                && !pages.contains_key(&epoch)
+                && pages.values().map(|page| page.record_count).sum::<usize>() < max_record_count
+        })
 }
 
 #[derive(Default)]
@@ -47,17 +74,14 @@ pub struct Handoff {
     /// Fresh records with the time at which they are due, oldest first.
     undecided: VecDeque<(Duration, Epoch, Record)>,
     backlogs: BTreeMap<Epoch, UncertifiedShares>,
-    /// The one unacknowledged page of each peer.
-    pages: BTreeMap<RelayId, Page>,
+    windows: BTreeMap<RelayId, Window>,
     page_count: u64,
 }
 
 impl Handoff {
     /// Resumes the backlogs that `epochs` have on disk.
     pub fn resume(&mut self, epochs: Vec<Epoch>) {
-        self.backlogs.extend(
-            epochs.into_iter().map(|epoch| (epoch, UncertifiedShares { records: Records::OnDisk, cursors: None })),
-        );
+        self.backlogs.extend(epochs.into_iter().map(|epoch| (epoch, UncertifiedShares::UNSEEN)));
     }
 
     pub fn track_record(&mut self, context: &Context, epoch: Epoch, record: Record) {
@@ -80,20 +104,25 @@ impl Handoff {
         for (epoch, records) in uncertified {
             self.add_records(context, chain, epoch, records);
         }
-        self.pages.retain(|_, page| !context.is_due(page.deadline + slack));
-        self.manage_backlogs(context);
+        self.windows.retain(|_, window| !window.pages.is_empty() && !context.is_due(window.deadline + slack));
         self.send_pages(context, chain);
+        self.manage_backlogs(context);
     }
 
     fn add_records(&mut self, context: &mut Context, chain: &Chain, epoch: Epoch, new_records: Vec<Record>) {
-        let empty = || UncertifiedShares { records: Records::Loaded(Vec::new()), cursors: Some(BTreeMap::new()) };
+        let empty = || UncertifiedShares {
+            records: Records::Loaded(Vec::new()),
+            record_count: 0,
+            cursors: Some(BTreeMap::new()),
+        };
         match self.backlogs.entry(epoch).or_insert_with(empty) {
-            UncertifiedShares { records: Records::Loaded(records), cursors: Some(cursors) } => {
+            UncertifiedShares { records: Records::Loaded(records), record_count, cursors: Some(cursors) } => {
                 add_cursors(cursors, context.id, chain, epoch, records.len(), &new_records);
                 records.extend(&new_records);
+                *record_count = records.len();
             }
             // Loads run on the lane of this write, so the next one sees it.
-            backlog => *backlog = UncertifiedShares { records: Records::OnDisk, cursors: None },
+            backlog => *backlog = UncertifiedShares::UNSEEN,
         }
         let time = context.now;
         context.spawn(Lane::Records, move |services| {
@@ -105,7 +134,8 @@ impl Handoff {
     fn manage_backlogs(&mut self, context: &mut Context) {
         let first_resident = Epoch(context.now.epoch().0.saturating_sub(RESIDENT_EPOCHS));
         let first_kept = (context.now - context.network.parameters().evidence_retention()).epoch();
-        let mut loaded_count = 0;
+        let is_loading = |backlog: &&UncertifiedShares| matches!(backlog.records, Records::Loading);
+        let mut loading_count = self.backlogs.values().filter(is_loading).count();
         self.backlogs.retain(|&epoch, backlog| {
             let is_old = epoch < first_resident;
             if is_old && (epoch < first_kept || backlog.cursors.as_ref().is_some_and(BTreeMap::is_empty)) {
@@ -118,11 +148,11 @@ impl Handoff {
                 || backlog
                     .cursors
                     .as_ref()
-                    .is_none_or(|cursors| cursors.keys().any(|&peer| context.peers.is_reachable(peer)));
+                    .is_none_or(|cursors| cursors.keys().any(|&peer| can_send(context, &self.windows, peer, epoch)));
             match backlog.records {
                 Records::Loaded(_) if !is_needed => backlog.records = Records::OnDisk,
-                Records::OnDisk if is_needed && (!is_old || loaded_count < MAX_LOADED_BACKLOGS) => {
-                    backlog.records = Records::Loading;
+                Records::OnDisk if is_needed && (!is_old || loading_count < MAX_LOADING_BACKLOGS) => {
+                    (backlog.records, loading_count) = (Records::Loading, loading_count + 1);
                     context.spawn(Lane::Records, move |services| {
                         Completion::UncertifiedLoaded(
                             epoch,
@@ -132,7 +162,6 @@ impl Handoff {
                 }
                 _ => {}
             }
-            loaded_count += usize::from(!matches!(backlog.records, Records::OnDisk));
             true
         });
     }
@@ -142,23 +171,26 @@ impl Handoff {
         else {
             return;
         };
-        // A failed write leaves a gap on disk, so earlier indices mean nothing.
-        self.pages.retain(|_, page| page.epoch != epoch);
-        let mut cursors = BTreeMap::new();
-        add_cursors(&mut cursors, context.id, chain, epoch, 0, &records);
-        cursors.retain(|peer, _| backlog.cursors.as_ref().is_none_or(|unfinished| unfinished.contains_key(peer)));
-        *backlog = UncertifiedShares { records: Records::Loaded(records), cursors: Some(cursors) };
+        // A failed write leaves a gap on disk, and earlier indices then mean nothing.
+        if backlog.cursors.is_none() || backlog.record_count != records.len() {
+            self.windows.values_mut().for_each(|window| _ = window.pages.remove(&epoch));
+            let mut cursors = BTreeMap::new();
+            add_cursors(&mut cursors, context.id, chain, epoch, 0, &records);
+            cursors.retain(|peer, _| backlog.cursors.as_ref().is_none_or(|unfinished| unfinished.contains_key(peer)));
+            backlog.cursors = Some(cursors);
+        }
+        (backlog.record_count, backlog.records) = (records.len(), Records::Loaded(records));
     }
 
     fn send_pages(&mut self, context: &mut Context, chain: &Chain) {
         fail::fail_point!("share_handoff", |_| ());
         for (&epoch, backlog) in self.backlogs.iter().rev() {
-            let UncertifiedShares { records: Records::Loaded(records), cursors: Some(cursors) } = backlog else {
+            let UncertifiedShares { records: Records::Loaded(records), cursors: Some(cursors), .. } = backlog else {
                 continue;
             };
             let Ok(roster) = chain.get_roster(epoch) else { continue };
             for (&peer, &cursor) in cursors {
-                if self.pages.contains_key(&peer) || !context.peers.is_reachable(peer) {
+                if !can_send(context, &self.windows, peer, epoch) {
                     continue;
                 }
                 self.page_count += 1;
@@ -171,22 +203,21 @@ impl Handoff {
                     peer,
                     Validation::Handoff(wire::Handoff { handoff_id, epoch: epoch.0, records }),
                 );
-                self.pages.insert(
-                    peer,
-                    Page { handoff_id, epoch, end_index, deadline: context.uptime + ACKNOWLEDGEMENT_TIMEOUT },
-                );
+                let deadline = context.uptime + ACKNOWLEDGEMENT_TIMEOUT;
+                let window = self.windows.entry(peer).or_insert(Window { pages: BTreeMap::new(), deadline });
+                window.pages.insert(epoch, Page { handoff_id, record_count: end_index - cursor, end_index });
             }
         }
     }
 
-    pub fn handle_acknowledgement(&mut self, peer: RelayId, handoff_id: u64) {
-        let Some((_, page)) = self.pages.extract_if(peer..=peer, |_, page| page.handoff_id == handoff_id).next() else {
+    pub fn handle_acknowledgement(&mut self, context: &Context, peer: RelayId, handoff_id: u64) {
+        let Some(window) = self.windows.get_mut(&peer) else { return };
+        let Some((epoch, page)) = window.pages.extract_if(.., |_, page| page.handoff_id == handoff_id).next() else {
             return;
         };
-        if let Some(UncertifiedShares { records: Records::Loaded(records), cursors: Some(cursors) }) =
-            self.backlogs.get_mut(&page.epoch)
-        {
-            if page.end_index < records.len() {
+        window.deadline = context.uptime + ACKNOWLEDGEMENT_TIMEOUT;
+        if let Some(UncertifiedShares { record_count, cursors: Some(cursors), .. }) = self.backlogs.get_mut(&epoch) {
+            if page.end_index < *record_count {
                 cursors.insert(peer, page.end_index);
             } else {
                 cursors.remove(&peer);

@@ -5,6 +5,7 @@ mod handoff;
 mod incarnations;
 mod intake;
 mod ledger;
+mod matching;
 mod peer_messages;
 mod records;
 mod recovery;
@@ -26,6 +27,7 @@ use self::incarnations::Incarnations;
 pub(crate) use self::incarnations::has_only_foreign_claims;
 use self::intake::{Intake, Verdicts, VerifiedRequest};
 use self::ledger::{Commit, Durable, Ledger, StoredState, Waiters};
+use self::matching::Matching;
 use self::records::Record;
 use self::recovery::Recovery;
 pub(crate) use self::request::{VoteRequest, send_validation};
@@ -78,8 +80,7 @@ pub(crate) struct Validator {
     neighbors: Vec<RelayId>,
     /// The chain height and epoch for which `neighbors` was computed.
     neighbors_version: (u64, Epoch),
-    /// The peers whose handoff is being matched on disk.
-    matching_peers: BTreeSet<RelayId>,
+    matching: Matching,
     events: Vec<ValidatorEvent>,
 }
 
@@ -106,7 +107,7 @@ impl Validator {
             handoff: Handoff::default(),
             neighbors: Vec::new(),
             neighbors_version: Default::default(),
-            matching_peers: BTreeSet::new(),
+            matching: Matching::default(),
             events: Vec::new(),
         })
     }
@@ -190,7 +191,7 @@ impl Validator {
                 context.trigger_timer(Timer::Validator);
             }
             Completion::Matched { peer, handoff_id, evidence } => {
-                self.matching_peers.remove(&peer);
+                self.matching.finish_task(context, peer);
                 if let Some(evidence) = log_failure(evidence) {
                     self.finish_handoff(context, peer, handoff_id, evidence);
                 }

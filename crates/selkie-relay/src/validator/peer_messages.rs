@@ -5,10 +5,10 @@ use selkie_protocol::{Epoch, Evidence, Rejection, RelayId, require_field, split_
 use selkie_rln::Nullifier;
 
 use super::epoch_records::{EpochRecords, Insertion, Origin};
-use super::records::{Record, RecordLog};
+use super::matching::ReceivedHandoff;
+use super::records::Record;
 use super::recovery::PAGES_PER_REQUEST;
-use super::{Completion, Validator, ValidatorEvent, VoteRequest, send_validation};
-use crate::Lane;
+use super::{Validator, ValidatorEvent, VoteRequest, send_validation};
 use crate::chain::Chain;
 use crate::context::Context;
 use crate::timers::Timer;
@@ -64,7 +64,7 @@ impl Validator {
             Validation::Handoff(handoff) => self.handle_handoff(context, chain, peer, &handoff)?,
             Validation::HandoffAck(acknowledgement) => {
                 context.trigger_timer(Timer::Validator);
-                self.handoff.handle_acknowledgement(peer, acknowledgement.handoff_id)
+                self.handoff.handle_acknowledgement(context, peer, acknowledgement.handoff_id)
             }
             Validation::MergeRequest(request) => self.handle_merge_request(context, chain, peer, request)?,
             Validation::MergePage(page) => self.handle_merge_page(context, chain, peer, &page)?,
@@ -85,21 +85,13 @@ impl Validator {
         handoff: &wire::Handoff,
     ) -> Result<(), Rejection> {
         let (epoch, handoff_id) = (Epoch(handoff.epoch), handoff.handoff_id);
-        let handed_off = decode_shared_records(context, chain, peer, epoch, &handoff.records)?;
-        let match_records = move |records: &mut EpochRecords| {
-            handed_off.into_iter().filter_map(|record| records.match_handoff(peer, record)).collect()
-        };
+        let records = decode_shared_records(context, chain, peer, epoch, &handoff.records)?;
+        let handoff = ReceivedHandoff { handoff_id, epoch, records };
         if let Some(records) = self.get_records(context, epoch) {
-            let evidence = match_records(records);
+            let evidence = handoff.find_evidence(peer, records);
             self.finish_handoff(context, peer, handoff_id, evidence);
-        } else if self.ledger.as_ref().is_some_and(|ledger| ledger.has_closed(epoch))
-            && self.matching_peers.insert(peer)
-        {
-            context.spawn(Lane::Reads, move |services| {
-                let stored = RecordLog::ALL.read_records(&services.storage, epoch);
-                let evidence = stored.map(|records| match_records(&mut EpochRecords::restore(records)));
-                Completion::Matched { peer, handoff_id, evidence }
-            });
+        } else if self.ledger.as_ref().is_some_and(|ledger| ledger.has_closed(epoch)) {
+            self.matching.queue_handoff(context, peer, handoff);
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 mod attestations;
 mod disks;
 mod entry_store;
+mod handoffs;
 mod lying_peer;
 mod restart;
 
