@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use data_encoding::BASE64;
+use futures_util::FutureExt;
 use selkie_client::{Client, Error, Message};
 use serde_json::json;
 use tokio::task::JoinSet;
@@ -18,7 +19,7 @@ use crate::timeout::{TimedOut, parse_seconds};
 
 /// How long `listen` lets older epochs arrive before it prints, so that the backlog is in epoch order.
 const CATCH_UP_DELAY: Duration = Duration::from_secs(2);
-/// How long a line that is being written at the timeout may take. After that, its message stays unread.
+/// How long each line may take once the timeout has passed. After that, its message stays unread.
 const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 const NOT_CURRENT: &str = "the network may hold messages that have not arrived";
 
@@ -47,19 +48,22 @@ async fn print_until_done(
     Arguments { name, count, timeout }: Arguments,
     output: Output,
 ) -> Result<()> {
-    let (mut printed_count, mut write) = (0, JoinSet::<Result<()>>::new());
+    let (mut printed_count, mut write) = (0, JoinSet::new());
+    // A full pipe must not block this thread, which does the network work of the whole home.
+    let start_write = |write: &mut JoinSet<Result<()>>, message: Message| {
+        let client = client.clone();
+        write.spawn_blocking(move || {
+            print_message(&message, output)?;
+            // Marked only once printed, so that a closed pipe or a kill loses no message.
+            Ok(client.mark_read(&message)?)
+        });
+    };
     let print_all = async {
         let catch_up_delay = timeout.map_or(CATCH_UP_DELAY, |timeout| CATCH_UP_DELAY.min(timeout / 2));
         // Messages that are already in the inbox are printed whatever the outcome.
         _ = tokio::time::timeout(catch_up_delay, client.wait_until_caught_up()).await;
         while count.is_none_or(|count| printed_count < count) {
-            let (message, client) = (client.peek(Some(&name)).await?, client.clone());
-            // A full pipe must not block this thread, which does the network work of the whole home.
-            write.spawn_blocking(move || {
-                print_message(&message, output)?;
-                // Marked only once printed, so that a closed pipe or a kill loses no message.
-                Ok(client.mark_read(&message)?)
-            });
+            start_write(&mut write, client.peek(Some(&name)).await?);
             write.join_next().await.expect("the set has a task")??;
             printed_count += 1;
         }
@@ -78,12 +82,20 @@ async fn print_until_done(
         result = report_outages(client, print_all) => return result,
         outcome = wait_for_timeout(client, timeout) => outcome,
     };
-    let last_write = tokio::time::timeout(LAST_WRITE_TIMEOUT, write.join_next()).await;
-    if let Some(result) = last_write.map_err(|_| TimedOut(timeout)).context("standard output is blocked")? {
-        result??;
-        printed_count += 1;
+    let status = client.get_status()?;
+    let is_current = has_caught_up && status.is_connected;
+    // What has arrived in time is still printed. The count keeps later arrivals from prolonging this.
+    for remaining_count in (0..=status.unread_count).rev() {
+        let last_write = tokio::time::timeout(LAST_WRITE_TIMEOUT, write.join_next()).await;
+        if let Some(result) = last_write.map_err(|_| TimedOut(timeout)).context("standard output is blocked")? {
+            result??;
+            printed_count += 1;
+        }
+        match client.peek(Some(&name)).now_or_never() {
+            Some(message) if remaining_count > 0 && count != Some(printed_count) => start_write(&mut write, message?),
+            _ => break,
+        }
     }
-    let is_current = has_caught_up && client.get_status()?.is_connected;
     match count {
         None if is_current => Ok(()),
         Some(count) if printed_count == count => Ok(()),

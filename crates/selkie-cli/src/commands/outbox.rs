@@ -9,6 +9,8 @@ use crate::output::print_notice;
 
 /// It exceeds the time for the proofs of one epoch's quota.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
+/// The wait ends early if no message is settled for this long, as during a partition.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Sends the pending messages, or those before `end_id`, as far as the quota, the network and `timeout` allow. Says on
 /// standard error how many remain.
@@ -20,7 +22,10 @@ pub async fn flush_outbox(client: &Client, end_id: Option<MessageUid>, timeout: 
     let flush = async {
         if wait_for_network(client, Duration::ZERO, client.wait_until_connected()).await {
             // A failure leaves the messages queued, which the notice below reports.
-            _ = client.wait_until_flushed(end_id).await;
+            let mut pending_count = count_pending();
+            while tokio::time::timeout(PROGRESS_TIMEOUT, client.wait_until_flushed(end_id)).await.is_err()
+                && std::mem::replace(&mut pending_count, count_pending()) > pending_count
+            {}
         }
     };
     _ = tokio::time::timeout(timeout.map_or(FLUSH_TIMEOUT, |timeout| timeout.min(FLUSH_TIMEOUT)), flush).await;

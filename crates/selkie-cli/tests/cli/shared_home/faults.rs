@@ -180,6 +180,19 @@ async fn listener_with_a_full_pipe_keeps_working_and_times_out() {
 }
 
 #[tokio::test]
+async fn short_listen_prints_all_that_has_arrived_to_a_slow_reader() {
+    let fixture = Fixture::start().await;
+    for _ in 0..4 {
+        fixture.workspace.run(&format!("--home bob send chat {}", "x".repeat(50_000))).await;
+    }
+    let listener = fixture.build_shell_command("listen chat --timeout 0").stdout(Stdio::piped()).spawn().unwrap();
+    poll_until(async || (fixture.query_count("alice", "SELECT count(*) FROM inbox") == 4).then_some(())).await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert_eq!(get_stdout(&finish(listener.wait_with_output()).await.unwrap()).lines().count(), 4);
+    fixture.stop().await;
+}
+
+#[tokio::test]
 async fn closed_standard_output_leaves_messages_unread() {
     let fixture = Fixture::start().await;
     fixture.workspace.run("--home bob send chat hello").await;
@@ -200,7 +213,10 @@ async fn failed_standard_error_does_not_change_the_exit_status() {
 #[tokio::test]
 async fn send_also_completes_the_messages_that_were_queued_before() {
     let fixture = Fixture::start().await;
-    fixture.queue_messages(&[b'x'; 60_000], MESSAGE_LIMIT / 2);
+    fixture.queue_messages(&[b'x'; 60_000], MESSAGE_LIMIT / 4);
+    // A message that a store has signed for yields to a new one.
+    let database = rusqlite::Connection::open(fixture.workspace.join("alice/client.sqlite")).unwrap();
+    database.execute_batch("UPDATE outbox SET has_receipt = TRUE").unwrap();
     fixture.workspace.run("--home alice send chat last").await;
     assert_eq!(fixture.count_pending(), 0);
     fixture.stop().await;
