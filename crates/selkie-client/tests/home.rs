@@ -116,6 +116,21 @@ async fn device_sleep_closes_no_connection() {
 }
 
 #[tokio::test]
+async fn network_change_in_another_process_closes_the_connections_of_the_owner() {
+    let ((pipe_sender, mut pipes), home) = (mpsc::unbounded_channel(), tempdir().unwrap());
+    let dialer = Arc::new(PipeDialer(pipe_sender));
+    let environment = Environment { dialer, ..Environment::new(TestNetwork::new(5).network) };
+    let owner = Client::open_with(Some(home.path()), environment).unwrap();
+    owner.adopt_identity(Identity::generate(&mut rand::rng()), 0).unwrap();
+    owner.prepare();
+    let mut pipe = pipes.recv().await.unwrap();
+    open_client(home.path()).handle_network_change();
+    // A handshake without an answer would last longer.
+    let end = tokio::time::timeout(Duration::from_secs(2), pipe.read_to_end(&mut Vec::new())).await;
+    assert!(end.is_ok(), "the owner has kept its connection");
+}
+
+#[tokio::test]
 async fn owner_that_caught_up_before_the_call_does_not_end_the_wait_of_another_process() {
     let (home, client) = create_member();
     let owner_lock = fs::OpenOptions::new().write(true).open(home.path().join("owner.lock")).unwrap();

@@ -107,6 +107,7 @@ impl Driver {
             match request {
                 Request::Reload | Request::Ping => {}
                 Request::Connect => state.core.request_connection(now),
+                Request::NetworkChange => state.core.handle_network_change(now),
                 Request::Prepare => state.core.prepare(now),
                 Request::CatchUp => state.core.request_catch_up(now),
             }

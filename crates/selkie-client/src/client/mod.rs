@@ -412,10 +412,8 @@ impl Client {
 
     /// Reconnects at once. Call it when the device changes its network, instead of waiting for a timeout.
     pub fn handle_network_change(&self) {
-        self.update_state(|state, now| {
-            state.connectivity = Connectivity::default();
-            state.core.handle_network_change(now);
-        });
+        self.update_core(Request::NetworkChange, ClientCore::handle_network_change);
+        self.update_state(|state, _| state.connectivity = state.core.get_connectivity());
     }
 
     fn reload_environment(&self) -> Environment {

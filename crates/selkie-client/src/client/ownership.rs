@@ -55,6 +55,7 @@ pub enum Request {
     /// The owner sends the datagram back once it has caught up.
     CatchUp,
     Ping,
+    NetworkChange,
 }
 
 /// The owner's socket.
@@ -82,7 +83,9 @@ impl RequestReceiver {
             {
                 continue;
             }
-            let mut requests = [Request::Connect, Request::Prepare, Request::CatchUp, Request::Ping].into_iter();
+            let mut requests =
+                [Request::Connect, Request::Prepare, Request::CatchUp, Request::Ping, Request::NetworkChange]
+                    .into_iter();
             let request = requests.find(|&request| request as u8 == datagram[self.address.len()]);
             if let Some(Request::CatchUp) = request {
                 self.catch_up_waiters.push_front((source, datagram));

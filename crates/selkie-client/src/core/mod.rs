@@ -250,6 +250,10 @@ impl ClientCore {
     /// Reconnects and catches up after [`Self::suspend`].
     pub fn resume(&mut self, now: Timestamp) {
         self.is_suspended = false;
+        // The clock may have been set back.
+        if let Some((_, retry_time)) = &mut self.failure {
+            *retry_time = (now + FAILURE_PAUSE).min(*retry_time);
+        }
         self.reload(now);
     }
 
@@ -430,6 +434,18 @@ mod tests {
     use selkie_protocol::testing::TestNetwork;
 
     use super::*;
+
+    #[test]
+    fn clock_that_is_set_back_does_not_prolong_the_pause_after_a_failure() {
+        let network = TestNetwork::new(5).network;
+        let store = Store::open_in_memory(&network.id).unwrap();
+        let mut core = ClientCore::new(store, Environment::new(network), [0; 32], Timestamp(3_600_000)).unwrap();
+        core.handle_failure(Error::UnknownMessage);
+        core.suspend(Timestamp(0));
+        core.resume(Timestamp(0));
+        while core.poll_action().is_some() {}
+        assert_eq!(core.get_deadline(), Some(Timestamp(0) + FAILURE_PAUSE));
+    }
 
     #[test]
     fn network_file_replaces_the_directory_only_if_it_adds_an_unknown_relay() {

@@ -85,7 +85,7 @@ impl Online {
             self.sender.advance(context, &mut self.proxies, roots)?;
             roots.advance(context, &mut self.proxies);
             self.subscriber.advance(context, &mut self.proxies, mailbox);
-            self.catch_up.advance(context, &mut self.proxies, mailbox, &self.subscriber);
+            self.catch_up.advance(context, &mut self.proxies, mailbox, &self.subscriber)?;
             self.proxies.advance_connections(context)?;
             // A closed connection has failed its requests.
             if !self.proxies.has_replies() {

@@ -65,6 +65,14 @@ impl Store {
         })
     }
 
+    pub(crate) fn load_round_hole_limit(&self) -> Result<Option<usize>> {
+        self.query_value("SELECT round_hole_limit FROM device", [])
+    }
+
+    pub(crate) fn save_round_hole_limit(&self, hole_limit: usize) -> Result<()> {
+        self.execute("UPDATE device SET round_hole_limit = ?", [hole_limit]).map(drop)
+    }
+
     /// Returns the oldest unread message of `channel`, or of any channel.
     pub(crate) fn peek_unread(&self, channel: Option<&str>) -> Result<Option<Message>> {
         self.find_unread(channel, 0)

@@ -43,3 +43,6 @@ CREATE TABLE known_ids (
     id BLOB NOT NULL,
     UNIQUE (channel_id, epoch, id)
 ) STRICT;
+
+-- How many holes the next round of a catch-up may take. NULL means the maximum.
+ALTER TABLE device ADD COLUMN round_hole_limit INTEGER;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use selkie_client::{ConnectionId, Event};
+use selkie_client::{ConnectionId, Event, Invite};
 use selkie_protocol::{EPOCH_DURATION, Timestamp};
 
 use crate::world::{ONE_WAY_DELAY, World};
@@ -72,6 +72,24 @@ fn large_messages_cross_8_kb_per_s_once_in_each_direction() {
         assert_eq!((world.take_texts().len(), &world.relays.proxies), (ids.len(), &proxies));
         assert!(world.costs.frame_bytes < 5 * LARGE_TEXT_BYTES / 2 * ids.len(), "{:?}", world.costs);
     }
+}
+
+#[test]
+fn short_runs_add_up_to_a_catch_up_that_none_of_them_can_finish() {
+    let mut world = World::new(9, 7, 0);
+    for index in 0..49 {
+        world.core.join_channel(world.time, &index.to_string(), &Invite::generate(&mut world.rng)).unwrap();
+    }
+    world.skip_offline_time(1440 * EPOCH_DURATION, &[]);
+    for _ in 0..9 {
+        world.link = Link { bytes_per_ms: 16, ..Link::default() };
+        world.restart_phone();
+        world.run_for(Duration::from_secs(20));
+        if world.core.get_connectivity().is_caught_up {
+            return assert_eq!(world.core.get_status(world.time).unwrap().missing_epoch_count, 0);
+        }
+    }
+    panic!("{} epochs are missing", world.core.get_status(world.time).unwrap().missing_epoch_count);
 }
 
 #[test]

@@ -16,6 +16,7 @@ use super::context::Context;
 use super::mailbox::Mailbox;
 use super::proxies::{Proxies, Reply};
 use super::subscriber::Subscriber;
+use crate::Result;
 use crate::store::get_oldest_retained_epoch;
 
 const RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(10);
@@ -63,8 +64,8 @@ impl CatchUp {
         proxies: &mut Proxies,
         mailbox: &mut Mailbox,
         subscriber: &Subscriber,
-    ) {
-        let Some(view) = proxies.get_view().filter(|_| proxies.is_admitted()) else { return };
+    ) -> Result<()> {
+        let Some(view) = proxies.get_view().filter(|_| proxies.is_admitted()) else { return Ok(()) };
         let epochs = get_readable_epochs(&context.environment.network, context.get_network_time());
         self.blocked.watch_view(context, proxies, &view);
         loop {
@@ -85,7 +86,7 @@ impl CatchUp {
                     is_new_request || (mailbox.has_new_holes && (!self.has_finished_round || context.try_failover()));
                 mailbox.has_new_holes &= !may_start;
                 if may_start || self.retry_time.is_some_and(|time| context.is_due(time)) {
-                    let mut round = Round::new(context, mailbox, subscriber, &self.blocked, epochs.clone());
+                    let mut round = Round::new(context, mailbox, subscriber, &self.blocked, epochs.clone())?;
                     if is_requested {
                         round.is_requested = true;
                         self.request_progress = RequestProgress::Failed;
@@ -102,12 +103,13 @@ impl CatchUp {
                     self.round.insert(round).is_requested = is_requested;
                     self.next_dispute_time = context.now + context.draw_duration(DISPUTE_INTERVAL);
                 } else {
-                    return;
+                    return Ok(());
                 }
             }
             let Some(round) = self.round.take_if(|round| !round.advance(context, proxies, mailbox, &view)) else {
-                return;
+                return Ok(());
             };
+            round.record_end(context)?;
             self.blocked.add_holes(context, round.list_blocked_holes());
             if self.request_progress == RequestProgress::Serving && round.lacks_answers() {
                 self.request_progress = RequestProgress::Failed;
@@ -121,7 +123,7 @@ impl CatchUp {
                 self.failure_count = 0;
             }
             if let Some(end_epoch) = round.remainder_end {
-                let next = Round::new(context, mailbox, subscriber, &self.blocked, epochs.start..end_epoch);
+                let next = Round::new(context, mailbox, subscriber, &self.blocked, epochs.start..end_epoch)?;
                 self.round.insert(next).is_requested = round.is_requested;
             }
             self.has_finished_round |= self.round.is_none() && !mailbox.has_new_holes;

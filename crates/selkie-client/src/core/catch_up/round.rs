@@ -23,7 +23,6 @@ use selkie_protocol::{
 use super::blocked::BlockedHoles;
 use super::hole::{Hole, Quorum};
 use super::preview::Preview;
-use crate::NetworkView;
 use crate::core::RequestId;
 use crate::core::context::Context;
 use crate::core::mailbox::{MAX_IDS_PER_REQUEST, Mailbox};
@@ -32,9 +31,15 @@ use crate::core::subscriber::Subscriber;
 use crate::error::reject_unexpected_reply;
 use crate::store::Channel;
 use crate::view::{draw_relay, verify_message};
+use crate::{NetworkView, Result};
 
 /// Holes per round: over a day of 50 channels. Further rounds take the older ones.
 const MAX_ROUND_HOLES: usize = 131_072;
+/// A round completes no epoch before its second wave, so one that is interrupted can have achieved nothing. The next is
+/// then smaller by this factor, and each finished round doubles the limit.
+const INTERRUPTION_DIVISOR: usize = 8;
+/// About 20 KB of requests.
+const MIN_ROUND_HOLE_LIMIT: usize = 1024;
 /// Prefixes per request, padding included. With the known ids, a request stays within a frame.
 const MAX_BATCH_PREFIXES: usize = 4096;
 /// A proxy's limit for one connection.
@@ -57,6 +62,8 @@ pub struct Round {
     holes: Vec<Hole>,
     /// The holes before this epoch did not fit, and get the next round.
     pub remainder_end: Option<Epoch>,
+    /// The limit to store once the round has finished.
+    next_hole_limit: Option<usize>,
     /// Whether it serves a catch-up request of the application.
     pub is_requested: bool,
     /// These could match a read that they pass on with one that they serve.
@@ -114,12 +121,13 @@ impl Round {
         subscriber: &Subscriber,
         blocked: &BlockedHoles,
         epochs: Range<Epoch>,
-    ) -> Self {
+    ) -> Result<Self> {
+        let hole_limit = context.store.load_round_hole_limit()?.unwrap_or(MAX_ROUND_HOLES);
         let gaps = mailbox.channels.values().flat_map(|channel| channel.list_gaps(epochs.clone()));
         let missing_epochs: rangemap::RangeSet<u64> = gaps.collect();
         let (mut holes, mut remainder_end) = (Vec::new(), None);
         for epoch in missing_epochs.iter().rev().flat_map(|range| range.clone().rev()).map(Epoch) {
-            if holes.len() >= MAX_ROUND_HOLES {
+            if holes.len() >= hole_limit {
                 remainder_end = Some(epoch.next());
                 break;
             }
@@ -131,7 +139,18 @@ impl Round {
             });
             holes.extend(channels.map(|channel| create_hole(channel, epoch, Quorum::Complete)));
         }
-        Self { remainder_end, ..Self::from_holes(context, holes) }
+        let is_large = holes.len() >= MIN_ROUND_HOLE_LIMIT;
+        if is_large {
+            // It is stored now, because the process can end at any time.
+            context.store.save_round_hole_limit((holes.len() / INTERRUPTION_DIVISOR).max(MIN_ROUND_HOLE_LIMIT))?;
+        }
+        let next_hole_limit = is_large.then_some((2 * hole_limit).min(MAX_ROUND_HOLES));
+        Ok(Self { remainder_end, next_hole_limit, ..Self::from_holes(context, holes) })
+    }
+
+    /// Stores that the round was not interrupted.
+    pub fn record_end(&self, context: &Context) -> Result<()> {
+        self.next_hole_limit.map_or(Ok(()), |hole_limit| context.store.save_round_hole_limit(hole_limit))
     }
 
     /// Takes the disputes of `epoch`. They get a round of their own, so that a lying fanout cannot make the phone name
@@ -163,6 +182,7 @@ impl Round {
         Self {
             holes,
             remainder_end: None,
+            next_hole_limit: None,
             is_requested: false,
             open_epoch_stores: BTreeSet::new(),
             wave_count: 0,
