@@ -18,6 +18,7 @@ tests:
       - { series: 'selkie_linked_peers', values: 8x9 5x30 }
       - { series: 'selkie_roster_relays', values: 9x40 }
       - { series: 'selkie_chain_height', values: 1+1x9 10x30 }
+      - { series: 'selkie_lost_epochs', values: 0x9 1x30 }
       - { series: 'selkie_disk_used_bytes', values: 80x9 95x30 }
       - { series: 'selkie_disk_budget_bytes', values: 100x40 }
       - { series: 'selkie_disk_pressure_ratio', values: 0.1x9 0.4x30 }
@@ -35,6 +36,7 @@ tests:
           - { labels: '{alertname="SelkieRelayNotReady"}', value: 1 }
           - { labels: '{alertname="SelkiePeersMissing"}', value: 1 }
           - { labels: '{alertname="SelkieChainStalled"}', value: 1 }
+          - { labels: '{alertname="SelkieEpochsLost"}', value: 1 }
           - { labels: '{alertname="SelkieDiskNearBudget"}', value: 1 }
           - { labels: '{alertname="SelkieDiskTooSmall"}', value: 1 }
           - { labels: '{alertname="SelkieClockSkewed"}', value: 1 }

@@ -27,6 +27,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: No checkpoint has arrived for 20 minutes. Messages stop when the roster lease ends.
+      - alert: SelkieEpochsLost
+        expr: selkie_lost_epochs > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: Accepted messages may be missing. `selkie network status` names the relays to start.
       - alert: SelkieDiskNearBudget
         expr: selkie_disk_used_bytes > 0.9 * selkie_disk_budget_bytes
         for: 10m

@@ -30,10 +30,6 @@ impl GroupCommit {
         self.retry_time.is_some()
     }
 
-    pub fn is_stalled(&self) -> bool {
-        self.is_stalled
-    }
-
     /// Whether the last write has failed, or the running one hangs.
     pub fn is_failing(&self) -> bool {
         self.has_failed() || self.is_stalled

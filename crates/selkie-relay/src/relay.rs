@@ -342,7 +342,7 @@ impl Relay {
             is_clock_checked: self.clock.is_checked(),
             chain_height: self.chain.get_height(),
             is_voting: self.validator.is_voting(&self.context, &self.chain),
-            is_storing: self.store.is_storing(&self.context) && !self.chain.is_write_stalled(),
+            is_storing: self.store.is_storing(&self.context) && !self.chain.is_disk_failing(),
             disk_pressure: self.store.capacity.get_pressure(),
             disk_shortfall_mb: self.store.capacity.get_shortfall_mb(),
             ..wire::Heartbeat::default()

@@ -390,8 +390,8 @@ impl Follower {
         }
     }
 
-    pub fn is_write_stalled(&self) -> bool {
-        self.writer.is_stalled()
+    pub fn is_disk_failing(&self) -> bool {
+        self.writer.is_failing()
     }
 
     pub fn start_write(&mut self, context: &mut Context) {

@@ -48,8 +48,8 @@ impl<M: Message + Default + 'static> LogWriter<M> {
         }
     }
 
-    pub fn is_stalled(&self) -> bool {
-        self.group_commit.is_stalled()
+    pub fn is_failing(&self) -> bool {
+        self.group_commit.is_failing()
     }
 
     pub fn request_rewrite(&mut self) {

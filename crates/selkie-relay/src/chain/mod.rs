@@ -131,9 +131,9 @@ impl Chain {
         self.is_caught_up
     }
 
-    /// Whether the write of a checkpoint hangs, which shows a hung disk while no message is stored.
-    pub fn is_write_stalled(&self) -> bool {
-        self.follower.is_write_stalled()
+    /// Whether the write of a checkpoint hangs or has failed, which shows a bad disk while no message is stored.
+    pub fn is_disk_failing(&self) -> bool {
+        self.follower.is_disk_failing()
     }
 
     /// Accepts the root of `epoch` and every later one.

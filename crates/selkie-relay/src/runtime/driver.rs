@@ -276,6 +276,7 @@ impl Driver {
         let own_entry = self.relay.get_directory().get_relay(self.shared.relay_id);
         metrics.joining.set(own_entry.is_some_and(|relay| now.epoch() < relay.first_epoch).into());
         metrics.repair_backlog_epochs.set(self.relay.get_repair_backlog());
+        metrics.lost_epochs.set(self.relay.get_custody().unrecoverable_epochs);
         metrics.disk_used_bytes.set(self.storage.get_used_bytes());
         metrics.disk_budget_bytes.set(self.storage.get_budget_bytes());
         let heartbeat = self.relay.get_heartbeat();

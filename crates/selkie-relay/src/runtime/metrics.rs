@@ -54,6 +54,7 @@ define_metrics! {
     member_connections: Gauge = "Admitted phone connections",
     unauthenticated_connections: Gauge = "Phone connections that are not admitted",
     repair_backlog_epochs: Gauge = "Epochs for which the store lacks messages, or cannot tell yet",
+    lost_epochs: Gauge = "Epochs that the store cannot complete from the reachable relays",
     disk_used_bytes: Gauge = "Size of the data directory",
     disk_budget_bytes: Gauge = "Configured maximum size of the data directory",
     disk_shortfall_bytes: Gauge = "By how much the file system is too small for the disk budget",

@@ -15,7 +15,7 @@ use super::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, check_count};
 use super::index::read_index;
 use super::log::read_message;
 use super::open_index::OpenIndexes;
-use super::reconciler::UnrecoverableEpochs;
+use super::reconciler::{UnindexedEpochs, UnrecoverableEpochs};
 
 /// The index headers and prefixes that one slice looks up.
 const SLICE_STEPS: usize = 256;
@@ -41,6 +41,7 @@ impl LogGeneration {
 pub(crate) struct StoreView {
     pub directory: Arc<Directory>,
     pub open_indexes: OpenIndexes,
+    pub unindexed_epochs: UnindexedEpochs,
     pub unrecoverable_epochs: UnrecoverableEpochs,
     pub lost_end_epoch: Epoch,
 }

@@ -288,8 +288,12 @@ impl Store {
                 self.reconciler.finish_job(context, epoch, true);
                 self.reconcile_epochs(context, chain);
             }
-            Completion::RepairPlanned { epoch, result: Err(error), .. }
-            | Completion::ProgressRecorded { epoch, result: Err(error) } => {
+            Completion::RepairPlanned { epoch, result: Err(error), .. } => {
+                self.handle_disk_error(context, epoch, &error);
+                self.reconciler.handle_failed_plan(context, &self.lifecycle, epoch);
+                self.reconciler.finish_job(context, epoch, false);
+            }
+            Completion::ProgressRecorded { epoch, result: Err(error) } => {
                 self.handle_disk_error(context, epoch, &error);
                 self.reconciler.finish_job(context, epoch, false);
             }
@@ -400,6 +404,7 @@ impl Role for Store {
             lost_end_epoch,
             directory: chain.get_directory().clone(),
             open_indexes: self.writer.indexes.clone(),
+            unindexed_epochs: self.reconciler.unindexed_epochs.clone(),
             unrecoverable_epochs: self.reconciler.unrecoverable_epochs.clone(),
         };
         self.peer_reads.start_slice(context, get_view);

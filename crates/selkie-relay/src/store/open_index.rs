@@ -49,6 +49,14 @@ impl OpenIndex {
         entries[entries.partition_point(|entry| *entry < first)..].iter().take(max_count).copied().collect()
     }
 
+    /// Returns the entries for which `is_included` holds, in the order of an index on disk.
+    pub fn list_sorted(&self, is_included: impl Fn(&Entry) -> bool) -> Vec<Entry> {
+        let mut entries: Vec<_> =
+            self.0.read().by_location.iter().map(|&(entry, _)| entry).filter(is_included).collect();
+        entries.sort_unstable();
+        entries
+    }
+
     /// Returns at most `max_count` entries after the record at `previous` that were durable by the uptime `end_time`.
     pub fn list_log(&self, previous: Option<Location>, end_time: Duration, max_count: usize) -> Vec<Entry> {
         let log = &self.0.read().by_location;

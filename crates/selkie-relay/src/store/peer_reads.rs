@@ -198,9 +198,12 @@ impl Operation {
         let refuse = |code, problem| Self::Respond(make_refusal(code, format!("epoch {epoch} {problem}")));
         match self {
             Self::ListGroup { position, first, digest } => {
-                match read_index(storage, epoch, |index| list_group(index, position, first, digest, max_bytes)) {
-                    Ok(Some(Some(page))) => (Self::Respond(store_response::Body::GroupPage(page)), None),
-                    Ok(_) => (refuse(RejectionCode::NotReady, "is not frozen"), None),
+                let page = read_index(storage, epoch, |index| list_group(index, position, first, digest, max_bytes));
+                match page
+                    .map(|page| page.unwrap_or_else(|| list_unindexed_group(view, epoch, position, first, max_bytes)))
+                {
+                    Ok(Some(page)) => (Self::Respond(store_response::Body::GroupPage(page)), None),
+                    Ok(None) => (refuse(RejectionCode::NotReady, "is not frozen"), None),
                     Err(error) => (refuse(RejectionCode::DiskFailure, "is unreadable"), Some(error)),
                 }
             }
@@ -255,12 +258,32 @@ fn list_group(
     max_bytes: usize,
 ) -> Result<Option<wire::GroupPage>, StorageError> {
     let Some(group) = index.header.groups.get(&position) else { return Ok(None) };
-    let (coverage, max_count) = (group.coverage().into(), max_bytes / Entry::BYTES);
+    let (coverage, max_count) = (group.coverage(), max_bytes / Entry::BYTES);
     let entries = if digest.is_some_and(|digest| group.digest == digest[..]) {
         Vec::new()
     } else {
         index.list_entries(position, first, max_count + 1, |_| true)?
     };
-    let (page, next) = entries.split_at(entries.len().min(max_count));
-    Ok(Some(wire::GroupPage { coverage, entries: Entry::encode_list(page), next_entry: Entry::encode_list(next) }))
+    Ok(Some(make_group_page(coverage, &entries, max_count)))
+}
+
+/// Returns `None` unless the epoch is frozen and the disk has refused its index.
+fn list_unindexed_group(
+    view: &StoreView,
+    epoch: Epoch,
+    position: u32,
+    first: Entry,
+    max_bytes: usize,
+) -> Option<wire::GroupPage> {
+    let (&coverage, roster) = (view.unindexed_epochs.get(&epoch)?, view.directory.get_roster(epoch)?);
+    let is_included =
+        |entry: &Entry| *entry >= first && roster.get_stores(entry.prefix).position() == position as usize;
+    let entries = view.open_indexes.get(&epoch).map_or_else(Vec::new, |index| index.list_sorted(is_included));
+    Some(make_group_page(coverage, &entries, max_bytes / Entry::BYTES))
+}
+
+fn make_group_page(coverage: wire::Coverage, entries: &[Entry], max_count: usize) -> wire::GroupPage {
+    let (page, rest) = entries.split_at(entries.len().min(max_count));
+    let next_entry = Entry::encode_list(rest.first());
+    wire::GroupPage { coverage: coverage.into(), entries: Entry::encode_list(page), next_entry }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use selkie_protocol::wire::Coverage;
 use selkie_protocol::{CertifiedMessage, Epoch, RelayId, wire};
 use selkie_storage::StorageError;
 
@@ -41,6 +42,9 @@ pub(crate) struct UnrecoverableGroups {
 
 pub(crate) type UnrecoverableEpochs = Arc<BTreeMap<Epoch, UnrecoverableGroups>>;
 
+/// The frozen epochs whose index the disk has refused, and the coverage of their entries in memory.
+pub(crate) type UnindexedEpochs = Arc<BTreeMap<Epoch, Coverage>>;
+
 /// One attempt to complete an epoch.
 struct Job {
     frozen: FrozenEpoch,
@@ -75,6 +79,7 @@ pub(super) struct Reconciler {
     damaged_epochs: BTreeSet<Epoch>,
     /// The epochs whose incomplete groups are all unrecoverable. Each is retried until it expires.
     pub unrecoverable_epochs: UnrecoverableEpochs,
+    pub unindexed_epochs: UnindexedEpochs,
 }
 
 /// Merges all of the group's other stores at once, and returns the result as soon as it is known.
@@ -147,6 +152,7 @@ impl Reconciler {
     pub fn remove_expired(&mut self, first_retained_epoch: Epoch) {
         self.schedule.remove_expired(first_retained_epoch);
         Arc::make_mut(&mut self.unrecoverable_epochs).retain(|&epoch, _| epoch >= first_retained_epoch);
+        Arc::make_mut(&mut self.unindexed_epochs).retain(|&epoch, _| epoch >= first_retained_epoch);
     }
 
     fn set_unrecoverable(&mut self, epoch: Epoch, groups: Option<UnrecoverableGroups>) {
@@ -222,6 +228,7 @@ impl Reconciler {
     }
 
     pub fn handle_plan(&mut self, context: &Context, epoch: Epoch, was_damaged: bool, plan: RepairPlan) {
+        Arc::make_mut(&mut self.unindexed_epochs).remove(&epoch);
         if was_damaged {
             self.damaged_epochs.remove(&epoch);
         }
@@ -229,6 +236,17 @@ impl Reconciler {
             Some(job) if !plan.groups.is_empty() => job.plan = Some(plan),
             _ => self.finish_job(context, epoch, true),
         }
+    }
+
+    /// Lets other stores merge the frozen `epoch` from memory, so that a full disk can still hand its messages over.
+    pub fn handle_failed_plan(&mut self, context: &Context, lifecycle: &Lifecycle, epoch: Epoch) {
+        let coverage = match self.get_log_history(context, lifecycle, epoch) {
+            // Only an index makes the freeze durable, so the log does not count as intact.
+            Some(LogHistory::Uninterrupted | LogHistory::Unknown) => Coverage::Unknown,
+            Some(LogHistory::Lost) => Coverage::Lost,
+            Some(LogHistory::Damaged) | None => return,
+        };
+        Arc::make_mut(&mut self.unindexed_epochs).insert(epoch, coverage);
     }
 
     /// Collects the merges that have ended, and records the result of the jobs that have none left.
@@ -302,6 +320,7 @@ impl Reconciler {
             tracing::debug!(%epoch, %error, "store operation failed");
         } else if self.damaged_epochs.insert(epoch) {
             tracing::warn!(%epoch, %error, "the store will repair the epoch from its peers");
+            Arc::make_mut(&mut self.unindexed_epochs).remove(&epoch);
             if epoch < lifecycle.get_first_open_epoch() {
                 self.add_epochs([epoch]);
             }

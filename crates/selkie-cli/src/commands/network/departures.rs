@@ -41,7 +41,9 @@ pub(super) fn list_departures(directory: &Directory, first_epoch: Epoch, reports
             (false, true) => Handover::Pending,
             (false, false) => Handover::Done,
         };
-        Some(Departure { name: relay.name.clone(), id: relay.id.to_string(), end_epoch, handover })
+        let is_name_reused = directory.relays().any(|other| other.name == relay.name && other.id != relay.id);
+        let name = if is_name_reused { format!("{} (former id {})", relay.name, relay.id) } else { relay.name.clone() };
+        Some(Departure { name, id: relay.id.to_string(), end_epoch, handover })
     };
     let mut departures: Vec<_> = directory.relays().filter_map(describe).collect();
     departures.sort_by(|left, right| (left.end_epoch, &left.name).cmp(&(right.end_epoch, &right.name)));
@@ -117,6 +119,17 @@ mod tests {
             reports[..2].iter_mut().for_each(|report| report.complete_end_epoch -= 1)
         };
         assert_eq!(get_handover(delay_two), Handover::Pending);
+    }
+
+    #[test]
+    fn departed_relay_is_not_mistaken_for_a_new_one_of_its_name() {
+        let network = TestNetwork::new(6).network;
+        let mut relays: Vec<_> = network.genesis.relays().map(|relay| relay.to_wire()).collect();
+        (relays[0].first_epoch, relays[0].end_epoch, relays[1].name) = (0, Some(END_EPOCH), relays[0].name.clone());
+        let encoded = wire::Directory { relays, ..Default::default() }.encode_to_vec();
+        let departures =
+            list_departures(&Directory::decode(&network, encoded.into()).unwrap(), Epoch(0), &BTreeMap::new());
+        assert!(departures[0].name.ends_with(&format!("(former id {})", departures[0].id)));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use selkie_protocol::Epoch;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, store_message};
-use selkie_storage::{Disk, MemoryDisk};
+use selkie_storage::{Disk, DiskFault, MemoryDisk};
 
 use crate::Lane;
 use crate::test_cluster::{Cluster, ClusterPlan, EPOCH};
@@ -110,6 +110,19 @@ fn relay_without_messages_is_not_ready_while_a_checkpoint_write_hangs() {
     cluster.run_for(7 * SECOND);
     assert!(!cluster.get_relay(store).is_ready());
     cluster.run_for(20 * SECOND);
+    assert!(cluster.get_relay(store).is_ready());
+}
+
+#[test]
+fn relay_without_messages_is_not_ready_while_its_checkpoint_write_fails() {
+    let mut cluster = Cluster::start();
+    let store = cluster.list_stores()[0];
+    cluster.replace_disk(store, MemoryDisk::new());
+    cluster.disks[&store].set_fault(Some(DiskFault::SyncFails));
+    cluster.run_for(5 * SECOND);
+    assert!(!cluster.is_storing(store));
+    cluster.disks[&store].set_fault(None);
+    cluster.run_for(5 * SECOND);
     assert!(cluster.get_relay(store).is_ready());
 }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use selkie_protocol::{Epoch, RelayId, Tag, is_prefix_complete};
+use selkie_storage::DiskFault;
 
 use super::phone::{ReadResult, make_read};
 use crate::test_cluster::{Cluster, ClusterPlan, EPOCH, TAG};
@@ -122,4 +123,27 @@ fn epochs_of_a_long_outage_complete_once_the_absent_store_is_dropped() {
         assert_eq!(cluster.get_repair_backlog(relay_id), 0);
         assert_eq!(cluster.get_relay(relay_id).get_custody().unrecoverable_epochs, 0);
     }
+}
+
+#[test]
+fn leavers_whose_disks_are_full_hand_their_last_messages_over() {
+    let (mut cluster, stores, successors) = start_cluster();
+    let ids = cluster.store_messages(3, &stores[..4]);
+    stores.iter().for_each(|store| cluster.disks[store].set_fault(Some(DiskFault::Full)));
+    cluster.run_until(END_EPOCH.start_time() + 60 * SECOND);
+    cluster.assert_complete(&successors, EPOCH, &ids);
+    assert!(successors.iter().all(|&store| cluster.get_relay(store).get_custody().unrecoverable_epochs == 0));
+}
+
+#[test]
+fn successor_without_room_reports_no_handover_until_it_has_room() {
+    let (mut cluster, stores, successors) = start_cluster();
+    let id = cluster.store_message(&stores[..4]);
+    cluster.disks[&successors[0]].set_fault(Some(DiskFault::Full));
+    cluster.run_until(END_EPOCH.start_time() + 60 * SECOND);
+    assert!(cluster.get_relay(successors[0]).get_custody().complete_end_epoch <= EPOCH.0);
+    cluster.assert_complete(&successors[1..], EPOCH, &[id]);
+    cluster.disks[&successors[0]].set_fault(None);
+    cluster.run_for(300 * SECOND);
+    cluster.assert_complete(&successors, EPOCH, &[id]);
 }

@@ -55,6 +55,7 @@ fn measure_lookup_of_a_day_of_50_channels() {
         lost_end_epoch: Epoch(0),
         directory: network.network.genesis.clone(),
         open_indexes: BTreeMap::new(),
+        unindexed_epochs: Default::default(),
         unrecoverable_epochs: Default::default(),
     };
     for _ in 0..3 {
