@@ -48,7 +48,7 @@ const DELAYED_FRAME_MEMORY: Duration = Duration::from_secs(120);
 const SLOW_PONG_MEMORY: Duration = Duration::from_secs(10);
 const MAX_STANDING_DELAY: Duration = Duration::from_secs(1);
 /// What timeouts add while links are slow.
-const SLOW_LINK_SLACK: Duration = Duration::from_secs(2);
+pub(crate) const SLOW_LINK_SLACK: Duration = Duration::from_secs(2);
 /// One slow link in this many shows that the relay's own connection or much of the network is slow.
 const SLOW_LINK_DIVISOR: usize = 5;
 

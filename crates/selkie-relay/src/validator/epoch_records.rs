@@ -96,6 +96,12 @@ impl EpochRecords {
         evidence
     }
 
+    /// Whether any share of `nullifier` is recorded or was handed off.
+    pub fn has_share(&self, nullifier: &Nullifier) -> bool {
+        self.slots.contains_key(nullifier)
+            || self.handed_off_shares.values().any(|shares| shares.contains_key(nullifier))
+    }
+
     fn find_evidence(&self, record: Record) -> Option<Evidence> {
         let indices = self.slots.get(&record.nullifier).into_iter().flat_map(|slot| &slot.indices);
         let recorded = indices.map(|&index| self.records[index as usize].share);

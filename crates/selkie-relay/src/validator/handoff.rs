@@ -1,11 +1,14 @@
 //! Hands the shares that got no certificate to the rest of their groups. This is where an offender's two shares meet
 //! after a partition, however long ago their epoch closed.
+//!
+//! While a member of the group is unreachable, some receivers take the share into their own backlogs, so that it
+//! outlives the validator that took it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Epoch, RelayId, wire};
+use selkie_protocol::{Epoch, Rate, RelayId, TokenBucket, wire};
 
 use super::Completion;
 use super::epoch_records::EpochRecords;
@@ -14,9 +17,19 @@ use super::send_validation;
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
+use crate::peers::SLOW_LINK_SLACK;
 
 /// A share is handed off if no certificate is reported for it within this time.
-pub const HANDOFF_DELAY: Duration = Duration::from_millis(1500);
+const HANDOFF_DELAY: Duration = Duration::from_millis(1500);
+/// On slow links the certificates' notices come late, and handoffs would exceed all other traffic.
+const SLACK_FACTOR: u32 = 3;
+/// By this long after its write, a share is certified or in the backlog on disk.
+pub const MAX_UNDECIDED_TIME: Duration =
+    HANDOFF_DELAY.saturating_mul(2).saturating_add(SLOW_LINK_SLACK.saturating_mul(SLACK_FACTOR));
+/// The first reachable members of a group that keep its handed-off shares. One may be the origin, and one may lie.
+const KEEPER_COUNT: usize = 3;
+/// The shares kept for one peer, which can make them up. That is 17 MB a day.
+const KEPT_SHARE_RATE: Rate = Rate { per_second: 2.0, burst: 2048.0 };
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The newest epochs' backlogs stay in memory. Older ones wait on disk until a peer that lacks them can get a page.
 const RESIDENT_EPOCHS: u64 = 3;
@@ -29,6 +42,8 @@ pub const MAX_WINDOW_RECORDS: usize = 4 * MAX_PAGE_RECORDS;
 enum Records {
     OnDisk,
     Loading,
+    /// A load is running, and lacks records that were added since.
+    Outdated,
     Loaded(Vec<Record>),
 }
 
@@ -76,6 +91,7 @@ pub struct Handoff {
     backlogs: BTreeMap<Epoch, UncertifiedShares>,
     windows: BTreeMap<RelayId, Window>,
     page_count: u64,
+    keeping_quotas: BTreeMap<RelayId, TokenBucket>,
 }
 
 impl Handoff {
@@ -89,8 +105,7 @@ impl Handoff {
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context, chain: &Chain, epochs: &BTreeMap<Epoch, EpochRecords>) {
-        // On slow links the certificates' notices come late, and handoffs would exceed all other traffic.
-        let slack = 3 * context.peers.get_timeout_slack();
+        let slack = SLACK_FACTOR * context.peers.get_timeout_slack();
         let mut uncertified = BTreeMap::<Epoch, Vec<Record>>::new();
         while let Some(&(due_time, epoch, record)) = self.undecided.front() {
             if !epochs.get(&epoch).is_some_and(|records| records.is_certified(&record.nullifier)) {
@@ -109,6 +124,29 @@ impl Handoff {
         self.manage_backlogs(context);
     }
 
+    /// Takes those of `records` into the backlog that an unreachable member lacks. `peer` has handed them off.
+    pub fn keep_records(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        peer: RelayId,
+        epoch: Epoch,
+        mut records: Vec<Record>,
+    ) {
+        let Ok(roster) = chain.get_roster(epoch) else { return };
+        let quota = self.keeping_quotas.entry(peer).or_insert_with(|| TokenBucket::new(KEPT_SHARE_RATE));
+        records.retain(|record| {
+            let group = roster.get_validators(&record.nullifier);
+            let reachable = || group.ids().filter(|&id| id == context.id || context.peers.is_reachable(id));
+            reachable().count() < group.size()
+                && reachable().take(KEEPER_COUNT).any(|id| id == context.id)
+                && quota.try_take(context.uptime, 1.0)
+        });
+        if !records.is_empty() {
+            self.add_records(context, chain, epoch, records);
+        }
+    }
+
     fn add_records(&mut self, context: &mut Context, chain: &Chain, epoch: Epoch, new_records: Vec<Record>) {
         let empty = || UncertifiedShares {
             records: Records::Loaded(Vec::new()),
@@ -120,6 +158,9 @@ impl Handoff {
                 add_cursors(cursors, context.id, chain, epoch, records.len(), &new_records);
                 records.extend(&new_records);
                 *record_count = records.len();
+            }
+            UncertifiedShares { records: records @ (Records::Loading | Records::Outdated), cursors, .. } => {
+                (*records, *cursors) = (Records::Outdated, None);
             }
             // Loads run on the lane of this write, so the next one sees it.
             backlog => *backlog = UncertifiedShares::UNSEEN,
@@ -167,10 +208,12 @@ impl Handoff {
     }
 
     pub fn handle_backlog(&mut self, context: &Context, chain: &Chain, epoch: Epoch, records: Vec<Record>) {
-        let Some(backlog) = self.backlogs.get_mut(&epoch).filter(|backlog| matches!(backlog.records, Records::Loading))
-        else {
-            return;
-        };
+        let Some(backlog) = self.backlogs.get_mut(&epoch) else { return };
+        match backlog.records {
+            Records::Loading => {}
+            Records::Outdated => return backlog.records = Records::OnDisk,
+            Records::OnDisk | Records::Loaded(_) => return,
+        }
         // A failed write leaves a gap on disk, and earlier indices then mean nothing.
         if backlog.cursors.is_none() || backlog.record_count != records.len() {
             self.windows.values_mut().for_each(|window| _ = window.pages.remove(&epoch));

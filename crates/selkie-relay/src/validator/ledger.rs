@@ -9,7 +9,7 @@ use selkie_storage::{Storage, StorageError};
 
 use super::Completion;
 use super::epoch_records::EpochRecords;
-use super::handoff::HANDOFF_DELAY;
+use super::handoff::MAX_UNDECIDED_TIME;
 use super::incarnations::Incarnations;
 use super::intake::VerifiedRequest;
 use super::records::{Record, RecordLog};
@@ -44,7 +44,7 @@ impl StoredState {
             }
             let pages = RecordLog::ALL.read_pages(storage, epoch)?;
             if let Some(&(last_time, _)) = pages.last().filter(|_| was_open) {
-                let last_pages = pages.iter().filter(|(time, _)| *time + 2 * HANDOFF_DELAY >= last_time);
+                let last_pages = pages.iter().filter(|(time, _)| *time + MAX_UNDECIDED_TIME >= last_time);
                 undecided.extend(last_pages.flat_map(|(_, records)| records).map(|&record| (epoch, record)));
             }
             if is_kept {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashSet, VecDeque};
 
 use selkie_protocol::{Epoch, Evidence, RelayId};
+use selkie_storage::{Storage, StorageError};
 
 use super::Completion;
 use super::epoch_records::EpochRecords;
@@ -18,9 +19,24 @@ pub struct ReceivedHandoff {
     pub records: Vec<Record>,
 }
 
+/// What a [`ReceivedHandoff`] adds to the known shares.
+pub struct MatchedHandoff {
+    pub handoff_id: u64,
+    pub epoch: Epoch,
+    pub evidence: Vec<Evidence>,
+    /// Those whose nullifiers had no known share.
+    pub new_records: Vec<Record>,
+}
+
 impl ReceivedHandoff {
-    pub fn find_evidence(&self, peer: RelayId, known: &mut EpochRecords) -> Vec<Evidence> {
-        self.records.iter().filter_map(|&record| known.match_handoff(peer, record)).collect()
+    pub fn match_records(self, peer: RelayId, known: &mut EpochRecords) -> MatchedHandoff {
+        let Self { handoff_id, epoch, records } = self;
+        let (mut evidence, mut new_records) = (Vec::new(), Vec::new());
+        for record in records {
+            new_records.extend((!known.has_share(&record.nullifier)).then_some(record));
+            evidence.extend(known.match_handoff(peer, record));
+        }
+        MatchedHandoff { handoff_id, epoch, evidence, new_records }
     }
 }
 
@@ -53,12 +69,25 @@ impl Matching {
 }
 
 fn spawn_task(context: &mut Context, peer: RelayId, handoff: ReceivedHandoff) {
+    let own_id = context.id;
     context.spawn(Lane::Reads, move |services| {
-        let nullifiers = HashSet::<_>::from_iter(handoff.records.iter().map(|record| record.nullifier));
-        let evidence = RecordLog::ALL.read_records(&services.storage, handoff.epoch).map(|mut records| {
-            records.retain(|record| nullifiers.contains(&record.nullifier));
-            handoff.find_evidence(peer, &mut EpochRecords::restore(records))
-        });
-        Completion::Matched { peer, handoff_id: handoff.handoff_id, evidence }
+        let result = read_known_shares(&services.storage, own_id, &handoff);
+        Completion::Matched(peer, result.map(|mut known| handoff.match_records(peer, &mut known)))
     });
+}
+
+/// Reads the recorded and the kept shares of the nullifiers in `handoff`.
+fn read_known_shares(
+    storage: &Storage,
+    own_id: RelayId,
+    handoff: &ReceivedHandoff,
+) -> Result<EpochRecords, StorageError> {
+    let nullifiers = HashSet::<_>::from_iter(handoff.records.iter().map(|record| record.nullifier));
+    let read_records = |log: RecordLog| {
+        let records = log.read_records(storage, handoff.epoch)?.into_iter();
+        Ok::<_, StorageError>(records.filter(|record| nullifiers.contains(&record.nullifier)))
+    };
+    let mut known = EpochRecords::restore(read_records(RecordLog::ALL)?.collect());
+    read_records(RecordLog::UNCERTIFIED)?.for_each(|record| _ = known.match_handoff(own_id, record));
+    Ok(known)
 }

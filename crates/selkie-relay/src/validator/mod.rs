@@ -27,7 +27,7 @@ use self::incarnations::Incarnations;
 pub(crate) use self::incarnations::has_only_foreign_claims;
 use self::intake::{Intake, Verdicts, VerifiedRequest};
 use self::ledger::{Commit, Durable, Ledger, StoredState, Waiters};
-use self::matching::Matching;
+use self::matching::{MatchedHandoff, Matching};
 use self::records::Record;
 use self::recovery::Recovery;
 pub(crate) use self::request::{VoteRequest, send_validation};
@@ -43,11 +43,7 @@ pub(crate) enum Completion {
     Committed(Commit, Result<(), StorageError>),
     UncertifiedLoaded(Epoch, Result<Vec<Record>, StorageError>),
     /// A peer's handoff has been matched against a closed epoch's segment.
-    Matched {
-        peer: RelayId,
-        handoff_id: u64,
-        evidence: Result<Vec<Evidence>, StorageError>,
-    },
+    Matched(RelayId, Result<MatchedHandoff, StorageError>),
     /// A write or deletion that nothing waits for.
     Maintained(Result<(), StorageError>),
 }
@@ -190,10 +186,10 @@ impl Validator {
                 self.handoff.handle_backlog(context, chain, epoch, log_failure(records).unwrap_or_default());
                 context.trigger_timer(Timer::Validator);
             }
-            Completion::Matched { peer, handoff_id, evidence } => {
+            Completion::Matched(peer, result) => {
                 self.matching.finish_task(context, peer);
-                if let Some(evidence) = log_failure(evidence) {
-                    self.finish_handoff(context, peer, handoff_id, evidence);
+                if let Some(matched) = log_failure(result) {
+                    self.finish_handoff(context, chain, peer, matched);
                 }
             }
             Completion::Maintained(result) => drop(log_failure(result)),

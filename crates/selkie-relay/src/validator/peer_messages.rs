@@ -1,11 +1,11 @@
 //! What a validator does with each message from another relay.
 
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Epoch, Evidence, Rejection, RelayId, require_field, split_chunks, to_array, wire};
+use selkie_protocol::{Epoch, Rejection, RelayId, require_field, split_chunks, to_array, wire};
 use selkie_rln::Nullifier;
 
 use super::epoch_records::{EpochRecords, Insertion, Origin};
-use super::matching::ReceivedHandoff;
+use super::matching::{MatchedHandoff, ReceivedHandoff};
 use super::records::Record;
 use super::recovery::PAGES_PER_REQUEST;
 use super::{Validator, ValidatorEvent, VoteRequest, send_validation};
@@ -88,8 +88,8 @@ impl Validator {
         let records = decode_shared_records(context, chain, peer, epoch, &handoff.records)?;
         let handoff = ReceivedHandoff { handoff_id, epoch, records };
         if let Some(records) = self.get_records(context, epoch) {
-            let evidence = handoff.find_evidence(peer, records);
-            self.finish_handoff(context, peer, handoff_id, evidence);
+            let matched = handoff.match_records(peer, records);
+            self.finish_handoff(context, chain, peer, matched);
         } else if self.ledger.as_ref().is_some_and(|ledger| ledger.has_closed(epoch)) {
             self.matching.queue_handoff(context, peer, handoff);
         }
@@ -99,10 +99,11 @@ impl Validator {
     pub(super) fn finish_handoff(
         &mut self,
         context: &mut Context,
+        chain: &Chain,
         peer: RelayId,
-        handoff_id: u64,
-        evidence: Vec<Evidence>,
+        MatchedHandoff { handoff_id, epoch, evidence, new_records }: MatchedHandoff,
     ) {
+        self.handoff.keep_records(context, chain, peer, epoch, new_records);
         self.events.extend(evidence.into_iter().map(ValidatorEvent::Offense));
         send_validation(context, peer, Validation::HandoffAck(wire::HandoffAck { handoff_id }));
     }

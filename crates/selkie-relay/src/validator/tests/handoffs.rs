@@ -1,5 +1,8 @@
 //! How soon an offender's shares meet behind the backlog of a long partition.
 
+use selkie_rln::Nullifier;
+
+use super::attestations::send_validation;
 use super::*;
 use crate::test_cluster::ClusterPlan;
 
@@ -47,4 +50,51 @@ fn share_anywhere_in_the_backlog_of_a_day_exposes_its_offender() {
 #[test]
 fn peer_that_acknowledges_nothing_holds_up_no_other() {
     assert_eq!([100, BACKLOG_EPOCH_COUNT - 100].map(|age| is_offender_exposed(age, Some(1))), [true; 2]);
+}
+
+#[test]
+fn handed_off_share_outlives_the_validator_that_took_it() {
+    // With a delay, the origin is alone until the epoch has closed.
+    for isolation_time in [Duration::ZERO, Duration::from_secs(200)] {
+        let mut cluster = Cluster::start();
+        let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+        let validators = list_validators(&cluster, &first);
+        let (origin, neighbor) = (validators[0], validators[1]);
+        cluster.set_partition(&validators[..2]);
+        cluster.run_for(Duration::from_secs(2));
+        assert_eq!(publish_all(&mut cluster, &[(&first, 0), (&second, 7)]), [Err(RejectionCode::NoQuorum), Ok(())]);
+        cluster.disconnect_link(origin, neighbor);
+        cluster.run_for(isolation_time);
+        cluster.connect_link(origin, neighbor);
+        cluster.run_for(Duration::from_secs(10));
+        cluster.kill_relay(origin);
+        cluster.kill_relay(neighbor);
+        cluster.run_for(Duration::from_secs(200));
+        let evidence_count = count_frames(&mut cluster, is_evidence);
+        cluster.set_partition(&[]);
+        cluster.start_relay(neighbor);
+        cluster.run_for(Duration::from_secs(10));
+        assert!(evidence_count.get() > 0, "isolation_time = {isolation_time:?}");
+    }
+}
+
+#[test]
+fn made_up_handoffs_take_little_disk_space() {
+    let mut cluster = Cluster::start();
+    let message = make_message(&cluster, EPOCH, 0, b"a");
+    let validators = list_validators(&cluster, &message);
+    cluster.kill_relay(validators[7]);
+    cluster.run_for(Duration::from_secs(2));
+    let share = Share { x: message.envelope.ballot().x, y: message.proof.y };
+    for page in 0..5u32 {
+        let make_nullifier =
+            |index: u32| Nullifier::from_bytes(&[&index.to_le_bytes()[..], &[0; 28]].concat()).unwrap();
+        let records =
+            Vec::from_iter((0..2000).map(|index| Record { nullifier: make_nullifier(page * 2000 + index), share }));
+        let handoff = wire::Handoff { handoff_id: 0, epoch: EPOCH.0, records: Record::encode_list(&records) };
+        send_validation(&mut cluster, validators[5], validators[0], Validation::Handoff(handoff));
+    }
+    cluster.run_for(Duration::from_secs(5));
+    let kept = RecordLog::UNCERTIFIED.read_records(&cluster.open_storage(validators[0]), EPOCH).unwrap();
+    assert!((1..2100).contains(&kept.len()), "{} records", kept.len());
 }
