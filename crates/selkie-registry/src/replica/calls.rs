@@ -117,6 +117,11 @@ impl Node {
             let is_relocated = matches!(outcome, Outcome::Relocated { .. });
             return Ok(Body::Location(wire::Location { leaf_index, is_relocated }));
         }
+        if let Request::Withdraw { commitment, .. } | Request::Locate { commitment, .. } = &*request
+            && outcome == Outcome::Leaving
+        {
+            self.wait_for_withdrawal(commitment).await?;
+        }
         let Some(statement) = outcome.to_statement() else { return Ok(Body::Status(self.get_status())) };
         let certificate = match &*request {
             Request::Withdraw { commitment, owner_key } | Request::Locate { commitment, owner_key, .. }
@@ -169,6 +174,15 @@ impl Node {
             upper_path: head.tree.get_upper_path(bucket_index)?.to_bytes().into(),
             checkpoint: Some(head.checkpoint.signed),
         })
+    }
+
+    /// Waits for the signed checkpoint that removes `commitment`. A restore keeps only the changes that relays hold.
+    async fn wait_for_withdrawal(&self, commitment: &Commitment) -> Result<(), Rejection> {
+        if let Some(height) = self.read_registry(|registry| registry.get_withdrawal_height(commitment))? {
+            let is_signed = |head: &Option<Head>| head.as_ref().is_some_and(|head| head.get_height() >= height);
+            self.head.subscribe().wait_for(is_signed).await.ok();
+        }
+        Ok(())
     }
 
     async fn certify_status(

@@ -108,6 +108,14 @@ impl Registry {
         matches!(self.plan_withdrawal(commitment, owner_key), Ok(Plan::Settled(Ok(actual))) if actual == outcome)
     }
 
+    /// Returns the height of the checkpoint that publishes the withdrawal of `commitment`, until its refund or slashing.
+    pub fn get_withdrawal_height(&self, commitment: &Commitment) -> Result<Option<u64>, Rejection> {
+        Ok(match self.members.get(commitment)?.map(|member| member.get_status()) {
+            Some(Status::Withdrawn { height }) => Some(height),
+            _ => None,
+        })
+    }
+
     fn plan_request<'a>(&self, request: &'a Request) -> Result<Plan<'a>, Rejection> {
         if self.cuts.is_empty() {
             return Err(Rejection::new(RejectionCode::NotReady, "the registry has no checkpoint yet"));

@@ -214,3 +214,15 @@ async fn replica_that_was_just_cut_off_reports_no_leaf() {
         assert!(cluster.call_replica(index, &query).await.is_err(), "is_leader = {is_leader}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn withdrawal_is_answered_only_once_a_signed_checkpoint_has_it() {
+    let (cluster, member) = (Cluster::start().await, TestMember::new(1));
+    let empty_root = cluster.get_chain().last().unwrap().root;
+    cluster.register_member(&member).await;
+    let status = cluster.get_member_status(&member.make_withdrawal(&cluster.network)).await;
+    assert_eq!(status.state(), MemberState::Leaving);
+    (0..5).for_each(|index| cluster.kill_relay(index));
+    let chain = cluster.get_chain();
+    assert!(chain.iter().any(|checkpoint| checkpoint.root != empty_root) && chain.last().unwrap().root == empty_root);
+}
