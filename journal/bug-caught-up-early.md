@@ -9,7 +9,8 @@ write quorum, and a wiped store has forgotten its part in one. With exactly one 
 **Fix.** The quorum comes from the size of the epoch's own group. An answer counts if its store is a member that has not lost
 the epoch, which `Listing.lost_end_epoch` now says, or has merged the others. The phone asks five of seven, so two of the
 answers come from every write quorum. It settles for four when the round has asked everyone, since three stores may be down.
-The script then passed in both variants.
+The script then passed in both variants. A later model-run test of the core saw, by reading, that a store with a read error
+answered like an empty one, so such a listing now reports the epoch as lost.
 
 **What remains.** With three stores down, a fourth that lies can still end the wait early. Four answers are all that exist, so
 the alternative is to wait for a fifth, which would break the promise that three relays may be down.
@@ -17,4 +18,5 @@ the alternative is to wait for a fifth, which would break the promise that three
 **Cost.** One more read per channel and open epoch. After a departure that leaves under four members, the call waits until the
 successors have merged the epoch, which takes until its freeze.
 
-**Tests.** `neither_a_liar_nor_wiped_stores_end_the_request_early`, `successors_serve_no_request_until_they_are_complete`.
+**Tests.** `neither_a_liar_nor_wiped_stores_end_the_request_early`, `successors_serve_no_request_until_they_are_complete`,
+`listing_admits_an_epoch_that_was_wiped_or_cannot_be_read`.

@@ -114,7 +114,7 @@ impl Lookup {
         self.is_truncated || self.next_index == self.queries.len()
     }
 
-    /// Runs one slice. A prefix that cannot be read stays incomplete; the error and its epoch are returned.
+    /// Runs one slice. A prefix that cannot be read stays incomplete and counts as lost; the error and its epoch are returned.
     pub fn run_slice(&mut self, storage: &Storage, view: &StoreView) -> Result<(), (Epoch, StorageError)> {
         self.lost_end_epoch = self.lost_end_epoch.max(view.lost_end_epoch);
         let mut remaining_steps = SLICE_STEPS;
@@ -128,7 +128,10 @@ impl Lookup {
             if !self.is_truncated {
                 (self.next_index, self.next_location) = (end_index, Location::FIRST);
             }
-            result.map_err(|error| (epoch, error))?;
+            if let Err(error) = result {
+                self.lost_end_epoch = self.lost_end_epoch.max(epoch.next());
+                return Err((epoch, error));
+            }
         }
         Ok(())
     }

@@ -130,3 +130,16 @@ fn oversized_and_misaligned_reads_are_malformed() {
         assert_eq!(cluster.send_read(store, &read).refusal, Some(RejectionCode::Malformed));
     }
 }
+
+#[test]
+fn listing_admits_an_epoch_that_was_wiped_or_cannot_be_read() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    cluster.store_message(&stores);
+    cluster.disks[&stores[1]].set_fault(Some(DiskFault::ReadFails));
+    cluster.replace_disk(stores[2], MemoryDisk::new());
+    cluster.run_for(Duration::from_secs(2));
+    let read = make_read(EPOCH, [Tag::from(TAG).prefix()]);
+    let is_lost = |&store| cluster.send_read(store, &read).listing.unwrap().lost_end_epoch > EPOCH.0;
+    assert_eq!(Vec::from_iter(stores[..3].iter().map(is_lost)), [false, true, true]);
+}
