@@ -51,6 +51,8 @@ The price is a quota of 10 for an hour after an import, and none if that home is
 
 ## What is left
 
+`bug-unguarded-copies.md` has since dealt with the first two.
+
 - A copy of a home that never exported has no such guard. Giving it to every home would halve each member's ids in a cut-off zone.
   A home does not know of exports that 0.1.0 made.
 - Leaves are reused in order of release, so a second takeover can draw the first home's leaf again. It takes the exact number of
