@@ -159,6 +159,7 @@ impl Client {
             report = self.find_member(member, query).await?;
         }
         if let (RegistryAnswer::Located { leaf_index, .. }, Query::Relocation) = (report.answer, query) {
+            self.update_store(|store| store.add_foreign_leaf(leaf_index))?;
             report = self.locate_member(&member.identity, Some(leaf_index)).await?;
         }
         self.update_store(|store| {
@@ -167,7 +168,11 @@ impl Client {
             if !is_relocated && report.time.is_some_and(|time| time < deadline) {
                 return Err(reject_as_undecided("a withdrawal that got no answer may still take effect"));
             }
-            if !store.apply_transition(member, Transition::Answer(report.answer))? {
+            // The leaf may be the result of this home's takeover, whose own answer would then come too late.
+            let is_left_to_takeover = query != Query::Relocation
+                && matches!(report.answer, RegistryAnswer::Located { .. })
+                && store.load_registry_task()? == Some(RegistryTask::TakeOver);
+            if !is_left_to_takeover && !store.apply_transition(member, Transition::Answer(report.answer))? {
                 return Err(reject_as_undecided("another call has changed the membership during the request"));
             }
             Ok((store.load_registered_member()?.membership, report.certificate))

@@ -55,7 +55,7 @@ impl Store {
         })
     }
 
-    fn load_counter(&self) -> Result<(CounterFile, u64)> {
+    pub(super) fn load_counter(&self) -> Result<(CounterFile, u64)> {
         let counter = CounterFile::new(&self.query_value::<String>("SELECT counter_name FROM device", [])?);
         Ok((counter, self.query_value("SELECT binding_count FROM device", [])?))
     }

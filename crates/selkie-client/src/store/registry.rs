@@ -101,6 +101,10 @@ impl Store {
                 Transition::Withdrawal(membership) => {
                     // The cached root still holds the member, and the next start must not take it for the newest.
                     self.remove_cached(CacheKey::NewestRootPeriod)?;
+                    // The replicas have certified any other state, so no request can still change the outcome.
+                    if membership != Membership::Leaving {
+                        self.execute("UPDATE member SET withdrawal_deadline_ms = 0", [])?;
+                    }
                     self.save_membership(membership)?;
                 }
                 Transition::Registration { member, voucher_signature, tree, is_exclusive } => {

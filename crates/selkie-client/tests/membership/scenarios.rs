@@ -1,7 +1,9 @@
 //! One schedule for each way in which a member could lose its stake or get a wrong answer.
 
+use std::pin::pin;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use selkie_client::{Clock, Error, Membership};
 use selkie_protocol::{EPOCH_DURATION, MESSAGE_LIMIT};
 use tokio::time::{sleep, timeout};
@@ -196,6 +198,49 @@ async fn takeover_does_not_end_on_the_leaf_of_an_earlier_home() {
     network.lock_state().registry.free_leaves.rotate_right(1);
     let _third = network.import_home(&second.export_identity().unwrap()).await;
     assert_eq!(first.refresh_membership().await.unwrap(), Membership::Moved);
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_relocates_once_and_avoids_the_leaf_that_an_earlier_one_has_vacated() {
+    let network = Network::start(0).await;
+    let code = network.register_home().await.export_identity().unwrap();
+    let second = network.import_home(&code).await;
+    assert_eq!(second.get_sending_leaf().unwrap().1, 1);
+    // Without a call, this home hears of leaf 1 only in its takeover.
+    let third = network.create_home();
+    third.import_identity(&code).unwrap();
+    sleep(EPOCH_DURATION).await;
+    network.lock_state().registry.free_leaves.rotate_right(1);
+    let _fourth = network.import_home(&third.export_identity().unwrap()).await;
+    assert_eq!(second.refresh_membership().await.unwrap(), Membership::Moved);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: two homes have one leaf")]
+async fn known_issue_takeover_can_end_on_the_leaf_of_an_unknown_home() {
+    let network = Network::start(0).await;
+    let code = network.register_home().await.export_identity().unwrap();
+    let (second, _third) = (network.import_home(&code).await, network.import_home(&code).await);
+    let (_, leaf_index) = second.get_sending_leaf().unwrap();
+    while network.lock_state().registry.free_leaves[0] != leaf_index {
+        network.lock_state().registry.free_leaves.rotate_right(1);
+    }
+    let _fourth = network.import_home(&code).await;
+    assert_eq!(second.refresh_membership().await.unwrap(), Membership::Moved, "known issue: two homes have one leaf");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: two homes have one leaf")]
+async fn known_issue_copy_takes_over_during_the_registration_of_its_original() {
+    let network = Network::start(0).await;
+    let (original, code) = (network.create_home(), network.create_code());
+    let mut registration = pin!(original.register(Some(&code)));
+    assert!(registration.as_mut().now_or_never().is_none());
+    let copy = network.copy_home(&original);
+    copy.register(Some(&code)).await.unwrap();
+    copy.take_over().await.unwrap();
+    registration.await.unwrap();
+    assert!(original.get_sending_leaf() != copy.get_sending_leaf(), "known issue: two homes have one leaf");
 }
 
 #[tokio::test(start_paused = true)]
