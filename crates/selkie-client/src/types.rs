@@ -75,7 +75,7 @@ pub struct HistoryCursor {
     pub sequence: i64,
 }
 
-/// Epochs of a channel that the network deleted before this phone had read them completely. Nobody can tell whether they
+/// Epochs of a channel that the network deleted or lost before this phone had read them completely. Nobody can tell whether they
 /// held messages.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ExpiredPeriod {
@@ -192,6 +192,8 @@ pub struct Status {
     pub missing_epoch_count: u64,
     /// The epochs of all [`ExpiredPeriod`]s, dismissed ones included.
     pub expired_epoch_count: u64,
+    /// Those of the missing epochs that the network [cannot recover](crate::Client::list_lost).
+    pub lost_epoch_count: u64,
     /// Messages in the outbox that are neither accepted nor rejected.
     pub pending_count: u64,
     /// Received messages that are not marked as read.

@@ -161,6 +161,12 @@ impl Client {
         Ok(self.0.list_expired(channel.as_deref())?.into_iter().map(Into::into).collect())
     }
 
+    /// Returns the periods of `channel`, or of all channels, from which messages may be missing because relays have lost
+    /// them. Each stays in this list until the network recovers it, or it expires.
+    pub fn list_lost(&self, channel: Option<String>) -> Result<Vec<ExpiredPeriod>> {
+        Ok(self.0.list_lost(channel.as_deref())?.into_iter().map(Into::into).collect())
+    }
+
     /// Removes `period`, and its channel's earlier ones, from `list_expired`.
     pub fn dismiss_expired(&self, period: ExpiredPeriod) -> Result<()> {
         Ok(self.0.dismiss_expired(&period.into())?)

@@ -48,7 +48,7 @@ impl TryFrom<Message> for client::Message {
     }
 }
 
-/// Epochs of a channel that the network deleted before this phone had read them. They may have held messages.
+/// Epochs of a channel that the network deleted or lost before this phone had read them. They may have held messages.
 #[derive(uniffi::Record)]
 pub struct ExpiredPeriod {
     /// This phone's name for the channel.
@@ -191,6 +191,9 @@ pub struct Status {
     /// Minutes, summed over the channels, that the network deleted before this phone had read them.
     #[uniffi(default = 0)]
     pub expired_epoch_count: u64,
+    /// The same for the minutes that `list_lost` returns.
+    #[uniffi(default = 0)]
+    pub lost_epoch_count: u64,
     /// Whether there is no quota because another home may have sent. `take_over`, `send` and `try_send` end that.
     #[uniffi(default = false)]
     pub awaits_takeover: bool,
@@ -206,6 +209,7 @@ impl From<client::Status> for Status {
             pending_count: status.pending_count,
             unread_count: status.unread_count,
             expired_epoch_count: status.expired_epoch_count,
+            lost_epoch_count: status.lost_epoch_count,
             awaits_takeover: status.quota.awaits_takeover,
         }
     }

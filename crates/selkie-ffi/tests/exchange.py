@@ -105,6 +105,7 @@ async def exchange_messages(network_file: str, directory: str) -> None:
     assert newest_entry.cursor is not None
     assert [entry.id for entry in receiver.list_history_before("friends", newest_entry.cursor, 10)] == [message_id]
     assert receiver.list_expired(None) == []
+    assert receiver.list_lost(None) == []
 
     await check_cancelled_receives(sender, receiver)
     await check_dropped_results(sender, receiver)

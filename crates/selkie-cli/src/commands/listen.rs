@@ -1,12 +1,14 @@
 //! `selkie listen`.
 
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use data_encoding::BASE64;
 use futures_util::FutureExt;
-use selkie_client::{Client, Error, Message};
+use selkie_client::{Client, Error, ExpiredPeriod, Message};
+use selkie_protocol::Epoch;
 use serde_json::json;
 use tokio::task::JoinSet;
 
@@ -70,9 +72,10 @@ async fn print_until_done(
         Ok(())
     };
     let watch_expiry = async {
-        let mut changes = client.watch_changes();
+        let (mut changes, mut lost_periods) = (client.watch_changes(), Vec::new());
         loop {
             report_expired(client, &name)?;
+            report_lost(client, &name, &mut lost_periods)?;
             changes.changed().await?;
         }
     };
@@ -118,11 +121,33 @@ async fn wait_for_timeout(client: &Client, timeout: Option<Duration>) -> (Durati
 /// Names each period of `channel` that has expired unread, once, on standard error.
 fn report_expired(client: &Client, channel: &str) -> Result<()> {
     for period in client.list_expired(Some(channel))? {
-        let [start, end] = [period.epochs.start, period.epochs.end].map(|epoch| format_time(epoch.start_time()));
-        print_notice(format_args!("Any messages sent from {start} to {end} expired before this home could read them"));
+        print_notice(format_args!(
+            "Any messages sent {} expired before this home could read them",
+            describe_period(&period)
+        ));
         client.dismiss_expired(&period)?;
     }
     Ok(())
+}
+
+/// Names the lost periods of `channel` that are not within `reported_periods`, and adds them there.
+fn report_lost(client: &Client, channel: &str, reported_periods: &mut Vec<Range<Epoch>>) -> Result<()> {
+    for period in client.list_lost(Some(channel))? {
+        let Range { start, end } = period.epochs;
+        if !reported_periods.iter().any(|reported| reported.start <= start && end <= reported.end) {
+            let period = describe_period(&period);
+            print_notice(format_args!(
+                "Messages sent {period} may be lost: too many of their relays have left or failed"
+            ));
+            reported_periods.push(start..end);
+        }
+    }
+    Ok(())
+}
+
+fn describe_period(period: &ExpiredPeriod) -> String {
+    let [start, end] = [period.epochs.start, period.epochs.end].map(|epoch| format_time(epoch.start_time()));
+    format!("from {start} to {end}")
 }
 
 fn print_message(message: &Message, output: Output) -> io::Result<()> {

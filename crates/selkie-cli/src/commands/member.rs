@@ -49,8 +49,16 @@ pub async fn print_status(home: &Home, output: Output) -> Result<()> {
         Err(_) => " (as last seen: the network did not answer)".into(),
     };
     drop(spinner);
-    let Status { membership, mut quota, pending_count, unread_count, channel_count, expired_epoch_count, .. } =
-        client.get_status()?;
+    let Status {
+        membership,
+        mut quota,
+        pending_count,
+        unread_count,
+        channel_count,
+        expired_epoch_count,
+        lost_epoch_count,
+        ..
+    } = client.get_status()?;
     if membership != Membership::Active {
         quota.remaining = 0;
     }
@@ -66,6 +74,7 @@ pub async fn print_status(home: &Home, output: Output) -> Result<()> {
          channels    {channel_count}\n\
          unread      {unread_count}\n\
          expired     {expired_epoch_count} unread epochs\n\
+         lost        {lost_epoch_count} epochs that relays cannot recover\n\
          pending     {pending_count}{held}",
         describe_membership(membership),
         quota.remaining,
@@ -83,6 +92,7 @@ pub async fn print_status(home: &Home, output: Output) -> Result<()> {
         "channel_count": channel_count,
         "unread_count": unread_count,
         "expired_epoch_count": expired_epoch_count,
+        "lost_epoch_count": lost_epoch_count,
         "pending_count": pending_count,
         "held_count": held_count,
     });

@@ -68,6 +68,7 @@ async fn a_member_chats_moves_its_identity_and_withdraws() {
     devnet.stop(Signal::TERM).await;
     workspace.expect_failure("network status --network net/network.toml", 5, "no relay").await;
     workspace.expect_failure("--home copy listen chat --timeout 0.2", 5, "no answer from the network").await;
+    check_loss_reports(&workspace, "alice").await;
     check_expiry_reports(&workspace, "alice").await;
     assert_eq!(workspace.run_json("--home bob status").await["is_current"], false);
 
@@ -78,6 +79,19 @@ async fn a_member_chats_moves_its_identity_and_withdraws() {
     }
     workspace.expect_failure("--home carol send chat hi --no-wait", 3, "no quota is left").await;
     assert_eq!(workspace.run_json("--home carol status").await["pending_count"], selkie_protocol::MESSAGE_LIMIT);
+}
+
+/// Records two unread epochs as lost in `home`, and expects `status` and `listen` to report them.
+async fn check_loss_reports(workspace: &Workspace, home: &str) {
+    let database = rusqlite::Connection::open(workspace.join(home).join("client.sqlite")).unwrap();
+    let sql = "SELECT invite_epoch + 100 FROM channels WHERE name = 'chat'";
+    let epoch: i64 = database.query_row(sql, [], |row| row.get(0)).unwrap();
+    let lost_epochs = [epoch, epoch + 2].map(i64::to_le_bytes).concat();
+    database.execute("UPDATE channels SET lost_epochs = ? WHERE name = 'chat'", [lost_epochs]).unwrap();
+    let output =
+        workspace.run_with_input(["--home", home, "listen", "chat", "--count", "0", "--timeout", "0"], b"").await;
+    assert_eq!(String::from_utf8_lossy(&output.stderr).matches("may be lost").count(), 1);
+    assert_eq!(workspace.run_json(&format!("--home {home} status")).await["lost_epoch_count"], 2);
 }
 
 /// Gives `home` a checkpoint's time after the retention, and expects `status` and `listen` to report the unread epochs.

@@ -91,6 +91,13 @@ impl Client {
         self.read_store(|store| store.list_expired(&self.environment().network, channel))
     }
 
+    /// Returns the periods of `channel`, or of all channels, from which accepted messages may be missing, because too many of
+    /// their stores have left or lost their disks. [`Self::wait_until_caught_up`] does not wait for those messages. A
+    /// period leaves this list when the network recovers it, or when it [expires](Self::list_expired).
+    pub fn list_lost(&self, channel: Option<&str>) -> Result<Vec<ExpiredPeriod>> {
+        self.read_store(|store| store.find_lost(&self.environment().network, &store.select_channels(channel)?))
+    }
+
     /// Removes `period`, and its channel's earlier ones, from [`Self::list_expired`]. Call it once the user was told.
     pub fn dismiss_expired(&self, period: &ExpiredPeriod) -> Result<()> {
         self.update_store(|store| store.dismiss_expired(period))

@@ -86,10 +86,20 @@ impl Mailbox {
     pub fn mark_complete(&mut self, channel_id: ChannelId, epoch: Epoch) {
         let Some(channel) = self.channels.get_mut(&channel_id) else { return };
         channel.complete_epochs.insert(epoch.0..epoch.next().0);
+        channel.lost_epochs.remove(epoch.0..epoch.next().0);
         self.unsaved_cursors.insert(channel_id);
         self.record_verified_time(epoch.freeze_time());
         if self.known_ids.extract_if(select_ids(epoch, channel_id), |_| true).count() > 0 {
             self.unsaved_completions.push((epoch, channel_id));
+        }
+    }
+
+    /// Records that two stores cannot recover this channel and epoch. It is still read, because relays can return.
+    pub fn mark_lost(&mut self, channel_id: ChannelId, epoch: Epoch) {
+        let Some(channel) = self.channels.get_mut(&channel_id) else { return };
+        if channel.needs_epoch(epoch) && !channel.lost_epochs.contains(&epoch.0) {
+            channel.lost_epochs.insert(epoch.0..epoch.next().0);
+            self.unsaved_cursors.insert(channel_id);
         }
     }
 

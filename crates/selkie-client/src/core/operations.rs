@@ -122,6 +122,7 @@ impl ClientCore {
             is_subscribed: self.connectivity.is_subscribed,
             missing_epoch_count: missing_epochs.count() as u64,
             expired_epoch_count: store.count_expired(&self.context.environment.network, &channels)?,
+            lost_epoch_count: store.count_lost(&self.context.environment.network, &channels)?,
             pending_count: store.count_pending()?,
             unread_count: store.count_unread()?,
             channel_count: channels.len() as u64,

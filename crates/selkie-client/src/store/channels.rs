@@ -17,8 +17,7 @@ use crate::{CodeError, Error, Invite, Result};
 pub const MAX_CHANNELS: usize = 4096;
 /// The longest name of a channel.
 pub const MAX_CHANNEL_NAME_BYTES: usize = 256;
-const SELECT_CHANNELS: &str =
-    "SELECT id, name, secret, first_epoch, complete_epochs, invite_epoch, dismissed_end_epoch FROM channels";
+const SELECT_CHANNELS: &str = "SELECT id, name, secret, first_epoch, complete_epochs, invite_epoch, dismissed_end_epoch, lost_epochs FROM channels";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ChannelId(pub i64);
@@ -30,6 +29,8 @@ pub(crate) struct Channel {
     pub first_epoch: Epoch,
     /// The epochs of which two relays have confirmed that the phone has every message.
     pub complete_epochs: RangeSet<u64>,
+    /// The incomplete epochs that two stores have reported as unrecoverable.
+    pub lost_epochs: RangeSet<u64>,
     /// See [`InviteDate::invite_epoch`].
     pub invite_epoch: Epoch,
     /// The user was told of the expired epochs before this one.
@@ -139,8 +140,9 @@ impl Store {
     }
 
     pub(crate) fn save_cursor(&self, channel: &Channel) -> Result<()> {
-        let encoded = encode_epochs(&channel.complete_epochs);
-        self.execute("UPDATE channels SET complete_epochs = ? WHERE id = ?", (encoded, channel.id.0))?;
+        let [complete, lost] = [&channel.complete_epochs, &channel.lost_epochs].map(encode_epochs);
+        let sql = "UPDATE channels SET complete_epochs = ?, lost_epochs = ? WHERE id = ?";
+        self.execute(sql, (complete, lost, channel.id.0))?;
         Ok(())
     }
 
@@ -237,6 +239,7 @@ fn read_channel(row: &Row) -> rusqlite::Result<Channel> {
         invite: Invite::from_bytes(row.get(2)?).with_date(InviteDate { first_epoch, invite_epoch }),
         first_epoch,
         complete_epochs: decode_epochs(row.get_ref(4)?.as_blob()?),
+        lost_epochs: decode_epochs(row.get_ref(7)?.as_blob()?),
         invite_epoch,
         dismissed_end_epoch: Epoch(row.get(6)?),
     })

@@ -1,4 +1,4 @@
-//! The epochs that the network has deleted before this phone read them.
+//! The epochs that the network has deleted or lost before this phone read them.
 
 use selkie_protocol::{Epoch, Network, Timestamp};
 
@@ -8,6 +8,10 @@ use crate::{ExpiredPeriod, Result};
 /// Returns the oldest epoch that the stores hold at `time`.
 pub(crate) fn get_oldest_retained_epoch(network: &Network, time: Timestamp) -> Epoch {
     (time - network.parameters().retention()).epoch().max(Epoch(network.file.first_epoch))
+}
+
+fn count_epochs(periods: &[ExpiredPeriod]) -> u64 {
+    periods.iter().map(|period| period.epochs.end.0 - period.epochs.start.0).sum()
 }
 
 impl Store {
@@ -30,14 +34,33 @@ impl Store {
 
     /// Returns the periods that are not dismissed, of `channel` or of all channels.
     pub(crate) fn list_expired(&self, network: &Network, channel: Option<&str>) -> Result<Vec<ExpiredPeriod>> {
-        let channels = channel.map_or_else(|| self.load_channels(), |name| Ok(vec![self.find_channel(name)?]))?;
-        self.find_expired(network, &channels, |channel| channel.dismissed_end_epoch)
+        self.find_expired(network, &self.select_channels(channel)?, |channel| channel.dismissed_end_epoch)
+    }
+
+    /// Returns the retained periods of `channels` that the stores cannot recover.
+    pub(crate) fn find_lost(&self, network: &Network, channels: &[Channel]) -> Result<Vec<ExpiredPeriod>> {
+        let first_retained_epoch = self.get_expiry_end(network)?;
+        let periods = channels.iter().flat_map(|channel| {
+            let min_epoch = first_retained_epoch.max(channel.invite_epoch);
+            (channel.lost_epochs.iter())
+                .flat_map(move |lost| channel.list_gaps(Epoch(lost.start).max(min_epoch)..Epoch(lost.end)))
+                .map(|gap| ExpiredPeriod { channel: channel.name.clone(), epochs: Epoch(gap.start)..Epoch(gap.end) })
+        });
+        Ok(periods.collect())
+    }
+
+    pub(crate) fn count_lost(&self, network: &Network, channels: &[Channel]) -> Result<u64> {
+        Ok(count_epochs(&self.find_lost(network, channels)?))
+    }
+
+    /// Loads the channel named `channel`, or all channels.
+    pub(crate) fn select_channels(&self, channel: Option<&str>) -> Result<Vec<Channel>> {
+        channel.map_or_else(|| self.load_channels(), |name| Ok(vec![self.find_channel(name)?]))
     }
 
     /// Counts the expired epochs of `channels`, dismissed or not.
     pub(crate) fn count_expired(&self, network: &Network, channels: &[Channel]) -> Result<u64> {
-        let periods = self.find_expired(network, channels, |_| Epoch(0))?;
-        Ok(periods.iter().map(|period| period.epochs.end.0 - period.epochs.start.0).sum())
+        Ok(count_epochs(&self.find_expired(network, channels, |_| Epoch(0))?))
     }
 
     pub(crate) fn dismiss_expired(&self, period: &ExpiredPeriod) -> Result<()> {

@@ -46,3 +46,6 @@ CREATE TABLE known_ids (
 
 -- How many holes the next round of a catch-up may take. NULL means the maximum.
 ALTER TABLE device ADD COLUMN round_hole_limit INTEGER;
+
+-- The incomplete epochs that the stores cannot recover, encoded like complete_epochs.
+ALTER TABLE channels ADD COLUMN lost_epochs BLOB NOT NULL DEFAULT x'';

@@ -194,3 +194,23 @@ fn known_issue_liar_beside_three_dead_stores_does_not_end_the_request_early() {
     let is_caught_up = run_until_caught_up(&mut world, 10 * SECOND);
     assert!(!is_caught_up || !world.take_texts().is_empty(), "known issue: the request ends without the message");
 }
+
+#[test]
+fn epoch_that_two_stores_cannot_recover_is_reported_until_it_completes() {
+    let count_lost = |world: &World| world.core.get_status(world.time).unwrap().lost_epoch_count;
+    // A single store that says so may be lying.
+    for (store_count, expected_count) in [(1, 0), (2, 1), (7, 1)] {
+        let (mut world, stores) = create_suspended_world(5);
+        world.run_for(80 * SECOND);
+        world.relays.is_completion_blocked = true;
+        world.relays.unrecoverable = stores[..store_count].iter().copied().collect();
+        world.core.resume(world.time);
+        wait_until_caught_up(&mut world, 5 * SECOND);
+        assert_eq!((count_lost(&world), world.take_texts()), (expected_count, vec!["missed".into()]));
+
+        world.relays.is_completion_blocked = false;
+        world.relays.unrecoverable.clear();
+        world.run_for(20 * SECOND);
+        assert_eq!(count_lost(&world), 0);
+    }
+}

@@ -76,6 +76,8 @@ pub struct Relays {
     pub withholding_proxy: Option<(RelayId, Option<RejectionCode>)>,
     /// While set, no store or fanout is complete for any epoch.
     pub is_completion_blocked: bool,
+    /// These stores report every complete prefix as unrecoverable instead.
+    pub unrecoverable: BTreeSet<RelayId>,
     /// The next read of this epoch gets no answer.
     pub unanswered_read: Option<Epoch>,
     /// No relay delivers this message: it is on the other side of a partition.
@@ -123,6 +125,7 @@ impl Relays {
             false_view: None,
             withholding_proxy: None,
             is_completion_blocked: false,
+            unrecoverable: BTreeSet::new(),
             unanswered_read: None,
             other_side_envelope: None,
             verdicts,
@@ -377,6 +380,10 @@ impl Relays {
             reply::Body::EpochComplete(complete) if is_hiding && !stream.is_fanout => {
                 complete.digest =
                     compute_epoch_digest(vec![hash_message_ids(BTreeSet::new()); stream.witness_prefix_count]);
+            }
+            reply::Body::Listing(listing) if self.unrecoverable.contains(&stream.target) => {
+                let incomplete = vec![0; listing.complete.len()].into();
+                listing.unrecoverable = std::mem::replace(&mut listing.complete, incomplete);
             }
             reply::Body::Listing(listing) if self.is_completion_blocked => {
                 listing.complete = vec![0; listing.complete.len()].into()

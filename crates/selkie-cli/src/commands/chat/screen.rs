@@ -74,14 +74,23 @@ impl Screen {
         if let Some(error) = &self.error {
             return format!(" not sent: {}", escape_controls(error)).red().into();
         }
-        let Status { membership, quota, is_connected, .. } = self.status;
+        let Status { membership, quota, is_connected, lost_epoch_count, .. } = self.status;
         let state = match membership {
             Membership::Active if is_connected => " connected".green(),
             Membership::Active => " connecting".yellow(),
             _ => format!(" {membership}").red(),
         };
         let (remaining, limit, seconds) = (quota.remaining, quota.limit, quota.resets_in.as_secs() + 1);
-        Line::from(vec![state, format!(" · {remaining} of {limit} messages left · new quota in {seconds} s").into()])
+        let loss = if lost_epoch_count > 0 {
+            format!(" · {lost_epoch_count} epoch(s) lost by relays")
+        } else {
+            String::new()
+        };
+        Line::from(vec![
+            state,
+            loss.red(),
+            format!(" · {remaining} of {limit} messages left · new quota in {seconds} s").into(),
+        ])
     }
 }
 

@@ -28,6 +28,8 @@ pub struct Hole {
     answer_count: usize,
     /// Those of them that stand for a member of the epoch's group with all that it signed for.
     intact_count: usize,
+    /// Those of them that cannot recover the epoch from any reachable store.
+    unrecoverable_count: usize,
     /// Set if too few custodians are reachable for any to become complete: the answers after which it is blocked.
     pub max_answer_count: Option<usize>,
     /// The size of the epoch's group. Set by the first wave.
@@ -46,6 +48,7 @@ impl Hole {
             is_closed: false,
             answer_count: 0,
             intact_count: 0,
+            unrecoverable_count: 0,
             max_answer_count: None,
             member_count: 0,
             quorum,
@@ -62,9 +65,14 @@ impl Hole {
         (self.get_intersecting_count() + 1).saturating_sub(self.intact_count)
     }
 
+    /// Whether the phone has all that survives of the epoch, and accepted messages may be missing. One store may lie.
+    pub fn is_lost(&self) -> bool {
+        self.unrecoverable_count >= COMPLETE_STORE_QUORUM
+    }
+
     /// Whether the stores that have not answered can be the only ones with an accepted message.
     pub fn lacks_answers(&self) -> bool {
-        !self.is_closed && self.intact_count < self.get_intersecting_count()
+        !self.is_closed && !self.is_lost() && self.intact_count < self.get_intersecting_count()
     }
 
     /// Whether the phone has all that its side of a partition can supply.
@@ -78,12 +86,12 @@ impl Hole {
     /// Counts the answer of `store_id` for prefix `index` of `listing`. Returns whether that completes the epoch.
     ///
     /// A successor was in no write quorum, and a wiped member has forgotten its part in one. Either counts only once
-    /// it has merged the other stores.
+    /// it is complete.
     pub fn add_answer(&mut self, store_id: RelayId, is_member: bool, listing: &wire::Listing, index: usize) -> bool {
         let is_complete = is_prefix_complete(&listing.complete, index);
-        let has_merged = is_complete || is_prefix_complete(&listing.unrecoverable, index);
+        self.unrecoverable_count += usize::from(is_prefix_complete(&listing.unrecoverable, index));
         self.answer_count += 1;
-        self.intact_count += usize::from(has_merged || (is_member && self.epoch.0 >= listing.lost_end_epoch));
+        self.intact_count += usize::from(is_complete || (is_member && self.epoch.0 >= listing.lost_end_epoch));
         if self.quorum == Quorum::Intersecting {
             self.is_closed = self.count_missing_answers() == 0;
             return false;

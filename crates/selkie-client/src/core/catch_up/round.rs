@@ -463,6 +463,8 @@ impl Round {
             let Some(hole) = entry.hole_index.map(|index| &mut self.holes[index]) else { continue };
             if hole.add_answer(batch.store.id, entry.is_member, listing, index) {
                 mailbox.mark_complete(hole.channel_id, hole.epoch);
+            } else if hole.is_lost() {
+                mailbox.mark_lost(hole.channel_id, hole.epoch);
             }
         }
         if final_count > 0 {
