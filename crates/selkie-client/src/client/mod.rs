@@ -369,7 +369,8 @@ impl Client {
     }
 
     /// Waits until every channel is subscribed, and the inbox has every message that was accepted before the call. It keeps
-    /// waiting while too few stores answer to tell. Each call reads the open epochs from the stores, so do not poll with it.
+    /// waiting while too few stores answer to tell. A lying store hides nothing unless three others are down. Each call
+    /// reads the open epochs from the stores, so do not poll with it.
     pub async fn wait_until_caught_up(&self) -> Result<()> {
         self.update_state(|state, now| {
             state.core.request_catch_up(now);
