@@ -6,7 +6,8 @@ use parking_lot::Mutex;
 use selkie_protocol::{Rate, RelayId, TokenBucket};
 use tokio::time::Instant;
 
-/// An honest replica sends at most 13 per second: heartbeats, answers to heartbeats, and five urgent checkpoints.
+/// An honest replica sends at most 13 per second: heartbeats, answers to heartbeats, and five urgent checkpoints. Its
+/// proposals and their answers, at most 18, have a limiter of their own.
 const RATE: Rate = Rate { per_second: 32.0, burst: 128.0 };
 
 pub struct BroadcastLimiter {

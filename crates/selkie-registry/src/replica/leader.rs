@@ -3,13 +3,14 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use openraft::ReadPolicy;
+use openraft::{EntryPayload, ReadPolicy};
+use selkie_protocol::wire::registry_request;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::node::Node;
 use super::signer::CLOCK_TOLERANCE;
-use crate::raft::{Command, Raft};
-use crate::state::AttestedCut;
+use crate::raft::{Command, Entry, Raft};
+use crate::state::{AttestedCut, URGENT_CHECKPOINT_INTERVAL};
 
 /// The leader also checks whenever an entry is applied.
 const CUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -44,7 +45,8 @@ impl Node {
         loop {
             let start_time = Instant::now();
             let elapsed = last_cut_time.map_or(Duration::MAX, |time| start_time - time);
-            if self.is_cut_due(elapsed, start_time < takeover_end_time)
+            let is_slashing_due = elapsed >= URGENT_CHECKPOINT_INTERVAL && self.has_unapplied_slashing();
+            if (is_slashing_due || self.is_cut_due(elapsed, start_time < takeover_end_time))
                 && let Some(cut) = self.plan_cut()
                 && raft.client_write(Command::AttestedCutV2(cut)).await.is_ok()
             {
@@ -52,6 +54,16 @@ impl Node {
             }
             timeout(CUT_CHECK_INTERVAL, applied.changed()).await.ok();
         }
+    }
+
+    /// A slashing's checkpoint follows it into the log, without waiting for its commit.
+    fn has_unapplied_slashing(&self) -> bool {
+        let applied_end = self.machine.applied.borrow().meta.last_log_id;
+        let is_slashing = |entry: &Entry| {
+            matches!(&entry.payload, EntryPayload::Normal(Command::Request(request))
+                if matches!(request.body, Some(registry_request::Body::Slash(_))))
+        };
+        self.log.read_log().list_entries_after(applied_end).is_some_and(|mut entries| entries.any(is_slashing))
     }
 
     fn plan_cut(&self) -> Option<AttestedCut> {

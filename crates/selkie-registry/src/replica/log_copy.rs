@@ -66,7 +66,9 @@ impl Node {
                 PeerResponse::Entries(None) => return Err(LogMismatch),
                 _ => break,
             };
-            if needs_witness {
+            let has_unattested_entry =
+                self.count_required_holders() > 1 && self.count_entries_to_confirm(log, previous, &entries) > 0;
+            if needs_witness || has_unattested_entry {
                 let witnesses = reports.iter().filter(|&(&id, report)| id != source && report.last_log_id > previous);
                 let witness_ids = witnesses.map(|(&id, _)| id).collect();
                 entries.truncate(self.count_confirmed_entries(witness_ids, previous, &entries).await);
@@ -83,7 +85,7 @@ impl Node {
     }
 
     /// Returns the length of the longest prefix of `entries` that one of `witness_ids` has after `previous`.
-    async fn count_confirmed_entries(
+    pub async fn count_confirmed_entries(
         &self,
         witness_ids: Vec<RelayId>,
         previous: Option<LogId>,

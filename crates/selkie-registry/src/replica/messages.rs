@@ -15,10 +15,23 @@ const MAX_LOG_INDEX: u64 = u64::MAX / 2;
 
 #[derive(Serialize, Deserialize)]
 pub enum Message {
-    Request { id: u64, request: PeerRequest },
-    Response { id: u64, response: PeerResponse },
+    Request {
+        id: u64,
+        request: PeerRequest,
+    },
+    Response {
+        id: u64,
+        response: PeerResponse,
+    },
     Heartbeat(Heartbeat),
     Signatures(Vec<CheckpointSignatures>),
+    /// The sender's newest checkpoint, which it wants to sign.
+    Proposal(CheckpointId),
+    /// Answers a `Proposal`. `own` is the sender's checkpoint whose height is nearest, or `None` if it signs none.
+    Comparison {
+        proposal: CheckpointId,
+        own: Option<CheckpointId>,
+    },
 }
 
 impl Message {
@@ -58,7 +71,7 @@ impl Message {
                 | PeerResponse::Signature(_) => true,
             },
             Self::Heartbeat(heartbeat) => is_valid(heartbeat.applied_end),
-            Self::Signatures(_) => true,
+            Self::Signatures(_) | Self::Proposal(_) | Self::Comparison { .. } => true,
         }
     }
 }
@@ -145,6 +158,13 @@ pub struct Heartbeat {
     pub observation: SignedObservation,
     /// The leader, if it makes no progress as far as the sender can tell.
     pub stalled_leader_id: Option<u32>,
+}
+
+/// Identifies a checkpoint and, through the hash chain, all before it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointId {
+    pub height: u64,
+    pub hash: Hash,
 }
 
 /// Signatures on one checkpoint, by signer index.

@@ -4,6 +4,7 @@ mod broadcast_limiter;
 mod buckets;
 mod call_limiter;
 mod calls;
+mod comparison;
 mod confirmations;
 mod election;
 mod fork_guard;
@@ -25,6 +26,7 @@ mod submission;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod unattested_entries;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;

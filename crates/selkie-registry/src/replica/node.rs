@@ -1,6 +1,6 @@
 //! An active replica's state and its background loops: Raft, heartbeats, signing and snapshots.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use super::Host;
 use super::broadcast_limiter::BroadcastLimiter;
 use super::buckets::ReplayCache;
 use super::call_limiter::CallLimiter;
+use super::comparison::{Comparisons, find_nearest_id};
 use super::confirmations::Confirmations;
 use super::messages::{Heartbeat, Message};
 use super::peers::Peers;
@@ -29,7 +30,9 @@ use crate::codec;
 use crate::raft::log_store::LogStore;
 use crate::raft::state_machine::StateMachine;
 use crate::raft::{self, Membership, Raft};
-use crate::state::{MAX_DEAD_RELAY_COUNT, Observation, Outcome, Registry, SignedObservation, compute_majority_floor};
+use crate::state::{
+    Cut, MAX_DEAD_RELAY_COUNT, Observation, Outcome, Registry, SignedObservation, compute_majority_floor,
+};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// The wait before Raft starts again after a storage error.
@@ -54,6 +57,8 @@ pub struct Node {
     pub progress: Mutex<Progress>,
     pub call_limiter: CallLimiter,
     broadcast_limiter: BroadcastLimiter,
+    comparisons: Mutex<Comparisons>,
+    comparison_limiter: BroadcastLimiter,
     pub submissions: SingleFlight<Result<Outcome, Rejection>>,
 }
 
@@ -79,6 +84,8 @@ impl Node {
             confirmations: Mutex::default(),
             progress: Mutex::default(),
             broadcast_limiter: BroadcastLimiter::new(),
+            comparisons: Mutex::default(),
+            comparison_limiter: BroadcastLimiter::new(),
             call_limiter: CallLimiter::default(),
             submissions: SingleFlight::new(),
             host,
@@ -183,6 +190,26 @@ impl Node {
                 self.signer.lock().add_signatures(from, signatures);
                 self.advance_signer();
             }
+            Ok(Message::Proposal(_) | Message::Comparison { .. }) if !self.comparison_limiter.admit_message(from) => {}
+            Ok(Message::Proposal(proposal)) => {
+                let own = self.read_registry(|registry| find_nearest_id(registry.get_cuts(), proposal.height));
+                let own = own.filter(|_| !self.detect_fork());
+                self.peers.send_message(from, &Message::Comparison { proposal, own });
+                self.comparisons.lock().record_proposal(from, proposal);
+                self.advance_signer();
+            }
+            Ok(Message::Comparison { proposal, own }) => {
+                let (was_split, signed_height) = (self.is_split(), self.get_signed_height());
+                let cuts = self.read_registry(|registry| registry.get_cuts().clone());
+                self.comparisons.lock().record_answer(&cuts, signed_height, from, proposal, own);
+                if !was_split && self.is_split() {
+                    tracing::error!(
+                        height = proposal.height,
+                        "two replicas have other checkpoints; this relay's replica signs nothing while they do"
+                    );
+                }
+                self.advance_signer();
+            }
             Err(error) => tracing::debug!(%from, %error, "cannot decode a replication message"),
         }
     }
@@ -215,6 +242,7 @@ impl Node {
     async fn send_heartbeats(&self) -> Infallible {
         loop {
             self.peers.set_trusted(self.list_replica_ids());
+            self.comparisons.lock().allow_repeat();
             self.advance_signer();
             self.send_heartbeat();
             sleep(HEARTBEAT_INTERVAL).await;
@@ -259,15 +287,40 @@ impl Node {
         }
     }
 
+    /// Returns whether two replicas have other checkpoints than this one, whose state is then in doubt.
+    pub fn is_split(&self) -> bool {
+        let peer_ids = self.list_compared_ids();
+        self.comparisons.lock().is_split(&peer_ids)
+    }
+
+    /// Returns the other signers whose heartbeats arrive.
+    fn list_compared_ids(&self) -> BTreeSet<RelayId> {
+        let directory = self.read_registry(|registry| registry.get_directory().clone());
+        let is_other_signer = |&id: &RelayId| id != self.host.id && directory.replicas().contains(id);
+        self.peers.list_reachable().into_keys().filter(is_other_signer).collect()
+    }
+
+    /// Proposes the last of `cuts` if necessary, and returns the height up to which the other replicas let this one sign.
+    fn compare_checkpoints(&self, cuts: &VecDeque<Arc<Cut>>) -> u64 {
+        let peer_ids = self.list_compared_ids();
+        let mut comparisons = self.comparisons.lock();
+        let accepted_height = comparisons.compute_accepted_height(cuts, &peer_ids);
+        if let Some(proposal) = comparisons.take_proposal(cuts, accepted_height) {
+            self.peers.broadcast_message(&Message::Proposal(proposal));
+        }
+        accepted_height
+    }
+
     fn advance_signer(&self) {
         let cuts = self.read_registry(|registry| registry.get_cuts().clone());
         if self.detect_fork() {
             return self.signer.lock().forget_cuts();
         }
         let relay_height = self.host.get_chain_height();
+        let accepted_height = self.compare_checkpoints(&cuts);
         // The lock is held while sending, so that the relay gets the checkpoints in order.
         let mut signer = self.signer.lock();
-        let progress = signer.advance(&cuts, self.host.get_time(), relay_height);
+        let progress = signer.advance(&cuts, self.host.get_time(), relay_height, accepted_height);
         if !progress.own_signatures.is_empty() {
             self.peers.broadcast_message(&Message::Signatures(progress.own_signatures));
         }

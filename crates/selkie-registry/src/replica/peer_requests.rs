@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use openraft::raft::StreamAppendError;
+use openraft::raft::{AppendEntriesRequest, StreamAppendError};
 use selkie_protocol::{RelayId, ReplicaSet, sign_handover, wire};
 use selkie_rln::Commitment;
 use selkie_voucher::OwnerPublicKey;
@@ -94,6 +94,19 @@ impl Node {
                     return Some(PeerResponse::Append(Err(StreamAppendError::HigherVote(vote))));
                 }
                 let raft = self.wait_for_leader(from, request.vote).await.filter(|_| self.is_valid_append(&request))?;
+                if !self.is_credible_append(from, &request).await {
+                    return None;
+                }
+                // openraft would truncate this replica's first entry, without whose membership it cannot campaign.
+                let own_first_id = self.log.read_log().get_log_id(0);
+                let conflict =
+                    request.prev_log_id.filter(|&id| id.index == 0 && own_first_id.is_some_and(|own| own != id));
+                if let Some(log_id) = conflict {
+                    let heartbeat =
+                        AppendEntriesRequest { prev_log_id: None, entries: Vec::new(), leader_commit: None, ..request };
+                    raft.append_entries(heartbeat).await.ok()?.ok()?;
+                    return Some(PeerResponse::Append(Err(StreamAppendError::Conflict(log_id))));
+                }
                 let (vote, result) = (request.vote, raft.append_entries(request).await.ok()?);
                 let log = self.log.read_log();
                 let log_end = log.get_last_log_id().filter(|_| log.vote == Some(vote));
@@ -149,7 +162,7 @@ impl Node {
     }
 
     async fn sign_attestation(&self, attestation: &Attestation) -> Option<Bytes> {
-        if self.detect_fork() {
+        if self.detect_fork() || self.is_split() {
             return None;
         }
         let (keys, network) = (&self.host.config.keys, &self.machine.network);

@@ -3,9 +3,11 @@
 //! A replica names such a leader in its heartbeats. Two followers' word deposes it, because one may lie, and so does
 //! its own. Every replica then ignores its appends and campaigns for a while, and `election.rs` elects another.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use openraft::LogIdOptionExt;
 use openraft::rt::WatchReceiver;
 use selkie_protocol::RelayId;
 use tokio::time::{Instant, sleep, timeout};
@@ -25,6 +27,9 @@ const APPEND_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a checkpoint or a step of a replacement may be due. It exceeds an election and a commit at round trips of 2 s.
 const DUTY_TIMEOUT: Duration = Duration::from_secs(8);
 const DUTY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// From an entry's arrival to a signed checkpoint with its change. It leaves the rest of 10 s to an election.
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(5);
+const PUBLICATION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A complaint lasts until the next replica that the relay asks, 3 s later, has the same cause.
 const COMPLAINT_LIFETIME: Duration = Duration::from_secs(8);
 /// Long enough for an election, and short because a majority may need the deposed replica.
@@ -102,6 +107,7 @@ impl Node {
             never = self.monitor_duty(DUTY_TIMEOUT, find_due_cut) => never,
             never = self.monitor_duty(APPEND_TIMEOUT, || Some(self.progress.lock().append_count)) => never,
             never = self.monitor_duty(DUTY_TIMEOUT, || self.plan_replacement_step()) => never,
+            never = self.monitor_publication() => never,
             never = self.monitor_cut_rate() => never,
             never = self.monitor_complaints() => never,
         }
@@ -135,6 +141,32 @@ impl Node {
             }
             last_state = state;
             sleep(DUTY_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Times the commit, the cut and the signatures together, so that a leader cannot delay each by its own timeout.
+    async fn monitor_publication(&self) -> Infallible {
+        // The log's length at each check under this leader, and the height that covers it once it is applied.
+        let mut samples: VecDeque<(u64, Option<u64>)> = VecDeque::new();
+        let mut last_leader_id = None;
+        loop {
+            let leader_id = self.get_reachable_leader_id();
+            if std::mem::replace(&mut last_leader_id, leader_id) != leader_id {
+                samples.clear();
+            }
+            samples.push_back((self.log.read_log().get_last_log_id().next_index(), None));
+            let applied_count = self.machine.applied.borrow().meta.last_log_id.next_index();
+            let covering_height = self.read_registry(Registry::get_covering_height);
+            for (_, height) in samples.iter_mut().filter(|(entry_count, _)| *entry_count <= applied_count) {
+                height.get_or_insert(covering_height);
+            }
+            if PUBLICATION_CHECK_INTERVAL * samples.len() as u32 > PUBLICATION_TIMEOUT
+                && let Some((_, height)) = samples.pop_front()
+                && height.is_none_or(|height| height > self.get_signed_height())
+            {
+                self.report_stalled_leader(leader_id);
+            }
+            sleep(PUBLICATION_CHECK_INTERVAL).await;
         }
     }
 

@@ -110,7 +110,7 @@ impl Node {
     /// Returns whether `entry` is valid as far as that can be known before it is applied.
     pub fn is_valid_entry(&self, entry: &Entry) -> bool {
         let EntryPayload::Membership(membership) = &entry.payload else {
-            return codec::encode(entry).len() <= MAX_ENTRY_BYTES;
+            return entry.log_id.index > 0 && codec::encode(entry).len() <= MAX_ENTRY_BYTES;
         };
         let applied_count = self.machine.applied.borrow().meta.last_log_id.next_index();
         entry.log_id.index < applied_count || self.is_valid_membership(membership)

@@ -19,7 +19,7 @@ pub const MAX_CHANGES_PER_CHECKPOINT: usize = 4096;
 /// The least time between two checkpoints. `journal/checkpoint-signing.md` has the trade-off.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// The same, for a slashing, a burst of changes or a new leader.
-const URGENT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(200);
+pub const URGENT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(200);
 /// Signed checkpoints that the state keeps, in case a power cut comes before any relay has stored them.
 const RETAINED_SIGNED_CUT_COUNT: u64 = 64;
 /// The `version` of every checkpoint but those that an earlier release has cut.
@@ -64,6 +64,12 @@ impl Registry {
         (is_urgent || has_changes) && elapsed >= interval
     }
 
+    /// Returns the height of the first checkpoint that has every change of a member so far.
+    pub fn get_covering_height(&self) -> u64 {
+        let pending = &self.ledger.pending;
+        self.get_height() + u64::from(!pending.leaves.is_empty() || !pending.slashed_secrets.is_empty())
+    }
+
     /// Returns whether the last checkpoints are twice as close together as an honest leader cuts them.
     pub fn has_excess_cuts(&self) -> bool {
         const CUT_COUNT: u32 = 32;
@@ -87,7 +93,7 @@ impl Registry {
     }
 
     /// Returns whether the entries of a version 1 log have ended.
-    pub(super) fn requires_attestation(&self) -> bool {
+    pub fn requires_attestation(&self) -> bool {
         self.get_checkpoint_version() > 0
     }
 

@@ -24,7 +24,7 @@ use selkie_rln::{BUCKET_LEAF_COUNT, Commitment, LEAF_COUNT, MerkleTree, TreeNode
 use selkie_voucher::OwnerPublicKey;
 use serde::{Deserialize, Serialize};
 
-pub use checkpoints::{Cut, CutOrder};
+pub use checkpoints::{Cut, CutOrder, URGENT_CHECKPOINT_INTERVAL};
 use leaves::LeafAllocator;
 pub use members::MemberBlocks;
 use members::{Member, Members, MembersBuilder, Registration};

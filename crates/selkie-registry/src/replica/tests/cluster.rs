@@ -48,6 +48,8 @@ struct State {
     relays: Vec<Relay>,
     /// These relays reach each other and none of the rest.
     isolated: BTreeSet<usize>,
+    /// Pairs of relays without a link, in both orders.
+    cut_links: BTreeSet<(usize, usize)>,
     link_delay: Duration,
     link_bytes_per_second: Option<u32>,
     /// When each link, from one relay to another, has sent its last frame.
@@ -96,6 +98,7 @@ impl Cluster {
         let state = State {
             relays: relay_keys.into_iter().map(make_relay).collect(),
             isolated: BTreeSet::new(),
+            cut_links: BTreeSet::new(),
             link_delay: LINK_DELAY,
             link_bytes_per_second: None,
             link_idle_times: HashMap::new(),
@@ -200,6 +203,12 @@ impl Cluster {
     /// Replaces the partition. An empty `indices` heals it.
     pub fn isolate_relays(&self, indices: impl IntoIterator<Item = usize>) {
         self.state.lock().isolated = indices.into_iter().collect();
+    }
+
+    /// Cuts the links between the two groups, and leaves all others.
+    pub fn cut_links(&self, first_indices: &[usize], second_indices: &[usize]) {
+        let links = first_indices.iter().flat_map(|&first| second_indices.iter().map(move |&second| (first, second)));
+        self.state.lock().cut_links.extend(links.flat_map(|(first, second)| [(first, second), (second, first)]));
     }
 
     /// Sets the one-way delay of the frames that are sent from now on.
@@ -376,7 +385,8 @@ impl Cluster {
         let state = self.state.lock();
         let [from_index, to_index] =
             [from, to].map(|id| state.relays.iter().position(|relay| relay.keys.relay_id() == id).unwrap());
-        let is_connected = state.isolated.contains(&from_index) == state.isolated.contains(&to_index);
+        let is_connected = state.isolated.contains(&from_index) == state.isolated.contains(&to_index)
+            && !state.cut_links.contains(&(from_index, to_index));
         let replica = state.relays[to_index].replica.clone().filter(|_| is_connected);
         let editor = state.editors.get(&from).cloned();
         drop(state);

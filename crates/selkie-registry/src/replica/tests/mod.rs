@@ -6,6 +6,7 @@ mod forks;
 mod formats;
 mod leader;
 mod lying_follower;
+mod lying_leader;
 mod membership;
 mod old_registry;
 mod operator;

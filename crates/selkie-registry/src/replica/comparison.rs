@@ -1,0 +1,109 @@
+//! Compares a checkpoint with the other replicas' before this one signs it. It does no I/O.
+//!
+//! Two majorities of five can share only a liar, so a leader could give each pair of followers its own log and add the
+//! third signature to both checkpoints. A replica therefore signs only once all but one of the replicas that it hears
+//! have the same checkpoint, or have answered its proposal without another. Of the four followers, the last to apply
+//! its checkpoint finds two others, and its side stays without a majority. One objection may be a lie, and stops nothing.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use selkie_protocol::RelayId;
+
+use super::messages::CheckpointId;
+use crate::state::Cut;
+
+type Cuts = VecDeque<Arc<Cut>>;
+
+/// What one other replica has said.
+#[derive(Default)]
+struct Peer {
+    /// Its last proposal, which can arrive before the checkpoint is applied here.
+    proposal: Option<CheckpointId>,
+    /// This replica's newest checkpoint to which it has no objection.
+    accepted: Option<CheckpointId>,
+    /// Whether its last answer had another checkpoint at one of this replica's heights.
+    has_other_chain: bool,
+}
+
+impl Peer {
+    fn accept_checkpoint(&mut self, cuts: &Cuts, id: Option<CheckpointId>) {
+        let ids = self.accepted.into_iter().chain(id).filter(|&id| find_id(cuts, id.height) == Some(id));
+        self.accepted = ids.max_by_key(|id| id.height);
+    }
+}
+
+/// One replica's comparisons.
+#[derive(Default)]
+pub struct Comparisons {
+    peers: BTreeMap<RelayId, Peer>,
+    last_proposal: Option<CheckpointId>,
+    is_repeat_due: bool,
+}
+
+fn get_id(cut: &Arc<Cut>) -> CheckpointId {
+    CheckpointId { height: cut.checkpoint.height, hash: cut.checkpoint.hash }
+}
+
+fn find_id(cuts: &Cuts, height: u64) -> Option<CheckpointId> {
+    find_nearest_id(cuts, height).filter(|id| id.height == height)
+}
+
+/// Returns the checkpoint at `height`, or else the first or last one.
+pub fn find_nearest_id(cuts: &Cuts, height: u64) -> Option<CheckpointId> {
+    cuts.get(cuts.partition_point(|cut| cut.checkpoint.height < height)).or(cuts.back()).map(get_id)
+}
+
+impl Comparisons {
+    /// Returns the newest checkpoint if it is new, or if a repeat is due and it is above `accepted_height`.
+    pub fn take_proposal(&mut self, cuts: &Cuts, accepted_height: u64) -> Option<CheckpointId> {
+        let id = cuts.back().map(get_id)?;
+        let is_repeat = std::mem::take(&mut self.is_repeat_due) && id.height > accepted_height;
+        (self.last_proposal.replace(id) != Some(id) || is_repeat).then_some(id)
+    }
+
+    /// Lets [`Self::take_proposal`] repeat the last proposal, because a link can lose it or its answers.
+    pub fn allow_repeat(&mut self) {
+        self.is_repeat_due = true;
+    }
+
+    pub fn record_proposal(&mut self, from: RelayId, proposal: CheckpointId) {
+        self.peers.entry(from).or_default().proposal = Some(proposal);
+    }
+
+    /// Records that `from` had the checkpoint `other` when it got `proposal`. `cuts` are signed up to `signed_height`.
+    pub fn record_answer(
+        &mut self,
+        cuts: &Cuts,
+        signed_height: u64,
+        from: RelayId,
+        proposal: CheckpointId,
+        other: Option<CheckpointId>,
+    ) {
+        let peer = self.peers.entry(from).or_default();
+        // A chain that ends below a signed checkpoint has lost already, and its replicas find this one's when they propose.
+        let other = other.filter(|other| other.height > signed_height || other.height >= proposal.height);
+        peer.has_other_chain = other.is_some_and(|other| find_id(cuts, other.height).is_some_and(|own| own != other));
+        // A replica that no longer has the proposal's height cannot compare it.
+        if !peer.has_other_chain && other.is_none_or(|other| other.height <= proposal.height) {
+            peer.accept_checkpoint(cuts, Some(proposal));
+        }
+    }
+
+    /// Returns the height up to which at most one of `peer_ids` may have other checkpoints than `cuts`.
+    pub fn compute_accepted_height(&mut self, cuts: &Cuts, peer_ids: &BTreeSet<RelayId>) -> u64 {
+        let get_height = |&id: &RelayId| {
+            let peer = self.peers.entry(id).or_default();
+            peer.accept_checkpoint(cuts, peer.proposal);
+            peer.accepted.map_or(0, |accepted| accepted.height)
+        };
+        let mut heights = Vec::from_iter(peer_ids.iter().map(get_height));
+        heights.sort_unstable();
+        heights.get(1).copied().unwrap_or(u64::MAX)
+    }
+
+    /// Returns whether two of `peer_ids` have another chain.
+    pub fn is_split(&self, peer_ids: &BTreeSet<RelayId>) -> bool {
+        self.peers.iter().filter(|(id, peer)| peer.has_other_chain && peer_ids.contains(id)).count() >= 2
+    }
+}

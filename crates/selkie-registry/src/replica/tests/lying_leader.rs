@@ -1,0 +1,192 @@
+//! The leader sends appends that no honest one would, and signs whatever its followers compute from them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use openraft::raft::AppendEntriesRequest;
+use openraft::{EntryPayload, LogIdOptionExt};
+use selkie_protocol::sign_checkpoint;
+use tokio::time::{Instant, sleep};
+
+use super::cluster::Cluster;
+use crate::raft::{Command, Entry, LogId, Types};
+use crate::replica::messages::{CheckpointSignatures, Message, PeerRequest};
+use crate::replica::node::Node;
+use crate::state::Registry;
+use crate::testing::TestMember;
+
+const SECOND: Duration = Duration::from_secs(1);
+/// Marks the appends that a test has made.
+const FORGED_CALL_ID: u64 = 0;
+
+/// Returns an idle cluster, its leader and the followers. Only the leader's forged appends arrive.
+async fn start_cluster() -> (Cluster, usize, Vec<usize>) {
+    let cluster = Cluster::start().await;
+    cluster.register_member(&TestMember::new(0)).await;
+    sleep(2 * SECOND).await;
+    let (leader, followers) = cluster.find_leader().await;
+    cluster.edit_messages(leader, |message| {
+        if let Message::Request { id, request: request @ PeerRequest::Append(_) } = message
+            && *id != FORGED_CALL_ID
+        {
+            *request = PeerRequest::GetReport;
+        }
+    });
+    (cluster, leader, followers)
+}
+
+/// Returns an append that commits the registration of `member` and a checkpoint after the log of `leader`.
+fn make_append(cluster: &Cluster, leader: &Node, member: &TestMember) -> AppendEntriesRequest<Types> {
+    let observations = Vec::from_iter(leader.peers.list_reachable().into_values().map(|beat| beat.observation));
+    let cut = leader.read_registry(|registry| registry.make_attested_cut(cluster.get_time(), &observations)).unwrap();
+    let commands = [Command::Request(member.make_registration(&cluster.network)), Command::AttestedCutV2(cut)];
+    let log = leader.log.read_log();
+    let (vote, prev_log_id) = (log.vote.unwrap(), log.get_last_log_id());
+    let make_entry =
+        |(index, command)| Entry { log_id: LogId::new(vote.leader_id, index), payload: EntryPayload::Normal(command) };
+    let entries = Vec::from_iter((prev_log_id.next_index()..).zip(commands).map(make_entry));
+    AppendEntriesRequest { vote, prev_log_id, leader_commit: entries.last().map(|entry| entry.log_id), entries }
+}
+
+/// Gives each pair of `followers` another member at one log index, each follower after its delay, and adds the leader's
+/// signature to both checkpoints.
+async fn split_followers(cluster: &Cluster, leader: usize, followers: &[usize], delays_ms: [u64; 4]) {
+    let node = cluster.get_node(leader);
+    let appends = [1, 2].map(|seed| make_append(cluster, &node, &TestMember::new(seed)));
+    let height = node.get_signed_height() + 1;
+    let serve_follower = async |position: usize| {
+        sleep(Duration::from_millis(delays_ms[position])).await;
+        let (follower, request) = (cluster.get_node(followers[position]), appends[position / 2].clone());
+        let request = Message::Request { id: FORGED_CALL_ID, request: PeerRequest::Append(request) };
+        node.peers.send_message(follower.host.id, &request);
+        cluster.wait_until("the follower cuts", || follower.read_registry(Registry::get_height) == height).await;
+        let cut = follower.read_registry(|registry| registry.get_cuts().back().unwrap().clone());
+        let signer_index = cut.directory.replicas().ids().position(|id| id == node.host.id).unwrap() as u32;
+        let signature = sign_checkpoint(&cluster.get_keys(leader), &cluster.network.id, &cut.encoded);
+        let signatures = CheckpointSignatures { height, signatures: vec![(signer_index, signature)] };
+        node.peers.send_message(follower.host.id, &Message::Signatures(vec![signatures]));
+    };
+    tokio::join!(serve_follower(0), serve_follower(1), serve_follower(2), serve_follower(3));
+    sleep(5 * SECOND).await;
+}
+
+/// Returns whether two of `followers` hold a majority's signatures on different checkpoints of one height.
+fn has_two_signed_chains(cluster: &Cluster, followers: &[usize]) -> bool {
+    let get_head = |&index: &usize| cluster.get_node(index).head.borrow().clone().unwrap().checkpoint.cut;
+    let heads = Vec::from_iter(followers.iter().map(get_head));
+    heads.iter().any(|head| heads.iter().any(|other| head.checkpoint.contradicts(&other.checkpoint)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_cannot_get_two_checkpoints_of_one_height_signed() {
+    for delays_ms in
+        [[0; 4], [0, 0, 100, 100], [0, 0, 300, 300], [0, 0, 1500, 1500], [0, 400, 0, 400], [0, 900, 300, 600]]
+    {
+        let (cluster, leader, followers) = start_cluster().await;
+        split_followers(&cluster, leader, &followers, delays_ms).await;
+        assert!(!has_two_signed_chains(&cluster, &followers), "delays_ms {delays_ms:?}");
+        cluster.get_chain();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the registry has stopped")]
+async fn known_issue_registry_continues_after_its_leader_has_split_the_followers() {
+    let (cluster, leader, followers) = start_cluster().await;
+    let height = cluster.get_chain().len();
+    split_followers(&cluster, leader, &followers, [0; 4]).await;
+    sleep(90 * SECOND).await;
+    assert!(cluster.get_chain().len() > height, "known issue: the registry has stopped");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: two chains are signed")]
+async fn known_issue_leader_signs_one_chain_with_followers_that_cannot_hear_each_other() {
+    let (cluster, leader, followers) = start_cluster().await;
+    // Each follower hears the leader, whose messages a third relay could carry, and its own pair.
+    let nodes = Vec::from_iter(followers.iter().map(|&index| cluster.get_node(index)));
+    cluster.cut_links(&followers[..2], &followers[2..]);
+    cluster.wait_until("the pairs are apart", || nodes.iter().all(|node| node.peers.list_reachable().len() == 3)).await;
+    split_followers(&cluster, leader, &followers, [0; 4]).await;
+    assert!(!has_two_signed_chains(&cluster, &followers), "known issue: two chains are signed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_that_reports_other_checkpoints_stops_no_signing_beside_a_crashed_one() {
+    let cluster = Cluster::start().await;
+    let (_, followers) = cluster.find_leader().await;
+    cluster.edit_messages(followers[0], |message| match message {
+        Message::Proposal(checkpoint) | Message::Comparison { own: Some(checkpoint), .. } => checkpoint.hash = [0; 32],
+        Message::Signatures(signatures) => signatures.clear(),
+        _ => {}
+    });
+    cluster.kill_relay(followers[1]);
+    cluster.register_member(&TestMember::new(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_leader_cannot_commit_an_unattested_cut() {
+    for is_own_term in [true, false] {
+        let cluster = Cluster::new(None);
+        // The first replica whose cut is sent becomes the liar.
+        let liar_id = Arc::new(std::sync::OnceLock::new());
+        for index in 0..5 {
+            let (liar_id, time) = (liar_id.clone(), cluster.get_time() + 365 * 86_400 * SECOND);
+            let order = Registry::new(cluster.network.clone()).make_cut_order(time, 0, 0);
+            cluster.edit_messages(index, move |message| {
+                let Message::Request { request: PeerRequest::Append(append), .. } = message else { return };
+                if *liar_id.get_or_init(|| index) != index {
+                    return;
+                }
+                for entry in append.entries.iter_mut().filter(|entry| entry.log_id.index > 0) {
+                    entry.payload = EntryPayload::Normal(Command::Cut(order.clone()));
+                    entry.log_id.leader_id.term -= u64::from(!is_own_term);
+                }
+            });
+        }
+        (0..9).for_each(|index| cluster.start_relay(index));
+        sleep(20 * SECOND).await;
+        for index in (0..5).filter(|index| liar_id.get() != Some(index)) {
+            let cuts = cluster.get_node(index).read_registry(|registry| registry.get_cuts().clone());
+            assert!(cuts.iter().all(|cut| cut.checkpoint.time <= cluster.get_time()), "is_own_term {is_own_term}");
+        }
+        cluster.register_member(&TestMember::new(1)).await;
+    }
+}
+
+/// The leader hides the commit for `commit_delay`, and then withholds the checkpoint.
+#[tokio::test(start_paused = true)]
+async fn saved_registration_is_signed_within_10_s_whatever_the_leader_withholds() {
+    for commit_delay in [Duration::ZERO, 4 * SECOND, 60 * SECOND] {
+        let cluster = Cluster::start().await;
+        sleep(3 * SECOND).await;
+        let (leader, followers) = cluster.find_leader().await;
+        let (node, height) = (cluster.get_node(leader), cluster.get_chain().len());
+        let (log_end, start_time) = (node.log.read_log().get_last_log_id(), Instant::now());
+        let is_cut_withheld = Arc::new(AtomicBool::new(false));
+        let flag = is_cut_withheld.clone();
+        cluster.edit_messages(leader, move |message| {
+            let Message::Request { request: PeerRequest::Append(append), .. } = message else { return };
+            let is_cut = |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(command) if command.is_cut());
+            if let Some(position) = append.entries.iter().position(is_cut) {
+                append.entries.truncate(position);
+                flag.store(true, Ordering::Relaxed);
+            }
+            let request_id = log_end.map(|log_id| LogId::new(log_id.leader_id, log_id.index + 1));
+            let limit = if start_time.elapsed() < commit_delay { log_end } else { request_id };
+            append.leader_commit = append.leader_commit.min(limit);
+            append.prev_log_id = append.prev_log_id.min(request_id);
+        });
+        let registration = Command::Request(TestMember::new(1).make_registration(&cluster.network));
+        node.get_raft().unwrap().client_write_ff(registration, None).await.unwrap();
+        let has_entry = |&&index: &&usize| cluster.get_node(index).log.read_log().get_last_log_id() > log_end;
+        cluster.wait_until("the entry is saved", || followers.iter().filter(has_entry).count() >= 2).await;
+        let save_time = Instant::now();
+        cluster.wait_until("a checkpoint is signed", || cluster.get_chain().len() > height).await;
+        // The rest is for the checkpoint's way to the relays.
+        assert!(save_time.elapsed() < 9 * SECOND, "{:?} with commit_delay {commit_delay:?}", save_time.elapsed());
+        assert!(is_cut_withheld.load(Ordering::Relaxed));
+        cluster.expect_member_count(followers, 1).await;
+    }
+}
