@@ -33,7 +33,18 @@ impl<K: Ord + Copy, T> FairQueue<K, T> {
         if self.length <= self.capacity {
             return None;
         }
-        let (&longest, _) = self.queues.iter().max_by_key(|&(&key, queue)| (queue.len(), key == source))?;
+        self.shed_excess(source, self.capacity, |_| true)
+    }
+
+    /// If the sources for which `is_included` holds have over `max_count` items, returns the newest of their longest queue.
+    /// `source` loses a tie.
+    #[must_use]
+    pub fn shed_excess(&mut self, source: K, max_count: usize, is_included: impl Fn(K) -> bool) -> Option<T> {
+        let queues = self.queues.iter().filter(|&(&key, _)| is_included(key));
+        if queues.clone().map(|(_, queue)| queue.len()).sum::<usize>() <= max_count {
+            return None;
+        }
+        let (&longest, _) = queues.max_by_key(|&(&key, queue)| (queue.len(), key == source))?;
         self.take_from(longest, VecDeque::pop_back)
     }
 

@@ -105,6 +105,14 @@ impl Node {
                 .await;
                 Outcome::Done
             }
+            Request::Locate { commitment, vacated_leaf_index: Some(_), .. } => {
+                self.relocation_limiter.admit_relocation(commitment)?;
+                let outcome = self.submit_request(encoded, request.clone()).await?;
+                if matches!(outcome, Outcome::Relocated { .. }) {
+                    self.relocation_limiter.record_relocation(commitment);
+                }
+                outcome
+            }
             _ => self.submit_request(encoded, request.clone()).await?,
         };
         if let (Outcome::Registered { leaf_index }, Request::Register { commitment, .. }) = (outcome, &*request) {

@@ -18,6 +18,7 @@ mod progress;
 mod raft_checks;
 mod raft_network;
 mod recovery;
+mod relocation_limiter;
 mod replacement;
 mod signer;
 mod single_flight;

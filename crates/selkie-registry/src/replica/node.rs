@@ -24,6 +24,7 @@ use super::progress::Progress;
 use super::raft_checks::InterruptionLimits;
 use super::raft_network::RaftNetwork;
 use super::recovery::Recovery;
+use super::relocation_limiter::RelocationLimiter;
 use super::signer::{Head, Signer};
 use super::single_flight::SingleFlight;
 use crate::codec;
@@ -56,6 +57,7 @@ pub struct Node {
     pub confirmations: Mutex<Confirmations>,
     pub progress: Mutex<Progress>,
     pub call_limiter: CallLimiter,
+    pub relocation_limiter: RelocationLimiter,
     broadcast_limiter: BroadcastLimiter,
     comparisons: Mutex<Comparisons>,
     comparison_limiter: BroadcastLimiter,
@@ -87,6 +89,7 @@ impl Node {
             comparisons: Mutex::default(),
             comparison_limiter: BroadcastLimiter::new(),
             call_limiter: CallLimiter::default(),
+            relocation_limiter: RelocationLimiter::new(),
             submissions: SingleFlight::new(),
             host,
         })

@@ -284,6 +284,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: the flood's texts crowd out others")]
+    fn known_issue_texts_that_are_spread_over_many_tags_get_no_other_text_refused() {
+        // In each step and group, one offer is the others' tenth of the peak, which the disks sustain, and one the flood.
+        let list_offers = |position| [(position, 0, PEAK_BYTES / 10.0), (position, 0, PEAK_BYTES)];
+        let steps = run_ring(|_| (0..STORE_COUNT).flat_map(list_offers).collect());
+        let is_flood_refused_alone = steps.iter().all(|counts| counts[0].0 >= STORE_COUNT as u32);
+        assert!(is_flood_refused_alone, "known issue: the flood's texts crowd out others");
+    }
+
+    #[test]
     fn one_full_store_refuses_nothing_and_three_refuse_no_text() {
         for (full_count, admitted_class_count) in [(0, 5), (1, 5), (2, 2), (3, 2), (4, 0)] {
             let heartbeats =

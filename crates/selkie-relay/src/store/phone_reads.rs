@@ -12,21 +12,38 @@ use crate::stream::{Responder, SealedRequest, StreamKey};
 
 /// Reads that wait for a slice, started ones included.
 const MAX_QUEUED_READS: usize = 256;
-/// A larger request is refused once a quarter of the queue is in use, which bounds the queue's memory.
+/// Bounds the queue's memory.
+const MAX_QUEUED_LARGE_READS: usize = MAX_QUEUED_READS / 4;
 const MAX_REGULAR_READ_BYTES: usize = 64 * 1024;
-/// Each proxy has one queue for the first slice of reads up to this size, and one for all other slices.
 const MAX_SHORT_READ_BYTES: usize = 4096;
+
+/// Each proxy has one queue for each class.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ReadClass {
+    /// Over [`MAX_REGULAR_READ_BYTES`].
+    Large,
+    Regular,
+    /// The first slice of a read of up to [`MAX_SHORT_READ_BYTES`].
+    Short,
+}
 
 enum QueuedRead {
     Sealed(SealedRequest),
-    Started(Responder, Box<Lookup>),
+    Started(Responder, ReadClass, Box<Lookup>),
+}
+
+fn classify_request(request: &SealedRequest) -> ReadClass {
+    match request.sealed.len() {
+        length if length > MAX_REGULAR_READ_BYTES => ReadClass::Large,
+        length if length > MAX_SHORT_READ_BYTES => ReadClass::Regular,
+        _ => ReadClass::Short,
+    }
 }
 
 pub(super) struct PhoneReads {
-    /// By proxy, and by whether the reads are short.
-    queue: FairQueue<(RelayId, bool), QueuedRead>,
-    /// Whether a slice is running, and its request unless that was cancelled.
-    running: Option<Option<Responder>>,
+    queue: FairQueue<(RelayId, ReadClass), QueuedRead>,
+    /// Whether a slice is running, and its request and next class unless that was cancelled.
+    running: Option<Option<(Responder, ReadClass)>>,
 }
 
 impl PhoneReads {
@@ -35,17 +52,19 @@ impl PhoneReads {
     }
 
     pub fn queue_request(&mut self, context: &mut Context, request: SealedRequest) {
-        if request.sealed.len() > MAX_REGULAR_READ_BYTES && self.queue.len() >= MAX_QUEUED_READS / 4 {
-            return request.refuse(context, self.reject_overload());
+        let source = (request.key.proxy, classify_request(&request));
+        let mut shed = self.queue.push(source, QueuedRead::Sealed(request));
+        self.refuse_read(context, shed);
+        if source.1 == ReadClass::Large {
+            shed = self.queue.shed_excess(source, MAX_QUEUED_LARGE_READS, |(_, class)| class == ReadClass::Large);
+            self.refuse_read(context, shed);
         }
-        let source = (request.key.proxy, request.sealed.len() <= MAX_SHORT_READ_BYTES);
-        self.queue_read(context, source, QueuedRead::Sealed(request));
     }
 
-    fn queue_read(&mut self, context: &mut Context, source: (RelayId, bool), read: QueuedRead) {
-        match self.queue.push(source, read) {
+    fn refuse_read(&self, context: &mut Context, read: Option<QueuedRead>) {
+        match read {
             Some(QueuedRead::Sealed(request)) => request.refuse(context, self.reject_overload()),
-            Some(QueuedRead::Started(responder, _)) => responder.refuse(context, self.reject_overload()),
+            Some(QueuedRead::Started(responder, ..)) => responder.refuse(context, self.reject_overload()),
             None => {}
         }
     }
@@ -59,8 +78,12 @@ impl PhoneReads {
         while self.running.is_none()
             && let Some(read) = self.queue.pop()
         {
+            let class = match &read {
+                QueuedRead::Sealed(request) => classify_request(request).min(ReadClass::Regular),
+                QueuedRead::Started(_, class, _) => *class,
+            };
             let Some((responder, mut lookup)) = open_read(context, read, generation) else { continue };
-            self.running = Some(Some(responder));
+            self.running = Some(Some((responder, class)));
             let view = get_view();
             context.spawn(Lane::Reads, move |services| {
                 let error = lookup.run_slice(&services.storage, &view).err();
@@ -70,29 +93,30 @@ impl PhoneReads {
     }
 
     pub fn finish_slice(&mut self, context: &mut Context, mut lookup: Box<Lookup>) {
-        let Some(mut responder) = self.running.take().flatten() else { return };
+        let Some((mut responder, class)) = self.running.take().flatten() else { return };
         for message in lookup.take_messages() {
             responder.send(context, reply::Body::Delivery(message));
         }
         if lookup.is_finished() {
             responder.finish(context, reply::Body::Listing(lookup.into_listing()));
         } else {
-            self.queue_read(context, (responder.key.proxy, false), QueuedRead::Started(responder, lookup));
+            let shed = self.queue.push((responder.key.proxy, class), QueuedRead::Started(responder, class, lookup));
+            self.refuse_read(context, shed);
         }
     }
 
     /// Drops the requests of `proxy` for which `is_cancelled` holds.
     pub fn cancel_reads(&mut self, proxy: RelayId, is_cancelled: impl Fn(StreamKey) -> bool) {
         let is_kept = |read: &QueuedRead| match read {
-            QueuedRead::Sealed(SealedRequest { key, .. }) | QueuedRead::Started(Responder { key, .. }, _) => {
+            QueuedRead::Sealed(SealedRequest { key, .. }) | QueuedRead::Started(Responder { key, .. }, ..) => {
                 !is_cancelled(*key)
             }
         };
-        for is_short in [false, true] {
-            self.queue.retain_from((proxy, is_short), is_kept);
+        for class in [ReadClass::Large, ReadClass::Regular, ReadClass::Short] {
+            self.queue.retain_from((proxy, class), is_kept);
         }
         if let Some(running) = &mut self.running {
-            running.take_if(|responder| responder.key.proxy == proxy && is_cancelled(responder.key));
+            running.take_if(|(responder, _)| responder.key.proxy == proxy && is_cancelled(responder.key));
         }
     }
 }
@@ -100,7 +124,7 @@ impl PhoneReads {
 /// Returns the read's state, or refuses it.
 fn open_read(context: &mut Context, read: QueuedRead, generation: LogGeneration) -> Option<(Responder, Box<Lookup>)> {
     let (request, responder) = match read {
-        QueuedRead::Started(responder, lookup) => return Some((responder, lookup)),
+        QueuedRead::Started(responder, _, lookup) => return Some((responder, lookup)),
         QueuedRead::Sealed(request) => request.open::<wire::Read>(context)?,
     };
     match Lookup::from_read(request, generation) {

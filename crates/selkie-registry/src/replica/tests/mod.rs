@@ -10,5 +10,6 @@ mod lying_leader;
 mod membership;
 mod old_registry;
 mod operator;
+mod relocations;
 mod replacement;
 mod snapshots;

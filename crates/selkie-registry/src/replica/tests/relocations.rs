@@ -1,0 +1,63 @@
+//! Members that take over again and again.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use selkie_protocol::wire::{self, registry_request, registry_response};
+use selkie_voucher::Statement;
+use tokio::time::sleep;
+
+use super::cluster::Cluster;
+use crate::state::{Outcome, Preview};
+use crate::testing::{TestMember, make_request};
+
+const HOSTILE_COUNT: u64 = 96;
+
+fn make_location(cluster: &Cluster, member: &TestMember, vacated_leaf_index: Option<u32>) -> wire::RegistryRequest {
+    let commitment = *member.get_commitment().as_bytes();
+    let statement = Statement::Locate { commitment: &commitment, vacated_leaf_index };
+    make_request(registry_request::Body::Locate(wire::Locate {
+        commitment: commitment.to_vec().into(),
+        signature: member.owner_key.sign_statement(&cluster.network.id.0, statement).to_vec().into(),
+        owner_key: member.owner_key.get_public_key().as_bytes().to_vec().into(),
+        vacated_leaf_index,
+        ..Default::default()
+    }))
+}
+
+/// Asks the replica at `index` to move `member` from the leaf that it has there, and returns whether it has.
+async fn relocate_member(cluster: &Cluster, index: usize, member: &TestMember) -> bool {
+    let node = cluster.get_node(index);
+    let query = node.machine.verifier.verify_blocking(&make_location(cluster, member, None)).unwrap();
+    let Preview::Settled(Ok(Outcome::Registered { leaf_index })) =
+        node.read_registry(|registry| registry.preview_request(&query))
+    else {
+        panic!("the member is not registered");
+    };
+    let response = cluster.call_replica(index, &make_location(cluster, member, Some(leaf_index))).await;
+    matches!(response, Ok(registry_response::Body::Location(location)) if location.is_relocated)
+}
+
+#[tokio::test(start_paused = true)]
+async fn members_that_relocate_without_a_pause_get_no_first_takeover_refused() {
+    let cluster = Cluster::start().await;
+    let members = Vec::from_iter((0..HOSTILE_COUNT + 10).map(TestMember::new));
+    join_all(members.iter().map(|member| cluster.register_member(member))).await;
+    sleep(Duration::from_secs(2)).await;
+    let (hostile_members, honest_members) = members.split_at(HOSTILE_COUNT as usize);
+    let (leader, _) = cluster.find_leader().await;
+    let flood = join_all(hostile_members.iter().map(async |member| {
+        loop {
+            relocate_member(&cluster, leader, member).await;
+            sleep(Duration::from_millis(300)).await;
+        }
+    }));
+    let take_over = async {
+        sleep(Duration::from_secs(20)).await;
+        for (position, member) in honest_members.iter().enumerate() {
+            assert!(relocate_member(&cluster, leader, member).await, "takeover {position} was refused");
+            sleep(Duration::from_millis(130)).await;
+        }
+    };
+    tokio::select! { _ = flood => {}, () = take_over => {} }
+}
