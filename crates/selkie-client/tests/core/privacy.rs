@@ -258,3 +258,32 @@ fn messages_and_subscriptions_change_together_among_the_nearest_proxies() {
     }
     assert!(first_choices.len() > 1);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the coordinator sees the phone's proxy")]
+fn known_issue_coordinator_gets_no_message_from_a_proxy_of_the_phone() {
+    let mut world = World::connect(30, 1);
+    let ids = world.send_many(4);
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.list_accepted(&ids).len(), 4);
+    let proxies: BTreeSet<_> = world.relays.proxies.values().collect();
+    let is_hidden = world.relays.publishes.iter().any(|seen| !proxies.contains(&seen.proxy));
+    assert!(is_hidden, "known issue: the coordinator sees the phone's proxy");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the fanouts' regions depend on the phone's")]
+fn known_issue_fanouts_are_drawn_from_every_region() {
+    let mut world = World::with_edit(40, 3, 0, |file| {
+        let regions = ["region-0", "region-1", "region-2", "far-0"].into_iter().cycle();
+        file.relays.iter_mut().zip(regions).for_each(|(relay, region)| relay.region = region.into());
+    });
+    while world.relays.subscribes.len() < 40 {
+        world.restart_phone();
+        world.run_for(Duration::from_millis(600));
+    }
+    let directory = &world.relays.test.network.genesis;
+    let fanouts = world.relays.subscribes.iter().map(|seen| directory.get_relay(seen.target).unwrap());
+    let regions: BTreeSet<_> = fanouts.map(|relay| &relay.region).collect();
+    assert!(regions.len() == 4, "known issue: the fanouts' regions depend on the phone's");
+}
