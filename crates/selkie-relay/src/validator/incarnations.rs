@@ -35,6 +35,8 @@ pub struct Incarnations {
     claims: BTreeMap<RelayId, wire::Incarnation>,
     /// Set while `claims` differs from what is on disk or being written.
     pub is_dirty: bool,
+    /// Whether this start's claim is on disk. If a peer knew it earlier, the next start would take that for a rollback.
+    pub is_stored: bool,
 }
 
 impl Incarnations {
@@ -42,8 +44,11 @@ impl Incarnations {
     pub fn load(context: &mut Context, storage: &Storage) -> Result<Self, StorageError> {
         let stored =
             storage.scan_intact(SEGMENT)?.into_iter().filter_map(|(_, bytes)| wire::Incarnation::decode(bytes).ok());
-        let mut incarnations =
-            Self { claims: stored.map(|claim| (RelayId(claim.relay_id), claim)).collect(), is_dirty: true };
+        let mut incarnations = Self {
+            claims: stored.map(|claim| (RelayId(claim.relay_id), claim)).collect(),
+            is_dirty: true,
+            is_stored: false,
+        };
         incarnations.claim_number(context, incarnations.get_number(context.id) + 1);
         Ok(incarnations)
     }

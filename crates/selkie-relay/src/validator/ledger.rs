@@ -174,6 +174,7 @@ impl Ledger {
     ) -> Result<Durable<Waiters>, Waiters> {
         self.group_commit.finish_write(context, is_durable);
         incarnations.is_dirty |= commit.has_incarnations && !is_durable;
+        incarnations.is_stored |= commit.has_incarnations && is_durable;
         for (epoch, record_count) in commit.record_counts {
             if is_durable && let Some(records) = self.epochs.get_mut(&epoch) {
                 records.written_count = record_count;

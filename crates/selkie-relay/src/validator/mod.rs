@@ -180,6 +180,9 @@ impl Validator {
                 }
             }
             Completion::Committed(commit, result) => {
+                if !self.recovery.incarnations.is_stored {
+                    context.trigger_timer(Timer::Validator);
+                }
                 self.finish_commit(context, chain, commit, log_failure(result).is_some())
             }
             Completion::UncertifiedLoaded(epoch, records) => {

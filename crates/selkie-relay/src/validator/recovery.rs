@@ -93,7 +93,7 @@ impl Recovery {
 
     /// Asks every reachable neighbor whose records or acknowledgement is still needed.
     pub fn send_requests(&mut self, context: &mut Context, chain: &Chain, neighbors: &[RelayId]) {
-        let Some(last_merge_epoch) = self.last_merge_epoch else { return };
+        let Some(last_merge_epoch) = self.last_merge_epoch.filter(|_| self.incarnations.is_stored) else { return };
         let first_open = *context.now.open_epochs().start();
         self.merges.retain(|&(epoch, _), _| epoch >= first_open);
         for epoch in first_open.through(last_merge_epoch) {

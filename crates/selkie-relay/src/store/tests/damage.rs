@@ -173,3 +173,20 @@ fn forged_progress_mark_does_not_make_a_restart_count_as_a_loss() {
     cluster.run_past_freeze(epoch);
     cluster.assert_complete(&stores, epoch, &[id]);
 }
+
+#[test]
+fn start_whose_incarnation_was_not_stored_does_not_make_the_next_one_count_as_a_loss() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    let id = cluster.store_message(&stores[..4]);
+    for fault in [Some(DiskFault::Full), None] {
+        for &store in &stores[..4] {
+            cluster.kill_relay(store);
+            cluster.disks[&store].set_fault(fault);
+            cluster.start_relay(store);
+        }
+        cluster.run_for(3 * SECOND);
+    }
+    cluster.run_past_freeze(EPOCH);
+    cluster.assert_complete(&stores, EPOCH, &[id]);
+}
