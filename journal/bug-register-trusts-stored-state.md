@@ -11,3 +11,4 @@
 **Test:** `registration_after_a_restore_does_not_trust_the_stored_state`.
 
 It fails on the earlier code. The script that showed the bug passes on real processes.
+A restore now keeps such members, so that script no longer needs this fix; only the test shows it.

@@ -13,3 +13,4 @@ lacks it.
 **Test:** `moved_member_registers_again_after_a_restore_without_a_code`.
 
 It fails on the earlier code. The script that showed the bug passes on real processes.
+A restore now keeps such members, so that script no longer needs this fix; only the test shows it.
