@@ -6,7 +6,8 @@ five answered `/ready` with 200.
 **Cause.** Only a write that had returned an error counted as failing.
 
 **Fix.** A write that has run for 10 s counts as failing until it ends, and is logged. That covers the store's and the validator's
-writes, and the checkpoints' for a relay without traffic.
+writes, and the checkpoints' for a relay without traffic. A failed checkpoint write counts too, because a later test found an idle
+relay ready on a read-only disk (`relay_without_messages_is_not_ready_while_its_checkpoint_write_fails`).
 
 **Cost.** A store whose write takes over 10 s refuses new messages until it ends.
 
