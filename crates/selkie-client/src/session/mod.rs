@@ -26,8 +26,10 @@ use crate::view::{ClockOffset, draw_relay};
 use crate::{Environment, Error, MemberPath, NetworkView, Result};
 
 /// [`Session::connect_any`] tries another relay after this long for each attempt in progress. Overloaded relays are all
-/// slow, and a constant delay would multiply their handshakes.
+/// slow, and a short delay would multiply their handshakes.
 const CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// Unreachable relays never answer, and without this bound eight of them would take 14 s.
+const MAX_CONNECT_HEDGE_DELAY: Duration = Duration::from_millis(800);
 /// How long a relay that reaches the registry is sought once another that is not isolated has answered. On the smaller side
 /// of a partition there is none, and each attempt would run into its timeout.
 const REGISTRY_SEARCH_DURATION: Duration = Duration::from_secs(3);
@@ -99,7 +101,8 @@ impl Session {
                 let (environment, downloads) = (environment.clone(), downloads.clone());
                 attempts.spawn(async move { Self::connect_with(&environment, relay, downloads).await });
             }
-            match downloads.apply_timeout(CONNECT_HEDGE_DELAY * attempts.len() as u32, attempts.join_next()).await {
+            let hedge_delay = MAX_CONNECT_HEDGE_DELAY.min(CONNECT_HEDGE_DELAY * attempts.len() as u32);
+            match downloads.apply_timeout(hedge_delay, attempts.join_next()).await {
                 Ok(Some(attempt)) => match attempt.expect("a connection attempt does not panic") {
                     Ok(session) if !session.get_view().can_reach_registry() => {
                         if !session.get_view().is_isolated() {
@@ -305,6 +308,7 @@ mod tests {
     use std::io;
 
     use selkie_protocol::testing::TestNetwork;
+    use selkie_transport::{BoxedStream, Connection, Endpoint, FrameLimits};
 
     use super::*;
     use crate::environment::{DialFuture, Dialer};
@@ -317,6 +321,69 @@ mod tests {
             self.0.lock().unwrap().push(relay_id);
             Box::pin(async { Err(io::ErrorKind::ConnectionRefused.into()) })
         }
+    }
+
+    /// Serves one view on each connection.
+    struct ViewDialer {
+        test: Arc<TestNetwork>,
+        /// The unreachable relays in the view of each relay. A dial of any other never completes.
+        views: Vec<(RelayId, Vec<RelayId>)>,
+    }
+
+    impl ViewDialer {
+        fn create_environment(self) -> Environment {
+            let environment = Environment::new(self.test.network.clone());
+            Environment { dialer: Arc::new(self), ..environment }
+        }
+    }
+
+    impl Dialer for ViewDialer {
+        fn dial(&self, relay_id: RelayId, _: &str) -> DialFuture {
+            let Some((_, unreachable_ids)) = self.views.iter().find(|(id, _)| *id == relay_id) else {
+                return Box::pin(std::future::pending());
+            };
+            let Some(wire::peer_frame::Body::Chain(wire::ChainMessage {
+                body: Some(wire::chain_message::Body::Snapshot(wire::ChainSnapshot { checkpoint, .. })),
+            })) = self.test.make_snapshot(&self.test.network.genesis).body
+            else {
+                unreachable!("make_snapshot returns a snapshot")
+            };
+            let unreachable_relays = unreachable_ids.iter().map(|id| id.0).collect();
+            let body =
+                Some(proxy_frame::Body::View(wire::View { checkpoint, unreachable_relays, ..Default::default() }));
+            let endpoint = Endpoint::new(self.test.get_keys(relay_id).expose_seed());
+            let (client_end, relay_end) = tokio::io::duplex(1 << 16);
+            tokio::spawn(async move {
+                let mut connection = Connection::new(endpoint.accept(relay_end).await?.0, FrameLimits::PHONE);
+                while let Some(wire::ClientFrame { request_id, .. }) = connection.receive_frame().await? {
+                    connection.sender().send_frame(&wire::ProxyFrame { request_id, body: body.clone() })?;
+                }
+                Ok::<_, selkie_transport::TransportError>(())
+            });
+            Box::pin(async { Ok(Box::new(client_end) as BoxedStream) })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn relay_that_reaches_the_registry_is_preferred_to_those_tried_first() {
+        let test = Arc::new(TestNetwork::new(9));
+        let relay_ids = Vec::from_iter(test.list_relay_ids());
+        let (minority, majority) = relay_ids.split_at(2);
+        let list_lost = |id| if minority.contains(&id) { majority.to_vec() } else { minority.to_vec() };
+        let views = relay_ids.iter().map(|&id| (id, list_lost(id))).collect();
+        let environment = ViewDialer { test: test.clone(), views }.create_environment();
+        let session =
+            Session::connect_among(&environment, &test.network.genesis, &Downloads::default(), majority).await;
+        assert!(majority.contains(&session.unwrap().proxy().id));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_reachable_relay_of_nine_is_found_within_seven_seconds() {
+        let test = Arc::new(TestNetwork::new(9));
+        let (relay_id, start_time) = (test.list_relay_ids().next().unwrap(), Instant::now());
+        let environment = ViewDialer { test: test.clone(), views: vec![(relay_id, Vec::new())] }.create_environment();
+        Session::connect_among(&environment, &test.network.genesis, &Downloads::default(), &[relay_id]).await.unwrap();
+        assert!(start_time.elapsed() < Duration::from_secs(7), "{:?}", start_time.elapsed());
     }
 
     #[tokio::test]
