@@ -115,6 +115,25 @@ fn holes_that_lack_stores_are_read_rarely_until_the_stores_return() {
 }
 
 #[test]
+fn hole_that_lacks_stores_is_read_from_each_reachable_one() {
+    for seed in 0..8 {
+        let mut world = World::connect(15, seed);
+        world.core.suspend(world.time);
+        world.publish_text("missed");
+        world.run_for(Duration::from_secs(1));
+        let prefix = world.invite.derive_tag(world.time.epoch()).prefix();
+        let stores = Vec::from_iter(world.relays.test.roster().get_stores(prefix).ids());
+        // Of the write quorum `stores[..4]`, only the last is reachable.
+        stores[..3].iter().for_each(|&store| world.kill_relay(store));
+        world.relays.hiding.extend(&stores[4..]);
+        world.run_for(2 * EPOCH_DURATION);
+        world.core.resume(world.time);
+        world.run_for(Duration::from_secs(10));
+        assert_eq!(world.take_texts(), ["missed"], "seed {seed}");
+    }
+}
+
+#[test]
 fn idle_phone_reads_its_holes_within_ten_seconds_of_a_heal() {
     let mut world = World::connect(7, 1);
     let relay_ids = world.relays.test.list_relay_ids();

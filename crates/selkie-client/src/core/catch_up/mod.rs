@@ -88,7 +88,6 @@ impl CatchUp {
                 if may_start || self.retry_time.is_some_and(|time| context.is_due(time)) {
                     let mut round = Round::new(context, mailbox, subscriber, &self.blocked, epochs.clone())?;
                     if is_requested {
-                        round.is_requested = true;
                         self.request_progress = RequestProgress::Failed;
                     }
                     if is_requested && !self.blocked.lacks_answers {
@@ -99,8 +98,7 @@ impl CatchUp {
                 } else if let Some(&(epoch, _)) = mailbox.disputes.first()
                     && context.is_due(self.next_dispute_time)
                 {
-                    let round = Round::from_disputes(context, mailbox, subscriber, epoch);
-                    self.round.insert(round).is_requested = is_requested;
+                    self.round = Some(Round::from_disputes(context, mailbox, subscriber, epoch));
                     self.next_dispute_time = context.now + context.draw_duration(DISPUTE_INTERVAL);
                 } else {
                     return Ok(());
@@ -123,8 +121,7 @@ impl CatchUp {
                 self.failure_count = 0;
             }
             if let Some(end_epoch) = round.remainder_end {
-                let next = Round::new(context, mailbox, subscriber, &self.blocked, epochs.start..end_epoch)?;
-                self.round.insert(next).is_requested = round.is_requested;
+                self.round = Some(Round::new(context, mailbox, subscriber, &self.blocked, epochs.start..end_epoch)?);
             }
             self.has_finished_round |= self.round.is_none() && !mailbox.has_new_holes;
             context.is_catch_up_requested &= self.round.is_some() || self.request_progress != RequestProgress::Serving;

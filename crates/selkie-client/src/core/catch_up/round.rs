@@ -64,8 +64,6 @@ pub struct Round {
     pub remainder_end: Option<Epoch>,
     /// The limit to store once the round has finished.
     next_hole_limit: Option<usize>,
-    /// Whether it serves a catch-up request of the application.
-    pub is_requested: bool,
     /// These could match a read that they pass on with one that they serve.
     open_epoch_stores: BTreeSet<RelayId>,
     wave_count: u32,
@@ -183,7 +181,6 @@ impl Round {
             holes,
             remainder_end: None,
             next_hole_limit: None,
-            is_requested: false,
             open_epoch_stores: BTreeSet::new(),
             wave_count: 0,
             wave_deadline: now,
@@ -305,8 +302,8 @@ impl Round {
             let can_block = reachable_count < quorum && hole.quorum != Quorum::Intersecting;
             hole.member_count = group.map_or(0, |group| group.size());
             let can_intersect = reachable_count >= hole.get_intersecting_count();
-            let answer_count =
-                if can_intersect && self.is_requested { hole.get_intersecting_count() } else { COMPLETE_STORE_QUORUM };
+            // No store is complete, so an accepted message may be on just one of these.
+            let answer_count = hole.get_intersecting_count().max(COMPLETE_STORE_QUORUM);
             hole.max_answer_count = can_block.then(|| reachable_count.min(answer_count));
             if hole.is_blocked() || (hole.quorum == Quorum::Intersecting && !can_intersect) {
                 continue;
