@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use selkie_client::{ConnectionId, Event, Invite};
+use selkie_client::{ConnectionId, Event, Invite, MessageUid};
 use selkie_protocol::{EPOCH_DURATION, Timestamp};
 
 use crate::world::{ONE_WAY_DELAY, World};
@@ -174,4 +174,36 @@ fn catch_up_over_1_mbit_per_s_is_limited_by_the_link_even_after_a_stall() {
         world.costs.frame_bytes
     });
     assert!(stalled_bytes < expected_bytes * 11 / 10, "{stalled_bytes} bytes, and {expected_bytes} without the stall");
+}
+
+/// Returns a phone whose large message is under way on a connection that has stalled after the leading probe.
+fn stall_upload() -> (World, MessageUid) {
+    let mut world = World::connect(9, 1);
+    world.core.prepare(world.time);
+    world.run_for(Duration::from_secs(1));
+    // At this rate the message occupies its connection for over a minute.
+    world.link = Link { bytes_per_ms: 1, is_shared: false, ..Link::default() };
+    let id = world.send(&"x".repeat(LARGE_TEXT_BYTES));
+    world.run_for(Duration::from_secs(1));
+    world.link.bytes_per_ms = u64::MAX;
+    (world, id)
+}
+
+#[test]
+fn text_does_not_wait_behind_a_stalled_upload() {
+    let (mut world, _) = stall_upload();
+    let ids = world.send_many(10);
+    world.run_for(Duration::from_secs(2));
+    assert_eq!(world.list_accepted(&ids).len(), ids.len());
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stalled upload")]
+fn known_issue_stalled_upload_fails_over_late() {
+    let (mut world, id) = stall_upload();
+    world.run_for(Duration::from_secs(5));
+    let early_count = world.list_accepted(&[id]).len();
+    world.run_for(Duration::from_secs(30));
+    assert_eq!((world.list_accepted(&[id]).len(), world.take_texts().len()), (1, 1));
+    assert_eq!(early_count, 1, "known issue: a stalled upload gets the time that it would take at 2 KB/s");
 }

@@ -181,12 +181,13 @@ impl Proxies {
         self.proxies.iter().find(|proxy| proxy.connection_id == connection_id)
     }
 
-    /// Returns the best proxy that `rank` allows: a responsive one, then by `rank`, then the one whose last failed
-    /// request is older, then the nearest and oldest.
+    /// Returns the best proxy that `rank` allows: a responsive one without a late upload, then by `rank`, then the one
+    /// whose last failed request is older, then the nearest and oldest.
     pub fn choose_proxy<K: Ord>(&self, now: Timestamp, rank: impl Fn(&Proxy) -> Option<K>) -> Option<&Proxy> {
         (self.proxies.iter().filter(|proxy| proxy.view.is_some()))
             .filter_map(|proxy| {
                 let health = (proxy.is_overdue(now), self.is_cut_off(now, proxy), proxy.is_suspected(now));
+                let health = (health, proxy.has_late_upload(now));
                 Some(((health, rank(proxy)?, proxy.get_recent_failure(now), self.get_distance(&proxy.relay)), proxy))
             })
             .min_by(|left, right| left.0.cmp(&right.0))

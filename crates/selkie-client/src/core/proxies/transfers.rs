@@ -61,6 +61,12 @@ impl Proxy {
         self.transfers.uploads.push_back((probe_id, byte_count));
     }
 
+    /// Whether an upload is slow or stalled. A further request on this connection would wait behind it.
+    pub(super) fn has_late_upload(&self, now: Timestamp) -> bool {
+        !self.transfers.uploads.is_empty()
+            && now >= self.transfers.upload_start_time + self.round_trip.get_mean() + PACKET_TIME
+    }
+
     /// Ends the transfers that a frame with `request_id` completes.
     pub(super) fn finish_transfers(&mut self, now: Timestamp, request_id: RequestId) {
         let transfers = &mut self.transfers;
