@@ -93,6 +93,19 @@ fn refused_and_held_messages_are_deferred_until_they_are_accepted() {
 }
 
 #[test]
+fn refusal_for_the_rate_of_a_channel_defers_all_its_queued_messages() {
+    let mut world = World::connect(9, 4);
+    world.relays.default_verdict = Verdict::Refuse(RejectionCode::QuotaExceeded);
+    // The last five exceed the epoch's quota, so they get no request of their own.
+    let ids = world.send_many(25);
+    world.run_for(Duration::from_secs(1));
+    assert!(ids.iter().all(|&id| world.core.is_deferred(id).unwrap()));
+    world.relays.default_verdict = Verdict::Accept;
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.list_accepted(&ids).len(), 20);
+}
+
+#[test]
 fn one_full_coordinator_defers_nothing() {
     let mut world = World::connect(9, 4);
     world.relays.verdicts = vec![Verdict::Refuse(RejectionCode::Overloaded)];

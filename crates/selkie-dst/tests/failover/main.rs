@@ -58,6 +58,13 @@ fn check_worst_second(network: &mut Network, inject_fault: impl FnOnce(&mut Netw
     assert!(run_fault(network, 5, inject_fault).iter().all(|latencies| compute_p99(latencies) <= MAX_P99_MS));
 }
 
+/// Isolates a tenth of the relays, and lets a quarter of the phones reconnect 2 s later.
+fn isolate_tenth(network: &mut Network) {
+    network.isolated_relays = draw_tenth(network).into_iter().collect();
+    network.advance_time(2 * SECOND);
+    (0..PHONE_COUNT / 4).for_each(|phone| network.update_phone(phone, ClientCore::handle_network_change));
+}
+
 /// Returns a coordinator, which is also its cell's attester and a frequent entry store.
 fn find_busiest_relay(network: &Network) -> usize {
     let relay_id = network.test.roster().list_cells().next().unwrap().ids().next().unwrap();
@@ -74,13 +81,29 @@ fn tenth_of_the_relays_pause() {
 #[test]
 fn tenth_of_the_relays_are_isolated_while_phones_arrive() {
     let mut network = start_network();
-    check_worst_second(&mut network, |network| {
-        network.isolated_relays = draw_tenth(network).into_iter().collect();
-        network.advance_time(2 * SECOND);
-        (0..PHONE_COUNT / 4).for_each(|phone| network.update_phone(phone, ClientCore::handle_network_change));
-    });
+    check_worst_second(&mut network, isolate_tenth);
     let is_unready = |&relay: &usize| !network.harness.get_relay(relay).unwrap().is_ready();
     assert!((0..RELAY_COUNT).filter(is_unready).eq(network.isolated_relays.iter().copied()));
+}
+
+/// Returns the worst second's p99 while a tenth of the relays are isolated.
+fn measure_isolation(seed: u64) -> u128 {
+    let seconds = run_fault(&mut Network::start(RELAY_COUNT, PHONE_COUNT, seed), 5, isolate_tenth);
+    seconds.iter().map(|latencies| compute_p99(latencies)).max().unwrap()
+}
+
+/// With this seed, four isolated relays share a cell.
+#[test]
+fn messages_leave_a_cell_that_has_lost_its_quorum() {
+    assert!(measure_isolation(6) <= MAX_P99_MS);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a message")]
+fn known_issue_isolated_coordinator_and_then_isolated_proxy_exceed_the_latency_goal() {
+    let p99 = measure_isolation(37);
+    assert!(p99 <= 2000, "p99 = {p99}");
+    assert!(p99 <= MAX_P99_MS, "known issue: a message that meets two isolated relays in a row takes {p99} ms");
 }
 
 #[test]
@@ -100,6 +123,24 @@ fn reconnecting_phones_leave_relays_that_reach_only_each_other() {
         network.start_traffic(0..40, 40, 1);
         network.advance_time(max_delay);
         find_slowest(&network.take_latencies());
+    }
+}
+
+#[test]
+fn subscriptions_leave_relays_that_reach_only_each_other() {
+    for is_idle in [false, true] {
+        for (relay_count, minority_count) in [(9, 2), (9, 3), (24, 3)] {
+            let mut network = Network::start(relay_count, 40, get_seed());
+            network.advance_time(if is_idle { 362 } else { 2 } * SECOND);
+            let mut relays = Vec::from_iter(0..relay_count);
+            relays.sort_by_key(|&relay| network.regions[relay]);
+            network.minority_relays = relays[..minority_count].iter().copied().collect();
+            network.advance_time(2 * SECOND);
+            println!("is_idle = {is_idle}, {minority_count} of {relay_count} relays");
+            network.start_traffic(36..40, 40, 1);
+            network.advance_time(10 * SECOND);
+            find_slowest(&network.take_latencies());
+        }
     }
 }
 

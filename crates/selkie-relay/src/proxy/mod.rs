@@ -198,7 +198,7 @@ impl Role for Proxy {
         if context.is_due(self.next_sweep_time) {
             self.next_sweep_time = context.uptime + SWEEP_INTERVAL;
             self.remove_expired_state(context);
-            self.send_return_alerts(context, chain);
+            self.send_reachability_alerts(context, chain);
         }
     }
 

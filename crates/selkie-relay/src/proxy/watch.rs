@@ -1,4 +1,5 @@
-//! Alerts phones when a relay falls silent that may be another of their proxies, or when a partition heals.
+//! Alerts phones when a relay falls silent that may be another of their proxies, when this relay loses most of the
+//! others, or when a partition heals.
 //!
 //! A phone cannot tell a silent proxy from a quiet channel without waking its radio, but this relay knows within a second.
 
@@ -21,6 +22,8 @@ pub(super) struct Alerts {
     /// The relays that have fallen silent since the last flush.
     silent_ids: Vec<u32>,
     budgets: BTreeMap<RelayId, TokenBucket>,
+    /// Whether this relay has reached most others since its start or its last alert about their loss.
+    had_majority: bool,
 }
 
 impl Proxy {
@@ -41,12 +44,20 @@ impl Proxy {
         }
     }
 
-    /// Alerts the phones that wait for an unreachable relay to return.
-    pub(super) fn send_return_alerts(&mut self, context: &mut Context, chain: &Chain) {
-        let unreachable_count =
-            chain.get_directory().relays().filter(|relay| !context.peers.is_reachable(relay.id)).count();
+    /// Alerts the phones that wait for an unreachable relay to return, and all watchers once most relays are unreachable.
+    /// A phone whose proxies and fanout are cut off together sees no request fail.
+    pub(super) fn send_reachability_alerts(&mut self, context: &mut Context, chain: &Chain) {
+        let directory = chain.get_directory();
+        let unreachable_count = directory.relays().filter(|relay| !context.peers.is_reachable(relay.id)).count();
+        let roster = directory.get_roster(context.now.epoch());
+        let is_minority = roster.is_some_and(|roster| 2 * unreachable_count > roster.relays().len());
+        let budget = self.alerts.budgets.entry(context.id).or_insert_with(|| TokenBucket::new(ALERT_RATE));
+        let has_lost_majority = is_minority && self.alerts.had_majority && budget.try_take(context.uptime, 1.0);
+        self.alerts.had_majority = !is_minority || (self.alerts.had_majority && !has_lost_majority);
         for connection in self.connections.values_mut() {
-            if unreachable_count < connection.watch.unreachable_count as usize {
+            if has_lost_majority && !connection.watch.relay_ids.is_empty() {
+                connection.send_frame(context, 0, Body::Alert(wire::Alert {}));
+            } else if unreachable_count < connection.watch.unreachable_count as usize {
                 connection.watch.unreachable_count = 0;
                 connection.send_frame(context, 0, Body::Alert(wire::Alert {}));
             }

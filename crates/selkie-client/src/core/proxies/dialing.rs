@@ -27,6 +27,9 @@ pub(super) const CONNECT_TIMEOUTS: Range<Duration> = Duration::from_secs(6)..Dur
 /// When a region fails, its phones spread their first connections over all relays within this round trip. The nearest region alone would take
 /// seconds for their handshakes.
 const EVACUATION_DISTANCE: Duration = Duration::from_millis(100);
+/// How often the view is fetched while proxies are losing their peers and a message waits for a new proxy. The alerts
+/// of that loss may have used up the quota of views, so these are outside it.
+const CUT_VIEW_INTERVAL: Duration = Duration::from_millis(500);
 const REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(4);
 const IDLE_REDIAL_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(30);
 
@@ -42,7 +45,8 @@ impl Proxies {
         let target_count = target_count + usize::from(self.is_time_disputed());
         let is_viable = |proxy: &&Proxy| proxy.view.is_some() || !proxy.is_overdue(context.now);
         let is_needed = self.proxies.iter().filter(is_viable).count() < target_count
-            || self.proxies.iter().all(|proxy| proxy.is_overdue(context.now));
+            || self.proxies.iter().all(|proxy| proxy.is_overdue(context.now))
+            || self.needs_home_proxy(context);
         if !is_needed || self.proxies.len() >= MAX_PROXIES || !context.is_due(self.redial_time) {
             return Ok(());
         }
@@ -57,6 +61,18 @@ impl Proxies {
         Ok(())
     }
 
+    /// Whether a proxy is silent, all are distant, and the phone's own region has a working relay. One cut can take all
+    /// distant proxies, and their probes are the slowest to time out.
+    fn needs_home_proxy(&self, context: &Context) -> bool {
+        let (now, epoch) = (context.now, context.get_network_time().epoch());
+        self.proxies.iter().any(|proxy| proxy.is_overdue(now))
+            && self.proxies.iter().all(|proxy| proxy.view.is_some() && self.get_distance(&proxy.relay).is_some())
+            && self
+                .directory
+                .relays()
+                .any(|relay| relay.is_active(epoch) && self.rank_relay(now, relay) == (false, None))
+    }
+
     /// Makes sure that a proxy outside `groups`, for which `is_excluded` does not hold, is open or being dialed.
     /// Returns false if no relay qualifies.
     pub fn require_proxy_outside(
@@ -67,7 +83,17 @@ impl Proxies {
     ) -> Result<bool> {
         let is_outside = |relay_id| groups.iter().all(|group| !group.contains(relay_id));
         let is_usable = |proxy: &Proxy| !is_excluded(proxy) && !proxy.is_overdue(context.now);
-        if self.proxies.iter().any(|proxy| is_outside(proxy.relay.id) && is_usable(proxy)) {
+        let usable = || self.proxies.iter().filter(|proxy| is_outside(proxy.relay.id) && is_usable(proxy));
+        let (has_usable, has_connected) = (usable().next().is_some(), usable().any(|proxy| proxy.view.is_some()));
+        if !has_connected && self.proxies.iter().any(|proxy| proxy.is_losing_peers(context.now)) {
+            // The view of a cut is incomplete at first, and the last candidates may be beyond it too.
+            for proxy in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some()) {
+                if context.is_due(proxy.view_request_time + CUT_VIEW_INTERVAL) {
+                    proxy.send_probe(context, Some(self.directory.clone()));
+                }
+            }
+        }
+        if has_usable {
             return Ok(true);
         }
         let (view, epoch) = (self.view.as_ref(), context.get_network_time().epoch());

@@ -57,6 +57,8 @@ pub enum Outcome {
     PartlyStored,
     /// A relay has refused the message as overload.
     Deferred,
+    /// The channel is over its limit.
+    ChannelLimited,
     /// The stores have no room for the message's size class.
     StorageFull,
     /// The proof's root is too old. The same id can carry a new proof.
@@ -136,6 +138,16 @@ impl Attempt {
         !self.requests.is_empty()
     }
 
+    /// Whether a request has failed, or was late enough for a hedge.
+    pub fn has_failed_request(&self) -> bool {
+        self.failure_count > 0 || self.request_count > 1
+    }
+
+    /// Whether the last request's proxy is silent or cut off.
+    pub fn is_stalled(&self, now: Timestamp, proxies: &Proxies) -> bool {
+        self.requests.last().is_some_and(|request| proxies.is_stalled(now, request.id))
+    }
+
     /// Removes and returns the request `request_id`, if this attempt has it open.
     pub fn take_request(&mut self, request_id: RequestId) -> Option<Request> {
         self.requests.extract_if(.., |request| request.id == request_id).next()
@@ -153,7 +165,7 @@ impl Attempt {
         let turn = match (self.planned_turn, open_id) {
             _ if is_in_backlog || backlog.is_paced(self.request_count) => Turn::Paced,
             (Some(turn), _) => turn,
-            (None, Some(request_id)) if proxies.is_stalled(context.now, request_id) => Turn::Replacement,
+            (None, _) if self.is_stalled(context.now, proxies) => Turn::Replacement,
             (None, Some(_)) => Turn::Hedge,
             (None, None) => Turn::Retry,
         };
@@ -318,6 +330,7 @@ impl Attempt {
                 self.next_send_time = context.get_retry_time(self.failure_count, STORAGE_FULL_DELAYS);
                 return Outcome::StorageFull;
             }
+            RejectionCode::QuotaExceeded => return Outcome::ChannelLimited,
             RejectionCode::NoQuorum => {
                 self.no_quorum_count += 1;
                 proxies.invalidate_view();

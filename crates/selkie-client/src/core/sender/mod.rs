@@ -132,7 +132,9 @@ impl Sender {
             for sending in queue {
                 pass.advance_attempt(sending, self.latency.get_timeout())?;
             }
-            (0..self.prepare_expiry_times.len()).try_for_each(|_| pass.prepare_spare_proof(current))?;
+            let suspect_cell = self.queue.iter().find_map(|sending| sending.find_suspect_cell(pass.context.now));
+            let spare_count = self.prepare_expiry_times.len().max(suspect_cell.is_some().into());
+            (0..spare_count).try_for_each(|_| pass.prepare_spare_proof(current, suspect_cell))?;
             current.release_slots();
         }
         self.prefetch_root(context, proxies, roots, &view);
@@ -155,7 +157,7 @@ impl Sender {
         let (epoch, message_id, root) = (attempt.envelope.epoch(), attempt.message_id, attempt.get_root());
         let outcome = attempt.handle_reply(context, proxies, &mut self.backlog, request, reply);
         let sending = &mut self.queue[index];
-        if !matches!(outcome, Outcome::Undecided | Outcome::PartlyStored | Outcome::Deferred | Outcome::StorageFull) {
+        if matches!(outcome, Outcome::Accepted(_) | Outcome::StaleRoot | Outcome::Refused(_)) {
             sending.end_attempt(context, proxies);
         }
         match outcome {
@@ -169,6 +171,12 @@ impl Sender {
                 context.revision += 1;
             }
             Outcome::Deferred => sending.defer_message(context)?,
+            Outcome::ChannelLimited => {
+                let invite = sending.outgoing.invite.clone();
+                for other in self.queue[index..].iter_mut().filter(|other| other.outgoing.invite == invite) {
+                    other.defer_message(context)?;
+                }
+            }
             Outcome::StorageFull => {
                 sending.lacks_room = true;
                 sending.defer_message(context)?;

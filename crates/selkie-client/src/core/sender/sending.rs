@@ -7,7 +7,7 @@ use bytes::Bytes;
 use selkie_protocol::{Envelope, Epoch, Group, MESSAGE_LIMIT, Roster, Tag, Timestamp, WRITE_QUORUM};
 use selkie_rln::{IdentitySecret, Signal};
 
-use super::attempt::Attempt;
+use super::attempt::{Attempt, Groups};
 use super::backlog::{Backlog, Turn};
 use super::slots::{Slot, SlotTable};
 use crate::core::context::{Context, ProofJob};
@@ -101,6 +101,13 @@ impl Sending {
             .is_some_and(|draft| table.slots.iter().any(|slot| slot.binding == Some(*draft.x.as_bytes())))
     }
 
+    /// Returns the validators of a new message whose request has failed. They may turn out to have no quorum.
+    pub fn find_suspect_cell(&self, now: Timestamp) -> Option<Group<'_>> {
+        let attempt =
+            self.attempt.as_ref().filter(|attempt| attempt.has_failed_request() && !self.is_in_backlog(now))?;
+        Some(attempt.get_groups()).filter(|groups| groups.is_strict).map(|groups| groups.validators)
+    }
+
     fn is_in_backlog(&self, now: Timestamp) -> bool {
         self.outgoing.is_deferred || now >= self.queued_time + MAX_PROMPT_DELAY
     }
@@ -185,7 +192,13 @@ impl Sending {
         if !pass.proxies.has_opened(pass.context.now, table.epoch) {
             pass.wait_for_view(&self.outgoing);
         } else if pass.proxies.is_admitted() {
+            let validators = roster.get_validators(&table.slots[index].nullifier);
+            let groups = Groups::new(roster, validators, roster.get_stores(draft.tag.prefix()));
             self.attempt = pass.bind_slot(&mut table.slots[index], draft, roster, self)?;
+            if self.attempt.is_none() && groups.is_strict && !self.is_in_backlog(pass.context.now) {
+                // A missing proxy is dialed while the message's proof is being prepared.
+                pass.proxies.require_proxy_outside(pass.context, [groups.validators, groups.stores], |_| false)?;
+            }
         }
         Ok(())
     }
@@ -259,12 +272,16 @@ impl Pass<'_> {
         let lacks_stores = !self.has_stores(groups.stores, outgoing);
         let lacks_quorum =
             !self.view.has_vote_quorum(groups.validators) || (network_time >= epoch.end_time() && lacks_stores);
+        // Until then an open request can still succeed, with votes from before the fault.
+        let has_failed = self.context.now >= attempt.next_send_time
+            || attempt.no_quorum_count > 0
+            || attempt.is_stalled(self.context.now, self.proxies);
         let end_time = self.context.clock_offset.to_local_time(epoch.close_time() - CLOSE_MARGIN);
         // An open request's acceptance can be waiting behind a download.
         (self.context.is_due(end_time) && (!attempt.has_open_request() || self.context.is_timed_out(end_time)))
             || network_time < epoch.open_time()
             || (lacks_stores && outgoing.has_receipt)
-            || (lacks_quorum && self.context.now >= attempt.next_send_time)
+            || (lacks_quorum && has_failed)
     }
 
     /// Orders the ids that `draft` can use, or returns `None` if the id's validators have no quorum.
@@ -303,12 +320,13 @@ impl Pass<'_> {
         Ok(Some(Attempt::new(envelope, slot.message_id, proof, roster.clone())))
     }
 
-    /// Keeps a proof ready for a message that does not exist yet.
-    pub fn prepare_spare_proof(&mut self, table: &mut SlotTable) -> Result<()> {
+    /// Keeps a proof ready for a message that does not exist yet, or for one that may have to leave `suspect_cell`.
+    pub fn prepare_spare_proof(&mut self, table: &mut SlotTable, suspect_cell: Option<Group>) -> Result<()> {
         let Ok(roster) = self.view.get_roster(table.epoch) else { return Ok(()) };
         let index = table.choose_slot(|slot| {
-            let has_quorum = || self.view.has_vote_quorum(roster.get_validators(&slot.nullifier));
-            (slot.binding.is_none() && has_quorum()).then(|| slot.rank_proof())
+            let cell = slot.binding.is_none().then(|| roster.get_validators(&slot.nullifier))?;
+            let is_suspect = suspect_cell.is_some_and(|suspect| suspect.ids().eq(cell.ids()));
+            (!is_suspect && self.view.has_vote_quorum(cell)).then(|| slot.rank_proof())
         });
         index.map_or(Ok(()), |index| table.reserve_slot(self.context, self.roots, self.secret, index))
     }

@@ -68,7 +68,7 @@ pub struct Subscription {
     /// Decided once [`COMPLETION_TIMEOUT`] has passed.
     completion_extension: Option<Duration>,
     has_invalid_delivery: bool,
-    /// Whether a working fanout has failed only after the epoch's close. A read then finds nothing new.
+    /// Whether a fanout that reached the stores has failed only after the epoch's close. A read then finds nothing new.
     pub was_served_until_close: bool,
 }
 
@@ -188,8 +188,10 @@ impl Subscription {
 
     /// Ends the request of `role`, and plans its replacement.
     fn fail_request(&mut self, role: Role, context: &mut Context, proxies: &mut Proxies) {
-        self.was_served_until_close |=
-            role == Role::Fanout && self.has_fanout() && context.get_network_time() >= self.epoch.close_time();
+        self.was_served_until_close |= role == Role::Fanout
+            && self.has_fanout()
+            && context.get_network_time() >= self.epoch.close_time()
+            && !proxies.get_view().is_some_and(|view| self.lacks_stores(&view));
         let spread = WITNESS_RETRY_SPREAD.min(self.epoch.freeze_time().duration_since(context.get_network_time()) / 2);
         let request = self.get_request(role);
         if let Some(request_id) = request.id.take() {
@@ -204,6 +206,13 @@ impl Subscription {
         }
     }
 
+    /// Whether too few stores of a tag are reachable to complete the epoch.
+    fn lacks_stores(&self, view: &NetworkView) -> bool {
+        let roster = view.directory.get_roster(self.epoch);
+        let mut groups = self.padded_tags.iter().filter_map(|tag| Some(roster?.get_stores(tag.prefix())));
+        groups.any(|stores| view.count_reachable(stores) < stores.completeness_quorum())
+    }
+
     /// Returns the local time at which the epoch is left to catch-up.
     fn update_completion_deadline(&mut self, context: &mut Context, proxies: &Proxies) -> Timestamp {
         let deadline = context.clock_offset.to_local_time(self.epoch.freeze_time() + COMPLETION_TIMEOUT);
@@ -211,11 +220,11 @@ impl Subscription {
             && context.now >= deadline
             && let Some(view) = proxies.get_view()
         {
-            let roster = view.directory.get_roster(self.epoch);
-            let mut groups = self.padded_tags.iter().filter_map(|tag| Some(roster?.get_stores(tag.prefix())));
-            let lacks_stores = groups.any(|stores| view.count_reachable(stores) < stores.completeness_quorum());
-            self.completion_extension =
-                Some(if lacks_stores { context.draw_duration(COMPLETION_EXTENSION) } else { Duration::ZERO });
+            self.completion_extension = Some(if self.lacks_stores(&view) {
+                context.draw_duration(COMPLETION_EXTENSION)
+            } else {
+                Duration::ZERO
+            });
         }
         deadline + self.completion_extension.unwrap_or_default()
     }
