@@ -135,15 +135,23 @@ fn hole_that_lacks_stores_is_read_from_each_reachable_one() {
 
 #[test]
 fn idle_phone_reads_its_holes_within_ten_seconds_of_a_heal() {
-    let mut world = World::connect(7, 1);
-    let relay_ids = world.relays.test.list_relay_ids();
-    let others = Vec::from_iter(relay_ids.filter(|id| world.relays.proxies.values().all(|proxy| proxy != id)).take(3));
-    others.into_iter().for_each(|relay_id| world.kill_relay(relay_id));
-    world.run_for(22 * EPOCH_DURATION);
-    let read_count = world.relays.reads.len();
-    world.run_for(Duration::from_secs(20));
-    assert_eq!(world.relays.reads.len(), read_count);
+    let [mut control, mut world] = [(); 2].map(|()| {
+        let mut world = World::connect(7, 1);
+        let relay_ids = world.relays.test.list_relay_ids();
+        let others = relay_ids.filter(|id| world.relays.proxies.values().all(|proxy| proxy != id));
+        Vec::from_iter(others.take(3)).into_iter().for_each(|relay_id| world.kill_relay(relay_id));
+        world.run_for(22 * EPOCH_DURATION);
+        world
+    });
+    let has_reads = |world: &mut World, duration_s| {
+        let read_count = world.relays.reads.len();
+        world.run_for(Duration::from_secs(duration_s));
+        world.relays.reads.len() > read_count
+    };
+    // The holes are also read again about once a minute, so the heal falls into 30 s in which the control reads nothing.
+    let window_index = (0..4).find(|_| !has_reads(&mut control, 30)).expect("the phone reads rarely");
+    world.run_for(window_index * Duration::from_secs(30));
+    assert!(!has_reads(&mut world, 20));
     world.relays.dead.clear();
-    world.run_for(Duration::from_secs(10));
-    assert!(world.relays.reads.len() > read_count);
+    assert!(has_reads(&mut world, 10));
 }

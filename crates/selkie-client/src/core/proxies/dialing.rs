@@ -82,7 +82,12 @@ impl Proxies {
         is_excluded: impl Fn(&Proxy) -> bool,
     ) -> Result<bool> {
         let is_outside = |relay_id| groups.iter().all(|group| !group.contains(relay_id));
-        let is_usable = |proxy: &Proxy| !is_excluded(proxy) && !proxy.is_overdue(context.now);
+        let is_reachable = |relay_id| self.view.as_ref().is_some_and(|view| view.is_reachable(relay_id));
+        let is_usable = |proxy: &Proxy| {
+            !is_excluded(proxy)
+                && !proxy.is_overdue(context.now)
+                && (proxy.view.is_some() || is_reachable(proxy.relay.id))
+        };
         let usable = || self.proxies.iter().filter(|proxy| is_outside(proxy.relay.id) && is_usable(proxy));
         let (has_usable, has_connected) = (usable().next().is_some(), usable().any(|proxy| proxy.view.is_some()));
         if !has_connected && self.proxies.iter().any(|proxy| proxy.is_losing_peers(context.now)) {
