@@ -203,3 +203,17 @@ fn first_proxy_that_withholds_the_tree_does_not_prevent_an_admission() {
         assert_eq!(world.list_accepted(&[id]).len(), 1, "refusal {code:?}, seed {seed}");
     }
 }
+
+/// Only the next reply shows the gap, and that is the fanout's completion.
+#[test]
+fn last_delivery_that_a_proxy_drops_arrives_within_forty_seconds_of_its_epoch() {
+    for seed in 0..4 {
+        let mut world = World::connect(9, seed);
+        world.relays.withholding_proxy = Some((world.get_first_proxy(), None));
+        world.publish_text("dropped");
+        world.run_for(Duration::from_secs(2));
+        world.relays.withholding_proxy = None;
+        world.run_until(world.time.epoch().end_time() + Duration::from_secs(40));
+        assert_eq!(world.take_texts(), ["dropped"], "seed {seed}");
+    }
+}

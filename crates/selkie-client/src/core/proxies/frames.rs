@@ -162,6 +162,7 @@ impl Proxies {
         };
         let (kind, target) = (request.kind, request.target);
         let is_delayed_upload = kind == RequestKind::Publish && request.first_delay_time.is_some();
+        let is_sealed = matches!(body, proxy_frame::Body::Reply(_));
         let (opened, has_ended) = match body {
             proxy_frame::Body::Reply(sealed) => {
                 (request.opener.open_reply(&sealed.ciphertext).map_err(make_retryable), sealed.is_last)
@@ -204,6 +205,7 @@ impl Proxies {
             target,
             forwarder,
             is_last: has_ended || body.is_err(),
+            is_corrupt: is_sealed && forwarder.is_some(),
             body,
         });
     }

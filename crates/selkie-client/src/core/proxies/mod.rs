@@ -126,6 +126,8 @@ pub struct Reply {
     pub forwarder: Option<RelayId>,
     pub body: Result<reply::Body, Rejection>,
     pub is_last: bool,
+    /// Whether a sealed reply did not open. The proxy has then altered it, or dropped an earlier one.
+    pub is_corrupt: bool,
 }
 
 impl Proxies {
@@ -268,7 +270,15 @@ impl Proxies {
             _ => {
                 self.avoid_relay(context.now, target);
                 let body = Err(Rejection::new(RejectionCode::Unreachable, "the relay's sealing_key is unusable"));
-                self.replies.push_back(Reply { request_id, kind, target, forwarder: None, body, is_last: true });
+                self.replies.push_back(Reply {
+                    request_id,
+                    kind,
+                    target,
+                    forwarder: None,
+                    body,
+                    is_last: true,
+                    is_corrupt: false,
+                });
             }
         }
         request_id
@@ -505,6 +515,7 @@ impl Proxies {
                 forwarder: None,
                 body,
                 is_last: true,
+                is_corrupt: false,
             });
         }
     }

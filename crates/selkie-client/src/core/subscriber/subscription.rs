@@ -309,6 +309,7 @@ impl Subscription {
                 proxies.invalidate_view();
             }
             self.fail_request(role, context, proxies);
+            self.was_served_until_close &= !reply.is_corrupt;
         }
     }
 
