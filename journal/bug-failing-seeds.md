@@ -1,0 +1,40 @@
+# Seeds that missed the failover deadlines
+
+Found by sweeps of the simulations. [The earlier misses](slowest-messages.md#misses) name the first ones. Each was traced from
+the frames of its phones. No limit was changed. The seeds of `isolate` are those of the code just before these fixes.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| `busiest_relay_lies` 17, at `71bd752` | **Late, not lost:** it came after 83 s. The liar was the phone's proxy, and the delivery never left it. The next reply was the fanout's completion, which did not open. That counted as a crash after the close, whose reads are spread over 30 s. | A reply that does not open starts the read at once. |
+| `--zone-cut` 75 | All four proxies were beyond the cut. The phone dialed only once the farthest was overdue, and dialed a proxy outside the message's groups only after the proof. | A phone with only distant proxies dials its own region when the first is overdue. The outside proxy is dialed during the proof. |
+| `--zone-cut` 95 | An incomplete view showed one candidate outside the groups, and nothing fetched another for 3 s. | While proxies lose peers and a message waits for a proxy, views are fetched every 500 ms. |
+| `--zone-cut` 101 | Alerts had used up the quota of views. Then the message waited for a dial that the view had ruled out. | Those views are outside the quota, and such a dial no longer counts. |
+| `--zone-cut` 99 | An epoch was read 18 s after its subscription's end. Inferred: its fanout had failed after the close, during the cut, so the read counted as a mere confirmation. | A fanout that lacked stores has not served its epoch. |
+| `isolate` 6 and 48 | A cell lost its quorum. The message kept its id until a retry timer ran out, and then waited for a new proof. | It leaves once a `NO_QUORUM` or a stalled proxy confirms the view. After a failed or hedged request, a proof for another cell is prepared. |
+
+**Cost.** A message whose first request fails can cost one unused proof. A cut costs a few more views, and a dial for phones
+without a nearby proxy. A proxy that drops a delivery and then also ends the connection still gets the 30 s of spread.
+
+**Tests.** `last_delivery_that_a_proxy_drops_arrives_within_forty_seconds_of_its_epoch`, `zone_cut_seeds_that_once_failed_pass` and
+`messages_leave_a_cell_that_has_lost_its_quorum`. A pinned seed shows its cause only until the random stream moves.
+
+**What failed.** A spare proof from any cell left seed 6 at 1,510 ms. With only some of these changes,
+`old_epochs_are_repaired_beside_an_overload` failed once (66 of 87), which was not traced. It passes with all of them.
+
+## Still open
+
+| Sweep | Before | After |
+|---|---|---|
+| `isolate`, seeds 2 to 41 | 6 and 37 fail | 37 fails, with 1,507 ms |
+| `isolate`, seeds 42 to 61 | Not run | 45 and 58 failed, with 1,550 and 1,670 ms, before the changes for 101 and 17. Not traced. |
+| `busiest_relay_lies` | 2 to 41 pass | 2 to 21 pass |
+| `--zone-cut`, seeds 102 to 161 | Not run | 157 fails |
+
+In `--zone-cut` 157, a message leaves 11 ms after the cut and arrives after 2.25 s. The proxies' views took up to 1.95 s to show
+the other side, and the retry left then. Only a faster failure detection between relays would help, which was not tried. The test is
+`known_issue_message_at_the_start_of_a_zone_cut_takes_over_two_seconds`.
+
+In `isolate` 37, a message goes to an isolated coordinator, and its retry through an isolated proxy. Each takes a detection
+time, and the proxy's view does not yet show twice the losses of the others. A weaker rule for leaving a proxy
+[failed before](slowest-messages.md#what-failed). One slow message decides a second's p99, because a second has 400 deliveries.
+The test is `known_issue_isolated_coordinator_and_then_isolated_proxy_exceed_the_latency_goal`.

@@ -1,0 +1,15 @@
+# An idle phone whose two proxies pause together gets nothing for up to five minutes
+
+Found by [the work on failover](slowest-messages.md#misses). It is open. Nothing is lost.
+
+**Cause.** A paused proxy and a quiet channel look the same. Each proxy watches the other, so nobody is left to alert the phone,
+which notices at its next wake-up.
+
+**Why it stays.** Relays can reach a phone only through its open connections. If all of those are silent, only the phone's own
+probe shows it. An idle phone may wake 14 times an hour, which is once in 257 s, and it uses them all. Any number of connections
+can pause together, so more of them make the case rarer, but leave the delay.
+
+**Attempt.** With three connections an idle phone used 36.8 KB and 14 wake-ups per hour, and more than its two proofs, which
+failed `idle_phone_stays_within_its_budget_under_full_churn`.
+
+**Test.** `known_issue_idle_phone_whose_proxies_pause_together_gets_messages_late`, which also checks that the message arrives.
