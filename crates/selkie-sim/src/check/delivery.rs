@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::soak::find_retention;
 use super::{Check, Context, Verdict};
-use crate::history::{Event, MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs};
+use crate::history::{Event, MAX_TRANSIT_MS, MemberIndex, MessageKey, Origin, Outcome, SentMessage, TimeMs};
 use crate::link::Node;
 
 const MIN_REPLICA_COUNT: u32 = 3;
@@ -20,7 +20,8 @@ pub(super) fn check_deliveries(context: &Context, verdict: &mut Verdict) {
     check_replicas(&retained, verdict);
     check_completeness(context, &accepted, verdict);
     check_duplicates(context, verdict);
-    verdict.checks.extend([check_rejections(context), check_resolution(context)]);
+    verdict.checks.push(check_rejections(context));
+    check_resolution(context, verdict);
 }
 
 /// Returns, for each send, the number of disks that hold it.
@@ -51,17 +52,20 @@ fn check_completeness(context: &Context, accepted: &[(&SentMessage, u32)], verdi
     });
     let cursors: HashMap<_, _> = cursors.collect();
     for &(&SentMessage { key, channel, origin, scheduled_ms, ref outcome, .. }, replica_count) in accepted {
-        let is_accepted_before =
-            |until_ms: &TimeMs| matches!(outcome, Outcome::Accepted { time_ms } if time_ms < until_ms);
+        let Outcome::Accepted { time_ms: accepted_ms } = *outcome else { unreachable!("{key} is accepted") };
+        let deadline_ms = context.history.end_ms.max(accepted_ms + MAX_TRANSIT_MS);
         let deliveries = context.history.get_deliveries(key);
         for &member in &context.topology.subscribers[channel as usize] {
-            let is_delivered = deliveries.binary_search_by_key(&member, |delivery| delivery.member).is_ok();
+            let copies = &deliveries[deliveries.partition_point(|delivery| delivery.member < member)..];
+            let first_copy = copies.first().filter(|delivery| delivery.member == member);
+            let is_delivered = first_copy.is_some_and(|delivery| delivery.time_ms <= deadline_ms);
             if !is_delivered && replica_count > 0 && !reaches_copy(context, member, key) {
                 verdict.counts.unreachable_deliveries += 1;
                 continue;
             }
             verdict.counts.missing_deliveries += u64::from(!is_delivered && origin == Origin::Honest);
-            let is_lost = !is_delivered && (replica_count == 0 || cursors.get(&member).is_some_and(is_accepted_before));
+            let is_lost = first_copy.is_none()
+                && (replica_count == 0 || cursors.get(&member).is_some_and(|until_ms| accepted_ms < *until_ms));
             verdict.counts.lost_deliveries += u64::from(is_lost && origin == Origin::Honest);
             check.judge_case(is_delivered, || {
                 let state = if is_lost { "has lost" } else { "is still waiting for" };
@@ -107,11 +111,12 @@ fn check_rejections(context: &Context) -> Check {
     check
 }
 
-/// Once no fault is in force, every honest send ends accepted or rejected.
-fn check_resolution(context: &Context) -> Check {
+/// Once no fault is in force, every honest send ends accepted or rejected. Only a pending send can violate that, so the
+/// check has shown nothing if the history ends before the deadline of one.
+fn check_resolution(context: &Context, verdict: &mut Verdict) {
     let Context { history, outages, .. } = context;
     let mut check = Check::new("P4", "send_resolved");
-    let recovery_ms = outages.find_recovery_time(history.end_ms);
+    let (recovery_ms, mut open_count) = (outages.find_recovery_time(history.end_ms), 0);
     for send in history.sends.iter().filter(|send| send.origin == Origin::Honest) {
         let is_resolved = send.outcome != Outcome::Unresolved;
         let is_due =
@@ -120,7 +125,13 @@ fn check_resolution(context: &Context) -> Check {
             check.judge_case(is_resolved, || {
                 format!("{}, sent at {} ms, is still pending", send.key, send.scheduled_ms)
             });
+        } else {
+            open_count += 1;
         }
     }
-    check
+    if open_count > 0 && check.violated == 0 {
+        check = Check::new(&check.promise, &check.name);
+    }
+    verdict.counts.open_obligations += open_count;
+    verdict.checks.push(check);
 }

@@ -16,11 +16,13 @@
 //! - `offender_slashed` (P3): no checkpoint slashes the offender in that time.
 //! - `stored_on_three` (P4): an accepted, unexpired message can be decrypted from fewer than three disks after all
 //!   relays were killed.
-//! - `delivered_to_all` (P4): a subscriber, online or returned, lacks an accepted message at the end. The message is
-//!   *lost* if no disk has it or the phone counts its epoch as read, and otherwise *still awaited*.
+//! - `delivered_to_all` (P4): a subscriber, online or returned, lacks an accepted message at the end, or 3 s after its
+//!   acceptance if that is later. The message is *lost* if no disk has it or the phone counts its epoch as read, and
+//!   otherwise *still awaited*.
 //! - `delivered_once` (P4): an app received a message twice.
 //! - `rejected_not_delivered` (P4): a message is delivered after a final rejection.
-//! - `send_resolved` (P4): an honest send is pending at the end, after 90 s without a fault.
+//! - `send_resolved` (P4): an honest send is pending at the end, after 90 s without a fault. If the run
+//!   ends sooner with a pending send, the check is `not tested`.
 //! - `honest_not_slashed`: a member that reused no slot is slashed.
 //! - `removed_cannot_send`: a message is accepted or delivered that was sent after its member was reported removed, or
 //!   while every running relay blocked it.

@@ -20,6 +20,9 @@ pub type MemberIndex = u32;
 /// A channel's position in the plan.
 pub type ChannelIndex = u32;
 
+/// A delivery after the end of a history counts only within this time of the message's acceptance.
+pub const MAX_TRANSIT_MS: TimeMs = 3_000;
+
 /// Converts a workload's seconds.
 pub fn convert_seconds(seconds: f64) -> TimeMs {
     (seconds * 1e3).round() as TimeMs

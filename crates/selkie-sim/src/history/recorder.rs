@@ -2,7 +2,7 @@
 
 use std::sync::{Mutex, MutexGuard};
 
-use super::{Delivery, Event, History, Origin, Outcome, SentMessage, TimeMs};
+use super::{Delivery, Event, History, Origin, Outcome, RelayIndex, SentMessage, TimeMs};
 
 /// Collects a [`History`] during a run.
 #[derive(Debug, Default)]
@@ -42,6 +42,13 @@ impl Recorder {
     /// Records `event`.
     pub fn record_event(&self, event: Event) {
         self.lock_history().events.push(event);
+    }
+
+    /// Returns whether the workload's fault at `fault_index` has started on `relay`.
+    pub fn has_fault_started(&self, fault_index: u32, relay: RelayIndex) -> bool {
+        self.lock_history().events.iter().any(|event| {
+            matches!(event, Event::FaultStarted { index, relays, .. } if *index == fault_index && relays.contains(&relay))
+        })
     }
 
     /// Counts what has been recorded.

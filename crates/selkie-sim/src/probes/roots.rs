@@ -1,6 +1,8 @@
 //! Measures when a relay accepts proofs against each new root.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,15 +24,17 @@ pub(super) async fn follow_roots(run: Arc<Run>, relay: RelayIndex) -> anyhow::Re
     let (sender, mut receiver) = watch::channel(run.observations.first_path.checkpoint.clone());
     receiver.mark_changed();
     // The relay may be down, and its return is measured like everything else.
-    let polling = retry_until_success(|| abort_when_lie_ends(&run, poll_checkpoints(&run, relay, &sender)));
+    let polling = retry_until_success(|| abort_when_lie_ends(&run, relay, poll_checkpoints(&run, relay, &sender)));
     let proving = async {
         let permits = Arc::new(Semaphore::new(MAX_OPEN_ADMISSIONS));
         while receiver.changed().await.is_ok() {
             let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
             let (prover, checkpoint) = (run.clone(), receiver.borrow_and_update().clone());
             run.spawn_task(async move {
-                retry_until_success(|| abort_when_lie_ends(&prover, prove_root(&prover, relay, checkpoint.clone())))
-                    .await;
+                retry_until_success(|| {
+                    abort_when_lie_ends(&prover, relay, prove_root(&prover, relay, checkpoint.clone()))
+                })
+                .await;
                 drop(permit);
                 Ok(())
             });
@@ -41,13 +45,22 @@ pub(super) async fn follow_roots(run: Arc<Run>, relay: RelayIndex) -> anyhow::Re
 }
 
 /// A relay's deadline restarts when it stops lying, so a probe must not wait on for an answer that it has dropped.
-async fn abort_when_lie_ends<T>(run: &Run, attempt: impl Future<Output = Result<T>>) -> Result<T> {
+/// The probes of other relays continue, so that an answer which an honest relay has lost counts against its deadline.
+async fn abort_when_lie_ends<T>(run: &Run, relay: RelayIndex, attempt: impl Future<Output = Result<T>>) -> Result<T> {
     let start_ms = run.clock.get_time_ms();
-    let lies = run.get_plan().workload.faults.iter().filter(|fault| fault.tamper);
-    let end_times = lies.filter_map(|fault| Some(convert_seconds(fault.at_s + fault.for_s?)));
-    let Some(end_ms) = end_times.filter(|end_ms| *end_ms > start_ms).min() else { return attempt.await };
-    let timeout = Duration::from_millis((end_ms - start_ms) as u64);
-    tokio::time::timeout(timeout, attempt).await.unwrap_or(Err(Error::Timeout(timeout)))
+    let lies = (0..).zip(&run.get_plan().workload.faults).filter(|(_, fault)| fault.tamper);
+    let ends = lies.filter_map(|(index, fault)| Some((convert_seconds(fault.at_s + fault.for_s?), index)));
+    let mut attempt = pin!(attempt);
+    for (end_ms, index) in BTreeSet::from_iter(ends.filter(|(end_ms, _)| *end_ms > start_ms)) {
+        tokio::select! {
+            result = &mut attempt => return result,
+            () = run.clock.sleep_until(end_ms) => {}
+        }
+        if run.recorder.has_fault_started(index, relay) {
+            return Err(Error::Timeout(Duration::from_millis((end_ms - start_ms) as u64)));
+        }
+    }
+    attempt.await
 }
 
 async fn poll_checkpoints(run: &Run, relay: RelayIndex, newest: &watch::Sender<Arc<Checkpoint>>) -> Result<Infallible> {

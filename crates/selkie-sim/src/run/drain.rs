@@ -7,14 +7,12 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::{Run, RunOptions};
-use crate::history::{History, TimeMs, convert_seconds};
+use crate::history::{History, MAX_TRANSIT_MS, TimeMs, convert_seconds};
 use crate::plan::Plan;
 use crate::{check, phones};
 
 /// The history is first examined this long after the last planned event, so that late duplicates are in it.
 const MIN_DRAIN_MS: TimeMs = 3_000;
-/// Deliveries are observed for this long after the last acceptance that counts.
-const MAX_TRANSIT_MS: TimeMs = 3_000;
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Returns when the last phone returns and the last fault is undone, or the measured time ends if that is later.

@@ -100,6 +100,31 @@ fn send_that_stays_pending_without_a_fault_violates_p4() {
 }
 
 #[test]
+fn send_that_is_pending_before_its_deadline_is_reported_as_not_tested() {
+    let mut scenario = Scenario::new();
+    scenario.add_send(9, Origin::Honest, scenario.history.end_ms - 89_999, Outcome::Unresolved);
+    let verdict = scenario.expect_failures(&[]);
+    let check = verdict.checks.iter().find(|check| check.name == "send_resolved").unwrap();
+    assert_eq!((check.status, verdict.counts.open_obligations), (CheckStatus::NotTested, 1));
+    scenario.add_send(9, Origin::Honest, scenario.history.end_ms - 90_000, Outcome::Unresolved);
+    scenario.expect_failures(&["send_resolved"]);
+}
+
+#[test]
+fn delivery_after_the_end_counts_only_within_the_transit_time_of_its_message() {
+    // Both times are relative to the end of the history.
+    for (accepted_ms, delivered_ms, is_late) in
+        [(-1, 2_999, false), (-1, 3_000, true), (-5_000, 0, false), (-5_000, 1, true)]
+    {
+        let mut scenario = Scenario::new();
+        let end_ms = scenario.history.end_ms;
+        scenario.add_accepted(JOINER, Origin::Honest, end_ms + accepted_ms);
+        scenario.history.deliveries.last_mut().unwrap().time_ms = end_ms + delivered_ms;
+        scenario.expect_failures(if is_late { &["delivered_to_all"] } else { &[] });
+    }
+}
+
+#[test]
 fn only_a_message_older_than_the_retention_may_be_gone() {
     for (retention_ms, expected_failures) in [(199_999, &[][..]), (200_000, &["stored_on_three"])] {
         let mut scenario = Scenario::new();
