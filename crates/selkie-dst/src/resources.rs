@@ -9,20 +9,21 @@ use crate::world::{World, describe_frame, get_body_kind};
 const MAX_MEMORY_BYTES: u64 = 2 << 20;
 pub const MAX_DISK_BYTES: u64 = 512 << 10;
 pub const MAX_FRAME_BYTES: usize = 256 << 10;
-/// A relay keeps the content of these frames by design, within limits that are sized for the peak load.
-const RETAINED_KINDS: [&str; 2] = ["PeerFrame.store.register", "PeerFrame.fanout.announce"];
+/// A store keeps the prefixes in these frames by design, within a limit that is sized for the peak load.
+const RETAINED_KIND: &str = "PeerFrame.store.register";
 /// The memory that it may use for each byte that the liar has sent in such frames, and for all of them.
 const MEMORY_PER_RETAINED_BYTE: u64 = 8;
 const MAX_RETAINED_MEMORY_BYTES: u64 = 64 << 20;
 
 impl World<'_> {
-    /// Checks the disk of an honest `relay`, and the `memory_bytes` of its state machine.
+    /// Checks the disk of an honest `relay`, and the `memory_bytes` of its state machine, which has just stopped.
     pub fn check_relay_size(&mut self, relay: usize, memory_bytes: u64) {
         let files = self.relays[relay].disk.list_files().expect("no fault prevents a listing");
         let disk_bytes: u64 = files.iter().map(|(_, length)| length).sum();
         self.oracle.totals.add("relay sizes", 1);
-        let allowance =
-            (MEMORY_PER_RETAINED_BYTE * self.relays[relay].retained_frame_bytes).min(MAX_RETAINED_MEMORY_BYTES);
+        // The relay's next process starts without an allowance.
+        let retained_frame_bytes = std::mem::take(&mut self.relays[relay].retained_frame_bytes);
+        let allowance = (MEMORY_PER_RETAINED_BYTE * retained_frame_bytes).min(MAX_RETAINED_MEMORY_BYTES);
         if memory_bytes > MAX_MEMORY_BYTES + allowance {
             self.report_now(format!("resources: relay {relay} holds {memory_bytes} bytes of memory"));
         }
@@ -33,7 +34,7 @@ impl World<'_> {
 
     pub fn check_frame_size(&mut self, sender: usize, receiver: usize, body: &Body) {
         if self.scenario.liar == Some(sender) {
-            if RETAINED_KINDS.contains(&get_body_kind(body).as_str()) {
+            if get_body_kind(body) == RETAINED_KIND {
                 self.relays[receiver].retained_frame_bytes += body.encoded_len() as u64;
             }
         } else if body.encoded_len() > MAX_FRAME_BYTES {
