@@ -8,8 +8,8 @@ use selkie_protocol::{EPOCH_DURATION, Epoch, Tag, TagPrefix};
 use crate::world::World;
 
 const SECOND: Duration = Duration::from_secs(1);
-/// Fanouts and witnesses list an epoch 5 to 8 s after its freeze. Two timers of idle relays can each add a second.
-const COMPLETION_TIME: Duration = Duration::from_secs(10);
+/// Fanouts and witnesses list an epoch 5 to 8 s after its freeze. The phone's round trips follow.
+const COMPLETION_TIME: Duration = Duration::from_millis(8500);
 
 #[test]
 fn relay_that_hides_in_every_role_hides_nothing_for_good() {
@@ -52,7 +52,7 @@ fn epoch_is_not_complete_without_its_witness() {
         world.run_until(if is_before_freeze { epoch.freeze_time() - 2 * SECOND } else { epoch.freeze_time() + SECOND });
         let request = world.relays.witness_requests.iter().find(|seen| seen.content.epoch == epoch.0).unwrap();
         world.kill_relay(request.target);
-        world.run_until(epoch.freeze_time() + COMPLETION_TIME + SECOND);
+        world.run_until(epoch.freeze_time() + COMPLETION_TIME);
         assert_eq!(world.take_texts(), ["withheld"], "is_before_freeze = {is_before_freeze}");
     }
 }
@@ -104,7 +104,7 @@ fn invalid_certificates_displace_no_message_and_cause_few_requests() {
 
     // The phone has every message, so its witness agrees. It reads the frozen epoch all the same.
     world.relays.hiding.clear();
-    world.run_until(epoch.freeze_time() + COMPLETION_TIME + SECOND);
+    world.run_until(epoch.freeze_time() + COMPLETION_TIME);
     let late_reads = world.relays.reads.iter().filter(|seen| seen.time > epoch.freeze_time());
     assert_eq!(Vec::from_iter(late_reads.map(|seen| Epoch(seen.content.queries[0].epoch))), [epoch; 2]);
     assert_eq!((world.take_texts().len(), world.core.get_status(world.time).unwrap().missing_epoch_count), (0, 0));

@@ -98,7 +98,8 @@ fn prepared_send_takes_one_round_trip_even_across_the_boundary() {
         let id = world.send("hello");
         world.run_for(ONE_WAY_DELAY);
         assert_eq!(world.relays.publishes.len(), 1, "prepared {offset_s} s into the epoch");
-        world.run_for(Duration::from_millis(300));
+        // The relays take 84 ms, so a second round trip would exceed this.
+        world.run_for(ONE_WAY_DELAY + Duration::from_millis(100));
         assert_eq!((world.list_accepted(&[id]).len(), world.relays.publishes.len()), (1, 1));
     }
 }
