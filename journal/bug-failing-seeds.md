@@ -26,7 +26,7 @@ without a nearby proxy. A proxy that drops a delivery and then also ends the con
 | Sweep | Before | After |
 |---|---|---|
 | `isolate`, seeds 2 to 41 | 6 and 37 fail | 37 fails, with 1,507 ms |
-| `isolate`, seeds 42 to 61 | Not run | 45 and 58 failed, with 1,550 and 1,670 ms, before the changes for 101 and 17. Not traced. |
+| `isolate`, seeds 42 to 61 | Not run | 45 and 58 fail, with 1,550 and 1,670 ms and single deliveries of up to 2.7 s. Their causes were not found. |
 | `busiest_relay_lies` | 2 to 41 pass | 2 to 21 pass |
 | `--zone-cut`, seeds 102 to 161 | Not run | 157 fails |
 
