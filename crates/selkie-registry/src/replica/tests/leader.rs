@@ -49,6 +49,12 @@ fn assert_no_future_checkpoint(cluster: &Cluster, index: usize) {
 
 #[tokio::test(start_paused = true)]
 async fn false_orders_of_a_leader_change_nothing_and_do_not_stop_the_chain() {
+    check_false_orders(false).await;
+    check_false_orders(true).await;
+}
+
+/// The followers finally restart, and recover on the operator's command if `is_forced`, or else by themselves.
+async fn check_false_orders(is_forced: bool) {
     let (cluster, member) = (Cluster::start().await, TestMember::new(1));
     cluster.register_member(&member).await;
     // Without the confirmations of these relays, the withdrawal must wait for the end of the lease.
@@ -67,9 +73,13 @@ async fn false_orders_of_a_leader_change_nothing_and_do_not_stop_the_chain() {
     (0..5).for_each(|index| cluster.kill_relay(index));
     cluster.advance_clock(7200 * SECOND);
     followers.iter().for_each(|&index| cluster.start_relay(index));
-    // No other relay can confirm that these disks are current.
-    sleep(SECOND).await;
-    force_recovery(&cluster, followers[0]).await;
+    if is_forced {
+        // No other relay can confirm that these disks are current.
+        sleep(SECOND).await;
+        force_recovery(&cluster, followers[0]).await;
+    } else {
+        cluster.isolate_relays([7, 8]);
+    }
     cluster.register_member(&TestMember::new(2)).await;
     assert!(cluster.get_chain().last().unwrap().lease_end_epoch > cluster.get_time().epoch());
     assert_eq!(cluster.get_directory().hash(), cluster.network.genesis.hash());
