@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 pub const VOUCHERS_PATH: &str = "/v1/vouchers";
 /// `POST` a [`RefundRequest`] here.
 pub const REFUNDS_PATH: &str = "/v1/refunds";
+/// The `error` of the issuer's own status 502. It asks its hook only about a credential that it has not spent.
+pub const HOOK_FAILURE_REASON: &str = "the operator's check is unavailable";
 
 /// Asks for a voucher. Repeating a request returns the same signature.
 #[derive(Clone, Serialize, Deserialize)]

@@ -5,7 +5,9 @@ use std::time::Duration;
 use reqwest::StatusCode;
 use serde::Serialize;
 
-use crate::api::{ErrorResponse, IssueRequest, IssueResponse, REFUNDS_PATH, RefundRequest, VOUCHERS_PATH};
+use crate::api::{
+    ErrorResponse, HOOK_FAILURE_REASON, IssueRequest, IssueResponse, REFUNDS_PATH, RefundRequest, VOUCHERS_PATH,
+};
 use crate::{
     BlindedVoucher, IssuerPublicKey, NetworkId, OwnerKey, Statement, Voucher, VoucherError, configure_http_client,
 };
@@ -34,6 +36,12 @@ impl IssuerError {
             Self::Refused { status, .. } => !status.is_client_error() || *status == StatusCode::TOO_MANY_REQUESTS,
             Self::Voucher(_) => false,
         }
+    }
+
+    /// Returns whether the issuer has said that it has not spent the credential on this voucher. Any other status 502
+    /// can come from a reverse proxy that has lost the answer.
+    pub fn is_credential_unspent(&self) -> bool {
+        matches!(self, Self::Refused { reason, .. } if !self.is_retryable() || reason == HOOK_FAILURE_REASON)
     }
 }
 

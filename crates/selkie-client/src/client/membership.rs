@@ -185,8 +185,8 @@ impl Client {
                 }
                 Err(error) => error,
             };
-            let is_refused = matches!(&error, Error::Issuer(cause) if matches!(**cause, IssuerError::Refused { .. }));
-            let Some(refused) = reserved.filter(|_| is_refused && !error.is_retryable()) else { return Err(error) };
+            let is_unspent = matches!(&error, Error::Issuer(cause) if cause.is_credential_unspent());
+            let Some(refused) = reserved.filter(|_| is_unspent) else { return Err(error) };
             self.update_store(|store| store.release_credential(refused))?;
             if credential.is_none_or(|offered| offered == refused) {
                 return Err(error);

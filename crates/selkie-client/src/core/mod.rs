@@ -153,6 +153,7 @@ impl ClientCore {
             busy_period: Default::default(),
             revision: 0,
             is_catch_up_requested: false,
+            has_failed_binding: false,
             running_proof_count: 0,
             last_id: 0,
         };
@@ -320,7 +321,7 @@ impl ClientCore {
         if self.is_suspended {
             return Ok(());
         }
-        if std::mem::take(&mut self.needs_reload) {
+        if std::mem::take(&mut self.needs_reload) | std::mem::take(&mut self.context.has_failed_binding) {
             self.load_state()?;
         }
         let Some((member, roots)) = &mut self.member else { return Ok(()) };

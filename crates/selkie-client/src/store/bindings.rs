@@ -14,6 +14,10 @@ impl Store {
     /// phone: not if the id is bound to another signal, or if the epoch's bindings may be incomplete.
     pub(crate) fn bind_message_id(&self, epoch: Epoch, message_id: u16, x: Signal, uid: MessageUid) -> Result<bool> {
         let is_bound = self.run_transaction(|| {
+            // Another clone of a snapshot may have sent since this one was opened.
+            if self.is_persistent() && self.is_behind_counter()? {
+                self.record_copy()?;
+            }
             let is_bound = self.is_usable_epoch(epoch)?
                 && self.execute(
                     "INSERT INTO bindings VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET x = ?3 WHERE x = ?3",
@@ -43,16 +47,24 @@ impl Store {
             // Another process changes the stamp only under the write lock, which this transaction holds.
             let is_copy =
                 self.execute("UPDATE device SET file_id = ?1 WHERE file_id != ?1", [stamp.read_stamp()?])? > 0;
-            let (counter, binding_count) = self.load_counter()?;
-            if is_copy || counter.read_count() > binding_count {
-                self.execute("UPDATE device SET counter_name = hex(randomblob(16))", [])?;
-                self.invalidate_bindings()?;
-                if self.count_pending()? > 0 {
-                    self.request_takeover()?;
-                }
+            if is_copy || self.is_behind_counter()? {
+                self.record_copy()?;
             }
             Ok(())
         })
+    }
+
+    fn is_behind_counter(&self) -> Result<bool> {
+        self.load_counter().map(|(counter, binding_count)| counter.read_count() > binding_count)
+    }
+
+    fn record_copy(&self) -> Result<()> {
+        self.execute("UPDATE device SET counter_name = hex(randomblob(16))", [])?;
+        self.invalidate_bindings()?;
+        if self.count_pending()? > 0 {
+            self.request_takeover()?;
+        }
+        Ok(())
     }
 
     pub(super) fn load_counter(&self) -> Result<(CounterFile, u64)> {
@@ -83,7 +95,7 @@ impl Store {
 
     /// Records that another home may be sending. This one binds no id until it has taken the identity over.
     pub(crate) fn invalidate_bindings(&self) -> Result<()> {
-        self.execute("UPDATE device SET first_usable_epoch = NULL", [])?;
+        self.execute("UPDATE device SET first_usable_epoch = NULL, may_share_leaf = FALSE", [])?;
         Ok(())
     }
 

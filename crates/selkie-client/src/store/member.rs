@@ -85,13 +85,12 @@ impl Store {
     /// Returns the credential to send for the voucher of `identity`: one whose earlier request got no answer, or else
     /// `offered`, which is stored first.
     pub(crate) fn reserve_credential(&self, identity: &Identity, offered: Option<&str>) -> Result<Option<String>> {
-        let sql = "UPDATE member SET credential = coalesce(nullif(credential, ''), ?, credential) WHERE secret = ?
-                   RETURNING nullif(credential, '')";
+        let sql = "UPDATE member SET credential = coalesce(credential, ?) WHERE secret = ? RETURNING credential";
         self.query_optional(sql, (offered, identity.secret.expose_bytes()), |row| row.get(0))?
             .ok_or(Error::IdentityExists)
     }
 
-    /// Forgets `credential`, which the issuer has refused.
+    /// Forgets `credential`, which the issuer has not spent on this identity.
     pub(crate) fn release_credential(&self, credential: &str) -> Result<()> {
         self.execute("UPDATE member SET credential = NULL WHERE credential = ?", [credential]).map(drop)
     }
@@ -113,7 +112,7 @@ impl Store {
     }
 
     fn may_hold_stake(&self) -> Result<bool> {
-        Ok(self.query_value("SELECT credential IS NOT NULL FROM member", [])?
+        Ok(self.query_value("SELECT credential IS NOT NULL OR has_unknown_credential FROM member", [])?
             || self.load_cached::<Vec<u8>>(CacheKey::VoucherSignature)?.is_some())
     }
 

@@ -18,6 +18,8 @@ mod rollback_tests;
 mod stamp;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod upgrade_tests;
 
 use std::path::Path;
 
@@ -48,6 +50,8 @@ const MIGRATIONS: [&str; 4] = [
     include_str!("schema-v5.sql"),
 ];
 const SCHEMA_VERSION: u32 = 1 + MIGRATIONS.len() as u32;
+/// The first version that has `counter_name`.
+const COUNTER_SCHEMA_VERSION: u32 = 5;
 /// The permissions of every file that the library creates.
 pub(crate) const OWNER_ONLY: u32 = 0o600;
 
@@ -92,7 +96,13 @@ impl Store {
             match self.query_value("PRAGMA user_version", [])? {
                 0 => self.create_schema(network_id, file_id)?,
                 SCHEMA_VERSION => {}
-                version @ ..SCHEMA_VERSION => self.migrate_schema(version)?,
+                version @ ..SCHEMA_VERSION => {
+                    self.migrate_schema(version)?;
+                    if let Some(stamp) = self.stamp.as_ref().filter(|_| version < COUNTER_SCHEMA_VERSION) {
+                        // A snapshot from before the migration migrates again, and must find the same counter.
+                        self.execute("UPDATE device SET counter_name = ?", [stamp.read_stable_name()?])?;
+                    }
+                }
                 version => return Err(Error::UnsupportedStoreVersion { version, supported: SCHEMA_VERSION }),
             }
             if self.query_value::<[u8; 32]>("SELECT network_id FROM device", [])? != network_id.0 {

@@ -116,6 +116,9 @@ impl Store {
                     tree.map_or(Ok(()), |tree| self.save_cached(CacheKey::Tree, &*tree))?;
                 }
                 Transition::Takeover if matches!(stored.membership, Membership::Active | Membership::Moved) => {
+                    if self.query_value("SELECT may_share_leaf FROM device", [])? {
+                        self.invalidate_bindings()?;
+                    }
                     self.save_membership(Membership::Active)?;
                     self.request_takeover()?;
                 }

@@ -61,3 +61,18 @@ fn epoch_that_was_open_before_the_machine_started_has_no_quota() {
         assert!(store.get_first_usable_epoch(TIME).unwrap() <= Some(EPOCH.next()));
     }
 }
+
+#[test]
+fn open_clone_of_a_snapshot_binds_nothing_after_another_clone_has() {
+    let directory = tempfile::tempdir().unwrap();
+    let paths = ["first", "second"].map(|name| directory.path().join(name));
+    let stores = paths.map(|path| Store::open(&path, &NETWORK_ID).unwrap());
+    let counter_name: String = stores[0].query_value("SELECT counter_name FROM device", []).unwrap();
+    stores[1].execute("UPDATE device SET counter_name = ?", [counter_name]).unwrap();
+    let can_bind = |store: &Store, text: &[u8]| {
+        store.bind_message_id(EPOCH, 7, Signal::derive("test", &[text]), MessageUid([1; 16])).unwrap()
+    };
+    assert!(can_bind(&stores[0], b"a"));
+    assert!(!can_bind(&stores[1], b"b"));
+    assert_eq!(stores.map(|store| store.needs_takeover().unwrap()), [false, true]);
+}

@@ -7,12 +7,17 @@ ALTER TABLE device ADD COLUMN cut_off_end_id INTEGER;
 ALTER TABLE device ADD COLUMN counter_name TEXT;
 UPDATE device SET counter_name = hex(randomblob(16));
 ALTER TABLE device ADD COLUMN binding_count INTEGER NOT NULL DEFAULT 0;
+-- With version 4, two homes that claimed one refund or repeated one registration both took the leaf for their own.
+ALTER TABLE device ADD COLUMN may_share_leaf INTEGER NOT NULL DEFAULT 0;
+UPDATE device SET may_share_leaf = EXISTS (SELECT 1 FROM member WHERE state != 'unregistered');
 
 -- Grows with each change of the state or leaf. An answer is stored only for the revision that it was requested for.
 ALTER TABLE member ADD COLUMN revision INTEGER NOT NULL DEFAULT 0;
--- A credential that the issuer may have spent on this identity, until the voucher is stored. Empty if it is unknown.
+-- A credential that the issuer may have spent on this identity, until the voucher is stored.
 ALTER TABLE member ADD COLUMN credential TEXT;
-UPDATE member SET credential = '' WHERE state = 'unregistered';
+-- Version 4 did not store the credential.
+ALTER TABLE member ADD COLUMN has_unknown_credential INTEGER NOT NULL DEFAULT 0;
+UPDATE member SET has_unknown_credential = state = 'unregistered';
 -- A checkpoint from before this time can precede a withdrawal that this home has requested.
 ALTER TABLE member ADD COLUMN withdrawal_deadline_ms INTEGER NOT NULL DEFAULT 0;
 

@@ -36,6 +36,13 @@ impl StampFile {
         (!is_recent).then_some(uptime)
     }
 
+    /// Returns a name for the file that is the same in every snapshot of its file system.
+    pub fn read_stable_name(&self) -> Result<String> {
+        let metadata = self.path.metadata().map_err(|error| Error::from_io(&self.path, error))?;
+        let birth_time = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+        Ok(format!("{}:{}", metadata.ino(), birth_time.unwrap_or_default().as_nanos()))
+    }
+
     pub fn read_stamp(&self) -> Result<String> {
         self.access_file(|_| Ok(()))
     }

@@ -55,6 +55,10 @@ pub struct Network {
 
 impl Network {
     pub async fn start(seed: u64) -> Self {
+        Self::start_with_policy(seed, Policy::Invitations).await
+    }
+
+    pub async fn start_with_policy(seed: u64, policy: Policy) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let test = Arc::new(TestNetwork::with_edit(5, |file| {
             file.issuer.public_key = ISSUER_KEY.get_public_key().to_string();
@@ -62,7 +66,7 @@ impl Network {
         }));
         let [data, mirror] = [(); 2].map(|()| Storage::new(Arc::new(MemoryDisk::new())).unwrap());
         let storage = LedgerStorage { data, mirror };
-        let issuer = Issuer::open(test.network.clone(), ISSUER_KEY.clone(), storage, Policy::Invitations).unwrap();
+        let issuer = Issuer::open(test.network.clone(), ISSUER_KEY.clone(), storage, policy).unwrap();
         tokio::spawn(issuer.serve(listener, std::future::pending()));
         tokio::spawn(async {
             loop {

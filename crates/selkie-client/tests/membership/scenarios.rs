@@ -6,6 +6,9 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use selkie_client::{Clock, Error, Membership};
 use selkie_protocol::{EPOCH_DURATION, MESSAGE_LIMIT};
+use selkie_registry::issuer::Policy;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
 use crate::network::{Home, Network};
@@ -79,6 +82,38 @@ async fn import_keeps_a_registration_that_has_cost_a_code() {
     let refused = network.create_home();
     assert!(!refused.register(Some("mistyped")).await.unwrap_err().is_retryable());
     refused.import_identity(&code).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_empty_credential_does_not_block_an_import() {
+    let network = Network::start(0).await;
+    let (code, home) = (network.register_home().await.export_identity().unwrap(), network.create_home());
+    assert!(!home.register(Some("")).await.unwrap_err().is_retryable());
+    home.import_identity(&code).unwrap();
+}
+
+/// Starts a hook that accepts the credential "right", and answers any other with status 500.
+async fn start_failing_hook() -> Policy {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap()).parse().unwrap();
+    tokio::spawn(async move {
+        loop {
+            let (mut stream, mut request) = (listener.accept().await.unwrap().0, Vec::new());
+            while !request.ends_with(b"}") && stream.read_buf(&mut request).await.is_ok_and(|length| length > 0) {}
+            let status = if request.ends_with(br#""right"}"#) { 200 } else { 500 };
+            let response = format!("HTTP/1.1 {status} Status\r\ncontent-length: 0\r\nconnection: close\r\n\r\n");
+            _ = stream.write_all(response.as_bytes()).await;
+        }
+    });
+    Policy::Hook { url }
+}
+
+#[tokio::test(start_paused = true)]
+async fn credential_on_which_the_hook_fails_is_replaced_by_the_next() {
+    let network = Network::start_with_policy(0, start_failing_hook().await).await;
+    let home = network.create_home();
+    assert!(home.register(Some("mistyped")).await.unwrap_err().is_retryable());
+    home.register(Some("right")).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,7 +17,9 @@ use axum::routing::post;
 use axum::{Json, Router};
 use selkie_protocol::{Hash, Network, StatusStatement, hash_bytes, hash_parts};
 use selkie_storage::StorageError;
-use selkie_voucher::api::{ErrorResponse, IssueRequest, IssueResponse, REFUNDS_PATH, RefundRequest, VOUCHERS_PATH};
+use selkie_voucher::api::{
+    ErrorResponse, HOOK_FAILURE_REASON, IssueRequest, IssueResponse, REFUNDS_PATH, RefundRequest, VOUCHERS_PATH,
+};
 use selkie_voucher::{IssuerPublicKey, IssuerSecretKey, OwnerPublicKey, Statement, VoucherError};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -236,7 +238,7 @@ async fn issue_refund(
 async fn call_hook(client: &reqwest::Client, url: &Url, credential: &str) -> Result<Option<String>, Failure> {
     let report_failure = |cause: &dyn std::fmt::Debug| {
         tracing::warn!(?cause, "the issuer's hook failed");
-        Failure(StatusCode::BAD_GATEWAY, "the operator's check is unavailable".into())
+        Failure(StatusCode::BAD_GATEWAY, HOOK_FAILURE_REASON.into())
     };
     let report_error = |error: reqwest::Error| report_failure(&error.without_url());
     let request = client.post(url.clone()).json(&HookBody { credential: credential.into() });

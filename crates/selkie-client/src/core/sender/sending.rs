@@ -311,6 +311,7 @@ impl Pass<'_> {
         if !self.context.store.bind_message_id(draft.epoch, slot.message_id, draft.x, sending.outgoing.uid)? {
             // No signal is zero, so the slot is out of use.
             slot.binding = Some([0; 32]);
+            self.context.has_failed_binding = true;
             self.context.wake_at(self.context.now);
             return Ok(None);
         }
