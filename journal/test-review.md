@@ -1,0 +1,45 @@
+# A review of changed tests
+
+A model that wrote none of these changes read them, and ran what is stated. It found none that hides a regression. The limits
+that it tightened have had no second review.
+
+## Loosened between 6a3a3ed and 0cb6927
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| `1b8bbb3`: memory under a liar | A store keeps 2^20 registered tags by design, so 2 MiB was wrong for those: 200 seeds reached 8.9 MB. | **Partly restored.** Announcements get no allowance, and it ends at a restart; 400 seeds pass. It still lets a store keep 8 bytes for each byte that the liar registers. |
+| `9f91cf9`: witness deadlines of 8 and 7 s became 11 | The stand-in listed an epoch after exactly 5 s, and relays do after 5 to 8. Eight seeds took at most 8.15 s. | The old limits were wrong. **Now 8.5 s,** which has less slack than they had. |
+| `9f91cf9`: a prepared send's 50 ms became 325 | The stand-in answered at once, and relays take 84 ms. | **Now 150 ms,** so a second round trip fails again. |
+| `9f91cf9`: rosters of 400 became 30, 60 and 120 | Each of the three tests passed once on 400 relays, in 86 to 528 s. The idle budget passed on 120, in 752 s, and was not run on 400. | **Weaker in size, and kept** for CI's time. |
+| `3d33039`: 17 pings a second became 23 | Three monitors at 250 ms add exactly six, so the margin is the same. At 500 ms the old limit passes, and so do the detector's and the failover tests. | **A changed design, and kept.** The old test was right for its design. [The pings buy 175 ms of detection](few-pings.md), which no test demands. |
+| `7199d22`: 3 s for deliveries after a drain | A message accepted in the last millisecond cannot have arrived. But `f4d793a` gave the time to every message. | **Restored,** except within 3 s of the acceptance. |
+| `85fd903`: root probes restart when a lie ends | The liar's deadline starts then, so its probe must. Honest relays' probes restarted too. | **Restored** for honest relays. `tampering.toml` passed on 9 relays with seed 9. |
+| `f72c4e6`, `b9c60b6`, `81cc9c6`: the audit | With the old rules put back, four histories without a leak fail. Every planted leak is found, and `coordinator_avoidance` replaces the dropped comparison. | The old rules were wrong. **Still weaker** for a leak of one member's leaf index in one burst, which looks like a counter. |
+| The row that a moved home must receive | Its leaf is gone, and an admission needs one. On real relays `listen` exits 1 with "the membership is moved". | The row was wrong. The client guide now says so. |
+| `send_resolved` after a short drain | It said `kept`, although only a pending send can fail it and none was due. | **Fixed:** it says `not tested`, and the summary counts those sends. The exit status stays 0. |
+
+The new tests of late deliveries and of `send_resolved` fail on the old checker.
+
+## Changed since 0cb6927
+
+This covers every existing test, oracle and rig up to `3c44cbf`. No fixture or workload changed, and no test became ignored.
+
+| Change | Verdict |
+|---|---|
+| The zone cut's oracle expects 10 ids of a cut-off sender, not 20 | **Weaker, by design:** it is [the guard's cost](bug-unguarded-copies.md). The minimum case counts stay. |
+| `false_orders_of_a_leader_…` forces its recovery; the format tests start nine relays | **Weaker, by design:** [replicas wait for the other relays](bug-second-registry.md). The first test covers an automatic recovery again. |
+| A catch-up request asks five stores, not four; a root is kept for 49 h, not 25; an unknown relay key gets the public head | By design. Each is still asserted exactly, as is the 24 h of admissions. |
+| The restore tests expect later members to be active | Stricter. But no process test in the suite registers an `unlisted` member now; `tests/membership` does, on a model registry. |
+| The tests of a dead relay and of a refund advance their last hour in steps | As strict: a jump is now an outage. The deadlines stay. |
+| `idle_phone_reads_its_holes_…` finds its quiet window with a control | Stricter: the control shows that the heal causes the read. |
+| Kotlin's cancellation cases; the voting model's new quorum; the lost header's test, split in two | As strict, or stricter. The models of 7 and 8 validators were not rerun. |
+| The `replica` fuzz target builds openraft without debug assertions | Stricter: it used to ignore all of openraft's panics. |
+| The rigs' first-start flag, linked checkpoints, named leader, panic hook, new faults, and parallel process tests | As strict, or harsher. |
+
+The testers' scripts, which are outside the repository, kept their assertions where they were adapted. Two of them follow a changed
+call: Kotlin's handler, and `wait_until_flushed` in the background recipe. Three originals pass without reaching their fix:
+
+- The dead successor's ends at a refusal. Its adapted copy reaches the last assertion.
+- The one for `register` after a restore no longer loses its member. A copy that restores a 0.2.0 chain with
+  `--allow-incomplete-chain` does, and passed with its control.
+- The one for an exported voucher has the same gap, so that fix is shown only on the model registry.
