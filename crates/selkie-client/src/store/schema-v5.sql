@@ -30,7 +30,8 @@ CREATE INDEX held_outbox ON outbox (sequence) WHERE is_held;
 
 -- A message that has arrived after its epoch is dated at the end of that epoch.
 UPDATE inbox SET time_ms = epoch * 60000 + 59999 WHERE time_ms > epoch * 60000 + 59999;
-UPDATE outbox SET time_ms = epoch * 60000 + 59999 WHERE time_ms > epoch * 60000 + 59999;
+-- Epoch 0 marks the pending messages of a copied home.
+UPDATE outbox SET time_ms = epoch * 60000 + 59999 WHERE epoch > 0 AND time_ms > epoch * 60000 + 59999;
 
 -- The keys of the messages that were last deleted from the inbox, so that a late repeat is not delivered again.
 CREATE TABLE pruned_digests (

@@ -196,6 +196,13 @@ fn version_2_fixture_is_readable() {
     check_fixture(include_str!("../../tests/fixtures/store-v2.sql"), true);
 }
 
+#[test]
+fn pending_message_of_a_copied_home_keeps_its_time_in_the_migration() {
+    let dump = include_str!("../../tests/fixtures/store-v2.sql");
+    // Earlier releases mark a copy's pending messages in this way.
+    check_fixture(&format!("{dump}; UPDATE outbox SET epoch = 0 WHERE is_pending"), true);
+}
+
 fn check_fixture(dump: &str, has_deferred_message: bool) {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("client.sqlite");
