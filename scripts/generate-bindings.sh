@@ -34,14 +34,63 @@ sed -i.bak -e '/^class ClientProtocol(/,/^"""/{/^"""/r /dev/stdin' -e '}' target
                 is_handled = True
                 return message
             finally:
-                await asyncio.shield(claim.release_message(is_handled))
+                await _run_to_completion(lambda: claim.release_message(is_handled))
         call = self.start_receive()
         try:
             return await call.take_message(channel)
         except asyncio.CancelledError:
-            await call.cancel()
+            await _run_to_completion(call.cancel)
             raise
 
+END
+# See continuation_queue.rs in crates/selkie-ffi/src.
+sed -i.bak 's/^        eventloop = _uniffi_get_event_loop()$/&; _start_dispatcher()/' target/bindings/python/selkie.py
+cat >>target/bindings/python/selkie.py <<'END'
+
+
+import functools
+
+
+async def _run_to_completion(start_call):
+    """Awaits the idempotent `start_call()`, and raises a cancellation only after it has finished."""
+    task, cancellation = asyncio.ensure_future(start_call()), None
+    while not task.done():
+        try:
+            await asyncio.wait([task])
+        except asyncio.CancelledError as error:
+            cancellation = error
+        # `asyncio.run` cancels every task at its end.
+        if task.cancelled():
+            task = asyncio.ensure_future(start_call())
+    task.result()
+    if cancellation is not None:
+        raise cancellation
+
+
+class _Continuation(ctypes.Structure):
+    _fields_ = [("handle", ctypes.c_uint64), ("poll_code", ctypes.c_int8)]
+
+
+_UniffiLib.selkie_pop_continuation.restype = _Continuation
+_uniffi_continuation_callback = _UNIFFI_RUST_FUTURE_CONTINUATION_CALLBACK(("selkie_push_continuation", _UniffiLib))
+
+
+def _dispatch_continuation(continuation):
+    event_loop, future = _UniffiContinuationHandleMap.remove(continuation.handle)
+    # The loop of a cancelled call can be closed by now.
+    with contextlib.suppress(RuntimeError):
+        event_loop.call_soon_threadsafe(_uniffi_set_future_result, future, continuation.poll_code)
+
+
+def _run_dispatcher():
+    while True:
+        _dispatch_continuation(_UniffiLib.selkie_pop_continuation())
+
+
+@functools.lru_cache(maxsize=None)
+def _start_dispatcher():
+    """Runs at the first call and not at the import, which a fork can follow."""
+    threading.Thread(target=_run_dispatcher, name="selkie-dispatcher", daemon=True).start()
 END
 sed -i.bak '/^public interface ClientInterface {/r /dev/stdin' target/bindings/kotlin/selkie/selkie.kt <<'END'
     /**

@@ -1,6 +1,7 @@
 //! Kotlin, Swift and Python bindings of [`selkie_client::Client`]. They convert types, and keep the work of
 //! asynchronous calls off the caller's thread.
 
+mod continuation_queue;
 mod error;
 mod message_claim;
 mod pending_receive;

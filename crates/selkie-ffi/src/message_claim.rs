@@ -38,7 +38,8 @@ impl MessageClaim {
             .await
     }
 
-    /// Releases the message, if `claim_message` got one, and first marks it as read if `is_handled`.
+    /// Releases the message, if `claim_message` got one, and first marks it as read if `is_handled`. A cancelled call
+    /// can be repeated.
     pub async fn release_message(&self, is_handled: bool) -> Result<()> {
         let claim = self.claim.clone();
         (self.client)

@@ -66,6 +66,49 @@ async def check_dropped_results(sender: Client, receiver: Client) -> None:
     assert (await receiver.receive("friends", handle_message)).id == started_ids[1]
 
 
+EXITING_PROGRAM = """
+import asyncio, sys, threading, time
+from selkie import Client
+
+class SlowLoop(asyncio.SelectorEventLoop):
+    def call_soon_threadsafe(self, *arguments, **options):
+        super().call_soon_threadsafe(*arguments, **options)
+        # Another thread then needs the GIL again while the interpreter finalizes.
+        if threading.current_thread() is not threading.main_thread():
+            time.sleep(0.2)
+
+class SlowFinalizer:
+    def __del__(self, sleep=time.sleep):
+        sleep(0.5)
+
+async def main(home, network_file):
+    client, is_handled = await Client.create(home, network_file), asyncio.Event()
+
+    async def handle_message(message):
+        is_handled.set()
+
+    task = asyncio.create_task(client.receive("friends", handle_message))
+    await is_handled.wait()
+    if sys.argv[3] == "wait":
+        await task
+
+sys.finalizer = SlowFinalizer()
+with asyncio.Runner(loop_factory=SlowLoop) as runner:
+    runner.run(main(*sys.argv[1:3]))
+"""
+
+
+async def check_program_exit(sender: Client, receiver: Client, home: str, network_file: str) -> None:
+    """End a program right after its handler or its `receive` has returned, and expect status 0 and a read message."""
+    outcomes = []
+    for mode in ["cancel", "wait"]:
+        await sender.wait_until_settled(sender.send("friends", mode.encode()))
+        await receiver.wait_until_caught_up()
+        program = await asyncio.create_subprocess_exec(sys.executable, "-c", EXITING_PROGRAM, home, network_file, mode)
+        outcomes.append((await program.wait(), receiver.get_status().unread_count))
+    assert outcomes == [(0, 0), (0, 0)], outcomes
+
+
 async def check_event_loop_stays_free(sender: Client, receiver: Client, database_path: str) -> None:
     """Make `receive` wait for a write lock that only the event loop can release."""
     await sender.wait_until_settled(sender.send("friends", b"locked"))
@@ -110,6 +153,7 @@ async def exchange_messages(network_file: str, directory: str) -> None:
     await check_cancelled_receives(sender, receiver)
     await check_dropped_results(sender, receiver)
     await check_event_loop_stays_free(sender, receiver, f"{directory}/receiver/client.sqlite")
+    await check_program_exit(sender, receiver, f"{directory}/receiver", network_file)
 
     expect_invalid(lambda: sender.send("friends", bytes(65537)), "payload_too_large")
     expect_invalid(lambda: sender.join_channel("other", "selkie-invite1-abc"), "checksum")
