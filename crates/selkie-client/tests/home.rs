@@ -1,5 +1,6 @@
 //! The async client on a real home directory, without a network.
 
+use std::net::UdpSocket;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -282,4 +283,86 @@ async fn known_issue_process_that_is_frozen_in_a_commit_blocks_writes() {
     drop(frozen_process);
     writer.join().unwrap().unwrap();
     assert!(is_written, "known issue: a process that is frozen in a commit blocks the others");
+}
+
+/// Returns two clients on one home, whose channel `friends` has the unread messages `[0]` to `[message_count - 1]`.
+fn create_readers(message_count: u8) -> (TempDir, [Client; 2]) {
+    let (home, client) = create_member();
+    client.create_channel("friends").unwrap();
+    insert_messages(home.path(), message_count);
+    let clients = [client, open_client(home.path())];
+    (home, clients)
+}
+
+fn insert_messages(home: &Path, message_count: u8) {
+    let database = rusqlite::Connection::open(home.join("client.sqlite")).unwrap();
+    for index in 0..message_count {
+        let sql = "INSERT INTO inbox (channel_id, digest, uid, epoch, time_ms, is_own, payload)
+                   SELECT id, ?1, ?1, 1, 60000, FALSE, ?2 FROM channels";
+        database.execute(sql, ([index; 16], [index])).unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn claimed_message_goes_to_no_other_reader_until_it_is_released_unread() {
+    for reader_index in 0..2 {
+        let (_home, clients) = create_readers(4);
+        let (holder, reader) = (&clients[0], &clients[reader_index]);
+        let claims = [holder.claim_message(None).await.unwrap(), holder.claim_message(None).await.unwrap()];
+        let reader_claim = reader.claim_message(Some("friends")).await.unwrap();
+        assert_eq!(reader_claim.message().payload, [2]);
+        assert_eq!(reader.receive(None).await.unwrap().payload, [3]);
+
+        let mut receive = std::pin::pin!(reader.receive(None));
+        assert!(tokio::time::timeout(Duration::from_secs(1), &mut receive).await.is_err());
+        holder.mark_read(claims[0].message()).unwrap();
+        assert!(tokio::time::timeout(Duration::from_secs(1), &mut receive).await.is_err());
+        drop(claims);
+        assert_eq!(tokio::time::timeout(Duration::from_secs(1), receive).await.unwrap().unwrap().payload, [1]);
+    }
+}
+
+#[tokio::test]
+async fn claims_are_shared_after_a_restore_has_replaced_the_lock_file() {
+    let (home, [client, _]) = create_readers(2);
+    _ = fs::remove_file(home.path().join("inbox.lock"));
+    let _claim = client.claim_message(None).await.unwrap();
+    assert_eq!(open_client(home.path()).receive(None).await.unwrap().payload, [1]);
+}
+
+#[tokio::test]
+async fn displaced_owner_wakes_its_successor_before_its_own_next_step() {
+    let (home, client) = create_member();
+    client.create_channel("friends").unwrap();
+    tokio::task::yield_now().await;
+    assert!(is_locked(home.path()));
+    let (lock_path, successor_socket) = (home.path().join("owner.lock"), UdpSocket::bind("127.0.0.1:0").unwrap());
+    fs::remove_file(&lock_path).unwrap();
+    let port = successor_socket.local_addr().unwrap().port().to_le_bytes();
+    fs::write(&lock_path, [&[0][..], &port, &[7; 16]].concat()).unwrap();
+    let successor_lock = fs::File::open(&lock_path).unwrap();
+    flock(&successor_lock, FlockOperation::LockExclusive).unwrap();
+
+    client.send("friends", b"text").unwrap();
+    successor_socket.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+    assert!(successor_socket.recv(&mut [0; 64]).is_ok(), "the successor got no request");
+}
+
+#[tokio::test]
+async fn owner_finds_a_change_whose_request_was_lost() {
+    let (home, [owner, _follower]) = create_readers(0);
+    let mut peek = std::pin::pin!(owner.peek(None));
+    assert!(tokio::time::timeout(Duration::from_millis(1500), &mut peek).await.is_err());
+    insert_messages(home.path(), 1);
+    assert!(tokio::time::timeout(Duration::from_secs(10), peek).await.is_ok(), "the owner has not seen the message");
+}
+
+#[tokio::test]
+async fn suspended_home_keeps_the_space_of_its_log_index_and_an_empty_log() {
+    let (home, client) = create_member();
+    let get_size = |name| fs::metadata(home.path().join(name)).map(|metadata| metadata.len()).ok();
+    let index_bytes = get_size("client.sqlite-shm").unwrap();
+    client.suspend();
+    // A full disk could not provide the index again, and SQLite would apply an old log to a restored database.
+    assert_eq!((get_size("client.sqlite-shm"), get_size("client.sqlite-wal")), (Some(index_bytes), Some(0)));
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use data_encoding::BASE64;
 use futures_util::FutureExt;
-use selkie_client::{Client, Error, ExpiredPeriod, Message};
+use selkie_client::{ClaimedMessage, Client, Error, ExpiredPeriod, Message};
 use selkie_protocol::Epoch;
 use serde_json::json;
 use tokio::task::JoinSet;
@@ -52,12 +52,12 @@ async fn print_until_done(
 ) -> Result<()> {
     let (mut printed_count, mut write) = (0, JoinSet::new());
     // A full pipe must not block this thread, which does the network work of the whole home.
-    let start_write = |write: &mut JoinSet<Result<()>>, message: Message| {
+    let start_write = |write: &mut JoinSet<Result<()>>, claimed: ClaimedMessage| {
         let client = client.clone();
         write.spawn_blocking(move || {
-            print_message(&message, output)?;
+            print_message(claimed.message(), output)?;
             // Marked only once printed, so that a closed pipe or a kill loses no message.
-            Ok(client.mark_read(&message)?)
+            Ok(client.mark_read(claimed.message())?)
         });
     };
     let print_all = async {
@@ -65,7 +65,7 @@ async fn print_until_done(
         // Messages that are already in the inbox are printed whatever the outcome.
         _ = tokio::time::timeout(catch_up_delay, client.wait_until_caught_up()).await;
         while count.is_none_or(|count| printed_count < count) {
-            start_write(&mut write, client.peek(Some(&name)).await?);
+            start_write(&mut write, client.claim_message(Some(&name)).await?);
             write.join_next().await.expect("the set has a task")??;
             printed_count += 1;
         }
@@ -79,14 +79,13 @@ async fn print_until_done(
             changes.changed().await?;
         }
     };
-    let (timeout, has_caught_up) = tokio::select! {
+    let (timeout, is_current) = tokio::select! {
         biased;
         result = watch_expiry => return result,
         result = report_outages(client, print_all) => return result,
         outcome = wait_for_timeout(client, timeout) => outcome,
     };
     let status = client.get_status()?;
-    let is_current = has_caught_up && status.is_connected;
     // What has arrived in time is still printed. The count keeps later arrivals from prolonging this.
     for remaining_count in (0..=status.unread_count).rev() {
         let last_write = tokio::time::timeout(LAST_WRITE_TIMEOUT, write.join_next()).await;
@@ -94,7 +93,7 @@ async fn print_until_done(
             result??;
             printed_count += 1;
         }
-        match client.peek(Some(&name)).now_or_never() {
+        match client.claim_message(Some(&name)).now_or_never() {
             Some(message) if remaining_count > 0 && count != Some(printed_count) => start_write(&mut write, message?),
             _ => break,
         }
@@ -110,12 +109,16 @@ async fn print_until_done(
     }
 }
 
-/// Waits for `timeout`, or for ever without one. Returns it, and whether the client has caught up.
+/// Waits for `timeout`, or for ever without one. Returns it, and whether the client has caught up and is still connected.
 async fn wait_for_timeout(client: &Client, timeout: Option<Duration>) -> (Duration, bool) {
     let Some(timeout) = timeout else { return std::future::pending().await };
     let catch_up = wait_for_network(client, timeout, client.wait_until_caught_up());
     let (has_caught_up, ()) = tokio::join!(catch_up, tokio::time::sleep(timeout));
-    (timeout, has_caught_up)
+    if !has_caught_up || client.get_status().is_ok_and(|status| status.is_connected) {
+        return (timeout, has_caught_up);
+    }
+    // The exit of the process that held the connections, or Ctrl-Z, disconnects the client on a healthy network too.
+    (timeout, wait_for_network(client, Duration::ZERO, client.wait_until_caught_up()).await)
 }
 
 /// Names each period of `channel` that has expired unread, once, on standard error.

@@ -42,6 +42,8 @@ pub(super) struct Driver {
     /// Set while this process owns a home directory.
     requests: Option<RequestReceiver>,
     last_wake: (Instant, Timestamp),
+    /// The store's data version at the last [`Request::Ping`].
+    ping_data_version: Option<i64>,
     /// The store's data version, the core's revision and the connectivity that waiters were last told of.
     announced: (i64, u64, Connectivity),
 }
@@ -69,6 +71,7 @@ impl Driver {
             registry_task: None,
             requests: None,
             last_wake,
+            ping_data_version: None,
             announced,
         };
         let (mut inputs, mut request) = (Vec::new(), None);
@@ -102,6 +105,11 @@ impl Driver {
         self.update_role(state, now);
         if let (Some(Request::Ping), Some(ownership), Role::Owner) = (request, &shared.ownership, state.role) {
             ownership.answer_ping();
+            // A request can be lost, and a displaced owner sends none for its last step.
+            let data_version = state.core.store().get_data_version().ok();
+            if std::mem::replace(&mut self.ping_data_version, data_version) != data_version {
+                state.core.reload(now);
+            }
         } else if let Some(request) = request {
             state.core.reload(now);
             match request {
@@ -173,7 +181,7 @@ impl Driver {
             }
         }
         if state.role == Role::Follower && (self.requests.is_some() || self.shared.ownership.is_none()) {
-            state.role = Role::Owner;
+            (state.role, self.ping_data_version) = (Role::Owner, None);
             state.core.resume(now);
         }
     }

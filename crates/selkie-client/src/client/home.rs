@@ -1,14 +1,15 @@
 //! The files of the home directory.
 
-use std::fs::DirBuilder;
+use std::fs::{DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use selkie_protocol::Network;
 
 use crate::proof::read_proving_key;
+use crate::store::OWNER_ONLY;
 use crate::{Error, Result, Store};
 
 pub const DATABASE_FILE: &str = "client.sqlite";
@@ -17,6 +18,10 @@ const PROVING_KEY_FILE: &str = "proving.key";
 
 pub fn create_directory(home: &Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(home).map_err(|error| Error::from_io(home, error))
+}
+
+pub fn open_lock_file(path: &Path) -> io::Result<File> {
+    OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(OWNER_ONLY).open(path)
 }
 
 /// Copies a network file and its proving key into `home`, unless it belongs to another network. Returns the file of the

@@ -1,14 +1,24 @@
 //! Reading received messages and the history, and learning of those that expired unread.
 
+use std::pin::pin;
+
+use futures_util::future::{Either, select};
 use selkie_protocol::Epoch;
 
-use super::Client;
+use super::claims::{Claim, ClaimKey};
+use super::{Client, State};
 use crate::{ExpiredPeriod, HistoryCursor, HistoryEntry, Message, Result};
 
-/// An unread message that no other call of [`Client::claim_message`] on the same client returns while this value lives.
+/// An unread message that [`Client::claim_message`] and [`Client::receive`] skip, in all processes, while this value lives.
 pub struct ClaimedMessage {
-    client: Client,
+    _claim: Claim,
     message: Message,
+}
+
+enum ScanResult {
+    Claimed(ClaimedMessage),
+    /// The keys of all unread messages, which other readers have claimed.
+    Skipped(Vec<ClaimKey>),
 }
 
 impl ClaimedMessage {
@@ -18,40 +28,57 @@ impl ClaimedMessage {
     }
 }
 
-impl Drop for ClaimedMessage {
-    fn drop(&mut self) {
-        self.client.update_state(|state, _| {
-            state.claimed_sequences.remove(&self.message.sequence);
-            state.core.record_change();
-        });
-    }
-}
-
 impl Client {
     /// Waits for the oldest unread message of `channel`, or of any channel, and marks it as read. The phone's own
     /// messages arrive too. Cancelling the call loses nothing.
     pub async fn receive(&self, channel: Option<&str>) -> Result<Message> {
-        self.wait_for(|state| state.core.take_message(channel)).await
+        Ok(self.wait_for_claim(channel, |state, message| state.core.mark_read(message)).await?.message)
     }
 
-    /// Like [`Self::receive`], but the message stays unread until [`Self::mark_read`], and so survives a crash.
+    /// Like [`Self::receive`], but the message stays unread until [`Self::mark_read`], and so survives a crash. Concurrent
+    /// calls return the same message.
     pub async fn peek(&self, channel: Option<&str>) -> Result<Message> {
         self.wait_for(|state| state.core.peek_message(channel)).await
     }
 
     /// Like [`Self::peek`], for concurrent readers: it skips the messages that are claimed.
     pub async fn claim_message(&self, channel: Option<&str>) -> Result<ClaimedMessage> {
-        self.wait_for(|state| {
-            let mut skip_count = 0;
-            while let Some(message) = state.core.store().find_unread(channel, skip_count)? {
-                if state.claimed_sequences.insert(message.sequence) {
-                    return Ok(Some(ClaimedMessage { client: self.clone(), message }));
+        self.wait_for_claim(channel, |state, message| state.core.store().is_unread(message)).await
+    }
+
+    /// Waits for the oldest message that can be claimed. `confirm` returns whether it was still unread under the claim.
+    async fn wait_for_claim(
+        &self,
+        channel: Option<&str>,
+        confirm: fn(&State, &Message) -> Result<bool>,
+    ) -> Result<ClaimedMessage> {
+        let (claims, mut skipped_keys) = (&self.shared.claims, Vec::new());
+        loop {
+            let scan = self.wait_for(|state| {
+                let (mut keys, mut previous) = (Vec::new(), None);
+                while let Some(message) = state.core.store().find_unread(channel, previous.as_ref())? {
+                    let key = ClaimKey::from(&message);
+                    match claims.try_claim(key)? {
+                        Some(claim) if confirm(state, &message)? => {
+                            return Ok(Some(ScanResult::Claimed(ClaimedMessage { _claim: claim, message })));
+                        }
+                        Some(_) => {}
+                        None => keys.push(key),
+                    }
+                    previous = Some(message);
                 }
-                skip_count += 1;
+                Ok((keys != skipped_keys).then_some(ScanResult::Skipped(keys)))
+            });
+            // Unlike `tokio::select!`, this never yields before the scan, which `now_or_never` depends on.
+            let result = match select(pin!(scan), pin!(claims.wait_for_release(&skipped_keys))).await {
+                Either::Left((result, _)) => result?,
+                Either::Right(_) => ScanResult::Skipped(Vec::new()),
+            };
+            match result {
+                ScanResult::Claimed(claimed) => return Ok(claimed),
+                ScanResult::Skipped(keys) => skipped_keys = keys,
             }
-            Ok(None)
-        })
-        .await
+        }
     }
 
     /// Marks `entries` of the history of `channel` as read, for an app that displays the history.

@@ -1,5 +1,6 @@
 //! The async API.
 
+mod claims;
 mod driver;
 mod home;
 mod inbox;
@@ -9,7 +10,6 @@ mod ownership;
 mod retry;
 mod routes;
 
-use std::collections::HashSet;
 use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -19,6 +19,7 @@ use selkie_protocol::{Epoch, Timestamp};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
+use self::claims::Claims;
 use self::driver::Driver;
 use self::home::{DATABASE_FILE, NETWORK_FILE, NetworkFileWatcher};
 pub use self::inbox::ClaimedMessage;
@@ -63,6 +64,7 @@ struct Shared {
     environment: Environment,
     /// `None` for a client in memory.
     ownership: Option<Ownership>,
+    claims: Claims,
     state: Mutex<State>,
     wake: Notify,
     changes: watch::Sender<()>,
@@ -78,8 +80,6 @@ struct State {
     is_driver_stopped: bool,
     /// `None` if the application has supplied the environment.
     network_file: Option<NetworkFileWatcher>,
-    /// The `sequence` of each [`ClaimedMessage`].
-    claimed_sequences: HashSet<i64>,
 }
 
 impl State {
@@ -207,10 +207,16 @@ impl Client {
             dial_error: None,
             is_driver_stopped: false,
             network_file: None,
-            claimed_sequences: HashSet::new(),
         });
-        let shared =
-            Arc::new(Shared { environment, ownership, state, wake: Notify::new(), changes: watch::Sender::new(()) });
+        let claims = Claims::open(home)?;
+        let shared = Arc::new(Shared {
+            environment,
+            ownership,
+            claims,
+            state,
+            wake: Notify::new(),
+            changes: watch::Sender::new(()),
+        });
         let mut driver = JoinSet::new();
         driver.spawn(Driver::run(shared.clone()));
         Ok(Self { _driver: Some(Arc::new(DriverGuard { shared: shared.clone(), _task: driver })), shared })
@@ -433,7 +439,10 @@ impl Client {
     fn update_core<T>(&self, request: Request, change: impl FnOnce(&mut ClientCore, Timestamp) -> T) -> T {
         self.update_state(|state, now| {
             let result = change(&mut state.core, now);
-            if let Some(ownership) = self.shared.ownership.as_ref().filter(|_| state.role != Role::Owner) {
+            // A displaced process has the role until its next step. An owner that starts after this check reads the change.
+            if let Some(ownership) = &self.shared.ownership
+                && !(state.role == Role::Owner && ownership.is_held())
+            {
                 ownership.send_request(request);
             }
             result

@@ -10,10 +10,10 @@
 //! database guards the `message_id`s, so a step of it that overlaps the new owner's cannot reuse one.
 
 use std::collections::VecDeque;
-use std::fs::{File, OpenOptions};
+use std::fs::File;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -23,7 +23,7 @@ use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 use tokio::time::Instant;
 
-use crate::store::OWNER_ONLY;
+use super::home::open_lock_file;
 use crate::{Connectivity, Error, Result};
 
 const LOCK_FILE: &str = "owner.lock";
@@ -115,8 +115,7 @@ struct LockFile {
 
 impl LockFile {
     fn open(path: &Path) -> io::Result<Self> {
-        let file =
-            OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(OWNER_ONLY).open(path)?;
+        let file = open_lock_file(path)?;
         Ok(Self { file, is_held: false, ping_time: Instant::now(), last_answer: [0; _], unanswered_count: 0 })
     }
 

@@ -46,7 +46,7 @@ use crate::{Environment, Error, Membership, NetworkView, PreparedProof, Registry
 const FAILURE_PAUSE: Duration = Duration::from_secs(2);
 /// Subscriptions are released early enough to absorb a smaller correction of the clock.
 const MAX_UNNOTICED_CORRECTION: Duration = Duration::from_secs(3);
-/// The first pruning waits, so that it never delays a short-lived process.
+/// The first pruning waits unless a message is due, so that it rarely delays a short-lived process.
 const FIRST_PRUNE_DELAY: Duration = Duration::from_secs(30);
 const PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
 
@@ -130,6 +130,7 @@ pub struct ClientCore {
     /// The last failure of the store or the prover, and when to try again.
     failure: Option<(Error, Timestamp)>,
     prune_time: Timestamp,
+    has_checked_retention: bool,
 }
 
 impl ClientCore {
@@ -173,6 +174,7 @@ impl ClientCore {
             needs_pass: true,
             failure: None,
             prune_time: now + FIRST_PRUNE_DELAY,
+            has_checked_retention: false,
         })
     }
 
@@ -403,10 +405,16 @@ impl ClientCore {
 
     /// It needs a checkpoint's time, and sets no timer.
     fn prune_store(&mut self) -> Result<()> {
-        let online = self.online.as_ref().filter(|_| self.context.now >= self.prune_time);
-        let Some(view) = online.and_then(|online| online.proxies.get_view()) else { return Ok(()) };
-        self.prune_time = self.context.now + PRUNE_INTERVAL;
-        self.context.store.prune(view.checkpoint.time, self.context.environment.network.parameters().retention())
+        let Some(view) = self.online.as_ref().and_then(|online| online.proxies.get_view()) else { return Ok(()) };
+        let (store, retention) = (&self.context.store, self.context.environment.network.parameters().retention());
+        let is_first_call = !std::mem::replace(&mut self.has_checked_retention, true);
+        if self.context.now >= self.prune_time
+            || is_first_call && store.has_prunable_message(view.checkpoint.time, retention)?
+        {
+            self.prune_time = self.context.now + PRUNE_INTERVAL;
+            store.prune(view.checkpoint.time, retention)?;
+        }
+        Ok(())
     }
 
     fn go_offline(&mut self) {

@@ -154,11 +154,6 @@ impl ClientCore {
         &self.context.store
     }
 
-    /// Advances [`Self::get_revision`], so that waiting callers check again.
-    pub(crate) fn record_change(&mut self) {
-        self.context.revision += 1;
-    }
-
     pub(crate) fn store_mut(&mut self) -> &mut Store {
         &mut self.context.store
     }

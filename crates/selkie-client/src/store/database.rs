@@ -18,6 +18,8 @@ const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the checkpoint after a commit waits for other processes' reads. The next checkpoint includes what it leaves.
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(250);
 const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_millis(1);
+/// A longer log is truncated to this size when it restarts.
+const MAX_IDLE_LOG_BYTES: i64 = 4 << 20;
 const STATEMENT_CACHE_CAPACITY: usize = 48;
 
 pub struct Database {
@@ -55,6 +57,7 @@ impl Database {
         let path = self.path.as_ref().expect("a database in memory is never closed");
         let connection = Connection::open_with_flags(path, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE)?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
+        keep_log_files(&connection)?;
         connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON")?;
         let connection = configure_connection(connection)?;
         Ok(self.connection.get_or_init(|| connection))
@@ -139,6 +142,19 @@ fn configure_connection(connection: Connection) -> Result<Connection> {
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     connection.execute_batch("PRAGMA foreign_keys = ON")?;
     Ok(connection)
+}
+
+/// Keeps the `-shm` file after the last close. No read works without it, and a full disk could not provide its space again.
+#[expect(unsafe_code, reason = "rusqlite has no wrapper for sqlite3_file_control")]
+fn keep_log_files(connection: &Connection) -> Result<()> {
+    let mut is_persistent: std::ffi::c_int = 1;
+    // SAFETY: The handle is open while `connection` is borrowed, and the opcode reads an `int`. It cannot fail on Unix.
+    unsafe {
+        let argument = (&raw mut is_persistent).cast();
+        ffi::sqlite3_file_control(connection.handle(), MAIN_DB.as_ptr(), ffi::SQLITE_FCNTL_PERSIST_WAL, argument);
+    }
+    // With any limit, the last close empties the log. SQLite would apply its pages to a restored database file.
+    Ok(connection.pragma_update(None, "journal_size_limit", MAX_IDLE_LOG_BYTES)?)
 }
 
 /// Returns the database's size in bytes, including the pages of the log and of the open transaction.

@@ -13,6 +13,18 @@ const DIGEST_BYTES: usize = 16;
 /// How many deleted messages are still recognized. A sender that was offline can repeat a message at any later time.
 const MAX_PRUNED_DIGESTS: u32 = 1 << 20;
 
+/// The received messages from before time `?1` that can be deleted. These conditions let SQLite search the history's indexes,
+/// and not the tables with their payloads.
+const PRUNABLE_INBOX: &str = "inbox WHERE channel_id IN (SELECT id FROM channels) AND time_ms < ?1 AND is_read";
+/// The same for sent messages, and epoch `?2`. One can be accepted long after `time_ms`, which is by an unverified clock.
+const PRUNABLE_OUTBOX: &str = "outbox WHERE sequence IN (SELECT sequence FROM outbox WHERE time_ms < ?1)
+                               AND NOT is_pending AND ifnull(epoch, 0) < ?2";
+
+/// Returns the time before which read and settled messages are deleted.
+fn compute_cutoff_time(signed_time: Timestamp, network_retention: Duration) -> Timestamp {
+    signed_time - network_retention - HISTORY_RETENTION
+}
+
 /// Returns the inbox's unique key for a message.
 fn compute_digest(uid: &MessageUid, payload: &[u8]) -> selkie_protocol::Hash {
     fail::fail_point!("deduplication", |_| rand::random());
@@ -75,20 +87,21 @@ impl Store {
 
     /// Returns the oldest unread message of `channel`, or of any channel.
     pub(crate) fn peek_unread(&self, channel: Option<&str>) -> Result<Option<Message>> {
-        self.find_unread(channel, 0)
+        self.find_unread(channel, None)
     }
 
-    /// Like [`Self::peek_unread`], after skipping the oldest `skip_count` messages.
-    pub(crate) fn find_unread(&self, channel: Option<&str>, skip_count: usize) -> Result<Option<Message>> {
+    /// Like [`Self::peek_unread`], among the messages after `previous`.
+    pub(crate) fn find_unread(&self, channel: Option<&str>, previous: Option<&Message>) -> Result<Option<Message>> {
         let channel_id = channel.map(|name| self.find_channel(name)).transpose()?.map(|channel| channel.id.0);
         let (index, condition) =
             if channel.is_some() { ("unread_channel_inbox", "channel_id = ?") } else { ("unread_inbox", "? IS NULL") };
         let sql = format!(
             "SELECT uid, name, epoch, payload, is_own, sequence
              FROM inbox INDEXED BY {index} CROSS JOIN channels ON channels.id = channel_id
-             WHERE NOT is_read AND {condition} ORDER BY epoch, sequence LIMIT 1 OFFSET ?"
+             WHERE NOT is_read AND {condition} AND (epoch, sequence) > (?, ?) ORDER BY epoch, sequence LIMIT 1"
         );
-        self.query_optional(&sql, (channel_id, skip_count), |row| {
+        let (epoch, sequence) = previous.map_or((0, i64::MIN), |message| (message.epoch.0, message.sequence));
+        self.query_optional(&sql, (channel_id, epoch, sequence), |row| {
             Ok(Message {
                 id: MessageUid(row.get(0)?),
                 channel: row.get(1)?,
@@ -98,6 +111,11 @@ impl Store {
                 sequence: row.get(5)?,
             })
         })
+    }
+
+    pub(crate) fn is_unread(&self, message: &Message) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM inbox WHERE sequence = ? AND uid = ? AND NOT is_read)";
+        self.query_value(sql, (message.sequence, message.id.0))
     }
 
     /// Returns whether `message` was unread until this call.
@@ -130,23 +148,25 @@ impl Store {
         self.query_value("SELECT count(*) FROM inbox WHERE NOT is_read", [])
     }
 
+    /// Returns whether [`Self::prune`] would delete a message.
+    pub(crate) fn has_prunable_message(&self, signed_time: Timestamp, network_retention: Duration) -> Result<bool> {
+        let cutoff_time = compute_cutoff_time(signed_time, network_retention);
+        let sql = format!("SELECT EXISTS (SELECT 1 FROM {PRUNABLE_INBOX}) OR EXISTS (SELECT 1 FROM {PRUNABLE_OUTBOX})");
+        self.query_value(&sql, [cutoff_time.0, cutoff_time.epoch().0])
+    }
+
     /// Deletes what is no longer needed at `signed_time`, a checkpoint's time, which no single relay can advance.
     pub(crate) fn prune(&self, signed_time: Timestamp, network_retention: Duration) -> Result<()> {
-        let cutoff_time = signed_time - network_retention - HISTORY_RETENTION;
+        let cutoff_time = compute_cutoff_time(signed_time, network_retention);
         self.run_transaction(|| {
-            // These conditions let SQLite search the history's indexes, and not the tables with their payloads.
-            let source = "inbox WHERE channel_id IN (SELECT id FROM channels) AND time_ms < ? AND is_read";
             let sql = format!(
-                "INSERT OR IGNORE INTO pruned_digests (channel_id, digest) SELECT channel_id, digest FROM {source}"
+                "INSERT OR IGNORE INTO pruned_digests (channel_id, digest) SELECT channel_id, digest FROM {PRUNABLE_INBOX}"
             );
             self.execute(&sql, [cutoff_time.0])?;
-            self.execute(&format!("DELETE FROM {source}"), [cutoff_time.0])?;
+            self.execute(&format!("DELETE FROM {PRUNABLE_INBOX}"), [cutoff_time.0])?;
             let sql = "DELETE FROM pruned_digests WHERE sequence <= (SELECT max(sequence) FROM pruned_digests) - ?";
             self.execute(sql, [MAX_PRUNED_DIGESTS])?;
-            // A message can be accepted long after `time_ms`, which is by an unverified clock.
-            let sql = "DELETE FROM outbox WHERE sequence IN (SELECT sequence FROM outbox WHERE time_ms < ?)
-                       AND NOT is_pending AND ifnull(epoch, 0) < ?";
-            self.execute(sql, [cutoff_time.0, cutoff_time.epoch().0])?;
+            self.execute(&format!("DELETE FROM {PRUNABLE_OUTBOX}"), [cutoff_time.0, cutoff_time.epoch().0])?;
             self.execute("DELETE FROM admissions WHERE hour + 1 < ?", [signed_time.hour()])?;
             self.prune_bindings(signed_time.open_epochs().start().previous())
         })

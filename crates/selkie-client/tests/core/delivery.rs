@@ -237,3 +237,17 @@ fn paused_proxy_delays_a_delivery_by_one_probe_interval() {
     world.run_for(Duration::from_millis(4500));
     assert_eq!(world.take_texts(), ["hello"]);
 }
+
+#[test]
+fn process_that_runs_for_seconds_deletes_messages_after_their_retention() {
+    let mut world = World::connect(9, 1);
+    world.publish_text("old");
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.take_texts(), ["old"]);
+    world.execute_sql("UPDATE inbox SET time_ms = time_ms - 40 * 86400000");
+    world.restart_phone();
+    world.run_for(Duration::from_secs(5));
+    world.execute_sql(
+        "CREATE TEMP TABLE result (row_count CHECK (row_count = 0)); INSERT INTO result SELECT count(*) FROM inbox",
+    );
+}

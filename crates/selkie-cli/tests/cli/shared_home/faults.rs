@@ -8,7 +8,7 @@ use std::process::Stdio;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use selkie_client::Client;
 use selkie_protocol::MESSAGE_LIMIT;
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::{Child, Command};
 use tokio::sync::SemaphorePermit;
 
@@ -180,6 +180,41 @@ async fn listener_with_a_full_pipe_keeps_working_and_times_out() {
 }
 
 #[tokio::test]
+async fn blocked_listener_holds_only_its_current_message_until_it_is_killed() {
+    let fixture = Fixture::start().await;
+    // Escaping makes this line longer than a pipe's capacity.
+    let arguments = "--home bob send chat --stdin".split(' ');
+    get_stdout(&fixture.workspace.run_with_input(arguments, &[1; 60_000]).await);
+    let mut blocked = fixture.build_shell_command("listen chat --json").stdout(Stdio::piped()).spawn().unwrap();
+    finish(blocked.stdout.as_mut().unwrap().read_u8()).await.unwrap();
+    fixture.workspace.run("--home bob send chat second").await;
+
+    let mut listener = fixture.workspace.spawn("--home alice listen chat --json");
+    assert!(listener.read_json().await["text"] == "second", "both listeners have printed the first message");
+    blocked.kill().await.unwrap();
+    assert_eq!(listener.read_json().await["text"].as_str().unwrap().len(), 60_000);
+    fixture.stop().await;
+}
+
+#[tokio::test]
+async fn listener_whose_timeout_ends_while_it_has_no_owner_connects_and_succeeds() {
+    let fixture = Fixture::start().await;
+    fixture.workspace.run("--home bob send chat hello").await;
+    let owner = Client::open(&fixture.workspace.join("alice")).unwrap();
+    finish(owner.wait_until_caught_up()).await.unwrap();
+    let mut listener = fixture.build_shell_command("listen chat --timeout 4").stdout(Stdio::piped()).spawn().unwrap();
+    finish(listener.stdout.as_mut().unwrap().read_u8()).await.unwrap();
+    // The next owner answers no ping, so the listener has no connection for five seconds.
+    let lock_path = fixture.workspace.join("alice/owner.lock");
+    let next_lock = tempfile::NamedTempFile::new_in(fixture.workspace.join("alice")).unwrap();
+    next_lock.as_file().lock().unwrap();
+    let _next_lock = next_lock.persist(lock_path).unwrap();
+    drop(owner);
+    assert_eq!(finish(listener.wait()).await.unwrap().code(), Some(0));
+    fixture.stop().await;
+}
+
+#[tokio::test]
 async fn short_listen_prints_all_that_has_arrived_to_a_slow_reader() {
     let fixture = Fixture::start().await;
     for _ in 0..4 {
@@ -281,7 +316,7 @@ async fn signal_closes_the_database_and_keeps_its_disposition() {
         let mut listener = fixture.start_listener(prefix).await;
         signals.iter().for_each(|&signal| kill_process(get_pid(&listener), signal).unwrap());
         assert_eq!(finish(listener.wait()).await.unwrap().signal(), signals.last().map(|signal| signal.as_raw()));
-        assert!(!fixture.workspace.join("alice/client.sqlite-wal").exists());
+        assert_eq!(fixture.workspace.join("alice/client.sqlite-wal").metadata().unwrap().len(), 0);
     }
     fixture.stop().await;
 }
