@@ -22,7 +22,8 @@ The new tests of late deliveries and of `send_resolved` fail on the old checker.
 
 ## Changed since 0cb6927
 
-This covers every existing test, oracle and rig up to `3c44cbf`. No fixture or workload changed, and no test became ignored.
+This covers every existing test, oracle and rig up to `e3c684c`, and the commit "Give successive homes of a member different
+leaves". No fixture or workload changed, and no test became ignored.
 
 | Change | Verdict |
 |---|---|
@@ -33,6 +34,8 @@ This covers every existing test, oracle and rig up to `3c44cbf`. No fixture or w
 | The tests of a dead relay and of a refund advance their last hour in steps | As strict: a jump is now an outage. The deadlines stay. |
 | `idle_phone_reads_its_holes_…` finds its quiet window with a control | Stricter: the control shows that the heal causes the read. |
 | Kotlin's cancellation cases; the voting model's new quorum; the lost header's test, split in two | As strict, or stricter. The models of 7 and 8 validators were not rerun. |
+| After a signal, the write-ahead log must be empty instead of absent | As strict: the database file alone is whole either way. |
+| The relocation tests expect leaf 65, not 17 and 33 | As strict: the leaf is still exact, and would be 1 if the avoided ones were ignored. |
 | The `replica` fuzz target builds openraft without debug assertions | Stricter: it used to ignore all of openraft's panics. |
 | The rigs' first-start flag, linked checkpoints, named leader, panic hook, new faults, and parallel process tests | As strict, or harsher. |
 
