@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use selkie_client::Client;
 use serde_json::json;
 
-use super::member::{explain_membership, warn_of_queued_messages};
+use super::member::{count_queued_messages, explain_membership, warn_of_queued_messages};
 use crate::home::Home;
 use crate::output::{Output, print_notice, start_spinner};
 
@@ -32,9 +32,14 @@ pub enum Command {
 pub async fn run_command(command: Command, home: &Home, output: Output) -> Result<()> {
     match command {
         Command::Export => {
-            let client = home.open_client()?;
-            let code = client.export_identity()?;
-            warn_of_queued_messages(&client, "are not in the code, and leave only while this home is active")?;
+            let directory = home.get_directory()?;
+            let (code, queued_count) = if Client::is_home_read_only(directory) {
+                Client::export_read_only_home(directory)?
+            } else {
+                let client = home.open_client()?;
+                (client.export_identity()?, count_queued_messages(&client)?)
+            };
+            warn_of_queued_messages(queued_count, "are not in the code, and leave only while this home is active");
             output.print_result(&code, json!({ "identity": code }))?;
         }
         Command::Import { network } => {

@@ -101,7 +101,7 @@ pub async fn print_status(home: &Home, output: Output) -> Result<()> {
 
 pub async fn withdraw_member(arguments: WithdrawArguments, home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
-    warn_of_queued_messages(&client, "cannot leave once the withdrawal has taken effect")?;
+    warn_of_queued_messages(count_queued_messages(&client)?, "cannot leave once the withdrawal has taken effect");
     let spinner = start_spinner("Withdrawing");
     let context = "the withdrawal is unconfirmed and will not be retried; once `selkie status` is current, it shows \
                    whether the withdrawal has started";
@@ -129,12 +129,14 @@ pub async fn claim_refund(home: &Home, output: Output) -> Result<()> {
 }
 
 /// Says on standard error that the home's queued messages, if it has any, have `consequence`.
-pub fn warn_of_queued_messages(client: &Client, consequence: &str) -> Result<()> {
-    let queued_count = client.get_status()?.pending_count + client.count_held_messages()?;
+pub fn warn_of_queued_messages(queued_count: u64, consequence: &str) {
     if queued_count > 0 {
         print_notice(format_args!("{queued_count} queued message(s) {consequence}"));
     }
-    Ok(())
+}
+
+pub fn count_queued_messages(client: &Client) -> Result<u64> {
+    Ok(client.get_status()?.pending_count + client.count_held_messages()?)
 }
 
 /// Adds what the user can do to an error about the membership's state.

@@ -133,6 +133,29 @@ impl Drop for StateGuard<'_> {
 }
 
 impl Shared {
+    fn new(environment: Environment, store: Store, ownership: Option<Ownership>, claims: Claims) -> Result<Arc<Self>> {
+        let now = environment.clock.get_time();
+        let mut core = ClientCore::new(store, environment.clone(), rand::rng().random(), now)?;
+        core.suspend(now);
+        let state = Mutex::new(State {
+            core,
+            role: Role::Follower,
+            connectivity: Connectivity::default(),
+            lock_error: None,
+            dial_error: None,
+            is_driver_stopped: false,
+            network_file: None,
+        });
+        Ok(Arc::new(Self {
+            environment,
+            ownership,
+            claims,
+            state,
+            wake: Notify::new(),
+            changes: watch::Sender::new(()),
+        }))
+    }
+
     fn lock_state(&self) -> StateGuard<'_> {
         // A panic rolls its transaction back, so the database stays usable.
         StateGuard(self.state.lock().unwrap_or_else(PoisonError::into_inner))
@@ -196,30 +219,28 @@ impl Client {
             }
             None => (Store::open_in_memory(network_id)?, None),
         };
-        let now = environment.clock.get_time();
-        let mut core = ClientCore::new(store, environment.clone(), rand::rng().random(), now)?;
-        core.suspend(now);
-        let state = Mutex::new(State {
-            core,
-            role: Role::Follower,
-            connectivity: Connectivity::default(),
-            lock_error: None,
-            dial_error: None,
-            is_driver_stopped: false,
-            network_file: None,
-        });
-        let claims = Claims::open(home)?;
-        let shared = Arc::new(Shared {
-            environment,
-            ownership,
-            claims,
-            state,
-            wake: Notify::new(),
-            changes: watch::Sender::new(()),
-        });
+        let shared = Shared::new(environment, store, ownership, Claims::open(home)?)?;
         let mut driver = JoinSet::new();
         driver.spawn(Driver::run(shared.clone()));
         Ok(Self { _driver: Some(Arc::new(DriverGuard { shared: shared.clone(), _task: driver })), shared })
+    }
+
+    /// Like [`Self::export_identity`], for a `home` that cannot be written, and so cannot be opened. It reads the whole
+    /// database into memory. Also returns the number of pending and held messages, which the code does not include.
+    pub fn export_read_only_home(home: &Path) -> Result<(String, u64)> {
+        let environment = Environment::load(&home.join(NETWORK_FILE))?;
+        let store = Store::load_snapshot(&home.join(DATABASE_FILE), &environment.network.id)?;
+        // The copy has no driver, because it must never send.
+        let client = Self { shared: Shared::new(environment, store, None, Claims::open(None)?)?, _driver: None };
+        Ok((client.export_identity()?, client.count_pending(None)? + client.count_held_messages()?))
+    }
+
+    /// Returns whether `home` has a database on a read-only file system, or one without write permission.
+    pub fn is_home_read_only(home: &Path) -> bool {
+        let path = home.join(DATABASE_FILE);
+        path.metadata().is_ok_and(|metadata| {
+            metadata.permissions().readonly() || rustix::fs::access(&path, rustix::fs::Access::WRITE_OK).is_err()
+        })
     }
 
     /// The network file as of the opening and the injected parts, for example to open a [`Session`](crate::Session).

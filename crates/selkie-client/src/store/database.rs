@@ -3,10 +3,12 @@
 use std::cell::OnceCell;
 use std::fs::{self, OpenOptions, Permissions};
 use std::io::ErrorKind;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use rusqlite::backup::Backup;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, MAIN_DB, OpenFlags, Transaction, TransactionBehavior, ffi};
 
@@ -46,6 +48,20 @@ impl Database {
         let connection = Connection::open_in_memory()?;
         // Most tables hold a few rows, and each takes a page.
         connection.execute_batch("PRAGMA page_size = 1024")?;
+        Ok(Self { path: None, connection: configure_connection(connection)?.into() })
+    }
+
+    /// Copies the database at `path` into memory. It needs no write access.
+    pub fn load_snapshot(path: &Path) -> Result<Self> {
+        // SQLite would create the files of a missing log. Without them no process has the database open.
+        let is_immutable = !append_suffix(path, "-wal").exists();
+        let escaped_path: String = path.as_os_str().as_bytes().iter().map(|byte| format!("%{byte:02X}")).collect();
+        let source = Connection::open_with_flags(
+            format!("file:{escaped_path}?immutable={is_immutable}"),
+            OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI,
+        )?;
+        let mut connection = Connection::open_in_memory()?;
+        Backup::new(&source, &mut connection)?.run_to_completion(i32::MAX, CHECKPOINT_RETRY_INTERVAL, None)?;
         Ok(Self { path: None, connection: configure_connection(connection)?.into() })
     }
 
@@ -182,11 +198,16 @@ fn allocate_file(connection: &Connection, size_bytes: u64) -> Result<()> {
     Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), Some(detail)).into())
 }
 
+fn append_suffix(database_path: &Path, suffix: &str) -> PathBuf {
+    let mut path = database_path.as_os_str().to_owned();
+    path.push(suffix);
+    path.into()
+}
+
 /// A restored copy can have any mode. This opens no file, because closing it would release SQLite's locks.
 fn restrict_permissions(database_path: &Path) {
     for suffix in ["", "-wal", "-shm"] {
-        let mut path = database_path.as_os_str().to_owned();
-        path.push(suffix);
+        let path = append_suffix(database_path, suffix);
         if fs::metadata(&path).is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0)
             && let Err(error) = fs::set_permissions(&path, Permissions::from_mode(OWNER_ONLY))
         {

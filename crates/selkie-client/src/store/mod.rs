@@ -78,6 +78,11 @@ impl Store {
         Self { connection, stamp: None }.initialize(network_id)
     }
 
+    /// Copies the database at `path` into memory, and migrates only the copy.
+    pub(crate) fn load_snapshot(path: &Path, network_id: &NetworkId) -> Result<Self> {
+        Self { connection: Database::load_snapshot(path)?, stamp: None }.initialize(network_id)
+    }
+
     /// Returns the network of the database at `path`, or `None` if that is missing or empty.
     pub(crate) fn read_network_id(path: &Path) -> Result<Option<NetworkId>> {
         if !path.exists() {

@@ -130,6 +130,23 @@ async fn restored_database_becomes_owner_only_and_decides_the_network() {
 }
 
 #[tokio::test]
+async fn identity_is_exported_from_a_read_only_home_without_a_new_file() {
+    let fixture = Fixture::start().await;
+    let (workspace, home) = (&fixture.workspace, "read-only?#%41");
+    let expected_code = workspace.run("--home alice identity export").await;
+    fixture.copy_database(home);
+    fs::copy(workspace.join("alice/network.toml"), workspace.join(home).join("network.toml")).unwrap();
+    for home in [home, "alice"] {
+        let count_files = || workspace.join(home).read_dir().unwrap().count();
+        let file_count = count_files();
+        fs::set_permissions(workspace.join(home).join("client.sqlite"), fs::Permissions::from_mode(0o400)).unwrap();
+        assert_eq!(workspace.run(&format!("--home {home} identity export")).await, expected_code);
+        assert_eq!(count_files(), file_count);
+    }
+    fixture.stop().await;
+}
+
+#[tokio::test]
 async fn stopped_listener_does_not_block_a_send_and_continues_afterwards() {
     let fixture = Fixture::start().await;
     for signal in [Signal::TSTP, Signal::STOP] {
