@@ -8,8 +8,10 @@ export failed with "disk I/O error". For a suspended client that was a regressio
 **Fix.** `SQLITE_FCNTL_PERSIST_WAL` keeps that file. With a `journal_size_limit` the last close empties the log, which SQLite would
 otherwise apply to a restored database. The script passes on a full tmpfs, including its two commands on the closed home.
 
-**Left, from reading.** SQLite truncates the file and extends it again at each first open, so another writer can take the space in
-between. Reads then fail until space is free. `locking_mode = EXCLUSIVE` needs no such file, but would lock other processes out.
+**Open.** SQLite truncates the file and extends it again at each first open, so another writer can take the space in between. With a
+program that retried its write in a loop, 20 of 20 commands failed. The error now names the disk, and reads work again once space is
+free: `known_issue_home_is_unreadable_if_its_log_index_cannot_grow_again`. `locking_mode = EXCLUSIVE` needs no such file, but locks other
+processes out, and was not tried.
 
 **Test.** `suspended_home_keeps_the_space_of_its_log_index_and_an_empty_log`. `signal_closes_the_database_and_keeps_its_disposition`
 now expects an empty log instead of none.

@@ -73,8 +73,9 @@ impl Database {
         let path = self.path.as_ref().expect("a database in memory is never closed");
         let connection = Connection::open_with_flags(path, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE)?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
-        keep_log_files(&connection)?;
-        connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON")?;
+        keep_log_files(&connection)
+            .and_then(|()| connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON"))
+            .map_err(explain_index_error)?;
         let connection = configure_connection(connection)?;
         Ok(self.connection.get_or_init(|| connection))
     }
@@ -162,7 +163,7 @@ fn configure_connection(connection: Connection) -> Result<Connection> {
 
 /// Keeps the `-shm` file after the last close. No read works without it, and a full disk could not provide its space again.
 #[expect(unsafe_code, reason = "rusqlite has no wrapper for sqlite3_file_control")]
-fn keep_log_files(connection: &Connection) -> Result<()> {
+fn keep_log_files(connection: &Connection) -> rusqlite::Result<()> {
     let mut is_persistent: std::ffi::c_int = 1;
     // SAFETY: The handle is open while `connection` is borrowed, and the opcode reads an `int`. It cannot fail on Unix.
     unsafe {
@@ -170,7 +171,17 @@ fn keep_log_files(connection: &Connection) -> Result<()> {
         ffi::sqlite3_file_control(connection.handle(), MAIN_DB.as_ptr(), ffi::SQLITE_FCNTL_PERSIST_WAL, argument);
     }
     // With any limit, the last close empties the log. SQLite would apply its pages to a restored database file.
-    Ok(connection.pragma_update(None, "journal_size_limit", MAX_IDLE_LOG_BYTES)?)
+    connection.pragma_update(None, "journal_size_limit", MAX_IDLE_LOG_BYTES)
+}
+
+/// SQLite reports a lack of space for the `-shm` file as "disk I/O error".
+fn explain_index_error(error: rusqlite::Error) -> rusqlite::Error {
+    match error {
+        rusqlite::Error::SqliteFailure(code, _) if code.extended_code.get() == ffi::SQLITE_IOERR_SHMSIZE => {
+            rusqlite::Error::SqliteFailure(code, Some("cannot extend the -shm file; the disk may be full".into()))
+        }
+        error => error,
+    }
 }
 
 /// Returns the database's size in bytes, including the pages of the log and of the open transaction.

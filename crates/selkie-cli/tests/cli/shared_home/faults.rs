@@ -325,6 +325,19 @@ async fn database_file_that_cannot_grow_has_every_queued_message() {
     fixture.stop().await;
 }
 
+/// The size limit stands for another program that takes the blocks which SQLite frees when it resets the `-shm` file.
+#[tokio::test]
+#[should_panic(expected = "known issue: a closed home cannot be read without the space for its log index")]
+async fn known_issue_home_is_unreadable_if_its_log_index_cannot_grow_again() {
+    let fixture = Fixture::start().await;
+    let output = finish(fixture.build_script("trap '' XFSZ; ulimit -f 8;", "channel list").output()).await.unwrap();
+    let status = output.status;
+    assert!(status.success() || String::from_utf8_lossy(&output.stderr).contains("the disk may be full"));
+    assert_eq!(fixture.get_exit_status("channel list").await, Some(0));
+    fixture.stop().await;
+    assert!(status.success(), "known issue: a closed home cannot be read without the space for its log index");
+}
+
 #[tokio::test]
 async fn signal_closes_the_database_and_keeps_its_disposition() {
     let fixture = Fixture::start().await;
