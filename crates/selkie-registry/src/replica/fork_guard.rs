@@ -5,12 +5,12 @@
 //! its disks only once enough relays have confirmed a height that it has. A replica that still finds itself on another
 //! chain than its relay, or whose relay has seen two, stops until the process restarts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use selkie_protocol::{Checkpoint, Directory, RelayId};
+use selkie_protocol::{Checkpoint, Directory, RelayId, RelayInfo};
 use tokio::sync::watch;
 
 use super::node::Node;
@@ -25,6 +25,8 @@ pub struct ForkGuard {
     head: Mutex<Option<Checkpoint>>,
     /// The last height that each relay of the directory has confirmed.
     heights: Mutex<BTreeMap<RelayId, u64>>,
+    /// The relays that have confirmed height 0. They may since have copied the chain from a rolled-back replica.
+    empty_relay_ids: Mutex<BTreeSet<RelayId>>,
     /// Set once there are two chains, until a restore replaces both.
     pub has_conflict: watch::Sender<bool>,
 }
@@ -37,6 +39,7 @@ impl ForkGuard {
     pub fn record_height(&self, directory: &Directory, relay_id: RelayId, height: u64) {
         if directory.get_relay(relay_id).is_some() {
             self.heights.lock().insert(relay_id, height);
+            self.empty_relay_ids.lock().extend((height == 0).then_some(relay_id));
         }
     }
 
@@ -46,6 +49,7 @@ impl ForkGuard {
             self.has_conflict.send_replace(false);
         }
         self.heights.lock().retain(|&relay_id, _| directory.get_relay(relay_id).is_some());
+        self.empty_relay_ids.lock().retain(|&relay_id| directory.get_relay(relay_id).is_some());
         *self.head.lock() = None;
     }
 
@@ -83,22 +87,27 @@ impl Node {
 
     /// Fails unless the relays that are no replicas allow a registry without a running majority to resume at `height`.
     ///
-    /// It takes half of them, rounded down, unless `is_ordered` says that the operator has ordered this start. Even then
-    /// two that are ahead prevent it; one may lie.
+    /// It takes half of the active ones, rounded up, unless `is_ordered` says that the operator has ordered this start.
+    /// Even then two that are ahead prevent it; one may lie.
     pub fn check_relay_heights(&self, height: u64, elapsed: Duration, is_ordered: bool) -> io::Result<()> {
         let (directory, epoch) = (self.host.directory.borrow().clone(), self.host.get_time().epoch());
         let relays = directory.relays().filter(|relay| !directory.replicas().contains(relay.id));
-        let active_count = relays.clone().filter(|relay| relay.is_active(epoch) && relay.end_epoch.is_none()).count();
-        let confirmed = self.host.fork_guard.heights.lock();
-        let heights = relays.filter_map(|relay| confirmed.get(&relay.id).copied());
-        let covered_count = heights.clone().filter(|&confirmed| confirmed <= height).count();
-        let ahead_count = heights.count() - covered_count;
+        let active_relays = relays.clone().filter(|relay| relay.is_active(epoch) && relay.end_epoch.is_none());
+        let active_count = active_relays.clone().count();
+        let heights = self.host.fork_guard.heights.lock().clone();
+        let empty_relay_ids = self.host.fork_guard.empty_relay_ids.lock().clone();
+        let is_covered = |relay: &RelayInfo| {
+            heights.get(&relay.id).is_some_and(|&confirmed| confirmed <= height)
+                && (height == 0 || !empty_relay_ids.contains(&relay.id))
+        };
+        let covered_count = active_relays.filter(|relay| is_covered(relay)).count();
+        let ahead_count = relays.filter(|relay| heights.get(&relay.id) > Some(&height)).count();
         if ahead_count >= 2 {
             return Err(io::Error::other(format!("{ahead_count} relays hold checkpoints above height {height}")));
         }
         let required_count = match (elapsed < CONFIRMATION_TIMEOUT, is_ordered) {
             (true, _) => active_count.max(1),
-            (false, false) => active_count / 2,
+            (false, false) => active_count.div_ceil(2),
             (false, true) => 0,
         };
         if covered_count < required_count {

@@ -15,7 +15,7 @@ use crate::testing::TestMember;
 
 const SETTLE_TIME: Duration = Duration::from_secs(30);
 
-fn send_body(cluster: &Cluster, from: usize, to: usize, body: registry_message::Body) {
+pub fn send_body(cluster: &Cluster, from: usize, to: usize, body: registry_message::Body) {
     let message = wire::RegistryMessage { body: Some(body) };
     cluster.get_replica(to).unwrap().handle_message(cluster.get_keys(from).relay_id(), message);
 }
@@ -60,6 +60,31 @@ async fn rolled_back_replicas_wait_for_the_other_relays_and_no_command_overrules
     force_recovery(&cluster, 0).await;
     sleep(SETTLE_TIME).await;
     assert!((0..5).all(|index| !cluster.is_running(index)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rolled_back_replicas_count_no_wiped_or_leaving_relay_and_round_the_half_up() {
+    // Relay 8 is leaving, so two of the relays 5 to 7 must confirm. Relay 6 is wiped, and then copies the old chain.
+    for confirmations in [&[(5, 1)][..], &[(5, 1), (8, 1)], &[(5, 1), (6, 0)], &[(5, 1), (6, 0), (6, 1)]] {
+        let cluster = Cluster::start().await;
+        let public_key = cluster.get_keys(8).public_key().as_bytes().to_vec().into();
+        cluster.run_command(1, Action::RemoveRelay(public_key)).await.unwrap();
+        sleep(SETTLE_TIME).await;
+        let directory = cluster.get_node(0).host.directory.borrow().encoded().clone();
+        restart_cut_off(&cluster, (0..5).map(|index| cluster.copy_disk(index)).collect()).await;
+        // Without their relay's directory, the replicas have counted four relays, none of which has confirmed.
+        (0..5)
+            .for_each(|index| send_body(&cluster, index, index, registry_message::Body::Directory(directory.clone())));
+        let confirm_height = |&(from, height): &(usize, u64)| {
+            (0..5).for_each(|to| send_body(&cluster, from, to, registry_message::Body::ConfirmedHeight(height)));
+        };
+        confirmations.iter().for_each(confirm_height);
+        sleep(SETTLE_TIME).await;
+        assert!((0..5).all(|index| !cluster.is_running(index)), "resumed after {confirmations:?}");
+        confirm_height(&(7, 1));
+        cluster.wait_until_running(0..5).await;
+        (0..9).for_each(|index| cluster.kill_relay(index));
+    }
 }
 
 #[tokio::test(start_paused = true)]

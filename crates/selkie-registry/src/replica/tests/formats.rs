@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use selkie_protocol::RejectionCode;
-use selkie_protocol::wire::{ForceRecovery, MemberState, operator_command::Action};
+use selkie_protocol::wire::{ForceRecovery, MemberState, operator_command::Action, registry_message};
 use tokio::time::sleep;
 
 use super::cluster::Cluster;
 use super::faults::compact_logs;
+use super::forks::send_body;
 use crate::testing::{TestMember, load_disk, make_new_relay, save_disk};
 
 /// The disk of one replica.
@@ -50,7 +51,11 @@ fn start_from_fixture(fixture: &Fixture, holder_count: usize) -> Cluster {
     let cluster = Cluster::new(None);
     cluster.advance_clock(Duration::from_secs(30));
     (0..holder_count).for_each(|index| cluster.replace_disk(index, load_disk(fixture.directory_name)));
-    (0..9).for_each(|index| cluster.start_relay(index));
+    (0..5).for_each(|index| cluster.start_relay(index));
+    // The cluster has none of the fixture's checkpoints, so its other relays would count as wiped.
+    for (from, to) in (5..9).flat_map(|from| (0..5).map(move |to| (from, to))) {
+        send_body(&cluster, from, to, registry_message::Body::ConfirmedHeight(1));
+    }
     cluster
 }
 
