@@ -130,3 +130,35 @@ async fn registry_is_restored_after_the_loss_of_five_disks_and_then_of_three_key
     texts.sort_unstable();
     assert_eq!(texts, ["after", "before"]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the revoked registry has answered a registration that the restored one lacks")]
+async fn known_issue_revoked_replicas_that_are_cut_off_answer_registrations() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment { workspace: Workspace::new(), relays: BTreeMap::new() };
+    let (replicas, next_replicas) = (["a", "b", "c", "d", "e"], ["d", "e", "f", "g", "h"]);
+    for name in replicas.iter().chain(&next_replicas[2..]) {
+        init_relay(&deployment.workspace, &mut ports, name).await;
+    }
+    let issuer_address = ports.reserve_any().unwrap();
+    let create = format!("network create --dir net --name test --issuer-url http://{issuer_address} --test-key");
+    deployment.workspace.run(&format!("{create} {REPLICAS}")).await;
+    deployment.start_relays(&replicas);
+    let issuer = "issuer run --network net/network.toml --key net/issuer.pem --data ledger --open";
+    let _issuer = deployment.workspace.spawn(&format!("{issuer} --listen {issuer_address}"));
+    deployment.workspace.register_members(&["alice"]).await;
+
+    // To a, b and c, a restored registry that has not started looks like one behind a partition.
+    deployment.stop_relays(&["d", "e"]).await;
+    let entries = next_replicas.map(|name| format!("{name}/entry.toml")).join(" ");
+    deployment.workspace.run(&format!("{RESTORE} --backup d/data --chain e/data --replicas {entries}")).await;
+    let arguments = "--home bob register --network net/network.toml".split(' ');
+    let is_registered = deployment.workspace.run_with_input(arguments, b"").await.status.success();
+    deployment.install_files(&next_replicas);
+    deployment.stop_relays(&["a", "b", "c"]).await;
+    deployment.wait_for_member_count(1).await;
+    assert!(
+        !is_registered,
+        "known issue: the revoked registry has answered a registration that the restored one lacks"
+    );
+}

@@ -28,6 +28,8 @@ const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A peer's snapshot discards the history, so a relay that has one takes none that an update could still replace.
 const MIN_SNAPSHOT_AGE: Duration = Duration::from_secs(10);
 const HISTORY_FETCH_INTERVAL: Duration = Duration::from_secs(2);
+/// How long updates get to lead to a restore that a peer's head shows, and how often a snapshot is then requested.
+const RESTORE_FETCH_INTERVAL: Duration = Duration::from_secs(1);
 /// How often the replicas are reminded of this relay's height.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// Older updates are not forwarded: the other relays have them already.
@@ -48,6 +50,9 @@ pub struct Follower {
     /// When to ask for updates next; set while some peer claims a greater height.
     fetch_time: Option<Duration>,
     history_fetch_time: Duration,
+    /// The unverified time of the restore that each peer has claimed, for as long as this chain lacks it.
+    claimed_restore_times: BTreeMap<RelayId, Timestamp>,
+    restore_fetch_time: Duration,
     report_time: Duration,
     /// The directory that this relay's own replica has been given.
     reported_directory_hash: Option<Hash>,
@@ -67,6 +72,8 @@ impl Follower {
             ask_times: BTreeMap::new(),
             fetch_time: None,
             history_fetch_time: Duration::ZERO,
+            claimed_restore_times: BTreeMap::new(),
+            restore_fetch_time: Duration::ZERO,
             report_time: Duration::ZERO,
             reported_directory_hash: None,
         };
@@ -111,6 +118,17 @@ impl Follower {
 
     /// Compares the head of `peer`, which is `None` for a relay outside the directory, with this chain.
     pub fn handle_head(&mut self, context: &mut Context, peer: Option<RelayId>, head: wire::ChainHead) {
+        let restore_time = Timestamp(head.handovers.iter().map(|handover| handover.restore_time_ms).max().unwrap_or(0));
+        if let Some(peer) = peer.filter(|&peer| context.peers.is_linked(peer))
+            && restore_time > self.get_directory().replicas().restore_time()
+        {
+            if self.claimed_restore_times.is_empty() {
+                self.restore_fetch_time = context.uptime + RESTORE_FETCH_INTERVAL;
+            }
+            if self.claimed_restore_times.insert(peer, restore_time).is_none() {
+                self.request_updates(context, peer);
+            }
+        }
         if let Some(ledger) = &self.ledger {
             self.conflicts.check_head(context, ledger, peer, head);
         }
@@ -282,9 +300,13 @@ impl Follower {
         }
     }
 
-    pub fn serve_updates(&self, context: &mut Context, peer: RelayId, height: u64) {
+    pub fn serve_updates(&mut self, context: &mut Context, peer: RelayId, height: u64) {
         if self.conflicts.is_diverged(peer) {
             return self.send_head(context, peer);
+        }
+        if let Some(snapshot) = self.ledger_mut().filter(|_| height == 0).and_then(Ledger::export_restored_head) {
+            let page = wire::ChainPage { snapshot: Some(snapshot), updates: Vec::new() };
+            return send_chain_message(context, peer, Body::Page(page));
         }
         let Some((snapshot, updates)) = self.ledger().map(|ledger| ledger.export_after(height)) else { return };
         let used_bytes = snapshot.as_ref().map_or(0, Message::encoded_len);
@@ -322,6 +344,28 @@ impl Follower {
             self.request_updates(context, context.id);
             self.report_height(context);
         }
+        self.fetch_restore(context);
+    }
+
+    /// Asks for the snapshot of a chain with a later restore. That chain can be lower than this one, and not grow.
+    fn fetch_restore(&mut self, context: &mut Context) {
+        let own_time = self.get_directory().replicas().restore_time();
+        self.claimed_restore_times.retain(|&peer, time| *time > own_time && context.peers.is_linked(peer));
+        if !self.claimed_restore_times.is_empty()
+            && context.is_due(self.restore_fetch_time)
+            && let Some(&peer) = self.claimed_restore_times.keys().choose(&mut context.rng)
+        {
+            self.restore_fetch_time = context.uptime + RESTORE_FETCH_INTERVAL;
+            context.set_timer(Timer::Chain, self.restore_fetch_time);
+            self.ask_peer(context, peer, 0);
+        }
+    }
+
+    /// Shows the linked peers a restore that this relay has just followed.
+    pub fn announce_restore(&self, context: &mut Context) {
+        let is_linked = |&peer: &RelayId| peer != context.id && context.peers.is_linked(peer);
+        let peers: Vec<_> = self.get_directory().relays().map(|relay| relay.id).filter(is_linked).collect();
+        peers.into_iter().for_each(|peer| self.send_head(context, peer));
     }
 
     /// Asks the claimant that was asked longest ago. A peer that always claims a greater height and delivers nothing

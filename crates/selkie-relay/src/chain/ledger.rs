@@ -185,6 +185,13 @@ impl Ledger {
         (snapshot, self.updates.iter().skip(height.saturating_sub(base_height).try_into().unwrap_or(usize::MAX)))
     }
 
+    /// Returns the head if a restore follows the oldest retained state, which therefore replaces no revoked chain.
+    pub fn export_restored_head(&mut self) -> Option<wire::ChainSnapshot> {
+        let [base_time, head_time] =
+            [&self.base, &self.head].map(|version| version.directory.replicas().restore_time());
+        (base_time < head_time).then(|| self.get_hashed_head().to_snapshot())
+    }
+
     /// The records that rebuild this ledger: its oldest state, what precedes that, and the updates after it.
     pub fn export_records(&self) -> Vec<wire::ChainMessage> {
         let (snapshot, updates) = self.export_after(0);

@@ -199,6 +199,7 @@ impl Chain {
         if restore_time != self.get_directory().replicas().restore_time() {
             self.trees.cache.clear_buckets();
             self.follower.conflicts = Conflicts::default();
+            self.follower.announce_restore(context);
         }
         for checkpoint in self.follower.take_slashings() {
             for secret in &checkpoint.slashed_secrets {

@@ -89,6 +89,38 @@ fn restored_chain_replaces_the_former_replicas_chain_only_with_the_operators_sig
 }
 
 #[test]
+fn relays_leave_a_revoked_chain_of_any_height_while_the_restored_registry_signs_nothing() {
+    for revoked_count in [0, 1, 10] {
+        let mut cluster = Cluster::start(9);
+        cluster.add_member(1);
+        cluster.run_for(SECOND);
+        cluster.partition(|index| index == 8);
+        let revoked = cluster.registry.make_update(cluster.get_time(), false);
+        let wire::ChainSnapshot { checkpoint, directory, .. } =
+            make_restored_snapshot(&cluster, &cluster.network.operator_keys);
+        let restored = wire::ChainUpdate { checkpoint, directory, ..revoked.clone() };
+        cluster.deliver_chain_message(8, 8, chain_message::Body::Update(restored.clone()));
+        if revoked_count > 0 {
+            cluster.deliver_chain_message(0, 0, chain_message::Body::Update(revoked));
+        }
+        (1..revoked_count).for_each(|number| _ = cluster.add_member(1 + number));
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.nodes[7].chain.get_height(), u64::from(2 + revoked_count));
+
+        // Only relay 0 gets the head of relay 8.
+        cluster.heal();
+        let (peer, node) = (cluster.nodes[0].context.id, &mut cluster.nodes[8]);
+        node.chain.handle_link_up(&mut node.context, peer);
+        cluster.run_until_all(3 * SECOND, |_, chain| chain.get_signed_head() == restored.checkpoint.as_ref());
+        if revoked_count == 0 {
+            let count_updates =
+                |index: usize| cluster.nodes[index].chain.follower.ledger().unwrap().export_after(1).1.count();
+            assert!((0..9).all(|index| count_updates(index) == 2), "a snapshot has replaced a prefix of the chain");
+        }
+    }
+}
+
+#[test]
 fn deltas_for_a_restore_outlive_the_rewrite_of_the_stored_chain() {
     let mut cluster = Cluster::start(5);
     for number in 1..6 {
