@@ -187,6 +187,11 @@ impl Directory {
         &self.replica_sets[self.replica_sets.len() - 1]
     }
 
+    /// The replica set before the last handover, if there has been one.
+    pub fn get_previous_replicas(&self) -> Option<&ReplicaSet> {
+        self.replica_sets.iter().nth_back(1)
+    }
+
     /// The layout of `epoch`. Without one, validators form groups on the ring.
     pub fn get_cell_layout(&self, epoch: Epoch) -> Option<&wire::CellLayout> {
         self.cell_layouts.range(..=epoch).next_back().map(|(_, layout)| layout)

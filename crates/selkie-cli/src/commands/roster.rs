@@ -227,13 +227,7 @@ impl CommandSigner {
     }
 
     async fn find_relay(&self, label: &str) -> Result<RelayInfo> {
-        let directory = self.fetch_directory().await?;
-        let mut matches = directory.relays().filter(|relay| relay.name == label || relay.id.to_string() == label);
-        let relay = matches.next().with_context(|| format!("no relay has the name or id {label:?}"))?;
-        if let Some(other) = matches.next() {
-            bail!("{label:?} names several relays, such as {} and {}: give an id", relay.id, other.id);
-        }
-        Ok(RelayInfo::clone(relay))
+        resolve_label(&*self.fetch_directory().await?, label).cloned()
     }
 
     /// Waits for a signed checkpoint whose directory makes `select` succeed.
@@ -279,6 +273,16 @@ impl CommandSigner {
             }
         }
     }
+}
+
+/// Returns the relay whose name or id is `label`.
+fn resolve_label<'a>(directory: &'a Directory, label: &str) -> Result<&'a RelayInfo> {
+    let mut matches = directory.relays().filter(|relay| relay.name == label || relay.id.to_string() == label);
+    let relay = matches.next().with_context(|| format!("no relay has the name or id {label:?}"))?;
+    if let Some(other) = matches.next() {
+        bail!("{label:?} names several relays, such as {} and {}: give an id", relay.id, other.id);
+    }
+    Ok(relay)
 }
 
 /// Returns whether each of `relay_ids` runs, or is none of the `replicas`: the log that it has resumed can replace it.

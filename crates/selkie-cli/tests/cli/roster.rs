@@ -62,10 +62,13 @@ async fn replacement_by_a_dead_relay_stays_pending_until_it_is_cancelled_or_redi
     leave_pending().await;
     let other_replacement = format!("roster replace-replica relay-1 relay-6 {OPERATOR}");
     workspace.expect_failure(&other_replacement, 1, "cancel it with `replace-replica relay-5 relay-0`").await;
+    let invalid_successor = format!("roster replace-replica relay-0 relay-1 {OPERATOR}");
+    workspace.expect_failure(&invalid_successor, 1, "is a registry replica already").await;
     assert!(workspace.run(&format!("roster replace-replica relay-5 relay-0 {OPERATOR}")).await.contains("Cancelled"));
     leave_pending().await;
     let output = workspace.run(&format!("roster replace-replica relay-5 relay-6 {OPERATOR}")).await;
     assert!(output.contains("relay-6 has replaced relay-0"), "{output}");
+    assert_eq!(workspace.run(&format!("roster replace-replica relay-0 relay-6 {OPERATOR}")).await, output);
 
     // A majority now needs the new voter.
     ["relay-0", "relay-1"].into_iter().for_each(|name| workspace.kill_relay(name));

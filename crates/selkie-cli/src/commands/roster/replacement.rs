@@ -2,11 +2,11 @@
 
 use anyhow::{Result, bail, ensure};
 use selkie_protocol::wire::operator_command::Action;
-use selkie_protocol::{RelayId, RelayInfo, wire};
+use selkie_protocol::{Directory, RelayId, RelayInfo, wire};
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::{CommandSigner, RETRY_DELAY, Summary};
+use super::{CommandSigner, RETRY_DELAY, Summary, resolve_label};
 
 /// Returns what a timeout leaves behind, and how to end it.
 pub fn describe_timeout(old_label: &str, new_label: &str) -> String {
@@ -16,32 +16,83 @@ pub fn describe_timeout(old_label: &str, new_label: &str) -> String {
     )
 }
 
+/// What `replace-replica` has to submit.
+#[derive(Debug, PartialEq, Eq)]
+enum ReplacementPlan {
+    Start,
+    /// Nothing: the replacement is pending, or it is the last one that took place.
+    Wait,
+    /// A cancellation, and then the replacement by another successor.
+    Redirect,
+    Cancel {
+        successor_id: RelayId,
+    },
+}
+
+/// Returns the plan, the replica to replace and its successor. For a cancellation, both are the replica that remains.
+fn plan_replacement<'a>(
+    directory: &'a Directory,
+    status: &wire::RegistryStatus,
+    old_label: &str,
+    new_label: &str,
+) -> Result<(ReplacementPlan, &'a RelayInfo, &'a RelayInfo)> {
+    let new = resolve_label(directory, new_label)?;
+    let Some(pending) = status.pending_replacement else {
+        let old = resolve_label(directory, old_label)?;
+        let is_replaced = status.signer_ids.contains(&new.id.0) && !status.signer_ids.contains(&old.id.0);
+        // The voters change only after the directory has the handover.
+        let was_predecessor = status.voter_ids.contains(&old.id.0) && !status.voter_ids.contains(&new.id.0)
+            || directory.get_previous_replicas().is_some_and(|set| set.contains(old.id) && !set.contains(new.id));
+        let plan = if is_replaced && was_predecessor { ReplacementPlan::Wait } else { ReplacementPlan::Start };
+        return Ok((plan, old, new));
+    };
+    let (replica, successor_id) =
+        (resolve_label(directory, &RelayId(pending.old_id).to_string())?, RelayId(pending.new_id));
+    let successor = directory.get_relay(successor_id);
+    let is_known = directory.relays().any(|relay| relay.name == old_label || relay.id.to_string() == old_label);
+    // The directory forgets the name of a successor that has departed.
+    let is_forgotten = !is_known && successor.is_none() && new.id == replica.id;
+    let old_id = if is_forgotten { successor_id } else { resolve_label(directory, old_label)?.id };
+    if (old_id, new.id) == (successor_id, replica.id) {
+        return Ok((ReplacementPlan::Cancel { successor_id }, replica, replica));
+    }
+    if ![replica.id, successor_id].contains(&old_id) || old_id == new.id {
+        let successor_name = successor.map_or_else(|| successor_id.to_string(), |relay| relay.name.clone());
+        bail!(
+            "the replacement of {0} is pending until {successor_name} runs and has caught up; wait for it, or cancel it \
+             with `replace-replica {successor_name} {0}`",
+            replica.name
+        );
+    }
+    // The registry would refuse these only after the cancellation.
+    ensure!(!status.signer_ids.contains(&new.id.0), "relay {} is a registry replica already", new.name);
+    ensure!(
+        new.end_epoch.is_none(),
+        "relay {} has been removed from the roster; name another successor, or cancel the pending replacement with \
+         `replace-replica {successor_id} {}`",
+        new.name,
+        replica.name
+    );
+    Ok((if new.id == successor_id { ReplacementPlan::Wait } else { ReplacementPlan::Redirect }, replica, new))
+}
+
 impl CommandSigner {
     pub(super) async fn replace_replica(&self, old_label: &str, new_label: &str) -> Result<Summary> {
-        let (mut old, new) = (self.find_relay(old_label).await?, self.find_relay(new_label).await?);
-        let status = self.fetch_status().await?;
-        let sequence = match status.pending_replacement {
-            Some(pending) if (pending.old_id, pending.new_id) == (old.id.0, new.id.0) => status.command_sequence,
-            Some(pending) if [pending.old_id, pending.new_id].contains(&old.id.0) && old.id != new.id => {
-                old = self.find_relay(&RelayId(pending.old_id).to_string()).await?;
-                let sequence = self.submit_action(Action::CancelReplacement(wire::CancelReplacement {})).await?;
-                if old.id == new.id {
-                    self.wait_for_voters(sequence).await?;
-                    let text = format!("Cancelled the replacement. Relay {} remains a registry replica.", old.name);
-                    let old_id = RelayId(pending.new_id).to_string();
-                    return Ok((text, json!({ "old_id": old_id, "new_id": new.id.to_string() })));
-                }
-                self.submit_replacement(&old, &new).await?
+        let (status, directory) = (self.fetch_status().await?, self.fetch_directory().await?);
+        let (plan, old, new) = plan_replacement(&directory, &status, old_label, new_label)?;
+        let cancellation = Action::CancelReplacement(wire::CancelReplacement {});
+        let sequence = match plan {
+            ReplacementPlan::Start => self.submit_replacement(old, new).await?,
+            ReplacementPlan::Wait => status.command_sequence,
+            ReplacementPlan::Redirect => {
+                self.submit_action(cancellation).await?;
+                self.submit_replacement(old, new).await?
             }
-            Some(pending) => {
-                let [old_id, new_id] = [pending.old_id, pending.new_id].map(|id| RelayId(id).to_string());
-                let (old_name, new_name) = (self.find_relay(&old_id).await?.name, self.find_relay(&new_id).await?.name);
-                bail!(
-                    "the replacement of {old_name} is pending until {new_name} runs and has caught up; wait for it, or \
-                     cancel it with `replace-replica {new_name} {old_name}`"
-                )
+            ReplacementPlan::Cancel { successor_id } => {
+                self.wait_for_voters(self.submit_action(cancellation).await?).await?;
+                let text = format!("Cancelled the replacement. Relay {} remains a registry replica.", old.name);
+                return Ok((text, json!({ "old_id": successor_id.to_string(), "new_id": new.id.to_string() })));
             }
-            None => self.submit_replacement(&old, &new).await?,
         };
         ensure!(
             self.wait_for_voters(sequence).await?.contains(&new.id.0),
@@ -70,6 +121,48 @@ impl CommandSigner {
                 return Ok(status.voter_ids);
             }
             sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use selkie_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    /// Plans a command while relay 5 is the pending successor of relay 0 and has been pruned, and relay 6 is leaving.
+    fn plan_with_pruned_successor(old_label: &str, new_label: &str) -> Result<ReplacementPlan> {
+        let test = TestNetwork::new(9);
+        let ids: Vec<_> = test.list_relay_ids().map(|id| id.0).collect();
+        let mut edited = wire::Directory::decode(test.network.genesis.encoded().clone()).unwrap();
+        edited.relays.retain(|relay| relay.name != "relay-5");
+        edited.relays.iter_mut().find(|relay| relay.name == "relay-6").unwrap().end_epoch = Some(100);
+        let directory = Directory::decode(&test.network, edited.encode_to_vec().into()).unwrap();
+        let status = wire::RegistryStatus {
+            signer_ids: ids[..5].to_vec(),
+            pending_replacement: Some(wire::PendingReplacement { old_id: ids[0], new_id: ids[5] }),
+            ..Default::default()
+        };
+        plan_replacement(&directory, &status, old_label, new_label).map(|(plan, ..)| plan)
+    }
+
+    #[test]
+    fn replacement_by_a_pruned_successor_can_be_cancelled_or_redirected() {
+        let plan = plan_with_pruned_successor("relay-5", "relay-0").unwrap();
+        let ReplacementPlan::Cancel { successor_id } = plan else { panic!("the plan is {plan:?}") };
+        assert_eq!(plan_with_pruned_successor(&successor_id.to_string(), "relay-0").unwrap(), plan);
+        assert_eq!(plan_with_pruned_successor("relay-0", "relay-7").unwrap(), ReplacementPlan::Redirect);
+        let error = plan_with_pruned_successor("relay-1", "relay-7").unwrap_err().to_string();
+        assert!(error.contains(&format!("`replace-replica {successor_id} relay-0`")), "{error}");
+    }
+
+    #[test]
+    fn invalid_successor_is_refused_before_the_cancellation() {
+        for (new_label, expected) in [("relay-1", "replica already"), ("relay-6", "has been removed")] {
+            let error = plan_with_pruned_successor("relay-0", new_label).unwrap_err().to_string();
+            assert!(error.contains(expected), "{error}");
         }
     }
 }
