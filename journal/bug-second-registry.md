@@ -19,11 +19,11 @@ relays compared chains by height alone.
 **Rejected.** Waiting for the other relays only until a timeout leaves the fork to any longer pause. Refusing every snapshot after a
 conflict failed a test in which the snapshot's checkpoint directly follows the head, which proves that it is on the same chain.
 
-**Cost.** When fewer than three replicas have kept running, the registry needs half of the other relays, rounded down, or
+**Cost.** When fewer than three replicas have kept running, the registry needs [half of the other relays](bug-fork-guard-below-half.md), or
 `force-recovery`; with any of them silent it resumes 3 s after the start at the earliest. A conflict, also one that a lying leader
 has caused, stops the registry until the operator acts. A link and a catch-up request each carry one signed checkpoint more.
 
-**Limits.** With at most one relay beside the replicas, a rollback of all five is found only when that relay returns. A relay that
+**Limits.** If half of the other relays are rolled back too, the rollback is found only when another returns. A relay that
 is more than a day behind a fork cannot compare hashes with it. Five first-start files from a copy do start a second chain if the
 other relays stay silent for 3 s; it stops when one answers.
 
