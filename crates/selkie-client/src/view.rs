@@ -27,6 +27,10 @@ pub struct NetworkView {
     pub directory: Arc<Directory>,
     /// The relays that the proxy cannot reach, sorted. The phone cannot verify this.
     pub unreachable_relays: Vec<RelayId>,
+    /// How many of them are in the checkpoint's roster.
+    pub(crate) unreachable_member_count: usize,
+    /// Whether those are most of that roster.
+    is_minority: bool,
     pub(crate) round_trips: Vec<(String, Duration)>,
 }
 
@@ -55,7 +59,12 @@ impl NetworkView {
         let round_trips = (view.round_trips.iter().take(relay_count))
             .map(|entry| (entry.region.clone(), Duration::from_millis(entry.round_trip_ms.into()).min(MAX_ROUND_TRIP)))
             .collect();
-        Ok(Self { checkpoint, directory, unreachable_relays, round_trips })
+        let is_reachable = |relay_id| unreachable_relays.binary_search(&relay_id).is_err();
+        let roster = directory.get_roster(checkpoint.time.epoch());
+        let unreachable_member_count =
+            roster.map_or(unreachable_relays.len(), |roster| roster.count_unreachable(is_reachable));
+        let is_minority = roster.is_some_and(|roster| roster.is_minority(is_reachable));
+        Ok(Self { checkpoint, directory, unreachable_relays, unreachable_member_count, is_minority, round_trips })
     }
 
     /// Returns the roster of `epoch`, if the registry has fixed it.
@@ -89,8 +98,7 @@ impl NetworkView {
 
     /// Whether the proxy is cut off from most relays.
     pub(crate) fn is_minority(&self) -> bool {
-        let roster = self.directory.get_roster(self.checkpoint.time.epoch());
-        roster.is_some_and(|roster| 2 * self.unreachable_relays.len() > roster.relays().len())
+        self.is_minority
     }
 
     /// Whether the proxy reaches a majority of the registry's replicas.
@@ -207,6 +215,32 @@ mod tests {
             });
             let roster = Roster::new(&test.network.id, Epoch(0), relays, Some(&layout)).unwrap();
             assert_eq!(list_spare_relays(&roster).len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn departed_relays_put_no_proxy_in_the_minority() {
+        let test = TestNetwork::new(12);
+        let mut directory = wire::Directory::decode(test.network.genesis.encoded().clone()).unwrap();
+        let replicas = test.network.genesis.replicas();
+        directory.relays.iter_mut().zip(test.network.genesis.relays()).for_each(|(entry, relay)| {
+            entry.end_epoch = test.list_relay_ids().skip(9).any(|id| id == relay.id).then_some(1);
+            assert!(entry.end_epoch.is_none() || !replicas.contains(relay.id));
+        });
+        let directory = Arc::new(Directory::decode(&test.network, directory.encode_to_vec().into()).unwrap());
+        let checkpoint = test.sign_checkpoint(&wire::Checkpoint {
+            time_ms: Epoch(5).start_time().0,
+            previous_hash: vec![0; 32].into(),
+            root: vec![0; 32].into(),
+            directory_hash: directory.hash().to_vec().into(),
+            delta_hash: vec![0; 32].into(),
+            ..Default::default()
+        });
+        for (reachable_count, expected) in [(7, false), (5, false), (4, true)] {
+            let unreachable_relays = test.list_relay_ids().skip(reachable_count).map(|id| id.0).collect();
+            let view = wire::View { checkpoint: Some(checkpoint.clone()), unreachable_relays, ..Default::default() };
+            let view = NetworkView::verify(&Environment::new(test.network.clone()), &view, &directory).unwrap();
+            assert_eq!(view.is_minority(), expected, "reachable_count = {reachable_count}");
         }
     }
 

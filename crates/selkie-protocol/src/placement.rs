@@ -74,6 +74,16 @@ impl Roster {
         &self.ring
     }
 
+    /// Counts the members for which `is_reachable` does not hold. The directory also has departed and joining relays.
+    pub fn count_unreachable(&self, is_reachable: impl Fn(RelayId) -> bool) -> usize {
+        self.ring.iter().filter(|relay| !is_reachable(relay.id)).count()
+    }
+
+    /// Whether a relay with `is_reachable` is cut off from most members.
+    pub fn is_minority(&self, is_reachable: impl Fn(RelayId) -> bool) -> bool {
+        2 * self.count_unreachable(is_reachable) > self.ring.len()
+    }
+
     /// The ring position of `relay_id`.
     pub fn get_position(&self, relay_id: RelayId) -> Option<usize> {
         self.positions.get(&relay_id).copied()

@@ -119,7 +119,7 @@ impl Session {
                 Err(_) => {}
             }
         }
-        fallbacks.into_iter().min_by_key(|session| session.get_view().unreachable_relays.len()).ok_or(last_error)
+        fallbacks.into_iter().min_by_key(|session| session.get_view().unreachable_member_count).ok_or(last_error)
     }
 
     /// The relay at the other end.

@@ -50,7 +50,7 @@ impl Proxy {
         let directory = chain.get_directory();
         let unreachable_count = directory.relays().filter(|relay| !context.peers.is_reachable(relay.id)).count();
         let roster = directory.get_roster(context.now.epoch());
-        let is_minority = roster.is_some_and(|roster| 2 * unreachable_count > roster.relays().len());
+        let is_minority = roster.is_some_and(|roster| roster.is_minority(|id| context.peers.is_reachable(id)));
         let budget = self.alerts.budgets.entry(context.id).or_insert_with(|| TokenBucket::new(ALERT_RATE));
         let has_lost_majority = is_minority && self.alerts.had_majority && budget.try_take(context.uptime, 1.0);
         self.alerts.had_majority = !is_minority || (self.alerts.had_majority && !has_lost_majority);

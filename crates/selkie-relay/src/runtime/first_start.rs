@@ -30,19 +30,37 @@ impl FirstStartFile {
         Some(key_file.with_extension(EXTENSION)).filter(|path| path.exists()).map(Self)
     }
 
-    /// Durably deletes the file once `first_checkpoint` is notified.
-    pub(super) async fn remove_after(self, first_checkpoint: &Notify) -> Result<(), RunError> {
+    /// Durably deletes the file once `first_checkpoint` is notified. Only a replica of the network file could misuse it,
+    /// so a failure is an error only if `is_replica`.
+    pub(super) async fn remove_after(self, first_checkpoint: &Notify, is_replica: bool) -> Result<(), RunError> {
         first_checkpoint.notified().await;
         let remove_file = |path: &Path| {
             fs::remove_file(path)?;
             File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
         };
         let task = tokio::task::spawn_blocking(move || match remove_file(&self.0) {
-            Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
+            Err(cause) if is_replica && cause.kind() != io::ErrorKind::NotFound => {
                 Err(RunError::FirstStartFile { path: self.0, cause })
             }
             _ => Ok(()),
         });
         unwrap_outcome(task.await)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn file_that_cannot_be_deleted_stops_only_a_replica() {
+        let directory = tempfile::tempdir().unwrap();
+        // Unlike a permission, this also stops root.
+        fs::create_dir(directory.path().join("relay.first-start")).unwrap();
+        for is_replica in [false, true] {
+            let (file, first_checkpoint) = (FirstStartFile::find(&directory.path().join("relay.key")), Notify::new());
+            first_checkpoint.notify_one();
+            assert_eq!(file.unwrap().remove_after(&first_checkpoint, is_replica).await.is_err(), is_replica);
+        }
     }
 }

@@ -120,6 +120,7 @@ async fn run_event_loop(
     let (lanes, workers) = Lanes::start(&shared, services, verifier_threads).map_err(RunError::Thread)?;
     let first_start_file = FirstStartFile::find(&config.key_file);
     let is_first_start = first_start_file.is_some() && relay.get_chain_height() == 0;
+    let is_replica = network.genesis.replicas().contains(shared.relay_id);
     let bulk_load_file = config.bulk_load_file.clone();
     let registry = RegistryHost::start(&shared, network, keys, storage.clone(), bulk_load_file, is_first_start)
         .map_err(RunError::Thread)?;
@@ -130,7 +131,7 @@ async fn run_event_loop(
     let mut driver = tokio::spawn(driver.drive_relay(receivers));
     let outcome = tokio::select! {
         outcome = &mut driver => outcome,
-        Some(error) = async { first_start_file?.remove_after(&shared.first_checkpoint).await.err() } => {
+        Some(error) = async { first_start_file?.remove_after(&shared.first_checkpoint, is_replica).await.err() } => {
             driver.abort();
             _ = driver.await;
             Ok(Err(error))

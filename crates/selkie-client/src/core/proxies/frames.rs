@@ -106,7 +106,7 @@ impl Proxies {
         };
         let offset = proxy.measure_offset(&answer, probe.sent_time, context.now);
         proxy.view_time = context.now;
-        if proxy.view.as_ref().is_some_and(|last| 2 * last.unreachable_relays.len() < view.unreachable_relays.len()) {
+        if proxy.view.as_ref().is_some_and(|last| 2 * last.unreachable_member_count < view.unreachable_member_count) {
             proxy.peer_loss_time = context.now;
         }
         proxy.record_time(context.now, offset, &view.checkpoint, known_time);
@@ -142,7 +142,7 @@ impl Proxies {
         let newest_time = self.proxies.iter().map(|proxy| proxy.view_time).max().unwrap_or_default();
         let fresh = self.proxies.iter().filter(|proxy| proxy.view_time + VIEW_MERGE_WINDOW >= newest_time);
         let views = fresh.filter_map(|proxy| Some((proxy.view.as_ref()?, self.get_distance(&proxy.relay))));
-        let best = views.min_by_key(|&(view, distance)| (view.unreachable_relays.len(), distance));
+        let best = views.min_by_key(|&(view, distance)| (view.unreachable_member_count, distance));
         let mut merged = best.map_or(&head, |(view, _)| view).clone();
         (merged.checkpoint, merged.directory) = (head.checkpoint, head.directory);
         self.view = Some(merged);

@@ -313,7 +313,7 @@ impl Proxies {
             return false;
         };
         self.proxies.iter().filter_map(|other| other.view.as_ref()).any(|view| {
-            !view.is_reachable(proxy.relay.id) && 2 * view.unreachable_relays.len() < own_view.unreachable_relays.len()
+            !view.is_reachable(proxy.relay.id) && 2 * view.unreachable_member_count < own_view.unreachable_member_count
         })
     }
 
