@@ -166,6 +166,7 @@ fn answer_registry_request(request: wire::RegistryRequest) -> registry_response:
                 checkpoint,
                 leaves,
                 upper_path,
+                was_relocated: false,
             })
         }
         registry_request::Body::Withdraw(_) | registry_request::Body::Locate(_) => {

@@ -226,14 +226,17 @@ impl Client {
         };
         let has_no_copy = is_new || !self.read_store(|store| Ok(store.is_persistent()))?;
         // The registry answers a repeated registration with the current leaf, which another home may have drawn.
-        let is_exclusive = !is_successor
+        let is_first_registration = !is_successor
             && basis.membership == Membership::Unregistered
             && (has_no_copy
                 || matches!(self.query_registry(&identity).await?, RegistryAnswer::Inactive(Membership::Unlisted)));
-        let (answer, tree) = match self.request_registration(&identity, &voucher_signature).await {
-            Ok((answer, tree)) => (answer, Some(Box::new(tree))),
+        let (answer, tree, is_exclusive) = match self.request_registration(&identity, &voucher_signature).await {
+            // A copy of this home can have registered and taken over during this call.
+            Ok((answer, tree, was_relocated)) => {
+                (answer, Some(Box::new(tree)), is_first_registration && !was_relocated)
+            }
             Err(Error::Refused(Rejection { code: RejectionCode::CommitmentUsed, .. })) => {
-                (self.query_registry(&identity).await?, None)
+                (self.query_registry(&identity).await?, None, false)
             }
             Err(error) => return Err(error),
         };
@@ -254,11 +257,12 @@ impl Client {
         Ok(())
     }
 
+    /// Returns the member's leaf, its bucket, and whether a relocation has given it that leaf.
     async fn request_registration(
         &self,
         identity: &Identity,
         voucher_signature: &[u8],
-    ) -> Result<(RegistryAnswer, wire::Tree)> {
+    ) -> Result<(RegistryAnswer, wire::Tree, bool)> {
         let commitment = identity.secret.compute_commitment();
         let request = registry_request::Body::Register(wire::Register {
             voucher: Some(wire::Voucher {
@@ -272,12 +276,12 @@ impl Client {
             let registry_response::Body::Registered(registered) = response else {
                 return Err(reject_unexpected_reply());
             };
-            let wire::Registered { leaf_index, checkpoint, leaves, upper_path } = registered;
+            let wire::Registered { leaf_index, checkpoint, leaves, upper_path, was_relocated } = registered;
             let tree = wire::Tree { checkpoint, is_whole_bucket: true, leaves, upper_path, ..Default::default() };
             let path =
                 BucketVersion::verify(self.environment(), &session.get_view().directory, leaf_index, None, &tree)?.path;
             if path.leaf == commitment.into() {
-                Ok((RegistryAnswer::Located { leaf_index, height: path.checkpoint.height }, tree))
+                Ok((RegistryAnswer::Located { leaf_index, height: path.checkpoint.height }, tree, was_relocated))
             } else {
                 Err(Rejection::malformed("the registration's root does not contain the member"))
             }

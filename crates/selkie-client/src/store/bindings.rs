@@ -116,16 +116,21 @@ impl Store {
     /// Returns whether that has changed.
     pub(crate) fn record_head(&self, head: &Checkpoint, network_time: Timestamp) -> Result<bool> {
         let epoch = network_time.epoch();
-        let end_id = if is_cut_off(head, network_time) { get_end_id(epoch, Some(head)) } else { MESSAGE_LIMIT };
-        let has_changed = end_id != self.load_end_id(epoch)?;
+        // The next epoch starts before the first view in it arrives.
+        let end_ids = [epoch, epoch.next()]
+            .map(|epoch| if is_cut_off(head, network_time) { get_end_id(epoch, Some(head)) } else { MESSAGE_LIMIT });
+        let has_changed = end_ids != [self.load_end_id(epoch)?, self.load_end_id(epoch.next())?];
         if has_changed {
-            self.execute("UPDATE device SET cut_off_epoch = ?, cut_off_end_id = ?", (epoch.0, end_id))?;
+            let sql = "UPDATE device SET cut_off_epoch = ?, cut_off_end_id = ?, cut_off_next_end_id = ?";
+            self.execute(sql, (epoch.0, end_ids[0], end_ids[1]))?;
         }
         Ok(has_changed)
     }
 
     fn load_end_id(&self, epoch: Epoch) -> Result<u16> {
-        self.query_value("SELECT iif(cut_off_epoch = ?, cut_off_end_id, ?) FROM device", (epoch.0, MESSAGE_LIMIT))
+        let sql = "SELECT CASE ? - cut_off_epoch WHEN 0 THEN cut_off_end_id WHEN 1 THEN cut_off_next_end_id ELSE ? END
+                   FROM device";
+        self.query_value(sql, (epoch.0, MESSAGE_LIMIT))
     }
 
     pub(crate) fn get_quota(&self, network_time: Timestamp) -> Result<Quota> {

@@ -1,8 +1,9 @@
 -- Takes the phone's database from version 4 to version 5.
 
--- The epoch in which the registry was last seen out of reach, and the end of the ids that a home may then use.
+-- The epoch in which the registry was last seen out of reach, and the end of the ids that a home may use in it and in the next.
 ALTER TABLE device ADD COLUMN cut_off_epoch INTEGER;
 ALTER TABLE device ADD COLUMN cut_off_end_id INTEGER;
+ALTER TABLE device ADD COLUMN cut_off_next_end_id INTEGER;
 -- The name of the file outside the home that mirrors binding_count, the number of bindings so far.
 ALTER TABLE device ADD COLUMN counter_name TEXT;
 UPDATE device SET counter_name = hex(randomblob(16));

@@ -68,3 +68,16 @@ fn first_explicit_takeover_after_the_upgrade_relocates_the_member() {
     store.record_registry_answer(answer).unwrap();
     assert!(!start_takeover());
 }
+
+#[test]
+#[should_panic(expected = "known issue: two homes have one leaf")]
+fn known_issue_homes_that_shared_a_leaf_before_the_upgrade_both_send() {
+    let directory = tempfile::tempdir().unwrap();
+    let results = ["first", "second"].map(|name| {
+        let path = directory.path().join(name);
+        create_version_4_database(&path, "active");
+        let signal = Signal::derive("test", &[name.as_bytes()]);
+        Store::open(&path, &NETWORK_ID).unwrap().bind_message_id(EPOCH, 7, signal, MessageUid([1; 16])).unwrap()
+    });
+    assert_ne!(results, [true, true], "known issue: two homes have one leaf");
+}

@@ -1,6 +1,6 @@
 //! A model of the registry that cuts a checkpoint for each change and in each epoch.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +26,8 @@ pub struct Registry {
     pub members: BTreeMap<Bytes, Entry>,
     /// In the order of allocation.
     pub free_leaves: VecDeque<u32>,
+    /// The commitments that have changed their leaf since their registration.
+    relocated: BTreeSet<Bytes>,
     tree: MerkleTree,
     height: u64,
     /// The newest checkpoint with the whole tree, and its time.
@@ -36,7 +38,7 @@ impl Registry {
     pub fn new(test: Arc<TestNetwork>, now: Timestamp) -> Self {
         let (members, free_leaves, head) = (BTreeMap::new(), (0..512).collect(), Default::default());
         let tree = MerkleTree::from_leaves(&[]).unwrap();
-        let mut registry = Self { test, members, free_leaves, tree, height: 0, head };
+        let mut registry = Self { test, members, free_leaves, relocated: BTreeSet::new(), tree, height: 0, head };
         registry.cut_checkpoint(now, &[]);
         registry
     }
@@ -60,6 +62,7 @@ impl Registry {
     /// Drops every member, as the restore of an old backup does.
     pub fn forget_members(&mut self, now: Timestamp) {
         self.members.clear();
+        self.relocated.clear();
         self.tree = MerkleTree::from_leaves(&[]).unwrap();
         self.cut_checkpoint(now, &[]);
     }
@@ -77,7 +80,9 @@ impl Registry {
                     Some(_) => return Err(Rejection::new(RejectionCode::CommitmentUsed, "registered before")),
                 };
                 let wire::Tree { checkpoint, leaves, upper_path, .. } = self.get_head(now);
-                Ok(registry_response::Body::Registered(wire::Registered { leaf_index, checkpoint, leaves, upper_path }))
+                let was_relocated = self.relocated.contains(commitment);
+                let registered = wire::Registered { leaf_index, checkpoint, leaves, upper_path, was_relocated };
+                Ok(registry_response::Body::Registered(registered))
             }
             registry_request::Body::Withdraw(wire::Withdraw { commitment, owner_key, .. }) => {
                 if let Some(&Entry::Active { leaf_index }) = self.members.get(commitment) {
@@ -92,6 +97,7 @@ impl Registry {
                 };
                 let is_relocated = *vacated_leaf_index == Some(leaf_index);
                 if is_relocated {
+                    self.relocated.insert(commitment.clone());
                     let old_index = std::mem::replace(&mut leaf_index, self.assign_leaf(now, commitment));
                     self.release_leaf(now, old_index);
                 }

@@ -265,8 +265,7 @@ async fn known_issue_takeover_can_end_on_the_leaf_of_an_unknown_home() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: two homes have one leaf")]
-async fn known_issue_copy_takes_over_during_the_registration_of_its_original() {
+async fn copy_that_takes_over_during_the_registration_of_its_original_is_the_only_sender() {
     let network = Network::start(0).await;
     let (original, code) = (network.create_home(), network.create_code());
     let mut registration = pin!(original.register(Some(&code)));
@@ -275,7 +274,7 @@ async fn known_issue_copy_takes_over_during_the_registration_of_its_original() {
     copy.register(Some(&code)).await.unwrap();
     copy.take_over().await.unwrap();
     registration.await.unwrap();
-    assert!(original.get_sending_leaf() != copy.get_sending_leaf(), "known issue: two homes have one leaf");
+    assert!(original.get_sending_leaf().is_none() && copy.get_sending_leaf().is_some());
 }
 
 #[tokio::test(start_paused = true)]

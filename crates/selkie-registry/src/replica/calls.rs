@@ -116,7 +116,9 @@ impl Node {
             _ => self.submit_request(encoded, request.clone()).await?,
         };
         if let (Outcome::Registered { leaf_index }, Request::Register { commitment, .. }) = (outcome, &*request) {
-            return self.wait_for_checkpoint(leaf_index, *commitment).await.map(Body::Registered).map_err(to_malformed);
+            let registered = self.wait_for_checkpoint(leaf_index, *commitment).await.map_err(to_malformed)?;
+            let was_relocated = self.read_registry(|registry| registry.is_relocated(commitment))?;
+            return Ok(Body::Registered(wire::Registered { was_relocated, ..registered }));
         }
         if let Outcome::Registered { leaf_index } | Outcome::Relocated { leaf_index } = outcome
             && let Request::Locate { commitment, .. } = &*request
@@ -181,6 +183,7 @@ impl Node {
             leaves: encode_nodes(&head.tree.get_bucket(bucket_index)?.get_leaves()),
             upper_path: head.tree.get_upper_path(bucket_index)?.to_bytes().into(),
             checkpoint: Some(head.checkpoint.signed),
+            was_relocated: false,
         })
     }
 

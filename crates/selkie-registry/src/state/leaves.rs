@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 const MAX_OPEN_BUCKET_COUNT: u32 = 16;
 /// One more bucket opens for this many full ones: a small network keeps its members together, where they hide best.
 const FULL_BUCKETS_PER_OPEN_BUCKET: u32 = 4;
+/// A relocation adds 1 to the member's leaf index modulo this. A home recognizes its claim by the index alone, and so
+/// cannot mistake a later home's leaf for its own within this many relocations.
+const RELOCATION_MODULUS: u32 = 64;
 
 /// The unused leaves.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -24,6 +27,13 @@ impl LeafAllocator {
         Self { free_leaves: VecDeque::new(), opened_count: used_count }
     }
 
+    /// Returns an allocator that takes the leaves of new buckets before any that is released below `used_count`.
+    pub fn with_new_buckets(used_count: u32) -> Self {
+        let mut allocator = Self::new(used_count);
+        allocator.open_buckets();
+        allocator
+    }
+
     /// Returns whether every leaf is in use.
     pub fn is_exhausted(&self) -> bool {
         self.free_leaves.is_empty() && self.opened_count == LEAF_COUNT
@@ -31,10 +41,21 @@ impl LeafAllocator {
 
     /// Takes an unused leaf, and one of `avoided_leaves` only if there is no other.
     pub fn allocate_leaf(&mut self, avoided_leaves: &[u32]) -> Option<u32> {
+        self.take_leaf(|leaf_index| !avoided_leaves.contains(leaf_index)).or_else(|| self.free_leaves.pop_front())
+    }
+
+    /// The same for a member that leaves `vacated_index`. It gets the next residue, unless the tree has no such leaf.
+    pub fn allocate_successor(&mut self, vacated_index: u32, avoided_leaves: &[u32]) -> Option<u32> {
+        let residue = (vacated_index + 1) % RELOCATION_MODULUS;
+        self.take_leaf(|leaf_index| leaf_index % RELOCATION_MODULUS == residue && !avoided_leaves.contains(leaf_index))
+            .or_else(|| self.allocate_leaf(avoided_leaves))
+    }
+
+    fn take_leaf(&mut self, is_suitable: impl Fn(&u32) -> bool) -> Option<u32> {
         loop {
-            match self.free_leaves.iter().position(|leaf_index| !avoided_leaves.contains(leaf_index)) {
+            match self.free_leaves.iter().position(&is_suitable) {
                 Some(index) => return self.free_leaves.remove(index),
-                None if self.opened_count == LEAF_COUNT => return self.free_leaves.pop_front(),
+                None if self.opened_count == LEAF_COUNT => return None,
                 None => self.open_buckets(),
             }
         }
@@ -81,6 +102,16 @@ mod tests {
         assert_eq!(allocator.allocate_leaf(&[]), None);
         allocator.release_leaf(7);
         assert_eq!(allocator.allocate_leaf(&[]), Some(7));
+    }
+
+    #[test]
+    fn successor_has_the_next_residue_unless_the_tree_has_no_such_leaf() {
+        for (used_count, expected) in [(BUCKET_LEAF_COUNT, BUCKET_LEAF_COUNT + 3), (LEAF_COUNT, 7)] {
+            let mut allocator = LeafAllocator::new(used_count);
+            [7, 67].into_iter().for_each(|leaf_index| allocator.release_leaf(leaf_index));
+            assert_eq!(allocator.allocate_successor(2, &[]), Some(67));
+            assert_eq!(allocator.allocate_successor(130, &[]), Some(expected));
+        }
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 use selkie_protocol::{Rejection, RejectionCode, hash_parts};
-use selkie_rln::Commitment;
+use selkie_rln::{Commitment, LEAF_COUNT};
 use selkie_voucher::OwnerPublicKey;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,9 @@ const RECORD_BYTES: usize = KEY_BYTES + OWNER_BYTES + size_of::<u32>();
 /// A collision only makes a voucher look spent, about once in 10^11 registrations after 100 million.
 const VOUCHER_BYTES: usize = 8;
 const STATUS_VALUE_BITS: u32 = 30;
+/// Set in the packed status of an active member, above its leaf index, once it has been relocated.
+const RELOCATION_FLAG: u32 = 1 << (STATUS_VALUE_BITS - 1);
+const _: () = assert!(LEAF_COUNT <= RELOCATION_FLAG);
 
 /// What has become of a registered commitment.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,7 +53,7 @@ impl Status {
     fn unpack(packed: u32) -> Self {
         let value = packed % (1 << STATUS_VALUE_BITS);
         match packed >> STATUS_VALUE_BITS {
-            0 => Self::Active { leaf_index: value },
+            0 => Self::Active { leaf_index: value & !RELOCATION_FLAG },
             1 => Self::Withdrawn { height: value.into() },
             2 => Self::Refunded,
             _ => Self::Slashed,
@@ -79,8 +82,22 @@ impl Member {
 
     /// Returns the member's status.
     pub fn get_status(&self) -> Status {
+        Status::unpack(self.get_packed_status())
+    }
+
+    /// Returns whether the member is active at a leaf that a relocation has given it.
+    pub fn is_relocated(&self) -> bool {
+        matches!(self.get_status(), Status::Active { .. }) && self.get_packed_status() & RELOCATION_FLAG != 0
+    }
+
+    fn get_packed_status(&self) -> u32 {
         let [.., a, b, c, d] = self.0;
-        Status::unpack(u32::from_le_bytes([a, b, c, d]))
+        u32::from_le_bytes([a, b, c, d])
+    }
+
+    /// Returns the record of the member after its relocation to `leaf_index`.
+    pub fn with_relocation(self, leaf_index: u32) -> Self {
+        self.with_status(Status::Active { leaf_index: leaf_index | RELOCATION_FLAG })
     }
 
     /// Returns the record with another status.

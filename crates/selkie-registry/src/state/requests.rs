@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Registry;
 use super::checkpoints::MAX_CHANGES_PER_CHECKPOINT;
+use super::leaves::LeafAllocator;
 use super::members::{Member, Registration, Status};
 use super::roster::to_conflict;
 use super::withdrawals::Progress;
@@ -67,7 +68,7 @@ pub enum Preview {
 /// A validated change.
 enum Change<'a> {
     Register { commitment: &'a Commitment, owner_key: &'a OwnerPublicKey },
-    Relocate { member: Member, commitment: &'a Commitment, avoided_leaves: &'a [u32] },
+    Relocate { member: Member, commitment: &'a Commitment, vacated_index: u32, avoided_leaves: &'a [u32] },
     Withdraw(Member),
     Refund(Member),
     Slash(Member, &'a IdentitySecret),
@@ -114,6 +115,11 @@ impl Registry {
             Some(Status::Withdrawn { height }) => Some(height),
             _ => None,
         })
+    }
+
+    /// Returns whether `commitment` is active, and has been relocated since its registration.
+    pub fn is_relocated(&self, commitment: &Commitment) -> Result<bool, Rejection> {
+        Ok(self.members.get(commitment)?.is_some_and(|member| member.is_relocated()))
     }
 
     fn plan_request<'a>(&self, request: &'a Request) -> Result<Plan<'a>, Rejection> {
@@ -204,7 +210,7 @@ impl Registry {
                 "the next checkpoint has no capacity for this relocation",
             ));
         }
-        Ok(Plan::Change(Change::Relocate { member, commitment, avoided_leaves }))
+        Ok(Plan::Change(Change::Relocate { member, commitment, vacated_index: leaf_index, avoided_leaves }))
     }
 
     fn plan_slashing<'a>(&self, commitment: &Commitment, secret: &'a IdentitySecret) -> Result<Plan<'a>, Rejection> {
@@ -253,7 +259,7 @@ impl Registry {
     fn apply_change(&mut self, change: Change<'_>) -> Outcome {
         match change {
             Change::Register { commitment, owner_key } => {
-                let leaf_index = self.fill_leaf(commitment, &[]);
+                let leaf_index = self.fill_leaf(commitment, |leaves| leaves.allocate_leaf(&[]));
                 self.members.insert(Member::new(commitment, owner_key, leaf_index));
                 self.members.spend_voucher(owner_key);
                 if self.publishes_registrations() {
@@ -261,9 +267,17 @@ impl Registry {
                 }
                 Outcome::Registered { leaf_index }
             }
-            Change::Relocate { member, commitment, avoided_leaves } => {
-                let leaf_index = self.fill_leaf(commitment, avoided_leaves);
+            Change::Relocate { member, commitment, vacated_index, avoided_leaves } => {
+                // The version 1 checkpoints in a stored log were signed with the first free leaf.
+                let is_version_1 = self.get_checkpoint_version() < 2;
+                let leaf_index = self.fill_leaf(commitment, |leaves| match is_version_1 {
+                    true => leaves.allocate_leaf(avoided_leaves),
+                    false => leaves.allocate_successor(vacated_index, avoided_leaves),
+                });
                 self.deactivate_member(member, Status::Active { leaf_index });
+                if !is_version_1 {
+                    self.members.insert(member.with_relocation(leaf_index));
+                }
                 Outcome::Relocated { leaf_index }
             }
             Change::Withdraw(member) => {
@@ -291,8 +305,8 @@ impl Registry {
     }
 
     /// Puts `commitment` into an unused leaf, and returns its index.
-    fn fill_leaf(&mut self, commitment: &Commitment, avoided_leaves: &[u32]) -> u32 {
-        let leaf_index = self.ledger.leaves.allocate_leaf(avoided_leaves).expect("the plan found an unused leaf");
+    fn fill_leaf(&mut self, commitment: &Commitment, allocate: impl FnOnce(&mut LeafAllocator) -> Option<u32>) -> u32 {
+        let leaf_index = allocate(&mut self.ledger.leaves).expect("the plan found an unused leaf");
         self.ledger.pending.leaves.insert(leaf_index, *commitment.as_bytes());
         self.ledger.member_count += 1;
         leaf_index

@@ -113,11 +113,15 @@ impl Registry {
         let order = self.make_cut_order(Timestamp(0), 0, 0);
         if self.tree.get_root() == chain.head.root {
             self.cut_checkpoint(&order, CHECKPOINT_VERSION)?;
+            self.rebuild_allocator();
         } else {
             self.cut_checkpoint_over(&order, &chain.bucket_roots)?;
+            // A home can hold a leaf that the published tree had, and that this one lacks. Such leaves are reused last.
+            let leaf_count = self.count_bucket_leaves().max(chain.bucket_roots.len() as u32 * BUCKET_LEAF_COUNT);
+            self.ledger.leaves = LeafAllocator::with_new_buckets(leaf_count);
+            self.release_empty_leaves(leaf_count);
         }
         self.cuts.pop_front();
-        self.rebuild_allocator();
         Ok(self.cuts[0].clone())
     }
 
@@ -172,8 +176,16 @@ impl Registry {
 
     /// A replayed relocation takes its leaf without the allocator.
     pub(super) fn rebuild_allocator(&mut self) {
-        let leaf_count = self.tree.get_bucket_roots().len() as u32 * BUCKET_LEAF_COUNT;
+        let leaf_count = self.count_bucket_leaves();
         self.ledger.leaves = LeafAllocator::new(leaf_count);
+        self.release_empty_leaves(leaf_count);
+    }
+
+    fn count_bucket_leaves(&self) -> u32 {
+        self.tree.get_bucket_roots().len() as u32 * BUCKET_LEAF_COUNT
+    }
+
+    fn release_empty_leaves(&mut self, leaf_count: u32) {
         for leaf_index in (0..leaf_count).filter(|&index| self.tree.get_leaf(index) == Ok(TreeNode::EMPTY_LEAF)) {
             self.ledger.leaves.release_leaf(leaf_index);
         }

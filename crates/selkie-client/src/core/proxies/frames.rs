@@ -12,6 +12,7 @@ use crate::core::context::Context;
 use crate::core::roots::Roots;
 use crate::core::{ConnectionId, RequestId};
 use crate::error::{make_retryable, reject_unexpected_reply};
+use crate::shared_ids::is_cut_off;
 use crate::store::CacheKey;
 use crate::timing::DelayEstimator;
 use crate::{NetworkView, Result};
@@ -138,6 +139,7 @@ impl Proxies {
             context.store.save_cached(CacheKey::View, &wire::View { directory, ..answer })?;
         }
         context.revision += u64::from(context.store.record_head(&head.checkpoint, context.get_network_time())?);
+        self.is_registry_cut_off = is_cut_off(&head.checkpoint, context.get_network_time());
         self.directory = head.directory.clone();
         let newest_time = self.proxies.iter().map(|proxy| proxy.view_time).max().unwrap_or_default();
         let fresh = self.proxies.iter().filter(|proxy| proxy.view_time + VIEW_MERGE_WINDOW >= newest_time);

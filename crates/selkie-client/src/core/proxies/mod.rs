@@ -50,6 +50,8 @@ const VIEW_RATE: Rate = Rate { per_second: 0.5, burst: 6.0 };
 const ACTIVE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// Proxies close a connection after 15 minutes of silence.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(600);
+/// While the registry is out of reach, the quota depends on a view that is at most this old.
+const CUT_OFF_VIEW_INTERVAL: Duration = Duration::from_secs(8);
 
 pub struct Proxies {
     /// Oldest first.
@@ -70,6 +72,8 @@ pub struct Proxies {
     replies: VecDeque<Reply>,
     avoided_until: BTreeMap<RelayId, Timestamp>,
     is_view_stale: bool,
+    /// Whether the last view showed that the registry is out of reach.
+    is_registry_cut_off: bool,
     /// Whether the proxies have changed since their spread on the ring was last checked.
     is_spread_stale: bool,
     view_quota: TokenBucket,
@@ -145,6 +149,7 @@ impl Proxies {
             replies: VecDeque::new(),
             avoided_until: BTreeMap::new(),
             is_view_stale: false,
+            is_registry_cut_off: false,
             is_spread_stale: false,
             view_quota: TokenBucket::new(VIEW_RATE),
             failed_dial_count: 0,
@@ -418,6 +423,9 @@ impl Proxies {
         // After a wake only one proxy was asked for the time.
         self.is_view_stale |= self.proxies.iter().all(|proxy| proxy.clock_offset.is_none())
             && self.proxies.iter().any(|proxy| proxy.view.is_some() && proxy.is_overdue(context.now));
+        if self.is_registry_cut_off && self.proxies.iter().any(|proxy| proxy.view.is_some()) {
+            self.poll_view(context, CUT_OFF_VIEW_INTERVAL);
+        }
         self.request_view(context);
         self.advance_watches(context);
         self.proxies.iter_mut().for_each(|proxy| proxy.poll_readiness(context, &self.directory));

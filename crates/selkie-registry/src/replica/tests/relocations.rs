@@ -61,3 +61,22 @@ async fn members_that_relocate_without_a_pause_get_no_first_takeover_refused() {
     };
     tokio::select! { _ = flood => {}, () = take_over => {} }
 }
+
+#[tokio::test(start_paused = true)]
+async fn every_replica_tells_a_repeated_registration_of_a_relocation() {
+    let (cluster, member) = (Cluster::start().await, TestMember::new(0));
+    cluster.register_member(&member).await;
+    let check_replicas = async |expected| {
+        for index in 0..5 {
+            let response = cluster.call_replica(index, &member.make_registration(&cluster.network)).await;
+            let Ok(registry_response::Body::Registered(registered)) = response else {
+                panic!("replica {index} has refused the registration");
+            };
+            assert_eq!(registered.was_relocated, expected, "replica {index}");
+        }
+    };
+    check_replicas(false).await;
+    assert!(relocate_member(&cluster, cluster.find_leader().await.0, &member).await);
+    sleep(Duration::from_secs(1)).await;
+    check_replicas(true).await;
+}

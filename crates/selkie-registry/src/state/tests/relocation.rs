@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -60,7 +61,7 @@ fn relocation_skips_the_avoided_leaves() {
         make_request(Body::Locate(wire::Locate { avoided_leaves: leaves.collect(), ..relocation.clone() }))
     };
     fixture.expect_refusal(&avoid_leaves(1..18), RejectionCode::Malformed);
-    fixture.expect_outcome(&avoid_leaves(1..17), Outcome::Relocated { leaf_index: 17 });
+    fixture.expect_outcome(&avoid_leaves(1..17), Outcome::Relocated { leaf_index: 65 });
 }
 
 #[test]
@@ -88,10 +89,43 @@ fn signature_of_a_query_authorizes_no_change() {
 #[test]
 fn checkpoint_has_at_most_32_relocations_and_one_per_member() {
     let mut fixture = create_fixture(33);
-    assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Relocated { leaf_index: 33 }));
-    assert!(locate_member(&mut fixture, 0, Some(33)) == Err(RejectionCode::Overloaded));
+    assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Relocated { leaf_index: 65 }));
+    assert!(locate_member(&mut fixture, 0, Some(65)) == Err(RejectionCode::Overloaded));
     assert!((1..32).all(|index| locate_member(&mut fixture, index.into(), Some(index)).is_ok()));
     assert!(locate_member(&mut fixture, 32, Some(32)) == Err(RejectionCode::Overloaded));
     fixture.cut_after(SECOND);
     assert!(locate_member(&mut fixture, 32, Some(32)).is_ok());
+}
+
+/// Relocates one member, and returns its leaves. The allocator offers the vacated leaves first.
+fn list_successive_leaves(relocation_count: usize) -> Vec<u32> {
+    let (mut fixture, mut leaves) = (create_fixture(1), vec![0]);
+    for _ in 0..relocation_count {
+        let Ok(Outcome::Relocated { leaf_index }) = locate_member(&mut fixture, 0, leaves.last().copied()) else {
+            panic!("the relocation was refused");
+        };
+        leaves.push(leaf_index);
+        fixture.cut_after(SECOND);
+        fixture.registry.rebuild_allocator();
+    }
+    leaves
+}
+
+#[test]
+fn member_gets_no_leaf_twice_in_63_relocations() {
+    assert_eq!(BTreeSet::from_iter(list_successive_leaves(63)).len(), 64);
+}
+
+#[test]
+#[should_panic(expected = "known issue: two homes have one leaf")]
+fn known_issue_member_can_get_a_leaf_again_after_64_relocations() {
+    assert_eq!(BTreeSet::from_iter(list_successive_leaves(64)).len(), 65, "known issue: two homes have one leaf");
+}
+
+#[test]
+fn relocation_under_a_version_1_checkpoint_replays_to_the_first_free_leaf() {
+    let mut fixture = create_fixture(3);
+    let order = fixture.registry.make_cut_order(fixture.now, 0, 0);
+    fixture.registry.cut_checkpoint(&order, 1).unwrap();
+    assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Relocated { leaf_index: 3 }));
 }

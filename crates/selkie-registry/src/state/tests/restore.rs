@@ -25,16 +25,21 @@ impl Fixture {
         PublishedChain { head, directory, bucket_roots: self.registry.tree.get_bucket_roots(), history }
     }
 
-    /// Restores `backup` onto four of the replicas and a new relay.
     fn restore_backup(&mut self, backup: Registry, chain: &PublishedChain) {
+        assert_eq!(self.restore_incomplete_backup(backup, chain), 0);
+    }
+
+    /// Restores `backup` onto four of the replicas and a new relay. Returns the number of incomplete checkpoints.
+    fn restore_incomplete_backup(&mut self, backup: Registry, chain: &PublishedChain) -> u64 {
         let genesis = self.network.genesis.clone();
         let known = genesis.replicas().ids().skip(1).map(|id| genesis.get_relay(id).unwrap().to_wire());
         let replicas: Vec<_> = known.chain([make_new_relay(9).1]).collect();
         self.registry = backup;
-        assert_eq!(self.registry.replay_chain(chain).unwrap(), 0);
+        let incomplete_count = self.registry.replay_chain(chain).unwrap();
         let cut = self.registry.continue_chain(chain, &self.keys.operator_keys, &replicas, self.now).unwrap();
         assert_eq!(cut.checkpoint.previous_hash, chain.head.hash);
         self.reload_snapshot();
+        incomplete_count
     }
 }
 
@@ -190,4 +195,22 @@ fn upgraded_registry_takes_no_registration_before_its_deltas_can_list_it() {
     fixture.cut_after(SECOND);
     assert!(matches!(fixture.registry.preview_request(&request), Preview::Effective));
     assert!(!fixture.registry.is_cut_due(fixture.now, 0, SECOND, false));
+}
+
+#[test]
+fn takeover_after_a_restore_avoids_the_leaf_of_one_that_the_chain_has_lost() {
+    let (mut fixture, member) = (Fixture::new(9), TestMember::new(1));
+    fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
+    fixture.cut_after(SECOND);
+    let backup = fixture.registry.clone();
+    let (commitment, owner_key) = (member.get_commitment(), member.owner_key.get_public_key());
+    let request =
+        Request::Locate { commitment, owner_key, vacated_leaf_index: Some(0), avoided_leaves: Vec::new(), nonce: 0 };
+    let lost_outcome = fixture.registry.apply_request(&request).unwrap();
+    fixture.cut_after(SECOND);
+    let mut chain = fixture.describe_chain();
+    chain.history.last_mut().unwrap().1 = None;
+    assert_eq!(fixture.restore_incomplete_backup(backup, &chain), 1);
+    let outcome = fixture.registry.apply_request(&request).unwrap();
+    assert!(matches!(outcome, Outcome::Relocated { .. }) && outcome != lost_outcome);
 }
