@@ -214,3 +214,21 @@ fn epoch_that_two_stores_cannot_recover_is_reported_until_it_completes() {
         assert_eq!(count_lost(&world), 0);
     }
 }
+
+#[test]
+fn request_does_not_wait_for_an_epoch_that_was_reported_as_lost() {
+    let (mut world, _) = create_suspended_world(5);
+    world.run_for(80 * SECOND);
+    world.relays.is_completion_blocked = true;
+    world.relays.unrecoverable = world.relays.test.list_relay_ids().collect();
+    world.core.resume(world.time);
+    wait_until_caught_up(&mut world, 5 * SECOND);
+    let lost_epoch_count = world.core.get_status(world.time).unwrap().lost_epoch_count;
+    assert!(lost_epoch_count > 0);
+
+    // The stores have restarted, and have not found the epoch unrecoverable again.
+    world.relays.unrecoverable.clear();
+    world.relays.lost_end_epoch = world.time.first_unfrozen_epoch();
+    wait_until_caught_up(&mut world, 5 * SECOND);
+    assert_eq!(world.core.get_status(world.time).unwrap().lost_epoch_count, lost_epoch_count);
+}

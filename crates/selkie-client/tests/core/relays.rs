@@ -78,6 +78,8 @@ pub struct Relays {
     pub is_completion_blocked: bool,
     /// These stores report every complete prefix as unrecoverable instead.
     pub unrecoverable: BTreeSet<RelayId>,
+    /// While completion is blocked, every store reports the epochs before this one as lost with its disk.
+    pub lost_end_epoch: Epoch,
     /// The next read of this epoch gets no answer.
     pub unanswered_read: Option<Epoch>,
     /// No relay delivers this message: it is on the other side of a partition.
@@ -126,6 +128,7 @@ impl Relays {
             withholding_proxy: None,
             is_completion_blocked: false,
             unrecoverable: BTreeSet::new(),
+            lost_end_epoch: Epoch(0),
             unanswered_read: None,
             other_side_envelope: None,
             verdicts,
@@ -386,6 +389,7 @@ impl Relays {
                 listing.unrecoverable = std::mem::replace(&mut listing.complete, incomplete);
             }
             reply::Body::Listing(listing) if self.is_completion_blocked => {
+                listing.lost_end_epoch = self.lost_end_epoch.0;
                 listing.complete = vec![0; listing.complete.len()].into()
             }
             reply::Body::Listing(listing) if is_hiding => (listing.ids, listing.prefix_indices) = Default::default(),

@@ -30,6 +30,8 @@ pub struct Hole {
     intact_count: usize,
     /// Those of them that cannot recover the epoch from any reachable store.
     unrecoverable_count: usize,
+    /// Whether an earlier round has found the epoch lost. Stores that have restarted since may no longer say so.
+    pub was_lost: bool,
     /// Set if too few custodians are reachable for any to become complete: the answers after which it is blocked.
     pub max_answer_count: Option<usize>,
     /// The size of the epoch's group. Set by the first wave.
@@ -49,6 +51,7 @@ impl Hole {
             answer_count: 0,
             intact_count: 0,
             unrecoverable_count: 0,
+            was_lost: false,
             max_answer_count: None,
             member_count: 0,
             quorum,
@@ -72,7 +75,7 @@ impl Hole {
 
     /// Whether the stores that have not answered can be the only ones with an accepted message.
     pub fn lacks_answers(&self) -> bool {
-        !self.is_closed && !self.is_lost() && self.intact_count < self.get_intersecting_count()
+        !self.is_closed && !self.was_lost && !self.is_lost() && self.intact_count < self.get_intersecting_count()
     }
 
     /// Whether the phone has all that its side of a partition can supply.

@@ -108,7 +108,9 @@ struct Entry {
 }
 
 fn create_hole(channel: &Channel, epoch: Epoch, quorum: Quorum) -> Hole {
-    Hole::new(channel.id, epoch, channel.invite.derive_tag(epoch).prefix(), quorum)
+    let mut hole = Hole::new(channel.id, epoch, channel.invite.derive_tag(epoch).prefix(), quorum);
+    hole.was_lost = channel.lost_epochs.contains(&epoch.0);
+    hole
 }
 
 impl Round {
