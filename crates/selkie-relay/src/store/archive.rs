@@ -11,11 +11,10 @@ use selkie_storage::{SegmentId, Storage, StorageError};
 use super::entry::Entry;
 use super::index::{INDEX_KIND, IndexBuilder, IndexHeader, get_index_segment, read_index};
 use super::log::{self, LOG_KIND};
+use super::markers::Marker;
 
 /// Earlier releases kept a list of entries for absent stores in these segments. Nothing reads them.
 const OBSOLETE_KIND: &str = "backfill";
-/// The name of such a segment says that the epochs up to its number were lost with the disk. It has no content.
-pub(super) const LOSS_KIND: &str = "lost";
 
 /// A frozen epoch, as one store sees it at one time.
 #[derive(Clone)]
@@ -33,7 +32,7 @@ pub(super) enum LogHistory {
     /// This process has run since before the epoch opened.
     Uninterrupted,
     Unknown,
-    /// The data directory was wiped or rolled back since the epoch opened.
+    /// The data directory was wiped or rolled back since the epoch opened, or the start found the log damaged.
     Lost,
     /// A read has found damage, so the index cannot be trusted either.
     Damaged,
@@ -76,6 +75,7 @@ impl FrozenEpoch {
     /// Writes the epoch's index if it is missing or stale, which freezes the epoch on disk, and returns what is left.
     pub fn plan_repair(&self, storage: &Storage, history: LogHistory) -> Result<RepairPlan, StorageError> {
         if history == LogHistory::Damaged {
+            Marker::DAMAGED.set_epoch(storage, self.epoch)?;
             storage.remove(get_index_segment(self.epoch))?;
             storage.discard_damage(log::get_log_segment(self.epoch))?;
         }
@@ -135,6 +135,7 @@ impl FrozenEpoch {
         if read_index(storage, self.epoch, |index| Ok(index.header == builder.header))? != Some(true) {
             builder.write(storage, self.epoch)?;
         }
+        storage.remove(Marker::WRITTEN.get_segment(self.epoch))?;
         Ok(builder.header)
     }
 }
@@ -166,9 +167,9 @@ fn list_coverages(header: &IndexHeader) -> BTreeMap<u32, Coverage> {
 /// Removes obsolete segments, and every epoch before `first_retained_epoch`. An index goes before its log, so that it
 /// never outlives it.
 pub(super) fn remove_expired(storage: &Storage, first_retained_epoch: Epoch) -> Result<(), StorageError> {
-    let first_number = first_retained_epoch.0;
+    let kinds = [Marker::WRITTEN.0, INDEX_KIND, LOG_KIND, Marker::DAMAGED.0, Marker::LOST.0];
     for (kind, end_number) in
-        [(INDEX_KIND, first_number), (LOG_KIND, first_number), (LOSS_KIND, first_number), (OBSOLETE_KIND, u64::MAX)]
+        kinds.map(|kind| (kind, first_retained_epoch.0)).into_iter().chain([(OBSOLETE_KIND, u64::MAX)])
     {
         let expired_numbers = storage.list(kind)?.into_iter().take_while(|&number| number < end_number);
         for number in expired_numbers {

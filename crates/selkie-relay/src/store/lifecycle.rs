@@ -1,14 +1,16 @@
 //! Which epochs take writes, which are frozen, and which have expired.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use selkie_protocol::{Epoch, Hash, Rejection, RejectionCode};
-use selkie_storage::{SegmentId, Storage, StorageError};
+use selkie_storage::{Storage, StorageError};
 
 use super::Completion;
-use super::archive::{LOSS_KIND, LogHistory};
+use super::archive::LogHistory;
 use super::log::LOG_KIND;
+use super::markers::Marker;
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
@@ -26,6 +28,8 @@ pub(super) struct Lifecycle {
     /// The last epoch that was open when the disk was wiped or rolled back.
     last_lost_epoch: Option<Epoch>,
     has_recorded_loss: bool,
+    /// The epochs that had no index at the start, and whose logs had lost records.
+    pub damaged_epochs: BTreeSet<Epoch>,
     /// The epoch after the newest one with an index on disk at the start.
     first_unindexed_epoch: Epoch,
     /// The epochs that have been frozen by the clock and have not expired. `None` until the clock has been checked.
@@ -46,12 +50,14 @@ impl Lifecycle {
         context: &Context,
         storage: &Storage,
         newest_indexed_epoch: Option<Epoch>,
+        damaged_epochs: BTreeSet<Epoch>,
     ) -> Result<Self, StorageError> {
         Ok(Self {
             start_uptime: context.uptime,
             check_uptime: None,
             was_disk_empty: newest_indexed_epoch.is_none() && storage.list(LOG_KIND)?.is_empty(),
-            last_lost_epoch: storage.list(LOSS_KIND)?.pop().map(Epoch),
+            last_lost_epoch: Marker::LOST.list_epochs(storage)?.pop_last(),
+            damaged_epochs,
             has_recorded_loss: false,
             first_unindexed_epoch: newest_indexed_epoch.map_or(Epoch(0), Epoch::next),
             retained_epochs: None,
@@ -64,9 +70,7 @@ impl Lifecycle {
         if context.has_lost_disk && context.is_clock_checked && !std::mem::replace(&mut self.has_recorded_loss, true) {
             let epoch = *self.last_lost_epoch.insert(*(context.now + CLOCK_SLACK).open_epochs().end());
             context.spawn(Lane::Archive, move |services| {
-                Completion::LossRecorded(
-                    services.storage.replace(SegmentId { kind: LOSS_KIND, number: epoch.0 }, [[]]).map(drop),
-                )
+                Completion::LossRecorded(Marker::LOST.set_epoch(&services.storage, epoch))
             });
         }
     }
@@ -94,21 +98,27 @@ impl Lifecycle {
     /// the store cannot tell its first start from a wiped disk.
     pub fn get_log_history(&self, context: &Context, epoch: Epoch) -> Option<LogHistory> {
         let start_time = context.now - (context.uptime - self.start_uptime);
-        if start_time + CLOCK_SLACK < epoch.open_time() {
+        if self.damaged_epochs.contains(&epoch) {
+            Some(LogHistory::Lost)
+        } else if start_time + CLOCK_SLACK < epoch.open_time() {
             Some(LogHistory::Uninterrupted)
         } else if Some(epoch) <= self.last_lost_epoch {
             Some(LogHistory::Lost)
         } else {
-            let has_waited = self.check_uptime.is_some_and(|uptime| context.uptime >= uptime + FIRST_START_DELAY);
-            (has_waited || !self.was_disk_empty).then_some(LogHistory::Unknown)
+            self.can_tell_loss(context).then_some(LogHistory::Unknown)
         }
+    }
+
+    fn can_tell_loss(&self, context: &Context) -> bool {
+        !self.was_disk_empty || self.check_uptime.is_some_and(|uptime| context.uptime >= uptime + FIRST_START_DELAY)
     }
 
     /// Returns the epoch after the last one whose log is lost, or may still turn out to be.
     pub fn get_lost_end_epoch(&self, context: &Context) -> Epoch {
         let start_time = context.now - (context.uptime - self.start_uptime);
         let start_epoch = *(start_time + CLOCK_SLACK).open_epochs().end();
-        let undecided_epoch = self.get_log_history(context, start_epoch).is_none().then_some(start_epoch);
+        let is_undecided = self.last_lost_epoch < Some(start_epoch) && !self.can_tell_loss(context);
+        let undecided_epoch = is_undecided.then_some(start_epoch);
         self.last_lost_epoch.max(undecided_epoch).map_or(Epoch(0), Epoch::next)
     }
 

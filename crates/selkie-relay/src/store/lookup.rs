@@ -1,6 +1,6 @@
 //! Finds the messages of a list of prefixes, a slice at a time, so that a long request delays no other.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,6 +14,7 @@ use selkie_storage::{Location, Storage, StorageError};
 use super::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, check_count};
 use super::index::read_index;
 use super::log::read_message;
+use super::markers::Marker;
 use super::open_index::OpenIndexes;
 use super::reconciler::{UnindexedEpochs, UnrecoverableEpochs};
 
@@ -44,6 +45,8 @@ pub(crate) struct StoreView {
     pub unindexed_epochs: UnindexedEpochs,
     pub unrecoverable_epochs: UnrecoverableEpochs,
     pub lost_end_epoch: Epoch,
+    /// The epochs whose logs have lost records. An index on disk overrides this with its coverage.
+    pub damaged_epochs: BTreeSet<Epoch>,
 }
 
 /// Whether a store has every accepted message of a prefix.
@@ -128,32 +131,40 @@ impl Lookup {
             if !self.is_truncated {
                 (self.next_index, self.next_location) = (end_index, Location::FIRST);
             }
-            if let Err(error) = result {
+            if !matches!(result, Ok(false)) {
                 self.lost_end_epoch = self.lost_end_epoch.max(epoch.next());
+            }
+            if let Err(error) = result {
                 return Err((epoch, error));
             }
         }
         Ok(())
     }
 
+    /// Returns whether the store may have lost messages of the searched prefixes.
     fn search_epoch(
         &mut self,
         storage: &Storage,
         view: &StoreView,
         epoch: Epoch,
         end_index: usize,
-    ) -> Result<(), StorageError> {
+    ) -> Result<bool, StorageError> {
+        // The marker covers a repair that has removed the index since `view` was taken.
+        let is_damaged = || view.damaged_epochs.contains(&epoch) || Marker::DAMAGED.is_set(storage, epoch);
         if let Some(index) = view.open_indexes.get(&epoch) {
             let list_entries = |first, max_count| Ok((index.list_entries(first, max_count), Completeness::Incomplete));
-            return self.search_prefixes(storage, end_index, list_entries);
+            return self.search_prefixes(storage, end_index, list_entries).map(|()| is_damaged());
         }
-        let Some(roster) = view.directory.get_roster(epoch) else { return Ok(()) };
+        let Some(roster) = view.directory.get_roster(epoch) else { return Ok(false) };
         let unrecoverable = view.unrecoverable_epochs.get(&epoch);
+        let mut is_lost = false;
         let result = read_index(storage, epoch, |index| {
             self.search_prefixes(storage, end_index, |first, max_count| {
                 let position = roster.get_stores(first.prefix).position() as u32;
                 let entries = index.list_entries(position, first, max_count, |entry| entry.prefix == first.prefix)?;
-                let completeness = if index.header.get_coverage(position) == Some(Coverage::Complete) {
+                let coverage = index.header.get_coverage(position);
+                is_lost |= coverage == Some(Coverage::Lost);
+                let completeness = if coverage == Some(Coverage::Complete) {
                     Completeness::Complete
                 } else if unrecoverable.is_some_and(|groups| groups.positions.contains(&position)) {
                     Completeness::Unrecoverable
@@ -163,7 +174,7 @@ impl Lookup {
                 Ok((entries, completeness))
             })
         });
-        result.map(drop)
+        Ok(if result?.is_some() { is_lost } else { is_damaged() })
     }
 
     /// `list_entries` returns a prefix's entries from the given one on, and whether the store is complete for it.

@@ -12,8 +12,7 @@
 //! - At 210 s, a fanout ends incomplete subscriptions with `NO_QUORUM`, and the phone reads the epoch itself.
 //! - At `retention_s`, by the network time, a store deletes the epoch's files.
 //!
-//! A repeated write gets a receipt again and no second copy. A `lost-EPOCH` segment has one empty record, and says that
-//! the disk was wiped or rolled back in that epoch.
+//! A repeated write gets a receipt again and no second copy.
 
 mod archive;
 mod backfill;
@@ -28,6 +27,7 @@ mod index;
 mod lifecycle;
 mod log;
 mod lookup;
+mod markers;
 mod notifier;
 mod open_index;
 mod peer_reads;
@@ -137,15 +137,13 @@ impl Store {
     /// Loads the epochs that were not frozen. Frozen ones stay on disk.
     pub fn load(context: &mut Context, storage: &Storage) -> Result<Self, StorageError> {
         let indexed_numbers = storage.list(index::INDEX_KIND)?;
-        let log_numbers = storage.list(log::LOG_KIND)?.into_iter();
-        let open_epochs = log_numbers.filter(|number| indexed_numbers.binary_search(number).is_err()).map(Epoch);
-        open_epochs.clone().try_for_each(|epoch| storage.discard_damage(log::get_log_segment(epoch)))?;
+        let (open_epochs, damaged_epochs) = markers::recover_open_logs(storage, &indexed_numbers)?;
         let newest_indexed_epoch = indexed_numbers.last().copied().map(Epoch);
         let generation = LogGeneration(context.rng.random());
         Ok(Self {
             capacity: Capacity::load(context, storage)?,
-            lifecycle: Lifecycle::load(context, storage, newest_indexed_epoch)?,
-            writer: Writer::load(storage, open_epochs)?,
+            lifecycle: Lifecycle::load(context, storage, newest_indexed_epoch, damaged_epochs)?,
+            writer: Writer::load(storage, open_epochs.into_iter())?,
             attestations: Attestations::new(Timer::Store),
             receipts: Receipts::default(),
             notifier: Notifier::default(),
@@ -402,6 +400,7 @@ impl Role for Store {
         let lost_end_epoch = self.lifecycle.get_lost_end_epoch(context);
         let get_view = || StoreView {
             lost_end_epoch,
+            damaged_epochs: &self.lifecycle.damaged_epochs | &self.reconciler.damaged_epochs,
             directory: chain.get_directory().clone(),
             open_indexes: self.writer.indexes.clone(),
             unindexed_epochs: self.reconciler.unindexed_epochs.clone(),

@@ -76,7 +76,7 @@ pub(super) struct Reconciler {
     pub schedule: Schedule,
     jobs: BTreeMap<Epoch, Job>,
     /// Epochs whose index must be rebuilt. Each stays here until that has succeeded.
-    damaged_epochs: BTreeSet<Epoch>,
+    pub damaged_epochs: BTreeSet<Epoch>,
     /// The epochs whose incomplete groups are all unrecoverable. Each is retried until it expires.
     pub unrecoverable_epochs: UnrecoverableEpochs,
     pub unindexed_epochs: UnindexedEpochs,
@@ -306,7 +306,11 @@ impl Reconciler {
             let failed_sources = list_sources();
             tracing::warn!(%epoch, ?failed_sources, "the epoch is unrecoverable: too many stores have left or lost it");
         }
-        self.set_unrecoverable(epoch, is_unrecoverable.then_some(job.unrecoverable));
+        // A custodian that is down was merged before the epoch became unrecoverable, so its absence changes nothing.
+        let has_only_failed_sources = has_failed && has_succeeded && !job.has_disk_failed;
+        if !has_only_failed_sources {
+            self.set_unrecoverable(epoch, is_unrecoverable.then_some(job.unrecoverable));
+        }
         if !is_complete {
             let failure_count = if job.has_copied { 0 } else { job.failure_count };
             self.schedule.delay_epoch(context, epoch, failure_count, job.failed_sources);

@@ -10,6 +10,7 @@ use selkie_storage::{Location, SegmentId, Storage, StorageError};
 
 use super::entry::{Entry, MAX_PAGE_BYTES};
 use super::log::{self, Record};
+use super::markers::Marker;
 use super::notifier::Notice;
 use super::open_index::OpenIndexes;
 use super::{Completion, send_to_store};
@@ -70,6 +71,16 @@ fn probe_disk(storage: &Storage) -> Result<(), StorageError> {
     let storage = log::limit_to_message_budget(storage);
     let written = storage.append(PROBE_SEGMENT, [vec![0; MAX_PAGE_BYTES]]);
     storage.remove(PROBE_SEGMENT).and(written.map(drop))
+}
+
+/// Appends `records`, and then marks the log as written, so that a later start notices its deletion.
+fn append_batch(storage: &Storage, epoch: Epoch, records: &[Record]) -> Result<Vec<Location>, StorageError> {
+    let locations = log::append_records(storage, epoch, records)?;
+    // The records are durable, so an error here must not keep them out of the index in memory.
+    if let Err(error) = Marker::WRITTEN.set_epoch(storage, epoch) {
+        tracing::warn!(%epoch, %error, "cannot mark the log as written; the next batch tries again");
+    }
+    Ok(locations)
 }
 
 impl Writer {
@@ -141,8 +152,7 @@ impl Writer {
         let needs_probe = self.group_commit.has_failed();
         context.spawn(Lane::Messages, move |services| {
             let probe_error = needs_probe.then(|| probe_disk(&services.storage)).and_then(Result::err);
-            let append =
-                |(epoch, records): (Epoch, Vec<_>)| (epoch, log::append_records(&services.storage, epoch, &records));
+            let append = |(epoch, records): (Epoch, Vec<_>)| (epoch, append_batch(&services.storage, epoch, &records));
             Completion::BatchWritten(batch.into_iter().map(append).collect(), probe_error)
         });
     }

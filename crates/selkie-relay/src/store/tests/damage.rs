@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use selkie_protocol::Epoch;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, store_message};
+use selkie_protocol::{Epoch, RelayId, Tag};
 use selkie_storage::{Disk, DiskFault, MemoryDisk};
 
+use super::phone::make_read;
 use crate::Lane;
-use crate::test_cluster::{Cluster, ClusterPlan, EPOCH};
+use crate::test_cluster::{Cluster, ClusterPlan, EPOCH, TAG};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -189,4 +190,114 @@ fn start_whose_incarnation_was_not_stored_does_not_make_the_next_one_count_as_a_
     }
     cluster.run_past_freeze(EPOCH);
     cluster.assert_complete(&stores, EPOCH, &[id]);
+}
+
+/// Whether `store` lists [`EPOCH`] as one that it may have lost messages of.
+fn is_listed_as_lost(cluster: &mut Cluster, store: RelayId) -> bool {
+    cluster.send_read(store, &make_read(EPOCH, [Tag::from(TAG).prefix()])).listing.unwrap().lost_end_epoch > EPOCH.0
+}
+
+/// Applies `damage` to a stopped store's open log, while the other holders of its message are down.
+fn assert_loss_is_listed(batch_count: usize, damage: fn(&MemoryDisk, &str)) {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    let mut ids = Vec::from_iter((1..batch_count).map(|_| cluster.store_message(&stores[..4])));
+    ids.push(cluster.store_message_at_freeze(&stores[..4]));
+    stores[..4].iter().for_each(|&store| cluster.kill_relay(store));
+    damage(&cluster.disks[&stores[0]], &get_log_name());
+    // The first start discards the damage, the second finds none, and the third finds an index.
+    for start_index in 0..3 {
+        cluster.start_relay(stores[0]);
+        assert!(is_listed_as_lost(&mut cluster, stores[0]), "the log counts as intact at start {start_index}");
+        if start_index == 1 {
+            cluster.run_past_freeze(EPOCH);
+        }
+        cluster.kill_relay(stores[0]);
+    }
+    stores[..4].iter().for_each(|&store| cluster.start_relay(store));
+    assert!(!is_listed_as_lost(&mut cluster, stores[1]));
+    cluster.run_for(45 * SECOND);
+    cluster.assert_complete(&stores, EPOCH, &ids);
+    assert!(!is_listed_as_lost(&mut cluster, stores[0]));
+}
+
+#[test]
+fn open_log_that_was_damaged_during_downtime_is_listed_as_lost_until_complete() {
+    for batch_count in [1, 3] {
+        assert_loss_is_listed(batch_count, |disk, name| disk.flip_bit(name, 8 * 200));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: damage to the last write")]
+fn known_issue_damage_to_the_last_write_before_a_power_cut_is_not_detected() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    cluster.store_message(&stores[..4]);
+    cluster.store_message(&stores[..4]);
+    stores.iter().for_each(|&store| cluster.kill_relay(store));
+    let (disk, name) = (&cluster.disks[&stores[0]], get_log_name());
+    disk.flip_bit(&name, 8 * (disk.read_at(&name, 0, usize::MAX).unwrap().len() - 100));
+    cluster.start_relay(stores[0]);
+    assert!(
+        is_listed_as_lost(&mut cluster, stores[0]),
+        "known issue: damage to the last write looks like a torn write"
+    );
+}
+
+#[test]
+fn open_log_that_was_deleted_or_emptied_during_downtime_is_listed_as_lost_until_complete() {
+    assert_loss_is_listed(1, |disk, name| disk.remove(name).unwrap());
+    assert_loss_is_listed(1, |disk, name| disk.truncate(name, 0).and_then(|()| disk.sync(name)).unwrap());
+}
+
+#[test]
+fn frozen_epoch_under_repair_is_listed_as_lost() {
+    for fault in [None, Some(DiskFault::Full)] {
+        let mut cluster = Cluster::start();
+        let stores = cluster.list_stores();
+        cluster.store_message(&stores);
+        cluster.run_past_freeze(EPOCH);
+        stores[1..].iter().for_each(|&store| cluster.kill_relay(store));
+        cluster.disks[&stores[0]].flip_bit(&get_log_name(), 8 * 200);
+        cluster.disks[&stores[0]].set_fault(fault);
+        for _ in 0..2 {
+            assert!(is_listed_as_lost(&mut cluster, stores[0]), "fault = {fault:?}");
+            cluster.run_for(5 * SECOND);
+        }
+    }
+}
+
+#[test]
+fn unrecoverable_epoch_stays_so_while_a_custodian_is_down() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    cluster.store_message_at_freeze(&stores[..4]);
+    stores[..4].iter().for_each(|&store| cluster.replace_disk(store, MemoryDisk::new()));
+    cluster.run_for(240 * SECOND);
+    let epoch_count = cluster.get_relay(stores[0]).get_custody().unrecoverable_epochs;
+    assert!(epoch_count > 0);
+    cluster.kill_relay(stores[6]);
+    cluster.run_for(600 * SECOND);
+    assert_eq!(cluster.get_relay(stores[0]).get_custody().unrecoverable_epochs, epoch_count);
+    assert_eq!(cluster.get_repair_backlog(stores[0]), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a rollback to a copy from after the last freeze")]
+fn known_issue_rollback_to_a_copy_from_after_the_last_freeze_is_not_detected() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    let store = stores[0];
+    cluster.run_until(EPOCH.freeze_time() - 10 * SECOND);
+    let copy = MemoryDisk::clone(&cluster.disks[&store]);
+    let message = cluster.make_message_with(EPOCH, TAG.into(), 1);
+    assert_eq!(cluster.write_message(&message, &stores[..4]), [Ok(()); 4]);
+    stores[..4].iter().for_each(|&store| cluster.kill_relay(store));
+    cluster.replace_disk(store, copy);
+    cluster.run_for(8 * SECOND);
+    assert!(
+        !cluster.list_durable_ids(store).is_empty() || is_listed_as_lost(&mut cluster, store),
+        "known issue: a rollback to a copy from after the last freeze looks like a restart"
+    );
 }

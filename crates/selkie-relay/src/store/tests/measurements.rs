@@ -53,6 +53,7 @@ fn measure_lookup_of_a_day_of_50_channels() {
 
     let view = StoreView {
         lost_end_epoch: Epoch(0),
+        damaged_epochs: Default::default(),
         directory: network.network.genesis.clone(),
         open_indexes: BTreeMap::new(),
         unindexed_epochs: Default::default(),

@@ -1,0 +1,71 @@
+//! Segments without content that record what an epoch's log cannot show about itself.
+
+use std::collections::BTreeSet;
+
+use selkie_protocol::Epoch;
+use selkie_storage::{SegmentId, Storage, StorageError};
+
+use super::log::{LOG_KIND, get_log_segment};
+
+/// A kind of segment whose number is an epoch, and whose one record is empty.
+#[derive(Clone, Copy)]
+pub(super) struct Marker(pub &'static str);
+
+impl Marker {
+    /// The epochs up to this one were lost with the disk.
+    pub const LOST: Self = Self("lost");
+    /// The epoch's log has a durable record. The epoch's index replaces this marker.
+    pub const WRITTEN: Self = Self("written");
+    /// The epoch's log has lost records.
+    pub const DAMAGED: Self = Self("damaged");
+
+    pub fn get_segment(self, epoch: Epoch) -> SegmentId {
+        SegmentId { kind: self.0, number: epoch.0 }
+    }
+
+    /// It does not touch the disk.
+    pub fn is_set(self, storage: &Storage, epoch: Epoch) -> bool {
+        storage.get_length(self.get_segment(epoch)) > 0
+    }
+
+    /// Makes the marker of `epoch` durable, unless it is set.
+    pub fn set_epoch(self, storage: &Storage, epoch: Epoch) -> Result<(), StorageError> {
+        if self.is_set(storage, epoch) { Ok(()) } else { storage.replace(self.get_segment(epoch), [[]]).map(drop) }
+    }
+
+    pub fn list_epochs(self, storage: &Storage) -> Result<BTreeSet<Epoch>, StorageError> {
+        Ok(storage.list(self.0)?.into_iter().map(Epoch).collect())
+    }
+}
+
+/// Discards the damage in the logs that have no index. Returns their epochs, and those of them that have lost records.
+pub(super) fn recover_open_logs(
+    storage: &Storage,
+    indexed_numbers: &[u64],
+) -> Result<(BTreeSet<Epoch>, BTreeSet<Epoch>), StorageError> {
+    let (written_epochs, mut damaged_epochs) =
+        (Marker::WRITTEN.list_epochs(storage)?, Marker::DAMAGED.list_epochs(storage)?);
+    let mut open_epochs = &written_epochs | &damaged_epochs;
+    open_epochs.extend(storage.list(LOG_KIND)?.into_iter().map(Epoch));
+    open_epochs.retain(|epoch| indexed_numbers.binary_search(&epoch.0).is_err());
+    damaged_epochs.retain(|epoch| open_epochs.contains(epoch));
+    for &epoch in &open_epochs {
+        let segment = get_log_segment(epoch);
+        let mut is_empty = true;
+        let is_damaged = match storage.scan_with(segment, |_, _| is_empty = false) {
+            Ok(()) => is_empty && written_epochs.contains(&epoch),
+            Err(StorageError::Corrupt { .. }) => true,
+            Err(error) => return Err(error),
+        };
+        if is_damaged {
+            tracing::warn!(%epoch, "the log is damaged or missing; the store will repair the epoch from its peers");
+            damaged_epochs.insert(epoch);
+            // A full disk must not prevent the start.
+            if let Err(error) = Marker::DAMAGED.set_epoch(storage, epoch) {
+                tracing::warn!(%epoch, %error, "cannot record the damage of the log");
+            }
+            storage.discard_damage(segment)?;
+        }
+    }
+    Ok((open_epochs, damaged_epochs))
+}
