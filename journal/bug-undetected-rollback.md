@@ -12,7 +12,8 @@ number in each epoch was dropped on paper, because votes name that number. The m
 
 **Still open.** If every relay is rolled back or restarted at once, nothing remembers a mark, and the disks are those of an
 outage. No rule in the relays can tell the two apart (`known_issue_rollback_of_every_relay_at_once_is_not_detected`). A copy from after
-the store's last freeze is not noticed either. Either needs more than the two lost disks that a message is promised to survive.
+the store's last freeze is not noticed either (`known_issue_rollback_to_a_copy_from_after_the_last_freeze_is_not_detected`).
+Either needs more than the two lost disks that a message is promised to survive.
 
 **Damage.** The search after a damaged length skipped records over 256 KiB, and a lost first sector lost the salt, and so the file. Long
 records are now found from their end, and the salt is recovered from the end marker. `long_records_after_a_damaged_length_are_kept` and

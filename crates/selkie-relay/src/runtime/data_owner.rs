@@ -40,15 +40,20 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn directory_without_an_owner_opens_only_for_the_relay_and_network_that_wrote_it() {
+    /// Returns the network, the key and the incarnation claims of a relay of version 0.1.0.
+    fn load_fixture() -> (Network, PublicKey, Storage) {
         let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/store/tests/fixtures/relay-v1");
         let network = Network::load(&directory.join("network.toml")).unwrap();
         let entry: RelaySection = parse_toml(&std::fs::read_to_string(directory.join("entry.toml")).unwrap()).unwrap();
         let public_key = PublicKey::from_bytes(&entry.to_wire().unwrap().public_key).unwrap();
         let (disk, name) = (MemoryDisk::new(), "incarnations-v1-0.seg");
         disk.write_at(name, 0, &std::fs::read(directory.join("data").join(name)).unwrap()).unwrap();
-        let (storage, other) = (Storage::new(Arc::new(disk)).unwrap(), TestNetwork::new(5));
+        (network, public_key, Storage::new(Arc::new(disk)).unwrap())
+    }
+
+    #[test]
+    fn directory_without_an_owner_opens_only_for_the_relay_and_network_that_wrote_it() {
+        let ((network, public_key, storage), other) = (load_fixture(), TestNetwork::new(5));
 
         // The second round meets the record that the first has written.
         for _ in 0..2 {
@@ -56,5 +61,14 @@ mod tests {
             assert!(!claim_storage(&storage, &network.id, &other.relay_keys[0].public_key()).unwrap());
             assert!(claim_storage(&storage, &network.id, &public_key).unwrap());
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a neighbor takes the directory")]
+    fn known_issue_directory_without_an_owner_is_refused_to_a_neighbor() {
+        let (network, public_key, storage) = load_fixture();
+        let neighbor = network.genesis.relays().find(|relay| relay.public_key != public_key).unwrap();
+        let is_accepted = claim_storage(&storage, &network.id, &neighbor.public_key).unwrap();
+        assert!(!is_accepted, "known issue: a neighbor takes the directory of an earlier release");
     }
 }
