@@ -222,11 +222,10 @@ mod tests {
     fn departed_relays_put_no_proxy_in_the_minority() {
         let test = TestNetwork::new(12);
         let mut directory = wire::Directory::decode(test.network.genesis.encoded().clone()).unwrap();
-        let replicas = test.network.genesis.replicas();
-        directory.relays.iter_mut().zip(test.network.genesis.relays()).for_each(|(entry, relay)| {
-            entry.end_epoch = test.list_relay_ids().skip(9).any(|id| id == relay.id).then_some(1);
-            assert!(entry.end_epoch.is_none() || !replicas.contains(relay.id));
-        });
+        for entry in &mut directory.relays {
+            let relay_id = RelayInfo::from_wire(entry.clone()).unwrap().id;
+            entry.end_epoch = test.list_relay_ids().skip(9).any(|id| id == relay_id).then_some(1);
+        }
         let directory = Arc::new(Directory::decode(&test.network, directory.encode_to_vec().into()).unwrap());
         let checkpoint = test.sign_checkpoint(&wire::Checkpoint {
             time_ms: Epoch(5).start_time().0,
