@@ -9,10 +9,10 @@ use tokio::net::TcpStream;
 use crate::harness::{Process, Workspace, poll_until, reserve_machine};
 use crate::operations::{REPLICAS, init_relay, start_relay};
 
-const REPLICA_NAMES: [&str; 5] = ["a", "b", "c", "d", "e"];
+pub const REPLICA_NAMES: [&str; 5] = ["a", "b", "c", "d", "e"];
 
 /// Waits until `is_expected` holds for the status of each of `relay_count` relays, and returns the network's status.
-async fn wait_for_relays(workspace: &Workspace, relay_count: usize, is_expected: impl Fn(&Value) -> bool) -> Value {
+pub async fn wait_for_relays(workspace: &Workspace, relay_count: usize, is_expected: impl Fn(&Value) -> bool) -> Value {
     poll_until(async || {
         let output = workspace.run_with_input("--json network status --network net/network.toml".split(' '), b"").await;
         let status: Value = serde_json::from_slice(&output.stdout).ok()?;
@@ -23,7 +23,7 @@ async fn wait_for_relays(workspace: &Workspace, relay_count: usize, is_expected:
 }
 
 /// Starts a network, admits the relay `f`, and stops and wipes the replicas. Returns the process of `f`.
-async fn lose_all_replicas(workspace: &Workspace, ports: &mut PortReservations) -> Process {
+pub async fn lose_all_replicas(workspace: &Workspace, ports: &mut PortReservations) -> Process {
     for name in REPLICA_NAMES.into_iter().chain(["f"]) {
         init_relay(workspace, ports, name).await;
     }

@@ -7,6 +7,7 @@ use rustix::process::Signal;
 use selkie_devnet::PortReservations;
 use serde_json::Value;
 
+use crate::forks::{REPLICA_NAMES, lose_all_replicas, wait_for_relays};
 use crate::harness::{Process, Workspace, poll_until, reserve_machine};
 use crate::operations::{REPLICAS, init_relay, start_relay};
 
@@ -132,6 +133,29 @@ async fn registry_is_restored_after_the_loss_of_five_disks_and_then_of_three_key
 }
 
 #[tokio::test]
+async fn replica_that_a_conflict_has_stopped_becomes_a_successor_after_the_restore() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment { workspace: Workspace::new(), relays: BTreeMap::new() };
+    lose_all_replicas(&deployment.workspace, &mut ports).await.stop(Signal::TERM).await;
+    for name in REPLICA_NAMES {
+        selkie_relay::create_first_start_file(&deployment.workspace.join(name).join("relay.key")).unwrap();
+    }
+    deployment.start_relays(&REPLICA_NAMES);
+    wait_for_relays(&deployment.workspace, 5, |relay| relay["state"] == "ready").await;
+    deployment.start_relays(&["f"]);
+    let is_stopped = |relay: &Value| relay["conflict_height"].is_u64() && relay["replica"] == "recovering";
+    wait_for_relays(&deployment.workspace, 5, is_stopped).await;
+
+    let next_replicas = ["b", "c", "d", "e", "f"];
+    deployment.stop_relays(&next_replicas).await;
+    let entries = next_replicas.map(|name| format!("{name}/entry.toml")).join(" ");
+    deployment.workspace.run(&format!("{RESTORE} --backup b/data --chain b/data --replicas {entries}")).await;
+    deployment.install_files(&next_replicas);
+    deployment.wait_for_member_count(0).await;
+    deployment.workspace.run("roster replace-replica b a --network net/network.toml --key net/operator.key").await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "known issue: the revoked registry has answered a registration that the restored one lacks")]
 async fn known_issue_revoked_replicas_that_are_cut_off_answer_registrations() {
     let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
@@ -146,17 +170,21 @@ async fn known_issue_revoked_replicas_that_are_cut_off_answer_registrations() {
     deployment.start_relays(&replicas);
     let issuer = "issuer run --network net/network.toml --key net/issuer.pem --data ledger --open";
     let _issuer = deployment.workspace.spawn(&format!("{issuer} --listen {issuer_address}"));
-    deployment.workspace.register_members(&["alice"]).await;
+    wait_for_relays(&deployment.workspace, 5, |relay| relay["state"] == "ready").await;
+    deployment.stop_relays(&replicas).await;
+    let entries = next_replicas.map(|name| format!("{name}/entry.toml")).join(" ");
+    deployment.workspace.run(&format!("{RESTORE} --backup d/data --chain d/data --replicas {entries}")).await;
 
     // To a, b and c, a restored registry that has not started looks like one behind a partition.
+    deployment.start_relays(&replicas);
+    wait_for_relays(&deployment.workspace, 5, |relay| relay["state"] == "ready" && relay["replica"] != "recovering")
+        .await;
     deployment.stop_relays(&["d", "e"]).await;
-    let entries = next_replicas.map(|name| format!("{name}/entry.toml")).join(" ");
-    deployment.workspace.run(&format!("{RESTORE} --backup d/data --chain e/data --replicas {entries}")).await;
     let arguments = "--home bob register --network net/network.toml".split(' ');
     let is_registered = deployment.workspace.run_with_input(arguments, b"").await.status.success();
     deployment.install_files(&next_replicas);
     deployment.stop_relays(&["a", "b", "c"]).await;
-    deployment.wait_for_member_count(1).await;
+    deployment.wait_for_member_count(0).await;
     assert!(
         !is_registered,
         "known issue: the revoked registry has answered a registration that the restored one lacks"

@@ -3,7 +3,7 @@
 //! Five replicas on empty or old disks agree with each other, so only the other relays can show that the chain has gone
 //! further. A registry therefore starts from nothing only on relays that have never held a checkpoint, and resumes from
 //! its disks only once enough relays have confirmed a height that it has. A replica that still finds itself on another
-//! chain than its relay, or whose relay has seen two, stops until the process restarts.
+//! chain than its relay, or whose relay has seen two, stops until a restore or a restart.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -60,10 +60,7 @@ impl ForkGuard {
     /// Stops the replica.
     pub fn report_conflict(&self, height: u64) {
         if !self.has_conflict.send_replace(true) {
-            tracing::error!(
-                height,
-                "the registry has two chains; this relay's replica signs nothing until it restarts"
-            );
+            tracing::error!(height, "the registry has two chains; this relay's replica signs nothing until a restore");
         }
     }
 }

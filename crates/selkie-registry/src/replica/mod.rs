@@ -235,7 +235,11 @@ impl Host {
                 }
             }
             registry_message::Body::Head(encoded) => match Checkpoint::decode(encoded) {
-                Ok(head) => self.fork_guard.record_head(head),
+                Ok(head) => {
+                    // A restore can lower it.
+                    self.chain_height.store(head.height, Ordering::Relaxed);
+                    self.fork_guard.record_head(head);
+                }
                 Err(error) => tracing::error!(%error, "the relay gave its replica an invalid checkpoint"),
             },
             registry_message::Body::ConflictHeight(height) => self.fork_guard.report_conflict(*height),

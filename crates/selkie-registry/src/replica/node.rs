@@ -97,18 +97,28 @@ impl Node {
 
     /// Runs until the replica is shut down.
     pub async fn run(self: Arc<Self>) {
-        let run_raft_until_fork = async {
+        let run_raft_without_conflict = async {
             let mut has_conflict = self.host.fork_guard.has_conflict.subscribe();
-            tokio::select! {
-                biased;
-                _ = has_conflict.wait_for(|&has_conflict| has_conflict) => {}
-                never = self.supervise_raft() => match never {},
+            loop {
+                tokio::select! {
+                    biased;
+                    _ = has_conflict.wait_for(|&has_conflict| has_conflict) => {}
+                    never = self.supervise_raft() => match never {},
+                }
+                self.host.has_failed.store(true, Ordering::Relaxed);
+                self.stop_raft().await;
+                // After a restore, the operator can name this relay as a successor.
+                has_conflict.wait_for(|&has_conflict| !has_conflict).await.ok();
+                self.host.has_failed.store(false, Ordering::Relaxed);
             }
-            self.host.has_failed.store(true, Ordering::Relaxed);
-            self.stop_raft().await
         };
         let loops = async {
-            tokio::join!(self.send_heartbeats(), self.sign_checkpoints(), self.save_snapshots(), run_raft_until_fork)
+            tokio::join!(
+                self.send_heartbeats(),
+                self.sign_checkpoints(),
+                self.save_snapshots(),
+                run_raft_without_conflict
+            )
         };
         self.host.shutdown.run_until_cancelled(loops).await;
         self.stop_raft().await;
@@ -324,6 +334,9 @@ impl Node {
         // The lock is held while sending, so that the relay gets the checkpoints in order.
         let mut signer = self.signer.lock();
         let progress = signer.advance(&cuts, self.host.get_time(), relay_height, accepted_height);
+        if progress.is_restored {
+            self.head.send_replace(None);
+        }
         if !progress.own_signatures.is_empty() {
             self.peers.broadcast_message(&Message::Signatures(progress.own_signatures));
         }
@@ -337,7 +350,7 @@ impl Node {
         }
     }
 
-    /// Recovers once for each process. After a storage error the log in memory is still what this replica has
+    /// Recovers once, at its start. After a storage error the log in memory is still what this replica has
     /// acknowledged, so Raft starts again from it as soon as the disk takes writes.
     async fn supervise_raft(self: &Arc<Self>) -> Infallible {
         self.recover_log().await;

@@ -67,6 +67,8 @@ pub struct Progress {
     pub own_signatures: Vec<CheckpointSignatures>,
     /// For this relay, in order.
     pub signed_cuts: Vec<SignedCut>,
+    /// Whether a restore has revoked the checkpoints of all earlier calls.
+    pub is_restored: bool,
 }
 
 /// One replica's signatures and those that it has received.
@@ -74,6 +76,8 @@ pub struct Signer {
     keys: Arc<RelayKeys>,
     network_id: NetworkId,
     replica_count: usize,
+    /// The last restore of the chain to which the fields below belong.
+    restore_time: Timestamp,
     /// The state's retained checkpoints.
     cuts: VecDeque<Arc<Cut>>,
     /// This replica signs the checkpoints up to this height.
@@ -94,6 +98,7 @@ impl Signer {
             keys,
             network_id: network.id,
             replica_count: network.genesis.replicas().keys().len(),
+            restore_time: Timestamp(0),
             cuts: VecDeque::new(),
             endorsed_height: 0,
             next_height: 1,
@@ -107,6 +112,14 @@ impl Signer {
     pub fn forget_cuts(&mut self) {
         self.cuts.clear();
         self.signed.clear();
+    }
+
+    /// Starts over on the chain after the restore at `restore_time`, which can be lower than the revoked one.
+    fn follow_restore(&mut self, restore_time: Timestamp) {
+        self.forget_cuts();
+        self.verified.clear();
+        self.unverified.clear();
+        (self.restore_time, self.endorsed_height, self.next_height) = (restore_time, 0, 1);
     }
 
     /// Returns the first committed checkpoint that lacks signatures.
@@ -135,6 +148,14 @@ impl Signer {
     ) -> Progress {
         let (Some(first), Some(last)) = (cuts.front(), cuts.back()) else { return Progress::default() };
         let (first_height, last_height) = (first.checkpoint.height, last.checkpoint.height);
+        let restore_time = last.directory.replicas().restore_time();
+        if restore_time < self.restore_time {
+            return Progress::default();
+        }
+        let is_restored = restore_time > self.restore_time;
+        if is_restored {
+            self.follow_restore(restore_time);
+        }
         if self.get_cut(last_height).is_none() {
             self.cuts = cuts.clone();
             self.signed.retain(|&height, _| height >= first_height);
@@ -149,7 +170,7 @@ impl Signer {
         let first_new_height = (self.endorsed_height + 1).max(self.next_height);
         self.endorsed_height = self.endorsed_height.max(timely_height.max(published_height).min(accepted_height));
         let own_signatures = self.list_signatures(first_new_height);
-        Progress { own_signatures, signed_cuts: std::iter::from_fn(|| self.complete_next()).collect() }
+        Progress { own_signatures, signed_cuts: std::iter::from_fn(|| self.complete_next()).collect(), is_restored }
     }
 
     /// Returns the signatures that this replica can give from `first_height` on.

@@ -1,16 +1,21 @@
 //! Replicas that have all lost their state, and a replica that its relay shows another chain.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use prost::Message as _;
 use selkie_protocol::wire::operator_command::Action;
 use selkie_protocol::wire::{self, registry_message};
+use selkie_protocol::{Directory, sign_restore};
 use selkie_storage::MemoryDisk;
 use tokio::time::sleep;
 
 use super::cluster::Cluster;
 use super::faults::compact_logs;
 use crate::replica::messages::{Message, PeerResponse};
+use crate::replica::signer::Signer;
+use crate::state::Cut;
 use crate::testing::TestMember;
 
 const SETTLE_TIME: Duration = Duration::from_secs(30);
@@ -134,6 +139,45 @@ async fn replicas_sign_nothing_once_their_own_relays_show_another_chain() {
         assert_eq!(cluster.get_chain().len(), height);
         (0..9).for_each(|index| cluster.kill_relay(index));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replica_follows_its_relay_to_a_lower_height() {
+    let cluster = Cluster::start().await;
+    cluster.register_member(&TestMember::new(1)).await;
+    let head = cluster.get_node(0).read_registry(|registry| registry.get_cuts().back().unwrap().clone());
+    // The relay's chain was longer before a restore.
+    send_body(&cluster, 0, 0, registry_message::Body::ConfirmedHeight(1000));
+    send_body(&cluster, 0, 0, registry_message::Body::Head(head.encoded.clone()));
+    assert_eq!(cluster.get_node(0).host.get_chain_height(), head.checkpoint.height);
+}
+
+#[tokio::test(start_paused = true)]
+async fn signer_signs_a_restored_chain_below_the_revoked_one_and_never_returns() {
+    let cluster = Cluster::start().await;
+    cluster.register_member(&TestMember::new(1)).await;
+    let revoked = cluster.get_node(0).read_registry(|registry| registry.get_cuts().clone());
+    let (first, replicas) = (&revoked[0], cluster.network.genesis.replicas());
+    let public_keys = replicas.keys().iter().map(|key| key.as_bytes().to_vec().into()).collect();
+    let mut directory = wire::Directory::decode(first.directory.encoded().clone()).unwrap();
+    directory.handovers.push(sign_restore(&cluster.operator_keys, replicas, public_keys, cluster.get_time()));
+    let restored = Cut {
+        checkpoint: first.checkpoint.clone(),
+        encoded: first.encoded.clone(),
+        delta: first.delta.clone(),
+        directory: Arc::new(Directory::decode(&cluster.network, directory.encode_to_vec().into()).unwrap()),
+        has_new_directory: true,
+        tree: None,
+    };
+    let mut signer = Signer::new(Arc::new(cluster.get_keys(0)), &cluster.network);
+    let mut list_signed_heights = |cuts: &VecDeque<Arc<Cut>>| {
+        let height = cuts.back().unwrap().checkpoint.height;
+        let signatures = signer.advance(cuts, cluster.get_time(), height, height).own_signatures;
+        Vec::from_iter(signatures.iter().map(|item| item.height))
+    };
+    assert_eq!(list_signed_heights(&revoked), [2]);
+    assert_eq!(list_signed_heights(&[Arc::new(restored)].into()), [1]);
+    assert!(list_signed_heights(&revoked).is_empty());
 }
 
 #[tokio::test(start_paused = true)]
