@@ -13,6 +13,9 @@ use selkie_protocol::RelayId;
 use super::messages::CheckpointId;
 use crate::state::Cut;
 
+/// A replica that has answered no proposal for this many heartbeats counts as not heard. That is 2 s, as after a crash.
+const MAX_UNANSWERED_INTERVALS: u32 = 8;
+
 type Cuts = VecDeque<Arc<Cut>>;
 
 /// What one other replica has said.
@@ -24,9 +27,15 @@ struct Peer {
     accepted: Option<CheckpointId>,
     /// Whether its last answer had another checkpoint at one of this replica's heights.
     has_other_chain: bool,
+    /// The heartbeats since the first proposal after its last answer. Its own heartbeats do not show that it receives.
+    unanswered_interval_count: Option<u32>,
 }
 
 impl Peer {
+    fn is_compared(&self) -> bool {
+        self.has_other_chain || self.unanswered_interval_count.is_none_or(|count| count <= MAX_UNANSWERED_INTERVALS)
+    }
+
     fn accept_checkpoint(&mut self, cuts: &Cuts, id: Option<CheckpointId>) {
         let ids = self.accepted.into_iter().chain(id).filter(|&id| find_id(cuts, id.height) == Some(id));
         self.accepted = ids.max_by_key(|id| id.height);
@@ -59,16 +68,27 @@ impl Comparisons {
     pub fn take_proposal(&mut self, cuts: &Cuts, accepted_height: u64) -> Option<CheckpointId> {
         let id = cuts.back().map(get_id)?;
         let is_repeat = std::mem::take(&mut self.is_repeat_due) && id.height > accepted_height;
-        (self.last_proposal.replace(id) != Some(id) || is_repeat).then_some(id)
+        (self.last_proposal.replace(id) != Some(id) || is_repeat).then(|| {
+            self.peers.values_mut().for_each(|peer| _ = peer.unanswered_interval_count.get_or_insert(0));
+            id
+        })
     }
 
-    /// Lets [`Self::take_proposal`] repeat the last proposal, because a link can lose it or its answers.
+    /// Lets [`Self::take_proposal`] repeat the last proposal, because a link can lose it or its answers. Call it at each
+    /// heartbeat.
     pub fn allow_repeat(&mut self) {
+        for count in self.peers.values_mut().filter_map(|peer| peer.unanswered_interval_count.as_mut()) {
+            *count = count.saturating_add(1);
+        }
         self.is_repeat_due = true;
     }
 
     pub fn record_proposal(&mut self, from: RelayId, proposal: CheckpointId) {
-        self.peers.entry(from).or_default().proposal = Some(proposal);
+        let peer = self.peers.entry(from).or_default();
+        // A new checkpoint shows that the replica receives again.
+        if peer.proposal.replace(proposal) != Some(proposal) {
+            peer.unanswered_interval_count = None;
+        }
     }
 
     /// Records that `from` had the checkpoint `other` when it got `proposal`. `cuts` are signed up to `signed_height`.
@@ -81,6 +101,7 @@ impl Comparisons {
         other: Option<CheckpointId>,
     ) {
         let peer = self.peers.entry(from).or_default();
+        peer.unanswered_interval_count = None;
         // A chain that ends below a signed checkpoint has lost already, and its replicas find this one's when they propose.
         let other = other.filter(|other| other.height > signed_height || other.height >= proposal.height);
         peer.has_other_chain = other.is_some_and(|other| find_id(cuts, other.height).is_some_and(|own| own != other));
@@ -95,9 +116,9 @@ impl Comparisons {
         let get_height = |&id: &RelayId| {
             let peer = self.peers.entry(id).or_default();
             peer.accept_checkpoint(cuts, peer.proposal);
-            peer.accepted.map_or(0, |accepted| accepted.height)
+            peer.is_compared().then(|| peer.accepted.map_or(0, |accepted| accepted.height))
         };
-        let mut heights = Vec::from_iter(peer_ids.iter().map(get_height));
+        let mut heights = Vec::from_iter(peer_ids.iter().filter_map(get_height));
         heights.sort_unstable();
         heights.get(1).copied().unwrap_or(u64::MAX)
     }

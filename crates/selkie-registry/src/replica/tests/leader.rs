@@ -147,6 +147,26 @@ async fn leader_stays_if_every_disk_stalls() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: no leader is elected")]
+async fn known_issue_registry_signs_while_every_write_is_slow() {
+    let cluster = Cluster::start().await;
+    let (leader, _) = cluster.find_leader().await;
+    for index in 0..5 {
+        let gate = cluster.get_node(index).log.write_gate.clone();
+        tokio::spawn(async move {
+            loop {
+                let _stall = gate.lock().await;
+                sleep(SECOND * 5 / 2).await;
+            }
+        });
+    }
+    cluster.kill_relay(leader);
+    let height = cluster.get_chain().len();
+    sleep(180 * SECOND).await;
+    assert!(cluster.get_chain().len() > height, "known issue: no leader is elected");
+}
+
+#[tokio::test(start_paused = true)]
 async fn leader_that_answers_without_committing_is_not_believed_and_is_replaced() {
     for false_result in [Ok(Outcome::Slashed), Err(Rejection::new(RejectionCode::Conflict, "false").into())] {
         let (cluster, member) = (Cluster::start().await, TestMember::new(1));

@@ -126,6 +126,24 @@ async fn follower_that_reports_other_checkpoints_stops_no_signing_beside_a_crash
 }
 
 #[tokio::test(start_paused = true)]
+async fn two_followers_that_send_only_heartbeats_stop_no_signing() {
+    let cluster = Cluster::start().await;
+    let (_, followers) = cluster.find_leader().await;
+    for &follower in &followers[..2] {
+        cluster.edit_messages(follower, |message| {
+            if matches!(message, Message::Proposal(_) | Message::Comparison { .. } | Message::Signatures(_)) {
+                *message = Message::Signatures(Vec::new());
+            }
+        });
+    }
+    for seed in 1..4 {
+        let start_time = Instant::now();
+        cluster.register_member(&TestMember::new(seed)).await;
+        assert!(start_time.elapsed() < 5 * SECOND, "member {seed} took {:?}", start_time.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn first_leader_cannot_commit_an_unattested_cut() {
     for is_own_term in [true, false] {
         let cluster = Cluster::new(None);
