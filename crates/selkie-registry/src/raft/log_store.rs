@@ -105,6 +105,8 @@ pub struct LogStore {
     /// Stalls the writes while a test holds it. A disk that blocks would also stop tokio's paused clock.
     #[cfg(test)]
     pub write_gate: Arc<tokio::sync::Mutex<()>>,
+    #[cfg(test)]
+    pub write_delay: Arc<parking_lot::Mutex<std::time::Duration>>,
 }
 
 impl LogStore {
@@ -125,6 +127,8 @@ impl LogStore {
             log: Arc::new(RwLock::new(log)),
             #[cfg(test)]
             write_gate: Arc::default(),
+            #[cfg(test)]
+            write_delay: Arc::default(),
         })
     }
 
@@ -169,6 +173,10 @@ impl LogStore {
     async fn write_records(&self, records: Vec<Record>) -> io::Result<()> {
         #[cfg(test)]
         drop(self.write_gate.lock().await);
+        #[cfg(test)]
+        if let Some(delay) = { Some(*self.write_delay.lock()).filter(|delay| !delay.is_zero()) } {
+            tokio::time::sleep(delay).await;
+        }
         let this = self.clone();
         run_blocking(move || {
             let storage = this.storage.lock();

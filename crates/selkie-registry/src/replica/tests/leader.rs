@@ -146,24 +146,27 @@ async fn leader_stays_if_every_disk_stalls() {
     assert_eq!(cluster.find_leader().await.0, leader);
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: no leader is elected")]
-async fn known_issue_registry_signs_while_every_write_is_slow() {
+/// Returns whether a checkpoint follows within 100 s of the leader's crash while each write of a log takes `write_delay`.
+async fn is_leader_replaced(write_delay: Duration) -> bool {
     let cluster = Cluster::start().await;
     let (leader, _) = cluster.find_leader().await;
-    for index in 0..5 {
-        let gate = cluster.get_node(index).log.write_gate.clone();
-        tokio::spawn(async move {
-            loop {
-                let _stall = gate.lock().await;
-                sleep(SECOND * 5 / 2).await;
-            }
-        });
-    }
+    (0..5).for_each(|index| *cluster.get_node(index).log.write_delay.lock() = write_delay);
     cluster.kill_relay(leader);
+    sleep(SECOND).await;
     let height = cluster.get_chain().len();
-    sleep(180 * SECOND).await;
-    assert!(cluster.get_chain().len() > height, "known issue: no leader is elected");
+    sleep(100 * SECOND).await;
+    cluster.get_chain().len() > height
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_is_elected_while_every_write_takes_200_ms() {
+    assert!(is_leader_replaced(SECOND / 5).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: no leader is elected")]
+async fn known_issue_leader_is_elected_while_every_write_takes_900_ms() {
+    assert!(is_leader_replaced(SECOND * 9 / 10).await, "known issue: no leader is elected");
 }
 
 #[tokio::test(start_paused = true)]
