@@ -71,6 +71,8 @@ class _Continuation(ctypes.Structure):
     _fields_ = [("handle", ctypes.c_uint64), ("poll_code", ctypes.c_int8)]
 
 
+# The library has one queue for the process, so a second import of this module needs the same handles.
+_UniffiContinuationHandleMap = vars(sys).setdefault("_selkie_continuation_handles", _UniffiContinuationHandleMap)
 _UniffiLib.selkie_pop_continuation.restype = _Continuation
 _uniffi_continuation_callback = _UNIFFI_RUST_FUTURE_CONTINUATION_CALLBACK(("selkie_push_continuation", _UniffiLib))
 

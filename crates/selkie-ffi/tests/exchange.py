@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import os
 import sys
 import time
 from collections.abc import Callable
@@ -109,6 +110,58 @@ async def check_program_exit(sender: Client, receiver: Client, home: str, networ
     assert outcomes == [(0, 0), (0, 0)], outcomes
 
 
+FORKING_PROGRAM = """
+import asyncio, os, sys
+from selkie import Client
+
+async def handle_message(message):
+    if os.fork() == 0:
+        os.read(0, 1)
+    os._exit(0)
+
+async def main():
+    await (await Client.create(*sys.argv[1:3])).receive("friends", handle_message)
+
+asyncio.run(main())
+"""
+
+
+async def check_known_issue_forked_child_keeps_claim(
+    sender: Client, receiver: Client, home: str, network_file: str
+) -> None:
+    """Expect the known issue: a program's message stays claimed after its exit, until its forked child ends too."""
+    message_id = sender.send("friends", b"forked")
+    await receiver.peek("friends")
+    read_end, write_end = os.pipe()
+    arguments = ["-W", "ignore", "-c", FORKING_PROGRAM, home, network_file]
+    program = await asyncio.create_subprocess_exec(sys.executable, *arguments, stdin=read_end)
+    assert await program.wait() == 0
+    task = asyncio.create_task(receiver.receive("friends"))
+    await asyncio.wait([task], timeout=1)
+    assert not task.done(), "the known issue is gone, so remove it from the README"
+    os.close(write_end)
+    assert (await task).id == message_id
+
+
+REIMPORTING_PROGRAM = """
+import asyncio, sys
+
+async def main():
+    for _ in range(3):
+        import selkie
+        await asyncio.wait_for(selkie.Client.create(*sys.argv[1:3]), 30)
+        del sys.modules["selkie"]
+
+asyncio.run(main())
+"""
+
+
+async def check_second_import(home: str, network_file: str) -> None:
+    """Expect asynchronous calls to return after the module was imported again."""
+    program = await asyncio.create_subprocess_exec(sys.executable, "-c", REIMPORTING_PROGRAM, home, network_file)
+    assert await program.wait() == 0
+
+
 async def check_event_loop_stays_free(sender: Client, receiver: Client, database_path: str) -> None:
     """Make `receive` wait for a write lock that only the event loop can release."""
     await sender.wait_until_settled(sender.send("friends", b"locked"))
@@ -154,6 +207,8 @@ async def exchange_messages(network_file: str, directory: str) -> None:
     await check_dropped_results(sender, receiver)
     await check_event_loop_stays_free(sender, receiver, f"{directory}/receiver/client.sqlite")
     await check_program_exit(sender, receiver, f"{directory}/receiver", network_file)
+    await check_known_issue_forked_child_keeps_claim(sender, receiver, f"{directory}/receiver", network_file)
+    await check_second_import(f"{directory}/reimported", network_file)
 
     expect_invalid(lambda: sender.send("friends", bytes(65537)), "payload_too_large")
     expect_invalid(lambda: sender.join_channel("other", "selkie-invite1-abc"), "checksum")

@@ -20,8 +20,18 @@ pub fn create_directory(home: &Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(home).map_err(|error| Error::from_io(home, error))
 }
 
+/// Opens or creates a lock file. One that root creates goes to the owner of its directory, who could not open it otherwise.
 pub fn open_lock_file(path: &Path) -> io::Result<File> {
-    OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(OWNER_ONLY).open(path)
+    let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(OWNER_ONLY).open(path)?;
+    let (directory, metadata) = (path.with_file_name(".").metadata()?, file.metadata()?);
+    // The directory's owner could have linked any other file here.
+    let is_own_file = path.symlink_metadata()?.ino() == metadata.ino() && metadata.nlink() == 1 && metadata.len() == 0;
+    if metadata.uid() == 0 && directory.uid() != 0 && is_own_file {
+        std::os::unix::fs::fchown(&file, Some(directory.uid()), Some(directory.gid())).unwrap_or_else(
+            |error| tracing::warn!(%error, ?path, "cannot give the lock file to the directory's owner"),
+        );
+    }
+    Ok(file)
 }
 
 /// Copies a network file and its proving key into `home`, unless it belongs to another network. Returns the file of the
@@ -86,4 +96,18 @@ fn replace_file(path: &Path, content: &[u8]) -> Result<()> {
         file.persist(path).map_err(io::Error::from)
     };
     write().map(drop).map_err(|error| Error::from_io(path, error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lock_file_belongs_to_the_owner_of_the_home() {
+        let home = tempfile::tempdir().unwrap();
+        // Only root can give the home away, and only root can create a file in another user's home.
+        _ = std::os::unix::fs::chown(home.path(), Some(1234), Some(1234));
+        let file = open_lock_file(&home.path().join("inbox.lock")).unwrap();
+        assert_eq!(file.metadata().unwrap().uid(), home.path().metadata().unwrap().uid());
+    }
 }
