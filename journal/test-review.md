@@ -1,7 +1,7 @@
 # A review of changed tests
 
-A model that wrote none of these changes read them, and ran what is stated. It found none that hides a regression. The limits
-that it tightened have had no second review.
+A model that wrote none of these changes read them, and ran what is stated. It found none that hides a regression. A second model
+reviewed its tightenings; see the last section.
 
 ## Loosened between 6a3a3ed and 0cb6927
 
@@ -35,7 +35,6 @@ leaves". No fixture or workload changed, and no test became ignored.
 | `idle_phone_reads_its_holes_…` finds its quiet window with a control | Stricter: the control shows that the heal causes the read. |
 | Kotlin's cancellation cases; the voting model's new quorum; the lost header's test, split in two | As strict, or stricter. The models of 7 and 8 validators were not rerun. |
 | After a signal, the write-ahead log must be empty instead of absent | As strict: the database file alone is whole either way. |
-| The relocation tests expect leaf 65, not 17 and 33 | As strict: the leaf is still exact, and would be 1 if the avoided ones were ignored. |
 | The `replica` fuzz target builds openraft without debug assertions | Stricter: it used to ignore all of openraft's panics. |
 | The rigs' first-start flag, linked checkpoints, named leader, panic hook, new faults, and parallel process tests | As strict, or harsher. |
 
@@ -46,3 +45,15 @@ call: Kotlin's handler, and `wait_until_flushed` in the background recipe. Three
 - The one for `register` after a restore no longer loses its member. A copy that restores a 0.2.0 chain with
   `--allow-incomplete-chain` does, and passed with its control.
 - The one for an exported voucher has the same gap, so that fix is shown only on the model registry.
+
+## Changed from e3c684c to 6030c37
+
+A second model, which wrote none of these changes, read them and ran nothing. No fixture, workload or seed changed.
+
+| Change | Verdict |
+|---|---|
+| `relocation_skips_the_avoided_leaves` expected leaf 65, not 17 | **Was weaker,** since only the first avoided leaf was still a candidate. The candidates now come last, as the review asked. |
+| The test of 32 relocations expects leaf 65, not 33 | As strict. |
+| The format tests inject four relays' confirmations instead of running them | As strict for the formats, and narrower by design: [a relay without a chain no longer counts](bug-fork-guard-below-half.md). |
+| A copy's takeover during a registration; the replacement by a dead relay; the Python exchange | Stricter. |
+| The first review's own changes: `e1b1bc3`, `f29fea8`, `15a2323`, `3c44cbf` | As strict, or stricter. |

@@ -58,10 +58,12 @@ fn relocation_skips_the_avoided_leaves() {
     let mut fixture = create_fixture(1);
     let relocation = sign_location(&fixture, &TestMember::new(0), Some(0));
     let avoid_leaves = |leaves: Range<u32>| {
-        make_request(Body::Locate(wire::Locate { avoided_leaves: leaves.collect(), ..relocation.clone() }))
+        // The two candidates come last.
+        let avoided_leaves = leaves.chain([1, 65]).collect();
+        make_request(Body::Locate(wire::Locate { avoided_leaves, ..relocation.clone() }))
     };
-    fixture.expect_refusal(&avoid_leaves(1..18), RejectionCode::Malformed);
-    fixture.expect_outcome(&avoid_leaves(1..17), Outcome::Relocated { leaf_index: 65 });
+    fixture.expect_refusal(&avoid_leaves(2..17), RejectionCode::Malformed);
+    fixture.expect_outcome(&avoid_leaves(2..16), Outcome::Relocated { leaf_index: 129 });
 }
 
 #[test]
