@@ -18,6 +18,9 @@ use crate::raft::{Command, Entry, LogId, Membership, SnapshotMeta, StoredMembers
 use crate::state::{PublishedChain, Registry};
 use crate::{Request, verify_request};
 
+/// Allows for the log entries and terms since a backup that no checkpoint shows.
+const UNPUBLISHED_ENTRY_COUNT: u64 = 1000;
+
 /// The operator's part of a restore.
 pub struct RestoreOrder {
     /// The network file.
@@ -74,7 +77,8 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
         )));
     }
 
-    let restore_time = Timestamp(network.get_restore_time(&chain.directory).max(chain.head.time).max(*now).0 + 1);
+    let used_number = estimate_used_number(&log.read_log(), &machine, chain, backup_height);
+    let restore_time = Timestamp(used_number.max(chain.head.time.max(*now).0) + 1);
     let cut = registry.continue_chain(chain, operator_keys, replicas, restore_time)?;
     let member_count = registry.get_member_count();
     let meta = make_meta(cut.directory.replicas(), restore_time);
@@ -85,6 +89,11 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
         meta,
         next_snapshot_index: None,
     })?)?;
+    // The new snapshot shares blocks with the backup's, and no replica could repair one that all five have got.
+    for block in snapshots.list_current_blocks() {
+        let describe_error = |error| to_invalid_data(format!("the backup is damaged, so use another: {error}"));
+        snapshots.blocks.read_block(&block).map_err(describe_error)?;
+    }
     snapshots.release_snapshots(&BTreeSet::new());
     snapshots.remove_unused_files()?;
     log.rewrite_log(move |log| *log = Log { vote, purged, ..Log::default() }).await?;
@@ -97,6 +106,19 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
         directory: cut.directory.encoded().clone(),
     };
     Ok(Restored { update, restore_time, backup_height, member_count, unknown_checkpoint_count })
+}
+
+/// Returns the highest log index, term or command sequence that the registry has used. They count on from the last
+/// restore's time, which a fast clock can have put in the future.
+fn estimate_used_number(log: &Log, machine: &StateMachine, chain: &PublishedChain, backup_height: u64) -> u64 {
+    let last_log_id = log.get_last_log_id().max(machine.snapshots.get_current_end());
+    let last_number = last_log_id.map_or(0, |log_id| log_id.index.max(log_id.leader_id.term));
+    let later = chain.history.iter().filter(|(checkpoint, _)| checkpoint.height > backup_height);
+    let later_entry_count: usize =
+        later.map(|(_, delta)| 1 + delta.as_ref().map_or(0, |delta| delta.leaves.len())).sum();
+    machine.network.get_restore_time(&chain.directory).0.max(last_number)
+        + later_entry_count as u64
+        + UNPUBLISHED_ENTRY_COUNT
 }
 
 /// Applies the log up to its last checkpoint that `chain` also has. The entries after that may be uncommitted, so they

@@ -156,6 +156,29 @@ async fn replica_that_a_conflict_has_stopped_becomes_a_successor_after_the_resto
 }
 
 #[tokio::test]
+async fn stale_chain_is_refused_although_no_relay_answers() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment { workspace: Workspace::new(), relays: BTreeMap::new() };
+    for name in REPLICA_NAMES.iter().chain(&["f"]) {
+        init_relay(&deployment.workspace, &mut ports, name).await;
+    }
+    let create = "network create --dir net --name test --issuer-url http://issuer.invalid --test-key";
+    deployment.workspace.run(&format!("{create} {REPLICAS}")).await;
+    deployment.start_relays(&REPLICA_NAMES);
+    wait_for_relays(&deployment.workspace, 5, |relay| relay["state"] == "ready").await;
+    deployment.stop_relays(&["d"]).await;
+    deployment.workspace.run("roster admit f/entry.toml --network net/network.toml --key net/operator.key").await;
+    wait_for_relays(&deployment.workspace, 6, |_| true).await;
+    let get_chain_length = |name| fs::metadata(deployment.workspace.join(name).join("data/chain-0.seg")).unwrap().len();
+    poll_until(async || (get_chain_length("e") > get_chain_length("d")).then_some(())).await;
+    deployment.stop_relays(&["a", "b", "c", "e"]).await;
+    for (backup, expected) in [("d", "no relay answers to confirm"), ("e", "the chain in --backup continues it")] {
+        let restore = format!("{RESTORE} --backup {backup}/data --chain d/data {REPLICAS}");
+        deployment.workspace.expect_failure(&restore, 1, expected).await;
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "known issue: the revoked registry has answered a registration that the restored one lacks")]
 async fn known_issue_revoked_replicas_that_are_cut_off_answer_registrations() {
     let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
@@ -173,7 +196,8 @@ async fn known_issue_revoked_replicas_that_are_cut_off_answer_registrations() {
     wait_for_relays(&deployment.workspace, 5, |relay| relay["state"] == "ready").await;
     deployment.stop_relays(&replicas).await;
     let entries = next_replicas.map(|name| format!("{name}/entry.toml")).join(" ");
-    deployment.workspace.run(&format!("{RESTORE} --backup d/data --chain d/data --replicas {entries}")).await;
+    let restore = format!("{RESTORE} --backup d/data --chain d/data --replicas {entries}");
+    deployment.workspace.run(&format!("{restore} --allow-unconfirmed-chain")).await;
 
     // To a, b and c, a restored registry that has not started looks like one behind a partition.
     deployment.start_relays(&replicas);

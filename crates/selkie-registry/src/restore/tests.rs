@@ -2,7 +2,7 @@
 
 use prost::Message;
 use selkie_protocol::testing::TestNetwork;
-use selkie_storage::MemoryDisk;
+use selkie_storage::{Disk, MemoryDisk};
 
 use super::*;
 use crate::state::AttestedCut;
@@ -62,6 +62,16 @@ async fn restore_log(
     let (network, storage) = (keys.network.clone(), make_storage());
     let entries = make_entries(&network, steps).into();
     LogStore::open(storage.clone())?.rewrite_log(move |log| log.entries = entries).await?;
+    restore_storage(keys, &storage, chain, allow_incomplete_chain).await
+}
+
+async fn restore_storage(
+    keys: &TestNetwork,
+    storage: &Storage,
+    chain: &PublishedChain,
+    allow_incomplete_chain: bool,
+) -> io::Result<Restored> {
+    let network = keys.network.clone();
     let replicas = network.genesis.replicas().ids().map(|id| network.genesis.get_relay(id).unwrap().to_wire());
     let order = RestoreOrder {
         replicas: replicas.collect(),
@@ -71,7 +81,7 @@ async fn restore_log(
         allow_old_backup: false,
         allow_incomplete_chain,
     };
-    restore_backup(&order, chain, &storage).await
+    restore_backup(&order, chain, storage).await
 }
 
 #[tokio::test]
@@ -118,4 +128,41 @@ async fn registrations_that_were_pending_at_the_upgrade_are_taken_from_the_backu
     let restored = restore_log(&keys, &steps, &chain, false).await.unwrap();
     let checkpoint = selkie_protocol::Checkpoint::decode(&restored.update.checkpoint.unwrap().checkpoint).unwrap();
     assert_eq!((restored.member_count, checkpoint.root), (3, chain.head.root));
+}
+
+/// Returns a disk with a snapshot of the state after `steps`, whose log ends at `last_index`.
+fn make_snapshot_disk(network: &Arc<Network>, steps: &[Step], last_index: u64) -> Arc<MemoryDisk> {
+    let disk = Arc::new(MemoryDisk::new());
+    let machine = StateMachine::open(network.clone(), Storage::new(disk.clone()).unwrap(), None).unwrap();
+    for Entry { log_id, payload } in make_entries(network, steps) {
+        assert!(
+            machine.execute_entry(Entry { log_id: LogId::new(log_id.leader_id, last_index), payload }).unwrap().is_ok()
+        );
+    }
+    machine.freeze_state();
+    machine.save_frozen_state().unwrap();
+    disk
+}
+
+#[tokio::test]
+async fn backup_with_any_damaged_block_is_refused() {
+    let (keys, steps) = (make_network(9), [Cut, Register(1), Cut]);
+    let (chain, disk) = (make_chain(&keys.network, &steps), make_snapshot_disk(&keys.network, &steps, 3));
+    for (name, _) in disk.list_files().unwrap() {
+        let copy = MemoryDisk::clone(&disk);
+        copy.remove(&name).unwrap();
+        let result = restore_storage(&keys, &Storage::new(Arc::new(copy)).unwrap(), &chain, false).await;
+        assert!(result.is_err(), "restored without {name}");
+    }
+    assert_eq!(restore_storage(&keys, &Storage::new(disk).unwrap(), &chain, false).await.unwrap().member_count, 1);
+}
+
+#[tokio::test]
+async fn restore_supersedes_a_backup_whose_log_index_is_ahead_of_the_clock() {
+    let (keys, steps) = (make_network(9), [Cut, Register(1), Cut]);
+    let last_index = START_EPOCH.start_time().0 + 7_200_000;
+    let storage = Storage::new(make_snapshot_disk(&keys.network, &steps, last_index)).unwrap();
+    restore_storage(&keys, &storage, &make_chain(&keys.network, &steps), false).await.unwrap();
+    let machine = StateMachine::open(keys.network, storage, None).unwrap();
+    assert_eq!(machine.applied.borrow().registry.get_height(), 3);
 }

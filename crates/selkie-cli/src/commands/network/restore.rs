@@ -47,6 +47,9 @@ pub struct Arguments {
     /// Accept a chain that lacks changes since the backup; those registrations, removals and takeovers are undone
     #[arg(long)]
     allow_incomplete_chain: bool,
+    /// Accept a chain whose end no running relay confirms; any later checkpoints on other disks are undone
+    #[arg(long)]
+    allow_unconfirmed_chain: bool,
 }
 
 pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<()> {
@@ -72,6 +75,17 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
     copy_files(&arguments.chain, "chain-", staging_directory.path()).context("cannot read --chain")?;
     let (chain, restored) = selkie_relay::restore_registry(&order, &Storage::open(staging_directory.path())?).await?;
     let relay_count = check_head(&environment, &chain).await?;
+    ensure!(
+        arguments.allow_incomplete_chain || !has_later_checkpoint(&arguments.backup, parent_directory, &chain)?,
+        "--chain ends at height {}, but the chain in --backup continues it: pass that directory as --chain",
+        chain.head.height
+    );
+    ensure!(
+        relay_count > 0 || arguments.allow_unconfirmed_chain,
+        "no relay answers to confirm that the chain ends at height {}, and a restore undoes all later changes. Start the \
+         remaining relays, or try the chain of each, and pass --allow-unconfirmed-chain with the highest",
+        chain.head.height
+    );
     let network = make_next_network(&environment.network, &restored)?;
     fs_err::write(staging_directory.path().join("network.toml"), network.to_toml())?;
     copy_proving_key(&arguments.network, &network, staging_directory.path())?;
@@ -143,6 +157,17 @@ fn copy_files(source_directory: &Path, prefix: &str, target_directory: &Path) ->
         std::io::copy(&mut File::open(entry.path())?, &mut target)?;
     }
     Ok(())
+}
+
+/// Returns whether `backup_directory` has a chain that continues `chain`. Reads a copy inside `parent_directory`.
+fn has_later_checkpoint(backup_directory: &Path, parent_directory: &Path, chain: &PublishedChain) -> Result<bool> {
+    if !backup_directory.join("chain-0.seg").exists() {
+        return Ok(false);
+    }
+    let copy_directory = tempfile::tempdir_in(parent_directory)?;
+    copy_files(backup_directory, "chain-", copy_directory.path()).context("cannot read --backup")?;
+    let checkpoints = selkie_relay::list_stored_checkpoints(&Storage::open(copy_directory.path())?)?;
+    Ok(checkpoints.iter().any(|checkpoint| checkpoint.previous_hash == chain.head.hash))
 }
 
 /// Fails if a relay holds a later checkpoint, which the restore would discard. Returns how many relays have answered.
