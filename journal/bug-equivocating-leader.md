@@ -19,8 +19,9 @@ No real process can be made to lie like this, so there is no script.
 ## What remains
 
 - **Followers that do not hear each other.** A pair that hears only the leader sees exactly what it sees after two crashes, where the
-  brief has a majority go on. No rule can sign in one case and refuse in the other. The same holds if one follower of the first pair
-  crashes after it has signed, because one objection may be a lie. Four signatures of five, or seven replicas with five, would close both.
+  brief has a majority go on. No rule can sign in one case and refuse in the other. Four signatures of five would stop the
+  registry at two crashes. Six replicas would close it, because two majorities of four share an honest one. But the five are part of
+  every network's id, and a network may have only five relays. [A signer's crash alone](bug-fork-after-signer-crash.md) is fixed.
 - **The registry stops.** Both pairs have applied their entries, and Raft never repairs entries whose ids match. The operator must restore it.
   Messages flow until the lease ends.
 
@@ -29,5 +30,12 @@ No real process can be made to lie like this, so there is no script.
 | Compare before the append | Up to two trips for each commit, and two commits for each registration: a failover would miss its 5 s. |
 | Compare between the append and the commit | Free, but the losing pair keeps its entries, and one of them can be elected and apply them. |
 | The losing pair returns to its snapshot and recovers | The right end. It needs a tie-break that no liar can steer, and a snapshot from before the split. Not built. |
+
+A second look at the last row, again on paper, showed that a rollback does not end the stop. The leader gives one follower A an entry
+first, and A signs, because nobody objects. The other three then get another entry, and the leader objects with A for good. They cannot
+sign: if the liar were one of them, A's checkpoint would have three signatures. A cannot roll back, because a signature is never
+revoked. Letting the three follow A fails once the leader has had one of them sign too. That takes a revocable vote before
+each signature and a view change, which is Byzantine consensus in place of Raft, or signed appends that convict the leader. Neither was
+built: both change every commit, and a rollback would be the only code that discards applied entries.
 
 Both have a test that is expected to fail, in `replica/tests/lying_leader.rs`.

@@ -13,7 +13,10 @@ replica, because it soon copies the old chain from the replicas' relays and then
 needs two of three. If most other relays are wiped or have never run, it needs `force-recovery`.
 
 **Limits.** Half of the other relays on disks as old as the replicas' still let a second chain start. A wiped relay that has copied
-the old chain before it links to a replica counts as one of those.
+the old chain before it links to a replica counts as one of those. No rule can prevent it. The replicas and those relays then have the
+disks and messages of a power cut after which the other relays stay down, and the brief has the registry continue through crashes. A
+higher threshold only moves the case, up to waiting for every volunteer. The expected failure is
+`known_issue_replicas_that_are_rolled_back_with_half_of_the_other_relays_start_no_second_chain`.
 
 **Tests.** `rolled_back_replicas_count_no_wiped_or_leaving_relay_and_round_the_half_up` fails without the fix. The two tests of
 the stored formats ran beside relays without a chain; those relays now confirm a height. On real processes none of the three

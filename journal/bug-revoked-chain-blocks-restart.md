@@ -20,7 +20,9 @@ block a recovering replica until they return or it restarts.
 
 **Open.** Three revoked replicas that reach no relay with the restore cannot know of it, and answer phones that have the former
 network file: `known_issue_revoked_replicas_that_are_cut_off_answer_registrations`. Only a permission that the operator has to renew
-would end that, and the registry would then stop whenever the operator is away.
+would end that, and the registry would then stop whenever the operator is away. The restore is made offline, so those replicas and that phone
+see exactly what they see after two crashes and no restore, where the brief has a majority save the registration. Asking the other relays
+first does not help: a network of five has none, and a restore needs no relay of the former roster.
 
 **Test.** `relays_leave_a_revoked_chain_of_any_height_while_the_restored_registry_signs_nothing` fails without the fix. On eight real
 relays, all were at the restored height 5 s after the three had started, and the registry resumed after the restart.

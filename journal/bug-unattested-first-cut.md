@@ -13,7 +13,9 @@ the followers' at the leader's first probe. Without a membership none could camp
 network. A follower now reports that conflict and keeps its entry until the leader's replaces it. Our first guess, a vote adopted before
 `initialize`, was wrong: writing the entry in that case changed nothing.
 
-**What remains.** An upgraded replica that hears fewer than three others believes the leader. No other could be elected there, so a
-refusal would let an honest leader's last entry stop the registry. That takes a liar and two absent replicas in the seconds of the upgrade from 0.1.0.
+**A third.** An upgraded replica that heard fewer than three others believed the leader, because no other could be elected there. It now
+takes only a cut whose time is not in the future, and whose heights its own relay has reached. Any other entry needs a second holder.
+The cost: if an honest leader of 0.1.0 alone holds an unpublished `DropRelay`, the upgraded registry waits for a fourth replica.
 
-**Test.** `first_leader_cannot_commit_an_unattested_cut`, which failed without either fix. It starts a new network; no test lies during an upgrade.
+**Tests.** `first_leader_cannot_commit_an_unattested_cut` failed without either of the first two fixes, and
+`upgraded_replicas_take_no_harmful_unattested_command_while_two_are_absent` without the third.

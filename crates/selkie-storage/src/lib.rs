@@ -20,6 +20,7 @@ mod file_disk;
 mod format;
 mod memory_disk;
 mod reader;
+mod scrub;
 mod storage;
 
 pub use disk::Disk;
@@ -28,4 +29,5 @@ pub use file_disk::FileDisk;
 pub use format::{Location, MAX_RECORD_BYTES, SegmentId};
 pub use memory_disk::{DiskFault, MemoryDisk};
 pub use reader::SegmentReader;
+pub use scrub::SCRUB_INTERVAL;
 pub use storage::Storage;

@@ -5,12 +5,14 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use selkie_storage::{SegmentId, Storage};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::group_commit::GroupCommit;
 use super::{Entry, LogId, MAX_ENTRIES_PER_MESSAGE, Membership, Types, Vote, select_higher_vote};
@@ -102,11 +104,12 @@ pub struct LogStore {
     storage: Arc<Mutex<Storage>>,
     log: Arc<RwLock<Log>>,
     pub group_commit: GroupCommit,
+    last_write_duration: Arc<Mutex<Duration>>,
     /// Stalls the writes while a test holds it. A disk that blocks would also stop tokio's paused clock.
     #[cfg(test)]
     pub write_gate: Arc<tokio::sync::Mutex<()>>,
     #[cfg(test)]
-    pub write_delay: Arc<parking_lot::Mutex<std::time::Duration>>,
+    pub write_delay: Arc<Mutex<Duration>>,
 }
 
 impl LogStore {
@@ -123,6 +126,7 @@ impl LogStore {
         }
         Ok(Self {
             group_commit: GroupCommit::default(),
+            last_write_duration: Arc::default(),
             storage: Arc::new(Mutex::new(storage)),
             log: Arc::new(RwLock::new(log)),
             #[cfg(test)]
@@ -135,6 +139,11 @@ impl LogStore {
     /// Borrows the log.
     pub fn read_log(&self) -> RwLockReadGuard<'_, Log> {
         self.log.read()
+    }
+
+    /// Returns how long the last vote or entries took to reach the disk.
+    pub fn get_last_write_duration(&self) -> Duration {
+        *self.last_write_duration.lock()
     }
 
     /// Atomically replaces the log with the result of `edit`.
@@ -151,6 +160,16 @@ impl LogStore {
             Ok(())
         })
         .await
+    }
+
+    /// Rewrites the segment from memory if it is damaged.
+    pub async fn scrub_segment(&self) -> io::Result<()> {
+        let storage = self.storage.clone();
+        if run_blocking(move || storage.lock().is_damaged(SEGMENT)).await {
+            tracing::warn!(segment = %SEGMENT, "rewriting a damaged segment");
+            self.rewrite_log(|_| {}).await?;
+        }
+        Ok(())
     }
 
     /// Makes the log continue the snapshot that ends at `snapshot_end`, and so checks that the disk takes writes.
@@ -171,6 +190,7 @@ impl LogStore {
     }
 
     async fn write_records(&self, records: Vec<Record>) -> io::Result<()> {
+        let start_time = Instant::now();
         #[cfg(test)]
         drop(self.write_gate.lock().await);
         #[cfg(test)]
@@ -181,6 +201,7 @@ impl LogStore {
         run_blocking(move || {
             let storage = this.storage.lock();
             storage.append(SEGMENT, records.iter().map(codec::encode)).map_err(io::Error::other)?;
+            *this.last_write_duration.lock() = start_time.elapsed();
             let mut log = this.log.write();
             for record in records {
                 log.apply_record(record);

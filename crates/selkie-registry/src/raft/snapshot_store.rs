@@ -193,6 +193,13 @@ impl SnapshotStore {
         snapshot_v1::remove_snapshots(&self.storage)
     }
 
+    /// Rewrites the descriptor of the current snapshot from memory if its segment is damaged.
+    pub fn scrub_descriptor(&self) -> io::Result<()> {
+        let Some(descriptor) = self.get_current().filter(|_| self.storage.is_damaged(SEGMENT)) else { return Ok(()) };
+        tracing::warn!(segment = %SEGMENT, "rewriting a damaged segment");
+        self.write_descriptor(&descriptor)
+    }
+
     fn add_complete(&self, listing: Listing) {
         let (mut catalog, number) = (self.catalog.lock(), listing.descriptor.get_number());
         catalog.target.take_if(|target| target.descriptor.get_number() <= number);

@@ -4,13 +4,15 @@
 //! third signature to both checkpoints. A replica therefore signs only once all but one of the replicas that it hears
 //! have the same checkpoint, or have answered its proposal without another. Of the four followers, the last to apply
 //! its checkpoint finds two others, and its side stays without a majority. One objection may be a lie, and stops nothing.
+//!
+//! An objection carries the signatures on the other chain. Each counts as its signer's objection, even after a crash.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use selkie_protocol::RelayId;
+use selkie_protocol::{Checkpoint, RelayId, wire};
 
-use super::messages::CheckpointId;
+use super::messages::{ChainSignature, CheckpointId};
 use crate::state::Cut;
 
 /// A replica that has answered no proposal for this many heartbeats counts as not heard. That is 2 s, as after a crash.
@@ -46,6 +48,8 @@ impl Peer {
 #[derive(Default)]
 pub struct Comparisons {
     peers: BTreeMap<RelayId, Peer>,
+    /// The replicas that have signed another chain, with this one's checkpoint at that height, until a majority signs it.
+    other_signers: BTreeMap<RelayId, CheckpointId>,
     last_proposal: Option<CheckpointId>,
     is_repeat_due: bool,
 }
@@ -61,6 +65,18 @@ fn find_id(cuts: &Cuts, height: u64) -> Option<CheckpointId> {
 /// Returns the checkpoint at `height`, or else the first or last one.
 pub fn find_nearest_id(cuts: &Cuts, height: u64) -> Option<CheckpointId> {
     cuts.get(cuts.partition_point(|cut| cut.checkpoint.height < height)).or(cuts.back()).map(get_id)
+}
+
+/// Returns the signer of `item` and the checkpoint of `cuts` at its height, if it is a valid signature on another one.
+fn verify_objection(cuts: &Cuts, item: ChainSignature) -> Option<(RelayId, CheckpointId)> {
+    let other = Checkpoint::decode(&item.checkpoint).ok()?;
+    let cut = cuts.iter().find(|cut| cut.checkpoint.height == other.height && cut.checkpoint.hash != other.hash)?;
+    let replicas = cut.directory.replicas();
+    let signer_id = replicas.ids().nth(item.signer_index as usize)?;
+    let signature = wire::ReplicaSignature { signer_index: item.signer_index, signature: item.signature };
+    // A chain that a restore has revoked has an earlier version.
+    (other.replica_set_version == replicas.version() && replicas.is_checkpoint_signature(&item.checkpoint, &signature))
+        .then(|| (signer_id, get_id(cut)))
 }
 
 impl Comparisons {
@@ -111,20 +127,35 @@ impl Comparisons {
         }
     }
 
-    /// Returns the height up to which at most one of `peer_ids` may have other checkpoints than `cuts`.
-    pub fn compute_accepted_height(&mut self, cuts: &Cuts, peer_ids: &BTreeSet<RelayId>) -> u64 {
+    /// Records the signers of another chain than `cuts`, from the `signatures` of an answer.
+    pub fn record_signatures(&mut self, cuts: &Cuts, signatures: Vec<ChainSignature>) {
+        let replica_count = cuts.back().map_or(0, |cut| cut.directory.replicas().keys().len());
+        let signatures = signatures.into_iter().take(replica_count);
+        for (signer_id, id) in signatures.filter_map(|item| verify_objection(cuts, item)) {
+            let lowest = self.other_signers.entry(signer_id).or_insert(id);
+            *lowest = std::cmp::min_by_key(*lowest, id, |id| id.height);
+        }
+    }
+
+    /// Returns the height up to which at most one of `peer_ids` and the known signers may have other checkpoints than
+    /// `cuts`, which are signed up to `signed_height`.
+    pub fn compute_accepted_height(&mut self, cuts: &Cuts, signed_height: u64, peer_ids: &BTreeSet<RelayId>) -> u64 {
+        self.other_signers.retain(|_, id| id.height > signed_height && find_id(cuts, id.height) == Some(*id));
         let get_height = |&id: &RelayId| {
             let peer = self.peers.entry(id).or_default();
             peer.accept_checkpoint(cuts, peer.proposal);
-            peer.is_compared().then(|| peer.accepted.map_or(0, |accepted| accepted.height))
+            let is_compared = peer.is_compared() && !self.other_signers.contains_key(&id);
+            is_compared.then(|| peer.accepted.map_or(0, |accepted| accepted.height))
         };
         let mut heights = Vec::from_iter(peer_ids.iter().filter_map(get_height));
+        heights.extend(self.other_signers.keys().map(|_| 0));
         heights.sort_unstable();
         heights.get(1).copied().unwrap_or(u64::MAX)
     }
 
-    /// Returns whether two of `peer_ids` have another chain.
+    /// Returns whether two of `peer_ids` and the known signers have another chain.
     pub fn is_split(&self, peer_ids: &BTreeSet<RelayId>) -> bool {
-        self.peers.iter().filter(|(id, peer)| peer.has_other_chain && peer_ids.contains(id)).count() >= 2
+        let objector_ids = peer_ids.iter().filter(|id| self.peers.get(id).is_some_and(|peer| peer.has_other_chain));
+        BTreeSet::from_iter(objector_ids.chain(self.other_signers.keys())).len() >= 2
     }
 }

@@ -14,7 +14,7 @@ use openraft::rt::WatchReceiver;
 use selkie_protocol::RelayId;
 use tokio::time::sleep;
 
-use super::node::Node;
+use super::node::{MAX_WRITE_DURATION, Node};
 use crate::raft::{Raft, Vote};
 
 /// The silence of the leader after which a follower would vote for another replica.
@@ -23,6 +23,8 @@ const LEADER_TIMEOUT: Duration = Duration::from_millis(750);
 const CAMPAIGN_DELAY_MS: Range<u64> = 250..500;
 /// The time that a campaign gets before the next one starts.
 const CAMPAIGN_TIMEOUT_MS: Range<u64> = 650..1300;
+/// The log writes that can lie between a replica's vote and the winner's first append. A campaign gets their time too.
+const CAMPAIGN_WRITE_COUNT: u32 = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Node {
@@ -35,6 +37,8 @@ impl Node {
                 (current.vote, current.current_leader)
             };
             let is_leader = leader_id == Some(self.host.id.0);
+            // openraft's timer would end a campaign that slow disks prolong.
+            raft.runtime_config().elect(leader_id.is_some());
             let wait_for_new_vote =
                 async { while metrics.changed().await.is_ok() && metrics.borrow_watched().vote == vote {} };
             tokio::select! {
@@ -45,13 +49,18 @@ impl Node {
     }
 
     async fn repeat_campaigns(&self, raft: &Raft, vote: Vote, leader_id: Option<u32>) -> Infallible {
-        let has_leader = || {
-            leader_id
-                .map(RelayId)
-                .is_some_and(|id| self.peers.has_run_within(id, LEADER_TIMEOUT) && !self.is_deposed(id))
-        };
+        // A leader steps down when it learns of a higher vote, such as that of a candidate with a slow disk.
+        let has_stepped_down = |id| self.peers.list_votes().get(&id).is_some_and(|&other| other > Some(vote));
+        let is_leading =
+            |id| self.peers.has_run_within(id, LEADER_TIMEOUT) && !self.is_deposed(id) && !has_stepped_down(id);
+        let has_leader = || leader_id.map(RelayId).is_some_and(is_leading);
         loop {
             sleep_randomly(CAMPAIGN_TIMEOUT_MS).await;
+            if leader_id.is_none() {
+                // A replica whose disk is slower than the majority's lets the others campaign first.
+                let write_duration = self.log.get_last_write_duration().min(MAX_WRITE_DURATION);
+                sleep(write_duration.max(self.get_majority_write_duration()) * CAMPAIGN_WRITE_COUNT).await;
+            }
             while has_leader() {
                 sleep(POLL_INTERVAL).await;
             }
@@ -60,7 +69,9 @@ impl Node {
                 raft.handle_transfer_leader(TransferLeaderRequest::new(vote, leader_id, None)).await.ok();
                 sleep_randomly(CAMPAIGN_DELAY_MS).await;
             }
-            if !has_leader() {
+            // Raft answers once it has finished a write, which can be that of a vote in a new campaign.
+            raft.is_initialized().await.ok();
+            if !has_leader() && self.log.read_log().vote <= Some(vote) {
                 raft.trigger().elect(true).await.ok();
             }
         }

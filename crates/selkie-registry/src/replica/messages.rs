@@ -31,6 +31,8 @@ pub enum Message {
     Comparison {
         proposal: CheckpointId,
         own: Option<CheckpointId>,
+        /// The signatures that the sender holds on its own chain, unless that has `proposal`.
+        signatures: Vec<ChainSignature>,
     },
 }
 
@@ -44,7 +46,9 @@ impl Message {
                 PeerRequest::Append(append) => {
                     is_valid(append.prev_log_id) && is_valid(append.leader_commit) && are_valid(&append.entries)
                 }
-                PeerRequest::PreVote(request) | PeerRequest::Vote(request) => is_valid(request.last_log_id),
+                PeerRequest::PreVote(request) | PeerRequest::Vote(request) | PeerRequest::ConfirmVote(request) => {
+                    is_valid(request.last_log_id)
+                }
                 PeerRequest::CatchUp { purged, .. } => is_valid(*purged),
                 PeerRequest::GetEntries { previous } | PeerRequest::GetEntryHashes { previous } => is_valid(*previous),
                 PeerRequest::GetSnapshotChunk { .. }
@@ -101,6 +105,8 @@ pub enum PeerRequest {
     /// A relay's request: for the leader, or for every replica if it forces a recovery.
     Forward(#[serde(with = "codec::protobuf")] wire::RegistryRequest),
     Attest(Attestation),
+    /// Asks whether the receiver still grants a vote that it has saved. It changes nothing.
+    ConfirmVote(VoteRequest<Types>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -158,6 +164,8 @@ pub struct Heartbeat {
     pub observation: SignedObservation,
     /// The leader, if it makes no progress as far as the sender can tell.
     pub stalled_leader_id: Option<u32>,
+    /// How long the last write of the sender's log took.
+    pub write_duration_ms: u64,
 }
 
 /// Identifies a checkpoint and, through the hash chain, all before it.
@@ -172,4 +180,12 @@ pub struct CheckpointId {
 pub struct CheckpointSignatures {
     pub height: u64,
     pub signatures: Vec<(u32, Bytes)>,
+}
+
+/// One replica's signature with its checkpoint, which a replica on another chain can verify.
+#[derive(Serialize, Deserialize)]
+pub struct ChainSignature {
+    pub checkpoint: Bytes,
+    pub signer_index: u32,
+    pub signature: Bytes,
 }

@@ -38,6 +38,8 @@ use crate::state::{
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// The wait before Raft starts again after a storage error.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// Bounds the timeouts that grow with the duration of a write.
+pub const MAX_WRITE_DURATION: Duration = Duration::from_secs(2);
 
 /// A replica whose state is loaded.
 pub struct Node {
@@ -161,6 +163,15 @@ impl Node {
         compute_majority_floor(self.peers.list_reachable().values().map(get_value).collect(), majority)
     }
 
+    /// Returns how long the fastest majority of the reachable replicas takes for a write, up to [`MAX_WRITE_DURATION`].
+    pub fn get_majority_write_duration(&self) -> Duration {
+        let majority = self.host.directory.borrow().replicas().majority();
+        let heartbeats = self.peers.list_reachable();
+        let mut durations_ms = Vec::from_iter(heartbeats.values().map(|heartbeat| heartbeat.write_duration_ms));
+        durations_ms.sort_unstable();
+        MAX_WRITE_DURATION.min(Duration::from_millis(durations_ms.get(majority - 1).copied().unwrap_or(0)))
+    }
+
     /// Records that the relay `from` holds the chain up to `height`.
     pub fn record_confirmation(&self, from: RelayId, height: u64) {
         self.confirmations.lock().record_height(from, height, Instant::now());
@@ -207,14 +218,19 @@ impl Node {
             Ok(Message::Proposal(proposal)) => {
                 let own = self.read_registry(|registry| find_nearest_id(registry.get_cuts(), proposal.height));
                 let own = own.filter(|_| !self.detect_fork());
-                self.peers.send_message(from, &Message::Comparison { proposal, own });
+                let signatures = match own == Some(proposal) {
+                    true => Vec::new(),
+                    false => self.signer.lock().list_highest_signatures(proposal.height),
+                };
+                self.peers.send_message(from, &Message::Comparison { proposal, own, signatures });
                 self.comparisons.lock().record_proposal(from, proposal);
                 self.advance_signer();
             }
-            Ok(Message::Comparison { proposal, own }) => {
+            Ok(Message::Comparison { proposal, own, signatures }) => {
                 let (was_split, signed_height) = (self.is_split(), self.get_signed_height());
                 let cuts = self.read_registry(|registry| registry.get_cuts().clone());
                 self.comparisons.lock().record_answer(&cuts, signed_height, from, proposal, own);
+                self.comparisons.lock().record_signatures(&cuts, signatures);
                 if !was_split && self.is_split() {
                     tracing::error!(
                         height = proposal.height,
@@ -241,6 +257,7 @@ impl Node {
             unsigned_height: self.signer.lock().get_unsigned_height(),
             observation: self.sign_observation(),
             stalled_leader_id: self.get_stalled_leader_id().map(|id| id.0),
+            write_duration_ms: self.log.get_last_write_duration().as_millis() as u64,
         };
         self.peers.record_heartbeat(self.host.id, heartbeat.clone());
         self.peers.broadcast_message(&Message::Heartbeat(heartbeat));
@@ -315,9 +332,9 @@ impl Node {
 
     /// Proposes the last of `cuts` if necessary, and returns the height up to which the other replicas let this one sign.
     fn compare_checkpoints(&self, cuts: &VecDeque<Arc<Cut>>) -> u64 {
-        let peer_ids = self.list_compared_ids();
+        let (peer_ids, signed_height) = (self.list_compared_ids(), self.get_signed_height());
         let mut comparisons = self.comparisons.lock();
-        let accepted_height = comparisons.compute_accepted_height(cuts, &peer_ids);
+        let accepted_height = comparisons.compute_accepted_height(cuts, signed_height, &peer_ids);
         if let Some(proposal) = comparisons.take_proposal(cuts, accepted_height) {
             self.peers.broadcast_message(&Message::Proposal(proposal));
         }
@@ -374,6 +391,9 @@ impl Node {
     }
 
     async fn run_raft(self: &Arc<Self>) -> io::Result<Infallible> {
+        if self.host.has_failed.load(Ordering::Relaxed) {
+            self.scrub_segments().await?;
+        }
         self.log.align_with_snapshot(self.machine.snapshots.get_current_end()).await?;
         let is_new = self.log.read_log().get_last_log_id().is_none();
         let (config, network) = (Arc::new(raft::make_config()), RaftNetwork(self.clone()));

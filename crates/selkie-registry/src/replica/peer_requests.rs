@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use openraft::raft::{AppendEntriesRequest, StreamAppendError};
+use openraft::raft::{AppendEntriesRequest, StreamAppendError, VoteResponse};
 use selkie_protocol::{RelayId, ReplicaSet, sign_handover, wire};
 use selkie_rln::Commitment;
 use selkie_voucher::OwnerPublicKey;
@@ -122,6 +122,13 @@ impl Node {
                 // The other followers need to know of this vote when the winner's first append reaches them.
                 self.send_heartbeat();
                 PeerResponse::Vote(response)
+            }
+            PeerRequest::ConfirmVote(request) => {
+                self.get_raft().filter(|_| self.is_valid_candidate(from, &request))?;
+                let log = self.log.read_log();
+                let (vote, last_log_id) = (log.vote?, log.get_last_log_id());
+                let is_granted = vote.leader_id == request.vote.leader_id && request.last_log_id >= last_log_id;
+                PeerResponse::Vote(VoteResponse::new(vote, last_log_id, is_granted))
             }
             PeerRequest::CatchUp { vote, purged } => {
                 self.wait_for_leader(from, vote).await?;

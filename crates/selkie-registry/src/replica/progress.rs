@@ -36,6 +36,8 @@ const COMPLAINT_LIFETIME: Duration = Duration::from_secs(8);
 const DEPOSITION_LIFETIME: Duration = Duration::from_secs(6);
 /// An overload delays every leader, and must not be prolonged by one election after another.
 const MIN_DEPOSITION_INTERVAL: Duration = Duration::from_secs(20);
+/// Where a majority's writes stall, a leader gets the time of this many for a checkpoint. A new one needs about ten.
+const CHECKPOINT_WRITE_COUNT: u32 = 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// One replica's judgement of its leaders.
@@ -182,8 +184,16 @@ impl Node {
     }
 
     async fn monitor_complaints(&self) -> Infallible {
+        let (mut last_state, mut progress_time) = ((None, 0), Instant::now());
         loop {
+            let state = (self.get_leader_id(), self.get_signed_height());
+            if std::mem::replace(&mut last_state, state) != state {
+                progress_time = Instant::now();
+            }
+            // Slow disks delay every leader.
+            let write_duration = self.get_majority_write_duration();
             if let Some(leader_id) = self.get_leader_id().filter(|&id| id != self.host.id)
+                && (write_duration < STALL_TIMEOUT || progress_time.elapsed() > write_duration * CHECKPOINT_WRITE_COUNT)
                 && self.is_deposition_due(leader_id).await
             {
                 tracing::warn!(%leader_id, "the registry's leader makes no progress; electing another");

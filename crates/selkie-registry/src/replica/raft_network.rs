@@ -4,12 +4,15 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
 use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, VoteRequest, VoteResponse,
 };
 use selkie_protocol::RelayId;
+use tokio::time::{Instant, sleep};
 
 use super::messages::{PeerRequest, PeerResponse};
 use super::node::Node;
@@ -17,8 +20,11 @@ use crate::raft::snapshot_store::Descriptor;
 use crate::raft::state_machine::Snapshot;
 use crate::raft::{LogId, MAX_ENTRIES_PER_MESSAGE, Types, Vote};
 
-/// A vote that takes longer does not count. Recovery relies on this bound.
+/// A candidate wins only if a majority grants or confirms its vote within one such period. Recovery relies on this bound.
 pub const VOTE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time that a voter gets to save its vote.
+const SAVE_VOTE_TIMEOUT: Duration = Duration::from_secs(8);
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(100);
 const EMPTY_PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Enough for a link of 100 kbit/s.
 const TIMEOUT_PER_ENTRY: Duration = Duration::from_millis(40);
@@ -54,12 +60,13 @@ impl RaftLink {
         &self,
         request: VoteRequest<Types>,
         wrap_request: fn(VoteRequest<Types>) -> PeerRequest,
+        timeout: Duration,
     ) -> Option<VoteResponse<Types>> {
         let (node, vote) = (&self.node, request.vote);
         if !node.recovery.is_log_electable(request.last_log_id) {
             return None;
         }
-        let PeerResponse::Vote(response) = node.peers.call_peer(self.target, wrap_request(request), VOTE_TIMEOUT).await
+        let PeerResponse::Vote(response) = node.peers.call_peer(self.target, wrap_request(request), timeout).await
         else {
             return None;
         };
@@ -70,6 +77,39 @@ impl RaftLink {
             return Some(response);
         }
         Some(VoteResponse { vote: node.admit_higher_vote(self.target, response.vote)?, ..response })
+    }
+
+    /// Asks for a vote. One that arrives after [`VOTE_TIMEOUT`] counts only once a majority has confirmed theirs, because an
+    /// earlier voter can have lost its disk and recovered meanwhile.
+    async fn request_saved_vote(&self, request: VoteRequest<Types>) -> Option<VoteResponse<Types>> {
+        let start_time = Instant::now();
+        let response = self.request_vote(request.clone(), PeerRequest::Vote, SAVE_VOTE_TIMEOUT).await?;
+        if !response.vote_granted || start_time.elapsed() <= VOTE_TIMEOUT {
+            return Some(response);
+        }
+        while start_time.elapsed() < SAVE_VOTE_TIMEOUT && self.node.log.read_log().vote == Some(request.vote) {
+            if self.is_vote_confirmed(&request).await {
+                return Some(response);
+            }
+            sleep(CONFIRMATION_INTERVAL).await;
+        }
+        None
+    }
+
+    async fn is_vote_confirmed(&self, request: &VoteRequest<Types>) -> bool {
+        let node = &self.node;
+        let request_confirmation = |id| async move {
+            (id, node.peers.call_peer(id, PeerRequest::ConfirmVote(request.clone()), VOTE_TIMEOUT).await)
+        };
+        let start_time = Instant::now();
+        let mut calls = FuturesUnordered::from_iter(node.peers.list_other_ids().into_iter().map(request_confirmation));
+        let mut voter_ids = vec![node.host.id];
+        while !node.is_majority(|id| voter_ids.contains(&id)) {
+            let Some((id, response)) = calls.next().await else { return false };
+            voter_ids.extend(matches!(response, PeerResponse::Vote(response) if response.vote_granted).then_some(id));
+        }
+        // The process can be paused between two of the calls.
+        start_time.elapsed() <= VOTE_TIMEOUT
     }
 
     async fn request_append(&mut self, request: AppendEntriesRequest<Types>) -> Option<AppendResult<Types>> {
@@ -123,7 +163,7 @@ impl RaftNetworkV2<Types> for RaftLink {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.request_vote(request, PeerRequest::Vote).await.ok_or_else(|| self.make_error().into())
+        self.request_saved_vote(request).await.ok_or_else(|| self.make_error().into())
     }
 
     async fn pre_vote(
@@ -131,7 +171,7 @@ impl RaftNetworkV2<Types> for RaftLink {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.request_vote(request, PeerRequest::PreVote).await.ok_or_else(|| self.make_error().into())
+        self.request_vote(request, PeerRequest::PreVote, VOTE_TIMEOUT).await.ok_or_else(|| self.make_error().into())
     }
 
     async fn full_snapshot(

@@ -9,7 +9,7 @@ use selkie_protocol::wire::{self, chain_message};
 use selkie_protocol::{Network, NetworkId, RelayId, RelayKeys, Timestamp, encode_nodes, sign_checkpoint};
 use selkie_rln::MerkleTree;
 
-use super::messages::CheckpointSignatures;
+use super::messages::{ChainSignature, CheckpointSignatures};
 use crate::SIGNATURE_BYTES;
 use crate::state::Cut;
 
@@ -187,6 +187,29 @@ impl Signer {
         (first_height..first_height.saturating_add(HEIGHT_WINDOW)).filter_map(get_signatures).collect()
     }
 
+    /// Returns each replica's highest signature up to `max_height`, whether or not a majority has signed that checkpoint.
+    pub fn list_highest_signatures(&self, max_height: u64) -> Vec<ChainSignature> {
+        let complete = self.signed.iter().flat_map(|(&height, cut)| {
+            cut.signed.signatures.iter().map(move |item| (height, (item.signer_index, item.signature.clone())))
+        });
+        let verified = self.verified.clone().into_iter().map(|item| (self.next_height, item));
+        // Only the sender's own, so that a forged signature hides no valid one.
+        let unverified = self.unverified.iter().filter_map(|(&(height, sender), items)| {
+            let sender_index = self.get_cut(height)?.directory.replicas().ids().position(|id| id == sender)?;
+            Some((height, items.iter().find(|(signer_index, _)| *signer_index as usize == sender_index)?.clone()))
+        });
+        let own_height = self.endorsed_height.min(max_height);
+        let own = self.sign_height(own_height).map(|item| (own_height, item));
+        let mut by_signer = BTreeMap::new();
+        for (height, (signer_index, signature)) in complete.chain(verified).chain(unverified).chain(own) {
+            if let Some(cut) = self.get_cut(height).filter(|_| height <= max_height) {
+                by_signer
+                    .insert(signer_index, ChainSignature { checkpoint: cut.encoded.clone(), signer_index, signature });
+            }
+        }
+        by_signer.into_values().collect()
+    }
+
     /// Returns the signed checkpoints above `height`, or `None` if the first of them is no longer kept.
     pub fn list_signed_after(&self, height: u64) -> Option<Vec<SignedCut>> {
         let first_height = height.saturating_add(1);
@@ -207,7 +230,9 @@ impl Signer {
     }
 
     fn sign_height(&self, height: u64) -> Option<(u32, Bytes)> {
-        let cut = self.get_cut(height).filter(|_| height <= self.endorsed_height)?;
+        // The other replicas would not keep a signature beyond the window.
+        let is_signable = height <= self.endorsed_height && height < self.next_height + HEIGHT_WINDOW;
+        let cut = self.get_cut(height).filter(|_| is_signable)?;
         let signer_index = cut.directory.replicas().ids().position(|id| id == self.keys.relay_id())?;
         Some((signer_index as u32, sign_checkpoint(&self.keys, &self.network_id, &cut.encoded)))
     }

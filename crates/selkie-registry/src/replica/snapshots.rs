@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use openraft::LogIdOptionExt;
 use rand::seq::IndexedRandom;
-use tokio::time::{sleep, timeout};
+use selkie_storage::SCRUB_INTERVAL;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::node::Node;
 use crate::raft::state_machine::Snapshot;
@@ -44,12 +45,19 @@ impl Node {
         }
     }
 
-    /// Purges the log and scrubs the snapshot. Returns when the snapshot is damaged.
+    /// Purges the log and scrubs all files. Returns when a block is damaged, or a repair fails.
     pub async fn maintain_storage(&self, raft: &Raft) -> io::Error {
         let snapshots = &self.machine.snapshots;
         let (mut announced_end, mut purged_count) = (None, self.log.read_log().purged.next_index());
+        let mut last_scrub_time = Instant::now();
         loop {
             sleep(UPKEEP_INTERVAL).await;
+            if last_scrub_time.elapsed() >= SCRUB_INTERVAL {
+                last_scrub_time = Instant::now();
+                if let Err(error) = self.scrub_segments().await {
+                    return error;
+                }
+            }
             // Raft purges only what is in a snapshot that it has learned of, in an earlier iteration.
             let number = announced_end.next_index();
             let pinned_numbers = self.peers.list_pinned_snapshots();
@@ -72,6 +80,12 @@ impl Node {
                 return io::Error::other("a block of the registry snapshot is damaged");
             }
         }
+    }
+
+    /// Repairs the log and the snapshot's descriptor, which are otherwise read only at a start.
+    pub async fn scrub_segments(&self) -> io::Result<()> {
+        self.log.scrub_segment().await?;
+        self.machine.run_exclusively(|machine| machine.snapshots.scrub_descriptor()).await
     }
 
     /// Fetches the damaged blocks again, or a newer snapshot if the peers have no other. Raft must not be running.

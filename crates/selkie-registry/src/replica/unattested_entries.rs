@@ -7,11 +7,21 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use selkie_protocol::RelayId;
 
 use super::node::Node;
+use super::signer::CLOCK_TOLERANCE;
 use crate::raft::log_store::Log;
 use crate::raft::{Command, Entry, LogId, Types};
+use crate::state::CutOrder;
 
 /// With fewer replicas no leader can be elected without the one that alone has an entry.
 const MIN_REACHABLE_COUNT: usize = 4;
+
+/// Returns whether `order` claims no more than `limit`, which is what a follower can see for itself.
+fn is_within_limit(order: &CutOrder, limit: &CutOrder) -> bool {
+    order.time_ms <= limit.time_ms
+        && order.confirmed_height <= limit.confirmed_height
+        && order.signed_height <= limit.signed_height
+        && order.genesis_digest == limit.genesis_digest
+}
 
 impl Node {
     /// Returns whether `sender` may append the entries of `request`, as far as unattested commands are concerned.
@@ -41,13 +51,17 @@ impl Node {
         let earlier_entries = log.entries.iter().take_while(|entry| entry.log_id.index < previous.next_index());
         let mut height = applied.registry.get_height();
         height += earlier_entries.filter(is_unapplied).filter(|entry| is_cut(entry)).count() as u64;
-        if height > 0 && self.peers.list_reachable().len() < MIN_REACHABLE_COUNT {
-            return 0;
-        }
+        let is_sole_candidate = height > 0 && self.peers.list_reachable().len() < MIN_REACHABLE_COUNT;
+        let chain_height = self.host.get_chain_height();
+        let limit = applied.registry.make_cut_order(self.host.get_time() + CLOCK_TOLERANCE, chain_height, chain_height);
+        let needs_witness = |entry: &Entry| match &entry.payload {
+            EntryPayload::Normal(Command::Cut(order)) => !(is_sole_candidate && is_within_limit(order, &limit)),
+            payload => matches!(payload, EntryPayload::Normal(Command::DropRelay { .. })),
+        };
         let mut count = 0;
         for (position, entry) in entries.iter().enumerate().filter(|(_, entry)| is_unapplied(entry)) {
-            if matches!(entry.payload, EntryPayload::Normal(Command::Cut(_) | Command::DropRelay { .. }))
-                && height >= self.host.get_chain_height()
+            if needs_witness(entry)
+                && height >= chain_height
                 && log.get_log_id(entry.log_id.index) != Some(entry.log_id)
             {
                 count = position + 1;

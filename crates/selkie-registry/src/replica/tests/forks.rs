@@ -93,6 +93,21 @@ async fn rolled_back_replicas_count_no_wiped_or_leaving_relay_and_round_the_half
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a second chain has started")]
+async fn known_issue_replicas_that_are_rolled_back_with_half_of_the_other_relays_start_no_second_chain() {
+    let cluster = Cluster::start().await;
+    let (old_disks, old_height) = ((0..5).map(|index| cluster.copy_disk(index)).collect(), cluster.get_chain().len());
+    cluster.register_member(&TestMember::new(1)).await;
+    restart_cut_off(&cluster, old_disks).await;
+    for (from, to) in (0..5).flat_map(|to| [(5, to), (6, to)]) {
+        send_body(&cluster, from, to, registry_message::Body::ConfirmedHeight(old_height as u64));
+    }
+    sleep(SETTLE_TIME).await;
+    let response = cluster.call_replica(0, &TestMember::new(2).make_registration(&cluster.network)).await;
+    assert!(response.is_err(), "known issue: a second chain has started");
+}
+
+#[tokio::test(start_paused = true)]
 async fn intact_replicas_resume_with_half_of_the_other_relays_despite_a_liar_or_when_forced() {
     for is_forced in [false, true] {
         let cluster = Cluster::start().await;

@@ -4,13 +4,18 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use openraft::EntryPayload;
 use selkie_protocol::RejectionCode;
 use selkie_protocol::wire::{ForceRecovery, MemberState, operator_command::Action, registry_message};
 use tokio::time::sleep;
 
 use super::cluster::Cluster;
 use super::faults::compact_logs;
-use super::forks::send_body;
+use super::forks::{force_recovery, send_body};
+use crate::raft::log_store::Log;
+use crate::raft::{Command, Entry, LogId};
+use crate::replica::messages::{Message, PeerRequest};
+use crate::state::Registry;
 use crate::testing::{TestMember, load_disk, make_new_relay, save_disk};
 
 /// The disk of one replica.
@@ -82,6 +87,55 @@ async fn files_of_a_single_replica_are_adopted_only_on_the_operators_command() {
     let recovery_ids = cluster.get_status(0).await.replicas.iter().map(|replica| replica.recovery_id).collect();
     cluster.run_command(0, Action::ForceRecovery(ForceRecovery { recovery_ids })).await.unwrap();
     expect_fixture_state(&cluster, VERSION_1).await;
+}
+
+/// Upgrades three replicas of version 1, and gives the first one `command` at the end of its log, so that only it can lead.
+async fn upgrade_three_replicas(make_command: impl Fn(&Cluster) -> Command) -> Cluster {
+    let cluster = Cluster::new(None);
+    cluster.advance_clock(Duration::from_secs(30));
+    (0..3).for_each(|index| cluster.replace_disk(index, load_disk(VERSION_1.directory_name)));
+    (0..3).for_each(|index| cluster.start_relay(index));
+    for index in 1..3 {
+        cluster.edit_messages(index, |message| {
+            if let Message::Request { request: request @ PeerRequest::PreVote(_), .. } = message {
+                *request = PeerRequest::GetReport;
+            }
+        });
+    }
+    sleep(Duration::from_secs(5)).await;
+    let payload = EntryPayload::Normal(make_command(&cluster));
+    let append_entry = |log: &mut Log| {
+        let LogId { leader_id, index } = log.get_last_log_id().unwrap();
+        log.entries.push_back(Entry { log_id: LogId::new(leader_id, index + 1), payload });
+    };
+    cluster.get_node(0).log.rewrite_log(append_entry).await.unwrap();
+    force_recovery(&cluster, 0).await;
+    sleep(Duration::from_secs(30)).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgraded_replicas_take_no_harmful_unattested_command_while_two_are_absent() {
+    const YEAR: Duration = Duration::from_secs(365 * 86_400);
+    fn make_cut(cluster: &Cluster, lead_time: Duration, confirmed_height: u64, signed_height: u64) -> Command {
+        let time = cluster.get_time() + lead_time;
+        Command::Cut(Registry::new(cluster.network.clone()).make_cut_order(time, confirmed_height, signed_height))
+    }
+    let harmful_commands: [fn(&Cluster) -> Command; 4] = [
+        |cluster| make_cut(cluster, YEAR, 0, 0),
+        |cluster| make_cut(cluster, Duration::ZERO, 1000, 0),
+        |cluster| make_cut(cluster, Duration::ZERO, 0, 1000),
+        |cluster| Command::DropRelay { relay_id: cluster.get_keys(8).relay_id().0 },
+    ];
+    for (index, make_command) in harmful_commands.into_iter().enumerate() {
+        let cluster = upgrade_three_replicas(make_command).await;
+        let [leader_end, follower_end] = [0, 1].map(|index| cluster.get_node(index).log.read_log().get_last_log_id());
+        assert!(follower_end < leader_end && cluster.get_node(1).get_signed_height() == 0, "command {index}");
+        (0..3).for_each(|index| cluster.kill_relay(index));
+    }
+    // An honest leader's last cut, which a crash has kept from all others.
+    let cluster = upgrade_three_replicas(|cluster| make_cut(cluster, Duration::ZERO, 0, 0)).await;
+    cluster.register_member(&TestMember::new(5)).await;
 }
 
 async fn expect_fixture_state(cluster: &Cluster, fixture: Fixture) {

@@ -146,27 +146,35 @@ async fn leader_stays_if_every_disk_stalls() {
     assert_eq!(cluster.find_leader().await.0, leader);
 }
 
-/// Returns whether a checkpoint follows within 100 s of the leader's crash while each write of a log takes `write_delay`.
-async fn is_leader_replaced(write_delay: Duration) -> bool {
+/// Returns whether a checkpoint follows within 100 s of the leader's crash while each write of a log takes `write_delay`
+/// on `slow_count` followers.
+async fn is_leader_replaced(write_delay: Duration, slow_count: usize) -> bool {
     let cluster = Cluster::start().await;
-    let (leader, _) = cluster.find_leader().await;
-    (0..5).for_each(|index| *cluster.get_node(index).log.write_delay.lock() = write_delay);
+    let (leader, followers) = cluster.find_leader().await;
+    followers[..slow_count].iter().for_each(|&index| *cluster.get_node(index).log.write_delay.lock() = write_delay);
     cluster.kill_relay(leader);
     sleep(SECOND).await;
     let height = cluster.get_chain().len();
     sleep(100 * SECOND).await;
+    (0..5).for_each(|index| cluster.kill_relay(index));
     cluster.get_chain().len() > height
 }
 
 #[tokio::test(start_paused = true)]
 async fn leader_is_elected_while_every_write_takes_200_ms() {
-    assert!(is_leader_replaced(SECOND / 5).await);
+    assert!(is_leader_replaced(SECOND / 5, 4).await);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: no leader is elected")]
-async fn known_issue_leader_is_elected_while_every_write_takes_900_ms() {
-    assert!(is_leader_replaced(SECOND * 9 / 10).await, "known issue: no leader is elected");
+async fn leader_is_elected_while_every_write_takes_900_ms() {
+    assert!(is_leader_replaced(SECOND * 9 / 10, 4).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leader_is_elected_while_writes_take_1500_ms_in_every_majority() {
+    for slow_count in 2..=4 {
+        assert!(is_leader_replaced(SECOND * 3 / 2, slow_count).await, "slow_count {slow_count}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -316,4 +324,31 @@ async fn flood_of_heartbeats_gets_few_signatures() {
     sleep(SECOND).await;
     // The burst, and the rate for one second.
     assert!((1..=128 + 32).contains(&answer_count.load(Ordering::Relaxed)), "{answer_count:?} answers");
+}
+
+/// Returns whether a registration is signed within 10 s if, once it is saved, each message takes `link_delay`.
+async fn is_signed_in_time(link_delay: Duration) -> bool {
+    let cluster = Cluster::start().await;
+    sleep(3 * SECOND).await;
+    let (leader, followers) = cluster.find_leader().await;
+    let (node, height) = (cluster.get_node(leader), cluster.get_chain().len());
+    let log_end = node.log.read_log().get_last_log_id();
+    let registration = Command::Request(TestMember::new(1).make_registration(&cluster.network));
+    node.get_raft().unwrap().client_write_ff(registration, None).await.unwrap();
+    let has_entry = |&index: &usize| cluster.get_node(index).log.read_log().get_last_log_id() > log_end;
+    cluster.wait_until("the entry is saved", || followers.iter().all(has_entry)).await;
+    cluster.set_link_delay(link_delay);
+    sleep(10 * SECOND).await;
+    cluster.get_chain().len() > height
+}
+
+#[tokio::test(start_paused = true)]
+async fn saved_registration_is_signed_within_10_s_while_each_message_waits_700_ms() {
+    assert!(is_signed_in_time(SECOND * 7 / 10).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: starved relays miss the deadline")]
+async fn known_issue_saved_registration_is_signed_within_10_s_while_each_message_waits_3_s() {
+    assert!(is_signed_in_time(3 * SECOND).await, "known issue: starved relays miss the deadline");
 }

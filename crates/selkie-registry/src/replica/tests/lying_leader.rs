@@ -91,6 +91,23 @@ async fn leader_cannot_get_two_checkpoints_of_one_height_signed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn leader_cannot_get_a_second_checkpoint_signed_after_a_signer_of_the_first_has_crashed() {
+    let (cluster, leader, followers) = start_cluster().await;
+    // The relays of the second pair never get the first checkpoint.
+    cluster.isolate_relays(0..5);
+    let height = cluster.get_chain().len();
+    let crash_signer = async {
+        cluster.wait_until("the first pair has signed", || cluster.get_chain().len() > height).await;
+        cluster.kill_relay(followers[0]);
+    };
+    tokio::join!(split_followers(&cluster, leader, &followers, [0, 0, 1500, 1500]), crash_signer);
+    assert!(!has_two_signed_chains(&cluster, &followers[1..]));
+    cluster.kill_relay(followers[1]);
+    sleep(4 * SECOND).await;
+    assert_eq!(cluster.get_chain().len(), height + 1);
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: the registry has stopped")]
 async fn known_issue_registry_continues_after_its_leader_has_split_the_followers() {
     let (cluster, leader, followers) = start_cluster().await;

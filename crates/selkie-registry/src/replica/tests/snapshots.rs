@@ -10,12 +10,14 @@ use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 use selkie_protocol::RejectionCode;
 use selkie_rln::TreeNode;
-use selkie_storage::{Disk, MemoryDisk};
+use selkie_storage::{Disk, MemoryDisk, Storage};
 use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
 use super::faults::compact_logs;
 use crate::Request;
+use crate::raft::log_store::LogStore;
+use crate::raft::snapshot_store::SnapshotStore;
 use crate::raft::{Command, LogId};
 use crate::replica::messages::{Message, PeerRequest, PeerResponse};
 use crate::testing::TestMember;
@@ -242,5 +244,23 @@ async fn replicas_save_equal_snapshots_through_restarts_and_with_their_disk_budg
         sleep(Duration::from_secs(2)).await;
         let descriptors = Vec::from_iter((0..5).map(|index| cluster.get_node(index).machine.snapshots.get_current()));
         assert!(descriptors[0] != previous && descriptors.iter().all(|descriptor| *descriptor == descriptors[0]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_replica_rewrites_a_damaged_or_deleted_log_and_descriptor() {
+    let cluster = Cluster::start().await;
+    cluster.register_member(&TestMember::new(1)).await;
+    for name in ["registry-log-0.seg", "registry-state-0.seg"] {
+        cluster.get_disk(0).flip_bit(name, 8 * 100);
+        cluster.get_disk(1).remove(name).unwrap();
+    }
+    // Fewer replicas shorten the test.
+    (3..9).for_each(|index| cluster.kill_relay(index));
+    sleep(selkie_storage::SCRUB_INTERVAL + Duration::from_secs(10)).await;
+    for index in 0..2 {
+        let storage = Storage::new(Arc::new(cluster.copy_disk(index))).unwrap();
+        assert!(LogStore::open(storage.clone()).unwrap().read_log().count_cuts_after(None) >= 10, "replica {index}");
+        assert!(SnapshotStore::open(storage, cluster.network.clone()).unwrap().1.is_some(), "replica {index}");
     }
 }

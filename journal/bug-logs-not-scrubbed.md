@@ -1,0 +1,13 @@
+# Damage to a running replica's log added up until a restart ended the registry
+
+Found by a model-run test of disk faults. The logs of three running replicas were deleted or damaged, half an hour apart, and `--check` passed. After a
+restart of all, the registry needed a restore.
+
+**Cause.** The log, the snapshot's descriptor, the chain and the evidence were read only at a start.
+
+**Fix.** Their owners check them every ten minutes, and rewrite a damaged one from memory.
+
+**Cost.** A write waits while its file is read. Damage within ten minutes before a restart is still repaired only from peers.
+
+**Tests.** `running_replica_rewrites_a_damaged_or_deleted_log_and_descriptor` and `running_relay_rewrites_a_damaged_or_deleted_chain`
+fail without the fix.
