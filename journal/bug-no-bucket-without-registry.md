@@ -13,9 +13,12 @@ answers.
 **Cost,** computed and not measured. On an old registry the first such request waits for a replay of up to 85 s. A relay fetches
 one bucket every 4 s until it has its share: 64 kbit/s and 0.3% of a core for up to 35 minutes.
 
-**Open.** The kept buckets are in memory. On disk they would have to be rewritten whenever the stored chain is.
+**After a restart.** The kept buckets were only in memory, so a side that had all restarted had none. They are now also in
+`buckets-v1-0.seg`. A start applies the chain's stored deltas to them, and each is verified at its first use, so the file need not match
+the stored chain. It is rewritten every ten minutes if the tree has changed: up to 16 MiB, or 2.4 GB a day.
 
 **Tests.** `recovering_replicas_serve_buckets_at_their_relays_checkpoint`,
-`a_side_without_a_replica_serves_buckets_that_no_phone_has_asked_for`, and the expected failure beside it. Each of the first two fails
-without its half of the fix. On real processes, with three replicas `recovering`, the returning phone sent in 0.7 s. The side without
+`a_side_without_a_replica_serves_buckets_that_no_phone_has_asked_for`, and
+`side_without_a_replica_serves_buckets_after_all_of_it_has_restarted`. Each fails
+without its part of the fix. On real processes, with three replicas `recovering`, the returning phone sent in 0.7 s. The side without
 a replica was only simulated.

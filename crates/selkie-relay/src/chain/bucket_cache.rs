@@ -20,6 +20,7 @@ use super::calls::{Calls, Target, list_replicas};
 use super::kept_buckets::{is_kept_bucket, list_kept_buckets};
 use super::leaf_log::LeafLog;
 use super::ledger::Ledger;
+use super::stored_buckets::StoredBuckets;
 use crate::Lane;
 use crate::context::Context;
 
@@ -34,18 +35,28 @@ const FIRST_PREFETCH_DELAY: Duration = Duration::from_secs(30);
 const MAX_ASKED_KEEPER_COUNT: usize = 8;
 
 /// A bucket's leaves at one height, without trailing empty ones.
+#[derive(Clone)]
 pub struct BucketLeaves {
-    height: u64,
-    leaves: Vec<TreeNode>,
+    pub height: u64,
+    pub leaves: Vec<TreeNode>,
 }
 
 impl BucketLeaves {
+    pub fn to_wire(&self, bucket_index: u32) -> wire::Bucket {
+        wire::Bucket { bucket_index, height: self.height, leaves: encode_nodes(&self.leaves) }
+    }
+
+    /// `leaf_index` counts from the tree's first leaf.
+    pub fn set_leaf(&mut self, leaf_index: u32, value: TreeNode) {
+        let offset = (leaf_index % BUCKET_LEAF_COUNT) as usize;
+        self.leaves.resize(self.leaves.len().max(offset + 1), TreeNode::EMPTY_LEAF);
+        self.leaves[offset] = value;
+    }
+
     /// Returns `None`, and changes nothing, if the log does not cover the heights in between.
     fn move_to_height(&mut self, leaf_log: &LeafLog, bucket_index: u32, height: u64) -> Option<()> {
         for (leaf_index, value) in leaf_log.compute_difference(bucket_index, self.height, height)? {
-            let offset = (leaf_index % BUCKET_LEAF_COUNT) as usize;
-            self.leaves.resize(self.leaves.len().max(offset + 1), TreeNode::EMPTY_LEAF);
-            self.leaves[offset] = value;
+            self.set_leaf(leaf_index, value);
         }
         while self.leaves.pop_if(|leaf| *leaf == TreeNode::EMPTY_LEAF).is_some() {}
         self.height = height;
@@ -64,6 +75,9 @@ struct Fetch {
 
 pub struct BucketCache {
     buckets: LruCache<u32, BucketLeaves>,
+    pub stored: StoredBuckets,
+    /// The tree's size at the last prefetch.
+    bucket_count: u32,
     fetches: BTreeMap<u32, Fetch>,
     calls: Calls<u32>,
     /// Buckets whose fetch has ended, with or without success.
@@ -73,9 +87,17 @@ pub struct BucketCache {
 }
 
 impl BucketCache {
-    pub fn new() -> Self {
+    pub fn new(stored: StoredBuckets) -> Self {
         let buckets = LruCache::new(MAX_CACHED_COUNT);
-        Self { buckets, fetches: BTreeMap::new(), calls: Calls::new(), finished: Vec::new(), prefetch_time: None }
+        Self {
+            buckets,
+            stored,
+            bucket_count: 0,
+            fetches: BTreeMap::new(),
+            calls: Calls::new(),
+            finished: Vec::new(),
+            prefetch_time: None,
+        }
     }
 
     /// The encoded leaves of a cached bucket at `height`.
@@ -94,7 +116,8 @@ impl BucketCache {
         self.fetches.contains_key(&bucket_index)
     }
 
-    /// Fetches a bucket from a replica. With `uses_home`, it asks its home relay before them and its keepers after them.
+    /// Fetches a bucket from a replica, unless the stored one is valid. With `uses_home`, it asks its home relay before
+    /// the replicas and its keepers after them.
     pub fn start_fetch(&mut self, context: &mut Context, ledger: &mut Ledger, bucket_index: u32, uses_home: bool) {
         let bucket_count = count_buckets(ledger);
         let roster = ledger.directory().get_roster(context.now.epoch()).filter(|_| uses_home);
@@ -105,7 +128,10 @@ impl BucketCache {
             .filter(|&peer| uses_home && Some(peer) != home && is_kept_bucket(peer, bucket_count, bucket_index));
         targets.extend(keepers.take(MAX_ASKED_KEEPER_COUNT).map(Target::Cache));
         self.fetches.insert(bucket_index, Fetch { targets, source: None, answer: None });
-        self.call_remaining_targets(context, bucket_index);
+        let stored = self.stored.unverified.get(&bucket_index).cloned();
+        if stored.and_then(|bucket| start_verification(context, ledger, bucket_index, bucket)).is_none() {
+            self.call_remaining_targets(context, bucket_index);
+        }
     }
 
     /// Moves the kept buckets to the head, before the leaf log forgets their changes, and fetches one that is missing.
@@ -116,6 +142,13 @@ impl BucketCache {
         }
         *prefetch_time = context.uptime + PREFETCH_INTERVAL;
         let bucket_count = count_buckets(ledger);
+        self.bucket_count = bucket_count;
+        let head = ledger.checkpoint();
+        self.stored.unverified.retain(|&index, bucket| {
+            is_kept_bucket(context.id, bucket_count, index)
+                && bucket.move_to_height(&ledger.leaf_log, index, head.height).is_some()
+        });
+        self.stored.schedule_rewrite(context, head.root);
         let is_missing = |&index: &u32| {
             let bucket = self.buckets.get_mut(&index);
             bucket
@@ -147,6 +180,11 @@ impl BucketCache {
     /// Advances the fetches, and returns the buckets whose fetch has ended.
     pub fn flush(&mut self, context: &mut Context, ledger: &mut Ledger) -> Vec<u32> {
         self.prefetch_bucket(context, ledger);
+        let (relay_id, bucket_count) = (context.id, self.bucket_count);
+        self.stored.start_write(
+            context,
+            self.buckets.iter().filter(|(index, _)| is_kept_bucket(relay_id, bucket_count, **index)),
+        );
         while let Some((bucket_index, outcome)) = self.calls.poll_finished() {
             match outcome {
                 Ok((source, body)) => self.handle_answer(context, bucket_index, source, body),
@@ -186,7 +224,11 @@ impl BucketCache {
 
     /// `bucket` is `None` if the leaves do not hash to the bucket's root.
     pub fn finish_verification(&mut self, context: &mut Context, bucket_index: u32, bucket: Option<BucketLeaves>) {
+        self.stored.unverified.remove(&bucket_index);
         let Some(bucket) = bucket else { return self.call_remaining_targets(context, bucket_index) };
+        if is_kept_bucket(context.id, self.bucket_count, bucket_index) {
+            self.stored.writer.append_record(bucket.to_wire(bucket_index));
+        }
         self.buckets.put(bucket_index, bucket);
         self.end_fetch(bucket_index);
     }

@@ -1,10 +1,10 @@
-//! Keeps one segment current by appending, and rewrites it when it has grown long or a write has failed.
+//! Keeps one segment current by appending, and rewrites it when it has grown long, is damaged or a write has failed.
 
 use std::mem;
 use std::time::Duration;
 
 use prost::Message;
-use selkie_storage::{SegmentId, Storage, StorageError};
+use selkie_storage::{SCRUB_INTERVAL, SegmentId, Storage, StorageError};
 
 use super::Completion;
 use crate::Lane;
@@ -21,6 +21,8 @@ pub struct LogWriter<M> {
     unwritten: Vec<M>,
     appended_count: usize,
     needs_rewrite: bool,
+    /// The uptime at which the segment is next checked for damage.
+    scrub_time: Duration,
     group_commit: GroupCommit,
 }
 
@@ -34,6 +36,7 @@ impl<M: Message + Default + 'static> LogWriter<M> {
             unwritten: Vec::new(),
             appended_count: records.len(),
             needs_rewrite: false,
+            scrub_time: SCRUB_INTERVAL,
             group_commit: GroupCommit::new(TIMER_RESOLUTION, RETRY_DELAY),
         };
         Ok((writer, records))
@@ -65,9 +68,13 @@ impl<M: Message + Default + 'static> LogWriter<M> {
         export_state: impl FnOnce() -> Vec<M>,
         make_completion: impl FnOnce(bool) -> Completion + Send + 'static,
     ) {
-        let has_work = self.needs_rewrite || !self.unwritten.is_empty();
+        let is_scrub_due = context.uptime >= self.scrub_time;
+        let has_work = self.needs_rewrite || is_scrub_due || !self.unwritten.is_empty();
         if !self.group_commit.try_start(context, has_work && !self.group_commit.has_failed()) {
             return;
+        }
+        if is_scrub_due {
+            self.scrub_time = context.uptime + SCRUB_INTERVAL;
         }
         let (segment, is_rewrite) = (self.segment, mem::take(&mut self.needs_rewrite));
         let records = if is_rewrite {
@@ -78,7 +85,15 @@ impl<M: Message + Default + 'static> LogWriter<M> {
         };
         context.spawn(Lane::Chain, move |services| {
             let (storage, records) = (&services.storage, records.iter().map(M::encode_to_vec));
-            let result = if is_rewrite { storage.replace(segment, records) } else { storage.append(segment, records) };
+            if is_scrub_due && !is_rewrite && storage.is_damaged(segment) {
+                tracing::warn!(%segment, "rewriting a damaged segment");
+                return make_completion(false);
+            }
+            let result = match (is_rewrite, records.len()) {
+                (true, _) => storage.replace(segment, records),
+                (false, 0) => Ok(Vec::new()),
+                (false, _) => storage.append(segment, records),
+            };
             make_completion(result.inspect_err(|error| tracing::warn!(%error, "write failed; retrying")).is_ok())
         });
     }

@@ -20,6 +20,7 @@ mod probe;
 mod request_queue;
 mod restore;
 mod scan;
+mod stored_buckets;
 #[cfg(test)]
 mod tests;
 mod tree_service;
@@ -34,7 +35,7 @@ use selkie_rln::{MerkleRoot, Nullifier};
 use selkie_storage::{Storage, StorageError};
 
 use self::blocklist::{Blocklist, HashedBatch, OffenderId};
-use self::bucket_cache::BucketLeaves;
+use self::bucket_cache::{BucketCache, BucketLeaves};
 use self::conflicts::Conflicts;
 use self::evidence_pool::EvidencePool;
 use self::follower::Follower;
@@ -44,6 +45,7 @@ use self::peer_budget::PeerBudgets;
 pub(crate) use self::probe::Probe;
 pub use self::restore::restore_registry;
 pub use self::scan::list_stored_checkpoints;
+use self::stored_buckets::StoredBuckets;
 use self::tree_service::TreeService;
 use crate::Lane;
 use crate::context::Context;
@@ -59,6 +61,7 @@ const MIN_COMPARED_PEER_COUNT: usize = 2;
 pub(crate) enum Completion {
     ChainWrite { height: u64, is_written: bool },
     EvidenceWrite { is_written: bool },
+    BucketWrite { is_written: bool },
     Hashing(HashedBatch),
     BucketVerification { bucket_index: u32, bucket: Option<BucketLeaves> },
 }
@@ -85,9 +88,9 @@ impl Chain {
         }
         Ok(Self {
             evidence: EvidencePool::load(context, storage, &mut blocklist)?,
+            trees: TreeService::new(BucketCache::new(StoredBuckets::load(storage, follower.ledger())?)),
             follower,
             blocklist,
-            trees: TreeService::new(),
             gateway: Gateway::new(&context.network),
             budgets: PeerBudgets::default(),
             is_caught_up: false,
@@ -245,6 +248,7 @@ impl Chain {
         match completion {
             Completion::ChainWrite { height, is_written } => self.follower.finish_write(context, height, is_written),
             Completion::EvidenceWrite { is_written } => self.evidence.finish_write(context, is_written),
+            Completion::BucketWrite { is_written } => self.trees.cache.stored.writer.finish_write(context, is_written),
             Completion::Hashing(batch) => self.blocked_admissions.extend(self.blocklist.finish_batch(batch)),
             Completion::BucketVerification { bucket_index, bucket } => {
                 self.trees.cache.finish_verification(context, bucket_index, bucket);

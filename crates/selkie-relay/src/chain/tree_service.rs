@@ -40,9 +40,9 @@ pub struct TreeService {
 }
 
 impl TreeService {
-    pub fn new() -> Self {
+    pub fn new(cache: BucketCache) -> Self {
         let queues = [MEMBER_CREDIT_PER_SECOND, GUEST_CREDIT_PER_SECOND].map(RequestQueue::new);
-        Self { queues, cache: BucketCache::new(), waiters: BTreeMap::new(), waiter_count: 0 }
+        Self { queues, cache, waiters: BTreeMap::new(), waiter_count: 0 }
     }
 
     pub fn handle_request(&mut self, context: &mut Context, request: SealedRequest) {

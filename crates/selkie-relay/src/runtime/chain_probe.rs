@@ -15,8 +15,10 @@ use tokio::time::{sleep, timeout};
 use super::{Input, Shared};
 use crate::chain::Probe;
 
-/// Anyone can dial. Further connections are closed at once.
+/// Anyone can dial, and each probe can buffer a snapshot.
 pub(super) const MAX_CONCURRENT_PROBES: usize = 4;
+/// Further connections wait by score, so that dialers which stay silent cannot take every permit that becomes free.
+pub(super) const MAX_WAITING_PROBES: usize = 32;
 /// A probe counts for this long after its end, which bounds the rate of answers that the core verifies.
 const PROBE_HOLD_TIME: Duration = Duration::from_secs(1);
 /// A head, with 380 bytes for each replica handover.
@@ -24,9 +26,18 @@ const MAX_HEAD_FRAME_BYTES: usize = 128 << 10;
 /// Enough for the snapshot of ten million members at 200 kbit/s.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Sends this relay's head on `stream`, and passes the answer to the core.
-pub(super) async fn probe_chain(shared: &Shared, stream: BoxedStream) {
+/// Queues a probe on `stream`, whose source has `score`, and runs queued probes if a permit is free.
+pub(super) async fn probe_chain(shared: &Shared, stream: BoxedStream, score: u32) {
+    shared.waiting_probes.lock().push(score, stream);
     let Ok(_permit) = shared.probe_permits.try_acquire() else { return };
+    let take_stream = || shared.waiting_probes.lock().pop(&mut rand::rng());
+    while let Some(stream) = take_stream() {
+        run_probe(shared, stream).await;
+    }
+}
+
+/// Sends this relay's head on `stream`, and passes the answer to the core.
+async fn run_probe(shared: &Shared, stream: BoxedStream) {
     let request_answer = async {
         let (sender, probe) = oneshot::channel();
         shared.inboxes.control.send(Input::UnknownRelayConnected(sender)).await.ok()?;
@@ -63,4 +74,45 @@ pub(super) async fn answer_probe(
         timeout(ANSWER_TIMEOUT, connection.receive_body()).await.map_err(io::Error::from)??;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use futures_util::future::join_all;
+    use selkie_protocol::Rate;
+    use selkie_protocol::testing::TestNetwork;
+    use tokio::io::{AsyncReadExt, duplex};
+
+    use super::super::{SystemEnvironment, inbox::create_inboxes};
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn dialer_is_probed_although_silent_ones_hold_every_permit() {
+        let (keys, bandwidth) = (&TestNetwork::new(5).relay_keys[0], Rate { per_second: 1e6, burst: 1e6 });
+        let (inboxes, mut receivers) = create_inboxes();
+        let shared = Shared::new(keys, Arc::new(SystemEnvironment), inboxes, bandwidth);
+        let run_core = async {
+            let mut buffer = Vec::new();
+            loop {
+                for input in receivers.receive_burst(&mut buffer).await {
+                    if let Input::UnknownRelayConnected(sender) = input {
+                        _ = sender.send(Probe { message: ChainMessage::default(), accepts_snapshot: true });
+                    }
+                }
+            }
+        };
+        let (mut dialers, streams): (Vec<_>, Vec<_>) = (0..3 * MAX_CONCURRENT_PROBES).map(|_| duplex(1024)).unzip();
+        let get_score = |index| u32::from(index != MAX_CONCURRENT_PROBES);
+        let probes = streams
+            .into_iter()
+            .enumerate()
+            .map(|(index, stream)| probe_chain(&shared, Box::new(stream), get_score(index)));
+        let read_probe = timeout(2 * ANSWER_TIMEOUT, dialers[MAX_CONCURRENT_PROBES].read_u8());
+        tokio::select! {
+            _ = async { tokio::join!(run_core, join_all(probes)) } => unreachable!("run_core never returns"),
+            result = read_probe => assert!(matches!(result, Ok(Ok(_)))),
+        }
+    }
 }

@@ -52,7 +52,9 @@ pub(super) async fn serve_accepted_link(shared: &Shared, stream: ServerStream<Tc
         Some(relay_id) => serve_link(shared, relay_id, stream).await,
         None => {
             shared.metrics.failed_handshakes.inc();
-            probe_chain(shared, stream).await;
+            let source = shared.usage.lock().derive_source(address.ip());
+            let score = shared.usage.lock().record_request(source);
+            probe_chain(shared, stream, score).await;
         }
     }
 }

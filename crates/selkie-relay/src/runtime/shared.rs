@@ -13,7 +13,7 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::JoinSet;
 
 use super::Environment;
-use super::chain_probe::MAX_CONCURRENT_PROBES;
+use super::chain_probe::{MAX_CONCURRENT_PROBES, MAX_WAITING_PROBES};
 use super::gate::Gate;
 use super::inbox::Inboxes;
 use super::known_relays::KnownRelays;
@@ -21,6 +21,7 @@ use super::listener::Tier;
 use super::member_credits::MemberCredits;
 use super::metrics::Metrics;
 use super::phone::MAX_WAITING_DOWNLOADS;
+use super::score_queue::ScoreQueue;
 use super::usage::UsageTable;
 use crate::Now;
 
@@ -53,6 +54,7 @@ pub(super) struct Shared {
     /// Bytes sent to unauthenticated connections.
     pub(super) download_gate: Gate<oneshot::Sender<()>>,
     pub(super) probe_permits: Semaphore,
+    pub(super) waiting_probes: Mutex<ScoreQueue<selkie_transport::BoxedStream>>,
     /// Notified once the relay holds a checkpoint.
     pub(super) first_checkpoint: Notify,
     /// `None` once the relay stops.
@@ -79,6 +81,7 @@ impl Shared {
             relay_tier: Tier::new(),
             download_gate: Gate::new(Rate { per_second, burst: 2.0 * per_second }, MAX_WAITING_DOWNLOADS),
             probe_permits: Semaphore::new(MAX_CONCURRENT_PROBES),
+            waiting_probes: Mutex::new(ScoreQueue::new(MAX_WAITING_PROBES)),
             first_checkpoint: Notify::new(),
             tasks: Mutex::new(Some(JoinSet::new())),
             next_id: AtomicU64::new(0),

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, chain_message};
-use selkie_storage::{DiskFault, MemoryDisk};
+use selkie_storage::{Disk, DiskFault, MemoryDisk, SCRUB_INTERVAL};
 
 use super::cluster::{Cluster, SECOND, START_EPOCH};
 use super::registry::TestRegistry;
@@ -149,4 +149,17 @@ fn a_wiped_replica_continues_from_its_registry_snapshot() {
     cluster.run_until_all(SECOND, |_, chain| {
         chain.get_height() == height && chain.check_root(START_EPOCH, &first_root).is_ok()
     });
+}
+
+#[test]
+fn running_relay_rewrites_a_damaged_or_deleted_chain() {
+    let mut cluster = Cluster::start(7);
+    let height = cluster.add_member(100);
+    cluster.run_for(SECOND);
+    cluster.disks[5].flip_bit("chain-0.seg", 8 * 200);
+    cluster.disks[6].remove("chain-0.seg").unwrap();
+    cluster.partition(|index| index >= 5);
+    cluster.run_for(SCRUB_INTERVAL + 5 * SECOND);
+    (5..7).for_each(|index| cluster.restart_node(index));
+    cluster.run_until_all(SECOND, |_, chain| chain.get_height() >= height);
 }

@@ -214,7 +214,6 @@ fn a_side_without_a_replica_serves_buckets_that_no_phone_has_asked_for() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no bucket after a restart without replicas")]
-fn known_issue_side_without_a_replica_serves_buckets_after_all_of_it_has_restarted() {
-    assert!(sync_without_replicas(5..12).is_ok(), "known issue: no bucket after a restart without replicas");
+fn side_without_a_replica_serves_buckets_after_all_of_it_has_restarted() {
+    assert_eq!(sync_without_replicas(5..12).unwrap().leaves.len(), 2 * 32);
 }
