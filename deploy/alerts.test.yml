@@ -10,6 +10,14 @@ tests:
       - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
         eval_time: 40m
         exp_samples: [{ labels: '{alertname="SelkieRelayNotReady"}', value: 1 }]
+  - name: a relay whose requests time out
+    interval: 1m
+    input_series:
+      - { series: 'selkie_rejections_total{code="timeout"}', values: 0+600x20 }
+    promql_expr_test:
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="SelkieRefusingMembers"}', value: 1 }]
   - name: a relay that is healthy for ten minutes, and then has every fault at once
     interval: 1m
     input_series:

@@ -52,7 +52,7 @@ groups:
         annotations:
           summary: The wall clock is more than 2 s from the network time.
       - alert: SelkieRefusingMembers
-        expr: rate(selkie_rejections_total{code=~"overloaded|no_quorum|disk_failure"}[5m]) > 1
+        expr: rate(selkie_rejections_total{code=~"overloaded|no_quorum|disk_failure|timeout"}[5m]) > 1
         for: 10m
         labels: { severity: warning }
         annotations:

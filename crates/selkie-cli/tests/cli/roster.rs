@@ -60,6 +60,8 @@ async fn replacement_by_a_dead_relay_stays_pending_until_it_is_cancelled_or_redi
         workspace.expect_failure(&command, 4, "cancel it with `replace-replica relay-5 relay-0`").await;
     };
     leave_pending().await;
+    let status = workspace.run("network status --network net/network.toml").await;
+    assert!(status.contains("the replacement of relay-0 by relay-5 is pending"), "{status}");
     let other_replacement = format!("roster replace-replica relay-1 relay-6 {OPERATOR}");
     workspace.expect_failure(&other_replacement, 1, "cancel it with `replace-replica relay-5 relay-0`").await;
     let invalid_successor = format!("roster replace-replica relay-0 relay-1 {OPERATOR}");

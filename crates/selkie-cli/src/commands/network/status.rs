@@ -54,6 +54,7 @@ struct Report {
     leader: Option<String>,
     /// `None` unless a replica that is up to date has answered.
     member_count: Option<u64>,
+    pending_replacement: Option<PendingReplacement>,
     #[serde(skip)]
     has_registry_answered: bool,
     /// Why the registry does not work, beyond a missing leader or replica.
@@ -66,6 +67,13 @@ struct Report {
     departures: Vec<Departure>,
     #[serde(skip)]
     directory: Arc<Directory>,
+}
+
+/// The relays' names, or the id of one that has left the directory.
+#[derive(Serialize)]
+struct PendingReplacement {
+    replica: String,
+    successor: String,
 }
 
 #[derive(Default, Serialize)]
@@ -150,7 +158,11 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
     let is_current = |status: &&wire::RegistryStatus| status.leader_id.is_some() || status.height >= checkpoint.height;
     let custody_reports = relays.iter().filter_map(|relay| Some((relay.id, relay.custody.as_ref()?))).collect();
     let first_retained_epoch = (session.get_time() - environment.network.parameters().retention()).epoch();
+    let get_name = |id| directory.get_relay(RelayId(id)).map_or(RelayId(id).to_string(), |relay| relay.name.clone());
+    let replacement = registry.as_ref().and_then(|status| status.pending_replacement);
     Ok(Report {
+        pending_replacement: replacement
+            .map(|ids| PendingReplacement { replica: get_name(ids.old_id), successor: get_name(ids.new_id) }),
         registry_problems: list_registry_problems(checkpoint.time, view_time, registry.as_ref(), &relays),
         departures: list_departures(&directory, first_retained_epoch, &custody_reports),
         name: environment.network.file.name.clone(),
@@ -242,7 +254,10 @@ fn render_report(report: &Report) -> String {
         (_, None) if report.has_registry_answered => "no leader".into(),
         (_, None) => "no answer".into(),
     };
-    let registry = [&[registry], &report.registry_problems[..]].concat().join("; ");
+    let replacement = report.pending_replacement.as_ref().map(|PendingReplacement { replica, successor }| {
+        format!("the replacement of {replica} by {successor} is pending")
+    });
+    let registry = [&[registry], replacement.as_slice(), &report.registry_problems[..]].concat().join("; ");
     let rejections: Vec<_> = report.rejections.iter().map(|(code, count)| format!("{code} {count}")).collect();
     let rejections = if rejections.is_empty() { "none".into() } else { rejections.join(", ") };
     let mut tables = vec![render_relays(&report.relays)];
