@@ -21,3 +21,6 @@ higher threshold only moves the case, up to waiting for every volunteer. The exp
 **Tests.** `rolled_back_replicas_count_no_wiped_or_leaving_relay_and_round_the_half_up` fails without the fix. The two tests of
 the stored formats ran beside relays without a chain; those relays now confirm a height. On real processes none of the three
 variants registers a member any more.
+
+A later test found that the changelog's upgrade steps did not mention this wait. With the only other relay late, the registry stayed
+down until the lease ended. The steps now have the check and `force-recovery`.
