@@ -14,6 +14,10 @@ validators that restart, so there six peers always include five recovered ones. 
 with its disk has the records of one that never stopped. The model finds two certificates with five peers in any state, so two
 absent members still mean a wait, which cannot be fixed under these assumptions.
 
+Concretely, the five signers can be the two absent members, a liar and two validators that restart on old disks. No honest
+validator that runs then has a trace of the certificate, and all see what they would see without it. Any rule that lets them vote gives a second
+certificate in that run. A mark of a clean stop does not help, because an old disk has one too.
+
 **Cost.** The old rule also survived a third lost disk in a cell that restarts as a whole, which was never promised.
 
 **Tests.** `restarted_cell_votes_with_one_member_down`, and `known_issue_restarted_cell_votes_with_two_members_down`, which is

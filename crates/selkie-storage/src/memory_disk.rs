@@ -78,6 +78,11 @@ impl MemoryDisk {
         self.state.lock().files.get_mut(name).expect("the file exists").bad_offset = Some(offset);
     }
 
+    /// Makes every bad sector readable again, with its old content.
+    pub fn clear_bad_sectors(&self) {
+        self.state.lock().files.values_mut().for_each(|file| file.bad_offset = None);
+    }
+
     /// Drops everything that was not synced, except for the first `torn_bytes` unsynced bytes of each file.
     ///
     /// Open a new [`Storage`](crate::Storage) afterwards, as a restarted process would.

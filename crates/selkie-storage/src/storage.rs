@@ -220,7 +220,9 @@ impl Storage {
     /// the previous one, and whose end other relays can supply.
     pub fn scan_prefix(&self, segment: SegmentId) -> Result<Vec<(Location, Bytes)>, StorageError> {
         match self.scan(segment) {
-            Err(StorageError::Corrupt { .. }) => self.repair_file(segment, true).and_then(|()| self.scan(segment)),
+            Err(StorageError::Corrupt { .. }) => {
+                self.repair_file(segment, true, None).and_then(|()| self.scan(segment))
+            }
             result => result,
         }
     }
@@ -238,7 +240,15 @@ impl Storage {
     ///
     /// Nothing shows the loss afterwards, so first withdraw whatever says that the segment is complete.
     pub fn discard_damage(&self, segment: SegmentId) -> Result<(), StorageError> {
-        self.repair_file(segment, false)
+        self.repair_file(segment, false, None)
+    }
+
+    /// Like [`Storage::discard_damage`], but a file with unreadable bytes becomes the segment `backup`, unless that
+    /// exists. A read error can be transient, and a later scan of `backup` then has the discarded records.
+    ///
+    /// A crash during the call can leave all records in `backup` alone.
+    pub fn discard_damage_with_backup(&self, segment: SegmentId, backup: SegmentId) -> Result<(), StorageError> {
+        self.repair_file(segment, false, Some(backup))
     }
 
     /// Returns the record at `location`.
@@ -338,7 +348,12 @@ impl Storage {
 
     /// Restores a damaged header, and overwrites damaged records with padding, or cuts the file at the first of them.
     /// A file with unreadable bytes is repaired in a copy, which then replaces it.
-    fn repair_file(&self, segment: SegmentId, keeps_prefix_only: bool) -> Result<(), StorageError> {
+    fn repair_file(
+        &self,
+        segment: SegmentId,
+        keeps_prefix_only: bool,
+        backup: Option<SegmentId>,
+    ) -> Result<(), StorageError> {
         let entry = self.get_segment(segment).unwrap_or_default();
         let mut state = entry.state.lock();
         let (disk, name) = (&*self.shared.disk, segment.to_string());
@@ -372,6 +387,7 @@ impl Storage {
                 .inspect_err(|_| remove_temporary_file(disk, &temporary_name))
                 .map_err(segment.wrap_error())?;
             let _file_lock = entry.file_lock.write();
+            backup.map_or(Ok(()), |backup| self.move_to_backup(&name, backup))?;
             disk.rename(&temporary_name, &name).map_err(segment.wrap_error())?;
             *state = SegmentState::DirtyTail;
             self.set_length(&entry, end);
@@ -383,6 +399,19 @@ impl Storage {
         }
         disk.truncate(&name, end).map_err(segment.wrap_error())?;
         self.adopt_file(segment, &entry, &mut state, end)
+    }
+
+    /// Makes the file `name` the segment `backup`, unless the file is missing or `backup` exists.
+    fn move_to_backup(&self, name: &str, backup: SegmentId) -> Result<(), StorageError> {
+        let files = BTreeMap::from_iter(self.shared.disk.list_files().map_err(StorageError::List)?);
+        let backup_name = backup.to_string();
+        let Some(&length) = files.get(name).filter(|_| !files.contains_key(&backup_name)) else { return Ok(()) };
+        let entry = self.get_or_insert_segment(&backup_name);
+        let mut state = entry.state.lock();
+        // A rename that reports an error may have taken effect.
+        (*state, *entry.header.lock()) = (SegmentState::Unscanned, None);
+        self.set_length(&entry, length);
+        self.shared.disk.rename(name, &backup_name).map_err(backup.wrap_error())
     }
 
     /// The records are durable without the marker, so failing to write it is not an error.

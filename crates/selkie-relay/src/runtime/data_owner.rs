@@ -1,26 +1,43 @@
 //! Binds a data directory to one relay of one network. Another's indexes would claim messages that it never had.
 
+use std::path::Path;
+
 use selkie_protocol::{NetworkId, PublicKey};
 use selkie_storage::{SegmentId, Storage, StorageError};
 use tracing::warn;
 
 use crate::validator::has_only_foreign_claims;
+use crate::{Config, read_key_file};
 
 /// Its one record is the network's id, followed by the relay's public key.
 const SEGMENT: SegmentId = SegmentId { kind: "owner-v1", number: 0 };
+
+/// Returns the key of the relay whose configuration lies beside `data_directory` and names it, as after `relay init`.
+pub(super) fn find_configured_owner(data_directory: &Path) -> Option<PublicKey> {
+    let config = Config::load(&data_directory.with_file_name("relay.toml")).ok()?;
+    let is_named = config.data_directory.canonicalize().ok()? == data_directory.canonicalize().ok()?;
+    Some(is_named.then(|| read_key_file(&config.key_file))?.ok()?.public_key())
+}
 
 /// Records the owner of `storage` if it has none, and returns whether it is `public_key` in the network `network_id`.
 pub(super) fn claim_storage(
     storage: &Storage,
     network_id: &NetworkId,
     public_key: &PublicKey,
+    find_configured_owner: impl FnOnce() -> Option<PublicKey>,
 ) -> Result<bool, StorageError> {
     let owner = [&network_id.0[..], public_key.as_bytes()].concat();
+    let is_inherited = storage.get_length(SEGMENT) == 0;
     if let Some((_, record)) = storage.scan_intact(SEGMENT)?.first() {
         return Ok(*record == owner);
     }
-    // Releases before 0.3.0 recorded no owner.
-    if has_only_foreign_claims(storage, network_id, public_key) {
+    // Releases before 0.3.0 recorded no owner, and their claims include those of the neighbors.
+    let is_foreign_to = |key: &PublicKey| has_only_foreign_claims(storage, network_id, key);
+    if is_inherited
+        && (is_foreign_to(public_key)
+            || find_configured_owner()
+                .is_some_and(|key| key != *public_key && storage.get_used_bytes() > 0 && !is_foreign_to(&key)))
+    {
         return Ok(false);
     }
     if let Err(error) = storage.replace(SEGMENT, [owner]) {
@@ -31,7 +48,6 @@ pub(super) fn claim_storage(
 
 #[cfg(test)]
 mod tests {
-    use std::path::Path;
     use std::sync::Arc;
 
     use selkie_protocol::testing::TestNetwork;
@@ -57,9 +73,47 @@ mod tests {
 
         // The second round meets the record that the first has written.
         for _ in 0..2 {
-            assert!(!claim_storage(&storage, &other.network.id, &public_key).unwrap());
-            assert!(!claim_storage(&storage, &network.id, &other.relay_keys[0].public_key()).unwrap());
-            assert!(claim_storage(&storage, &network.id, &public_key).unwrap());
+            assert!(!claim_storage(&storage, &other.network.id, &public_key, || None).unwrap());
+            assert!(!claim_storage(&storage, &network.id, &other.relay_keys[0].public_key(), || None).unwrap());
+            assert!(claim_storage(&storage, &network.id, &public_key, || None).unwrap());
+        }
+    }
+
+    #[test]
+    fn directory_without_an_owner_is_refused_to_a_neighbor_while_it_lies_beside_its_configuration() {
+        let ((network, public_key, storage), other) = (load_fixture(), TestNetwork::new(5));
+        let neighbor = network.genesis.relays().find(|relay| relay.public_key != public_key).unwrap();
+        assert!(!claim_storage(&storage, &network.id, &neighbor.public_key, || Some(public_key)).unwrap());
+        // A configuration whose key has never run in the network says nothing.
+        assert!(claim_storage(&storage, &network.id, &public_key, || Some(other.relay_keys[0].public_key())).unwrap());
+    }
+
+    #[test]
+    fn configuration_names_the_owner_of_its_own_directory_only() {
+        let (directory, keys) = (tempfile::tempdir().unwrap(), &TestNetwork::new(5).relay_keys[0]);
+        let config = Config::new("network.toml", "relay.key", "data", ([127, 0, 0, 1], 7400).into());
+        std::fs::write(directory.path().join("relay.toml"), config.to_toml()).unwrap();
+        crate::write_key_file(&directory.path().join("relay.key"), keys).unwrap();
+        for (name, expected) in [("data", Some(keys.public_key())), ("other-data", None)] {
+            std::fs::create_dir(directory.path().join(name)).unwrap();
+            assert!(find_configured_owner(&directory.path().join(name)) == expected, "{name}");
+        }
+    }
+
+    #[test]
+    fn damaged_claims_or_a_damaged_owner_refuse_no_relay() {
+        let (network, public_key, _) = load_fixture();
+        for has_owner in [false, true] {
+            let (disk, claims) = (Arc::new(MemoryDisk::new()), SegmentId { kind: "incarnations-v1", number: 0 });
+            let storage = Storage::new(disk.clone()).unwrap();
+            storage.replace(claims, ["claim of a peer", "own claim"]).unwrap();
+            if has_owner {
+                storage.replace(SEGMENT, ["owner"]).unwrap();
+                disk.flip_bit(&SEGMENT.to_string(), 8 * 45);
+            } else {
+                disk.truncate(&claims.to_string(), storage.get_length(claims) - 1).unwrap();
+            }
+            assert!(claim_storage(&Storage::new(disk).unwrap(), &network.id, &public_key, || None).unwrap());
         }
     }
 
@@ -68,7 +122,7 @@ mod tests {
     fn known_issue_directory_without_an_owner_is_refused_to_a_neighbor() {
         let (network, public_key, storage) = load_fixture();
         let neighbor = network.genesis.relays().find(|relay| relay.public_key != public_key).unwrap();
-        let is_accepted = claim_storage(&storage, &network.id, &neighbor.public_key).unwrap();
+        let is_accepted = claim_storage(&storage, &network.id, &neighbor.public_key, || None).unwrap();
         assert!(!is_accepted, "known issue: a neighbor takes the directory of an earlier release");
     }
 }

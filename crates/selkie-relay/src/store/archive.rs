@@ -10,7 +10,7 @@ use selkie_storage::{SegmentId, Storage, StorageError};
 
 use super::entry::Entry;
 use super::index::{INDEX_KIND, IndexBuilder, IndexHeader, get_index_segment, read_index};
-use super::log::{self, LOG_KIND};
+use super::log::{self, BACKUP_KIND, LOG_KIND};
 use super::markers::Marker;
 
 /// Earlier releases kept a list of entries for absent stores in these segments. Nothing reads them.
@@ -53,6 +53,8 @@ pub(super) struct IncompleteGroup {
     pub holders: Vec<RelayId>,
     pub coverage: Coverage,
     pub digest: Bytes,
+    /// Whether the disk has the group as unrecoverable.
+    pub was_unrecoverable: bool,
 }
 
 impl FrozenEpoch {
@@ -77,7 +79,8 @@ impl FrozenEpoch {
         if history == LogHistory::Damaged {
             Marker::DAMAGED.set_epoch(storage, self.epoch)?;
             storage.remove(get_index_segment(self.epoch))?;
-            storage.discard_damage(log::get_log_segment(self.epoch))?;
+            storage.remove(Marker::UNRECOVERABLE.get_segment(self.epoch))?;
+            log::discard_damage(storage, self.epoch)?;
         }
         let header = read_index(storage, self.epoch, |index| Ok(index.header.clone()))?;
         let mut coverages = header.as_ref().map(list_coverages).unwrap_or_default();
@@ -101,6 +104,10 @@ impl FrozenEpoch {
             coverages.entry(position).or_insert(Coverage::Unknown);
         }
 
+        if let Err(error) = log::restore_records(storage, self.epoch) {
+            tracing::warn!(epoch = %self.epoch, %error, "cannot restore unreadable records; the next merge tries again");
+        }
+        let unrecoverable_positions = Marker::UNRECOVERABLE.read_values(storage, self.epoch);
         let mut stored_ids = HashSet::new();
         let header = self.update_index(storage, &coverages, |entry| stored_ids.extend([entry.id]))?;
         let describe_group = |position: u32| IncompleteGroup {
@@ -109,6 +116,7 @@ impl FrozenEpoch {
             holders: self.list_holders(position).into_iter().map(|relay| relay.id).collect(),
             coverage: coverages[&position],
             digest: header.groups[&position].digest.clone(),
+            was_unrecoverable: unrecoverable_positions.contains(&position.into()),
         };
         let groups = incomplete_positions.into_iter().map(|position| (position, describe_group(position))).collect();
         Ok(RepairPlan { groups, stored_ids })
@@ -167,7 +175,15 @@ fn list_coverages(header: &IndexHeader) -> BTreeMap<u32, Coverage> {
 /// Removes obsolete segments, and every epoch before `first_retained_epoch`. An index goes before its log, so that it
 /// never outlives it.
 pub(super) fn remove_expired(storage: &Storage, first_retained_epoch: Epoch) -> Result<(), StorageError> {
-    let kinds = [Marker::WRITTEN.0, INDEX_KIND, LOG_KIND, Marker::DAMAGED.0, Marker::LOST.0];
+    let kinds = [
+        Marker::WRITTEN.0,
+        INDEX_KIND,
+        LOG_KIND,
+        BACKUP_KIND,
+        Marker::UNRECOVERABLE.0,
+        Marker::DAMAGED.0,
+        Marker::LOST.0,
+    ];
     for (kind, end_number) in
         kinds.map(|kind| (kind, first_retained_epoch.0)).into_iter().chain([(OBSOLETE_KIND, u64::MAX)])
     {

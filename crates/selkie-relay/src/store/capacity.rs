@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use selkie_protocol::{
-    EPOCH_DURATION, Envelope, Epoch, PAYLOAD_OVERHEAD_BYTES, Rejection, RejectionCode, Roster, SIZE_CLASSES,
+    EPOCH_DURATION, Envelope, Epoch, PAYLOAD_OVERHEAD_BYTES, Rejection, RejectionCode, Roster, SIZE_CLASSES, Timestamp,
     WRITE_QUORUM, wire,
 };
 use selkie_storage::{Location, Storage, StorageError};
@@ -53,6 +53,8 @@ pub(crate) struct Capacity {
     /// The budget, or less if the file system is smaller.
     pub capacity_bytes: u64,
     level_bytes: f64,
+    /// The start of the newest stored epoch. The bucket is drained from then once the clock is checked.
+    last_log_time: Option<Timestamp>,
     drain_time: Duration,
     measurement_time: Duration,
 }
@@ -65,15 +67,15 @@ impl Capacity {
             budget_bytes: storage.get_budget_bytes(),
             capacity_bytes: storage.measure_capacity()?,
             level_bytes: 0.0,
+            last_log_time: None,
             drain_time: context.uptime,
             measurement_time: context.uptime + MEASUREMENT_INTERVAL,
         };
-        let mut time = Epoch(0).start_time();
         for epoch in storage.list(log::LOG_KIND)?.into_iter().map(Epoch) {
-            capacity.drain_bucket(epoch.start_time().min(context.now).duration_since(time));
-            time = epoch.end_time().min(context.now);
+            if let Some(time) = capacity.last_log_time.replace(epoch.start_time()) {
+                capacity.drain_bucket(epoch.start_time().duration_since(time));
+            }
             capacity.level_bytes += storage.get_length(log::get_log_segment(epoch)) as f64;
-            capacity.drain_bucket(time.duration_since(epoch.start_time()));
         }
         Ok(capacity)
     }
@@ -105,7 +107,8 @@ impl Capacity {
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
         let previous_time = std::mem::replace(&mut self.drain_time, context.uptime);
-        self.drain_bucket(context.uptime - previous_time);
+        let log_time = self.last_log_time.take_if(|_| context.is_clock_checked);
+        self.drain_bucket(log_time.map_or(context.uptime - previous_time, |time| context.now.duration_since(time)));
         if context.is_due(self.measurement_time) {
             self.measurement_time = context.uptime + MEASUREMENT_INTERVAL;
             context.spawn(Lane::Archive, |services| Completion::CapacityMeasured(services.storage.measure_capacity()));
@@ -214,6 +217,7 @@ mod tests {
             budget_bytes: BUDGET_BYTES,
             capacity_bytes: BUDGET_BYTES,
             level_bytes: 0.0,
+            last_log_time: None,
             drain_time: Duration::ZERO,
             measurement_time: Duration::ZERO,
         });

@@ -30,6 +30,8 @@ pub(super) struct Lifecycle {
     has_recorded_loss: bool,
     /// The epochs that had no index at the start, and whose logs had lost records.
     pub damaged_epochs: BTreeSet<Epoch>,
+    /// [`Marker::INDEXED`] at the start. An earlier epoch without an index has had its files deleted.
+    pub indexed_end_epoch: Epoch,
     /// The epoch after the newest one with an index on disk at the start.
     first_unindexed_epoch: Epoch,
     /// The epochs that have been frozen by the clock and have not expired. `None` until the clock has been checked.
@@ -58,6 +60,7 @@ impl Lifecycle {
             was_disk_empty: newest_indexed_epoch.is_none() && storage.list(LOG_KIND)?.is_empty(),
             last_lost_epoch: Marker::LOST.list_epochs(storage)?.pop_last(),
             damaged_epochs,
+            indexed_end_epoch: Marker::INDEXED.list_epochs(storage)?.pop_last().unwrap_or_default(),
             has_recorded_loss: false,
             first_unindexed_epoch: newest_indexed_epoch.map_or(Epoch(0), Epoch::next),
             retained_epochs: None,
@@ -94,19 +97,24 @@ impl Lifecycle {
         self.retained_epochs.clone().unwrap_or_default()
     }
 
-    /// Whether an earlier process can have written to the epoch's log, and whether that log may be lost. `None` while
-    /// the store cannot tell its first start from a wiped disk.
+    /// Whether an earlier process can have written to the epoch's log, and whether that log may be lost if it has no
+    /// index. `None` while the store cannot tell its first start from a wiped disk.
     pub fn get_log_history(&self, context: &Context, epoch: Epoch) -> Option<LogHistory> {
         let start_time = context.now - (context.uptime - self.start_uptime);
         if self.damaged_epochs.contains(&epoch) {
             Some(LogHistory::Lost)
         } else if start_time + CLOCK_SLACK < epoch.open_time() {
             Some(LogHistory::Uninterrupted)
-        } else if Some(epoch) <= self.last_lost_epoch {
+        } else if Some(epoch) <= self.last_lost_epoch || epoch < self.indexed_end_epoch {
             Some(LogHistory::Lost)
         } else {
             self.can_tell_loss(context).then_some(LogHistory::Unknown)
         }
+    }
+
+    /// Whether the start found the log of `epoch` damaged, or a recorded loss of the disk includes it.
+    pub fn has_lost_log(&self, epoch: Epoch) -> bool {
+        self.damaged_epochs.contains(&epoch) || Some(epoch) <= self.last_lost_epoch
     }
 
     fn can_tell_loss(&self, context: &Context) -> bool {

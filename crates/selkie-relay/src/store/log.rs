@@ -1,5 +1,7 @@
 //! An epoch's message log. A record is a version byte, the tag prefix, the id and the encoded `CertifiedEnvelope`.
 
+use std::collections::HashSet;
+
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::{CertifiedMessage, Envelope, Epoch, MessageId, TagPrefix, wire};
@@ -8,6 +10,8 @@ use selkie_storage::{Location, SegmentId, Storage, StorageError};
 use super::entry::Entry;
 
 pub(super) const LOG_KIND: &str = "messages";
+/// The former file of a log that was repaired after a read error.
+pub(super) const BACKUP_KIND: &str = "unreadable";
 const RECORD_VERSION: u8 = 1;
 pub(super) const RECORD_HEADER_BYTES: usize = 1 + TagPrefix::BYTES + MessageId::BYTES;
 /// Messages leave this fraction of the disk budget to indexes and to the relay's other roles.
@@ -67,6 +71,34 @@ pub(super) fn append_records<'a>(
     records: impl IntoIterator<Item = &'a Record>,
 ) -> Result<Vec<Location>, StorageError> {
     limit_to_message_budget(storage).append(get_log_segment(epoch), records)
+}
+
+fn get_backup_segment(epoch: Epoch) -> SegmentId {
+    SegmentId { kind: BACKUP_KIND, number: epoch.0 }
+}
+
+/// Drops the log's damaged records. Those that were only unreadable remain for [`restore_records`].
+pub(super) fn discard_damage(storage: &Storage, epoch: Epoch) -> Result<(), StorageError> {
+    storage.discard_damage_with_backup(get_log_segment(epoch), get_backup_segment(epoch))
+}
+
+/// Appends the discarded records that have become readable to the log of the frozen `epoch`.
+pub(super) fn restore_records(storage: &Storage, epoch: Epoch) -> Result<(), StorageError> {
+    let backup = get_backup_segment(epoch);
+    if storage.get_length(backup) == 0 {
+        return Ok(());
+    }
+    let (mut stored_ids, mut records) = (HashSet::new(), Vec::new());
+    scan_log(storage, epoch, |entry, _| stored_ids.extend([entry.id]))?;
+    let scan_result = storage.scan_with(backup, |location, record| {
+        let decoded = Record::decode(backup, location, record).ok();
+        records.extend(decoded.filter(|(entry, _)| stored_ids.insert(entry.id)).map(|(_, record)| record));
+    });
+    if !records.is_empty() {
+        append_records(storage, epoch, &records)?;
+        tracing::info!(%epoch, record_count = records.len(), "restored records that were unreadable");
+    }
+    if scan_result.is_ok() { storage.remove(backup) } else { Ok(()) }
 }
 
 /// Calls `visit` with each record of the log.

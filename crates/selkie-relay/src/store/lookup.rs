@@ -7,7 +7,7 @@ use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::wire::{self, Coverage};
 use selkie_protocol::{
-    Directory, Epoch, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rejection, TagPrefix, mark_prefix_complete,
+    Directory, Epoch, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MessageId, Rejection, RelayId, TagPrefix, mark_prefix_complete,
 };
 use selkie_storage::{Location, Storage, StorageError};
 
@@ -45,6 +45,9 @@ pub(crate) struct StoreView {
     pub unindexed_epochs: UnindexedEpochs,
     pub unrecoverable_epochs: UnrecoverableEpochs,
     pub lost_end_epoch: Epoch,
+    pub store_id: RelayId,
+    /// The store has indexed its epochs before this one.
+    pub indexed_end_epoch: Epoch,
     /// The epochs whose logs have lost records. An index on disk overrides this with its coverage.
     pub damaged_epochs: BTreeSet<Epoch>,
 }
@@ -174,7 +177,8 @@ impl Lookup {
                 Ok((entries, completeness))
             })
         });
-        Ok(if result?.is_some() { is_lost } else { is_damaged() })
+        let was_indexed = epoch < view.indexed_end_epoch && roster.get_position(view.store_id).is_some();
+        Ok(if result?.is_some() { is_lost } else { was_indexed || is_damaged() })
     }
 
     /// `list_entries` returns a prefix's entries from the given one on, and whether the store is complete for it.

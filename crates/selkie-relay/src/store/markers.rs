@@ -1,23 +1,27 @@
-//! Segments without content that record what an epoch's log cannot show about itself.
+//! Small segments that record what an epoch's log cannot show about itself.
 
 use std::collections::BTreeSet;
 
 use selkie_protocol::Epoch;
 use selkie_storage::{SegmentId, Storage, StorageError};
 
-use super::log::{LOG_KIND, get_log_segment};
+use super::log::{LOG_KIND, discard_damage, get_log_segment};
 
-/// A kind of segment whose number is an epoch, and whose one record is empty.
+/// A kind of segment whose number is an epoch, and whose records are each empty or a little-endian `u64`.
 #[derive(Clone, Copy)]
 pub(super) struct Marker(pub &'static str);
 
 impl Marker {
     /// The epochs up to this one were lost with the disk.
     pub const LOST: Self = Self("lost");
-    /// The epoch's log has a durable record. The epoch's index replaces this marker.
+    /// The epoch's log has a durable record, and has had these durable lengths. The epoch's index replaces this marker.
     pub const WRITTEN: Self = Self("written");
+    /// Each retained epoch before this one has had an index, if the store is in its roster.
+    pub const INDEXED: Self = Self("indexed-v1");
     /// The epoch's log has lost records.
     pub const DAMAGED: Self = Self("damaged");
+    /// A merge of all custodians has not completed the epoch's groups at these ring positions.
+    pub const UNRECOVERABLE: Self = Self("unrecoverable-v1");
 
     pub fn get_segment(self, epoch: Epoch) -> SegmentId {
         SegmentId { kind: self.0, number: epoch.0 }
@@ -31,6 +35,31 @@ impl Marker {
     /// Makes the marker of `epoch` durable, unless it is set.
     pub fn set_epoch(self, storage: &Storage, epoch: Epoch) -> Result<(), StorageError> {
         if self.is_set(storage, epoch) { Ok(()) } else { storage.replace(self.get_segment(epoch), [[]]).map(drop) }
+    }
+
+    /// Sets the marker of `epoch`, and removes the earlier ones.
+    pub fn advance_epoch(self, storage: &Storage, epoch: Epoch) -> Result<(), StorageError> {
+        self.set_epoch(storage, epoch)?;
+        self.list_epochs(storage)?.range(..epoch).try_for_each(|&earlier| storage.remove(self.get_segment(earlier)))
+    }
+
+    /// Sets the marker of `epoch`, and durably adds `values` to it.
+    pub fn append_values(
+        self,
+        storage: &Storage,
+        epoch: Epoch,
+        values: impl IntoIterator<Item = u64>,
+    ) -> Result<(), StorageError> {
+        storage.append(self.get_segment(epoch), values.into_iter().map(u64::to_le_bytes)).map(drop)
+    }
+
+    /// Returns the values that can be read. A damaged marker must not block the store.
+    pub fn read_values(self, storage: &Storage, epoch: Epoch) -> BTreeSet<u64> {
+        let records = storage.scan_intact(self.get_segment(epoch)).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot read a marker");
+            Vec::new()
+        });
+        records.iter().filter_map(|(_, record)| Some(u64::from_le_bytes(*record.first_chunk()?))).collect()
     }
 
     pub fn list_epochs(self, storage: &Storage) -> Result<BTreeSet<Epoch>, StorageError> {
@@ -53,7 +82,9 @@ pub(super) fn recover_open_logs(
         let segment = get_log_segment(epoch);
         let mut is_empty = true;
         let is_damaged = match storage.scan_with(segment, |_, _| is_empty = false) {
-            Ok(()) => is_empty && written_epochs.contains(&epoch),
+            Ok(()) if is_empty => written_epochs.contains(&epoch),
+            // Damage to the last write, or a truncation, has the shape of a torn write.
+            Ok(()) => Marker::WRITTEN.read_values(storage, epoch).last() > Some(&storage.get_length(segment)),
             Err(StorageError::Corrupt { .. }) => true,
             Err(error) => return Err(error),
         };
@@ -64,7 +95,7 @@ pub(super) fn recover_open_logs(
             if let Err(error) = Marker::DAMAGED.set_epoch(storage, epoch) {
                 tracing::warn!(%epoch, %error, "cannot record the damage of the log");
             }
-            storage.discard_damage(segment)?;
+            discard_damage(storage, epoch)?;
         }
     }
     Ok((open_epochs, damaged_epochs))

@@ -65,6 +65,7 @@ use self::lifecycle::{Lifecycle, LifecycleStep};
 pub use self::log::scan_stored_messages;
 pub(crate) use self::lookup::MAX_LIST_PREFIXES;
 use self::lookup::{LogGeneration, Lookup, StoreView};
+use self::markers::Marker;
 use self::notifier::{Notice, Notifier};
 pub(crate) use self::notifier::{ShortDigest, get_registration_share};
 use self::peer_reads::{PeerRead, PeerReads, RequesterRole};
@@ -101,6 +102,7 @@ pub(crate) enum Completion {
     ProgressRecorded { epoch: Epoch, result: Result<(), StorageError> },
     EpochsExpired(Result<(), StorageError>),
     LossRecorded(Result<(), StorageError>),
+    MarkerWritten(Result<(), StorageError>),
     Fetched(Fetched),
     EpochScrubbed { epoch: Epoch, log_bytes: u64, error: Option<StorageError> },
     LengthsChecked(Result<Vec<SegmentId>, StorageError>),
@@ -140,10 +142,12 @@ impl Store {
         let (open_epochs, damaged_epochs) = markers::recover_open_logs(storage, &indexed_numbers)?;
         let newest_indexed_epoch = indexed_numbers.last().copied().map(Epoch);
         let generation = LogGeneration(context.rng.random());
+        let writer = Writer::load(storage, open_epochs.into_iter())?;
         Ok(Self {
+            progress_marks: ProgressMarks::new(u64::from_le_bytes(generation.0), newest_indexed_epoch, &writer.indexes),
             capacity: Capacity::load(context, storage)?,
             lifecycle: Lifecycle::load(context, storage, newest_indexed_epoch, damaged_epochs)?,
-            writer: Writer::load(storage, open_epochs.into_iter())?,
+            writer,
             attestations: Attestations::new(Timer::Store),
             receipts: Receipts::default(),
             notifier: Notifier::default(),
@@ -154,7 +158,6 @@ impl Store {
             fetcher: Fetcher::default(),
             scrubber: Scrubber::default(),
             generation,
-            progress_marks: ProgressMarks::new(u64::from_le_bytes(generation.0), newest_indexed_epoch),
             report_time: Duration::ZERO,
         })
     }
@@ -187,7 +190,7 @@ impl Store {
                 return self.receipts.handle_answer(context, peer, statement, None);
             }
             Some(store_message::Body::ProgressMark(mark)) => {
-                return self.progress_marks.handle_mark(context, peer, mark);
+                return self.progress_marks.handle_mark(context, &self.lifecycle, peer, mark);
             }
             None => return,
         };
@@ -232,6 +235,9 @@ impl Store {
         match completion {
             Completion::BatchWritten(result, probe_error) => {
                 let messages = self.writer.finish_batch(context, result, probe_error);
+                if let Some(&(epoch, entry, _)) = messages.last() {
+                    self.progress_marks.set_last_record(epoch, entry.location);
+                }
                 self.notifier.announce_messages(context, &messages);
             }
             Completion::Fetched(fetched) => self.store_fetched(context, fetched),
@@ -261,6 +267,9 @@ impl Store {
                 }
             }
             Completion::PeerSliceRead(read, failure) => {
+                if let Some(peer) = read.get_requesting_store() {
+                    self.progress_marks.announce_record(context, peer);
+                }
                 self.scrubber.suspect_epoch =
                     self.peer_reads.finish_slice(context, read).or(self.scrubber.suspect_epoch);
                 if let Some((epoch, error)) = failure {
@@ -295,7 +304,10 @@ impl Store {
                 self.handle_disk_error(context, epoch, &error);
                 self.reconciler.finish_job(context, epoch, false);
             }
-            Completion::EpochsExpired(Ok(())) | Completion::LossRecorded(Ok(())) => {}
+            Completion::EpochsExpired(Ok(()))
+            | Completion::LossRecorded(Ok(()))
+            | Completion::MarkerWritten(Ok(())) => {}
+            Completion::MarkerWritten(Err(error)) => tracing::warn!(%error, "cannot write a marker"),
             Completion::LossRecorded(Err(error)) => tracing::warn!(%error, "cannot record the loss of the disk"),
             Completion::EpochsExpired(Err(error)) => tracing::warn!(%error, "cannot remove expired epochs"),
         }
@@ -351,7 +363,11 @@ impl Store {
         for epoch in expired_epochs {
             self.writer.remove_epoch(epoch);
         }
+        let indexed_end_epoch = self.reconciler.find_first_unplanned_epoch().unwrap_or(epochs.end).min(epochs.end);
         context.spawn(Lane::Archive, move |services| {
+            if let Err(error) = Marker::INDEXED.advance_epoch(&services.storage, indexed_end_epoch) {
+                tracing::warn!(%error, "cannot record which epochs are indexed");
+            }
             Completion::EpochsExpired(archive::remove_expired(&services.storage, first_retained_epoch))
         });
         scrubber::check_file_lengths(context);
@@ -397,9 +413,11 @@ impl Role for Store {
         self.writer.start_batch(context);
         let holdings = Holdings { store_id: context.id, chain, writer: &self.writer, reconciler: &self.reconciler };
         self.fetcher.send_requests(context, &holdings);
-        let lost_end_epoch = self.lifecycle.get_lost_end_epoch(context);
+        let (store_id, lost_end_epoch) = (context.id, self.lifecycle.get_lost_end_epoch(context));
         let get_view = || StoreView {
             lost_end_epoch,
+            store_id,
+            indexed_end_epoch: self.lifecycle.indexed_end_epoch,
             damaged_epochs: &self.lifecycle.damaged_epochs | &self.reconciler.damaged_epochs,
             directory: chain.get_directory().clone(),
             open_indexes: self.writer.indexes.clone(),

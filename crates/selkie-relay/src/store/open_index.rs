@@ -34,6 +34,10 @@ impl OpenIndex {
         entries.short_ids.insert(entry.get_short_id());
     }
 
+    pub fn get_last_location(&self) -> Option<Location> {
+        self.0.read().by_location.last().map(|(entry, _)| entry.location)
+    }
+
     pub fn contains_prefix(&self, prefix: TagPrefix) -> bool {
         self.0.read().by_prefix.contains_key(&prefix)
     }

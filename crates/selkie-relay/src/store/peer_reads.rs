@@ -74,6 +74,13 @@ pub(super) struct PeerReads {
     is_running: bool,
 }
 
+impl PeerRead {
+    /// Returns the requester, unless it asks as a fanout.
+    pub fn get_requesting_store(&self) -> Option<RelayId> {
+        matches!(self.requester.role, RequesterRole::Store).then_some(self.requester.relay_id)
+    }
+}
+
 impl Requester {
     fn respond(self, context: &mut Context, body: store_response::Body) {
         let response = wire::StoreResponse { request_id: self.request_id, body: Some(body) };

@@ -16,6 +16,7 @@ use super::completeness::Tally;
 use super::fetcher::{Fetcher, Listing, TransferState};
 use super::lifecycle::Lifecycle;
 use super::log::{self, Record};
+use super::markers::Marker;
 use super::schedule::Schedule;
 use crate::Lane;
 use crate::chain::Chain;
@@ -54,6 +55,8 @@ struct Job {
     /// The stores that an incomplete group needs.
     failed_sources: Vec<RelayId>,
     unrecoverable: UnrecoverableGroups,
+    /// The unrecoverable groups that the disk does not have as such.
+    unrecorded_positions: Vec<u32>,
     running_append_count: usize,
     has_copied: bool,
     has_disk_failed: bool,
@@ -65,7 +68,7 @@ struct Job {
 
 enum MergeResult {
     Complete,
-    /// Every custodian is merged, but too many members have lost their disks or are among these failed sources.
+    /// Every custodian is or was merged, but too many members have lost their disks or are among these failed sources.
     Unrecoverable(Vec<RelayId>),
     /// These stores could not be merged.
     Failed(Vec<RelayId>),
@@ -80,6 +83,8 @@ pub(super) struct Reconciler {
     /// The epochs whose incomplete groups are all unrecoverable. Each is retried until it expires.
     pub unrecoverable_epochs: UnrecoverableEpochs,
     pub unindexed_epochs: UnindexedEpochs,
+    /// The added epochs that have had no plan since, and so may lack an index.
+    unplanned_epochs: BTreeSet<Epoch>,
 }
 
 /// Merges all of the group's other stores at once, and returns the result as soon as it is known.
@@ -108,7 +113,7 @@ fn poll_merge(
         None
     } else if tally.is_complete(members.len(), custodians.len()) {
         Some(MergeResult::Complete)
-    } else if tally.custodian_count == custodians.len() {
+    } else if tally.custodian_count == custodians.len() || group.was_unrecoverable {
         Some(MergeResult::Unrecoverable(failed_sources))
     } else {
         Some(MergeResult::Failed(failed_sources))
@@ -144,6 +149,7 @@ impl Reconciler {
     pub fn add_epochs(&mut self, epochs: impl IntoIterator<Item = Epoch>) {
         for epoch in epochs {
             self.set_unrecoverable(epoch, None);
+            self.unplanned_epochs.insert(epoch);
             self.jobs.entry(epoch).and_modify(|job| job.is_outdated = true);
             self.schedule.add_epochs([epoch]);
         }
@@ -151,8 +157,14 @@ impl Reconciler {
 
     pub fn remove_expired(&mut self, first_retained_epoch: Epoch) {
         self.schedule.remove_expired(first_retained_epoch);
+        self.unplanned_epochs.retain(|&epoch| epoch >= first_retained_epoch);
         Arc::make_mut(&mut self.unrecoverable_epochs).retain(|&epoch, _| epoch >= first_retained_epoch);
         Arc::make_mut(&mut self.unindexed_epochs).retain(|&epoch, _| epoch >= first_retained_epoch);
+    }
+
+    /// Returns the oldest added epoch that may lack an index.
+    pub fn find_first_unplanned_epoch(&self) -> Option<Epoch> {
+        self.unplanned_epochs.first().copied()
     }
 
     fn set_unrecoverable(&mut self, epoch: Epoch, groups: Option<UnrecoverableGroups>) {
@@ -199,7 +211,10 @@ impl Reconciler {
             let Some(history) = self.get_log_history(context, lifecycle, epoch) else {
                 return self.schedule.add_epochs([epoch]);
             };
-            let Ok(roster) = chain.get_roster(epoch) else { continue };
+            let Ok(roster) = chain.get_roster(epoch) else {
+                self.unplanned_epochs.remove(&epoch);
+                continue;
+            };
             let frozen = FrozenEpoch {
                 store_id: context.id,
                 epoch,
@@ -213,6 +228,7 @@ impl Reconciler {
                 complete_positions: Vec::new(),
                 failed_sources: Vec::new(),
                 unrecoverable: UnrecoverableGroups::default(),
+                unrecorded_positions: Vec::new(),
                 is_outdated: false,
                 running_append_count: 0,
                 has_copied: false,
@@ -227,7 +243,8 @@ impl Reconciler {
         }
     }
 
-    pub fn handle_plan(&mut self, context: &Context, epoch: Epoch, was_damaged: bool, plan: RepairPlan) {
+    pub fn handle_plan(&mut self, context: &mut Context, epoch: Epoch, was_damaged: bool, plan: RepairPlan) {
+        self.unplanned_epochs.remove(&epoch);
         Arc::make_mut(&mut self.unindexed_epochs).remove(&epoch);
         if was_damaged {
             self.damaged_epochs.remove(&epoch);
@@ -291,7 +308,7 @@ impl Reconciler {
     }
 
     /// Ends the epoch's job, and schedules a retry unless the epoch is complete.
-    pub fn finish_job(&mut self, context: &Context, epoch: Epoch, has_succeeded: bool) {
+    pub fn finish_job(&mut self, context: &mut Context, epoch: Epoch, has_succeeded: bool) {
         let Some(mut job) = self.jobs.remove(&epoch) else { return };
         let has_failed = !has_succeeded || job.has_disk_failed || !job.failed_sources.is_empty();
         let is_complete = !has_failed && job.unrecoverable.positions.is_empty();
@@ -305,6 +322,12 @@ impl Reconciler {
         } else if is_unrecoverable && !was_unrecoverable {
             let failed_sources = list_sources();
             tracing::warn!(%epoch, ?failed_sources, "the epoch is unrecoverable: too many stores have left or lost it");
+        }
+        if is_unrecoverable && !job.unrecorded_positions.is_empty() {
+            let positions = job.unrecorded_positions.into_iter().map(u64::from);
+            context.spawn(Lane::Archive, move |services| {
+                Completion::MarkerWritten(Marker::UNRECOVERABLE.append_values(&services.storage, epoch, positions))
+            });
         }
         // A custodian that is down was merged before the epoch became unrecoverable, so its absence changes nothing.
         let has_only_failed_sources = has_failed && has_succeeded && !job.has_disk_failed;
@@ -349,6 +372,7 @@ impl Job {
                 Some(MergeResult::Unrecoverable(sources)) => {
                     self.unrecoverable.positions.insert(position);
                     self.unrecoverable.missing_ids.extend(sources);
+                    self.unrecorded_positions.extend((!group.was_unrecoverable).then_some(position));
                 }
                 None => return true,
             }

@@ -73,12 +73,13 @@ fn probe_disk(storage: &Storage) -> Result<(), StorageError> {
     storage.remove(PROBE_SEGMENT).and(written.map(drop))
 }
 
-/// Appends `records`, and then marks the log as written, so that a later start notices its deletion.
+/// Appends `records`, and then records the log's length, so that a later start notices the loss of its end.
 fn append_batch(storage: &Storage, epoch: Epoch, records: &[Record]) -> Result<Vec<Location>, StorageError> {
     let locations = log::append_records(storage, epoch, records)?;
     // The records are durable, so an error here must not keep them out of the index in memory.
-    if let Err(error) = Marker::WRITTEN.set_epoch(storage, epoch) {
-        tracing::warn!(%epoch, %error, "cannot mark the log as written; the next batch tries again");
+    if let Err(error) = Marker::WRITTEN.append_values(storage, epoch, [storage.get_length(log::get_log_segment(epoch))])
+    {
+        tracing::warn!(%epoch, %error, "cannot record the log's length; the next batch tries again");
     }
     Ok(locations)
 }

@@ -11,8 +11,10 @@ use smallvec::SmallVec;
 
 use super::records::Record;
 
-/// The most handed-off shares remembered per epoch and peer.
+/// The most handed-off shares remembered per epoch, peer and kind of handoff.
 const MAX_HANDED_OFF_SHARES: usize = 50_000;
+/// An honest peer forwards at most two shares of a nullifier: the member's, and one that a liar has made up.
+const MAX_FORWARDED_SHARES: usize = 2;
 /// Two different shares end a nullifier's votes, so a merge needs to bring no third.
 const MAX_MERGED_SHARES: usize = 2;
 
@@ -24,6 +26,8 @@ pub enum Origin {
     Merge,
     Disk,
 }
+
+type SharesByNullifier = HashMap<Nullifier, SmallVec<[Share; 1]>>;
 
 struct Slot {
     /// Of the nullifier's different shares.
@@ -47,8 +51,8 @@ pub enum Insertion {
 pub struct EpochRecords {
     records: Vec<Record>,
     slots: HashMap<Nullifier, Slot>,
-    /// By peer, so that none displaces another's. They can expose an offender, but block no vote.
-    handed_off_shares: BTreeMap<RelayId, HashMap<Nullifier, Share>>,
+    /// By peer and by whether it has forwarded them, so that none displaces another's. They can expose an offender, but block no vote.
+    handed_off_shares: BTreeMap<(RelayId, bool), SharesByNullifier>,
     /// How many of `records` are on disk.
     pub written_count: usize,
 }
@@ -86,26 +90,30 @@ impl EpochRecords {
         }
     }
 
-    /// Matches a share that `peer` has handed off against the known ones, and remembers it.
-    pub fn match_handoff(&mut self, peer: RelayId, record: Record) -> Option<Evidence> {
-        let evidence = self.find_evidence(record);
-        let shares = self.handed_off_shares.entry(peer).or_default();
-        if shares.len() < MAX_HANDED_OFF_SHARES {
-            shares.insert(record.nullifier, record.share);
+    /// Remembers a share that `peer` has handed off. Returns false if it repeats or exceeds that peer's earlier ones.
+    pub fn add_handoff(&mut self, peer: RelayId, is_forwarded: bool, record: Record) -> bool {
+        let shares = self.handed_off_shares.entry((peer, is_forwarded)).or_default();
+        if shares.len() >= MAX_HANDED_OFF_SHARES {
+            return true;
         }
-        evidence
+        let shares = shares.entry(record.nullifier).or_default();
+        let max_count = if is_forwarded { MAX_FORWARDED_SHARES } else { 1 };
+        let is_new = shares.len() < max_count && !shares.contains(&record.share);
+        shares.extend(is_new.then_some(record.share));
+        is_new
     }
 
-    /// Whether any share of `nullifier` is recorded or was handed off.
-    pub fn has_share(&self, nullifier: &Nullifier) -> bool {
-        self.slots.contains_key(nullifier)
-            || self.handed_off_shares.values().any(|shares| shares.contains_key(nullifier))
+    /// Whether this start has recorded a share of `nullifier` for a request, and so hands it off itself.
+    pub fn has_requested_share(&self, nullifier: &Nullifier) -> bool {
+        self.slots.get(nullifier).is_some_and(|slot| matches!(slot.origin, Origin::Request(_)))
     }
 
-    fn find_evidence(&self, record: Record) -> Option<Evidence> {
+    /// Matches `record` against the recorded and the handed-off shares.
+    pub fn find_evidence(&self, record: Record) -> Option<Evidence> {
         let indices = self.slots.get(&record.nullifier).into_iter().flat_map(|slot| &slot.indices);
         let recorded = indices.map(|&index| self.records[index as usize].share);
-        let handed_off = self.handed_off_shares.values().filter_map(|shares| shares.get(&record.nullifier).copied());
+        let handed_off =
+            self.handed_off_shares.values().filter_map(|shares| shares.get(&record.nullifier)).flatten().copied();
         recorded.chain(handed_off).filter(|&share| share != record.share).find_map(|share| record.find_evidence(share))
     }
 

@@ -2,7 +2,8 @@
 //! after a partition, however long ago their epoch closed.
 //!
 //! While a member of the group is unreachable, some receivers take the share into their own backlogs, so that it
-//! outlives the validator that took it.
+//! outlives the validator that took it. They forward it as such, and nobody keeps a forwarded share, so made-up shares
+//! neither circulate nor use up an honest validator's quota.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -34,10 +35,15 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The newest epochs' backlogs stay in memory. Older ones wait on disk until a peer that lacks them can get a page.
 const RESIDENT_EPOCHS: u64 = 3;
 const MAX_LOADING_BACKLOGS: usize = 16;
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const READ_RETRY_INTERVAL: Duration = Duration::from_secs(20);
 /// Unacknowledged pages for one peer. A day has 1,440 epochs, which then take 23 round trips.
 pub const MAX_WINDOW_PAGES: usize = 64;
 /// A peer gets no further page while this many records are unacknowledged.
 pub const MAX_WINDOW_RECORDS: usize = 4 * MAX_PAGE_RECORDS;
+
+/// An epoch, and [`RecordLog::UNCERTIFIED`] or [`RecordLog::KEPT`].
+pub type BacklogId = (Epoch, RecordLog);
 
 enum Records {
     OnDisk,
@@ -54,10 +60,33 @@ struct UncertifiedShares {
     record_count: usize,
     /// For each peer that lacks some of `records`, the index of the first. `None` until the records have been seen.
     cursors: Option<BTreeMap<RelayId, usize>>,
+    /// Set if the last load has failed for some records: the uptime at which the handoff starts again.
+    retry_time: Option<Duration>,
 }
 
 impl UncertifiedShares {
-    const UNSEEN: Self = Self { records: Records::OnDisk, record_count: 0, cursors: None };
+    const UNSEEN: Self = Self { records: Records::OnDisk, record_count: 0, cursors: None, retry_time: None };
+
+    /// Has the records loaded and handed off again. Loads run on the lane of the writes, so they see every earlier one.
+    fn invalidate_records(&mut self) {
+        let is_loading = matches!(self.records, Records::Loading | Records::Outdated);
+        *self = Self { records: if is_loading { Records::Outdated } else { Records::OnDisk }, ..Self::UNSEEN };
+    }
+}
+
+/// One append to a backlog's segment.
+pub struct BacklogWrite {
+    backlog_id: BacklogId,
+    records: Vec<Record>,
+    is_retry: bool,
+}
+
+fn start_write(context: &mut Context, write: BacklogWrite) {
+    let (time, (epoch, log)) = (context.now, write.backlog_id);
+    context.spawn(Lane::Records, move |services| {
+        let result = log.append(&services.storage, epoch, time, &write.records);
+        Completion::UncertifiedWritten(write, result)
+    });
 }
 
 struct Page {
@@ -66,20 +95,20 @@ struct Page {
     end_index: usize,
 }
 
-/// The unacknowledged pages of one peer, at most one for each epoch.
+/// The unacknowledged pages of one peer, at most one for each backlog.
 struct Window {
-    pages: BTreeMap<Epoch, Page>,
+    pages: BTreeMap<BacklogId, Page>,
     /// When all of them are given up. Each acknowledgement renews it.
     deadline: Duration,
 }
 
-/// Whether `peer` can get a page of `epoch` now.
-fn can_send(context: &Context, windows: &BTreeMap<RelayId, Window>, peer: RelayId, epoch: Epoch) -> bool {
+/// Whether `peer` can get a page of `backlog_id` now.
+fn can_send(context: &Context, windows: &BTreeMap<RelayId, Window>, peer: RelayId, backlog_id: BacklogId) -> bool {
     let max_record_count = if context.peers.are_links_slow() { MAX_PAGE_RECORDS } else { MAX_WINDOW_RECORDS };
     context.peers.is_reachable(peer)
         && windows.get(&peer).is_none_or(|Window { pages, .. }| {
             pages.len() < MAX_WINDOW_PAGES
-                && !pages.contains_key(&epoch)
+                && !pages.contains_key(&backlog_id)
                 && pages.values().map(|page| page.record_count).sum::<usize>() < max_record_count
         })
 }
@@ -88,16 +117,20 @@ fn can_send(context: &Context, windows: &BTreeMap<RelayId, Window>, peer: RelayI
 pub struct Handoff {
     /// Fresh records with the time at which they are due, oldest first.
     undecided: VecDeque<(Duration, Epoch, Record)>,
-    backlogs: BTreeMap<Epoch, UncertifiedShares>,
+    backlogs: BTreeMap<BacklogId, UncertifiedShares>,
     windows: BTreeMap<RelayId, Window>,
+    /// The records that the disk has refused. Each load adds them to their backlog.
+    unwritten_records: BTreeMap<BacklogId, Vec<Record>>,
+    /// The uptime of their next write; [`Duration::MAX`] while one runs.
+    write_retry_time: Duration,
     page_count: u64,
     keeping_quotas: BTreeMap<RelayId, TokenBucket>,
 }
 
 impl Handoff {
-    /// Resumes the backlogs that `epochs` have on disk.
-    pub fn resume(&mut self, epochs: Vec<Epoch>) {
-        self.backlogs.extend(epochs.into_iter().map(|epoch| (epoch, UncertifiedShares::UNSEEN)));
+    /// Resumes the backlogs that are on disk.
+    pub fn resume(&mut self, backlog_ids: Vec<BacklogId>) {
+        self.backlogs.extend(backlog_ids.into_iter().map(|backlog_id| (backlog_id, UncertifiedShares::UNSEEN)));
     }
 
     pub fn track_record(&mut self, context: &Context, epoch: Epoch, record: Record) {
@@ -117,11 +150,33 @@ impl Handoff {
             self.undecided.pop_front();
         }
         for (epoch, records) in uncertified {
-            self.add_records(context, chain, epoch, records);
+            self.add_records(context, chain, (epoch, RecordLog::UNCERTIFIED), records);
         }
         self.windows.retain(|_, window| !window.pages.is_empty() && !context.is_due(window.deadline + slack));
         self.send_pages(context, chain);
         self.manage_backlogs(context);
+        if let Some((&backlog_id, records)) = self.unwritten_records.first_key_value()
+            && context.is_due(self.write_retry_time)
+        {
+            self.write_retry_time = Duration::MAX;
+            start_write(context, BacklogWrite { backlog_id, records: records.clone(), is_retry: true });
+        }
+    }
+
+    pub fn finish_write(&mut self, context: &Context, write: BacklogWrite, is_durable: bool) {
+        let BacklogWrite { backlog_id, records, is_retry } = write;
+        if is_retry {
+            self.write_retry_time = context.uptime + if is_durable { Duration::ZERO } else { WRITE_RETRY_INTERVAL };
+        }
+        let Some(backlog) = self.backlogs.get_mut(&backlog_id) else { return };
+        if !is_retry && !is_durable {
+            self.unwritten_records.entry(backlog_id).or_default().extend(records);
+        } else if is_retry && is_durable {
+            backlog.invalidate_records();
+            let mut unwritten = self.unwritten_records.remove(&backlog_id).unwrap_or_default();
+            unwritten.drain(..records.len().min(unwritten.len()));
+            self.unwritten_records.extend((!unwritten.is_empty()).then_some((backlog_id, unwritten)));
+        }
     }
 
     /// Takes those of `records` into the backlog that an unreachable member lacks. `peer` has handed them off.
@@ -143,32 +198,25 @@ impl Handoff {
                 && quota.try_take(context.uptime, 1.0)
         });
         if !records.is_empty() {
-            self.add_records(context, chain, epoch, records);
+            self.add_records(context, chain, (epoch, RecordLog::KEPT), records);
         }
     }
 
-    fn add_records(&mut self, context: &mut Context, chain: &Chain, epoch: Epoch, new_records: Vec<Record>) {
+    fn add_records(&mut self, context: &mut Context, chain: &Chain, (epoch, log): BacklogId, new_records: Vec<Record>) {
         let empty = || UncertifiedShares {
             records: Records::Loaded(Vec::new()),
-            record_count: 0,
             cursors: Some(BTreeMap::new()),
+            ..UncertifiedShares::UNSEEN
         };
-        match self.backlogs.entry(epoch).or_insert_with(empty) {
-            UncertifiedShares { records: Records::Loaded(records), record_count, cursors: Some(cursors) } => {
+        match self.backlogs.entry((epoch, log)).or_insert_with(empty) {
+            UncertifiedShares { records: Records::Loaded(records), record_count, cursors: Some(cursors), .. } => {
                 add_cursors(cursors, context.id, chain, epoch, records.len(), &new_records);
                 records.extend(&new_records);
                 *record_count = records.len();
             }
-            UncertifiedShares { records: records @ (Records::Loading | Records::Outdated), cursors, .. } => {
-                (*records, *cursors) = (Records::Outdated, None);
-            }
-            // Loads run on the lane of this write, so the next one sees it.
-            backlog => *backlog = UncertifiedShares::UNSEEN,
+            backlog => backlog.invalidate_records(),
         }
-        let time = context.now;
-        context.spawn(Lane::Records, move |services| {
-            Completion::Maintained(RecordLog::UNCERTIFIED.append(&services.storage, epoch, time, &new_records))
-        });
+        start_write(context, BacklogWrite { backlog_id: (epoch, log), records: new_records, is_retry: false });
     }
 
     /// Deletes the old backlogs that are finished or expired, and keeps in memory only those that can make progress.
@@ -177,28 +225,33 @@ impl Handoff {
         let first_kept = (context.now - context.network.parameters().evidence_retention()).epoch();
         let is_loading = |backlog: &&UncertifiedShares| matches!(backlog.records, Records::Loading);
         let mut loading_count = self.backlogs.values().filter(is_loading).count();
-        self.backlogs.retain(|&epoch, backlog| {
+        self.backlogs.retain(|&backlog_id @ (epoch, log), backlog| {
+            if matches!(backlog.records, Records::OnDisk | Records::Loaded(_))
+                && backlog.retry_time.is_some_and(|retry_time| context.is_due(retry_time))
+            {
+                *backlog = UncertifiedShares::UNSEEN;
+            }
+            let is_finished = backlog.retry_time.is_none() && backlog.cursors.as_ref().is_some_and(BTreeMap::is_empty);
             let is_old = epoch < first_resident;
-            if is_old && (epoch < first_kept || backlog.cursors.as_ref().is_some_and(BTreeMap::is_empty)) {
-                context.spawn(Lane::Records, move |services| {
-                    Completion::Maintained(RecordLog::UNCERTIFIED.remove(&services.storage, epoch))
-                });
+            if is_old && (epoch < first_kept || is_finished) {
+                context
+                    .spawn(Lane::Records, move |services| Completion::Maintained(log.remove(&services.storage, epoch)));
+                self.unwritten_records.remove(&backlog_id);
                 return false;
             }
             let is_needed = !is_old
-                || backlog
-                    .cursors
-                    .as_ref()
-                    .is_none_or(|cursors| cursors.keys().any(|&peer| can_send(context, &self.windows, peer, epoch)));
+                || self.unwritten_records.contains_key(&backlog_id)
+                || backlog.cursors.as_ref().is_none_or(|cursors| {
+                    cursors.keys().any(|&peer| can_send(context, &self.windows, peer, backlog_id))
+                });
             match backlog.records {
                 Records::Loaded(_) if !is_needed => backlog.records = Records::OnDisk,
                 Records::OnDisk if is_needed && (!is_old || loading_count < MAX_LOADING_BACKLOGS) => {
                     (backlog.records, loading_count) = (Records::Loading, loading_count + 1);
                     context.spawn(Lane::Records, move |services| {
-                        Completion::UncertifiedLoaded(
-                            epoch,
-                            RecordLog::UNCERTIFIED.read_records(&services.storage, epoch),
-                        )
+                        let mut records = Vec::new();
+                        let result = log.scan_pages(&services.storage, epoch, |_, page| records.extend(page));
+                        Completion::UncertifiedLoaded(backlog_id, records, result)
                     });
                 }
                 _ => {}
@@ -207,18 +260,28 @@ impl Handoff {
         });
     }
 
-    pub fn handle_backlog(&mut self, context: &Context, chain: &Chain, epoch: Epoch, records: Vec<Record>) {
-        let Some(backlog) = self.backlogs.get_mut(&epoch) else { return };
+    pub fn handle_backlog(
+        &mut self,
+        context: &Context,
+        chain: &Chain,
+        backlog_id: BacklogId,
+        mut records: Vec<Record>,
+        is_complete: bool,
+    ) {
+        let Some(backlog) = self.backlogs.get_mut(&backlog_id) else { return };
         match backlog.records {
             Records::Loading => {}
             Records::Outdated => return backlog.records = Records::OnDisk,
             Records::OnDisk | Records::Loaded(_) => return,
         }
-        // A failed write leaves a gap on disk, and earlier indices then mean nothing.
-        if backlog.cursors.is_none() || backlog.record_count != records.len() {
-            self.windows.values_mut().for_each(|window| _ = window.pages.remove(&epoch));
+        backlog.retry_time = backlog.retry_time.or((!is_complete).then_some(context.uptime + READ_RETRY_INTERVAL));
+        let unwritten = self.unwritten_records.get(&backlog_id);
+        records.extend(unwritten.into_iter().flatten());
+        // A failed read or write leaves a gap, and earlier indices then mean nothing.
+        if unwritten.is_some() || backlog.cursors.is_none() || backlog.record_count != records.len() {
+            self.windows.values_mut().for_each(|window| _ = window.pages.remove(&backlog_id));
             let mut cursors = BTreeMap::new();
-            add_cursors(&mut cursors, context.id, chain, epoch, 0, &records);
+            add_cursors(&mut cursors, context.id, chain, backlog_id.0, 0, &records);
             cursors.retain(|peer, _| backlog.cursors.as_ref().is_none_or(|unfinished| unfinished.contains_key(peer)));
             backlog.cursors = Some(cursors);
         }
@@ -227,13 +290,13 @@ impl Handoff {
 
     fn send_pages(&mut self, context: &mut Context, chain: &Chain) {
         fail::fail_point!("share_handoff", |_| ());
-        for (&epoch, backlog) in self.backlogs.iter().rev() {
+        for (&backlog_id @ (epoch, log), backlog) in self.backlogs.iter().rev() {
             let UncertifiedShares { records: Records::Loaded(records), cursors: Some(cursors), .. } = backlog else {
                 continue;
             };
             let Ok(roster) = chain.get_roster(epoch) else { continue };
             for (&peer, &cursor) in cursors {
-                if !can_send(context, &self.windows, peer, epoch) {
+                if !can_send(context, &self.windows, peer, backlog_id) {
                     continue;
                 }
                 self.page_count += 1;
@@ -244,22 +307,29 @@ impl Handoff {
                 send_validation(
                     context,
                     peer,
-                    Validation::Handoff(wire::Handoff { handoff_id, epoch: epoch.0, records }),
+                    Validation::Handoff(wire::Handoff {
+                        handoff_id,
+                        epoch: epoch.0,
+                        records,
+                        is_forwarded: log == RecordLog::KEPT,
+                    }),
                 );
                 let deadline = context.uptime + ACKNOWLEDGEMENT_TIMEOUT;
                 let window = self.windows.entry(peer).or_insert(Window { pages: BTreeMap::new(), deadline });
-                window.pages.insert(epoch, Page { handoff_id, record_count: end_index - cursor, end_index });
+                window.pages.insert(backlog_id, Page { handoff_id, record_count: end_index - cursor, end_index });
             }
         }
     }
 
     pub fn handle_acknowledgement(&mut self, context: &Context, peer: RelayId, handoff_id: u64) {
         let Some(window) = self.windows.get_mut(&peer) else { return };
-        let Some((epoch, page)) = window.pages.extract_if(.., |_, page| page.handoff_id == handoff_id).next() else {
+        let Some((backlog_id, page)) = window.pages.extract_if(.., |_, page| page.handoff_id == handoff_id).next()
+        else {
             return;
         };
         window.deadline = context.uptime + ACKNOWLEDGEMENT_TIMEOUT;
-        if let Some(UncertifiedShares { record_count, cursors: Some(cursors), .. }) = self.backlogs.get_mut(&epoch) {
+        if let Some(UncertifiedShares { record_count, cursors: Some(cursors), .. }) = self.backlogs.get_mut(&backlog_id)
+        {
             if page.end_index < *record_count {
                 cursors.insert(peer, page.end_index);
             } else {

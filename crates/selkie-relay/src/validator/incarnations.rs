@@ -19,7 +19,9 @@ fn hash_claim(network_id: &NetworkId, claim: &wire::Incarnation) -> Hash {
 /// Whether `storage` has intact claims, of which none shows a start of `public_key` in the network `network_id`.
 pub(crate) fn has_only_foreign_claims(storage: &Storage, network_id: &NetworkId, public_key: &PublicKey) -> bool {
     let is_own = |claim: wire::Incarnation| public_key.has_signed(&hash_claim(network_id, &claim), &claim.signature);
-    let records = storage.scan(SEGMENT).unwrap_or_default();
+    // The file is replaced atomically, so a torn end is damage, which can have taken the claim.
+    let is_intact = matches!(storage.check_segment(SEGMENT), Ok(0));
+    let records = storage.scan(SEGMENT).ok().filter(|_| is_intact).unwrap_or_default();
     !records.is_empty() && !records.into_iter().any(|(_, bytes)| wire::Incarnation::decode(bytes).is_ok_and(is_own))
 }
 

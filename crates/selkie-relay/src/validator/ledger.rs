@@ -9,7 +9,7 @@ use selkie_storage::{Storage, StorageError};
 
 use super::Completion;
 use super::epoch_records::EpochRecords;
-use super::handoff::MAX_UNDECIDED_TIME;
+use super::handoff::{BacklogId, MAX_UNDECIDED_TIME};
 use super::incarnations::Incarnations;
 use super::intake::VerifiedRequest;
 use super::records::{Record, RecordLog};
@@ -28,8 +28,8 @@ pub struct StoredState {
     epochs: BTreeMap<Epoch, EpochRecords>,
     /// The last records before the stop, which may not have been handed off.
     pub undecided: Vec<(Epoch, Record)>,
-    /// The epochs with unfinished handoffs.
-    pub backlog_epochs: Vec<Epoch>,
+    /// The segments with unfinished handoffs.
+    pub backlog_ids: Vec<BacklogId>,
 }
 
 impl StoredState {
@@ -52,7 +52,11 @@ impl StoredState {
                     .insert(epoch, EpochRecords::restore(pages.into_iter().flat_map(|(_, records)| records).collect()));
             }
         }
-        Ok(Self { epochs, undecided, backlog_epochs: RecordLog::UNCERTIFIED.list_epochs(storage)? })
+        let mut backlog_ids = Vec::new();
+        for log in [RecordLog::UNCERTIFIED, RecordLog::KEPT] {
+            backlog_ids.extend(log.list_epochs(storage)?.into_iter().map(|epoch| (epoch, log)));
+        }
+        Ok(Self { epochs, undecided, backlog_ids })
     }
 }
 

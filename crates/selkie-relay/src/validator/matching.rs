@@ -17,6 +17,7 @@ pub struct ReceivedHandoff {
     pub handoff_id: u64,
     pub epoch: Epoch,
     pub records: Vec<Record>,
+    pub is_forwarded: bool,
 }
 
 /// What a [`ReceivedHandoff`] adds to the known shares.
@@ -24,17 +25,22 @@ pub struct MatchedHandoff {
     pub handoff_id: u64,
     pub epoch: Epoch,
     pub evidence: Vec<Evidence>,
-    /// Those whose nullifiers had no known share.
+    /// Those that this validator may have to keep. Another share of the nullifier, which can be made up, excludes none.
     pub new_records: Vec<Record>,
 }
 
 impl ReceivedHandoff {
     pub fn match_records(self, peer: RelayId, known: &mut EpochRecords) -> MatchedHandoff {
-        let Self { handoff_id, epoch, records } = self;
+        let Self { handoff_id, epoch, records, is_forwarded } = self;
         let (mut evidence, mut new_records) = (Vec::new(), Vec::new());
         for record in records {
-            new_records.extend((!known.has_share(&record.nullifier)).then_some(record));
-            evidence.extend(known.match_handoff(peer, record));
+            evidence.extend(known.find_evidence(record));
+            if known.add_handoff(peer, is_forwarded, record)
+                && !is_forwarded
+                && !known.has_requested_share(&record.nullifier)
+            {
+                new_records.push(record);
+            }
         }
         MatchedHandoff { handoff_id, epoch, evidence, new_records }
     }
@@ -71,23 +77,28 @@ impl Matching {
 fn spawn_task(context: &mut Context, peer: RelayId, handoff: ReceivedHandoff) {
     let own_id = context.id;
     context.spawn(Lane::Reads, move |services| {
-        let result = read_known_shares(&services.storage, own_id, &handoff);
-        Completion::Matched(peer, result.map(|mut known| handoff.match_records(peer, &mut known)))
+        Completion::Matched(peer, match_stored_shares(&services.storage, own_id, peer, handoff))
     });
 }
 
-/// Reads the recorded and the kept shares of the nullifiers in `handoff`.
-fn read_known_shares(
+/// Matches `handoff` against the recorded and the kept shares of its nullifiers.
+fn match_stored_shares(
     storage: &Storage,
     own_id: RelayId,
-    handoff: &ReceivedHandoff,
-) -> Result<EpochRecords, StorageError> {
+    peer: RelayId,
+    handoff: ReceivedHandoff,
+) -> Result<MatchedHandoff, StorageError> {
     let nullifiers = HashSet::<_>::from_iter(handoff.records.iter().map(|record| record.nullifier));
     let read_records = |log: RecordLog| {
         let records = log.read_records(storage, handoff.epoch)?.into_iter();
-        Ok::<_, StorageError>(records.filter(|record| nullifiers.contains(&record.nullifier)))
+        Ok::<_, StorageError>(Vec::from_iter(records.filter(|record| nullifiers.contains(&record.nullifier))))
     };
-    let mut known = EpochRecords::restore(read_records(RecordLog::ALL)?.collect());
-    read_records(RecordLog::UNCERTIFIED)?.for_each(|record| _ = known.match_handoff(own_id, record));
-    Ok(known)
+    let (uncertified, kept) = (read_records(RecordLog::UNCERTIFIED)?, read_records(RecordLog::KEPT)?);
+    let mut known = EpochRecords::restore([&read_records(RecordLog::ALL)?[..], &uncertified].concat());
+    kept.iter().for_each(|&record| _ = known.add_handoff(own_id, true, record));
+    let encode_record = |record: &Record| Record::encode_list([record]);
+    let backlog = HashSet::<_>::from_iter(uncertified.iter().chain(&kept).map(encode_record));
+    let mut matched = handoff.match_records(peer, &mut known);
+    matched.new_records.retain(|record| !backlog.contains(&encode_record(record)));
+    Ok(matched)
 }

@@ -22,7 +22,7 @@ use selkie_rln::Share;
 use selkie_storage::{Storage, StorageError};
 
 use self::epoch_records::{Insertion, Origin};
-use self::handoff::Handoff;
+use self::handoff::{BacklogId, BacklogWrite, Handoff};
 use self::incarnations::Incarnations;
 pub(crate) use self::incarnations::has_only_foreign_claims;
 use self::intake::{Intake, Verdicts, VerifiedRequest};
@@ -41,10 +41,12 @@ pub(crate) enum Completion {
     Loaded(Timestamp, Result<StoredState, StorageError>),
     Verified(Verdicts),
     Committed(Commit, Result<(), StorageError>),
-    UncertifiedLoaded(Epoch, Result<Vec<Record>, StorageError>),
+    /// After an error, the records are those that could be read.
+    UncertifiedLoaded(BacklogId, Vec<Record>, Result<(), StorageError>),
+    UncertifiedWritten(BacklogWrite, Result<(), StorageError>),
     /// A peer's handoff has been matched against a closed epoch's segment.
     Matched(RelayId, Result<MatchedHandoff, StorageError>),
-    /// A write or deletion that nothing waits for.
+    /// A deletion that nothing waits for.
     Maintained(Result<(), StorageError>),
 }
 
@@ -185,9 +187,12 @@ impl Validator {
                 }
                 self.finish_commit(context, chain, commit, log_failure(result).is_some())
             }
-            Completion::UncertifiedLoaded(epoch, records) => {
-                self.handoff.handle_backlog(context, chain, epoch, log_failure(records).unwrap_or_default());
+            Completion::UncertifiedLoaded(backlog_id, records, result) => {
+                self.handoff.handle_backlog(context, chain, backlog_id, records, log_failure(result).is_some());
                 context.trigger_timer(Timer::Validator);
+            }
+            Completion::UncertifiedWritten(write, result) => {
+                self.handoff.finish_write(context, write, log_failure(result).is_some())
             }
             Completion::Matched(peer, result) => {
                 self.matching.finish_task(context, peer);
@@ -201,7 +206,7 @@ impl Validator {
 
     fn start(&mut self, context: &Context, mut stored: StoredState, load_time: Timestamp) {
         self.recovery.start(context);
-        self.handoff.resume(std::mem::take(&mut stored.backlog_epochs));
+        self.handoff.resume(std::mem::take(&mut stored.backlog_ids));
         for (epoch, record) in stored.undecided.drain(..) {
             self.handoff.track_record(context, epoch, record);
         }

@@ -86,7 +86,7 @@ impl Validator {
     ) -> Result<(), Rejection> {
         let (epoch, handoff_id) = (Epoch(handoff.epoch), handoff.handoff_id);
         let records = decode_shared_records(context, chain, peer, epoch, &handoff.records)?;
-        let handoff = ReceivedHandoff { handoff_id, epoch, records };
+        let handoff = ReceivedHandoff { handoff_id, epoch, records, is_forwarded: handoff.is_forwarded };
         if let Some(records) = self.get_records(context, epoch) {
             let matched = handoff.match_records(peer, records);
             self.finish_handoff(context, chain, peer, matched);

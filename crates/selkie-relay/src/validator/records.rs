@@ -47,7 +47,7 @@ impl Record {
 
 /// A kind of segment that holds one epoch's records. Each storage record is the time of its write, as 8 little-endian
 /// bytes, and then a page of records.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RecordLog(&'static str);
 
 impl RecordLog {
@@ -55,6 +55,8 @@ impl RecordLog {
     pub const ALL: Self = Self("shares-v1");
     /// The shares that got no certificate, until the rest of their groups have them.
     pub const UNCERTIFIED: Self = Self("handoff-v1");
+    /// The same for the shares that other validators have handed off, and can have made up.
+    pub const KEPT: Self = Self("kept-shares-v1");
 
     fn get_segment(self, epoch: Epoch) -> SegmentId {
         SegmentId { kind: self.0, number: epoch.0 }
@@ -68,16 +70,37 @@ impl RecordLog {
         records: &[Record],
     ) -> Result<(), StorageError> {
         let encode_page = |page| [&time.0.to_le_bytes()[..], &Record::encode_list(page)].concat();
-        storage.append(self.get_segment(epoch), records.chunks(MAX_PAGE_RECORDS).map(encode_page)).map(drop)
+        let segment = self.get_segment(epoch);
+        let append_pages = || storage.append(segment, records.chunks(MAX_PAGE_RECORDS).map(encode_page)).map(drop);
+        match append_pages() {
+            Err(StorageError::Corrupt { .. }) => storage.discard_damage(segment).and_then(|()| append_pages()),
+            result => result,
+        }
     }
 
     /// Reads the intact pages of `epoch`, each with the time of its write.
     pub fn read_pages(self, storage: &Storage, epoch: Epoch) -> Result<Vec<(Timestamp, Vec<Record>)>, StorageError> {
-        let decode_page = |(_, bytes): (_, Bytes)| {
-            let (time, records) = bytes.split_first_chunk()?;
-            Some((Timestamp(u64::from_le_bytes(*time)), Record::decode_list(records).ok()?))
-        };
-        Ok(storage.scan_intact(self.get_segment(epoch))?.into_iter().filter_map(decode_page).collect())
+        let mut pages = Vec::new();
+        match self.scan_pages(storage, epoch, |time, records| pages.push((time, records))) {
+            Ok(()) | Err(StorageError::Corrupt { .. }) => Ok(pages),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Calls `visit` with each intact page of `epoch`. Damage stays in the file, because a read error can be transient.
+    pub fn scan_pages(
+        self,
+        storage: &Storage,
+        epoch: Epoch,
+        mut visit: impl FnMut(Timestamp, Vec<Record>),
+    ) -> Result<(), StorageError> {
+        storage.scan_with(self.get_segment(epoch), |_, bytes| {
+            if let Some((time, records)) = bytes.split_first_chunk()
+                && let Ok(records) = Record::decode_list(records)
+            {
+                visit(Timestamp(u64::from_le_bytes(*time)), records);
+            }
+        })
     }
 
     pub fn read_records(self, storage: &Storage, epoch: Epoch) -> Result<Vec<Record>, StorageError> {

@@ -229,8 +229,7 @@ fn open_log_that_was_damaged_during_downtime_is_listed_as_lost_until_complete() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: damage to the last write")]
-fn known_issue_damage_to_the_last_write_before_a_power_cut_is_not_detected() {
+fn damage_to_the_last_write_before_a_power_cut_is_detected() {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
     cluster.store_message(&stores[..4]);
@@ -239,10 +238,7 @@ fn known_issue_damage_to_the_last_write_before_a_power_cut_is_not_detected() {
     let (disk, name) = (&cluster.disks[&stores[0]], get_log_name());
     disk.flip_bit(&name, 8 * (disk.read_at(&name, 0, usize::MAX).unwrap().len() - 100));
     cluster.start_relay(stores[0]);
-    assert!(
-        is_listed_as_lost(&mut cluster, stores[0]),
-        "known issue: damage to the last write looks like a torn write"
-    );
+    assert!(is_listed_as_lost(&mut cluster, stores[0]), "damage to the last write looks like a torn write");
 }
 
 #[test]
@@ -283,21 +279,113 @@ fn unrecoverable_epoch_stays_so_while_a_custodian_is_down() {
     assert_eq!(cluster.get_repair_backlog(stores[0]), 0);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a rollback to a copy from after the last freeze")]
-fn known_issue_rollback_to_a_copy_from_after_the_last_freeze_is_not_detected() {
+/// Stops a store `run_time` after a write, and rolls it back. Returns whether it has the message or admits the loss.
+fn is_rollback_detected(run_time: Duration) -> bool {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
     let store = stores[0];
     cluster.run_until(EPOCH.freeze_time() - 10 * SECOND);
     let copy = MemoryDisk::clone(&cluster.disks[&store]);
+    // The other stores would otherwise copy the message, and give it back.
+    stores[4..].iter().for_each(|store| cluster.disks[store].set_fault(Some(DiskFault::Full)));
     let message = cluster.make_message_with(EPOCH, TAG.into(), 1);
     assert_eq!(cluster.write_message(&message, &stores[..4]), [Ok(()); 4]);
+    cluster.run_for(run_time);
     stores[..4].iter().for_each(|&store| cluster.kill_relay(store));
     cluster.replace_disk(store, copy);
     cluster.run_for(8 * SECOND);
-    assert!(
-        !cluster.list_durable_ids(store).is_empty() || is_listed_as_lost(&mut cluster, store),
-        "known issue: a rollback to a copy from after the last freeze looks like a restart"
-    );
+    !cluster.list_durable_ids(store).is_empty() || is_listed_as_lost(&mut cluster, store)
+}
+
+#[test]
+fn rollback_to_a_copy_from_after_the_last_freeze_is_detected() {
+    assert!(is_rollback_detected(3 * SECOND));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a rollback of the last 2 s")]
+fn known_issue_rollback_of_the_last_two_seconds_is_not_detected() {
+    assert!(is_rollback_detected(Duration::ZERO), "known issue: a rollback of the last 2 s looks like a restart");
+}
+
+#[test]
+fn open_log_that_was_partly_truncated_during_downtime_is_listed_as_lost_until_complete() {
+    assert_loss_is_listed(3, |disk, name| {
+        let length = disk.read_at(name, 0, usize::MAX).unwrap().len() as u64;
+        disk.truncate(name, length / 2).and_then(|()| disk.sync(name)).unwrap()
+    });
+}
+
+#[test]
+fn torn_write_does_not_count_as_a_loss() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    cluster.store_message(&stores[..4]);
+    cluster.kill_relay(stores[0]);
+    let (disk, name) = (&cluster.disks[&stores[0]], get_log_name());
+    disk.write_at(&name, disk.read_at(&name, 0, usize::MAX).unwrap().len() as u64, &[1; 100]).unwrap();
+    cluster.start_relay(stores[0]);
+    cluster.run_for(8 * SECOND);
+    assert!(!is_listed_as_lost(&mut cluster, stores[0]));
+}
+
+#[test]
+fn transient_read_error_on_every_store_loses_no_message() {
+    for is_frozen in [true, false] {
+        let mut cluster = Cluster::start();
+        let stores = cluster.list_stores();
+        let id = cluster.store_message(&stores);
+        if is_frozen {
+            cluster.run_past_freeze(EPOCH);
+        }
+        stores.iter().for_each(|&store| cluster.kill_relay(store));
+        for &store in &stores {
+            cluster.disks[&store].mark_bad_sector(&get_log_name(), 100);
+            cluster.start_relay(store);
+        }
+        cluster.run_for(150 * SECOND);
+        assert_eq!(cluster.read_tag(stores[0], EPOCH).ids, []);
+        cluster.disks.values().for_each(|disk| disk.clear_bad_sectors());
+        cluster.run_for(300 * SECOND);
+        for &store in &stores {
+            assert_eq!(cluster.read_tag(store, EPOCH).ids, [id], "is_frozen = {is_frozen}");
+        }
+    }
+}
+
+#[test]
+fn unrecoverable_epoch_stays_so_through_a_restart_while_a_custodian_is_down() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    cluster.store_message_at_freeze(&stores[..4]);
+    stores[..4].iter().for_each(|&store| cluster.replace_disk(store, MemoryDisk::new()));
+    cluster.run_for(240 * SECOND);
+    let epoch_count = cluster.get_relay(stores[0]).get_custody().unrecoverable_epochs;
+    assert!(epoch_count > 0);
+    cluster.kill_relay(stores[6]);
+    cluster.kill_relay(stores[0]);
+    cluster.start_relay(stores[0]);
+    cluster.run_for(30 * SECOND);
+    assert_eq!(cluster.get_relay(stores[0]).get_custody().unrecoverable_epochs, epoch_count);
+}
+
+#[test]
+fn epoch_whose_files_were_all_deleted_during_downtime_is_lost_and_not_complete() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    cluster.store_message(&stores);
+    cluster.run_past_freeze(EPOCH.next());
+    stores.iter().for_each(|&store| cluster.kill_relay(store));
+    for &store in &stores {
+        let disk = &cluster.disks[&store];
+        let files = disk.list_files().unwrap().into_iter().filter(|(name, _)| name.ends_with(&format!("-{EPOCH}.seg")));
+        files.for_each(|(name, _)| disk.remove(&name).unwrap());
+        cluster.start_relay(store);
+        assert!(is_listed_as_lost(&mut cluster, store));
+    }
+    cluster.run_for(30 * SECOND);
+    for &store in &stores {
+        assert!(!cluster.read_tag(store, EPOCH).is_complete);
+        assert_eq!(cluster.get_relay(store).get_custody().unrecoverable_epochs, 1);
+    }
 }

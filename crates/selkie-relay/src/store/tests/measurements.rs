@@ -52,6 +52,8 @@ fn measure_lookup_of_a_day_of_50_channels() {
     }
 
     let view = StoreView {
+        store_id: Default::default(),
+        indexed_end_epoch: Epoch(0),
         lost_end_epoch: Epoch(0),
         damaged_epochs: Default::default(),
         directory: network.network.genesis.clone(),

@@ -107,3 +107,16 @@ fn relays_with_a_flipped_bit_in_every_file_keep_the_later_messages_and_shares() 
     assert_eq!(publish(&mut cluster, &new, 0), Ok(()));
     assert!(publish(&mut cluster, &reuse, 0).is_err());
 }
+
+#[test]
+fn restart_revives_no_pressure_that_has_drained() {
+    let mut cluster = start_with_small_disks();
+    let stores = cluster.list_stores();
+    cluster.store_messages(700, &stores);
+    let get_pressure = |cluster: &Cluster| cluster.get_relay(stores[0]).get_heartbeat().disk_pressure;
+    cluster.run_for(Duration::from_secs(150));
+    assert_eq!(get_pressure(&cluster), 0);
+    cluster.disk_budget_bytes /= 2;
+    restart_relays(&mut cluster);
+    assert_eq!((get_pressure(&cluster), cluster.list_durable_ids(stores[0]).len()), (0, 700));
+}

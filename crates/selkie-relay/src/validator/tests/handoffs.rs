@@ -3,6 +3,7 @@
 use selkie_rln::Nullifier;
 
 use super::attestations::send_validation;
+use super::lying_peer::forge_record;
 use super::*;
 use crate::test_cluster::ClusterPlan;
 
@@ -91,10 +92,94 @@ fn made_up_handoffs_take_little_disk_space() {
             |index: u32| Nullifier::from_bytes(&[&index.to_le_bytes()[..], &[0; 28]].concat()).unwrap();
         let records =
             Vec::from_iter((0..2000).map(|index| Record { nullifier: make_nullifier(page * 2000 + index), share }));
-        let handoff = wire::Handoff { handoff_id: 0, epoch: EPOCH.0, records: Record::encode_list(&records) };
+        let handoff = wire::Handoff { epoch: EPOCH.0, records: Record::encode_list(&records), ..Default::default() };
         send_validation(&mut cluster, validators[5], validators[0], Validation::Handoff(handoff));
     }
     cluster.run_for(Duration::from_secs(5));
-    let kept = RecordLog::UNCERTIFIED.read_records(&cluster.open_storage(validators[0]), EPOCH).unwrap();
+    let kept = RecordLog::KEPT.read_records(&cluster.open_storage(validators[0]), EPOCH).unwrap();
     assert!((1..2100).contains(&kept.len()), "{} records", kept.len());
+}
+
+#[test]
+fn made_up_handoffs_keep_no_share_from_outliving_its_validator() {
+    // The second case also uses up what the origin may hand to the keeper, if the origin passes the records on as its own.
+    for filler_count in [0, 2047u32] {
+        let mut cluster = Cluster::start();
+        let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+        let validators = list_validators(&cluster, &first);
+        let [origin, keeper, liar, ..] = validators[..] else { unreachable!() };
+        cluster.set_partition(&validators[..3]);
+        cluster.run_for(Duration::from_secs(2));
+        // Only a handoff brings the share to the keeper.
+        cluster.filter = Box::new(move |from, _, body| {
+            from != origin
+                || !matches!(body, Body::Validation(message) if matches!(message.body, Some(Validation::VoteRequest(_))))
+        });
+        let forged = forge_record(&first, 0);
+        let make_nullifier =
+            |index: u32| Nullifier::from_bytes(&[&index.to_le_bytes()[..], &[0; 28]].concat()).unwrap();
+        let fillers = (0..filler_count).map(|index| Record { nullifier: make_nullifier(index), ..forged });
+        let records = Record::encode_list(&Vec::from_iter(fillers.chain([forged])));
+        let handoff = wire::Handoff { epoch: EPOCH.0, records, ..Default::default() };
+        let receiver = if filler_count == 0 { keeper } else { origin };
+        send_validation(&mut cluster, liar, receiver, Validation::Handoff(handoff));
+        assert_eq!(publish_all(&mut cluster, &[(&first, 0), (&second, 7)]), [Err(RejectionCode::NoQuorum), Ok(())]);
+        cluster.run_for(Duration::from_secs(10));
+        cluster.kill_relay(origin);
+        cluster.kill_relay(liar);
+        let evidence_count = count_frames(&mut cluster, is_evidence);
+        cluster.set_partition(&[]);
+        cluster.run_for(Duration::from_secs(10));
+        assert!(evidence_count.get() > 0, "filler_count = {filler_count}");
+    }
+}
+
+#[test]
+fn backlog_outlasts_a_read_error() {
+    for is_bad_sector in [false, true] {
+        let mut cluster = Cluster::start();
+        let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+        let validators = list_validators(&cluster, &first);
+        cluster.set_partition(&validators[..1]);
+        cluster.run_for(Duration::from_secs(2));
+        assert_eq!(publish_all(&mut cluster, &[(&first, 0), (&second, 7)]), [Err(RejectionCode::NoQuorum), Ok(())]);
+        cluster.run_for(Duration::from_secs(300));
+        let disk = cluster.disks[&validators[0]].clone();
+        match is_bad_sector {
+            true => disk.mark_bad_sector(&format!("handoff-v1-{EPOCH}.seg"), 0),
+            false => disk.set_fault(Some(DiskFault::ReadFails)),
+        }
+        let evidence_count = count_frames(&mut cluster, is_evidence);
+        cluster.set_partition(&[]);
+        cluster.run_for(Duration::from_secs(30));
+        assert_eq!(evidence_count.get(), 0);
+        disk.clear_bad_sectors();
+        disk.set_fault(None);
+        cluster.run_for(Duration::from_secs(30));
+        assert!(evidence_count.get() > 0, "is_bad_sector = {is_bad_sector}");
+    }
+}
+
+#[test]
+fn backlog_outlasts_a_full_disk() {
+    for is_disk_freed in [true, false] {
+        let mut cluster = Cluster::start();
+        let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+        let holder = list_validators(&cluster, &first)[0];
+        cluster.set_partition(&[holder]);
+        cluster.run_for(Duration::from_secs(2));
+        cluster.disks[&holder].set_fault(Some(DiskFault::Full));
+        assert_eq!(publish_all(&mut cluster, &[(&first, 0), (&second, 7)])[1], Ok(()));
+        cluster.run_for(Duration::from_secs(300));
+        if is_disk_freed {
+            cluster.disks[&holder].set_fault(None);
+            cluster.run_for(Duration::from_secs(10));
+            cluster.kill_relay(holder);
+            cluster.start_relay(holder);
+        }
+        let evidence_count = count_frames(&mut cluster, is_evidence);
+        cluster.set_partition(&[]);
+        cluster.run_for(Duration::from_secs(15));
+        assert!(evidence_count.get() > 0, "is_disk_freed = {is_disk_freed}");
+    }
 }

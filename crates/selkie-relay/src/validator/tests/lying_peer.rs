@@ -7,7 +7,7 @@ use selkie_rln::{Nullifier, Signal};
 use super::attestations::send_validation;
 use super::*;
 
-fn forge_record(message: &Message, seed: u8) -> Record {
+pub(super) fn forge_record(message: &Message, seed: u8) -> Record {
     let share = Share { x: Signal::derive("forged", &[&[seed]]), y: message.proof.y };
     Record { nullifier: message.envelope.ballot().nullifier, share }
 }
