@@ -22,6 +22,8 @@ Only the last was built. It applies from the first version 2 checkpoint, so that
   leaf as its answer. A spare bit of the member's record now marks a relocation, `Registered` reports it, and the original then
   needs a takeover.
 
+`bug-takeover-draws-former-leaf.md` has since replaced this rule and its tests.
+
 **Limit.** A leaf can return after a multiple of 64 relocations, and leaves from before the upgrade or a restore are outside the
 sequence. A tree with no free leaf of the residue gives any other.
 

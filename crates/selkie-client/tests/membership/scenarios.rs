@@ -251,20 +251,6 @@ async fn takeover_relocates_once_and_avoids_the_leaf_that_an_earlier_one_has_vac
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: two homes have one leaf")]
-async fn known_issue_takeover_can_end_on_the_leaf_of_an_unknown_home() {
-    let network = Network::start(0).await;
-    let code = network.register_home().await.export_identity().unwrap();
-    let (second, _third) = (network.import_home(&code).await, network.import_home(&code).await);
-    let (_, leaf_index) = second.get_sending_leaf().unwrap();
-    while network.lock_state().registry.free_leaves[0] != leaf_index {
-        network.lock_state().registry.free_leaves.rotate_right(1);
-    }
-    let _fourth = network.import_home(&code).await;
-    assert_eq!(second.refresh_membership().await.unwrap(), Membership::Moved, "known issue: two homes have one leaf");
-}
-
-#[tokio::test(start_paused = true)]
 async fn copy_that_takes_over_during_the_registration_of_its_original_is_the_only_sender() {
     let network = Network::start(0).await;
     let (original, code) = (network.create_home(), network.create_code());

@@ -9,9 +9,8 @@ use serde::{Deserialize, Serialize};
 const MAX_OPEN_BUCKET_COUNT: u32 = 16;
 /// One more bucket opens for this many full ones: a small network keeps its members together, where they hide best.
 const FULL_BUCKETS_PER_OPEN_BUCKET: u32 = 4;
-/// A relocation adds 1 to the member's leaf index modulo this. A home recognizes its claim by the index alone, and so
-/// cannot mistake a later home's leaf for its own within this many relocations.
-const RELOCATION_MODULUS: u32 = 64;
+/// A relocation tries this many free leaves, and as many unopened ones. Each costs a table lookup.
+const MAX_CANDIDATE_COUNT: usize = 64;
 
 /// The unused leaves.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -19,19 +18,21 @@ pub struct LeafAllocator {
     /// The unused leaves below `opened_count`, in the order of allocation.
     free_leaves: VecDeque<u32>,
     opened_count: u32,
+    /// A restore has lost the former holders of the leaves below this index, so no relocation takes one. It is 0 before the
+    /// first checkpoint of version 2, from which on a snapshot ends with it.
+    #[serde(skip)]
+    pub min_relocation_index: u32,
 }
 
 impl LeafAllocator {
     /// Returns the allocator of a tree whose first `used_count` leaves are in use.
     pub fn new(used_count: u32) -> Self {
-        Self { free_leaves: VecDeque::new(), opened_count: used_count }
+        Self { opened_count: used_count, ..Self::default() }
     }
 
-    /// Returns an allocator that takes the leaves of new buckets before any that is released below `used_count`.
-    pub fn with_new_buckets(used_count: u32) -> Self {
-        let mut allocator = Self::new(used_count);
-        allocator.open_buckets();
-        allocator
+    /// Counts the first `used_count` leaves as used, and all others as unopened.
+    pub fn reset_leaves(&mut self, used_count: u32) {
+        (self.free_leaves, self.opened_count) = (VecDeque::new(), used_count);
     }
 
     /// Returns whether every leaf is in use.
@@ -41,20 +42,41 @@ impl LeafAllocator {
 
     /// Takes an unused leaf, and one of `avoided_leaves` only if there is no other.
     pub fn allocate_leaf(&mut self, avoided_leaves: &[u32]) -> Option<u32> {
-        self.take_leaf(|leaf_index| !avoided_leaves.contains(leaf_index)).or_else(|| self.free_leaves.pop_front())
+        let position = self.find_position(|leaf_index| !avoided_leaves.contains(leaf_index));
+        self.free_leaves.remove(position.unwrap_or(0))
     }
 
-    /// The same for a member that leaves `vacated_index`. It gets the next residue, unless the tree has no such leaf.
-    pub fn allocate_successor(&mut self, vacated_index: u32, avoided_leaves: &[u32]) -> Option<u32> {
-        let residue = (vacated_index + 1) % RELOCATION_MODULUS;
-        self.take_leaf(|leaf_index| leaf_index % RELOCATION_MODULUS == residue && !avoided_leaves.contains(leaf_index))
-            .or_else(|| self.allocate_leaf(avoided_leaves))
+    /// Returns an unused leaf for a relocation. A home recognizes its claim by the index alone, so it is never one that the
+    /// member `has_held`. Relocations cost no stake, so they open no bucket while a bucket's worth of leaves is free.
+    pub fn find_successor<E>(
+        &self,
+        avoided_leaves: &[u32],
+        has_held: impl Fn(u32) -> Result<bool, E>,
+    ) -> Result<Option<u32>, E> {
+        let is_eligible = |index: &u32| *index >= self.min_relocation_index && !avoided_leaves.contains(index);
+        let free_leaves = self.free_leaves.iter().copied().filter(is_eligible);
+        let can_open = free_leaves.clone().nth(BUCKET_LEAF_COUNT as usize).is_none();
+        let unopened_leaves = (self.opened_count..if can_open { LEAF_COUNT } else { 0 }).filter(is_eligible);
+        for leaf_index in free_leaves.take(MAX_CANDIDATE_COUNT).chain(unopened_leaves.take(MAX_CANDIDATE_COUNT)) {
+            if !has_held(leaf_index)? {
+                return Ok(Some(leaf_index));
+            }
+        }
+        Ok(None)
     }
 
-    fn take_leaf(&mut self, is_suitable: impl Fn(&u32) -> bool) -> Option<u32> {
+    /// Takes the result of [`Self::find_successor`]. The leaves that it has skipped come last from now on.
+    pub fn allocate_successor(&mut self, leaf_index: u32) -> Option<u32> {
+        let position = self.find_position(|&index| index == leaf_index)?;
+        self.free_leaves.rotate_left(position);
+        self.free_leaves.pop_front()
+    }
+
+    /// Opens buckets until `free_leaves` has a suitable leaf.
+    fn find_position(&mut self, is_suitable: impl Fn(&u32) -> bool) -> Option<usize> {
         loop {
             match self.free_leaves.iter().position(&is_suitable) {
-                Some(index) => return self.free_leaves.remove(index),
+                Some(position) => return Some(position),
                 None if self.opened_count == LEAF_COUNT => return None,
                 None => self.open_buckets(),
             }
@@ -66,7 +88,8 @@ impl LeafAllocator {
         self.free_leaves.push_back(leaf_index);
     }
 
-    fn open_buckets(&mut self) {
+    /// Appends the leaves of the next buckets to the free ones.
+    pub fn open_buckets(&mut self) {
         let full_count = self.opened_count / BUCKET_LEAF_COUNT;
         let open_count = (full_count / FULL_BUCKETS_PER_OPEN_BUCKET).clamp(1, MAX_OPEN_BUCKET_COUNT);
         let end = ((full_count + open_count) * BUCKET_LEAF_COUNT).min(LEAF_COUNT);
@@ -80,6 +103,7 @@ impl LeafAllocator {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
+    use std::convert::Infallible;
 
     use super::*;
 
@@ -104,14 +128,24 @@ mod tests {
         assert_eq!(allocator.allocate_leaf(&[]), Some(7));
     }
 
+    /// Moves the member that is at the last of `held_leaves`, and returns whether there was a leaf for it.
+    fn relocate_member(allocator: &mut LeafAllocator, held_leaves: &mut Vec<u32>) -> bool {
+        let Ok(successor) = allocator.find_successor(&[], |index| Ok::<_, Infallible>(held_leaves.contains(&index)));
+        let Some(leaf_index) = successor else { return false };
+        assert_eq!(allocator.allocate_successor(leaf_index), Some(leaf_index));
+        allocator.release_leaf(*held_leaves.last().unwrap());
+        held_leaves.push(leaf_index);
+        true
+    }
+
     #[test]
-    fn successor_has_the_next_residue_unless_the_tree_has_no_such_leaf() {
-        for (used_count, expected) in [(BUCKET_LEAF_COUNT, BUCKET_LEAF_COUNT + 3), (LEAF_COUNT, 7)] {
-            let mut allocator = LeafAllocator::new(used_count);
-            [7, 67].into_iter().for_each(|leaf_index| allocator.release_leaf(leaf_index));
-            assert_eq!(allocator.allocate_successor(2, &[]), Some(67));
-            assert_eq!(allocator.allocate_successor(130, &[]), Some(expected));
+    fn endless_relocations_of_one_member_are_refused_instead_of_growing_the_tree() {
+        let (mut allocator, mut held_leaves) = (LeafAllocator::new(1000), vec![0]);
+        while relocate_member(&mut allocator, &mut held_leaves) {
+            assert!(allocator.opened_count <= 2 * BUCKET_LEAF_COUNT);
         }
+        assert_eq!(held_leaves.len(), 1 + 2 * BUCKET_LEAF_COUNT as usize - 1000);
+        assert!(relocate_member(&mut allocator, &mut vec![1]));
     }
 
     #[test]

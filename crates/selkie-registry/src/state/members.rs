@@ -96,7 +96,7 @@ impl Member {
     }
 
     /// Returns the record of the member after its relocation to `leaf_index`.
-    pub fn with_relocation(self, leaf_index: u32) -> Self {
+    fn with_relocation(self, leaf_index: u32) -> Self {
         self.with_status(Status::Active { leaf_index: leaf_index | RELOCATION_FLAG })
     }
 
@@ -137,6 +137,7 @@ impl Registration {
 #[derive(Clone)]
 pub struct Members {
     records: TieredTable<KEY_BYTES, RECORD_BYTES>,
+    /// Also has a hash of each member and leaf that a relocation has separated.
     spent_vouchers: TieredTable<VOUCHER_BYTES, VOUCHER_BYTES>,
 }
 
@@ -168,6 +169,17 @@ impl Members {
     /// Records that the voucher of `owner_key` has registered a commitment.
     pub fn spend_voucher(&mut self, owner_key: &OwnerPublicKey) {
         self.spent_vouchers.insert(hash_voucher(owner_key));
+    }
+
+    /// Returns whether a relocation has moved `commitment` away from `leaf_index`.
+    pub fn has_vacated(&self, commitment: &Commitment, leaf_index: u32) -> Result<bool, Rejection> {
+        Ok(self.spent_vouchers.get(&hash_vacated_leaf(commitment, leaf_index)).map_err(to_disk_failure)?.is_some())
+    }
+
+    /// Records that `member`, which has `commitment`, has moved from `vacated_index` to `leaf_index`.
+    pub fn record_relocation(&mut self, member: Member, commitment: &Commitment, vacated_index: u32, leaf_index: u32) {
+        self.insert(member.with_relocation(leaf_index));
+        self.spent_vouchers.insert(hash_vacated_leaf(commitment, vacated_index));
     }
 
     /// Spends the voucher of `registration`, and adds its member with `status` unless it has a record. Returns the member.
@@ -283,6 +295,10 @@ fn hash_owner(member_key: &[u8], owner_key: &OwnerPublicKey) -> [u8; OWNER_BYTES
 
 fn hash_voucher(owner_key: &OwnerPublicKey) -> [u8; VOUCHER_BYTES] {
     hash_truncated("selkie spent voucher v1", &[owner_key.as_bytes()])
+}
+
+fn hash_vacated_leaf(commitment: &Commitment, leaf_index: u32) -> [u8; VOUCHER_BYTES] {
+    hash_truncated("selkie vacated leaf v1", &[commitment.as_bytes(), &leaf_index.to_le_bytes()])
 }
 
 fn hash_truncated<const N: usize>(domain: &str, parts: &[&[u8]]) -> [u8; N] {

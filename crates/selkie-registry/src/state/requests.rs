@@ -68,11 +68,19 @@ pub enum Preview {
 /// A validated change.
 enum Change<'a> {
     Register { commitment: &'a Commitment, owner_key: &'a OwnerPublicKey },
-    Relocate { member: Member, commitment: &'a Commitment, vacated_index: u32, avoided_leaves: &'a [u32] },
+    Relocate { member: Member, commitment: &'a Commitment, vacated_index: u32, target: RelocationTarget<'a> },
     Withdraw(Member),
     Refund(Member),
     Slash(Member, &'a IdentitySecret),
     Command { digest: Hash, directory: Arc<Directory>, next_replicas: Option<Vec<Bytes>> },
+}
+
+enum RelocationTarget<'a> {
+    /// The version 1 checkpoints in a stored log were signed with the first free leaf.
+    FirstFree {
+        avoided_leaves: &'a [u32],
+    },
+    Leaf(u32),
 }
 
 enum Plan<'a> {
@@ -210,7 +218,18 @@ impl Registry {
                 "the next checkpoint has no capacity for this relocation",
             ));
         }
-        Ok(Plan::Change(Change::Relocate { member, commitment, vacated_index: leaf_index, avoided_leaves }))
+        let target = if self.get_checkpoint_version() < 2 {
+            RelocationTarget::FirstFree { avoided_leaves }
+        } else {
+            let has_held = |index| self.members.has_vacated(commitment, index);
+            RelocationTarget::Leaf(self.ledger.leaves.find_successor(avoided_leaves, has_held)?.ok_or_else(|| {
+                Rejection::new(
+                    RejectionCode::Overloaded,
+                    "the member may have held each of the next free leaves before",
+                )
+            })?)
+        };
+        Ok(Plan::Change(Change::Relocate { member, commitment, vacated_index: leaf_index, target }))
     }
 
     fn plan_slashing<'a>(&self, commitment: &Commitment, secret: &'a IdentitySecret) -> Result<Plan<'a>, Rejection> {
@@ -267,16 +286,14 @@ impl Registry {
                 }
                 Outcome::Registered { leaf_index }
             }
-            Change::Relocate { member, commitment, vacated_index, avoided_leaves } => {
-                // The version 1 checkpoints in a stored log were signed with the first free leaf.
-                let is_version_1 = self.get_checkpoint_version() < 2;
-                let leaf_index = self.fill_leaf(commitment, |leaves| match is_version_1 {
-                    true => leaves.allocate_leaf(avoided_leaves),
-                    false => leaves.allocate_successor(vacated_index, avoided_leaves),
+            Change::Relocate { member, commitment, vacated_index, target } => {
+                let leaf_index = self.fill_leaf(commitment, |leaves| match target {
+                    RelocationTarget::FirstFree { avoided_leaves } => leaves.allocate_leaf(avoided_leaves),
+                    RelocationTarget::Leaf(leaf_index) => leaves.allocate_successor(leaf_index),
                 });
                 self.deactivate_member(member, Status::Active { leaf_index });
-                if !is_version_1 {
-                    self.members.insert(member.with_relocation(leaf_index));
+                if matches!(target, RelocationTarget::Leaf(_)) {
+                    self.members.record_relocation(member, commitment, vacated_index, leaf_index);
                 }
                 Outcome::Relocated { leaf_index }
             }

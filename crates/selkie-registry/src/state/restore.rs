@@ -1,5 +1,6 @@
 //! Brings the state of a backup up to the chain that the relays hold, and continues that chain with other replicas.
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
@@ -8,7 +9,6 @@ use selkie_rln::{BUCKET_LEAF_COUNT, Commitment, IdentitySecret, TreeNode};
 use selkie_voucher::OwnerPublicKey;
 
 use super::checkpoints::CHECKPOINT_VERSION;
-use super::leaves::LeafAllocator;
 use super::members::{Member, Registration, Status};
 use super::{Cut, Registry};
 use crate::codec::to_invalid_data;
@@ -36,6 +36,10 @@ impl PublishedChain {
     /// Returns the delta of the checkpoint at `height`, if the chain has it.
     pub fn get_delta(&self, height: u64) -> Option<&wire::TreeDelta> {
         self.find_entry(height)?.1.as_ref()
+    }
+
+    fn count_bucket_leaves(&self) -> u32 {
+        self.bucket_roots.len() as u32 * BUCKET_LEAF_COUNT
     }
 
     fn find_entry(&self, height: u64) -> Option<&(Checkpoint, Option<wire::TreeDelta>)> {
@@ -83,6 +87,10 @@ impl Registry {
                 unknown_count -= u64::from(self.replay_leaves(delta, withdrawn)?);
             }
         }
+        if unknown_count > 0 {
+            let min_index = &mut self.ledger.leaves.min_relocation_index;
+            *min_index = chain.count_bucket_leaves().max(*min_index);
+        }
         Ok(unknown_count)
     }
 
@@ -117,8 +125,9 @@ impl Registry {
         } else {
             self.cut_checkpoint_over(&order, &chain.bucket_roots)?;
             // A home can hold a leaf that the published tree had, and that this one lacks. Such leaves are reused last.
-            let leaf_count = self.count_bucket_leaves().max(chain.bucket_roots.len() as u32 * BUCKET_LEAF_COUNT);
-            self.ledger.leaves = LeafAllocator::with_new_buckets(leaf_count);
+            let leaf_count = self.count_bucket_leaves().max(chain.count_bucket_leaves());
+            self.ledger.leaves.reset_leaves(leaf_count);
+            self.ledger.leaves.open_buckets();
             self.release_empty_leaves(leaf_count);
         }
         self.cuts.pop_front();
@@ -148,12 +157,17 @@ impl Registry {
                 self.withdraw_leaf(leaf, withdrawn)?;
             }
         }
+        let vacated_indices: HashMap<_, _> =
+            delta.leaves.iter().map(|change| (&change.previous[..], change.index)).collect();
         let mut is_complete = !delta.leaves_omitted;
         for change in &delta.leaves {
             let Ok(commitment) = Commitment::from_bytes(&change.value) else { continue };
             match self.members.get(&commitment).map_err(io::Error::other)? {
                 Some(member) if matches!(member.get_status(), Status::Withdrawn { .. }) => {
-                    self.members.insert(member.with_status(Status::Active { leaf_index: change.index }));
+                    match vacated_indices.get(&change.value[..]) {
+                        Some(&index) => self.members.record_relocation(member, &commitment, index, change.index),
+                        None => self.members.insert(member.with_status(Status::Active { leaf_index: change.index })),
+                    }
                     self.ledger.pending.leaves.insert(change.index, *commitment.as_bytes());
                     self.ledger.member_count += 1;
                 }
@@ -177,12 +191,12 @@ impl Registry {
     /// A replayed relocation takes its leaf without the allocator.
     pub(super) fn rebuild_allocator(&mut self) {
         let leaf_count = self.count_bucket_leaves();
-        self.ledger.leaves = LeafAllocator::new(leaf_count);
+        self.ledger.leaves.reset_leaves(leaf_count);
         self.release_empty_leaves(leaf_count);
     }
 
     fn count_bucket_leaves(&self) -> u32 {
-        self.tree.get_bucket_roots().len() as u32 * BUCKET_LEAF_COUNT
+        (self.tree.get_bucket_roots().len() as u32 * BUCKET_LEAF_COUNT).max(self.ledger.leaves.min_relocation_index)
     }
 
     fn release_empty_leaves(&mut self, leaf_count: u32) {

@@ -49,7 +49,7 @@ impl Registry {
         };
         write_item(output, &self.cuts.iter().enumerate().map(store_cut).collect::<Vec<_>>())?;
         if self.publishes_registrations() {
-            write_item(output, &self.ledger.pending.registrations)?;
+            write_item(output, &(&self.ledger.pending.registrations, self.ledger.leaves.min_relocation_index))?;
         }
         Ok(())
     }
@@ -82,7 +82,7 @@ impl Registry {
         let directory = decode_directory(directory)?;
         let mut registry = Self { network, members, tree, directory, cuts, ledger };
         if registry.publishes_registrations() {
-            registry.ledger.pending.registrations = read_item(input)?;
+            (registry.ledger.pending.registrations, registry.ledger.leaves.min_relocation_index) = read_item(input)?;
         }
         Ok(registry)
     }

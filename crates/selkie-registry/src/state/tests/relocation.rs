@@ -58,12 +58,11 @@ fn relocation_skips_the_avoided_leaves() {
     let mut fixture = create_fixture(1);
     let relocation = sign_location(&fixture, &TestMember::new(0), Some(0));
     let avoid_leaves = |leaves: Range<u32>| {
-        // The two candidates come last.
-        let avoided_leaves = leaves.chain([1, 65]).collect();
+        let avoided_leaves = leaves.collect();
         make_request(Body::Locate(wire::Locate { avoided_leaves, ..relocation.clone() }))
     };
-    fixture.expect_refusal(&avoid_leaves(2..17), RejectionCode::Malformed);
-    fixture.expect_outcome(&avoid_leaves(2..16), Outcome::Relocated { leaf_index: 129 });
+    fixture.expect_refusal(&avoid_leaves(1..18), RejectionCode::Malformed);
+    fixture.expect_outcome(&avoid_leaves(1..17), Outcome::Relocated { leaf_index: 17 });
 }
 
 #[test]
@@ -91,8 +90,8 @@ fn signature_of_a_query_authorizes_no_change() {
 #[test]
 fn checkpoint_has_at_most_32_relocations_and_one_per_member() {
     let mut fixture = create_fixture(33);
-    assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Relocated { leaf_index: 65 }));
-    assert!(locate_member(&mut fixture, 0, Some(65)) == Err(RejectionCode::Overloaded));
+    assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Relocated { leaf_index: 33 }));
+    assert!(locate_member(&mut fixture, 0, Some(33)) == Err(RejectionCode::Overloaded));
     assert!((1..32).all(|index| locate_member(&mut fixture, index.into(), Some(index)).is_ok()));
     assert!(locate_member(&mut fixture, 32, Some(32)) == Err(RejectionCode::Overloaded));
     fixture.cut_after(SECOND);
@@ -109,19 +108,31 @@ fn list_successive_leaves(relocation_count: usize) -> Vec<u32> {
         leaves.push(leaf_index);
         fixture.cut_after(SECOND);
         fixture.registry.rebuild_allocator();
+        fixture.reload_snapshot();
     }
     leaves
 }
 
 #[test]
-fn member_gets_no_leaf_twice_in_63_relocations() {
-    assert_eq!(BTreeSet::from_iter(list_successive_leaves(63)).len(), 64);
+fn member_gets_no_leaf_twice() {
+    assert_eq!(BTreeSet::from_iter(list_successive_leaves(65)).len(), 66);
 }
 
 #[test]
-#[should_panic(expected = "known issue: two homes have one leaf")]
-fn known_issue_member_can_get_a_leaf_again_after_64_relocations() {
-    assert_eq!(BTreeSet::from_iter(list_successive_leaves(64)).len(), 65, "known issue: two homes have one leaf");
+fn relocations_of_members_with_chosen_leaves_open_no_bucket() {
+    let mut fixture = create_fixture(17);
+    // Each member moves until its leaf index is 16 modulo 64, or until it has moved as often as that could take.
+    let mut leaves = Vec::from_iter(0..17);
+    for _ in 0..16 {
+        for (seed, leaf) in (0..).zip(&mut leaves).filter(|(_, leaf)| **leaf % 64 != 16) {
+            let Ok(Outcome::Relocated { leaf_index }) = locate_member(&mut fixture, seed, Some(*leaf)) else {
+                panic!("the relocation was refused");
+            };
+            *leaf = leaf_index;
+        }
+        fixture.cut_after(SECOND);
+    }
+    assert_eq!(fixture.registry.tree.get_bucket_roots().len(), 1);
 }
 
 #[test]

@@ -214,3 +214,35 @@ fn takeover_after_a_restore_avoids_the_leaf_of_one_that_the_chain_has_lost() {
     let outcome = fixture.registry.apply_request(&request).unwrap();
     assert!(matches!(outcome, Outcome::Relocated { .. }) && outcome != lost_outcome);
 }
+
+#[test]
+fn no_takeover_after_a_restore_gets_a_leaf_that_the_member_has_held_since_the_backup() {
+    for lost_count in 0..=3 {
+        let (mut fixture, member) = (Fixture::new(9), TestMember::new(1));
+        fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
+        fixture.cut_after(SECOND);
+        let (backup, mut leaves) = (fixture.registry.clone(), vec![0]);
+        let (commitment, owner_key) = (member.get_commitment(), member.owner_key.get_public_key());
+        let mut relocate_member = |fixture: &mut Fixture| {
+            let Some(Status::Active { leaf_index }) = get_status(&fixture.registry, &member) else {
+                panic!("the member is not active");
+            };
+            let (vacated_leaf_index, avoided_leaves) = (Some(leaf_index), Vec::new());
+            let request = Request::Locate { commitment, owner_key, vacated_leaf_index, avoided_leaves, nonce: 0 };
+            let Ok(Outcome::Relocated { leaf_index }) = fixture.registry.apply_request(&request) else {
+                panic!("the relocation was refused");
+            };
+            assert!(!leaves.contains(&leaf_index), "leaf {leaf_index} returns after {lost_count} lost deltas");
+            leaves.push(leaf_index);
+            fixture.cut_after(SECOND);
+        };
+        (0..3).for_each(|_| relocate_member(&mut fixture));
+        let mut chain = fixture.describe_chain();
+        chain.history.last_chunk_mut::<3>().unwrap()[..lost_count].iter_mut().for_each(|entry| entry.1 = None);
+        assert_eq!(fixture.restore_incomplete_backup(backup, &chain), lost_count as u64);
+        assert_eq!(fixture.registry.is_relocated(&commitment).unwrap(), lost_count < 3);
+        // As after enough registrations, the lowest leaves are next.
+        fixture.registry.rebuild_allocator();
+        (0..3).for_each(|_| relocate_member(&mut fixture));
+    }
+}
