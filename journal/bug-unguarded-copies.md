@@ -24,6 +24,11 @@ restart is also missed if the counter is gone, as in a new container. A takeover
 never heard of; the registry would have to store each member's earlier leaves, which was not tried. Both have a `known_issue`
 test.
 
+A later reading checked the first argument. It excludes only a fix inside the home: two running clones have equal state, and send
+before either can hear of the other. A protocol could prevent the slashing, if a cell reserved the nullifier for one signal before the
+phone revealed its share. That adds a round trip and a synced quorum to every message, and was not tried. Nor was comparing the boot clock
+with the network time, which would show only a snapshot whose hypervisor does not advance that clock.
+
 **Test:** `home_that_never_exported_and_its_copy_use_different_ids_across_a_cut`,
 `takeover_does_not_end_on_the_leaf_of_an_earlier_home`, `relocation_skips_the_avoided_leaves` and `store::rollback_tests`.
 Each fails without its fix. The ext4 script passes on real processes. The rule for a boot has only its unit test.

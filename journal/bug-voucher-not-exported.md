@@ -14,3 +14,6 @@ lacks it.
 
 It fails on the earlier code. The script that showed the bug passes on real processes.
 A restore now keeps such members, so that script no longer needs this fix; only the test shows it.
+
+It was later shown on real processes. An invited and a refunded member joined eight relays of 0.2.0 after the backup, and moved with this
+version's codes. After a restore with `--allow-incomplete-chain` both were `unlisted`, registered without a credential, and sent.

@@ -93,6 +93,13 @@ def _run_dispatcher():
 def _start_dispatcher():
     """Runs at the first call and not at the import, which a fork can follow."""
     threading.Thread(target=_run_dispatcher, name="selkie-dispatcher", daemon=True).start()
+    os.register_at_fork(after_in_child=lambda: globals().update(_uniffi_rust_call_with_error=_reject_call_after_fork))
+
+
+def _reject_call_after_fork(_error_converter, function, *_arguments):
+    """A child has none of the library's threads. It leaks inherited objects, whose drop would use the parent's database."""
+    if "_fn_free_" not in function.__name__:
+        raise RuntimeError("selkie does not work in a process that was forked after Client.create; use the spawn start method")
 END
 sed -i.bak '/^public interface ClientInterface {/r /dev/stdin' target/bindings/kotlin/selkie/selkie.kt <<'END'
     /**

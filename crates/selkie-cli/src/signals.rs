@@ -2,9 +2,13 @@
 //!
 //! A stopped process would keep the home's locks, and an ended one could leave the database file incomplete.
 
+use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex};
 
-use nix::sys::signal::{SigSet, Signal, raise};
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::signal::{SigSet, Signal};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
 use selkie_client::Client;
 
 const DEFERRED_SIGNALS: [Signal; 4] = [Signal::SIGHUP, Signal::SIGINT, Signal::SIGTERM, Signal::SIGTSTP];
@@ -18,15 +22,21 @@ impl SignalGuard {
     pub fn install() -> anyhow::Result<Self> {
         let signals = SigSet::from_iter(DEFERRED_SIGNALS);
         signals.thread_block()?;
+        // It is never read. A signal stays pending until its delivery, so that SIGCONT can still discard SIGTSTP.
+        let pending_signals = SignalFd::with_flags(&signals, SfdFlags::SFD_CLOEXEC)?;
+        selkie_client::set_lock_wait_hook(deliver_signals);
         let guard = Self(Arc::default());
         let client = guard.0.clone();
         std::thread::Builder::new().name("Signals".into()).spawn(move || {
-            while let Ok(signal) = signals.wait() {
+            loop {
+                match poll(&mut [PollFd::new(pending_signals.as_fd(), PollFlags::POLLIN)], PollTimeout::NONE) {
+                    Err(Errno::EINTR) => continue,
+                    result => result.expect("the descriptor is valid"),
+                };
                 match &*client.lock().expect("a panic ends the process") {
-                    Some(client) => client.run_suspended(|| deliver_signal(signal)),
-                    None => deliver_signal(signal),
+                    Some(client) => client.run_suspended(deliver_signals),
+                    None => deliver_signals(),
                 }
-                .expect("the signal is valid");
             }
         })?;
         Ok(guard)
@@ -48,9 +58,8 @@ impl Drop for SignalGuard {
     }
 }
 
-/// Lets `signal` take effect on this thread. After a stop, it returns once the process has continued.
-fn deliver_signal(signal: Signal) -> nix::Result<()> {
-    raise(signal)?;
-    SigSet::from(signal).thread_unblock()?;
-    SigSet::from(signal).thread_block()
+/// Lets the pending signals take effect on this thread. After a stop, it returns once the process has continued.
+fn deliver_signals() {
+    let signals = SigSet::from_iter(DEFERRED_SIGNALS);
+    signals.thread_unblock().and_then(|()| signals.thread_block()).expect("the signals are valid");
 }

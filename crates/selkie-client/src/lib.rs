@@ -52,7 +52,9 @@ pub use self::identity::Identity;
 pub use self::invite::{Invite, MessageUid};
 pub use self::proof::{Groth16Source, PreparedProof, ProofSource};
 pub use self::session::{Replies, Session};
-pub use self::store::{HISTORY_RETENTION, MAX_CHANNEL_NAME_BYTES, MAX_CHANNELS, MAX_PENDING_MESSAGES, Store};
+pub use self::store::{
+    HISTORY_RETENTION, MAX_CHANNEL_NAME_BYTES, MAX_CHANNELS, MAX_PENDING_MESSAGES, Store, set_lock_wait_hook,
+};
 pub use self::tree::MemberPath;
 pub use self::types::{
     ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, Quota, RegistryAnswer, RegistryTask, SendState,

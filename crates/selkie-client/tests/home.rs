@@ -366,3 +366,22 @@ async fn suspended_home_keeps_the_space_of_its_log_index_and_an_empty_log() {
     // A full disk could not provide the index again, and SQLite would apply an old log to a restored database.
     assert_eq!((get_size("client.sqlite-shm"), get_size("client.sqlite-wal")), (Some(index_bytes), Some(0)));
 }
+
+#[tokio::test]
+async fn backup_is_complete_while_another_client_writes() {
+    let (home, [client, writer]) = create_readers(0);
+    assert!(client.write_backup(&home.path().join("client.sqlite")).is_err());
+    let writer = std::thread::spawn(move || (0..20).try_for_each(|_| writer.send("friends", &[1; 60_000]).map(drop)));
+    let mut pending_count = 0;
+    while pending_count < 20 {
+        let (copy, is_finished) = (tempdir().unwrap(), writer.is_finished());
+        let path = copy.path().join("client.sqlite");
+        client.write_backup(&path).unwrap();
+        let database = rusqlite::Connection::open(&path).unwrap();
+        assert_eq!(database.query_row("PRAGMA integrity_check", [], |row| row.get::<_, String>(0)).unwrap(), "ok");
+        let restored = open_client(copy.path());
+        pending_count = restored.count_pending(None).unwrap();
+        assert!(restored.needs_takeover().unwrap() && (!is_finished || pending_count == 20));
+    }
+    writer.join().unwrap().unwrap();
+}

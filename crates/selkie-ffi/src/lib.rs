@@ -80,6 +80,11 @@ impl Client {
         Ok(self.0.export_identity()?)
     }
 
+    /// Writes the keys, channels and messages to the file `path`, outside any home. The app may use the client meanwhile.
+    pub fn write_backup(&self, path: String) -> Result<()> {
+        Ok(self.0.write_backup(path.as_ref())?)
+    }
+
     /// Takes over an exported identity and joins its channels.
     pub fn import_identity(&self, code: String) -> Result<()> {
         Ok(self.0.import_identity(&code)?)
@@ -183,7 +188,7 @@ impl Client {
         self.0.get_dial_error().map(|error| error.to_string())
     }
 
-    /// Closes all connections until `go_online`. Call it before the app is suspended or copies its home. Sends still queue.
+    /// Closes all connections until `go_online`. Call it before the app is suspended. Sends still queue.
     pub fn go_offline(&self) {
         self.0.suspend();
     }

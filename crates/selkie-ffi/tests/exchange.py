@@ -120,27 +120,30 @@ async def handle_message(message):
     os._exit(0)
 
 async def main():
-    await (await Client.create(*sys.argv[1:3])).receive("friends", handle_message)
+    client = await Client.create(*sys.argv[1:3])
+    if os.fork() == 0:
+        try:
+            client.list_channels()
+        except RuntimeError as error:
+            os._exit("forked" not in str(error))
+        os._exit(1)
+    assert os.wait()[1] == 0, "a forked child can use its parent's client"
+    await client.receive("friends", handle_message)
 
 asyncio.run(main())
 """
 
 
-async def check_known_issue_forked_child_keeps_claim(
-    sender: Client, receiver: Client, home: str, network_file: str
-) -> None:
-    """Expect the known issue: a program's message stays claimed after its exit, until its forked child ends too."""
+async def check_forked_child_keeps_no_claim(sender: Client, receiver: Client, home: str, network_file: str) -> None:
+    """Expect a program's claimed message after its exit, while its forked child still runs."""
     message_id = sender.send("friends", b"forked")
     await receiver.peek("friends")
     read_end, write_end = os.pipe()
     arguments = ["-W", "ignore", "-c", FORKING_PROGRAM, home, network_file]
     program = await asyncio.create_subprocess_exec(sys.executable, *arguments, stdin=read_end)
     assert await program.wait() == 0
-    task = asyncio.create_task(receiver.receive("friends"))
-    await asyncio.wait([task], timeout=1)
-    assert not task.done(), "the known issue is gone, so remove it from the README"
+    assert (await asyncio.wait_for(receiver.receive("friends"), 30)).id == message_id
     os.close(write_end)
-    assert (await task).id == message_id
 
 
 REIMPORTING_PROGRAM = """
@@ -207,7 +210,7 @@ async def exchange_messages(network_file: str, directory: str) -> None:
     await check_dropped_results(sender, receiver)
     await check_event_loop_stays_free(sender, receiver, f"{directory}/receiver/client.sqlite")
     await check_program_exit(sender, receiver, f"{directory}/receiver", network_file)
-    await check_known_issue_forked_child_keeps_claim(sender, receiver, f"{directory}/receiver", network_file)
+    await check_forked_child_keeps_no_claim(sender, receiver, f"{directory}/receiver", network_file)
     await check_second_import(f"{directory}/reimported", network_file)
 
     expect_invalid(lambda: sender.send("friends", bytes(65537)), "payload_too_large")

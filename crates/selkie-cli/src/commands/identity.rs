@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use selkie_client::Client;
+use selkie_client::{Client, Error};
 use serde_json::json;
 
 use super::member::{count_queued_messages, explain_membership, warn_of_queued_messages};
@@ -36,8 +36,13 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
             let (code, queued_count) = if Client::is_home_read_only(directory) {
                 Client::export_read_only_home(directory)?
             } else {
-                let client = home.open_client()?;
-                (client.export_identity()?, count_queued_messages(&client)?)
+                match export_writable_home(home) {
+                    // A migration fails on a full disk.
+                    Err(error) if matches!(error.downcast_ref(), Some(Error::Database(_))) => {
+                        Client::export_read_only_home(directory).map_err(|_| error)?
+                    }
+                    result => result?,
+                }
             };
             warn_of_queued_messages(queued_count, "are not in the code, and leave only while this home is active");
             output.print_result(&code, json!({ "identity": code }))?;
@@ -62,12 +67,20 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
     Ok(())
 }
 
+/// Returns the identity code and the number of queued messages.
+fn export_writable_home(home: &Home) -> Result<(String, u64)> {
+    let client = home.open_client()?;
+    Ok((client.export_identity()?, count_queued_messages(&client)?))
+}
+
 /// Waits for a takeover that the home has started, and returns whether it is complete. If not, it says why.
 pub async fn finish_takeover(client: &Client) -> bool {
     match tokio::time::timeout(TAKEOVER_TIMEOUT, client.take_over()).await {
         Ok(Ok(())) => return true,
         Ok(Err(error)) => print_notice(format_args!("This home cannot send yet: {:#}", explain_membership(error))),
-        Err(_) => print_notice("The network did not answer; any other home works until this one goes online"),
+        Err(_) => print_notice(
+            "The takeover continues with the next `send`, `listen` or `chat`; any other home works until then",
+        ),
     }
     false
 }

@@ -61,9 +61,8 @@ async fn print_until_done(
         });
     };
     let print_all = async {
-        let catch_up_delay = timeout.map_or(CATCH_UP_DELAY, |timeout| CATCH_UP_DELAY.min(timeout / 2));
         // Messages that are already in the inbox are printed whatever the outcome.
-        _ = tokio::time::timeout(catch_up_delay, client.wait_until_caught_up()).await;
+        _ = tokio::time::timeout(CATCH_UP_DELAY, client.wait_until_caught_up()).await;
         while count.is_none_or(|count| printed_count < count) {
             start_write(&mut write, client.claim_message(Some(&name)).await?);
             write.join_next().await.expect("the set has a task")??;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use selkie_client::{Client, MessageUid};
 
 use super::network_wait::wait_for_network;
@@ -13,10 +14,10 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Sends the pending messages, or those before `end_id`, as far as the quota, the network and `timeout` allow. Says on
-/// standard error how many remain.
+/// standard error how many remain. It also completes a takeover.
 pub async fn flush_outbox(client: &Client, end_id: Option<MessageUid>, timeout: Option<Duration>) {
     let count_pending = || client.count_pending(end_id).unwrap_or_default();
-    if count_pending() == 0 {
+    if count_pending() == 0 && client.wait_until_flushed(end_id).now_or_never().is_some() {
         return;
     }
     let flush = async {

@@ -4,7 +4,6 @@
 //! No call waits for that lock: a stopped process holds back only the messages that it has claimed.
 
 use std::collections::HashSet;
-use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
@@ -14,6 +13,7 @@ use std::time::Duration;
 
 use selkie_protocol::{hash_parts, take_prefix};
 
+use super::fork_safe_file::ForkSafeFile;
 use super::home::open_lock_file;
 use crate::{Error, Message, Result};
 
@@ -41,7 +41,7 @@ struct ClaimTable {
     /// The locks of one file description do not exclude each other.
     keys: HashSet<ClaimKey>,
     /// `None` for a client in memory.
-    lock_file: Option<(PathBuf, File)>,
+    lock_file: Option<(PathBuf, ForkSafeFile)>,
 }
 
 /// Holds a message until it is dropped.
@@ -114,7 +114,7 @@ impl Drop for Claim {
 }
 
 #[expect(unsafe_code, reason = "rustix has no wrapper for F_OFD_SETLK")]
-fn set_lock(file: &File, key: ClaimKey, lock_type: libc::c_short) -> io::Result<()> {
+fn set_lock(file: &ForkSafeFile, key: ClaimKey, lock_type: libc::c_short) -> io::Result<()> {
     // SAFETY: `flock` has only integer fields, the descriptor is open, and the command reads one `flock`.
     let code = unsafe {
         let mut lock: libc::flock = std::mem::zeroed();

@@ -1,6 +1,6 @@
 //! The files of the home directory.
 
-use std::fs::{DirBuilder, File, OpenOptions};
+use std::fs::{DirBuilder, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -8,6 +8,7 @@ use std::time::SystemTime;
 
 use selkie_protocol::Network;
 
+use super::fork_safe_file::ForkSafeFile;
 use crate::proof::read_proving_key;
 use crate::store::OWNER_ONLY;
 use crate::{Error, Result, Store};
@@ -21,13 +22,14 @@ pub fn create_directory(home: &Path) -> Result<()> {
 }
 
 /// Opens or creates a lock file. One that root creates goes to the owner of its directory, who could not open it otherwise.
-pub fn open_lock_file(path: &Path) -> io::Result<File> {
+pub fn open_lock_file(path: &Path) -> io::Result<ForkSafeFile> {
     let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(OWNER_ONLY).open(path)?;
+    let file = ForkSafeFile::new(file, path)?;
     let (directory, metadata) = (path.with_file_name(".").metadata()?, file.metadata()?);
     // The directory's owner could have linked any other file here.
     let is_own_file = path.symlink_metadata()?.ino() == metadata.ino() && metadata.nlink() == 1 && metadata.len() == 0;
     if metadata.uid() == 0 && directory.uid() != 0 && is_own_file {
-        std::os::unix::fs::fchown(&file, Some(directory.uid()), Some(directory.gid())).unwrap_or_else(
+        std::os::unix::fs::fchown(&*file, Some(directory.uid()), Some(directory.gid())).unwrap_or_else(
             |error| tracing::warn!(%error, ?path, "cannot give the lock file to the directory's owner"),
         );
     }
@@ -52,6 +54,23 @@ pub fn install_network(home: &Path, network_file: &Path) -> Result<Option<Networ
     replace_file(&home.join(PROVING_KEY_FILE), &proving_key)?;
     replace_file(&installed_file, network.to_toml().as_bytes())?;
     Ok(previous.filter(|previous| previous.id == network.id))
+}
+
+/// Replaces `path` atomically with an owner-only copy of the database in `store`.
+pub fn write_backup(store: &Store, path: &Path) -> Result<()> {
+    let to_error = |error| Error::from_io(path, error);
+    let directory = path.with_file_name(".");
+    if directory.join(DATABASE_FILE).with_added_extension("stamp").exists() {
+        return Err(to_error(io::Error::new(
+            io::ErrorKind::InvalidInput,
+            "a backup must be outside any home directory",
+        )));
+    }
+    let file = tempfile::NamedTempFile::new_in(&directory).map_err(to_error)?;
+    store.copy_database(file.path())?;
+    file.as_file().sync_all().map_err(to_error)?;
+    file.persist(path).map_err(|error| to_error(error.into()))?;
+    std::fs::File::open(directory).and_then(|directory| directory.sync_all()).map_err(to_error)
 }
 
 /// Detects that any process has replaced or edited a home's network file.

@@ -2,6 +2,7 @@
 
 mod claims;
 mod driver;
+mod fork_safe_file;
 mod home;
 mod inbox;
 mod location;
@@ -26,7 +27,8 @@ pub use self::inbox::ClaimedMessage;
 use self::ownership::{Ownership, REQUEST_INTERVAL, Request};
 use crate::invite::InviteDate;
 use crate::{
-    ClientCore, Connectivity, Environment, Error, Invite, MessageUid, Quota, Result, SendState, Status, Store,
+    ClientCore, Connectivity, Environment, Error, Invite, MessageUid, Quota, RegistryTask, Result, SendState, Status,
+    Store,
 };
 
 /// A phone: one identity, its channels, and a background task that sends and receives for them.
@@ -107,7 +109,7 @@ enum Role {
     Owner,
 }
 
-/// The locked [`State`]. A suspended client's database is open only as long as this.
+/// The locked [`State`]. A suspended client's database, or an exclusive one, is open only as long as this.
 struct StateGuard<'a>(MutexGuard<'a, State>);
 
 impl Deref for StateGuard<'_> {
@@ -126,7 +128,7 @@ impl DerefMut for StateGuard<'_> {
 
 impl Drop for StateGuard<'_> {
     fn drop(&mut self) {
-        if self.role == Role::Suspended {
+        if self.role == Role::Suspended || self.core.store().is_exclusive() {
             self.core.store_mut().close();
         }
     }
@@ -342,9 +344,13 @@ impl Client {
         Ok(self.read_store(|store| store.count_earlier_pending(end_id, Epoch(0)))?.0)
     }
 
-    /// Waits until each message that [`Self::count_pending`] counts is settled or needs the quota of a later epoch.
+    /// Waits until each message that [`Self::count_pending`] counts is settled or needs the quota of a later epoch, and
+    /// until a takeover that this home has started is complete, because [`Self::suspend`] would abort that.
     pub async fn wait_until_flushed(&self, end_id: Option<MessageUid>) -> Result<()> {
         self.wait_for(|state| {
+            if state.core.store().load_registry_task()? == Some(RegistryTask::TakeOver) {
+                return Ok(None);
+            }
             let (store, quota) = (state.core.store(), state.core.get_quota(self.shared.get_time())?);
             // The ids are read first, so that a binding by another process between the two reads is seen as pending.
             let has_free_id = !quota.awaits_takeover && store.load_bindings(quota.epoch)?.len() < quota.limit.into();
@@ -411,10 +417,16 @@ impl Client {
         }
     }
 
+    /// Writes the keys, channels and messages to the file `path`, which must be outside any home. All processes may use
+    /// the home meanwhile, and this client's other calls wait. It replaces an existing file only once the copy is complete.
+    pub fn write_backup(&self, path: &Path) -> Result<()> {
+        self.read_store(|store| home::write_backup(store, path))
+    }
+
     /// Closes all connections and lets another process take over, until [`Self::resume`]. Sends still queue.
     ///
-    /// Meanwhile the home's files are closed between calls, and a plain copy of the database file or of the home is a
-    /// backup. At other times the process must not open those files, because closing one releases SQLite's locks.
+    /// Meanwhile the home's files are closed between calls. At other times the process must not open them, because closing
+    /// one releases SQLite's locks. A plain copy that overlaps any call can be corrupt, unlike [`Self::write_backup`].
     pub fn suspend(&self) {
         self.update_state(|state, _| self.shared.suspend(state));
     }

@@ -23,6 +23,7 @@ use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 use tokio::time::Instant;
 
+use super::fork_safe_file::ForkSafeFile;
 use super::home::open_lock_file;
 use crate::{Connectivity, Error, Result};
 
@@ -105,7 +106,7 @@ impl RequestReceiver {
 }
 
 struct LockFile {
-    file: File,
+    file: ForkSafeFile,
     is_held: bool,
     ping_time: Instant,
     /// The owner's address and last answer.
@@ -131,7 +132,7 @@ impl LockFile {
     fn release(&mut self) {
         if std::mem::take(&mut self.is_held) {
             self.write_bytes(&[0], 0);
-            flock(&self.file, FlockOperation::Unlock)
+            flock(&*self.file, FlockOperation::Unlock)
                 .unwrap_or_else(|error| tracing::warn!(%error, "cannot release the lock file"));
         }
     }
@@ -164,7 +165,7 @@ impl Ownership {
         if lock.is_deleted() {
             *lock = LockFile::open(&self.lock_path)?;
         }
-        match flock(&lock.file, FlockOperation::NonBlockingLockExclusive) {
+        match flock(&*lock.file, FlockOperation::NonBlockingLockExclusive) {
             Err(Errno::WOULDBLOCK) => return Ok(None),
             result => result?,
         }

@@ -301,6 +301,8 @@ impl ClientCore {
     /// Checks the home before its next use, because the application was free to copy or restore its files.
     pub(crate) fn request_copy_check(&mut self) {
         (self.needs_copy_check, self.needs_reload) = (true, true);
+        // A restored database can lack messages that the mailbox counts as received.
+        self.mailbox = Mailbox::default();
     }
 
     /// Reads the store again, after another process has changed it.
@@ -454,6 +456,25 @@ mod tests {
         core.resume(Timestamp(0));
         while core.poll_action().is_some() {}
         assert_eq!(core.get_deadline(), Some(Timestamp(0) + FAILURE_PAUSE));
+    }
+
+    #[test]
+    fn core_keeps_no_received_id_while_its_database_can_be_restored() {
+        let test = TestNetwork::new(5);
+        let store = Store::open_in_memory(&test.network.id).unwrap();
+        let mut core = ClientCore::new(store, Environment::new(test.network), [0; 32], Timestamp(0)).unwrap();
+        core.join_channel(Timestamp(0), "friends", &crate::Invite::from_bytes([1; 32])).unwrap();
+        let channel = core.store().find_channel("friends").unwrap();
+        let (epoch, id) = (channel.first_epoch, [2; selkie_protocol::MessageId::BYTES].into());
+        core.store().insert_known_ids(&[(epoch, channel.id, id)], 1).unwrap();
+        let has_message = |core: &mut ClientCore| {
+            core.mailbox.reload(&core.context).unwrap();
+            core.mailbox.has_message(epoch, channel.id, id)
+        };
+        assert!(has_message(&mut core));
+        core.request_copy_check();
+        core.store().delete_known_ids(epoch, channel.id).unwrap();
+        assert!(!has_message(&mut core));
     }
 
     #[test]

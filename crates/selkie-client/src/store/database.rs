@@ -1,16 +1,17 @@
 //! The SQLite connection, which can be closed between calls, and the checkpoints of its write-ahead log.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::fs::{self, OpenOptions, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use rusqlite::backup::Backup;
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, MAIN_DB, OpenFlags, Transaction, TransactionBehavior, ffi};
+use rusqlite::{Connection, ErrorCode, MAIN_DB, OpenFlags, Transaction, TransactionBehavior, ffi};
 
 use super::OWNER_ONLY;
 use crate::{Error, Result};
@@ -23,11 +24,23 @@ const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// A longer log is truncated to this size when it restarts.
 const MAX_IDLE_LOG_BYTES: i64 = 4 << 20;
 const STATEMENT_CACHE_CAPACITY: usize = 48;
+const LOCK_WAIT_HOOK_INTERVAL: Duration = Duration::from_millis(50);
 
+static LOCK_WAIT_HOOK: OnceLock<fn()> = OnceLock::new();
+
+/// Has each thread that waits for another process's write to a home call `hook` every 50 ms. That thread's
+/// client has no transaction open then, so `hook` may stop or end the process. Only the first call takes effect.
+pub fn set_lock_wait_hook(hook: fn()) {
+    LOCK_WAIT_HOOK.get_or_init(|| hook);
+}
+
+#[derive(Default)]
 pub struct Database {
     /// `None` for a database in memory, which is never closed.
     path: Option<PathBuf>,
     connection: OnceCell<Connection>,
+    is_exclusive: Cell<bool>,
+    close_count: u16,
 }
 
 impl Database {
@@ -39,7 +52,7 @@ impl Database {
             _ => restrict_permissions(path),
         }
         let path = std::path::absolute(path).map_err(|error| Error::from_io(path, error))?;
-        let database = Self { path: Some(path), connection: OnceCell::new() };
+        let database = Self { path: Some(path), ..Self::default() };
         database.execute_batch("PRAGMA journal_mode = WAL")?;
         Ok(database)
     }
@@ -48,21 +61,28 @@ impl Database {
         let connection = Connection::open_in_memory()?;
         // Most tables hold a few rows, and each takes a page.
         connection.execute_batch("PRAGMA page_size = 1024")?;
-        Ok(Self { path: None, connection: configure_connection(connection)?.into() })
+        Ok(Self { connection: configure_connection(connection)?.into(), ..Self::default() })
     }
 
     /// Copies the database at `path` into memory. It needs no write access.
     pub fn load_snapshot(path: &Path) -> Result<Self> {
-        // SQLite would create the files of a missing log. Without them no process has the database open.
-        let is_immutable = !append_suffix(path, "-wal").exists();
+        // SQLite would create the files of a missing log, and needs space for the index of an empty one.
+        let is_immutable = !append_suffix(path, "-wal").metadata().is_ok_and(|log| log.len() > 0);
+        // In exclusive mode SQLite builds a missing index in memory. A read-only file cannot take that mode's lock.
+        let lacks_index = !is_immutable && !append_suffix(path, "-shm").exists();
+        let vfs = if lacks_index { "unix-none" } else { "unix" };
         let escaped_path: String = path.as_os_str().as_bytes().iter().map(|byte| format!("%{byte:02X}")).collect();
         let source = Connection::open_with_flags(
-            format!("file:{escaped_path}?immutable={is_immutable}"),
+            format!("file:{escaped_path}?immutable={is_immutable}&vfs={vfs}"),
             OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI,
         )?;
+        source.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        if lacks_index {
+            source.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
+        }
         let mut connection = Connection::open_in_memory()?;
         Backup::new(&source, &mut connection)?.run_to_completion(i32::MAX, CHECKPOINT_RETRY_INTERVAL, None)?;
-        Ok(Self { path: None, connection: configure_connection(connection)?.into() })
+        Ok(Self { connection: configure_connection(connection)?.into(), ..Self::default() })
     }
 
     /// Returns the connection, and first opens it if it is closed.
@@ -71,11 +91,16 @@ impl Database {
             return Ok(connection);
         }
         let path = self.path.as_ref().expect("a database in memory is never closed");
-        let connection = Connection::open_with_flags(path, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE)?;
-        connection.busy_timeout(BUSY_TIMEOUT)?;
-        keep_log_files(&connection)
-            .and_then(|()| connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON"))
-            .map_err(explain_index_error)?;
+        let connection = match open_connection(path, "NORMAL", BUSY_TIMEOUT) {
+            // Exclusive mode needs no `-shm` file. Two processes that both waited for that mode's lock would deadlock.
+            Err(rusqlite::Error::SqliteFailure(code, _)) if code.extended_code.get() == ffi::SQLITE_IOERR_SHMSIZE => {
+                let detail = "cannot extend the -shm file; the disk may be full";
+                open_connection(path, "EXCLUSIVE", Duration::ZERO)
+                    .inspect(|_| self.is_exclusive.set(true))
+                    .map_err(|_| rusqlite::Error::SqliteFailure(code, Some(detail.into())))?
+            }
+            result => result?,
+        };
         let connection = configure_connection(connection)?;
         Ok(self.connection.get_or_init(|| connection))
     }
@@ -89,9 +114,20 @@ impl Database {
     /// Closes the files until the next use. SQLite has POSIX record locks on them, which a process loses when it closes
     /// any other descriptor of the same file, as it does after copying that file.
     pub fn close(&mut self) {
-        if self.path.is_some() {
-            self.connection.take();
+        if self.path.is_some() && self.connection.take().is_some() {
+            self.is_exclusive.set(false);
+            self.close_count = self.close_count.wrapping_add(1);
         }
+    }
+
+    /// Returns the number of closed connections, modulo 2^16.
+    pub fn get_close_count(&self) -> u16 {
+        self.close_count
+    }
+
+    /// Whether the connection excludes all others, because the disk had no space for the `-shm` file.
+    pub fn is_exclusive(&self) -> bool {
+        self.is_exclusive.get()
     }
 
     pub fn execute_batch(&self, sql: &str) -> Result<()> {
@@ -109,7 +145,7 @@ impl Database {
         if !connection.is_autocommit() {
             return body();
         }
-        let transaction = Transaction::new_unchecked(connection, TransactionBehavior::Immediate)?;
+        let transaction = begin_transaction(connection)?;
         let Some(path) = &self.path else { return body().and_then(|value| Ok(transaction.commit().map(|()| value)?)) };
         let committed_bytes = query_size(connection)?;
         let value = body()?;
@@ -153,6 +189,32 @@ impl Database {
     }
 }
 
+fn open_connection(path: &Path, locking_mode: &str, busy_timeout: Duration) -> rusqlite::Result<Connection> {
+    let connection = Connection::open_with_flags(path, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE)?;
+    connection.busy_timeout(busy_timeout)?;
+    connection.pragma_update(None, "locking_mode", locking_mode)?;
+    keep_log_files(&connection)?;
+    connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON")?;
+    Ok(connection)
+}
+
+/// Waits up to [`BUSY_TIMEOUT`] for the write lock, and calls [`LOCK_WAIT_HOOK`] meanwhile.
+fn begin_transaction(connection: &Connection) -> rusqlite::Result<Transaction<'_>> {
+    let deadline = Instant::now() + BUSY_TIMEOUT;
+    loop {
+        connection.busy_timeout(LOCK_WAIT_HOOK_INTERVAL)?;
+        let result = Transaction::new_unchecked(connection, TransactionBehavior::Immediate);
+        connection.busy_timeout(BUSY_TIMEOUT)?;
+        let is_busy = result.as_ref().is_err_and(|error| error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy));
+        if !is_busy || Instant::now() >= deadline {
+            return result;
+        }
+        if let Some(hook) = LOCK_WAIT_HOOK.get() {
+            hook();
+        }
+    }
+}
+
 fn configure_connection(connection: Connection) -> Result<Connection> {
     connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
     // Otherwise SQLite compiles a cached statement again whenever a bound value could change its plan.
@@ -161,7 +223,7 @@ fn configure_connection(connection: Connection) -> Result<Connection> {
     Ok(connection)
 }
 
-/// Keeps the `-shm` file after the last close. No read works without it, and a full disk could not provide its space again.
+/// Keeps the `-shm` file after the last close. Processes cannot share the database without it, and a full disk could not provide its space again.
 #[expect(unsafe_code, reason = "rusqlite has no wrapper for sqlite3_file_control")]
 fn keep_log_files(connection: &Connection) -> rusqlite::Result<()> {
     let mut is_persistent: std::ffi::c_int = 1;
@@ -172,16 +234,6 @@ fn keep_log_files(connection: &Connection) -> rusqlite::Result<()> {
     }
     // With any limit, the last close empties the log. SQLite would apply its pages to a restored database file.
     connection.pragma_update(None, "journal_size_limit", MAX_IDLE_LOG_BYTES)
-}
-
-/// SQLite reports a lack of space for the `-shm` file as "disk I/O error".
-fn explain_index_error(error: rusqlite::Error) -> rusqlite::Error {
-    match error {
-        rusqlite::Error::SqliteFailure(code, _) if code.extended_code.get() == ffi::SQLITE_IOERR_SHMSIZE => {
-            rusqlite::Error::SqliteFailure(code, Some("cannot extend the -shm file; the disk may be full".into()))
-        }
-        error => error,
-    }
 }
 
 /// Returns the database's size in bytes, including the pages of the log and of the open transaction.

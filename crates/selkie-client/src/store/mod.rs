@@ -38,6 +38,7 @@ pub use {
 };
 
 use self::database::Database;
+pub use self::database::set_lock_wait_hook;
 use self::stamp::StampFile;
 use crate::view::ClockOffset;
 use crate::{Error, Result};
@@ -106,6 +107,7 @@ impl Store {
                     if let Some(stamp) = self.stamp.as_ref().filter(|_| version < COUNTER_SCHEMA_VERSION) {
                         // A snapshot from before the migration migrates again, and must find the same counter.
                         self.execute("UPDATE device SET counter_name = ?", [stamp.read_stable_name()?])?;
+                        self.guard_shared_leaf(stamp)?;
                     }
                 }
                 version => return Err(Error::UnsupportedStoreVersion { version, supported: SCHEMA_VERSION }),
@@ -119,6 +121,20 @@ impl Store {
             tracing::warn!(%error, "the files still hold a channel that was left");
         }
         Ok(self)
+    }
+
+    /// Of two homes that version 4 has left on one leaf, one was imported or copied. Such a home takes over before it
+    /// sends. A copy has a channel that is older than its stamp file.
+    fn guard_shared_leaf(&self, stamp: &StampFile) -> Result<()> {
+        let sql = "SELECT may_share_leaf AND (ifnull(first_exclusive_epoch, 0) > 0
+                                              OR EXISTS (SELECT 1 FROM channels WHERE joined_local_ms < ?)) FROM device";
+        if self.query_value(sql, [stamp.read_birth_time()?.as_millis() as u64])? {
+            self.invalidate_bindings()?;
+            if self.count_pending()? > 0 {
+                self.request_takeover()?;
+            }
+        }
+        Ok(())
     }
 
     fn create_schema(&self, network_id: &NetworkId, file_id: &str) -> Result<()> {
@@ -137,9 +153,21 @@ impl Store {
         self.connection.close();
     }
 
-    /// Returns a number that changes when another connection commits.
+    /// Whether the database excludes other processes until [`Self::close`].
+    pub(crate) fn is_exclusive(&self) -> bool {
+        self.connection.is_exclusive()
+    }
+
+    /// Copies the database into the empty file `path`.
+    pub(crate) fn copy_database(&self, path: &Path) -> Result<()> {
+        let sql = "VACUUM INTO CAST(? AS TEXT)";
+        self.connection.connect()?.execute(sql, [path.as_os_str().as_encoded_bytes()])?;
+        self.mark_pending_as_attempted()
+    }
+
+    /// Returns a number that changes when another connection commits, and when the database is opened again.
     pub(crate) fn get_data_version(&self) -> Result<i64> {
-        self.query_value("PRAGMA data_version", [])
+        Ok(self.query_value::<i64>("PRAGMA data_version", [])? + (i64::from(self.connection.get_close_count()) << 32))
     }
 
     pub(crate) fn load_clock_offset(&self) -> Result<ClockOffset> {

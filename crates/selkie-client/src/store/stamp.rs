@@ -39,8 +39,14 @@ impl StampFile {
     /// Returns a name for the file that is the same in every snapshot of its file system.
     pub fn read_stable_name(&self) -> Result<String> {
         let metadata = self.path.metadata().map_err(|error| Error::from_io(&self.path, error))?;
+        Ok(format!("{}:{}", metadata.ino(), self.read_birth_time()?.as_nanos()))
+    }
+
+    /// Returns the Unix time of the file's creation, or 0 if its file system does not record it.
+    pub fn read_birth_time(&self) -> Result<Duration> {
+        let metadata = self.path.metadata().map_err(|error| Error::from_io(&self.path, error))?;
         let birth_time = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
-        Ok(format!("{}:{}", metadata.ino(), birth_time.unwrap_or_default().as_nanos()))
+        Ok(birth_time.unwrap_or_default())
     }
 
     pub fn read_stamp(&self) -> Result<String> {

@@ -158,6 +158,15 @@ fn corrected_clock_moves_the_join_back() {
 }
 
 #[test]
+fn accepted_message_is_dated_within_its_epoch() {
+    let (store, channel) = create_store_with_channel();
+    let (uid, epoch) = (MessageUid([1; 16]), EPOCH.next());
+    store.enqueue_message(uid, &channel.invite, b"text", TIME).unwrap();
+    store.accept_message(uid, epoch, true).unwrap();
+    assert_eq!(store.list_history("friends", None, 1).unwrap()[0].cursor.time_ms as u64, epoch.start_time().0);
+}
+
+#[test]
 fn full_outbox_refuses_by_name() {
     let (store, channel) = create_store_with_channel();
     let enqueue =

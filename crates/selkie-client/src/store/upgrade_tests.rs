@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use rusqlite::Connection;
 use selkie_rln::Signal;
@@ -69,15 +70,31 @@ fn first_explicit_takeover_after_the_upgrade_relocates_the_member() {
     assert!(!start_takeover());
 }
 
-#[test]
-#[should_panic(expected = "known issue: two homes have one leaf")]
-fn known_issue_homes_that_shared_a_leaf_before_the_upgrade_both_send() {
+/// Upgrades two homes on one leaf, of which the first has exported and the second has run `sql`. Returns which can send.
+fn upgrade_homes_on_one_leaf(sql: &str) -> [bool; 2] {
     let directory = tempfile::tempdir().unwrap();
-    let results = ["first", "second"].map(|name| {
+    let first_sql = "UPDATE device SET first_exclusive_epoch = 0;
+        INSERT INTO channels (name, secret, joined_local_ms, first_epoch) VALUES ('a', zeroblob(32), 1 << 42, 0)";
+    [("first", first_sql), ("second", sql)].map(|(name, sql)| {
         let path = directory.path().join(name);
         create_version_4_database(&path, "active");
+        Connection::open(&path).unwrap().execute_batch(sql).unwrap();
         let signal = Signal::derive("test", &[name.as_bytes()]);
         Store::open(&path, &NETWORK_ID).unwrap().bind_message_id(EPOCH, 7, signal, MessageUid([1; 16])).unwrap()
-    });
-    assert_ne!(results, [true, true], "known issue: two homes have one leaf");
+    })
+}
+
+#[test]
+fn home_that_was_imported_or_copied_before_the_upgrade_takes_over_before_it_sends() {
+    assert_eq!(upgrade_homes_on_one_leaf("UPDATE device SET first_exclusive_epoch = 1"), [true, false]);
+    let sql = "INSERT INTO channels (name, secret, joined_local_ms, first_epoch) VALUES ('a', zeroblob(32), 1, 0)";
+    let has_birth_times =
+        tempfile::tempfile().unwrap().metadata().unwrap().created().is_ok_and(|time| time > UNIX_EPOCH);
+    assert_eq!(upgrade_homes_on_one_leaf(sql), [true, !has_birth_times]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: two homes have one leaf")]
+fn known_issue_copy_without_an_older_channel_shares_its_leaf_after_the_upgrade() {
+    assert_ne!(upgrade_homes_on_one_leaf(""), [true, true], "known issue: two homes have one leaf");
 }

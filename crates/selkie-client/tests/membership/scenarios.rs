@@ -284,3 +284,12 @@ async fn import_renames_local_channels_that_conflict() {
         assert_eq!(first.get_invite(name).unwrap().to_code(), expected.to_code(), "{name}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn flush_waits_for_a_takeover() {
+    let network = Network::start(0).await;
+    let home = network.create_home();
+    home.import_identity(&network.register_home().await.export_identity().unwrap()).unwrap();
+    home.wait_until_flushed(None).await.unwrap();
+    assert!(!home.needs_takeover().unwrap());
+}

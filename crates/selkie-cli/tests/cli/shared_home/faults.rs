@@ -136,7 +136,17 @@ async fn identity_is_exported_from_a_read_only_home_without_a_new_file() {
     let expected_code = workspace.run("--home alice identity export").await;
     fixture.copy_database(home);
     fs::copy(workspace.join("alice/network.toml"), workspace.join(home).join("network.toml")).unwrap();
-    for home in [home, "alice"] {
+    // Only the log has the identity, and its index is missing.
+    fixture.copy_database("source");
+    let source = rusqlite::Connection::open(workspace.join("source/client.sqlite")).unwrap();
+    let sql =
+        "ALTER TABLE member RENAME TO hidden; PRAGMA wal_checkpoint(TRUNCATE); ALTER TABLE hidden RENAME TO member";
+    source.execute_batch(sql).unwrap();
+    fs::create_dir(workspace.join("no-index")).unwrap();
+    for (origin, name) in [("source", "client.sqlite"), ("source", "client.sqlite-wal"), ("alice", "network.toml")] {
+        fs::copy(workspace.join(origin).join(name), workspace.join("no-index").join(name)).unwrap();
+    }
+    for home in [home, "alice", "no-index"] {
         let count_files = || workspace.join(home).read_dir().unwrap().count();
         let file_count = count_files();
         fs::set_permissions(workspace.join(home).join("client.sqlite"), fs::Permissions::from_mode(0o400)).unwrap();
@@ -327,15 +337,48 @@ async fn database_file_that_cannot_grow_has_every_queued_message() {
 
 /// The size limit stands for another program that takes the blocks which SQLite frees when it resets the `-shm` file.
 #[tokio::test]
-#[should_panic(expected = "known issue: a closed home cannot be read without the space for its log index")]
-async fn known_issue_home_is_unreadable_if_its_log_index_cannot_grow_again() {
+async fn home_is_readable_if_its_log_index_cannot_grow_again() {
     let fixture = Fixture::start().await;
     let output = finish(fixture.build_script("trap '' XFSZ; ulimit -f 8;", "channel list").output()).await.unwrap();
-    let status = output.status;
-    assert!(status.success() || String::from_utf8_lossy(&output.stderr).contains("the disk may be full"));
+    assert_eq!(get_stdout(&output).trim(), "chat");
     assert_eq!(fixture.get_exit_status("channel list").await, Some(0));
     fixture.stop().await;
-    assert!(status.success(), "known issue: a closed home cannot be read without the space for its log index");
+}
+
+#[tokio::test]
+async fn identity_is_exported_from_a_home_whose_opening_needs_space() {
+    let fixture = Fixture::start().await;
+    let expected_code = fixture.workspace.run("--home alice identity export").await;
+    // Like a migration, a changed stamp makes the next command commit.
+    fs::remove_file(fixture.workspace.join("alice/client.sqlite.stamp")).unwrap();
+    let output = finish(fixture.build_script("trap '' XFSZ; ulimit -f 0;", "identity export").output()).await.unwrap();
+    assert_eq!(get_stdout(&output).trim(), expected_code);
+    fixture.stop().await;
+}
+
+#[tokio::test]
+async fn process_that_waits_for_the_write_lock_takes_its_signals() {
+    let fixture = Fixture::start().await;
+    let database = rusqlite::Connection::open(fixture.workspace.join("alice/client.sqlite")).unwrap();
+    database.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let start_writer = async |signals: &[Signal]| {
+        let writer = fixture.build_shell_command("status >/dev/null").spawn().unwrap();
+        let maps_path = format!("/proc/{}/maps", writer.id().unwrap());
+        poll_until(async || fs::read_to_string(&maps_path).unwrap().contains("client.sqlite-shm").then_some(())).await;
+        for &signal in signals {
+            kill_process(get_pid(&writer), signal).unwrap();
+            // The signals must not cancel each other before the process has seen the first.
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+        writer
+    };
+    let mut continued = start_writer(&[Signal::TSTP, Signal::CONT]).await;
+    let mut terminated = start_writer(&[Signal::TERM]).await;
+    assert_eq!(finish(terminated.wait()).await.unwrap().signal(), Some(Signal::TERM.as_raw()));
+    // If SIGTERM had waited for the busy timeout, that of the first writer would have expired too.
+    drop(database);
+    assert!(finish(continued.wait()).await.unwrap().success());
+    fixture.stop().await;
 }
 
 #[tokio::test]

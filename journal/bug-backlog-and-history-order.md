@@ -1,0 +1,10 @@
+# Two ways to get messages out of epoch order
+
+**Found by** a model-run test of the member's commands.
+
+**A sent message preceded earlier epochs in the history.** It kept the time at which it was queued, which a clock that was set back makes
+earlier still. Its acceptance now moves it to the start of its epoch at least, so the history no longer has the queue time.
+Test: `accepted_message_is_dated_within_its_epoch`.
+
+**`listen --timeout 0` printed a backlog in order of arrival.** It waited only half of its timeout for the catch-up, although the run is
+extended until then. It now always waits up to 2 s. This has no test in the repository, because the order depends on that timer.

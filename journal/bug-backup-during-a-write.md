@@ -1,0 +1,16 @@
+# The documented backup was corrupt if the app sent during the copy
+
+**Found by** a model-run test of the Python bindings: 12 of 12 copies of a suspended 50 MB home were "malformed".
+
+**Cause.** A suspended client still commits into `client.sqlite`, and a plain copy takes no lock.
+
+**Fix.** `write_backup` runs `VACUUM INTO` on a temporary file, syncs it and renames it. The recipe uses it. No library can make another
+program's copy of a changing file consistent. For the same reason, `client.sqlite` alone stays incomplete after SIGKILL in the middle of a
+checkpoint, until the home is next opened. `write_backup` reads the log too.
+
+**Cost.** The client's other calls wait during the copy.
+
+**Test:** `backup_is_complete_while_another_client_writes`.
+
+The same model-run test found that a restored backup with a queued message takes over without a `send`. That is intended, because the
+message must leave, and the table in `docs/client.md` lacked it. Waiting for a catch-up to show its echo was not tried.
