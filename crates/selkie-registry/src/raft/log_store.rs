@@ -146,6 +146,13 @@ impl LogStore {
         *self.last_write_duration.lock()
     }
 
+    /// Syncs the segment without adding a record.
+    pub async fn probe_disk(&self) -> io::Result<()> {
+        // The first append leaves an unsynced end marker, so the second one reaches the device.
+        self.write_records(Vec::new()).await?;
+        self.write_records(Vec::new()).await
+    }
+
     /// Atomically replaces the log with the result of `edit`.
     pub async fn rewrite_log(&self, edit: impl FnOnce(&mut Log) + Send + 'static) -> io::Result<()> {
         let this = self.clone();

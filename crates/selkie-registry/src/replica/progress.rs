@@ -212,7 +212,17 @@ impl Node {
         complaints.retain(|_, heartbeat| heartbeat.stalled_leader_id == Some(leader_id.0));
         let is_healthy = last_stall_time.is_none_or(|time| time.elapsed() >= STALL_MEMORY);
         let has_admitted_stall = complaints.remove(&leader_id).is_some();
-        has_admitted_stall && is_healthy || complaints.len() >= 2 && self.can_elect_without(leader_id).await
+        has_admitted_stall && is_healthy && self.is_own_disk_fast().await
+            || complaints.len() >= 2 && self.can_elect_without(leader_id).await
+    }
+
+    /// The leader writes first, so it reports a stall of all disks before any follower has noticed its own.
+    async fn is_own_disk_fast(&self) -> bool {
+        let is_fast = matches!(timeout(2 * STALL_TIMEOUT, self.log.probe_disk()).await, Ok(Ok(())));
+        if !is_fast {
+            self.progress.lock().last_stall_time = Some(Instant::now());
+        }
+        is_fast
     }
 
     /// Returns whether a majority answers well within the timeout of a vote. If not, an overload delays every replica, and

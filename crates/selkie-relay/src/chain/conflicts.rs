@@ -43,8 +43,10 @@ fn find_contradiction(ledger: &Ledger, signed: &wire::SignedCheckpoint) -> Optio
     let own_encoded = ledger.history.list_before(claimed.height.saturating_add(1)).next();
     let is_contradiction = claimed.contradicts(ledger.checkpoint())
         || own_encoded.is_some_and(|encoded| hash_bytes(encoded) != claimed.hash);
-    // The chain that a restore has replaced may contradict the restored one.
-    (is_contradiction && claimed.time > ledger.directory().replicas().restore_time()).then_some(claimed)
+    // The chain that a restore has replaced may contradict the restored one. The restore's time can be in the future.
+    let replicas = ledger.directory().replicas();
+    let is_after_restore = claimed.time > replicas.restore_time() || claimed.replica_set_version >= replicas.version();
+    (is_contradiction && is_after_restore).then_some(claimed)
 }
 
 impl Conflicts {

@@ -146,6 +146,17 @@ async fn leader_stays_if_every_disk_stalls() {
     assert_eq!(cluster.find_leader().await.0, leader);
 }
 
+#[tokio::test(start_paused = true)]
+async fn leader_stays_if_every_disk_turns_slow_at_once() {
+    let cluster = Cluster::start().await;
+    let (leader, _) = cluster.find_leader().await;
+    sleep(5 * SECOND).await;
+    let vote = cluster.get_node(leader).log.read_log().vote;
+    (0..5).for_each(|index| *cluster.get_node(index).log.write_delay.lock() = SECOND * 7 / 10);
+    cluster.register_member(&TestMember::new(1)).await;
+    assert_eq!(cluster.get_node(leader).log.read_log().vote, vote);
+}
+
 /// Returns whether a checkpoint follows within 100 s of the leader's crash while each write of a log takes `write_delay`
 /// on `slow_count` followers.
 async fn is_leader_replaced(write_delay: Duration, slow_count: usize) -> bool {

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use prost::Message;
 use selkie_protocol::wire::{self, chain_message};
-use selkie_protocol::{EPOCH_DURATION, Hash, hash_bytes};
+use selkie_protocol::{EPOCH_DURATION, Hash, hash_bytes, sign_checkpoint, sign_restore};
 use selkie_storage::MemoryDisk;
 
 use super::cluster::{Cluster, REPLICA_COUNT, SECOND};
@@ -78,6 +79,35 @@ fn second_checkpoint_at_one_height_is_a_conflict_only_with_a_majoritys_signature
     cluster.run_for(SECOND);
     assert_eq!([0, 1, 2].map(|index| cluster.nodes[index].context.conflict_height), [None, Some(1), Some(1)]);
     assert_eq!(cluster.conflict_heights, [(1, 1), (2, 1)].into());
+}
+
+#[test]
+fn conflict_is_found_after_a_restore_whose_time_is_in_the_future() {
+    let mut cluster = Cluster::start(RELAY_COUNT);
+    let (keys, time) = (cluster.network.clone(), cluster.get_time());
+    let (genesis, operator_keys) = (&keys.network.genesis, &keys.operator_keys);
+    let public_keys = genesis.replicas().keys().iter().map(|key| key.as_bytes().to_vec().into()).collect();
+    let mut directory = wire::Directory::decode(genesis.encoded().clone()).unwrap();
+    directory.handovers.push(sign_restore(operator_keys, genesis.replicas(), public_keys, time + 7200 * SECOND));
+    let directory = directory.encode_to_vec();
+    let update = wire::ChainUpdate { directory: directory.clone().into(), ..cluster.registry.make_update(time, false) };
+    for time_ms in [time.0, time.0 + 1] {
+        assert_eq!(cluster.nodes[0].context.conflict_height, None);
+        let checkpoint = wire::Checkpoint::decode(update.checkpoint.clone().unwrap().checkpoint).unwrap();
+        let directory_hash = hash_bytes(&directory).to_vec().into();
+        let encoded =
+            wire::Checkpoint { time_ms, directory_hash, replica_set_version: 1, ..checkpoint }.encode_to_vec();
+        let signature = sign_checkpoint(operator_keys, &keys.network.id, &encoded);
+        let signatures = vec![wire::ReplicaSignature { signer_index: 0, signature }];
+        let checkpoint = Some(wire::SignedCheckpoint { checkpoint: encoded.into(), signatures });
+        cluster.deliver_chain_message(
+            7,
+            0,
+            chain_message::Body::Update(wire::ChainUpdate { checkpoint, ..update.clone() }),
+        );
+        cluster.run_for(SECOND);
+    }
+    assert_eq!(cluster.nodes[0].context.conflict_height, Some(2));
 }
 
 /// Lets the relay `index` probe relay 7, as if its directory lacked it. Returns whether there was an answer.
