@@ -97,6 +97,12 @@ impl Claims {
         })
     }
 
+    /// The unanswered oversized fetch counts too, because no other one can finish while it waits.
+    fn are_responses_queued(&self, uptime: Duration) -> bool {
+        let wait_time = self.oversized_fetch.map_or(Duration::ZERO, |(_, claim_time)| uptime - claim_time);
+        self.timeout.max(MIN_CLAIM_TIMEOUT + 2 * wait_time) > QUEUED_CLAIM_TIMEOUT
+    }
+
     fn release_request(&mut self, request: &Request) {
         self.oversized_fetch.take_if(|(request_id, _)| *request_id == request.request_id);
         for entry in &request.entries {
@@ -168,7 +174,7 @@ impl Fetcher {
         let (uptime, claims) = (context.uptime, &mut self.claims);
         let message_bytes = source.message_bytes.unwrap_or(MAX_PAYLOAD_BYTES);
         // Behind other large frames every response is late, whatever its size. Flow control then keeps the link responsive.
-        let is_flow_controlled = context.peers.are_links_slow() && claims.timeout > QUEUED_CLAIM_TIMEOUT;
+        let is_flow_controlled = context.peers.are_links_slow() && claims.are_responses_queued(uptime);
         let is_oversized = !is_flow_controlled && !source.window.can_carry(message_bytes);
         let is_reachable = context.peers.is_reachable(source_id);
         let missing_count: usize = source.transfers.values().map(|transfer| transfer.missing.len()).sum();
