@@ -10,5 +10,7 @@ All three were found by a model-run test of the operator's tools. `network resto
 
 **Cost.** A restore on an offline machine needs the option. Each restore reads the whole backup.
 
-**Limits.** Nothing can show that a stopped relay has a later chain. By reading, relays report no conflict between chains
-until the time of a restore has passed, so a fast operator's clock turns that check off for as long as it was ahead.
+**Limits.** Nothing can show that a stopped relay has a later chain.
+
+**A sibling.** Relays compared no checkpoint from before the restore's time, which the fast clock had put in the future. They now
+compare every one of the current replicas. `conflict_is_found_after_a_restore_whose_time_is_in_the_future` fails without that.

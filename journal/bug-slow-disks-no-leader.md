@@ -19,10 +19,13 @@ cannot simply grow: a restarted replica's recovery waits for it, to outlast the 
   1,400 ms, each new leader was deposed before its first checkpoint.
 - A follower no longer waits for a leader whose heartbeat has a higher vote. One slow candidate's late vote unseated the new leader,
   and its followers noticed that 4 s later. With one slow disk and a crash, the longest gap fell from 30 s to 7 s in 16 runs.
+- A follower syncs its own log before it deposes a leader that admits a stall. Without this the script on real relays had one election
+  and a gap of 10.9 s. With it there was none, and 5.0 s.
 
 **Cost.** An election on slow disks is slow. At round trips of 310 ms, in 16 simulated crashes each, the longest gap between checkpoints
 was 13 to 15 s with writes of 700 ms, and 23 to 27 s with 1,400 ms. On such disks a lying leader can withhold checkpoints for up to 40 s, and chosen requests for
 as long as the disks are slow. The timeouts stop growing at writes of 2 s, and nothing slower than 1.8 s was tried.
 
-**Tests.** `leader_is_elected_while_every_write_takes_900_ms` and `leader_is_elected_while_writes_take_1500_ms_in_every_majority`
+**Tests.** `leader_stays_if_every_disk_turns_slow_at_once`,
+`leader_is_elected_while_every_write_takes_900_ms` and `leader_is_elected_while_writes_take_1500_ms_in_every_majority`
 fail without the fix.
