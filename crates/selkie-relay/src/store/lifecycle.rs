@@ -17,7 +17,7 @@ use crate::context::Context;
 
 /// A store takes writes from this long before validators open the epoch, because their clocks may be ahead of its own.
 pub(crate) const CLOCK_SLACK: Duration = Duration::from_secs(5);
-/// By this long after the clock check, peers have told a relay with an empty disk whether it has run before.
+/// By this long after the clock check, peers have told a relay whether its disk lacks an earlier start.
 const FIRST_START_DELAY: Duration = Duration::from_secs(5);
 
 pub(super) struct Lifecycle {
@@ -98,7 +98,7 @@ impl Lifecycle {
     }
 
     /// Whether an earlier process can have written to the epoch's log, and whether that log may be lost if it has no
-    /// index. `None` while the store cannot tell its first start from a wiped disk.
+    /// index. `None` while the store cannot tell whether its disk was wiped or rolled back.
     pub fn get_log_history(&self, context: &Context, epoch: Epoch) -> Option<LogHistory> {
         let start_time = context.now - (context.uptime - self.start_uptime);
         if self.damaged_epochs.contains(&epoch) {
@@ -108,7 +108,9 @@ impl Lifecycle {
         } else if Some(epoch) <= self.last_lost_epoch || epoch < self.indexed_end_epoch {
             Some(LogHistory::Lost)
         } else {
-            self.can_tell_loss(context).then_some(LogHistory::Unknown)
+            // A validator votes only once a quorum has compared its incarnation.
+            let is_compared = context.peers.own_heartbeat.is_voting && !self.was_disk_empty && !context.has_lost_disk;
+            (is_compared || self.has_heard_peers(context)).then_some(LogHistory::Unknown)
         }
     }
 
@@ -118,7 +120,11 @@ impl Lifecycle {
     }
 
     fn can_tell_loss(&self, context: &Context) -> bool {
-        !self.was_disk_empty || self.check_uptime.is_some_and(|uptime| context.uptime >= uptime + FIRST_START_DELAY)
+        !self.was_disk_empty || self.has_heard_peers(context)
+    }
+
+    fn has_heard_peers(&self, context: &Context) -> bool {
+        self.check_uptime.is_some_and(|uptime| context.uptime >= uptime + FIRST_START_DELAY)
     }
 
     /// Returns the epoch after the last one whose log is lost, or may still turn out to be.

@@ -389,3 +389,28 @@ fn epoch_whose_files_were_all_deleted_during_downtime_is_lost_and_not_complete()
         assert_eq!(cluster.get_relay(store).get_custody().unrecoverable_epochs, 1);
     }
 }
+
+#[test]
+fn rollback_to_an_earlier_incarnation_leaves_the_epoch_incomplete_after_all_relays_have_restarted() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    let (holders, others) = stores.split_at(4);
+    cluster.run_past_freeze(EPOCH);
+    let copies: Vec<_> =
+        holders.iter().map(|store| (*store, MemoryDisk::clone(&cluster.disks[store]).into())).collect();
+    holders.iter().for_each(|&store| cluster.kill_relay(store));
+    holders.iter().for_each(|&store| cluster.start_relay(store));
+    cluster.run_for(5 * SECOND);
+    others.iter().for_each(|&store| cluster.kill_relay(store));
+    let epoch = cluster.get_time().epoch();
+    cluster.store_message(holders);
+    let relays = cluster.list_relays();
+    relays.iter().filter(|relay_id| !others.contains(relay_id)).for_each(|&relay_id| cluster.kill_relay(relay_id));
+    cluster.run_past_freeze(epoch);
+    cluster.disks.extend(copies);
+    // The stores merge before the validators have compared incarnations, unless they wait.
+    cluster.task_durations.insert(Lane::Records, SECOND / 2);
+    relays.iter().for_each(|&relay_id| cluster.start_relay(relay_id));
+    cluster.run_for(30 * SECOND);
+    assert!(stores.iter().all(|&store| !cluster.read_tag(store, epoch).is_complete));
+}
