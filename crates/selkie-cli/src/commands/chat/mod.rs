@@ -91,6 +91,7 @@ fn is_quit(event: &Event) -> bool {
 
 fn handle_input(client: &Client, screen: &mut Screen, event: &Event) {
     let was_empty = screen.input.value().is_empty();
+    let step_lines = SCROLL_STEP_LINES.min(screen.visible_lines);
     screen.error = None;
     match (event, event.as_key_press_event().map(|key| key.code)) {
         (Event::Paste(text), _) => {
@@ -99,8 +100,8 @@ fn handle_input(client: &Client, screen: &mut Screen, event: &Event) {
                 screen.input.handle(InputRequest::InsertChar(character));
             }
         }
-        (_, Some(KeyCode::PageUp)) => screen.scroll_lines += SCROLL_STEP_LINES,
-        (_, Some(KeyCode::PageDown)) => screen.scroll_lines = screen.scroll_lines.saturating_sub(SCROLL_STEP_LINES),
+        (_, Some(KeyCode::PageUp)) => screen.scroll_lines += step_lines,
+        (_, Some(KeyCode::PageDown)) => screen.scroll_lines = screen.scroll_lines.saturating_sub(step_lines),
         (_, Some(KeyCode::Enter)) if !was_empty => {
             match client.send(&screen.channel, screen.input.value().as_bytes()) {
                 Ok(_) => (screen.input, screen.scroll_lines) = Default::default(),
@@ -127,6 +128,11 @@ mod tests {
 
     #[tokio::test]
     async fn every_message_of_a_backlog_is_shown_or_unread() {
+        scroll_through_backlog(24, SCROLL_STEP_LINES);
+        scroll_through_backlog(10, 4);
+    }
+
+    fn scroll_through_backlog(row_count: u16, step_lines: usize) {
         const MESSAGE_COUNT: usize = PAGE_MESSAGES + 140;
         let home = tempfile::tempdir().unwrap();
         let client = Client::open_with(Some(home.path()), Environment::new(TestNetwork::new(5).network)).unwrap();
@@ -144,8 +150,8 @@ mod tests {
 
         let history = client.list_history("chat", PAGE_MESSAGES).unwrap();
         let mut screen = Screen::new("chat".into(), history, client.get_status().unwrap());
-        let (mut terminal, mut shown_texts) = (Terminal::new(TestBackend::new(60, 24)).unwrap(), HashSet::new());
-        for _ in 0..MESSAGE_COUNT / SCROLL_STEP_LINES {
+        let (mut terminal, mut shown_texts) = (Terminal::new(TestBackend::new(60, row_count)).unwrap(), HashSet::new());
+        for _ in 0..MESSAGE_COUNT / step_lines {
             draw_screen(&client, &mut terminal, &mut screen).unwrap();
             let content = terminal.backend().to_string();
             shown_texts.extend(content.split(' ').filter(|word| word.starts_with("text-")).map(String::from));

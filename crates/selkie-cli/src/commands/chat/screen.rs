@@ -22,6 +22,8 @@ pub struct Screen {
     pub input: Input,
     /// How far the view is above the newest line.
     pub scroll_lines: usize,
+    /// The height of the history area in the last frame.
+    pub visible_lines: usize,
     /// The entries of `history` whose first line the last frame has shown.
     pub shown_indices: Range<usize>,
     /// Why the last message was not queued. Its text stays in `input`.
@@ -30,7 +32,16 @@ pub struct Screen {
 
 impl Screen {
     pub fn new(channel: String, history: Vec<HistoryEntry>, status: Status) -> Self {
-        Self { channel, history, status, input: Input::default(), scroll_lines: 0, shown_indices: 0..0, error: None }
+        Self {
+            channel,
+            history,
+            status,
+            input: Input::default(),
+            scroll_lines: 0,
+            visible_lines: 0,
+            shown_indices: 0..0,
+            error: None,
+        }
     }
 
     pub fn render(&mut self, frame: &mut Frame<'_>) {
@@ -53,7 +64,7 @@ impl Screen {
             lines.map(move |(line_index, line)| ((line_index == 0).then_some(entry_index), line))
         });
         let lines: Vec<_> = newest_first.take(self.scroll_lines + height).collect();
-        self.scroll_lines = lines.len().saturating_sub(height);
+        (self.scroll_lines, self.visible_lines) = (lines.len().saturating_sub(height), height);
         let (entry_indices, lines): (Vec<_>, Vec<Line<'_>>) = lines.into_iter().rev().take(height).unzip();
         let mut entry_indices = entry_indices.into_iter().flatten();
         self.shown_indices = entry_indices.next().map_or(0..0, |first| first..first + 1 + entry_indices.count());
