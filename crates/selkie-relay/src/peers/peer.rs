@@ -10,7 +10,9 @@ use crate::store::{MAX_PRESSURE, find_limited_class};
 /// This relay needs its neighbors' state before it has traffic for them.
 pub(super) const NEIGHBOR_INTERVAL: Duration = Duration::from_millis(500);
 /// For a monitored peer that is no neighbor. Most relays learn of its failure a report and a ping later.
-pub(super) const MONITOR_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const MONITOR_INTERVAL: Duration = Duration::from_millis(500);
+/// For a peer that two relays have reported.
+const REPORTED_PING_INTERVAL: Duration = Duration::from_millis(250);
 /// The least time between pings that a report or a state change causes.
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The same for pings that only renew the peer's height and clock sample.
@@ -142,7 +144,7 @@ impl Peer {
 
     pub fn record_report(&mut self, reporter: RelayId) {
         self.has_second_reporter |= *self.reporter.get_or_insert(reporter) != reporter;
-        self.request_ping(if self.has_second_reporter { MONITOR_INTERVAL } else { PROBE_INTERVAL });
+        self.request_ping(if self.has_second_reporter { REPORTED_PING_INTERVAL } else { PROBE_INTERVAL });
     }
 
     pub fn start_ping(&mut self, sequence: u64, uptime: Duration) {

@@ -105,7 +105,7 @@ impl Network {
 #[test]
 fn pings_per_relay_do_not_grow_with_the_roster() {
     let [small_rate, large_rate] = [50, 150].map(|relay_count| Network::start(relay_count).run_for(15 * SECOND));
-    assert!(large_rate < 1.1 * small_rate && large_rate < 23.0, "{small_rate} and {large_rate} pings per second");
+    assert!(large_rate < 1.1 * small_rate && large_rate < 17.0, "{small_rate} and {large_rate} pings per second");
 }
 
 #[test]

@@ -88,6 +88,12 @@ impl Proxies {
         }
     }
 
+    /// Whether a proxy is on a minority side and another awaits its admission. Closing the former takes the standby's view too.
+    pub(super) fn is_leaving_minority(&self) -> bool {
+        self.proxies.iter().any(|proxy| get_minority_view(proxy).is_some())
+            && !self.proxies.iter().all(Proxy::is_admitted)
+    }
+
     /// Closing a proxy moves its requests. One relay may lie about its view, so the last one needs two others' word.
     fn close_minority_proxies(&mut self, context: &mut Context) {
         loop {

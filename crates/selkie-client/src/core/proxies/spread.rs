@@ -23,7 +23,7 @@ impl Proxies {
     /// standby.
     pub(super) fn advance_spread(&mut self, context: &mut Context) -> Result<()> {
         if context.is_idle() {
-            self.close_unused_proxies(context, TARGET_PROXY_COUNT);
+            self.close_unused_proxies(context, TARGET_PROXY_COUNT + usize::from(self.is_leaving_minority()));
             return Ok(());
         }
         let is_ready = self.is_spread_stale && self.is_admitted() && self.proxies.len() >= TARGET_PROXY_COUNT;
