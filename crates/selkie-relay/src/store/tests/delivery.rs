@@ -105,13 +105,20 @@ fn push_forgery(cluster: &mut Cluster, liar: RelayId, fanout: RelayId, message: 
     cluster.send_frame(liar, fanout, wrap_fanout_message(fanout_message::Body::Announce(announce)));
 }
 
-#[test]
-fn forged_pushes_and_bogus_announcements_displace_nothing_and_soon_stop_passing() {
+/// Returns how many forgeries pass before the fanout catches the liar. Each of the `honest_count` earlier messages takes one of
+/// the fanout's random draws.
+fn count_passed_forgeries(honest_count: usize) -> usize {
     let mut cluster = Cluster::start();
     let (fanout, stores) = cluster.select_fanout();
     let (liar, mut stream) = (stores[0], cluster.subscribe(fanout, EPOCH));
-    cluster.filter = Box::new(move |from, _, body| from != liar || !matches!(body, Body::Fanout(_)));
     let (mut ids, mut invalid_counts) = (Vec::new(), Vec::new());
+    for _ in 0..honest_count {
+        let message = cluster.make_message();
+        cluster.enter_message(message.to_wire(), liar, stores[1]);
+        cluster.run_for(SECOND / 5);
+        ids.push(message.envelope().id());
+    }
+    cluster.filter = Box::new(move |from, _, body| from != liar || !matches!(body, Body::Fanout(_)));
     for _ in 0..2 {
         stream.invalid_count = Some(0);
         for _ in 0..200 {
@@ -124,7 +131,14 @@ fn forged_pushes_and_bogus_announcements_displace_nothing_and_soon_stop_passing(
         assert_eq!(sort_ids(&stream.poll_replies(&cluster).delivered_ids), sort_ids(&ids));
         invalid_counts.extend(stream.invalid_count);
     }
-    assert!(invalid_counts[0] > 0 && invalid_counts[1] == 0, "{invalid_counts:?}");
+    assert_eq!(invalid_counts[1], 0, "{invalid_counts:?}");
+    invalid_counts[0]
+}
+
+#[test]
+fn forged_pushes_and_bogus_announcements_displace_nothing_and_soon_stop_passing() {
+    // One fanout in 32 checks the very first forgery. That run must pass too, but no forgery could displace anything in it.
+    assert!((0..4).any(|honest_count| count_passed_forgeries(honest_count) > 0));
 }
 
 #[test]
