@@ -7,10 +7,15 @@
 **Fix.** The limit is stored for the next epoch too, and a phone that has seen the cut asks for a view every 8 s until the
 heal. Keeping the limit without those views would have kept it for minutes after the heal.
 
-**Limit.** A phone still learns of the cut only from a view, so the quota is too high until then. On real processes the
-script still fails for that reason: one phone showed the right quota, and the other, idle one showed 20 until it sent. A view in
-each epoch would wake an idle phone 60 times an hour. An `Alert` from the proxy at the cut was not tried.
+An idle phone then still showed 20 until its next request. So a proxy now sends an `Alert` once in each outage, 1.5 s into the
+first epoch for which it lacks a checkpoint. The quota follows a view from 1 s into that epoch, where it used to wait for 10 s. A
+view in each epoch would have woken an idle phone 60 times an hour.
 
-**Cost.** A connected phone wakes every 8 s during an outage of the registry.
+**Limit.** An idle registry cuts its checkpoint at the epoch's start, so nobody can tell a cut from a late checkpoint in the first
+moments. A proxy sends four early alerts a day and the others after 10 s, or a slow registry would wake its phones in each epoch.
 
-**Test:** `quota_of_a_cut_off_phone_stays_halved_until_the_heal`. It fails on the earlier code.
+**Cost.** A connected phone wakes every 8 s during an outage of the registry, and every 2 s in its first 10 s. A checkpoint that
+is over 1 s late can make the quota show 10 too few until 2 s after its arrival.
+
+**Tests:** `quota_of_a_cut_off_phone_stays_halved_until_the_heal` and `quota_of_idle_phones_follows_each_outage_of_the_registry`.
+Both fail on the earlier code. The second replaces a known-issue test, whose scripted chain the proxies could not see.

@@ -5,23 +5,23 @@
 //! `journal/takeover.md` has the alternatives.
 
 use std::ops::Range;
+use std::time::Duration;
 
-use selkie_protocol::{Checkpoint, EPOCH_ROOT_AGE, Epoch, MESSAGE_LIMIT, Timestamp};
-
-use crate::tree::MAX_CHECKPOINT_LAG;
+use selkie_protocol::{Checkpoint, Epoch, MESSAGE_LIMIT, Timestamp, get_takeover_epoch};
 
 const CUT_OFF_ID_COUNT: u16 = MESSAGE_LIMIT / 2;
+/// The quota shows a cut once an idle registry's checkpoint is this late. Proxies alert their phones 500 ms later.
+const USUAL_CHECKPOINT_LAG: Duration = Duration::from_secs(1);
 
-/// Returns the first epoch of a home that the checkpoint at `time` has relocated the member to. Every connected home
-/// fetches that epoch's root after the checkpoint has reached its relays.
-pub fn get_takeover_epoch(time: Timestamp) -> Epoch {
-    (time + MAX_CHECKPOINT_LAG + EPOCH_ROOT_AGE).epoch().next()
+/// Whether `head`, the newest checkpoint within reach at `network_time`, has lacked a successor for `lag`. Even an idle
+/// registry cuts one at the start of each epoch.
+pub fn is_outdated(head: &Checkpoint, network_time: Timestamp, lag: Duration) -> bool {
+    (network_time - lag).epoch() >= get_takeover_epoch(head.time)
 }
 
-/// Whether `head`, the newest checkpoint within reach at `network_time`, shows that the registry is out of reach. Even an
-/// idle registry cuts one in each epoch.
+/// Whether the quota takes the registry for out of reach.
 pub fn is_cut_off(head: &Checkpoint, network_time: Timestamp) -> bool {
-    (network_time - MAX_CHECKPOINT_LAG).epoch() >= get_takeover_epoch(head.time)
+    is_outdated(head, network_time, USUAL_CHECKPOINT_LAG)
 }
 
 /// Returns the lowest id of `epoch` that no earlier home can use.

@@ -1,12 +1,11 @@
 //! The phone's bucket of the membership tree. Requests name the bucket, never the leaf.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::{
-    Checkpoint, Directory, Epoch, Rejection, Timestamp, decode_nodes, encode_leaf_prefixes, encode_nodes,
-    encode_sibling_prefixes, hash_bytes, wire,
+    Checkpoint, Directory, Epoch, MAX_CHECKPOINT_LAG, Rejection, Timestamp, decode_nodes, encode_leaf_prefixes,
+    encode_nodes, encode_sibling_prefixes, hash_bytes, wire,
 };
 use selkie_rln::{BUCKET_LEAF_COUNT, Bucket, MerklePath, MerkleRoot, TreeNode, UpperPath};
 
@@ -17,8 +16,6 @@ use crate::view::verify_checkpoint;
 /// At 50 changes per second, relays have the changes of 655 checkpoints. A phone whose bucket is this many behind
 /// sends the prefixes of its leaves, 2 KiB, in order not to get all of them again.
 const MIN_PREFIX_HEIGHT_GAP: u64 = 512;
-/// Every connected relay has a checkpoint this long after its time.
-pub(crate) const MAX_CHECKPOINT_LAG: Duration = Duration::from_secs(10);
 
 /// A leaf and its path to a signed root.
 #[derive(Clone)]

@@ -47,7 +47,10 @@ pub const WIRE_DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/de
 pub use batch_signature::sign_batches;
 pub use cells::{COORDINATOR_SEATS, CellsSection, ZoneSection};
 pub use certificate::{CertifiedMessage, UncheckedMessage};
-pub use checkpoint::{Checkpoint, EPOCH_ROOT_AGE, ReplicaSet, sign_checkpoint, sign_handover, sign_restore};
+pub use checkpoint::{
+    Checkpoint, EPOCH_ROOT_AGE, MAX_CHECKPOINT_LAG, ReplicaSet, get_takeover_epoch, sign_checkpoint, sign_handover,
+    sign_restore,
+};
 pub use delays::{DelayEstimator, compute_backoff};
 pub use directory::{Directory, RelayInfo};
 pub use envelope::{
@@ -57,7 +60,10 @@ pub use envelope::{
 pub use evidence::Evidence;
 pub use hash::{Hash, hash_bytes, hash_parts, split_chunks, take_prefix, to_array};
 pub use keys::{PublicKey, RelayId, RelayKeys};
-pub use limits::{COMPLETE_STORE_QUORUM, DELAY_NOTICE_VALIDITY, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MAX_SUBSCRIBE_TAGS};
+pub use limits::{
+    COMPLETE_STORE_QUORUM, DELAY_NOTICE_VALIDITY, MAX_KNOWN_IDS, MAX_READ_PREFIXES, MAX_SUBSCRIBE_TAGS,
+    UPLOAD_REPORT_BYTES,
+};
 pub use listing::{compute_epoch_digest, hash_message_ids, is_prefix_complete, mark_prefix_complete};
 pub use member_status::StatusStatement;
 pub use network::{

@@ -11,3 +11,5 @@ pub const COMPLETE_STORE_QUORUM: usize = 2;
 /// How long a `DelayNotice` or `Delayed` frame postpones the timeouts of its subject. The next one crosses up to three
 /// slow links, and any of them can be waiting for a retransmission.
 pub const DELAY_NOTICE_VALIDITY: std::time::Duration = std::time::Duration::from_secs(8);
+/// A proxy sends a `Keepalive` with `request_id` 0 whenever this many more bytes of a member's incomplete frame have arrived.
+pub const UPLOAD_REPORT_BYTES: usize = 8192;

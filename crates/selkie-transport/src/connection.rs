@@ -55,6 +55,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         self.received_bytes
     }
 
+    /// Bytes that have been read from the stream, and not yet returned in a frame.
+    pub fn count_undecoded_bytes(&self) -> usize {
+        self.decoder.get_buffered_bytes()
+    }
+
     /// Waits for the next frame. Returns `None` once either end has closed the connection.
     pub async fn receive_frame<M: Message + Default>(&mut self) -> Result<Option<M>, TransportError> {
         Ok(self.receive_body().await?.map(M::decode).transpose()?)

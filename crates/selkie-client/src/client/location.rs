@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use selkie_protocol::wire::{self, registry_request, registry_response};
-use selkie_protocol::{Checkpoint, Rejection, RejectionCode, Timestamp};
+use selkie_protocol::{Checkpoint, MAX_CHECKPOINT_LAG, Rejection, RejectionCode, Timestamp};
 use selkie_voucher::Statement;
 use tokio::time::sleep;
 
@@ -15,7 +15,7 @@ use super::retry::retry_request;
 use super::routes::RouteHistory;
 use crate::error::make_retryable;
 use crate::progress::Downloads;
-use crate::shared_ids::is_cut_off;
+use crate::shared_ids::is_outdated;
 use crate::store::{Member, Transition};
 use crate::tree::check_newest_root;
 use crate::{Error, Identity, MemberPath, Membership, RegistryAnswer, RegistryTask, Result, Store};
@@ -246,7 +246,7 @@ impl Client {
         if path.leaf != identity.secret.compute_commitment().into() {
             return Ok(None);
         }
-        if is_cut_off(&path.checkpoint, session.get_time()) {
+        if is_outdated(&path.checkpoint, session.get_time(), MAX_CHECKPOINT_LAG) {
             return Err(reject_as_undecided("the relays within reach are cut off from the registry"));
         }
         Ok(Some(path))

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::wire::{self, MemberState, registry_request, registry_response};
-use selkie_protocol::{Directory, EPOCH_DURATION, Network, Rejection, RejectionCode, Timestamp};
+use selkie_protocol::{Directory, EPOCH_DURATION, MAX_CHECKPOINT_LAG, Network, Rejection, RejectionCode, Timestamp};
 use selkie_voucher::{IssuerClient, IssuerError, Statement, Voucher};
 
 use super::Client;
@@ -15,7 +15,7 @@ use crate::error::{make_retryable, reject_unexpected_reply};
 use crate::identity::Backup;
 use crate::progress::Downloads;
 use crate::store::{CacheKey, Member, Transition};
-use crate::tree::{BucketVersion, MAX_CHECKPOINT_LAG};
+use crate::tree::BucketVersion;
 use crate::{Error, Identity, Membership, RegistryAnswer, Result, Session, Store};
 
 /// After this long another relay is asked too. A registration usually takes one checkpoint interval.

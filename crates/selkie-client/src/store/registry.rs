@@ -3,10 +3,9 @@
 //! One home at a time sends for a member: the one that got the member's current leaf. An imported or copied home *takes
 //! over* by having the member relocated. Every sender fetches its leaf for each epoch, so the others then stop.
 
-use selkie_protocol::{Epoch, MAX_AVOIDED_LEAVES, Timestamp, wire};
+use selkie_protocol::{Epoch, MAX_AVOIDED_LEAVES, Timestamp, get_takeover_epoch, wire};
 
 use super::{CacheKey, Member, Store};
-use crate::shared_ids::get_takeover_epoch;
 use crate::{Error, Identity, Membership, RegistryAnswer, RegistryTask, Result};
 
 /// A change of the membership that rests on an answer from the network.

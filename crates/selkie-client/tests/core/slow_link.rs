@@ -9,7 +9,7 @@ use selkie_protocol::{EPOCH_DURATION, Timestamp};
 
 use crate::world::{ONE_WAY_DELAY, World};
 
-const PACKET_BYTES: u64 = 1400;
+pub const PACKET_BYTES: usize = 1400;
 const LARGE_TEXT_BYTES: usize = 60_000;
 /// The size class of such a text, at 8 KB/s.
 const TRANSFER_TIME: Duration = Duration::from_millis(8400);
@@ -45,9 +45,9 @@ impl Link {
         start_time.duration_since(now) + self.one_way_delay..idle_time.duration_since(now) + self.one_way_delay
     }
 
-    /// Returns the delays of a frame's packets but the last.
-    pub fn list_packet_delays(&self, delays: Range<Duration>) -> Vec<Duration> {
-        let interval = Duration::from_millis(PACKET_BYTES.div_ceil(self.bytes_per_ms));
+    /// Returns the delays of a frame's parts of `part_bytes` but the last.
+    pub fn list_part_delays(&self, delays: Range<Duration>, part_bytes: usize) -> Vec<Duration> {
+        let interval = Duration::from_millis((part_bytes as u64).div_ceil(self.bytes_per_ms));
         (1..).map(|index| delays.start + interval * index).take_while(|delay| delays.contains(delay)).collect()
     }
 }
@@ -90,6 +90,25 @@ fn short_runs_add_up_to_a_catch_up_that_none_of_them_can_finish() {
         }
     }
     panic!("{} epochs are missing", world.core.get_status(world.time).unwrap().missing_epoch_count);
+}
+
+#[test]
+fn text_is_accepted_beside_a_catch_up_that_needs_minutes_of_the_uplink() {
+    let mut world = World::new(9, 7, 0);
+    for index in 0..49 {
+        world.core.join_channel(world.time, &index.to_string(), &Invite::generate(&mut world.rng)).unwrap();
+    }
+    world.skip_offline_time(1440 * EPOCH_DURATION, &[]);
+    world.link = Link { bytes_per_ms: 8, ..Link::default() };
+    world.restart_phone();
+    world.run_for(Duration::from_secs(20));
+    let (proxies, id) = (world.relays.proxies.clone(), world.send("hello"));
+    world.run_for(Duration::from_secs(15));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+    world.run_for(Duration::from_secs(225));
+    assert!(world.core.get_connectivity().is_caught_up);
+    assert_eq!(world.core.get_status(world.time).unwrap().missing_epoch_count, 0);
+    assert!(proxies.keys().all(|connection_id| world.relays.proxies.contains_key(connection_id)));
 }
 
 #[test]
@@ -198,12 +217,11 @@ fn text_does_not_wait_behind_a_stalled_upload() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stalled upload")]
-fn known_issue_stalled_upload_fails_over_late() {
+fn stalled_upload_fails_over_within_six_seconds() {
     let (mut world, id) = stall_upload();
     world.run_for(Duration::from_secs(5));
     let early_count = world.list_accepted(&[id]).len();
     world.run_for(Duration::from_secs(30));
     assert_eq!((world.list_accepted(&[id]).len(), world.take_texts().len()), (1, 1));
-    assert_eq!(early_count, 1, "known issue: a stalled upload gets the time that it would take at 2 KB/s");
+    assert_eq!(early_count, 1);
 }

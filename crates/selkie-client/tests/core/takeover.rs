@@ -253,13 +253,3 @@ fn quota_of_a_cut_off_phone_stays_halved_until_the_heal() {
     world.run_for(Duration::from_secs(10));
     assert_eq!(world.core.get_quota(world.time).unwrap().limit, 20);
 }
-
-#[test]
-#[should_panic(expected = "known issue: the quota does not show the cut")]
-fn known_issue_idle_phone_learns_late_that_its_quota_is_halved() {
-    let mut world = World::connect(9, 1);
-    world.run_for(3 * EPOCH_DURATION);
-    world.relays.chain.cut_time = Some(world.time);
-    world.run_until((world.time + NOTICE_PERIOD).epoch().end_time() + Duration::from_secs(2));
-    assert_eq!(world.core.get_quota(world.time).unwrap().limit, 10, "known issue: the quota does not show the cut");
-}

@@ -12,7 +12,7 @@ use selkie_client::{
     ProofSource, RegistryTask, Result, SendState, Store,
 };
 use selkie_protocol::testing::TestNetwork;
-use selkie_protocol::{Envelope, Epoch, NetworkFile, RelayId, Timestamp, wire};
+use selkie_protocol::{Envelope, Epoch, NetworkFile, RelayId, Timestamp, UPLOAD_REPORT_BYTES, wire};
 use selkie_rln::{Nullifier, PROOF_BYTES, Proof, PublicInputs, Witness};
 use tempfile::TempDir;
 
@@ -20,7 +20,7 @@ use crate::chain::Chain;
 use crate::channels::FixedClock;
 use crate::cluster::Cluster;
 use crate::relays::Relays;
-use crate::slow_link::Link;
+use crate::slow_link::{Link, PACKET_BYTES};
 
 pub const CHANNEL: &str = "friends";
 /// Between the phone and any proxy, in each direction.
@@ -52,6 +52,8 @@ impl PreparedProof for BlankProver {
 enum Task {
     Phone(Event),
     Relay(ConnectionId, wire::ClientFrame),
+    /// A relay's runtime sends these, so the cluster does not.
+    UploadReport(ConnectionId),
     Tick,
 }
 
@@ -303,6 +305,12 @@ impl World {
                 self.core.handle_event(self.get_phone_time(), event);
             }
             Task::Relay(connection_id, frame) => self.relays.handle_frame(self.time, connection_id, frame),
+            Task::UploadReport(id) => {
+                if self.relays.proxies.get(&id).is_some_and(|proxy| !self.relays.paused.contains(proxy)) {
+                    let body = Some(wire::proxy_frame::Body::Keepalive(wire::Keepalive {}));
+                    self.relays.output.push((id, Some(wire::ProxyFrame { request_id: 0, body })));
+                }
+            }
             Task::Tick => {
                 self.answer_registry_task();
                 self.schedule(TICK_INTERVAL, Task::Tick);
@@ -329,7 +337,7 @@ impl World {
             };
             self.costs.frame_bytes += frame.encoded_len();
             let delays = self.link.queue_frame(self.time, false, connection_id, frame.encoded_len());
-            for delay in self.link.list_packet_delays(delays.clone()) {
+            for delay in self.link.list_part_delays(delays.clone(), PACKET_BYTES) {
                 self.schedule(delay, Task::Phone(Event::Progress(connection_id)));
             }
             self.schedule(delays.end + self.queue_delay, Task::Phone(Event::Frame(connection_id, frame)));
@@ -349,6 +357,9 @@ impl World {
             Action::Send(id, frame) => {
                 self.costs.frame_bytes += frame.encoded_len();
                 let delays = self.link.queue_frame(self.time, true, id, frame.encoded_len());
+                for delay in self.link.list_part_delays(delays.clone(), UPLOAD_REPORT_BYTES) {
+                    self.schedule(delay, Task::UploadReport(id));
+                }
                 self.schedule(delays.end, Task::Relay(id, frame));
             }
             Action::Close(id) => self.relays.close_connection(id),

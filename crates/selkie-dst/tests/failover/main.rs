@@ -7,6 +7,7 @@ mod slow_links;
 use rand::seq::index::sample;
 use selkie_client::ClientCore;
 use selkie_harness::{Model, Node};
+use selkie_protocol::Timestamp;
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_sim::relay::{Liar, TamperSettings};
@@ -256,6 +257,27 @@ fn idle_phones_get_missed_messages_within_ten_seconds_of_a_heal() {
     (0..3).for_each(|inside| (3..9).for_each(|outside| network.harness.link_relays(inside, outside)));
     network.advance_time(10 * SECOND);
     assert_eq!(network.count_deliveries(), 8);
+}
+
+#[test]
+fn quota_of_idle_phones_follows_each_outage_of_the_registry() {
+    let mut network = Network::start(9, 4, get_seed());
+    let check_limit_at = |network: &mut Network, time: Timestamp, expected_limit| {
+        network.advance_time(time.duration_since(network.harness.get_time()));
+        let limits =
+            [0, 1, 2, 3].map(|phone| network.update_phone(phone, |core, now| core.get_quota(now).unwrap().limit));
+        assert_eq!(limits, [expected_limit; 4], "at {time:?}");
+    };
+    // After four outages in a day, the proxies wait for the longest delay of a checkpoint.
+    for notice_s in [2, 2, 2, 2, 11] {
+        network.advance_time(370 * SECOND);
+        network.is_registry_down = true;
+        let start_time = network.harness.get_time().epoch().end_time();
+        check_limit_at(&mut network, start_time - SECOND, 20);
+        (notice_s..=100).for_each(|second| check_limit_at(&mut network, start_time + second * SECOND, 10));
+        network.is_registry_down = false;
+        check_limit_at(&mut network, start_time + 110 * SECOND, 20);
+    }
 }
 
 #[test]

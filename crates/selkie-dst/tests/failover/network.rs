@@ -64,6 +64,7 @@ pub struct Network {
     /// These reach only each other.
     pub cut_off_nodes: BTreeSet<Node>,
     pub misbehaviors: BTreeMap<usize, Misbehavior>,
+    pub is_registry_down: bool,
     /// Phones' connections that a relay has accepted.
     pub connection_count: usize,
     /// Frames that [`Misbehavior::Withhold`] has dropped.
@@ -215,6 +216,7 @@ impl Network {
             minority_relays: BTreeSet::new(),
             cut_off_nodes: BTreeSet::new(),
             misbehaviors: BTreeMap::new(),
+            is_registry_down: false,
             connection_count: 0,
             withheld_count: 0,
             write_result_counts: vec![0; relay_count],
@@ -273,6 +275,9 @@ impl Network {
     /// Every relay gets each checkpoint as if from its own replica.
     fn publish_checkpoint(&mut self) {
         self.harness.schedule_after(SECOND, Timer::Checkpoint);
+        if self.is_registry_down {
+            return;
+        }
         let Some(update) = self.registry.make_checkpoint(&self.test, self.harness.get_time()) else { return };
         for relay in 0..self.disks.len() {
             self.harness.send_frame(relay, relay, build_chain_frame(chain_message::Body::Update(update.clone())));

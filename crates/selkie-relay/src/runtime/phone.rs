@@ -1,12 +1,12 @@
 //! The task that reads one phone's connection.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
 use selkie_protocol::{
-    Rejection, RejectionCode,
-    wire::{ClientFrame, ProxyFrame, client_frame, proxy_frame},
+    Rejection, RejectionCode, UPLOAD_REPORT_BYTES,
+    wire::{ClientFrame, Keepalive, ProxyFrame, client_frame, proxy_frame},
 };
-use selkie_transport::{Connection, FrameLimits, ServerStream};
+use selkie_transport::{ByteStream, Connection, FrameLimits, ServerStream};
 use tokio::{
     net::TcpStream,
     sync::{mpsc, oneshot},
@@ -55,12 +55,28 @@ pub(super) async fn serve_phone(shared: &Shared, stream: ServerStream<TcpStream>
     if admission.is_some() {
         inbox = &shared.inboxes.members;
         connection.sender().set_limits(FrameLimits::MEMBER);
-        while let Ok(Some(frame)) = connection.receive_frame().await {
+        while let Some(frame) = receive_with_reports(&mut connection).await {
             _ = inbox.send(Input::PhoneFrame(id, frame)).await;
         }
     }
     drop(connection);
     _ = inbox.send(Input::PhoneClosed(id)).await;
+}
+
+/// Waits for a member's next frame, and reports its progress. The phone cannot otherwise tell a slow upload from a stalled one.
+async fn receive_with_reports(connection: &mut Connection<impl ByteStream>) -> Option<ClientFrame> {
+    let mut reported_bytes = 0;
+    let result = poll_fn(|context| {
+        let poll = pin!(connection.receive_frame()).poll(context);
+        if poll.is_pending() && connection.count_undecoded_bytes() >= reported_bytes + UPLOAD_REPORT_BYTES {
+            reported_bytes = connection.count_undecoded_bytes();
+            let report = ProxyFrame { request_id: 0, body: Some(proxy_frame::Body::Keepalive(Keepalive {})) };
+            // This wakes the task, whose next poll writes the report or returns the queue's error.
+            _ = connection.sender().send_frame(&report);
+        }
+        poll
+    });
+    result.await.ok()?
 }
 
 /// Gives waiting requests their turns as fast as the unauthenticated share of bandwidth allows.
@@ -159,4 +175,37 @@ async fn receive_unless_paused(connection: &mut PhoneConnection, is_paused: bool
 pub(super) fn create_overload_refusal(request_id: u64, detail: &'static str) -> ProxyFrame {
     let refusal = Rejection::new(RejectionCode::Overloaded, detail).into();
     ProxyFrame { request_id, body: Some(proxy_frame::Body::Refusal(refusal)) }
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::wire::Forward;
+    use selkie_transport::encode_frame;
+    use tokio::io::{AsyncWriteExt, duplex};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn incomplete_frame_is_reported_once_per_8_kib() {
+        let body = client_frame::Body::Forward(Forward { sealed: vec![0; 30_000].into(), ..Forward::default() });
+        let (frame, mut bytes) = (ClientFrame { request_id: 1, body: Some(body) }, Vec::new());
+        encode_frame(&frame, &mut bytes);
+        for (chunk_bytes, expected_count) in [(1200, 3), (bytes.len(), 0)] {
+            let (mut phone, proxy) = duplex(bytes.len());
+            let mut proxy = Connection::new(proxy, FrameLimits::MEMBER);
+            let upload = async {
+                for chunk in bytes.chunks(chunk_bytes) {
+                    phone.write_all(chunk).await.unwrap();
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            };
+            assert!(tokio::join!(upload, receive_with_reports(&mut proxy)).1.as_ref() == Some(&frame));
+            drop(proxy);
+            let (mut phone, mut request_ids) = (Connection::new(phone, FrameLimits::PHONE), Vec::new());
+            while let Some(report) = phone.receive_frame::<ProxyFrame>().await.unwrap() {
+                request_ids.push(report.request_id);
+            }
+            assert_eq!(request_ids, vec![0; expected_count]);
+        }
+    }
 }

@@ -227,7 +227,11 @@ impl Round {
                 None => self.plan_wave(context, proxies, view),
             }
         }
-        while self.open.len() < MAX_OPEN_READS && !self.queued.is_empty() && context.is_due(self.resume_time) {
+        while self.open.len() < MAX_OPEN_READS
+            && !self.queued.is_empty()
+            && proxies.has_read_capacity(context.now)
+            && context.is_due(self.resume_time)
+        {
             let batch = self.queued.pop_front().expect("the queue is not empty");
             self.send_batch(context, proxies, mailbox, batch);
             context.wake_at(self.wave_deadline);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, proxy_frame, reply};
-use selkie_protocol::{RejectionCode, RequestKind, Timestamp};
+use selkie_protocol::{MAX_CHECKPOINT_LAG, RejectionCode, RequestKind, Timestamp};
 
 use super::proxy::Probe;
 use super::{Proxies, Proxy, Reply};
@@ -12,7 +12,7 @@ use crate::core::context::Context;
 use crate::core::roots::Roots;
 use crate::core::{ConnectionId, RequestId};
 use crate::error::{make_retryable, reject_unexpected_reply};
-use crate::shared_ids::is_cut_off;
+use crate::shared_ids::is_outdated;
 use crate::store::CacheKey;
 use crate::timing::DelayEstimator;
 use crate::{NetworkView, Result};
@@ -21,6 +21,9 @@ use crate::{NetworkView, Result};
 const VIEW_MERGE_WINDOW: Duration = Duration::from_secs(1);
 /// During an outage, a relay that is not ready is asked this many times before its connection is given up.
 const MAX_UNREADY_COUNT: u32 = 25;
+/// How late the next checkpoint is at least, and how often the quota then needs a new view.
+const CHECKPOINT_POLL_INTERVALS: [(Duration, Duration); 2] =
+    [(MAX_CHECKPOINT_LAG, Duration::from_secs(8)), (Duration::ZERO, Duration::from_secs(2))];
 
 impl Proxies {
     pub fn handle_connected(&mut self, context: &mut Context, connection_id: ConnectionId) -> Result<()> {
@@ -139,7 +142,9 @@ impl Proxies {
             context.store.save_cached(CacheKey::View, &wire::View { directory, ..answer })?;
         }
         context.revision += u64::from(context.store.record_head(&head.checkpoint, context.get_network_time())?);
-        self.is_registry_cut_off = is_cut_off(&head.checkpoint, context.get_network_time());
+        self.checkpoint_poll_interval = (CHECKPOINT_POLL_INTERVALS.into_iter()).find_map(|(lag, interval)| {
+            is_outdated(&head.checkpoint, context.get_network_time(), lag).then_some(interval)
+        });
         self.directory = head.directory.clone();
         let newest_time = self.proxies.iter().map(|proxy| proxy.view_time).max().unwrap_or_default();
         let fresh = self.proxies.iter().filter(|proxy| proxy.view_time + VIEW_MERGE_WINDOW >= newest_time);

@@ -50,8 +50,6 @@ const VIEW_RATE: Rate = Rate { per_second: 0.5, burst: 6.0 };
 const ACTIVE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// Proxies close a connection after 15 minutes of silence.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(600);
-/// While the registry is out of reach, the quota depends on a view that is at most this old.
-const CUT_OFF_VIEW_INTERVAL: Duration = Duration::from_secs(8);
 
 pub struct Proxies {
     /// Oldest first.
@@ -72,8 +70,8 @@ pub struct Proxies {
     replies: VecDeque<Reply>,
     avoided_until: BTreeMap<RelayId, Timestamp>,
     is_view_stale: bool,
-    /// Whether the last view showed that the registry is out of reach.
-    is_registry_cut_off: bool,
+    /// Set if the last view lacked a checkpoint that was due.
+    checkpoint_poll_interval: Option<Duration>,
     /// Whether the proxies have changed since their spread on the ring was last checked.
     is_spread_stale: bool,
     view_quota: TokenBucket,
@@ -149,7 +147,7 @@ impl Proxies {
             replies: VecDeque::new(),
             avoided_until: BTreeMap::new(),
             is_view_stale: false,
-            is_registry_cut_off: false,
+            checkpoint_poll_interval: None,
             is_spread_stale: false,
             view_quota: TokenBucket::new(VIEW_RATE),
             failed_dial_count: 0,
@@ -423,11 +421,13 @@ impl Proxies {
         // After a wake only one proxy was asked for the time.
         self.is_view_stale |= self.proxies.iter().all(|proxy| proxy.clock_offset.is_none())
             && self.proxies.iter().any(|proxy| proxy.view.is_some() && proxy.is_overdue(context.now));
-        if self.is_registry_cut_off && self.proxies.iter().any(|proxy| proxy.view.is_some()) {
-            self.poll_view(context, CUT_OFF_VIEW_INTERVAL);
+        if let Some(interval) = self.checkpoint_poll_interval
+            && self.proxies.iter().any(|proxy| proxy.view.is_some())
+        {
+            self.poll_view(context, interval);
         }
-        self.request_view(context);
         self.advance_watches(context);
+        self.request_view(context);
         self.proxies.iter_mut().for_each(|proxy| proxy.poll_readiness(context, &self.directory));
         let overdue = self.proxies.iter().filter(|proxy| proxy.is_overdue(context.now));
         let silence_start = overdue.filter_map(Proxy::get_silence_start).max().unwrap_or_default();

@@ -1,14 +1,14 @@
 //! Tells a slow link from a silent proxy while large frames are under way.
 //!
 //! A download shows its progress. An upload disappears into buffers, so it travels between two probes: the first shows
-//! that the proxy answers, and the second that the upload has arrived.
+//! that the proxy answers, and the second that the upload has arrived. In between, the proxy reports its progress.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use selkie_protocol::Timestamp;
 use selkie_protocol::wire::{self, client_frame};
+use selkie_protocol::{RequestKind, Timestamp, UPLOAD_REPORT_BYTES};
 
 use super::{Proxies, Proxy};
 use crate::core::context::{BusyPeriod, Context};
@@ -19,6 +19,12 @@ use crate::timing::MAX_PACKET_INTERVAL;
 const MIN_UPLOAD_BYTES: usize = 4096;
 /// An upload is given the time that it takes at this rate.
 const MIN_UPLINK_BYTES_PER_MS: usize = 2;
+/// An upload has stalled if the proxy's next report takes longer than at that rate, plus a second.
+const REPORT_TIMEOUT: Duration = Duration::from_millis((UPLOAD_REPORT_BYTES / MIN_UPLINK_BYTES_PER_MS) as u64 + 1000);
+/// Further reads wait while those under way take the uplink this long, because messages and probes queue behind them.
+const READ_WINDOW_TIME: Duration = Duration::from_secs(1);
+/// The window of reads until an upload has shown the rate.
+const INITIAL_READ_WINDOW_BYTES: usize = 64 * 1024;
 /// Further large messages wait in the outbox, or their epoch would close while they are in the buffers.
 const UPLOAD_WINDOW_BYTES: usize = 128 * 1024;
 /// What one packet may take before a transfer has shown its rate.
@@ -26,16 +32,32 @@ const PACKET_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Transfers {
-    /// The probe that follows each open upload, and the upload's size. Oldest first.
-    uploads: VecDeque<(RequestId, usize)>,
+    /// Oldest first.
+    uploads: VecDeque<Upload>,
     /// The probe that precedes them.
     leading_probe_id: Option<RequestId>,
     /// When the oldest had no other ahead of it.
     upload_start_time: Timestamp,
+    /// When the uploads started, or the proxy last confirmed a part of them.
+    progress_time: Timestamp,
+    /// Whether the uploads have timed out, and no longer count as occupying the link.
+    is_stalled: bool,
+    /// When the last upload arrived, and how many bytes pass in a round trip and [`READ_WINDOW_TIME`] at its rate.
+    read_window: Option<(Timestamp, usize)>,
     /// When the first and the latest bytes of an incomplete frame arrived.
     download_times: Option<Range<Timestamp>>,
     /// The answers that waited behind the last transfer arrive until then.
     drain_time: Timestamp,
+}
+
+struct Upload {
+    kind: RequestKind,
+    /// Of the probe that follows it.
+    probe_id: RequestId,
+    byte_count: usize,
+    sent_time: Timestamp,
+    /// Its own bytes, and those that were ahead of it at `sent_time`.
+    queued_bytes: usize,
 }
 
 impl Transfers {
@@ -47,18 +69,19 @@ impl Transfers {
 
 impl Proxy {
     pub(super) fn send_forward(&mut self, context: &mut Context, request_id: RequestId, forward: wire::Forward) {
-        let (byte_count, body) = (forward.sealed.len(), client_frame::Body::Forward(forward));
+        let (kind, byte_count, body) = (forward.kind(), forward.sealed.len(), client_frame::Body::Forward(forward));
         if byte_count < MIN_UPLOAD_BYTES {
             return self.send_frame(context, request_id, body);
         }
         if self.transfers.uploads.is_empty() {
             self.send_probe(context, None);
             self.transfers.leading_probe_id = self.probe.as_ref().map(|probe| probe.request_id);
-            self.transfers.upload_start_time = context.now;
+            (self.transfers.upload_start_time, self.transfers.progress_time) = (context.now, context.now);
         }
         self.send_frame(context, request_id, body);
         let probe_id = self.start_request(context, client_frame::Body::Keepalive(wire::Keepalive {}));
-        self.transfers.uploads.push_back((probe_id, byte_count));
+        let queued_bytes = self.count_upload_bytes() + byte_count;
+        self.transfers.uploads.push_back(Upload { kind, probe_id, byte_count, sent_time: context.now, queued_bytes });
     }
 
     /// Whether an upload is slow or stalled. A further request on this connection would wait behind it.
@@ -67,10 +90,19 @@ impl Proxy {
             && now >= self.transfers.upload_start_time + self.round_trip.get_mean() + PACKET_TIME
     }
 
-    /// Ends the transfers that a frame with `request_id` completes.
+    /// Ends the transfers that a frame with `request_id` completes, or notes their progress.
     pub(super) fn finish_transfers(&mut self, now: Timestamp, request_id: RequestId) {
         let transfers = &mut self.transfers;
-        let upload = transfers.uploads.pop_front_if(|(probe_id, _)| *probe_id == request_id);
+        let upload = transfers.uploads.pop_front_if(|upload| upload.probe_id == request_id);
+        if upload.is_some() || request_id == RequestId(0) || transfers.leading_probe_id == Some(request_id) {
+            (transfers.progress_time, transfers.is_stalled) = (now, false);
+        }
+        if let Some(upload) = &upload {
+            let duration_ms = now.duration_since(upload.sent_time).as_millis().max(1);
+            let window_bytes =
+                upload.queued_bytes as u128 * (READ_WINDOW_TIME + self.round_trip.get_mean()).as_millis() / duration_ms;
+            transfers.read_window = Some((now, window_bytes as usize));
+        }
         let upload_start_time = upload.map(|_| std::mem::replace(&mut transfers.upload_start_time, now));
         if let Some(start_time) = upload_start_time.or(transfers.download_times.take().map(|times| times.start)) {
             self.transfers.expect_answers(self.estimate_next_arrival(start_time..now));
@@ -82,23 +114,25 @@ impl Proxy {
         times.end + (2 * times.end.duration_since(times.start)).min(MAX_PACKET_INTERVAL + self.round_trip.get_mean())
     }
 
-    /// `upload_bytes` counts all connections, because they share the link.
-    fn get_busy_end_time(&self, upload_bytes: usize) -> Timestamp {
-        let Transfers { uploads, leading_probe_id, upload_start_time, download_times, drain_time } = &self.transfers;
-        let upload_time = match self.probe.as_ref().map(|probe| probe.request_id) == *leading_probe_id {
-            true => self.round_trip.get_mean() + PACKET_TIME,
-            false => Duration::from_millis((upload_bytes / MIN_UPLINK_BYTES_PER_MS) as u64),
+    /// `upload_deadline` is when the uploads have stalled, once the proxy has answered their leading probe.
+    fn update_busy_end_time(&mut self, context: &mut Context, upload_deadline: Timestamp) -> Timestamp {
+        let transfers = &mut self.transfers;
+        transfers.is_stalled |= !transfers.uploads.is_empty() && context.is_due(upload_deadline);
+        let upload_end = match self.probe.as_ref().map(|probe| probe.request_id) == transfers.leading_probe_id {
+            true => transfers.upload_start_time + self.round_trip.get_mean() + PACKET_TIME,
+            false => upload_deadline,
         };
-        let download_end = download_times.clone().map(|times| self.estimate_next_arrival(times) + PACKET_TIME);
-        (!uploads.is_empty())
-            .then(|| *upload_start_time + upload_time)
-            .max(download_end)
-            .unwrap_or_default()
-            .max(*drain_time)
+        let download_end =
+            transfers.download_times.clone().map(|times| self.estimate_next_arrival(times) + PACKET_TIME);
+        self.is_uploading().then_some(upload_end).max(download_end).unwrap_or_default().max(self.transfers.drain_time)
+    }
+
+    fn is_uploading(&self) -> bool {
+        !self.transfers.uploads.is_empty() && !self.transfers.is_stalled
     }
 
     fn count_upload_bytes(&self) -> usize {
-        self.transfers.uploads.iter().map(|&(_, byte_count)| byte_count).sum()
+        self.transfers.uploads.iter().map(|upload| upload.byte_count).sum()
     }
 }
 
@@ -112,17 +146,38 @@ impl Proxies {
 
     /// Whether a message of `byte_count` bytes may leave now.
     pub fn has_upload_capacity(&self, now: Timestamp, byte_count: usize) -> bool {
-        let responsive = self.proxies.iter().filter(|proxy| !proxy.is_overdue(now));
         byte_count < MIN_UPLOAD_BYTES
             || (now >= self.upload_backoff.resume_time
-                && responsive.map(Proxy::count_upload_bytes).sum::<usize>() < UPLOAD_WINDOW_BYTES)
+                && self.list_active_uploads(now).map(|upload| upload.byte_count).sum::<usize>() < UPLOAD_WINDOW_BYTES)
+    }
+
+    /// Whether another read may leave now.
+    pub fn has_read_capacity(&self, now: Timestamp) -> bool {
+        let window = self.proxies.iter().filter_map(|proxy| proxy.transfers.read_window).max();
+        let reads = self.list_active_uploads(now).filter(|upload| upload.kind == RequestKind::Read);
+        reads.map(|upload| upload.byte_count).sum::<usize>()
+            <= window.map_or(INITIAL_READ_WINDOW_BYTES, |(_, window_bytes)| window_bytes)
+    }
+
+    fn list_active_uploads(&self, now: Timestamp) -> impl Iterator<Item = &Upload> {
+        let uploading = self.proxies.iter().filter(move |proxy| proxy.is_uploading() && !proxy.is_overdue(now));
+        uploading.flat_map(|proxy| &proxy.transfers.uploads)
     }
 
     /// Runs before a pass checks any timeout.
     pub fn update_busy_period(&mut self, context: &mut Context) {
         context.is_due(self.upload_backoff.resume_time);
-        let upload_bytes = self.proxies.iter().map(Proxy::count_upload_bytes).sum();
-        let end_time = self.proxies.iter().map(|proxy| proxy.get_busy_end_time(upload_bytes)).max();
+        // The connections share the link, so an upload can wait for those of the others.
+        let uploading = self.proxies.iter().filter(|proxy| proxy.is_uploading());
+        let upload_bytes: usize = uploading.clone().map(Proxy::count_upload_bytes).sum();
+        let upload_time = Duration::from_millis((upload_bytes / MIN_UPLINK_BYTES_PER_MS) as u64);
+        let progress_time = self.proxies.iter().map(|proxy| proxy.transfers.progress_time).max().unwrap_or_default();
+        let report_time = progress_time + REPORT_TIMEOUT * uploading.count() as u32;
+        let end_times = self.proxies.iter_mut().map(|proxy| {
+            let upload_deadline = report_time.min(proxy.transfers.upload_start_time + upload_time);
+            proxy.update_busy_end_time(context, upload_deadline)
+        });
+        let end_time = end_times.max();
         context.busy_period = BusyPeriod(end_time.unwrap_or_default());
         self.proxies.iter_mut().for_each(|proxy| proxy.busy_period = context.busy_period);
     }

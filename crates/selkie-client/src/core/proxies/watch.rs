@@ -27,6 +27,9 @@ impl Proxies {
             if !watcher.is_admitted() || is_current {
                 continue;
             }
+            // Without a watch, the phone has missed any alert about this epoch's checkpoint.
+            self.is_view_stale |= watcher.watch.relay_ids.is_empty()
+                && context.clock_offset.to_network_time(watcher.view_time).epoch() < context.get_network_time().epoch();
             let watched_ids = BTreeSet::from_iter(others.flat_map(|other| list_block(&self.directory, &other.relay)));
             let watch = wire::Watch { relay_ids: watched_ids.iter().map(|id| id.0).collect(), unreachable_count };
             self.proxies[index].start_request(context, client_frame::Body::Watch(watch.clone()));
