@@ -66,7 +66,10 @@ impl Proxies {
                 self.is_spread_stale = true;
             }
             proxy_frame::Body::Delayed(_) => self.handle_delay(context.now, connection_id, request_id),
-            proxy_frame::Body::Alert(_) => self.invalidate_view(),
+            proxy_frame::Body::Alert(_) => {
+                proxy.has_alerted = true;
+                self.invalidate_view();
+            }
             proxy_frame::Body::Refusal(refusal) if proxy.admission.is_awaiting(request_id) => {
                 return proxy.handle_admission_refusal(context, roots, &refusal.into());
             }

@@ -428,6 +428,7 @@ impl Proxies {
         }
         self.advance_watches(context);
         self.request_view(context);
+        self.request_alerted_views(context);
         self.proxies.iter_mut().for_each(|proxy| proxy.poll_readiness(context, &self.directory));
         let overdue = self.proxies.iter().filter(|proxy| proxy.is_overdue(context.now));
         let silence_start = overdue.filter_map(Proxy::get_silence_start).max().unwrap_or_default();

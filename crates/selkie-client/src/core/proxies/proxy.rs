@@ -51,6 +51,8 @@ pub struct Proxy {
     pub flush_time: Timestamp,
     /// When the last `GetView` left.
     pub view_request_time: Timestamp,
+    /// Whether it has sent an `Alert` since then.
+    pub has_alerted: bool,
     /// When `view` arrived.
     pub view_time: Timestamp,
     /// When a view last had over twice as many unreachable relays as the one before.
@@ -97,6 +99,7 @@ impl Proxy {
             last_frame_time: context.now,
             flush_time: context.now,
             view_request_time: context.now,
+            has_alerted: false,
             view_time: Timestamp(0),
             peer_loss_time: Timestamp(0),
             distrust_end_time: context.now,
@@ -129,7 +132,7 @@ impl Proxy {
         }
         let body = match &held_directory {
             Some(directory) => {
-                self.view_request_time = context.now;
+                (self.view_request_time, self.has_alerted) = (context.now, false);
                 client_frame::Body::GetView(wire::GetView { directory_hash: Bytes::copy_from_slice(directory.hash()) })
             }
             None => client_frame::Body::Keepalive(wire::Keepalive {}),

@@ -8,13 +8,22 @@ use std::collections::BTreeSet;
 use selkie_protocol::wire::{self, client_frame};
 use selkie_protocol::{Directory, RelayId, RelayInfo};
 
-use super::Proxies;
+use super::{Proxies, VIEW_INTERVAL};
 use crate::core::context::Context;
 
 /// A block has this many relays or up to twice as many, unless the whole region has fewer.
 const MIN_BLOCK_SIZE: usize = 8;
 
 impl Proxies {
+    /// A round of views skips a proxy that has just been probed. If that one has sent the alert, only its view has the news.
+    pub(super) fn request_alerted_views(&mut self, context: &mut Context) {
+        for proxy in self.proxies.iter_mut().filter(|proxy| proxy.has_alerted && proxy.view.is_some()) {
+            if !self.is_view_stale && context.is_due(proxy.view_request_time + VIEW_INTERVAL) {
+                proxy.send_probe(context, Some(self.directory.clone()));
+            }
+        }
+    }
+
     /// Renews the watch of each proxy that does not cover all the others, or has an outdated `unreachable_count`.
     pub(super) fn advance_watches(&mut self, context: &mut Context) {
         for index in 0..self.proxies.len() {
