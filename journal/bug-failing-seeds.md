@@ -37,4 +37,21 @@ the other side, and the retry left then. Only a faster failure detection between
 In `isolate` 37, a message goes to an isolated coordinator, and its retry through an isolated proxy. Each takes a detection
 time, and the proxy's view does not yet show twice the losses of the others. A weaker rule for leaving a proxy
 [failed before](slowest-messages.md#what-failed). One slow message decides a second's p99, because a second has 400 deliveries.
-The test is `known_issue_isolated_coordinator_and_then_isolated_proxy_exceed_the_latency_goal`.
+
+## With monitors at 500 ms again
+
+Restoring the limit of 17 pings a second moved every seed, and showed two bugs.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `subscriptions_leave_relays_that_reach_only_each_other`: a delivery took over 10 s | An idle phone needs two views to leave a proxy on a minority side. It closed its standby as surplus while the next proxy awaited its admission, again and again. | It keeps three proxies until that admission. |
+| `--zone-cut` 75 | By reading, not traced: a round of views skipped a proxy with an open or recent probe, even the one whose alert had caused it. | That proxy is asked as soon as it is free. The seed fails without this and passes with it. |
+
+`isolate` 37, 45 and 58 now take 1,360, 1,200 and 1,280 ms, **which is chance and no fix:** seed 10 takes 1,610 ms, for a cause that
+was not traced. It was the only miss of seeds 2 to 21, which ran before the second fix. Its test is
+`known_issue_message_just_after_an_isolation_exceeds_the_latency_goal`.
+
+| Tried | Result |
+|---|---|
+| After a second monitored loss, all pings get the short timeout of a reported peer | Seeds 37, 45 and 58 took at most 1,250 ms, and `--zone-cut` 157 still failed. Not kept: a pong that is 120 ms late would then count as a loss and could cause the next, and it was not run on starved relays. |
+| Monitors at 250 ms, and four idle pings a second instead of ten | `isolate` 6 and 10 failed, also before the second fix. |

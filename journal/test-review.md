@@ -11,7 +11,7 @@ reviewed its tightenings; see the last section.
 | `9f91cf9`: witness deadlines of 8 and 7 s became 11 | The stand-in listed an epoch after exactly 5 s, and relays do after 5 to 8. Eight seeds took at most 8.15 s. | The old limits were wrong. **Now 8.5 s,** which has less slack than they had. |
 | `9f91cf9`: a prepared send's 50 ms became 325 | The stand-in answered at once, and relays take 84 ms. | **Now 150 ms,** so a second round trip fails again. |
 | `9f91cf9`: rosters of 400 became 30, 60 and 120 | Each of the three tests passed once on 400 relays, in 86 to 528 s. The idle budget passed on 120, in 752 s, and was not run on 400. | **Weaker in size, and kept** for CI's time. |
-| `3d33039`: 17 pings a second became 23 | Three monitors at 250 ms add exactly six, so the margin is the same. At 500 ms the old limit passes, and so do the detector's and the failover tests. | **A changed design, and kept.** The old test was right for its design. [The pings buy 175 ms of detection](few-pings.md), which no test demands. |
+| `3d33039`: 17 pings a second became 23 | Three monitors at 250 ms add exactly six, so the margin is the same. At 500 ms the old limit passes, and so do the detector's and the failover tests. | **Restored,** with monitors at 500 ms. That costs [175 ms of detection](few-pings.md) in the slowest cases. |
 | `7199d22`: 3 s for deliveries after a drain | A message accepted in the last millisecond cannot have arrived. But `f4d793a` gave the time to every message. | **Restored,** except within 3 s of the acceptance. |
 | `85fd903`: root probes restart when a lie ends | The liar's deadline starts then, so its probe must. Honest relays' probes restarted too. | **Restored** for honest relays. `tampering.toml` passed on 9 relays with seed 9. |
 | `f72c4e6`, `b9c60b6`, `81cc9c6`: the audit | With the old rules put back, four histories without a leak fail. Every planted leak is found, and `coordinator_avoidance` replaces the dropped comparison. | The old rules were wrong. **Still weaker** for a leak of one member's leaf index in one burst, which looks like a counter. |

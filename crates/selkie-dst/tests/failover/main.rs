@@ -100,11 +100,16 @@ fn messages_leave_a_cell_that_has_lost_its_quorum() {
 }
 
 #[test]
+fn isolation_seed_that_once_failed_passes() {
+    assert!(measure_isolation(37) <= MAX_P99_MS);
+}
+
+#[test]
 #[should_panic(expected = "known issue: a message")]
-fn known_issue_isolated_coordinator_and_then_isolated_proxy_exceed_the_latency_goal() {
-    let p99 = measure_isolation(37);
+fn known_issue_message_just_after_an_isolation_exceeds_the_latency_goal() {
+    let p99 = measure_isolation(10);
     assert!(p99 <= 2000, "p99 = {p99}");
-    assert!(p99 <= MAX_P99_MS, "known issue: a message that meets two isolated relays in a row takes {p99} ms");
+    assert!(p99 <= MAX_P99_MS, "known issue: a message takes {p99} ms");
 }
 
 #[test]
