@@ -420,10 +420,10 @@ impl Relay {
     fn handle_request(&mut self, proxy: RelayId, open: wire::StreamOpen) {
         let (context, chain) = (&mut self.context, &mut self.chain);
         let Some(request) = SealedRequest::from_wire(context, proxy, &open) else { return };
-        let priority = Priority::from(&open);
-        if let Some(target) = open.next_relay_id {
-            return self.second_hop.handle_request(context, request, RelayId(target), priority);
+        if let Some(store) = open.next_relay_id {
+            return self.second_hop.handle_request(context, request, RelayId(store));
         }
+        let priority = Priority::from(&open);
         match request.kind {
             RequestKind::Publish => self.coordinator.handle_request(context, request, priority),
             RequestKind::Subscribe => self.fanout.handle_request(context, request),

@@ -29,18 +29,8 @@ fn wait_for_deliveries(network: &mut Network, message_count: usize) -> Duration 
 
 #[test]
 fn large_messages_cost_about_as_much_at_1_as_at_100_mbit_s() {
-    check_cost_of_large_messages(9);
-}
-
-#[test]
-fn large_messages_are_not_repeated_behind_a_second_hop() {
-    check_cost_of_large_messages(20);
-}
-
-fn check_cost_of_large_messages(relay_count: usize) {
     let [fast_bytes, slow_bytes] = [100, 1].map(|mbit_per_s| {
-        let mut network = Network::start(relay_count, 12, crate::get_seed());
-        network.payload_lengths = vec![MAX_PAYLOAD_BYTES];
+        let mut network = start_network(12, vec![MAX_PAYLOAD_BYTES]);
         network.bottlenecks = Bottlenecks::limit_links(mbit_per_s);
         for phone in 0..3 {
             network.start_traffic(phone..phone + 1, 1, 1);

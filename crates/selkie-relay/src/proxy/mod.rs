@@ -6,7 +6,6 @@
 mod admission;
 mod connection;
 mod forwarding;
-mod hop_timeouts;
 mod limits;
 mod statistics;
 #[cfg(test)]
@@ -23,9 +22,8 @@ use selkie_rln::Nullifier;
 
 use self::admission::{Member, PendingAdmission};
 use self::connection::Connection;
+pub(crate) use self::forwarding::cancel_stream;
 use self::forwarding::{HeldRequests, Stream};
-pub(crate) use self::forwarding::{cancel_stream, check_backlog};
-use self::hop_timeouts::HopTimeouts;
 use self::limits::{MAX_UNAUTHENTICATED_FRAMES, create_quota_rejection};
 pub(crate) use self::limits::{MIN_COUNTED_REPLY_BYTES, get_request_limits};
 use self::statistics::EpochTotals;
@@ -78,7 +76,6 @@ pub(crate) struct Proxy {
     /// By target and stream id.
     streams: BTreeMap<(RelayId, u64), Stream>,
     held_requests: HeldRequests,
-    hop_timeouts: HopTimeouts,
     /// The part of a view that is the same for every phone. Dropped at each timeout.
     cached_view: Option<wire::View>,
     alerts: Alerts,
@@ -207,7 +204,6 @@ impl Role for Proxy {
 
     fn flush(&mut self, context: &mut Context, _chain: &Chain) {
         self.release_held_requests(context);
-        self.refuse_unconfirmed_messages(context);
         self.verify_queued_admissions(context);
         self.send_alerts(context);
     }

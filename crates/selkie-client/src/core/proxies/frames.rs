@@ -170,7 +170,7 @@ impl Proxies {
         else {
             return;
         };
-        let (kind, target, second_hop) = (request.kind, request.target, request.second_hop);
+        let (kind, target) = (request.kind, request.target);
         let is_delayed_upload = kind == RequestKind::Publish && request.first_delay_time.is_some();
         let is_sealed = matches!(body, proxy_frame::Body::Reply(_));
         let (opened, has_ended) = match body {
@@ -203,7 +203,7 @@ impl Proxies {
         }
         match result {
             Err(RejectionCode::Unreachable) => {
-                second_hop.into_iter().chain([target]).for_each(|relay_id| self.avoid_relay(context.now, relay_id));
+                self.avoid_relay(context.now, target);
                 self.invalidate_view();
             }
             Err(RejectionCode::BadEpoch) => self.distrust_time_source(context),

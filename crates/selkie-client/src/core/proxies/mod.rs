@@ -93,8 +93,6 @@ pub struct Proxies {
 struct OpenRequest {
     connection_id: ConnectionId,
     target: RelayId,
-    /// That of a message.
-    second_hop: Option<RelayId>,
     kind: RequestKind,
     opener: ReplyOpener,
     /// When the proxy first reported the request as delayed.
@@ -113,20 +111,12 @@ pub enum Schedule {
     Immediate,
     /// At once, and through this second hop, which hides the proxy from the target.
     Via(RelayId),
-    /// A message, and the second hop from which its coordinator gets it.
-    Publish(Priority, Option<RelayId>),
+    /// A busy target serves new messages first, but keeps a share for these.
+    Retry,
+    /// A busy target refuses these.
+    Hedge,
     /// The proxy holds the request until this network time.
     Held(Timestamp),
-}
-
-/// How a busy coordinator treats a message.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Priority {
-    First,
-    /// It serves new messages first, but keeps a share for these.
-    Retry,
-    /// It refuses these.
-    Hedge,
 }
 
 /// One decrypted reply, or the refusal that ends a request.
@@ -264,32 +254,20 @@ impl Proxies {
         let sealed = seal_request(&route.target.sealing_key, kind, plaintext, &mut context.rng);
         match (sealed, self.find_proxy_mut(route.connection_id)) {
             (Ok((sealed, opener)), Some(proxy)) => {
-                let read_hop = if let Schedule::Via(relay_id) = schedule { Some(relay_id) } else { None };
-                let (priority, second_hop) = match schedule {
-                    Schedule::Publish(priority, second_hop) => (priority, second_hop),
-                    _ => (Priority::First, None),
-                };
+                let second_hop = if let Schedule::Via(relay_id) = schedule { Some(relay_id) } else { None };
                 let forward = wire::Forward {
-                    relay_id: read_hop.unwrap_or(target).0,
-                    next_relay_id: read_hop.map(|_| target.0),
-                    second_hop_id: second_hop.map(|relay_id| relay_id.0),
+                    relay_id: second_hop.unwrap_or(target).0,
+                    next_relay_id: second_hop.map(|_| target.0),
                     kind: kind.into(),
                     sealed,
                     release_time_ms: if let Schedule::Held(release_time) = schedule { release_time.0 } else { 0 },
-                    is_low_priority: priority != Priority::First,
-                    is_retry: priority == Priority::Retry,
+                    is_low_priority: matches!(schedule, Schedule::Retry | Schedule::Hedge),
+                    is_retry: schedule == Schedule::Retry,
                 };
                 proxy.send_forward(context, request_id, forward);
                 self.requests.insert(
                     request_id,
-                    OpenRequest {
-                        connection_id: route.connection_id,
-                        target,
-                        second_hop,
-                        kind,
-                        opener,
-                        first_delay_time: None,
-                    },
+                    OpenRequest { connection_id: route.connection_id, target, kind, opener, first_delay_time: None },
                 );
             }
             _ => {

@@ -292,7 +292,6 @@ impl Cluster {
                 body => Ok(body),
             },
             stream_reply::Body::Refusal(refusal) => Err(refusal.into()),
-            stream_reply::Body::Forwarded(_) => unreachable!("the request has no second hop"),
         }
     }
 

@@ -2,7 +2,6 @@
 
 mod admission;
 mod forwarding;
-mod second_hop;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -84,18 +83,13 @@ impl Model for Harness {
 
 impl Harness {
     fn new() -> Self {
-        Self::with_relay_count(5)
-    }
-
-    fn with_relay_count(relay_count: usize) -> Self {
-        let (network, start_time) =
-            (TestNetwork::new(relay_count), Timestamp::from_hour(HOUR) + Duration::from_secs(600));
+        let (network, start_time) = (TestNetwork::new(5), Timestamp::from_hour(HOUR) + Duration::from_secs(600));
         let storage = Storage::new(Arc::new(MemoryDisk::new())).unwrap();
         let setup = RelaySetup { max_member_connections: MAX_MEMBER_CONNECTIONS, ..create_setup(&network, PROXY, 0) };
         let mut inner = harness::Harness::new(network.list_relay_ids(), start_time);
         inner.paces_reads = false;
         inner.start_relay(setup, Services { storage, verifier: Box::new(FirstByteVerifier(VALID_PROOF[0])) }).unwrap();
-        (1..relay_count).for_each(|peer| inner.link_relays(PROXY, peer));
+        (1..5).for_each(|peer| inner.link_relays(PROXY, peer));
         let mut harness = Self {
             inner,
             network,

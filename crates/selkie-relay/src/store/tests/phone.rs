@@ -70,7 +70,6 @@ impl Stream {
                 _ if *stream_id != self.stream_id => continue,
                 stream_reply::Body::Reply(reply) => self.opener.open_reply(&reply.ciphertext).unwrap(),
                 stream_reply::Body::Refusal(refusal) => reply::Body::Refusal(refusal.clone()),
-                stream_reply::Body::Forwarded(_) => unreachable!("the request has no second hop"),
             };
             self.last_reply_time = *time;
             match body {

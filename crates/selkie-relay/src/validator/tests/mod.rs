@@ -93,7 +93,6 @@ fn publish_within(
         let index = *stream_id as usize;
         outcomes[index] = match body {
             stream_reply::Body::Refusal(refusal) => Err(refusal.code()),
-            stream_reply::Body::Forwarded(_) => unreachable!("the request has no second hop"),
             stream_reply::Body::Reply(reply) => match openers[index].open_reply(&reply.ciphertext).unwrap() {
                 reply::Body::Accepted(accepted) => accepted
                     .verify_receipts(
