@@ -1,8 +1,10 @@
 //! Which relays become an epoch's fanout and witness.
 //!
 //! A store sees which fanouts register a tag. If each were in its phone's region, the counts per region would identify a
-//! group channel in every epoch. The draws therefore ignore regions. See `journal/fanout-regions.md`.
+//! group channel in every epoch. A phone therefore pools its region with the nearest hub, one of the few regions with the
+//! most coordinators. Messages come from the hubs, so that is hardly a detour. See `journal/fanout-regions.md`.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use rand::RngExt;
@@ -12,6 +14,8 @@ use crate::core::context::Context;
 use crate::core::proxies::{Proxies, Proxy, Route};
 use crate::view::draw_relay;
 
+/// Each further hub multiplies the patterns that a store can tell apart.
+const MAX_HUB_COUNT: usize = 3;
 /// The share of draws in which a coordinator is a candidate. Coordinators limit the network's capacity, and with this
 /// weight they serve fewer subscriptions than the average relay.
 const COORDINATOR_WEIGHT: f64 = 0.25;
@@ -29,22 +33,36 @@ fn list_coordinators(roster: &Roster) -> BTreeMap<RelayId, &RelayInfo> {
     seats.map(|relay| (relay.id, &**relay)).collect()
 }
 
-/// Draws among the relays of all regions.
+/// Returns one of `coordinators` for each hub.
+fn list_hubs<'a>(coordinators: impl Iterator<Item = &'a RelayInfo>) -> impl Iterator<Item = &'a RelayInfo> {
+    let mut regions = BTreeMap::<&str, (usize, &RelayInfo)>::new();
+    for relay in coordinators {
+        regions.entry(&relay.region).or_insert((0, relay)).0 += 1;
+    }
+    let mut regions = Vec::from_iter(regions.into_values());
+    regions.sort_by_key(|&(seat_count, _)| Reverse(seat_count));
+    regions.into_iter().take(MAX_HUB_COUNT).map(|(_, relay)| relay)
+}
+
+/// Draws among the relays of the proxy's region and of its nearest hub, or else takes the nearest other.
 pub fn draw_fanout(context: &mut Context, proxies: &Proxies, proxy: &Proxy, exclusions: Exclusions) -> Option<Route> {
-    let (now, epoch) = (context.now, context.get_network_time().epoch());
+    let (now, epoch, view) = (context.now, context.get_network_time().epoch(), proxy.view.as_ref()?);
+    let get_distance = |relay: &RelayInfo| view.get_distance(&proxy.relay.region, relay);
     let roster = proxies.directory().get_roster(epoch);
     let mut coordinators = roster.map(|roster| list_coordinators(roster)).unwrap_or_default();
+    let hub = list_hubs(coordinators.values().copied()).min_by_key(|hub| get_distance(hub));
     coordinators.retain(|_, _| !context.rng.random_bool(COORDINATOR_WEIGHT));
     let target = draw_relay(proxies.directory(), epoch, &mut context.rng, |relay| {
         let is_exposed = (exclusions.counterpart == Some(relay.id), exclusions.used_relays.contains(&relay.id));
+        let detour = get_distance(relay).filter(|_| hub.is_none_or(|hub| hub.region != relay.region));
         let is_skipped = coordinators.contains_key(&relay.id);
-        let rank = (proxies.is_avoided(now, relay.id), is_exposed, proxies.is_proxy(relay.id), is_skipped);
+        let rank = (proxies.is_avoided(now, relay.id), is_exposed, detour, proxies.is_proxy(relay.id), is_skipped);
         (relay.id != proxy.relay.id).then_some(rank)
     })?;
     Some(Route { connection_id: proxy.connection_id, target })
 }
 
-/// Draws among the relays of all regions, except the fanout.
+/// A witness's distance delays nothing, so it leaves the nearby relays to the fanouts.
 pub fn draw_witness(
     context: &mut Context,
     proxies: &Proxies,
@@ -55,7 +73,7 @@ pub fn draw_witness(
     let now = context.now;
     let target = draw_relay(proxies.directory(), epoch.next(), &mut context.rng, |relay| {
         let is_exposed = (exclusions.used_relays.contains(&relay.id), proxies.is_proxy(relay.id));
-        let rank = (proxies.is_avoided(now, relay.id), is_exposed);
+        let rank = (proxies.is_avoided(now, relay.id), is_exposed, relay.region == proxy.relay.region);
         (relay.id != proxy.relay.id && Some(relay.id) != exclusions.counterpart).then_some(rank)
     })?;
     Some(Route { connection_id: proxy.connection_id, target })
