@@ -3,23 +3,65 @@
 Found by [the privacy audit](privacy-audit.md#the-proxy-that-a-coordinator-sees). It is still open. No log or message names the proxy, but a modified
 coordinator can record the link on which each message arrives.
 
-**The fix is a second hop,** as reads of open epochs have. It was worked out by reading, and not built: it changes every message's path, and the
-flood, overload and failover workloads could not be rerun in the time left. Passing `Publish` through today's hop would break the following.
+A second hop removes the leak, but misses two deadlines of the fault tests. It is in the history as "Send messages to their coordinator
+through a second hop", followed by its revert.
 
-| Part | What breaks | What it needs |
+## What was built
+
+Among 20 relays or more, each request takes a second hop. The phone draws it outside the validators and stores, near the coordinator,
+and without regard to its proxies. If it draws the request's own proxy, that sends the same frame as any hop. Excluding the proxy would
+reveal it by its absence. The hop has a field of its own, so a 0.2.0 proxy ignores it and still delivers the message.
+
+| Part | Rule |
+|---|---|
+| Bans | A report of an invalid proof counts for its hop and coordinator together. Both get no further message, and three disjoint pairs ban. |
+| Refusals | The hop is among the possible authors of an unsealed one. A retry takes a new hop. |
+| Floods | Once a coordinator refuses a proxy's message as overload, the hop throttles that proxy for 5 s, to 200 a second over all hops. A fixed rate would be either below an honest proxy's among 20 relays, or above a coordinator's capacity among 400. |
+| Memory | Open streams count by size, with a share for each proxy and each target. |
+| Failover | The hop confirms a small message at once. Without that, the proxy refuses it after a round trip and 80 ms, at most once a second after a burst of 32. |
+
+Simpler designs were dropped on paper. A proxy that draws the hop does not know the stores. Another proxy of the phone as the hop is as
+stable as the first. Retries without a hop would let a slow validator provoke the leak.
+
+| `workloads/privacy.toml`, real processes | Before, from the audit's journal | After |
 |---|---|---|
-| Choice of the hop | A hop that validates or stores the message can match it with the proxy by time. | Draw it for each request, outside both groups, in the coordinator's region and reachable in the view. None below 20 relays. |
-| Bans | The proxy counts accusers by target. One lying coordinator could ban an honest phone through three hops, and one lying hop in three coordinators' names. | Record the hop and the coordinator of each report, refuse both from then on, and ban at three disjoint pairs. The hop keeps a cancelled stream open for its verdict. |
-| Floods | The coordinator's queues are fair by sender, so a lying proxy would get every hop's share. | A quota for each proxy at the hop, with a refusal that the phone holds against the proxy. It must exceed the busiest honest proxy's rate. |
-| Priorities | The hop drops `is_low_priority` and `is_retry`. | Pass them on. |
-| Flow control | The proxy checks the backlog and the liar list for the hop only. A large message would wait at the hop, uncounted. | Both checks for the coordinator's link, and a byte bound and delay notices at the hop. |
-| Failover | A silent hop looks like a silent coordinator, and is a third relay that can have written a refusal. | A new hop for each hedge, the hop among a refusal's authors, and its trip in the hedge's delay. |
-| The audit | `proxy_avoidance` and `ProxyLinks` take the coordinator's sender for the proxy. | Follow the hop's frames. |
+| Right two-way guesses by the coordinator's link | 70% | 50% |
+| Matching pairs that have the same sender, among 128 phones | 1 in 40 | 1 in 174 |
 
-By the audit's estimate it costs 2 KB, two frames and 10 ms for each message.
+That run cost 29.7 KB per message, against 28.5 in the earlier one. In the failover simulation the fault-free p99 went from 390 to 400 ms.
+`liar.toml` at scale 0.005 with 20 relays kept every promise that it tested. The capacity at the peak and a lying proxy's flood were not measured.
 
-**A store singles out 3.2% of channels** among 20 relays, by the regions of their fanouts. Drawing fanouts from all regions would end that, and send most deliveries
-over another continent. [The fanouts' design](fanout-regions.md) compares the cheaper options, none of which reaches zero. It was not tried again.
+## What failed
+
+| Test | Result | Cause |
+|---|---|---|
+| `isolate` 37 | **1,560 ms of 1,500** | An isolated proxy gets no confirmations, and blames the hop. The phone returns to it, and each quick refusal doubles the backoff. The slowest message took six requests, and waited 520 ms before the last. |
+| `--zone-cut` 101 | **2.11 s of 2** | Two requests got no answer, and the third left after 1.8 s, once the view showed the cut. That resembles [seed 157](bug-failing-seeds.md#still-open). A hedge delay without the hop's detour changed nothing. |
+| `isolate` 6 | 1,580 ms, then 1,150 | A silent hop cost a whole hedge delay, until the confirmation was added. |
+| `--zone-cut` 75 | 11.3 s of 10, then passed | The disputes' interval, below. |
+
+The first two passed until that day's changes to the phone's alerts and views. Before those, the worst second of `isolate` 1 to 16 was 1,120 to
+1,460 ms without the hop, and 1,110 to 1,520 ms with it. So the hop mostly changes which seeds miss.
+
+**The disputes' interval is a bug of its own, and the revert brought it back.** A heal can end three subscriptions at once. If two are disputed, the
+second read waits for `DISPUTE_INTERVAL`, 5 to 15 s. The attempt keeps one interval for each epoch. A common one with a burst let a liar cause
+8 reads where a test allows 4. No seed is known that shows this without the hop.
+
+## Left to try
+
+- Give an unconfirmed message a refusal code of its own, which does not prolong the backoff, and leave a proxy after two of them.
+- Detect a cut faster between relays, which seed 157 needs too.
+
+Even with the hop, three gaps would remain:
+
+- A hop that is also a fanout of the tag can match the request with the delivery by time.
+- A hop throttles only after a refusal, so a lying proxy gets an unthrottled burst through each hop every 5 s.
+- In a split run the audit knows a message's proxy only if its hop and coordinator share a machine.
+
+## The fanouts' regions
+
+A store singles out 3.2% of channels among 20 relays, by the regions of their fanouts. Drawing fanouts from every region ends that, and
+[also misses the failover deadline](fanout-regions.md#fanouts-that-ignore-the-phones-region).
 
 **Tests.** `known_issue_coordinator_gets_no_message_from_a_proxy_of_the_phone` and `known_issue_fanouts_are_drawn_from_every_region`, which are
 expected to fail.

@@ -53,6 +53,24 @@ model 0.14%. Among 20 relays the hubs gain nothing: 2.7% before and 3.2% after, 
 - A phone outside a hub now also resubscribes when the hub is cut off.
 - Witnesses avoid the phone's region, which tells a listed store a little. The model leaves that out.
 
+## Fanouts that ignore the phone's region
+
+Two draws that do not depend on the phone were built. All three columns include [the reverted second hop](bug-coordinator-sees-proxy.md),
+and the draws were not run without it. Both miss the
+failover tests' 1,500 ms, so the leak is still open. The first is in the history as "Draw fanouts and witnesses from every region".
+
+| Fanouts | Own region and hub | Every region | All three hubs |
+|---|---|---|---|
+| Singled out, `privacy.toml` | 2.35% | 0.59% | Not run |
+| Right two-way guesses by regions | 76% | 48% | Not run |
+| p99 while a tenth of 80 relays crash, limit 600 ms | 430 ms | 550 ms | 560 ms |
+| Worst second of `tenth_of_the_relays_are_isolated_while_phones_arrive` | 1,240 ms | **1,610 ms** | **1,560 ms** |
+| Worst second of `messages_leave_a_cell_that_has_lost_its_quorum` | 1,150 ms | **1,510 ms** | **1,670 ms** |
+
+Guessing by the channel's size alone gives 0.78%, so every region does remove the leak. The misses were not traced. A likely cause is that a proxy
+needs two round trips and 300 ms to notice a distant fanout's silence, and the replacement then crosses continents again. Left to try are two fanouts
+at once, which doubles the deliveries, and a nearby replacement after a failure, which shows the region only then.
+
 ## Residual leaks at `f1f8b4d`
 
 The measured figures come from one run each of `workloads/privacy.toml` (20 relays, 128 phones, 256 channels) and
