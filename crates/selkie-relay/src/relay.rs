@@ -79,14 +79,16 @@ impl Relay {
     pub fn new(setup: RelaySetup, storage: &Storage, now: Now) -> Result<Self, StorageError> {
         let mut context = Context::new(setup.network.clone(), setup.keys.clone(), setup.random_seed, now);
         let chain = Chain::load(&mut context, storage)?;
+        let validator = Validator::load(&mut context, storage, setup.verifier_threads)?;
+        let store = Store::load(&mut context, storage)?;
         Ok(Self {
-            clock: NetworkClock::new(context.id, now),
+            clock: NetworkClock::new(context.id, now, store.get_last_frozen_epoch()),
             local_time: now,
             conditions: Conditions::default(),
             proxy: Proxy::new(&setup),
             coordinator: Coordinator::new(),
-            validator: Validator::load(&mut context, storage, setup.verifier_threads)?,
-            store: Store::load(&mut context, storage)?,
+            validator,
+            store,
             fanout: Fanout::new(),
             second_hop: SecondHop::default(),
             chain,

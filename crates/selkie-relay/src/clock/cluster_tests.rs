@@ -16,6 +16,12 @@ fn start_relays(cluster: &mut Cluster, relay_ids: &[RelayId]) {
     cluster.run_for(Duration::from_secs(5));
 }
 
+fn kill_relays(cluster: &mut Cluster, relay_ids: &[RelayId]) {
+    for &relay_id in relay_ids {
+        cluster.kill_relay(relay_id);
+    }
+}
+
 fn assert_network_time(cluster: &Cluster, relay_ids: &[RelayId]) {
     for &relay_id in relay_ids {
         let error_ms = cluster.get_relay(relay_id).get_time().0.abs_diff(cluster.get_time().0);
@@ -31,9 +37,7 @@ fn first_relays_of_a_restarting_network_with_fast_clocks_delete_and_freeze_nothi
         relays.sort_by_key(|relay_id| !stores.contains(relay_id));
         let message_id = cluster.store_message(&stores);
         cluster.run_past_freeze(EPOCH);
-        for &relay_id in &relays {
-            cluster.kill_relay(relay_id);
-        }
+        kill_relays(&mut cluster, &relays);
 
         cluster.clock_skews.extend([(relays[0], skew), (relays[1], skew)]);
         start_relays(&mut cluster, &relays[..3]);
@@ -60,9 +64,7 @@ fn minority_side_keeps_its_time_through_wrong_clocks_and_a_restart() {
 fn bare_majority_with_a_wrong_clock_starts_once_it_is_corrected() {
     let mut cluster = Cluster::start();
     let relays = cluster.list_relays();
-    for &relay_id in &relays {
-        cluster.kill_relay(relay_id);
-    }
+    kill_relays(&mut cluster, &relays);
     let majority = &relays[..5];
     cluster.clock_skews.extend(majority[..3].iter().map(|&relay_id| (relay_id, EIGHT_HOURS)));
     start_relays(&mut cluster, majority);
@@ -70,4 +72,45 @@ fn bare_majority_with_a_wrong_clock_starts_once_it_is_corrected() {
     cluster.clock_skews.clear();
     cluster.run_for(Duration::from_secs(2));
     assert_network_time(&cluster, majority);
+}
+
+#[test]
+fn network_that_restarts_with_slow_clocks_resumes_after_its_last_frozen_epoch() {
+    let mut cluster = Cluster::start();
+    let relays = cluster.list_relays();
+    // No checkpoint follows the first, as in an outage of the registry. Clearing the skews sets all clocks back.
+    kill_relays(&mut cluster, &relays);
+    cluster.clock_skews.extend(relays.iter().map(|&relay_id| (relay_id, Duration::from_mins(20))));
+    start_relays(&mut cluster, &relays[3..]);
+    cluster.run_for(Duration::from_secs(70));
+    let stop_time = cluster.get_relay(relays[3]).get_time();
+    kill_relays(&mut cluster, &relays[3..]);
+
+    cluster.clock_skews.clear();
+    start_relays(&mut cluster, &relays[..5]);
+    start_relays(&mut cluster, &relays[5..]);
+    for relay_id in relays {
+        let time = cluster.get_relay(relay_id).get_time();
+        assert!((stop_time..stop_time + Duration::from_secs(70)).contains(&time), "{time:?} after {stop_time:?}");
+        assert!(cluster.is_storing(relay_id));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the network time is back")]
+fn known_issue_restart_with_clocks_set_back_by_seconds_stays_in_the_epoch() {
+    let mut cluster = Cluster::start();
+    let relays = cluster.list_relays();
+    let step = Duration::from_secs(30);
+    kill_relays(&mut cluster, &relays);
+    cluster.clock_skews.extend(relays.iter().map(|&relay_id| (relay_id, step)));
+    start_relays(&mut cluster, &relays);
+    cluster.run_until(EPOCH.end_time() + Duration::from_secs(5) - step);
+    assert_eq!(cluster.get_relay(relays[0]).get_time().epoch(), EPOCH.next());
+    kill_relays(&mut cluster, &relays);
+
+    cluster.clock_skews.clear();
+    start_relays(&mut cluster, &relays);
+    let open_epochs = cluster.get_relay(relays[0]).get_time().open_epochs();
+    assert!(open_epochs.contains(&EPOCH.next()), "known issue: the network time is back in {open_epochs:?}");
 }

@@ -73,10 +73,12 @@ pub(crate) struct NetworkClock {
     has_wall_clock_jumped: bool,
     /// The uptime since which a step backward has been delayed.
     backward_step_time: Option<Duration>,
+    /// The newest epoch that the store had frozen at the start, unless a checked majority has been behind it.
+    frozen_epoch: Option<Epoch>,
 }
 
 impl NetworkClock {
-    pub fn new(own_id: RelayId, now: Now) -> Self {
+    pub fn new(own_id: RelayId, now: Now, frozen_epoch: Option<Epoch>) -> Self {
         Self {
             own_id,
             offset_ms: None,
@@ -86,6 +88,7 @@ impl NetworkClock {
             wall_offset_ms: compute_offset(now.wall_time, now.uptime),
             has_wall_clock_jumped: false,
             backward_step_time: None,
+            frozen_epoch,
         }
     }
 
@@ -145,9 +148,31 @@ impl NetworkClock {
         };
         // Epochs before the newest checkpoint are frozen, so a network whose clocks are behind it resumes from there.
         self.offset_ms = offset_ms.map(|offset_ms| {
+            let offset_ms = self.skip_frozen_epochs(now, head, &checked_samples, offset_ms);
             let is_behind = add_offset(now.uptime, offset_ms) + MAX_CHECKPOINT_LEAD < head.time;
             if is_behind { compute_offset(head.time, now.uptime) } else { offset_ms }
         });
+    }
+
+    /// Returns `offset_ms`, unless it is before the freeze of `frozen_epoch`, which can be a lease after the newest
+    /// checkpoint. The relay stopped before the next freeze, so the time resumes there, after every accepted message.
+    fn skip_frozen_epochs(
+        &mut self,
+        now: Now,
+        head: &ChainHead<'_>,
+        checked_samples: &[ClockSample],
+        offset_ms: i64,
+    ) -> i64 {
+        let is_behind = |offset_ms: i64, epoch: Epoch| {
+            add_offset(now.uptime, offset_ms.saturating_add_unsigned(MAX_DISAGREEMENT_MS)) < epoch.freeze_time()
+        };
+        let Some(epoch) = self.frozen_epoch.filter(|&epoch| is_behind(offset_ms, epoch)) else { return offset_ms };
+        let majority_range = Votes::count_roster(head, checked_samples).find_median_range();
+        if majority_range.is_some_and(|range| is_behind(*range.end(), epoch)) {
+            self.frozen_epoch = None;
+            return offset_ms;
+        }
+        compute_offset(epoch.next().freeze_time(), now.uptime)
     }
 
     fn agrees_with_wall_clock(&self, offset_ms: i64) -> bool {

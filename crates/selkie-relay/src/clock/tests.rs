@@ -21,7 +21,7 @@ struct Fixture {
 impl Fixture {
     fn new(wall_error_ms: i64) -> Self {
         let (network, uptime) = (TestNetwork::with_edit(9, |_| {}), Duration::ZERO);
-        let clock = NetworkClock::new(network.relay_keys[0].relay_id(), Now { uptime, wall_time: Timestamp(0) });
+        let clock = NetworkClock::new(network.relay_keys[0].relay_id(), Now { uptime, wall_time: Timestamp(0) }, None);
         Self { network, clock, uptime, wall_error_ms, head_time: Timestamp(0), peer_height: 1 }
     }
 
@@ -95,6 +95,14 @@ fn network_with_slow_clocks_resumes_from_its_newest_checkpoint() {
 }
 
 #[test]
+fn relay_that_has_frozen_future_epochs_follows_a_running_majority() {
+    let mut fixture = Fixture::new(0);
+    fixture.clock.frozen_epoch = Some(Timestamp((TRUE_OFFSET_MS + HOUR_MS) as u64).epoch());
+    assert_eq!(fixture.measure_error(&[0; 5], &[]), Some(0));
+    assert_eq!(fixture.measure_error(&[], &[]), Some(0));
+}
+
+#[test]
 fn a_small_correction_backward_is_a_standstill() {
     let mut fixture = Fixture::new(0);
     assert_eq!(fixture.measure_error(&[3000; 8], &[]), Some(3000));
@@ -150,7 +158,7 @@ fn majority_of_restored_replicas_sets_the_time_until_they_are_all_in_the_roster(
         (100, &[(1, 0), (9, 0), (10, 0), (11, 0)], false),
     ] {
         let make_now = |uptime| Now { uptime, wall_time: add_offset(uptime, TRUE_OFFSET_MS) };
-        let mut clock = NetworkClock::new(keys.relay_keys[0].relay_id(), make_now(Duration::ZERO));
+        let mut clock = NetworkClock::new(keys.relay_keys[0].relay_id(), make_now(Duration::ZERO), None);
         let samples = peers.iter().map(|&(index, error_ms): &(usize, i64)| ClockSample {
             relay_id: keys.relay_keys[index].relay_id(),
             offset_ms: TRUE_OFFSET_MS + error_ms,

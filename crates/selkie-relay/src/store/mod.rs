@@ -162,6 +162,11 @@ impl Store {
         })
     }
 
+    /// The newest epoch that the store has frozen.
+    pub fn get_last_frozen_epoch(&self) -> Option<Epoch> {
+        self.lifecycle.get_first_open_epoch().0.checked_sub(1).map(Epoch)
+    }
+
     /// Whether the store would take a new message for the current epoch.
     pub fn is_storing(&self, context: &Context) -> bool {
         self.lifecycle.check_open(context, context.now.epoch()).is_ok() && self.writer.check_capacity(true).is_ok()
