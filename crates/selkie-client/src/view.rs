@@ -102,7 +102,7 @@ impl NetworkView {
     }
 
     /// Whether the proxy reaches a majority of the registry's replicas.
-    pub(crate) fn can_reach_registry(&self) -> bool {
+    pub fn can_reach_registry(&self) -> bool {
         let replicas = self.directory.replicas();
         replicas.ids().filter(|&relay_id| self.is_reachable(relay_id)).count() >= replicas.majority()
     }

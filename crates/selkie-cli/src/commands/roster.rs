@@ -2,6 +2,7 @@
 
 mod replacement;
 
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use selkie_protocol::{CellsSection, Directory, Epoch, RejectionCode, RelayId, Re
 use selkie_registry::sign_command;
 use selkie_relay::{Config, read_key_file};
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::commands::cells::{describe_seats, read_cells_file};
 use crate::commands::network::connect_to_network;
@@ -23,6 +24,7 @@ use crate::output::{Output, describe_epoch, start_spinner};
 use crate::timeout::{apply_timeout, parse_seconds};
 
 const RETRY_DELAY: Duration = Duration::from_millis(300);
+const LOCAL_CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -103,6 +105,8 @@ struct OperatorFiles {
 struct CommandSigner {
     environment: Environment,
     keys: RelayKeys,
+    /// The relay that has `keys`. It follows the directory, so it still works when its network file is outdated.
+    local_relay: Option<Arc<RelayInfo>>,
 }
 
 /// A command's result, as text and as JSON.
@@ -130,8 +134,9 @@ async fn execute_command(command: Command) -> Result<Summary> {
         }
         Command::Remove { relay, files } => CommandSigner::load(&files)?.remove_relay(&relay).await,
         Command::Leave { config } => {
-            let Config { network_file, key_file, .. } = Config::load(&config)?;
-            let signer = CommandSigner::load(&OperatorFiles { network: network_file, key: key_file })?;
+            let Config { network_file, key_file, listen_address, .. } = Config::load(&config)?;
+            let mut signer = CommandSigner::load(&OperatorFiles { network: network_file, key: key_file })?;
+            signer.local_relay = Some(Arc::new(describe_local_relay(&signer.keys, listen_address)));
             signer.remove_relay(&signer.keys.relay_id().to_string()).await
         }
         Command::Cells { network, next } => {
@@ -148,7 +153,11 @@ async fn execute_command(command: Command) -> Result<Summary> {
 
 impl CommandSigner {
     fn load(files: &OperatorFiles) -> Result<Self> {
-        Ok(Self { environment: Environment::load(&files.network)?, keys: read_key_file(&files.key)? })
+        Ok(Self {
+            environment: Environment::load(&files.network)?,
+            keys: read_key_file(&files.key)?,
+            local_relay: None,
+        })
     }
 
     async fn admit_relay(&self, entry: wire::RelayEntry) -> Result<Summary> {
@@ -258,12 +267,24 @@ impl CommandSigner {
         self.query_network(async |session| session.call_registry(request.clone()).await).await
     }
 
+    /// Every other attempt prefers `local_relay`, if that reaches the registry.
+    async fn open_session(&self, attempt_index: u32) -> Result<Session, Error> {
+        if let Some(relay) = self.local_relay.clone().filter(|_| attempt_index.is_multiple_of(2))
+            && let Ok(Ok(session)) = timeout(LOCAL_CONNECT_TIMEOUT, Session::connect(&self.environment, relay)).await
+            && session.get_view().can_reach_registry()
+        {
+            return Ok(session);
+        }
+        Session::connect_any(&self.environment).await
+    }
+
     /// Runs `query` through one relay after another until it succeeds or fails for good.
     async fn query_network<T>(&self, query: impl AsyncFn(Session) -> Result<T, Error>) -> Result<T, Error> {
-        let mut last_cause = String::new();
+        let (mut last_cause, mut attempt_index) = (String::new(), 0);
         loop {
-            match async { query(Session::connect_any(&self.environment).await?).await }.await {
+            match async { query(self.open_session(attempt_index).await?).await }.await {
                 Err(error) if error.is_retryable() => {
+                    attempt_index += 1;
                     if std::mem::replace(&mut last_cause, error.to_string()) != last_cause {
                         tracing::warn!(%error, "retrying");
                     }
@@ -272,6 +293,24 @@ impl CommandSigner {
                 result => return result,
             }
         }
+    }
+}
+
+/// Returns an entry with which this machine dials the relay that has `keys` and listens on `address`.
+fn describe_local_relay(keys: &RelayKeys, mut address: SocketAddr) -> RelayInfo {
+    if address.ip().is_unspecified() {
+        address.set_ip(if address.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
+    }
+    RelayInfo {
+        id: keys.relay_id(),
+        public_key: keys.public_key(),
+        sealing_key: keys.sealing_key(),
+        name: address.to_string(),
+        address: address.to_string(),
+        region: String::new(),
+        first_epoch: Epoch(0),
+        end_epoch: None,
+        coordination_toggle_epochs: Vec::new(),
     }
 }
 

@@ -1,8 +1,11 @@
 //! `selkie roster` and `selkie issuer` on a live network.
 
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, TcpListener};
 
 use rustix::process::Signal;
+use selkie_devnet::PortReservations;
+use selkie_protocol::Network;
+use selkie_relay::Config;
 use serde_json::Value;
 
 use crate::harness::{Workspace, poll_until, reserve_machine};
@@ -117,5 +120,25 @@ async fn invitation_code_registers_one_member() {
         )
         .await;
     issuer.stop(Signal::TERM).await;
+    devnet.stop(Signal::TERM).await;
+}
+
+#[tokio::test]
+async fn relay_leaves_although_every_address_of_its_network_file_is_outdated() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_devnet().await;
+    let mut config = Config::load(&workspace.join("net/relay-8/relay.toml")).unwrap();
+    let mut file = Network::load(&config.network_file).unwrap().file;
+    let mut ports = PortReservations::default();
+    file.relays.iter_mut().for_each(|relay| relay.address = ports.reserve_any().unwrap().to_string());
+    config.network_file = workspace.join("outdated.toml");
+    config.listen_address.set_ip(Ipv4Addr::UNSPECIFIED.into());
+    std::fs::write(&config.network_file, Network::new(file).unwrap().to_toml()).unwrap();
+    std::fs::write(workspace.join("relay.toml"), config.to_toml()).unwrap();
+    assert!(workspace.run_json("roster leave --config relay.toml").await["end_epoch"].is_u64());
+
+    // A relay that is down leaves through its network file.
+    workspace.kill_relay("relay-7");
+    assert!(workspace.run_json("roster leave --config net/relay-7/relay.toml").await["end_epoch"].is_u64());
     devnet.stop(Signal::TERM).await;
 }
