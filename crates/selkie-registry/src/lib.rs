@@ -25,7 +25,7 @@ pub use http_server::serve_http;
 pub use panics::{exit_on_panic, exit_on_task_panic};
 pub use replica::{Clock, Outbound, Replica, ReplicaConfig};
 pub use request::{Request, sign_command, verify_request};
-pub use restore::{RestoreOrder, Restored, restore_backup};
+pub use restore::{RestoreFile, RestoreOrder, Restored, restore_backup};
 pub use state::PublishedChain;
 
 /// The length of an Ed25519 signature.

@@ -1,5 +1,6 @@
-//! Builds, from one replica's backup and one relay's chain, the files from which five replicas start again.
+//! Builds, from one replica's backup and one relay's chain, the state from which five replicas start again.
 
+mod file;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,8 @@ use crate::raft::state_machine::{Applied, StateMachine};
 use crate::raft::{Command, Entry, LogId, Membership, SnapshotMeta, StoredMembership, Vote};
 use crate::state::{PublishedChain, Registry};
 use crate::{Request, verify_request};
+
+pub use self::file::RestoreFile;
 
 /// Allows for the log entries and terms since a backup that no checkpoint shows.
 const UNPUBLISHED_ENTRY_COUNT: u64 = 1000;

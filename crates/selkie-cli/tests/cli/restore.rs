@@ -40,10 +40,6 @@ impl Deployment {
     /// Gives the stopped relays `names` the restored files, and starts them.
     fn install_files(&mut self, names: &[&'static str]) {
         for name in names {
-            let entries = fs::read_dir(self.workspace.join(name).join("data")).into_iter().flatten().flatten();
-            for entry in entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("registry-")) {
-                fs::remove_file(entry.path()).unwrap();
-            }
             self.copy_segments("restored", &format!("{name}/data"));
         }
         let network_file = fs::read_to_string(self.workspace.join("restored/network.toml")).unwrap();
@@ -130,6 +126,41 @@ async fn registry_is_restored_after_the_loss_of_five_disks_and_then_of_three_key
     let mut texts: Vec<_> = output.lines().collect();
     texts.sort_unstable();
     assert_eq!(texts, ["after", "before"]);
+}
+
+#[tokio::test]
+async fn late_installation_keeps_what_the_restored_registry_has_committed() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment { workspace: Workspace::new(), relays: BTreeMap::new() };
+    let (early_names, late_names) = (["d", "e"], ["f", "g", "h"]);
+    for name in REPLICA_NAMES.iter().chain(&late_names) {
+        init_relay(&deployment.workspace, &mut ports, name).await;
+    }
+    let issuer_address = ports.reserve_any().unwrap();
+    let create = format!("network create --dir net --name test --issuer-url http://{issuer_address} --test-key");
+    deployment.workspace.run(&format!("{create} {REPLICAS} --relays f/entry.toml g/entry.toml h/entry.toml")).await;
+    deployment.start_relays(&[&REPLICA_NAMES[..], &late_names].concat());
+    let issuer = "issuer run --network net/network.toml --key net/issuer.pem --data ledger --open";
+    let _issuer = deployment.workspace.spawn(&format!("{issuer} --listen {issuer_address}"));
+    wait_for_relays(&deployment.workspace, 8, |relay| relay["state"] == "ready").await;
+    deployment.stop_relays(&REPLICA_NAMES).await;
+    let entries = "d/entry.toml e/entry.toml f/entry.toml g/entry.toml h/entry.toml";
+    deployment.workspace.run(&format!("{RESTORE} --backup d/data --chain f/data --replicas {entries}")).await;
+
+    // The other three download the snapshot from these two, so the registry runs before they get the file.
+    early_names.iter().for_each(|name| deployment.copy_segments("restored", &format!("{name}/data")));
+    deployment.start_relays(&early_names);
+    let has_recovered = |relay: &Value| {
+        relay["name"].as_str() < Some("d") || relay["replica"] == "running" || relay["replica"] == "leader"
+    };
+    wait_for_relays(&deployment.workspace, 8, has_recovered).await;
+    deployment.stop_relays(&early_names).await;
+    deployment.workspace.register_members(&["alice"]).await;
+    deployment.stop_relays(&late_names).await;
+    deployment.install_files(&late_names);
+    deployment.start_relays(&early_names);
+    deployment.workspace.register_members(&["bob"]).await;
+    deployment.wait_for_member_count(2).await;
 }
 
 #[tokio::test]

@@ -171,6 +171,12 @@ impl SnapshotStore {
         Ok(())
     }
 
+    /// Durably makes a snapshot whose blocks are stored the only one, whatever the numbers of the others.
+    pub fn replace_snapshots(&self, descriptor: Descriptor) -> io::Result<()> {
+        *self.catalog.lock() = Catalog::default();
+        self.promote_snapshot(descriptor)
+    }
+
     /// Makes a snapshot whose manifest is stored the download target, so that its blocks are kept. Returns them.
     pub fn set_target(&self, descriptor: Descriptor) -> io::Result<Vec<BlockRef>> {
         let listing = self.read_listing(descriptor)?;

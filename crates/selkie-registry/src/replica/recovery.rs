@@ -253,7 +253,9 @@ impl Node {
         }
         // A restore ends the log at the index that equals its time. The relays that it has replaced may all be gone.
         let is_restored = last_log_id.index == self.get_newest_directory().replicas().restore_time().0;
-        self.check_relay_heights(height, round.elapsed, is_restored || self.recovery.is_forced())
+        // The restored registry runs once two replicas have its file, so the restart of the rest finds a longer log.
+        let is_installing = self.host.config.has_restore_file && !self.recovery.has_ended.load(Ordering::Relaxed);
+        self.check_relay_heights(height, round.elapsed, is_restored || is_installing || self.recovery.is_forced())
     }
 
     /// Fails unless enough voters have answered, or the recovery is forced.

@@ -166,3 +166,67 @@ async fn restore_supersedes_a_backup_whose_log_index_is_ahead_of_the_clock() {
     let machine = StateMachine::open(keys.network, storage, None).unwrap();
     assert_eq!(machine.applied.borrow().registry.get_height(), 3);
 }
+
+/// Restores a registry with the members `1..=member_count`, and writes the file to `disk`. The restore's time grows
+/// with `member_count`.
+async fn write_restore_file(keys: &TestNetwork, member_count: u64, disk: &Arc<MemoryDisk>) -> RestoreFile {
+    let steps: Vec<_> = [Cut].into_iter().chain((1..=member_count).map(Register)).chain([Cut]).collect();
+    let last_index = START_EPOCH.start_time().0 + member_count;
+    let source = Storage::new(make_snapshot_disk(&keys.network, &steps, last_index)).unwrap();
+    let restored = restore_storage(keys, &source, &make_chain(&keys.network, &steps), false).await.unwrap();
+    let file = RestoreFile { storage: Storage::new(disk.clone()).unwrap(), restore_time: restored.restore_time };
+    file.write_records(&keys.network, [b"chain".to_vec()].into_iter(), &source).unwrap();
+    file
+}
+
+/// Returns the number of members in the snapshot on `disk`, and of the log entries after it.
+fn count_members_and_entries(keys: &TestNetwork, disk: &Arc<MemoryDisk>) -> (u64, usize) {
+    let storage = Storage::new(disk.clone()).unwrap();
+    let machine = StateMachine::open(keys.network.clone(), storage.clone(), None).unwrap();
+    let member_count = machine.applied.borrow().registry.get_member_count();
+    (member_count, LogStore::open(storage).unwrap().read_log().entries.len())
+}
+
+#[tokio::test]
+async fn restore_file_replaces_only_the_state_of_an_earlier_restore() {
+    let keys = make_network(5);
+    // The replaced snapshot has a higher number than the restored ones.
+    let disk = make_snapshot_disk(&keys.network, &[Cut], 2 * START_EPOCH.start_time().0);
+    let earlier_time = write_restore_file(&keys, 1, &disk).await.restore_time;
+    let file = write_restore_file(&keys, 2, &disk).await;
+    assert_eq!(RestoreFile::find_latest(&file.storage).unwrap().unwrap().restore_time, file.restore_time);
+    let earlier_file = RestoreFile { storage: file.storage.clone(), restore_time: earlier_time };
+    for (file, member_count) in [(&earlier_file, 1), (&file, 2)] {
+        file.install_snapshot(&keys.network).await.unwrap();
+        assert_eq!(count_members_and_entries(&keys, &disk), (member_count, 0));
+    }
+
+    let append_entry = |log: &mut Log| {
+        let log_id = log.purged.map(|purged| LogId::new(purged.leader_id, purged.index + 1)).unwrap();
+        log.entries.push_back(Entry { log_id, payload: EntryPayload::Blank });
+    };
+    LogStore::open(file.storage.clone()).unwrap().rewrite_log(append_entry).await.unwrap();
+    for file in [&file, &earlier_file] {
+        file.install_snapshot(&keys.network).await.unwrap();
+        assert_eq!(count_members_and_entries(&keys, &disk), (2, 1));
+    }
+    file.remove_files().unwrap();
+    assert!(RestoreFile::find_latest(&earlier_file.storage).unwrap().is_none());
+}
+
+#[tokio::test]
+async fn truncated_restore_file_is_refused_and_replaces_nothing() {
+    let keys = make_network(5);
+    let disk = make_snapshot_disk(&keys.network, &[Cut, Register(1), Cut], 3);
+    let segment = write_restore_file(&keys, 2, &disk).await.get_segment();
+    let open_file = || RestoreFile::find_latest(&Storage::new(disk.clone()).unwrap()).unwrap().unwrap();
+    assert_eq!(open_file().read_chain().unwrap(), [b"chain"]);
+    let full_length = open_file().storage.get_length(segment);
+    for length in [full_length - 9, full_length / 2, 0] {
+        disk.truncate(&segment.to_string(), length).unwrap();
+        assert!(open_file().read_chain().is_err(), "length {length}");
+        let error = open_file().install_snapshot(&keys.network).await.unwrap_err();
+        assert!(error.to_string().contains("copy the file again"), "{error}");
+        assert_eq!(count_members_and_entries(&keys, &disk), (1, 0));
+    }
+}

@@ -43,7 +43,7 @@ use self::gateway::Gateway;
 use self::ledger::Ledger;
 use self::peer_budget::PeerBudgets;
 pub(crate) use self::probe::Probe;
-pub use self::restore::restore_registry;
+pub use self::restore::{install_restore, restore_registry};
 pub use self::scan::list_stored_checkpoints;
 use self::stored_buckets::StoredBuckets;
 use self::tree_service::TreeService;

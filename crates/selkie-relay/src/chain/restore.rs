@@ -1,28 +1,66 @@
-//! Restores the registry from a backup, as the continuation of the chain in a relay's data directory.
+//! Restores the registry from a backup, as the continuation of the chain in a relay's data directory, and installs the
+//! result when a relay starts.
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use selkie_protocol::{Checkpoint, Rejection, hash_bytes, wire};
-use selkie_registry::{PublishedChain, RestoreOrder, Restored, restore_backup};
-use selkie_storage::Storage;
+use selkie_protocol::{Checkpoint, Network, Rejection, RelayId, hash_bytes, wire};
+use selkie_registry::{PublishedChain, RestoreFile, RestoreOrder, Restored, restore_backup};
+use selkie_storage::{MemoryDisk, Storage};
 
 use super::follower::{Follower, SEGMENT};
 use super::ledger::Ledger;
 
-/// `storage` holds copies of a replica's registry files and of a relay's chain. Replaces them with the files from which
-/// `order.replicas` start, and returns the chain as it was.
-pub async fn restore_registry(order: &RestoreOrder, storage: &Storage) -> io::Result<(PublishedChain, Restored)> {
+/// `storage` holds copies of a replica's registry files and of a relay's chain, which this changes. Writes a
+/// [`RestoreFile`] to `output`, and returns the chain as it was.
+pub async fn restore_registry(
+    order: &RestoreOrder,
+    storage: &Storage,
+    output: Storage,
+) -> io::Result<(PublishedChain, Restored)> {
     let mut follower = Follower::load(&order.network, storage).map_err(io::Error::other)?;
     let ledger =
         follower.ledger_mut().ok_or_else(|| io::Error::other("the chain has no checkpoint of this network"))?;
     let chain = describe_chain(ledger).map_err(io::Error::other)?;
     let restored = restore_backup(order, &chain, storage).await?;
     ledger.apply_update(&order.network, &restored.update).map_err(io::Error::other)?;
-    storage.replace(SEGMENT, ledger.export_records().iter().map(Message::encode_to_vec)).map_err(io::Error::other)?;
+    let file = RestoreFile { storage: output, restore_time: restored.restore_time };
+    file.write_records(&order.network, ledger.export_records().iter().map(Message::encode_to_vec), storage)?;
     Ok((chain, restored))
+}
+
+/// Takes from the [`RestoreFile`] in `storage` what the relay `relay_id` lacks, and removes the file. Returns whether
+/// there was one, it is of the relay's current restore, and the relay is a replica.
+///
+/// A chain or snapshot of the same restore stays: the relay can have got it from its peers, and voted since.
+pub async fn install_restore(network: &Arc<Network>, relay_id: RelayId, storage: &Storage) -> io::Result<bool> {
+    let Some(file) = RestoreFile::find_latest(storage)? else { return Ok(false) };
+    let load_directory = |storage: &Storage| {
+        Follower::load(network, storage).map(|follower| follower.get_directory().clone()).map_err(io::Error::other)
+    };
+    let (segment, mut directory) = (file.get_segment(), load_directory(storage)?);
+    let is_new_restore = directory.replicas().restore_time() < file.restore_time;
+    if is_new_restore {
+        let (records, staging) =
+            (file.read_chain()?, Storage::new(Arc::new(MemoryDisk::new())).map_err(io::Error::other)?);
+        staging.replace(SEGMENT, &records).map_err(io::Error::other)?;
+        directory = load_directory(&staging)?;
+        if directory.replicas().restore_time() != file.restore_time {
+            return Err(io::Error::other(format!("{segment} belongs to another network, or was renamed; delete it")));
+        }
+        file.storage.replace(SEGMENT, &records).map_err(io::Error::other)?;
+    }
+    let is_current = directory.replicas().restore_time() == file.restore_time;
+    let is_restored_replica = is_current && directory.replicas().contains(relay_id);
+    if is_restored_replica {
+        file.install_snapshot(network).await?;
+    }
+    file.remove_files()?;
+    tracing::info!(%segment, is_new_restore, is_current, "processed and removed the restore file");
+    Ok(is_restored_replica)
 }
 
 pub(super) fn describe_chain(ledger: &mut Ledger) -> Result<PublishedChain, Rejection> {

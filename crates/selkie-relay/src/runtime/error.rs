@@ -28,6 +28,8 @@ pub enum RunError {
     KeyFile(KeyFileError),
     #[error("cannot use data_directory {path}: {cause}")]
     Storage { path: PathBuf, cause: StorageError },
+    #[error("cannot install the restore file in data_directory {path}: {cause}")]
+    RestoreFile { path: PathBuf, cause: io::Error },
     #[error("cannot delete {path}, with which an empty data_directory would start a second registry: {cause}")]
     FirstStartFile { path: PathBuf, cause: io::Error },
     #[error(

@@ -1,4 +1,4 @@
-//! `selkie network restore`: the files from which a registry that has lost its majority starts again.
+//! `selkie network restore`: the file from which a registry that has lost its majority starts again.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -38,7 +38,7 @@ pub struct Arguments {
     /// The entry.toml files of the five relays that take over the registry: former replicas, other relays or new ones
     #[arg(long, value_name = "ENTRY", num_args = 1.., required = true)]
     replicas: Vec<PathBuf>,
-    /// Is created, with the files for those relays' data directories, and the next network.toml
+    /// Is created, with the file for those relays' data directories, and the next network.toml
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
     /// Accept a backup that is older than the unbonding period; members that were refunded since can regain their stake
@@ -71,9 +71,12 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
     let parent_directory = arguments.dir.parent().unwrap_or(&arguments.dir);
     fs_err::create_dir_all(parent_directory)?;
     let staging_directory = tempfile::tempdir_in(parent_directory)?;
-    copy_files(&arguments.backup, "registry-", staging_directory.path()).context("cannot read --backup")?;
-    copy_files(&arguments.chain, "chain-", staging_directory.path()).context("cannot read --chain")?;
-    let (chain, restored) = selkie_relay::restore_registry(&order, &Storage::open(staging_directory.path())?).await?;
+    let input_directory = tempfile::tempdir_in(parent_directory)?;
+    copy_files(&arguments.backup, "registry-", input_directory.path()).context("cannot read --backup")?;
+    copy_files(&arguments.chain, "chain-", input_directory.path()).context("cannot read --chain")?;
+    let (input_storage, output_storage) =
+        (Storage::open(input_directory.path())?, Storage::open(staging_directory.path())?);
+    let (chain, restored) = selkie_relay::restore_registry(&order, &input_storage, output_storage).await?;
     let relay_count = check_head(&environment, &chain).await?;
     ensure!(
         arguments.allow_incomplete_chain || !has_later_checkpoint(&arguments.backup, parent_directory, &chain)?,
@@ -97,8 +100,9 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
     let text = format!(
         "The backup is at height {backup_height} and the chain at {height}; {relay_count} relay(s) answered, and none is \
          ahead.\nRestored {member_count} member(s). The changes of {unknown_checkpoint_count} checkpoint(s) are unknown.\n\
-         Stop the five replicas, delete their data/registry-* files, copy {output_directory}/*.seg into each data/, and \
-         start them.\nThen publish {output_directory}/network.toml, and restart the issuer with it: it revokes the former \
+         Copy {output_directory}/restore-*.seg into the data/ of the five replicas, owned by the relay's user, and restart \
+         them in any order. If all five are new, do the same on one admitted relay.\n\
+         Then publish {output_directory}/network.toml, and restart the issuer with it: it revokes the former \
          replicas' keys."
     );
     let json = json!({
