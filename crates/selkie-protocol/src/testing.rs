@@ -108,6 +108,15 @@ impl TestNetwork {
         wire::SignedCheckpoint { checkpoint: encoded.into(), signatures }
     }
 
+    /// The directory after a restore of the registry onto the same replicas. Its `replica_set_version` is 1.
+    pub fn make_restored_directory(&self, restore_time: crate::Timestamp) -> Arc<Directory> {
+        let replicas = self.network.genesis.replicas();
+        let public_keys = replicas.keys().iter().map(|key| key.as_bytes().to_vec().into()).collect();
+        let mut directory = wire::Directory::decode(self.network.genesis.encoded().clone()).expect("genesis is valid");
+        directory.handovers.push(crate::sign_restore(&self.operator_keys, replicas, public_keys, restore_time));
+        Arc::new(Directory::decode(&self.network, directory.encode_to_vec().into()).expect("the handover is valid"))
+    }
+
     /// A frame with one checkpoint that leases every roster of `directory`. Its tree is empty.
     pub fn make_snapshot(&self, directory: &Directory) -> wire::PeerFrame {
         let checkpoint = wire::Checkpoint {

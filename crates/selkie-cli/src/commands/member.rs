@@ -36,15 +36,24 @@ pub async fn register_member(arguments: RegisterArguments, home: &Home, output: 
     let client = home.create_client(&arguments.network)?;
     let spinner = start_spinner("Registering");
     client.register(arguments.credential.as_deref()).await?;
+    wait_for_takeover(&client).await;
     drop(spinner);
     Ok(output.print_result("registered", json!({ "membership": client.get_status()?.membership.name() }))?)
+}
+
+/// Keeps the command's exit from aborting a takeover. After a failure or timeout, a later command continues it.
+async fn wait_for_takeover(client: &Client) {
+    _ = tokio::time::timeout(REFRESH_TIMEOUT, client.wait_for_takeover()).await;
 }
 
 pub async fn print_status(home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
     let spinner = start_spinner("Checking the membership");
     let staleness = match tokio::time::timeout(REFRESH_TIMEOUT, client.refresh_membership()).await {
-        Ok(Ok(_)) => String::new(),
+        Ok(Ok(_)) => {
+            wait_for_takeover(&client).await;
+            String::new()
+        }
         Ok(Err(error)) => format!(" (as last seen: {})", escape_controls(&error.to_string())),
         Err(_) => " (as last seen: the network did not answer)".into(),
     };

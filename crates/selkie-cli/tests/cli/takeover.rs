@@ -48,6 +48,15 @@ async fn one_home_at_a_time_sends_and_each_reports_its_true_state() {
     assert_failure(&command.stdout(full_device).output().unwrap(), 7, "has taken effect");
     workspace.run("--home leaver channel invite unprinted").await;
 
+    for command in ["status", "register --network net/network.toml"] {
+        let database = rusqlite::Connection::open(workspace.join("leaver/client.sqlite")).unwrap();
+        // An import without a network leaves this state.
+        database.execute("UPDATE device SET first_usable_epoch = NULL, is_takeover_requested = TRUE", []).unwrap();
+        workspace.run(&format!("--home leaver {command}")).await;
+        let is_requested = database.query_row("SELECT is_takeover_requested FROM device", [], |row| row.get(0));
+        assert_eq!(is_requested, Ok(false), "{command}");
+    }
+
     workspace.copy_home("leaver", "leaver-copy");
     workspace.run("--home leaver withdraw").await;
     assert_eq!(wait_until_inactive(&workspace, "leaver-copy").await, "leaving");

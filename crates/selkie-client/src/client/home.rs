@@ -49,6 +49,14 @@ pub fn install_network(home: &Path, network_file: &Path) -> Result<Option<Networ
     }
     let key_file = network_file.with_file_name("").join(&network.file.proof.proving_key_file);
     let proving_key = read_proving_key(&key_file, &network.proving_key_hash)?;
+    // An application may pass its bundled file at every start, which must not bring revoked replicas back.
+    let get_restore_time = |network: &Network| network.get_restore_time(&network.genesis);
+    if let Some(newer) = previous.as_ref().filter(|previous| {
+        (previous.id, previous.proving_key_hash) == (network.id, network.proving_key_hash)
+            && get_restore_time(previous) > get_restore_time(&network)
+    }) {
+        network.file = newer.file.clone();
+    }
     network.file.proof.proving_key_file = PROVING_KEY_FILE.into();
     create_directory(home)?;
     replace_file(&home.join(PROVING_KEY_FILE), &proving_key)?;
@@ -120,6 +128,21 @@ fn replace_file(path: &Path, content: &[u8]) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn network_file_from_before_a_restore_replaces_no_later_one() {
+        let [source, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let mut file = selkie_protocol::testing::TestNetwork::new(5).network.file.clone();
+        file.proof.proving_key_hash = selkie_protocol::hash_bytes(b"key").map(|byte| format!("{byte:02x}")).concat();
+        std::fs::write(source.path().join(&file.proof.proving_key_file), b"key").unwrap();
+        for (restore_time_ms, expected) in [(Some(5), 5), (None, 5), (Some(6), 6)] {
+            file.restore_time_ms = restore_time_ms;
+            let path = source.path().join(NETWORK_FILE);
+            std::fs::write(&path, Network::new(file.clone()).unwrap().to_toml()).unwrap();
+            install_network(home.path(), &path).unwrap();
+            assert_eq!(Network::load(&home.path().join(NETWORK_FILE)).unwrap().file.restore_time_ms, Some(expected));
+        }
+    }
 
     #[test]
     fn lock_file_belongs_to_the_owner_of_the_home() {

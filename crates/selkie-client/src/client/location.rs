@@ -44,23 +44,25 @@ struct Report {
     answer: RegistryAnswer,
     /// The time of the checkpoint that holds an active member.
     time: Option<Timestamp>,
+    /// The restore time of that checkpoint's chain.
+    restore_time: Option<Timestamp>,
     /// The replicas' certificate of a final state.
     certificate: Bytes,
 }
 
 impl Report {
     fn from_status(membership: Membership, certificate: Bytes) -> Self {
-        Self { answer: RegistryAnswer::Inactive(membership), time: None, certificate }
+        Self { answer: RegistryAnswer::Inactive(membership), time: None, restore_time: None, certificate }
     }
 
-    fn from_checkpoint(leaf_index: u32, checkpoint: &Checkpoint, is_relocated: bool) -> Self {
+    fn from_checkpoint(leaf_index: u32, checkpoint: &Checkpoint, restore_time: Timestamp, is_relocated: bool) -> Self {
         let Checkpoint { height, time, lease_end_epoch, .. } = *checkpoint;
         let answer = if is_relocated {
             RegistryAnswer::Relocated { leaf_index, height, time, lease_end_epoch }
         } else {
             RegistryAnswer::Located { leaf_index, height }
         };
-        Self { answer, time: Some(time), certificate: Bytes::new() }
+        Self { answer, time: Some(time), restore_time: Some(restore_time), certificate: Bytes::new() }
     }
 }
 
@@ -84,6 +86,14 @@ impl Client {
             }
         }
         self.wait_for(|state| Ok((!state.core.store().needs_takeover()?).then_some(()))).await
+    }
+
+    /// Waits for a takeover that this home has started, if any. Unlike [`Self::take_over`], it starts none.
+    pub async fn wait_for_takeover(&self) -> Result<()> {
+        self.wait_for(|state| {
+            Ok((state.core.store().load_registry_task()? != Some(RegistryTask::TakeOver)).then_some(()))
+        })
+        .await
     }
 
     /// Returns whether another home may be the one that sends. See [`Self::take_over`].
@@ -163,6 +173,9 @@ impl Client {
             report = self.locate_member(&member.identity, Some(leaf_index)).await?;
         }
         self.update_store(|store| {
+if let Some(restore_time) = report.restore_time && !store.record_restore_time(restore_time)? {
+return Err(reject_as_undecided("the relays within reach have missed a restore of the registry"));
+}
             let deadline = store.load_withdrawal_deadline()?;
             let is_relocated = matches!(report.answer, RegistryAnswer::Relocated { .. });
             if !is_relocated && report.time.is_some_and(|time| time < deadline) {
@@ -175,17 +188,21 @@ impl Client {
             if !is_left_to_takeover && !store.apply_transition(member, Transition::Answer(report.answer))? {
                 return Err(reject_as_undecided("another call has changed the membership during the request"));
             }
-            Ok((store.load_registered_member()?.membership, report.certificate))
+let stored = store.load_registered_member()?;
+if !is_left_to_takeover && matches!(report.answer, RegistryAnswer::Located { leaf_index, .. } if leaf_index != stored.leaf_index) {
+return Err(reject_as_undecided("the answer is older than a checkpoint that this home has seen"));
+}
+Ok((stored.membership, report.certificate))
         })
     }
 
     async fn find_member(&self, member: &Member, query: Query) -> Result<Report> {
         if query != Query::Registry
             && matches!(member.membership, Membership::Active | Membership::Moved)
-            && let Some(path) =
+            && let Some((path, restore_time)) =
                 self.fetch_own_path(&member.identity, member.leaf_index, &RouteHistory::default()).await?
         {
-            return Ok(Report::from_checkpoint(member.leaf_index, &path.checkpoint, false));
+            return Ok(Report::from_checkpoint(member.leaf_index, &path.checkpoint, restore_time, false));
         }
         self.locate_member(&member.identity, None).await
     }
@@ -228,17 +245,18 @@ impl Client {
         };
         let is_relocated = is_relocated && vacated_leaf_index.is_some_and(|vacated| vacated != leaf_index);
         // A relocation is reported only once. Any other leaf may have been vacated since, so the caller asks again.
-        let path = if is_relocated { retry_request(confirm_leaf).await? } else { confirm_leaf().await? };
-        Ok(Report::from_checkpoint(leaf_index, &path.checkpoint, is_relocated))
+        let (path, restore_time) =
+            if is_relocated { retry_request(confirm_leaf).await? } else { confirm_leaf().await? };
+        Ok(Report::from_checkpoint(leaf_index, &path.checkpoint, restore_time, is_relocated))
     }
 
-    /// Returns the path to the newest root, if that has `identity` at `leaf_index`.
+    /// Returns the path to the newest root and the restore time of its chain, if that root has `identity` at `leaf_index`.
     async fn fetch_own_path(
         &self,
         identity: &Identity,
         leaf_index: u32,
         routes: &RouteHistory,
-    ) -> Result<Option<MemberPath>> {
+    ) -> Result<Option<(MemberPath, Timestamp)>> {
         let (session, _) = self.open_session(&Downloads::default(), routes).await?;
         let path = session.fetch_path(leaf_index, None).await?;
         check_newest_root(&path.checkpoint, &session.get_view().checkpoint, session.get_time())
@@ -249,7 +267,7 @@ impl Client {
         if is_outdated(&path.checkpoint, session.get_time(), MAX_CHECKPOINT_LAG) {
             return Err(reject_as_undecided("the relays within reach are cut off from the registry"));
         }
-        Ok(Some(path))
+        Ok(Some((path, session.get_view().directory.replicas().restore_time())))
     }
 }
 

@@ -3,7 +3,7 @@
 //! A root must not set its user apart. A phone proves against the epoch's root, as all others do. Until an epoch root
 //! postdates its arrival it takes the newest root, as every new member must, and keeps that for one short period.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,6 +36,8 @@ const RETRY_DELAYS: Range<Duration> = Duration::from_millis(50)..Duration::from_
 const MAX_EPOCH_ROOT_FAILURES: u32 = 4;
 /// How often a sender that lacks a recent checkpoint asks for one.
 const CONFIRMATION_VIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a sender with a provisional epoch root asks for a later checkpoint.
+const PROVISIONAL_VIEW_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The epoch whose root is asked for, or `None` for the newest root.
 type Target = Option<Epoch>;
@@ -43,7 +45,9 @@ type Target = Option<Epoch>;
 pub struct Roots {
     leaf_index: u32,
     leaf: TreeNode,
-    included_height: Option<u64>,
+    has_included_height: bool,
+    /// Of the chain that the held checkpoints belong to.
+    restore_time: Timestamp,
     /// Whether a signed root shows that the member was removed.
     pub is_removed: bool,
     /// The bucket as last fetched, from which the next request asks for changes.
@@ -57,6 +61,8 @@ pub struct Roots {
     /// The period in which `latest` counts as the newest root.
     newest_period: Option<u64>,
     epoch_paths: BTreeMap<Epoch, Arc<MemberPath>>,
+    /// The epochs whose root came without a successor. Either the registry was idle, or the relay and the proxy lagged.
+    provisional_epochs: BTreeSet<Epoch>,
     /// The first epoch whose root postdates the phone's arrival.
     first_settled_epoch: Option<Epoch>,
     /// The first path that this pass asked for and did not get.
@@ -85,7 +91,8 @@ impl Roots {
         Ok(Self {
             leaf_index: member.leaf_index,
             leaf,
-            included_height: member.included_height,
+            has_included_height: member.included_height.is_some(),
+            restore_time: directory.replicas().restore_time(),
             is_removed: false,
             latest: latest.map(|version| (version.path.clone(), version.path.checkpoint.time)),
             confirmation: latest.map(|version| version.path.checkpoint.clone()),
@@ -93,6 +100,7 @@ impl Roots {
             version,
             newest_period: context.store.load_cached(CacheKey::NewestRootPeriod)?,
             epoch_paths: BTreeMap::new(),
+            provisional_epochs: BTreeSet::new(),
             first_settled_epoch: None,
             missing: None,
             fetch: None,
@@ -113,6 +121,20 @@ impl Roots {
     pub fn discard_paths(&mut self) {
         self.latest = None;
         self.epoch_paths.clear();
+    }
+
+    /// Forgets the checkpoints of a chain that a restore has replaced, because their heights mean nothing in the new one.
+    pub fn follow_restore(&mut self, context: &mut Context, proxies: &mut Proxies) {
+        let restore_time = proxies.directory().replicas().restore_time();
+        if std::mem::replace(&mut self.restore_time, restore_time) == restore_time {
+            return;
+        }
+        for request_id in self.fetch.take().into_iter().flat_map(|fetch| fetch.request_ids) {
+            proxies.cancel_request(context, request_id);
+        }
+        (self.version, self.confirmation, self.newest_period) = (None, None, None);
+        self.discard_paths();
+        self.handle_offline();
     }
 
     /// Forgets what depends on a network time that was wrong. Asked too early for an epoch's root, a relay gives its
@@ -146,6 +168,7 @@ impl Roots {
         head: &Arc<Checkpoint>,
         epoch: Epoch,
     ) -> Range<u16> {
+        self.check_provisional_root(context, proxies, head, epoch);
         if self.confirmation.as_ref().is_some_and(|held| held.root == head.root) {
             self.record_confirmation(head);
         }
@@ -158,6 +181,24 @@ impl Roots {
             }
         }
         ids
+    }
+
+    /// Polls the view until it is past a provisional root of `epoch`, and discards that if the tree has changed since.
+    fn check_provisional_root(
+        &mut self,
+        context: &mut Context,
+        proxies: &mut Proxies,
+        head: &Checkpoint,
+        epoch: Epoch,
+    ) {
+        let Some(path) = self.epoch_paths.get(&epoch).filter(|_| self.provisional_epochs.contains(&epoch)) else {
+            return;
+        };
+        if head.height > path.checkpoint.height && head.root != path.root {
+            self.epoch_paths.remove(&epoch);
+        } else if head.precedes_epoch(epoch) {
+            proxies.poll_view(context, PROVISIONAL_VIEW_INTERVAL);
+        }
     }
 
     fn record_confirmation(&mut self, checkpoint: &Arc<Checkpoint>) {
@@ -187,6 +228,7 @@ impl Roots {
         let network_time = context.get_network_time();
         self.first_settled_epoch.get_or_insert(get_first_settled_epoch(network_time));
         self.epoch_paths.retain(|epoch, _| network_time < epoch.close_time());
+        self.provisional_epochs.retain(|epoch| self.epoch_paths.contains_key(epoch));
         if let (None, Some(target)) = (&self.fetch, missing) {
             self.fetch = Some(Fetch { target, request_ids: Vec::new(), hedge_time: self.retry_time });
         }
@@ -294,6 +336,7 @@ impl Roots {
         tree: wire::Tree,
     ) -> Result<()> {
         let (path, height) = (version.path.clone(), version.path.checkpoint.height);
+        self.provisional_epochs.extend(target.filter(|_| tree.successor.is_empty()));
         let has_changed = self.version.as_ref().is_none_or(|held| held.path.checkpoint.height != height);
         if has_changed && context.store.is_persistent() {
             context.store.save_cached(CacheKey::Tree, &version.to_whole_tree(tree))?;
@@ -302,9 +345,9 @@ impl Roots {
         if path.leaf != self.leaf {
             return self.handle_absence(context, target, height);
         }
-        if self.included_height.is_none() {
+        if !self.has_included_height {
             context.store.save_included_height(height)?;
-            self.included_height = Some(height);
+            self.has_included_height = true;
         }
         self.failure_count = 0;
         // A relay can lag behind the proxy, and `require_ids` then asks again.
@@ -326,7 +369,9 @@ impl Roots {
 
     /// The root at `height` lacks the member: it is either older than the registration, or newer than a removal.
     fn handle_absence(&mut self, context: &mut Context, target: Target, height: u64) -> Result<()> {
-        if self.included_height.is_some_and(|included_height| included_height < height) {
+        context.store.record_restore_time(self.restore_time)?;
+        let included_height = context.store.load_member()?.and_then(|member| member.included_height);
+        if included_height.is_some_and(|included_height| included_height < height) {
             context.store.record_absence(self.leaf_index)?;
             context.revision += 1;
             self.is_removed = true;

@@ -18,6 +18,8 @@ pub(crate) enum CacheKey {
     VoucherSignature,
     /// The same for the member's successor, from the refund until that is registered.
     RefundVoucherSignature,
+    /// The restore time of the chain in which the member's `included_height` counts.
+    RestoreTime,
 }
 
 impl CacheKey {
@@ -28,6 +30,7 @@ impl CacheKey {
             Self::NewestRootPeriod => "newest_root_period",
             Self::VoucherSignature => "voucher_signature",
             Self::RefundVoucherSignature => "refund_voucher_signature",
+            Self::RestoreTime => "restore_time",
         }
     }
 }

@@ -56,6 +56,7 @@ impl Store {
             self.execute(sql, (secret.expose_bytes(), owner_key.expose_seed()))?;
             let sql = "UPDATE member SET leaf_index = ?, included_height = ?, revision = revision + 1";
             self.execute(sql, (member.leaf_index, member.included_height))?;
+self.remove_cached(CacheKey::RestoreTime)?;
             self.save_membership(member.membership)
         })
     }
@@ -80,6 +81,19 @@ impl Store {
     pub(crate) fn save_included_height(&self, height: u64) -> Result<()> {
         self.execute("UPDATE member SET included_height = ?", [height])?;
         Ok(())
+    }
+
+    /// Makes `included_height` comparable with the heights of the chain that was restored at `restore_time`, which can
+    /// continue from any height. Returns false if the home knows of a later restore.
+    pub(crate) fn record_restore_time(&self, restore_time: Timestamp) -> Result<bool> {
+        self.run_transaction(|| {
+            let stored_time = Timestamp(self.load_cached(CacheKey::RestoreTime)?.unwrap_or(0));
+            if stored_time < restore_time {
+                self.execute("UPDATE member SET included_height = 0 WHERE included_height IS NOT NULL", [])?;
+                self.save_cached(CacheKey::RestoreTime, &restore_time.0)?;
+            }
+            Ok(stored_time <= restore_time)
+        })
     }
 
     /// Returns the credential to send for the voucher of `identity`: one whose earlier request got no answer, or else

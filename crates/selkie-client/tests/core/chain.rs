@@ -1,12 +1,13 @@
 //! A registry under full churn: the member's bucket changes with every checkpoint.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use prost::Message;
 use selkie_client::{Membership, RegistryAnswer};
 use selkie_protocol::testing::TestNetwork;
-use selkie_protocol::{EPOCH_ROOT_AGE, Epoch, Timestamp, encode_nodes, hash_bytes, wire};
+use selkie_protocol::{Directory, EPOCH_ROOT_AGE, Epoch, Timestamp, encode_nodes, hash_bytes, wire};
 use selkie_rln::{MerkleRoot, MerkleTree, TreeNode};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
@@ -23,6 +24,7 @@ pub struct Chain {
     pub cut_time: Option<Timestamp>,
     /// An idle registry cuts one checkpoint per epoch.
     pub is_idle: bool,
+    pub restored_directory: Option<Arc<Directory>>,
     /// The member's leaf index, or the state that it has ended in.
     location: Result<u32, Membership>,
     checkpoints: Vec<(wire::Checkpoint, MerkleTree)>,
@@ -44,6 +46,7 @@ impl Chain {
             false_end_time: Cell::new(None),
             cut_time: None,
             is_idle: false,
+            restored_directory: None,
             location: Ok(0),
             checkpoints: Vec::new(),
             tree: MerkleTree::from_leaves(&leaves).unwrap(),
@@ -59,12 +62,14 @@ impl Chain {
             self.tree.apply_changes(&[(1 + height % (LEAF_COUNT - 1), derive_leaf(LEAF_COUNT + height))]).unwrap();
             let previous_hash =
                 self.checkpoints.last().map_or([0; 32], |(previous, _)| hash_bytes(&previous.encode_to_vec()));
+            let directory = self.restored_directory.as_ref().unwrap_or(&test.network.genesis);
             let checkpoint = wire::Checkpoint {
                 height: height.into(),
                 time_ms: self.next_time.0,
                 previous_hash: previous_hash.to_vec().into(),
                 root: self.tree.get_root().as_bytes().to_vec().into(),
-                directory_hash: test.network.genesis.hash().to_vec().into(),
+                directory_hash: directory.hash().to_vec().into(),
+                replica_set_version: directory.replicas().version(),
                 lease_end_epoch: self.next_time.epoch().0 + LEASE_EPOCHS,
                 delta_hash: vec![0; 32].into(),
                 ..Default::default()
@@ -72,6 +77,17 @@ impl Chain {
             self.checkpoints.push((checkpoint, self.tree.clone()));
             self.next_time =
                 if self.is_idle { self.next_time.epoch().end_time() } else { self.next_time + CHECKPOINT_INTERVAL };
+        }
+    }
+
+    /// Replaces the whole chain with a restored one, which has other leaves at each height and the member at leaf 0.
+    pub fn restore_registry(&mut self, test: &TestNetwork, now: Timestamp) {
+        let (first, tree) = self.checkpoints.drain(..).next().unwrap();
+        (self.tree, self.next_time, self.location) = (tree, Timestamp(first.time_ms), Ok(0));
+        self.tree.apply_changes(&[(2 * LEAF_COUNT, derive_leaf(0))]).unwrap();
+        self.restored_directory = Some(test.make_restored_directory(now));
+        while self.next_time <= now {
+            self.advance(test, self.next_time);
         }
     }
 

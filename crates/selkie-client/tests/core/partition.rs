@@ -155,3 +155,18 @@ fn idle_phone_reads_its_holes_within_ten_seconds_of_a_heal() {
     world.relays.dead.clear();
     assert!(has_reads(&mut world, 10));
 }
+
+#[test]
+fn catch_up_request_waits_while_the_lease_has_ended() {
+    let mut world = World::connect(9, 1);
+    world.relays.chain.cut_time = Some(world.time);
+    world.skip_offline_time(61 * EPOCH_DURATION, &[]);
+    world.core.resume(world.time);
+    world.core.request_catch_up(world.time);
+    world.run_for(Duration::from_secs(20));
+    let connectivity = world.core.get_connectivity();
+    assert!(connectivity.is_subscribed && !connectivity.is_caught_up, "{connectivity:?}");
+    world.relays.chain.cut_time = None;
+    world.run_for(2 * HEAL_TIMEOUT);
+    assert!(world.core.get_connectivity().is_caught_up);
+}

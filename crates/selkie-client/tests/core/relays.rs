@@ -225,7 +225,12 @@ impl Relays {
             checkpoint: Some(self.chain.sign_head(&self.test)),
             unreachable_relays: self.dead.iter().map(|relay_id| relay_id.0).collect(),
             round_trips: (0..3).map(measure).collect(),
-            ..Default::default()
+            directory: self
+                .chain
+                .restored_directory
+                .as_ref()
+                .map(|directory| directory.encoded().clone())
+                .unwrap_or_default(),
         }
     }
 

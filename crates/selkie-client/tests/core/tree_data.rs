@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use selkie_client::Membership;
 use selkie_protocol::EPOCH_DURATION;
 
 use crate::world::World;
@@ -52,4 +53,43 @@ fn phone_with_an_old_bucket_sends_leaf_prefixes_and_recovers_from_a_collision() 
         assert_eq!(lengths, expected_lengths);
         assert!(world.core.count_tree_bytes() > previous_bytes + 63 * 32, "all other leaves have changed");
     }
+}
+
+#[test]
+fn running_phone_fetches_its_whole_bucket_after_a_restore() {
+    let mut world = World::connect(9, 3);
+    world.relays.chain.restore_registry(&world.relays.test, world.time);
+    world.run_for(EPOCH_DURATION);
+    let id = world.send("hello");
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+}
+
+#[test]
+fn running_phone_notices_that_a_shorter_chain_has_undone_its_takeover() {
+    let mut world = World::connect(9, 4);
+    world.import_own_code();
+    world.run_for(Duration::from_secs(10));
+    world.execute_sql("UPDATE member SET included_height = 1000");
+    world.restart_phone();
+    world.relays.chain.restore_registry(&world.relays.test, world.time);
+    world.send("hello");
+    world.run_for(EPOCH_DURATION);
+    assert_eq!(world.core.get_status(world.time).unwrap().membership, Membership::Moved);
+}
+
+#[test]
+fn epoch_root_from_lagging_relays_is_replaced_once_they_have_caught_up() {
+    let mut world = World::connect(9, 5);
+    let epoch = world.time.epoch().next();
+    world.send("makes the phone prefetch the next root");
+    world.relays.chain.cut_time = Some(epoch.start_time() - Duration::from_secs(15));
+    world.run_until(epoch.start_time());
+    world.relays.chain.cut_time = None;
+    for _ in 0..2 {
+        world.send("hello");
+        world.run_for(Duration::from_secs(1));
+    }
+    assert_eq!(world.relays.publishes.len(), 3);
+    assert!(world.relays.publishes[2].content.1 == world.relays.chain.get_epoch_root(epoch));
 }

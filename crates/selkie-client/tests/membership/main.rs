@@ -2,5 +2,6 @@
 
 mod network;
 mod registry;
+mod restore;
 mod scenarios;
 mod sequences;

@@ -156,7 +156,9 @@ impl Network {
             match body.unwrap() {
                 client_frame::Body::GetView(_) => {
                     let (time_ms, checkpoint) = (self.get_time().0, self.get_head().checkpoint);
-                    let body = Some(proxy_frame::Body::View(wire::View { time_ms, checkpoint, ..Default::default() }));
+                    let directory = self.lock_state().registry.directory.encoded().clone();
+                    let view = wire::View { time_ms, checkpoint, directory, ..Default::default() };
+                    let body = Some(proxy_frame::Body::View(view));
                     connection.sender().send_frame(&wire::ProxyFrame { request_id, body })?;
                 }
                 client_frame::Body::Forward(forward) => self.answer_forward(connection.sender(), request_id, &forward),

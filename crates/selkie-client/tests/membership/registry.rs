@@ -8,7 +8,7 @@ use bytes::Bytes;
 use selkie_client::Membership;
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire::{self, MemberState, registry_request, registry_response};
-use selkie_protocol::{Rejection, RejectionCode, StatusStatement, Timestamp, encode_nodes};
+use selkie_protocol::{Directory, Rejection, RejectionCode, StatusStatement, Timestamp, encode_nodes};
 use selkie_rln::{MerkleTree, TreeNode};
 
 const LEASE_EPOCHS: u64 = 60;
@@ -20,8 +20,10 @@ pub enum Entry {
     Withdrawn { refund_time: Timestamp },
 }
 
+#[derive(Clone)]
 pub struct Registry {
     test: Arc<TestNetwork>,
+    pub directory: Arc<Directory>,
     /// By commitment.
     pub members: BTreeMap<Bytes, Entry>,
     /// In the order of allocation.
@@ -38,7 +40,9 @@ impl Registry {
     pub fn new(test: Arc<TestNetwork>, now: Timestamp) -> Self {
         let (members, free_leaves, head) = (BTreeMap::new(), (0..512).collect(), Default::default());
         let tree = MerkleTree::from_leaves(&[]).unwrap();
-        let mut registry = Self { test, members, free_leaves, relocated: BTreeSet::new(), tree, height: 0, head };
+        let directory = test.network.genesis.clone();
+        let mut registry =
+            Self { test, directory, members, free_leaves, relocated: BTreeSet::new(), tree, height: 0, head };
         registry.cut_checkpoint(now, &[]);
         registry
     }
@@ -64,6 +68,12 @@ impl Registry {
         self.members.clear();
         self.relocated.clear();
         self.tree = MerkleTree::from_leaves(&[]).unwrap();
+        self.cut_checkpoint(now, &[]);
+    }
+
+    /// Continues the chain of `backup`, and loses every later checkpoint.
+    pub fn restore_backup(&mut self, backup: Self, now: Timestamp) {
+        *self = Self { directory: self.test.make_restored_directory(now), ..backup };
         self.cut_checkpoint(now, &[]);
     }
 
@@ -147,7 +157,8 @@ impl Registry {
             time_ms: now.0,
             previous_hash: vec![0; 32].into(),
             root: self.tree.get_root().as_bytes().to_vec().into(),
-            directory_hash: self.test.network.genesis.hash().to_vec().into(),
+            directory_hash: self.directory.hash().to_vec().into(),
+            replica_set_version: self.directory.replicas().version(),
             lease_end_epoch: now.epoch().0 + LEASE_EPOCHS,
             delta_hash: vec![0; 32].into(),
             ..Default::default()

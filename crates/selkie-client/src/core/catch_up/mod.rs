@@ -27,6 +27,8 @@ const RELEASE_DELAYS: Range<Duration> = Duration::from_secs(1)..Duration::from_s
 const CONFIRMATION_DELAYS: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(30);
 /// The time between two rounds for disputes. It bounds the reads that a lying relay can cause.
 const DISPUTE_INTERVAL: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(15);
+/// How often the view is fetched while a request waits for a lease.
+const LEASE_VIEW_INTERVAL: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct CatchUp {
@@ -68,6 +70,11 @@ impl CatchUp {
         let Some(view) = proxies.get_view().filter(|_| proxies.is_admitted()) else { return Ok(()) };
         let epochs = get_readable_epochs(&context.environment.network, context.get_network_time());
         self.blocked.watch_view(context, proxies, &view);
+        // Past the lease the registry may have changed the stores, so no answer shows that the phone has every message.
+        let has_lease = context.get_network_time().epoch() < view.checkpoint.lease_end_epoch;
+        if context.is_catch_up_requested && !has_lease {
+            proxies.poll_view(context, LEASE_VIEW_INTERVAL);
+        }
         loop {
             if self.round.is_none() {
                 if std::mem::take(&mut mailbox.has_unconfirmed_epochs) {
@@ -77,7 +84,7 @@ impl CatchUp {
                     self.retry_time = Some(context.now + context.draw_duration(RELEASE_DELAYS));
                     self.failure_count = 0;
                 }
-                let is_requested = context.is_catch_up_requested && !mailbox.is_stale;
+                let is_requested = context.is_catch_up_requested && has_lease && !mailbox.is_stale;
                 let is_new_request = is_requested && self.request_progress == RequestProgress::NotStarted;
                 if is_new_request {
                     self.blocked.clear();
