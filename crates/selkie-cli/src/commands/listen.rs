@@ -160,3 +160,31 @@ fn print_message(message: &Message, output: Output) -> io::Result<()> {
     }
     output.print_result(escape_controls(&text), json)
 }
+
+#[cfg(test)]
+mod tests {
+    use selkie_client::Identity;
+
+    use super::*;
+    use crate::commands::test_home::{create_client, insert_messages};
+
+    #[tokio::test(start_paused = true)]
+    async fn earlier_epoch_that_arrives_within_two_seconds_is_printed_first() {
+        for timeout in [Some(Duration::ZERO), Some(Duration::from_secs(2)), None] {
+            let home = tempfile::tempdir().unwrap();
+            let client = create_client(home.path());
+            // A suspended member opens no connection, so its catch-up does not end.
+            client.suspend();
+            client.adopt_identity(Identity::generate(&mut rand::rng()), 0).unwrap();
+            insert_messages(home.path(), 2, ["later".into()]);
+            let insert_earlier = async {
+                tokio::time::sleep(Duration::from_millis(1900)).await;
+                insert_messages(home.path(), 1, ["earlier".into()]);
+            };
+            let arguments = Arguments { name: "chat".into(), count: Some(1), timeout };
+            tokio::join!(print_until_done(&client, arguments, Output { is_json: false }), insert_earlier).0.unwrap();
+            let unread = client.claim_message(None).await.unwrap();
+            assert_eq!(String::from_utf8_lossy(&unread.message().payload), "later", "timeout = {timeout:?}");
+        }
+    }
+}

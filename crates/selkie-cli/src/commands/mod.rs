@@ -16,4 +16,6 @@ mod network_wait;
 mod outbox;
 pub mod relay;
 pub mod roster;
+#[cfg(test)]
+mod test_home;
 pub mod verify;

@@ -264,25 +264,46 @@ fn idle_phones_get_missed_messages_within_ten_seconds_of_a_heal() {
     assert_eq!(network.count_deliveries(), 8);
 }
 
-#[test]
-fn quota_of_idle_phones_follows_each_outage_of_the_registry() {
+fn get_limits_at(network: &mut Network, time: Timestamp) -> [u16; 4] {
+    network.advance_time(time.duration_since(network.harness.get_time()));
+    [0, 1, 2, 3].map(|phone| network.update_phone(phone, |core, now| core.get_quota(now).unwrap().limit))
+}
+
+/// Stops the registry once the phones are idle. Returns the start of the next epoch.
+fn start_registry_outage(network: &mut Network) -> Timestamp {
+    network.advance_time(370 * SECOND);
+    network.is_registry_down = true;
+    network.harness.get_time().epoch().end_time()
+}
+
+/// Runs one outage of the registry for each of `notice_delays_s`, and expects the halved quota after that delay.
+fn run_registry_outages(notice_delays_s: &[u32]) -> Network {
     let mut network = Network::start(9, 4, get_seed());
     let check_limit_at = |network: &mut Network, time: Timestamp, expected_limit| {
-        network.advance_time(time.duration_since(network.harness.get_time()));
-        let limits =
-            [0, 1, 2, 3].map(|phone| network.update_phone(phone, |core, now| core.get_quota(now).unwrap().limit));
-        assert_eq!(limits, [expected_limit; 4], "at {time:?}");
+        assert_eq!(get_limits_at(network, time), [expected_limit; 4], "at {time:?}");
     };
-    // After four outages in a day, the proxies wait for the longest delay of a checkpoint.
-    for notice_s in [2, 2, 2, 2, 11] {
-        network.advance_time(370 * SECOND);
-        network.is_registry_down = true;
-        let start_time = network.harness.get_time().epoch().end_time();
+    for &notice_s in notice_delays_s {
+        let start_time = start_registry_outage(&mut network);
         check_limit_at(&mut network, start_time - SECOND, 20);
         (notice_s..=100).for_each(|second| check_limit_at(&mut network, start_time + second * SECOND, 10));
         network.is_registry_down = false;
         check_limit_at(&mut network, start_time + 110 * SECOND, 20);
     }
+    network
+}
+
+#[test]
+fn quota_of_idle_phones_follows_each_outage_of_the_registry() {
+    // After four outages in a day, the proxies wait for the longest delay of a checkpoint.
+    run_registry_outages(&[2, 2, 2, 2, 11]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the quota does not show the cut")]
+fn known_issue_idle_phones_learn_late_of_the_fifth_outage_in_a_day() {
+    let mut network = run_registry_outages(&[2; 4]);
+    let time = start_registry_outage(&mut network) + 2 * SECOND;
+    assert_eq!(get_limits_at(&mut network, time), [10; 4], "known issue: the quota does not show the cut");
 }
 
 #[test]

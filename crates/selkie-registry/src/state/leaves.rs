@@ -149,6 +149,15 @@ mod tests {
     }
 
     #[test]
+    fn relocation_in_a_full_tree_takes_a_released_leaf_but_no_former_one() {
+        let (mut allocator, mut held_leaves) = (LeafAllocator::new(LEAF_COUNT), vec![2]);
+        allocator.release_leaf(7);
+        assert!(relocate_member(&mut allocator, &mut held_leaves));
+        assert!(!relocate_member(&mut allocator, &mut held_leaves));
+        assert_eq!(held_leaves, [2, 7]);
+    }
+
+    #[test]
     fn avoided_leaf_is_taken_only_if_the_tree_has_no_other() {
         for (used_count, expected) in [(BUCKET_LEAF_COUNT, BUCKET_LEAF_COUNT), (LEAF_COUNT, 7)] {
             let mut allocator = LeafAllocator::new(used_count);

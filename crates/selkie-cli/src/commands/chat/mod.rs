@@ -120,11 +120,9 @@ mod tests {
     use std::collections::HashSet;
 
     use ratatui::backend::TestBackend;
-    use selkie_client::Environment;
-    use selkie_protocol::hash_parts;
-    use selkie_protocol::testing::TestNetwork;
 
     use super::*;
+    use crate::commands::test_home::{create_client, insert_messages};
 
     #[tokio::test]
     async fn every_message_of_a_backlog_is_shown_or_unread() {
@@ -135,18 +133,8 @@ mod tests {
     fn scroll_through_backlog(row_count: u16, step_lines: usize) {
         const MESSAGE_COUNT: usize = PAGE_MESSAGES + 140;
         let home = tempfile::tempdir().unwrap();
-        let client = Client::open_with(Some(home.path()), Environment::new(TestNetwork::new(5).network)).unwrap();
-        client.create_channel("chat").unwrap();
-        let mut database = rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap();
-        let transaction = database.transaction().unwrap();
-        for index in 0..MESSAGE_COUNT {
-            let payload = format!("text-{index}").into_bytes();
-            let digest = hash_parts("selkie inbox digest v1", &[&[0; 16], &payload]);
-            let sql = "INSERT INTO inbox (channel_id, digest, uid, epoch, time_ms, is_own, payload)
-                       SELECT id, ?, zeroblob(16), 1, 60000, FALSE, ? FROM channels";
-            transaction.execute(sql, (&digest[..16], &payload)).unwrap();
-        }
-        transaction.commit().unwrap();
+        let client = create_client(home.path());
+        insert_messages(home.path(), 1, (0..MESSAGE_COUNT).map(|index| format!("text-{index}")));
 
         let history = client.list_history("chat", PAGE_MESSAGES).unwrap();
         let mut screen = Screen::new("chat".into(), history, client.get_status().unwrap());

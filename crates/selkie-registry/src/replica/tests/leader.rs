@@ -337,8 +337,8 @@ async fn flood_of_heartbeats_gets_few_signatures() {
     assert!((1..=128 + 32).contains(&answer_count.load(Ordering::Relaxed)), "{answer_count:?} answers");
 }
 
-/// Returns whether a registration is signed within 10 s if, once it is saved, each message takes `link_delay`.
-async fn is_signed_in_time(link_delay: Duration) -> bool {
+/// Returns whether a registration is signed within 10 s if, once it is saved, `inject_fault` is called with the leader.
+async fn is_signed_in_time(inject_fault: impl FnOnce(&Cluster, usize)) -> bool {
     let cluster = Cluster::start().await;
     sleep(3 * SECOND).await;
     let (leader, followers) = cluster.find_leader().await;
@@ -348,18 +348,36 @@ async fn is_signed_in_time(link_delay: Duration) -> bool {
     node.get_raft().unwrap().client_write_ff(registration, None).await.unwrap();
     let has_entry = |&index: &usize| cluster.get_node(index).log.read_log().get_last_log_id() > log_end;
     cluster.wait_until("the entry is saved", || followers.iter().all(has_entry)).await;
-    cluster.set_link_delay(link_delay);
+    inject_fault(&cluster, leader);
     sleep(10 * SECOND).await;
     cluster.get_chain().len() > height
 }
 
 #[tokio::test(start_paused = true)]
 async fn saved_registration_is_signed_within_10_s_while_each_message_waits_700_ms() {
-    assert!(is_signed_in_time(SECOND * 7 / 10).await);
+    assert!(is_signed_in_time(|cluster, _| cluster.set_link_delay(SECOND * 7 / 10)).await);
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: starved relays miss the deadline")]
 async fn known_issue_saved_registration_is_signed_within_10_s_while_each_message_waits_3_s() {
-    assert!(is_signed_in_time(3 * SECOND).await, "known issue: starved relays miss the deadline");
+    let is_signed = is_signed_in_time(|cluster, _| cluster.set_link_delay(3 * SECOND)).await;
+    assert!(is_signed, "known issue: starved relays miss the deadline");
+}
+
+fn kill_leader_and_delay_writes(cluster: &Cluster, leader: usize, write_delay: Duration) {
+    (0..5).for_each(|index| *cluster.get_node(index).log.write_delay.lock() = write_delay);
+    cluster.kill_relay(leader);
+}
+
+#[tokio::test(start_paused = true)]
+async fn saved_registration_is_signed_within_10_s_of_a_crash_while_writes_take_200_ms() {
+    assert!(is_signed_in_time(|cluster, leader| kill_leader_and_delay_writes(cluster, leader, SECOND / 5)).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an election on slow disks misses the deadline")]
+async fn known_issue_saved_registration_is_signed_within_10_s_of_a_crash_while_writes_take_1800_ms() {
+    let is_signed = is_signed_in_time(|cluster, leader| kill_leader_and_delay_writes(cluster, leader, SECOND * 9 / 5));
+    assert!(is_signed.await, "known issue: an election on slow disks misses the deadline");
 }

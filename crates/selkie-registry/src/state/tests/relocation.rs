@@ -142,3 +142,22 @@ fn relocation_under_a_version_1_checkpoint_replays_to_the_first_free_leaf() {
     fixture.registry.cut_checkpoint(&order, 1).unwrap();
     assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Relocated { leaf_index: 3 }));
 }
+
+/// Returns whether a member gets back the leaf that it has vacated under a checkpoint of `version`.
+fn is_vacated_leaf_reused(version: u32) -> bool {
+    let mut fixture = create_fixture(1);
+    let order = fixture.registry.make_cut_order(fixture.now, 0, 0);
+    fixture.registry.cut_checkpoint(&order, version).unwrap();
+    assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Relocated { leaf_index: 1 }));
+    fixture.cut_after(SECOND);
+    // The vacated leaf becomes the first free one.
+    fixture.registry.rebuild_allocator();
+    locate_member(&mut fixture, 0, Some(1)).unwrap() == Outcome::Relocated { leaf_index: 0 }
+}
+
+#[test]
+#[should_panic(expected = "known issue: two homes have one leaf")]
+fn known_issue_takeover_can_draw_a_leaf_that_was_vacated_before_the_upgrade() {
+    assert!(!is_vacated_leaf_reused(2));
+    assert!(!is_vacated_leaf_reused(1), "known issue: two homes have one leaf");
+}

@@ -25,6 +25,21 @@ impl Fixture {
         PublishedChain { head, directory, bucket_roots: self.registry.tree.get_bucket_roots(), history }
     }
 
+    /// Relocates `member` in a checkpoint of its own, and returns its new leaf index.
+    fn relocate_member(&mut self, member: &TestMember) -> u32 {
+        let (commitment, owner_key) = (member.get_commitment(), member.owner_key.get_public_key());
+        let Some(Status::Active { leaf_index }) = get_status(&self.registry, member) else {
+            panic!("the member is not active");
+        };
+        let (vacated_leaf_index, avoided_leaves) = (Some(leaf_index), Vec::new());
+        let request = Request::Locate { commitment, owner_key, vacated_leaf_index, avoided_leaves, nonce: 0 };
+        let Ok(Outcome::Relocated { leaf_index }) = self.registry.apply_request(&request) else {
+            panic!("the relocation was refused");
+        };
+        self.cut_after(SECOND);
+        leaf_index
+    }
+
     fn restore_backup(&mut self, backup: Registry, chain: &PublishedChain) {
         assert_eq!(self.restore_incomplete_backup(backup, chain), 0);
     }
@@ -222,27 +237,36 @@ fn no_takeover_after_a_restore_gets_a_leaf_that_the_member_has_held_since_the_ba
         fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
         fixture.cut_after(SECOND);
         let (backup, mut leaves) = (fixture.registry.clone(), vec![0]);
-        let (commitment, owner_key) = (member.get_commitment(), member.owner_key.get_public_key());
         let mut relocate_member = |fixture: &mut Fixture| {
-            let Some(Status::Active { leaf_index }) = get_status(&fixture.registry, &member) else {
-                panic!("the member is not active");
-            };
-            let (vacated_leaf_index, avoided_leaves) = (Some(leaf_index), Vec::new());
-            let request = Request::Locate { commitment, owner_key, vacated_leaf_index, avoided_leaves, nonce: 0 };
-            let Ok(Outcome::Relocated { leaf_index }) = fixture.registry.apply_request(&request) else {
-                panic!("the relocation was refused");
-            };
+            let leaf_index = fixture.relocate_member(&member);
             assert!(!leaves.contains(&leaf_index), "leaf {leaf_index} returns after {lost_count} lost deltas");
             leaves.push(leaf_index);
-            fixture.cut_after(SECOND);
         };
         (0..3).for_each(|_| relocate_member(&mut fixture));
         let mut chain = fixture.describe_chain();
         chain.history.last_chunk_mut::<3>().unwrap()[..lost_count].iter_mut().for_each(|entry| entry.1 = None);
         assert_eq!(fixture.restore_incomplete_backup(backup, &chain), lost_count as u64);
-        assert_eq!(fixture.registry.is_relocated(&commitment).unwrap(), lost_count < 3);
+        assert_eq!(fixture.registry.is_relocated(&member.get_commitment()).unwrap(), lost_count < 3);
         // As after enough registrations, the lowest leaves are next.
         fixture.registry.rebuild_allocator();
         (0..3).for_each(|_| relocate_member(&mut fixture));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: two homes have one leaf")]
+fn known_issue_takeover_after_an_incomplete_restore_can_draw_a_former_leaf_of_an_emptied_bucket() {
+    let (mut fixture, member) = (Fixture::new(9), TestMember::new(1));
+    fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
+    fixture.cut_after(SECOND);
+    let backup = fixture.registry.clone();
+    // As if the first bucket were full, and later had a free leaf again.
+    fixture.registry.ledger.leaves.reset_leaves(selkie_rln::BUCKET_LEAF_COUNT);
+    let former_index = fixture.relocate_member(&member);
+    fixture.registry.rebuild_allocator();
+    fixture.relocate_member(&member);
+    let mut chain = fixture.describe_chain();
+    chain.history.last_chunk_mut::<2>().unwrap().iter_mut().for_each(|entry| entry.1 = None);
+    assert_eq!(fixture.restore_incomplete_backup(backup, &chain), 2);
+    assert_ne!(fixture.relocate_member(&member), former_index, "known issue: two homes have one leaf");
 }

@@ -280,7 +280,7 @@ fn unrecoverable_epoch_stays_so_while_a_custodian_is_down() {
 }
 
 /// Stops a store `run_time` after a write, and rolls it back. Returns whether it has the message or admits the loss.
-fn is_rollback_detected(run_time: Duration) -> bool {
+fn is_rollback_detected(run_time: Duration, are_peers_restarted: bool) -> bool {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
     let store = stores[0];
@@ -292,6 +292,13 @@ fn is_rollback_detected(run_time: Duration) -> bool {
     assert_eq!(cluster.write_message(&message, &stores[..4]), [Ok(()); 4]);
     cluster.run_for(run_time);
     stores[..4].iter().for_each(|&store| cluster.kill_relay(store));
+    if are_peers_restarted {
+        for relay_id in cluster.list_relays().into_iter().filter(|relay_id| !stores[..4].contains(relay_id)) {
+            cluster.kill_relay(relay_id);
+            cluster.disks[&relay_id].set_fault(None);
+            cluster.start_relay(relay_id);
+        }
+    }
     cluster.replace_disk(store, copy);
     cluster.run_for(8 * SECOND);
     !cluster.list_durable_ids(store).is_empty() || is_listed_as_lost(&mut cluster, store)
@@ -299,13 +306,23 @@ fn is_rollback_detected(run_time: Duration) -> bool {
 
 #[test]
 fn rollback_to_a_copy_from_after_the_last_freeze_is_detected() {
-    assert!(is_rollback_detected(3 * SECOND));
+    assert!(is_rollback_detected(3 * SECOND, false));
 }
 
 #[test]
 #[should_panic(expected = "known issue: a rollback of the last 2 s")]
 fn known_issue_rollback_of_the_last_two_seconds_is_not_detected() {
-    assert!(is_rollback_detected(Duration::ZERO), "known issue: a rollback of the last 2 s looks like a restart");
+    assert!(
+        is_rollback_detected(Duration::ZERO, false),
+        "known issue: a rollback of the last 2 s looks like a restart"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a rollback that no peer remembers")]
+fn known_issue_rollback_is_not_detected_after_all_peers_have_restarted() {
+    let is_detected = is_rollback_detected(3 * SECOND, true);
+    assert!(is_detected, "known issue: a rollback that no peer remembers looks like a restart");
 }
 
 #[test]

@@ -1,0 +1,27 @@
+//! A home without a network, for the commands' unit tests.
+
+use std::path::Path;
+
+use selkie_client::{Client, Environment};
+use selkie_protocol::hash_parts;
+use selkie_protocol::testing::TestNetwork;
+
+/// Opens `home` and creates its one channel, `chat`.
+pub fn create_client(home: &Path) -> Client {
+    let client = Client::open_with(Some(home), Environment::new(TestNetwork::new(5).network)).unwrap();
+    client.create_channel("chat").unwrap();
+    client
+}
+
+/// Stores `texts` as unread messages of `epoch`.
+pub fn insert_messages(home: &Path, epoch: u32, texts: impl IntoIterator<Item = String>) {
+    let mut database = rusqlite::Connection::open(home.join("client.sqlite")).unwrap();
+    let transaction = database.transaction().unwrap();
+    for text in texts {
+        let digest = hash_parts("selkie inbox digest v1", &[&[0; 16], text.as_bytes()]);
+        let sql = "INSERT INTO inbox (channel_id, digest, uid, epoch, time_ms, is_own, payload)
+                   SELECT id, ?1, zeroblob(16), ?2, ?2 * 60000, FALSE, ?3 FROM channels";
+        transaction.execute(sql, (&digest[..16], epoch, text.as_bytes())).unwrap();
+    }
+    transaction.commit().unwrap();
+}
