@@ -20,3 +20,6 @@ successors have merged the epoch, which takes until its freeze.
 
 **Tests.** `neither_a_liar_nor_wiped_stores_end_the_request_early`, `successors_serve_no_request_until_they_are_complete`,
 `listing_admits_an_epoch_that_was_wiped_or_cannot_be_read`.
+
+No rule can close the remaining case, because a liar's answer equals that of an honest store without the message. The call could
+say that it had only four answers, by its result. That is not built.

@@ -23,9 +23,13 @@ equally. But a store refused every read over 64 KiB once 64 reads waited, so one
 **Fix.** Large reads have their own queue for each proxy, and beyond 64 of them the longest is shed.
 `flood_through_another_proxy_takes_only_its_share_from_a_large_read` was refused without it.
 
-**Still open.** The store must not know the member, so the flood crowds out the long reads of its own proxy, and can keep that thread
-busy. The proxy would have to queue reads for each target and release them by member. Not built;
-`known_issue_flood_through_the_same_proxy_takes_only_its_share_from_a_large_read` shows it.
+The flood still crowded out the long reads of its own proxy, because the store must not know the member. The proxy now marks a read
+over 4 KiB as low priority if its member has another one open at that relay. The store serves those last within the proxy's queue, and
+sheds them first. A queue for each member at the proxy would hide that bit, but hold the requests in its memory; it was not built.
+`flood_through_the_same_proxy_takes_only_its_share_from_a_large_read` failed without it, and
+`only_further_long_reads_of_a_member_have_low_priority` covers the proxy.
+
+**Cost.** A store learns that a long read is not its phone's only one. An honest phone's further reads wait for the first reads of others.
 
 ## Texts on many tags
 

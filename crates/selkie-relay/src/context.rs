@@ -53,6 +53,10 @@ pub(crate) struct Context {
     pub repair_backlog_epochs: u64,
     /// The store's [`crate::Relay::get_custody`].
     pub custody: wire::CustodyReport,
+    /// The epochs of the repair backlog that wait only for one unreachable relay. The statistics leave them out.
+    pub blocked_epochs: u64,
+    /// The relay has left the roster, and still has shares to hand off. That adds one epoch to its repair backlog.
+    pub has_pending_handoffs: bool,
     /// The height of a signed checkpoint that this relay's chain cannot have, as of the last flush.
     pub conflict_height: Option<u64>,
     /// Monotonic time, for timeouts.
@@ -84,6 +88,8 @@ impl Context {
             has_lost_disk: false,
             repair_backlog_epochs: 1,
             custody: wire::CustodyReport::default(),
+            blocked_epochs: 0,
+            has_pending_handoffs: false,
             conflict_height: None,
             uptime: now.uptime,
             rng: ChaCha12Rng::from_seed(random_seed),

@@ -28,7 +28,14 @@ impl<K: Ord + Copy, T> FairQueue<K, T> {
     /// must refuse.
     #[must_use]
     pub fn push(&mut self, source: K, item: T) -> Option<T> {
-        self.queues.entry(source).or_default().push_back(item);
+        self.push_before(source, item, |_| false)
+    }
+
+    /// Like [`Self::push`], but `item` overtakes the last items of `source` for which `is_overtaken` holds.
+    #[must_use]
+    pub fn push_before(&mut self, source: K, item: T, is_overtaken: impl Fn(&T) -> bool) -> Option<T> {
+        let queue = self.queues.entry(source).or_default();
+        queue.insert(queue.len() - queue.iter().rev().take_while(|other| is_overtaken(other)).count(), item);
         self.length += 1;
         if self.length <= self.capacity {
             return None;

@@ -137,9 +137,15 @@ impl Relay {
     }
 
     /// The number of epochs, frozen or open, for which the store lacks messages or cannot tell yet. It is zero only if
-    /// the relay counts as a full copy, so that another one can be taken down.
+    /// the relay counts as a full copy, so that another one can be taken down. A departed relay adds one while it
+    /// has shares to hand off.
     pub fn get_repair_backlog(&self) -> u64 {
         self.context.repair_backlog_epochs
+    }
+
+    #[cfg(test)]
+    pub(crate) fn get_blocked_epochs(&self) -> u64 {
+        self.context.blocked_epochs
     }
 
     /// Which epochs the store has completed for its present and future groups, and how many it cannot complete.

@@ -51,6 +51,8 @@ pub(crate) struct SealedRequest {
     pub sealed: Bytes,
     /// The proxy's claim, for a request that needs no admission.
     pub is_from_member: bool,
+    /// For a read: its member has another one open through the same proxy.
+    pub is_low_priority: bool,
 }
 
 impl SealedRequest {
@@ -68,7 +70,14 @@ impl SealedRequest {
         }
         // The copy lets go of the frame, which unknown fields can make larger than `sealed`.
         let sealed = Bytes::copy_from_slice(&open.sealed);
-        Some(Self { key, kind, arrival_time: context.uptime, sealed, is_from_member: open.is_from_member })
+        Some(Self {
+            key,
+            kind,
+            arrival_time: context.uptime,
+            sealed,
+            is_from_member: open.is_from_member,
+            is_low_priority: open.is_low_priority,
+        })
     }
 
     /// Refuses the request without opening it.

@@ -18,6 +18,7 @@ use super::limits::{
 use super::{ConnectionId, Proxy};
 use crate::context::Context;
 use crate::flow::{MIN_LARGE_BYTES, NOTICE_INTERVAL, Subject};
+use crate::store::MAX_SHORT_READ_BYTES;
 
 /// Unsealed, these concern the phone's admission, which a target knows nothing about.
 const ADMISSION_CODES: [RejectionCode; 4] =
@@ -283,6 +284,11 @@ impl Proxy {
             reply_bytes: 0,
             defers_replies: forward.release_time_ms != 0,
         };
+        // The store cannot tell members apart, so it serves each one's further long reads after the first of every other.
+        let mut streams = self.streams.range((target, 0)..=(target, u64::MAX));
+        let is_further_read = kind == RequestKind::Read
+            && forward.sealed.len() > MAX_SHORT_READ_BYTES
+            && streams.any(|(_, other)| other.kind == kind && other.member == stream.member);
         self.streams.insert((target, stream_id), stream);
         self.set_route(id, request_id, kind, Route::Forwarded { target, stream_id });
         // No target needs to know these for any other kind.
@@ -294,7 +300,7 @@ impl Proxy {
             kind: forward.kind,
             sealed: forward.sealed,
             is_from_member,
-            is_low_priority,
+            is_low_priority: is_low_priority || is_further_read,
             is_retry,
             next_relay_id: forward.next_relay_id.filter(|_| kind == RequestKind::Read),
         };

@@ -34,7 +34,7 @@ impl EpochTotals {
             version: env!("CARGO_PKG_VERSION").into(),
             is_ready: context.peers.is_ready(),
             chain_height: heartbeat.chain_height,
-            repair_backlog_epochs: context.repair_backlog_epochs,
+            repair_backlog_epochs: context.repair_backlog_epochs.saturating_sub(context.blocked_epochs),
             custody: Some(context.custody.clone()),
             conflict_height: context.conflict_height,
             accepted_messages: current.accepted_messages - previous.accepted_messages,

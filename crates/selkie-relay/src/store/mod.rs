@@ -69,6 +69,7 @@ use self::markers::Marker;
 use self::notifier::{Notice, Notifier};
 pub(crate) use self::notifier::{ShortDigest, get_registration_share};
 use self::peer_reads::{PeerRead, PeerReads, RequesterRole};
+pub(crate) use self::phone_reads::MAX_SHORT_READ_BYTES;
 use self::phone_reads::PhoneReads;
 use self::progress::ProgressMarks;
 use self::receipts::Receipts;
@@ -404,11 +405,12 @@ impl Role for Store {
         let holdings = Holdings { store_id: context.id, chain, writer: &self.writer, reconciler: &self.reconciler };
         self.fetcher.handle_timeout(context, &holdings);
         self.scrubber.start_check(context, self.lifecycle.get_retained_epochs());
-        context.repair_backlog_epochs = self.count_backlog_epochs(context);
+        context.repair_backlog_epochs = self.count_backlog_epochs(context) + u64::from(context.has_pending_handoffs);
         // Without a checked clock, the lifecycle has not scheduled the epochs for this directory.
         if context.is_clock_checked && context.uptime >= self.report_time {
             self.report_time = context.uptime + CUSTODY_REPORT_INTERVAL;
             let end_epoch = self.lifecycle.get_retained_epochs().end;
+            context.blocked_epochs = self.reconciler.count_blocked_epochs(|peer| context.peers.is_reachable(peer));
             context.custody = self.reconciler.report_custody(chain.get_directory().hash(), end_epoch);
         }
     }

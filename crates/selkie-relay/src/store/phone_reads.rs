@@ -1,4 +1,5 @@
-//! Serves phones' `Read` requests, in slices and fairly among proxies.
+//! Serves phones' `Read` requests, in slices and fairly among proxies. Within a proxy's queue, those of low priority
+//! run last and are shed first.
 
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{Rejection, RejectionCode, RelayId};
@@ -15,7 +16,7 @@ const MAX_QUEUED_READS: usize = 256;
 /// Bounds the queue's memory.
 const MAX_QUEUED_LARGE_READS: usize = MAX_QUEUED_READS / 4;
 const MAX_REGULAR_READ_BYTES: usize = 64 * 1024;
-const MAX_SHORT_READ_BYTES: usize = 4096;
+pub(crate) const MAX_SHORT_READ_BYTES: usize = 4096;
 
 /// Each proxy has one queue for each class.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,7 +30,26 @@ enum ReadClass {
 
 enum QueuedRead {
     Sealed(SealedRequest),
-    Started(Responder, ReadClass, Box<Lookup>),
+    Started(Responder, QueuePosition, Box<Lookup>),
+}
+
+/// Where the further slices of a read wait.
+#[derive(Clone, Copy)]
+struct QueuePosition {
+    class: ReadClass,
+    is_low_priority: bool,
+}
+
+impl QueuedRead {
+    fn get_next_position(&self) -> QueuePosition {
+        match self {
+            Self::Sealed(request) => QueuePosition {
+                class: classify_request(request).min(ReadClass::Regular),
+                is_low_priority: request.is_low_priority,
+            },
+            Self::Started(_, position, _) => *position,
+        }
+    }
 }
 
 fn classify_request(request: &SealedRequest) -> ReadClass {
@@ -42,8 +62,8 @@ fn classify_request(request: &SealedRequest) -> ReadClass {
 
 pub(super) struct PhoneReads {
     queue: FairQueue<(RelayId, ReadClass), QueuedRead>,
-    /// Whether a slice is running, and its request and next class unless that was cancelled.
-    running: Option<Option<(Responder, ReadClass)>>,
+    /// Whether a slice is running, and its request and next position unless that was cancelled.
+    running: Option<Option<(Responder, QueuePosition)>>,
 }
 
 impl PhoneReads {
@@ -53,12 +73,18 @@ impl PhoneReads {
 
     pub fn queue_request(&mut self, context: &mut Context, request: SealedRequest) {
         let source = (request.key.proxy, classify_request(&request));
-        let mut shed = self.queue.push(source, QueuedRead::Sealed(request));
-        self.refuse_read(context, shed);
+        self.queue_read(context, source, QueuedRead::Sealed(request));
         if source.1 == ReadClass::Large {
-            shed = self.queue.shed_excess(source, MAX_QUEUED_LARGE_READS, |(_, class)| class == ReadClass::Large);
+            let shed = self.queue.shed_excess(source, MAX_QUEUED_LARGE_READS, |(_, class)| class == ReadClass::Large);
             self.refuse_read(context, shed);
         }
+    }
+
+    fn queue_read(&mut self, context: &mut Context, source: (RelayId, ReadClass), read: QueuedRead) {
+        let is_low_priority = |read: &QueuedRead| read.get_next_position().is_low_priority;
+        let can_overtake = !is_low_priority(&read);
+        let shed = self.queue.push_before(source, read, |other| can_overtake && is_low_priority(other));
+        self.refuse_read(context, shed);
     }
 
     fn refuse_read(&self, context: &mut Context, read: Option<QueuedRead>) {
@@ -78,12 +104,9 @@ impl PhoneReads {
         while self.running.is_none()
             && let Some(read) = self.queue.pop()
         {
-            let class = match &read {
-                QueuedRead::Sealed(request) => classify_request(request).min(ReadClass::Regular),
-                QueuedRead::Started(_, class, _) => *class,
-            };
+            let position = read.get_next_position();
             let Some((responder, mut lookup)) = open_read(context, read, generation) else { continue };
-            self.running = Some(Some((responder, class)));
+            self.running = Some(Some((responder, position)));
             let view = get_view();
             context.spawn(Lane::Reads, move |services| {
                 let error = lookup.run_slice(&services.storage, &view).err();
@@ -93,15 +116,15 @@ impl PhoneReads {
     }
 
     pub fn finish_slice(&mut self, context: &mut Context, mut lookup: Box<Lookup>) {
-        let Some((mut responder, class)) = self.running.take().flatten() else { return };
+        let Some((mut responder, position)) = self.running.take().flatten() else { return };
         for message in lookup.take_messages() {
             responder.send(context, reply::Body::Delivery(message));
         }
         if lookup.is_finished() {
             responder.finish(context, reply::Body::Listing(lookup.into_listing()));
         } else {
-            let shed = self.queue.push((responder.key.proxy, class), QueuedRead::Started(responder, class, lookup));
-            self.refuse_read(context, shed);
+            let source = (responder.key.proxy, position.class);
+            self.queue_read(context, source, QueuedRead::Started(responder, position, lookup));
         }
     }
 

@@ -83,6 +83,8 @@ pub(super) struct Reconciler {
     /// The epochs whose incomplete groups are all unrecoverable. Each is retried until it expires.
     pub unrecoverable_epochs: UnrecoverableEpochs,
     pub unindexed_epochs: UnindexedEpochs,
+    /// The epochs whose last job has merged every holder but this one.
+    blocked_epochs: BTreeMap<Epoch, RelayId>,
     /// The added epochs that have had no plan since, and so may lack an index.
     unplanned_epochs: BTreeSet<Epoch>,
 }
@@ -131,6 +133,16 @@ impl Reconciler {
         (self.schedule.len() + running_count).saturating_sub(self.unrecoverable_epochs.len())
     }
 
+    /// Counts the pending epochs that lack only an unreachable relay, if that is the same one for all. The store has
+    /// whatever the others hold of them.
+    pub fn count_blocked_epochs(&self, is_reachable: impl Fn(RelayId) -> bool) -> u64 {
+        let is_blocked = |&(epoch, &peer): &(&Epoch, &RelayId)| {
+            !is_reachable(peer) && !self.unrecoverable_epochs.contains_key(epoch)
+        };
+        let peers = Vec::from_iter(self.blocked_epochs.iter().filter(is_blocked).map(|(_, &peer)| peer));
+        if peers.iter().all(|&peer| peer == peers[0]) { peers.len() as u64 } else { 0 }
+    }
+
     /// Reports the progress with the epochs before `end_epoch`, which must all have been scheduled for `directory_hash`.
     pub fn report_custody(&self, directory_hash: &[u8], end_epoch: Epoch) -> wire::CustodyReport {
         let is_recoverable = |epoch: &Epoch| !self.unrecoverable_epochs.contains_key(epoch);
@@ -150,6 +162,7 @@ impl Reconciler {
         for epoch in epochs {
             self.set_unrecoverable(epoch, None);
             self.unplanned_epochs.insert(epoch);
+            self.blocked_epochs.remove(&epoch);
             self.jobs.entry(epoch).and_modify(|job| job.is_outdated = true);
             self.schedule.add_epochs([epoch]);
         }
@@ -157,6 +170,7 @@ impl Reconciler {
 
     pub fn remove_expired(&mut self, first_retained_epoch: Epoch) {
         self.schedule.remove_expired(first_retained_epoch);
+        self.blocked_epochs.retain(|&epoch, _| epoch >= first_retained_epoch);
         self.unplanned_epochs.retain(|&epoch| epoch >= first_retained_epoch);
         Arc::make_mut(&mut self.unrecoverable_epochs).retain(|&epoch, _| epoch >= first_retained_epoch);
         Arc::make_mut(&mut self.unindexed_epochs).retain(|&epoch, _| epoch >= first_retained_epoch);
@@ -334,6 +348,11 @@ impl Reconciler {
         if !has_only_failed_sources {
             self.set_unrecoverable(epoch, is_unrecoverable.then_some(job.unrecoverable));
         }
+        let only_source = job.failed_sources.first().filter(|first| job.failed_sources.iter().all(|id| id == *first));
+        match only_source.filter(|_| has_only_failed_sources && !job.is_outdated) {
+            Some(&peer) => self.blocked_epochs.insert(epoch, peer),
+            None => self.blocked_epochs.remove(&epoch),
+        };
         if !is_complete {
             let failure_count = if job.has_copied { 0 } else { job.failure_count };
             self.schedule.delay_epoch(context, epoch, failure_count, job.failed_sources);

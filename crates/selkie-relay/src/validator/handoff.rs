@@ -163,6 +163,22 @@ impl Handoff {
         }
     }
 
+    /// Whether this relay has left the roster, and a relay that has not may lack one of its shares.
+    pub fn is_pending_after_departure(&self, context: &Context, chain: &Chain) -> bool {
+        let has_departed_by =
+            |relay_id, epoch| chain.get_directory().get_relay(relay_id).is_some_and(|relay| relay.has_departed(epoch));
+        let has_departed = |&relay_id: &RelayId| has_departed_by(relay_id, context.now.epoch());
+        let has_finished = || {
+            has_departed_by(context.id, *context.now.open_epochs().start())
+                && self.undecided.is_empty()
+                && self.backlogs.values().all(|backlog| {
+                    backlog.retry_time.is_none()
+                        && backlog.cursors.as_ref().is_some_and(|cursors| cursors.keys().all(has_departed))
+                })
+        };
+        has_departed(&context.id) && !has_finished()
+    }
+
     pub fn finish_write(&mut self, context: &Context, write: BacklogWrite, is_durable: bool) {
         let BacklogWrite { backlog_id, records, is_retry } = write;
         if is_retry {

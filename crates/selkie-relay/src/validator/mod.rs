@@ -301,6 +301,7 @@ impl Role for Validator {
         if let Some(ledger) = &mut self.ledger {
             ledger.expire_epochs(context);
             self.handoff.handle_timeout(context, chain, &ledger.epochs);
+            context.has_pending_handoffs = self.handoff.is_pending_after_departure(context, chain);
             self.recovery.send_requests(context, chain, &self.neighbors);
         } else if context.is_clock_checked
             && chain.get_roster(context.now.epoch()).is_ok()

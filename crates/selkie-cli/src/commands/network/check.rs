@@ -28,7 +28,12 @@ pub(super) struct CheckInput<'a> {
 /// Fails with every reason not to take a relay down.
 pub(super) fn check_network(input: &CheckInput) -> Result<()> {
     if let Some(name) = input.ignored_name {
-        ensure!(input.relays.iter().any(|relay| relay.name == name), "--ignore: no relay is named {name:?}");
+        let mut names = input
+            .relays
+            .iter()
+            .map(|relay| &relay.name)
+            .chain(input.departures.iter().map(|departure| &departure.name));
+        ensure!(names.any(|other| other == name), "--ignore: no relay is named {name:?}");
     }
     let mut reasons = input.list_relay_reasons();
     reasons.extend_from_slice(input.registry_problems);
@@ -46,7 +51,16 @@ fn count_spare_relays(roster: &Roster) -> usize {
 
 impl CheckInput<'_> {
     fn is_absent(&self, relay: &RelayReport) -> bool {
-        ["unreachable", "incompatible"].contains(&relay.state) || self.ignored_name == Some(&relay.name)
+        ["unreachable", "incompatible"].contains(&relay.state)
+            || self.ignored_name == Some(&relay.name)
+            || self.is_cut_off(relay)
+    }
+
+    /// Whether at least half of the relays that have answered cannot reach `relay`. One of them may lie.
+    fn is_cut_off(&self, relay: &RelayReport) -> bool {
+        let answer_count = self.relays.iter().filter(|other| other.repair_backlog_epochs.is_some()).count();
+        let report_count = self.relays.iter().filter(|other| other.unreachable_ids.contains(&relay.id)).count();
+        report_count > 1 && 2 * report_count >= answer_count
     }
 
     fn list_relay_reasons(&self) -> Vec<String> {
@@ -98,7 +112,11 @@ impl CheckInput<'_> {
             Some(format!("{} has {epoch_count} lost epoch(s)", relay.name))
         });
         let handovers = (self.departures.iter())
-            .filter(|departure| departure.end_epoch <= self.epoch.0 && departure.handover == Handover::Pending)
+            .filter(|departure| match departure.handover {
+                Handover::Pending => departure.end_epoch <= self.epoch.0,
+                Handover::PendingShares => self.ignored_name != Some(&departure.name),
+                Handover::Missing | Handover::Unreachable | Handover::Done => false,
+            })
             .map(|departure| format!("the handover from {} is pending", departure.name));
         losses.chain(handovers)
     }
@@ -178,6 +196,16 @@ mod tests {
         assert_eq!(fixture.list_reasons(), "");
         fixture.entries[4].end_epoch = Some(70);
         assert_eq!(fixture.list_reasons(), "the 5 relays of epoch 70 have none to spare without 6");
+    }
+
+    #[test]
+    fn relays_that_only_the_operator_reaches_count_as_absent() {
+        let mut fixture = Fixture::new(9);
+        let ids = Vec::from_iter(fixture.relays.iter().map(|relay| relay.id));
+        fixture.relays[7..].iter_mut().for_each(|relay| relay.unreachable_ids = ids[..7].to_vec());
+        assert_eq!(fixture.list_reasons(), "");
+        fixture.relays[..7].iter_mut().for_each(|relay| relay.unreachable_ids = ids[7..].to_vec());
+        assert_eq!(fixture.list_reasons(), "too many relays are absent: 7, 8");
     }
 
     #[test]

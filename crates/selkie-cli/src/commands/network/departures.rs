@@ -1,4 +1,4 @@
-//! Whether a leaving or departed relay may be stopped, according to the relays that stay.
+//! Whether a leaving or departed relay may be stopped, according to the relays that stay and to itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,6 +6,7 @@ use std::sync::Arc;
 use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, STORE_GROUP_SIZE, WRITE_QUORUM, wire};
 use serde::Serialize;
 
+use super::status::serialize_id;
 use crate::output::{describe_epoch, render_table};
 
 /// The custody reports of the relays that have answered.
@@ -14,7 +15,8 @@ pub(super) type CustodyReports<'a> = BTreeMap<RelayId, &'a wire::CustodyReport>;
 #[derive(Serialize)]
 pub(super) struct Departure {
     pub name: String,
-    id: String,
+    #[serde(serialize_with = "serialize_id")]
+    pub id: RelayId,
     pub end_epoch: u64,
     pub handover: Handover,
 }
@@ -26,7 +28,28 @@ pub(super) enum Handover {
     Pending,
     /// An unrecoverable epoch lacks the relay's copy.
     Missing,
+    /// Its messages are handed over, but a validator that stays may lack one of its shares.
+    PendingShares,
+    /// Its messages are handed over, and it does not answer, so nothing is known of its shares.
+    Unreachable,
     Done,
+}
+
+impl Departure {
+    /// Takes in the statistics of a relay whose messages are handed over, or `None` if it has not answered.
+    pub fn apply_statistics(&mut self, directory: &Directory, statistics: Option<&wire::Statistics>) {
+        // Only a relay that knows of its departure counts its shares in its repair backlog.
+        let is_current = |report: &wire::CustodyReport| report.directory_hash == directory.hash()[..];
+        self.handover = match statistics {
+            Some(statistics)
+                if statistics.repair_backlog_epochs == 0 && statistics.custody.as_ref().is_some_and(is_current) =>
+            {
+                Handover::Done
+            }
+            Some(_) => Handover::PendingShares,
+            None => Handover::Unreachable,
+        };
+    }
 }
 
 /// Lists the relays that have an `end_epoch`. `first_epoch` is the oldest retained one.
@@ -43,7 +66,7 @@ pub(super) fn list_departures(directory: &Directory, first_epoch: Epoch, reports
         };
         let is_name_reused = directory.relays().any(|other| other.name == relay.name && other.id != relay.id);
         let name = if is_name_reused { format!("{} (former id {})", relay.name, relay.id) } else { relay.name.clone() };
-        Some(Departure { name, id: relay.id.to_string(), end_epoch, handover })
+        Some(Departure { name, id: relay.id, end_epoch, handover })
     };
     let mut departures: Vec<_> = directory.relays().filter_map(describe).collect();
     departures.sort_by(|left, right| (left.end_epoch, &left.name).cmp(&(right.end_epoch, &right.name)));
@@ -77,6 +100,8 @@ pub(super) fn render_departures(departures: &[Departure]) -> String {
         let handover = match departure.handover {
             Handover::Pending => "pending: keep it running",
             Handover::Missing => "missing: start it, a lost epoch needs its copy",
+            Handover::PendingShares => "pending_shares: keep it running, its shares may expose an offender",
+            Handover::Unreachable => "unreachable: its messages are copied; if it runs, keep it until it answers",
             Handover::Done => "done: it may stop",
         };
         [departure.name.clone(), describe_epoch(Epoch(departure.end_epoch)), handover.into()]
@@ -109,7 +134,7 @@ mod tests {
         edit(&mut reports[5..], ids[0]);
         let departures = list_departures(&directory, Epoch(0), &ids.iter().copied().zip(&reports).collect());
         assert_eq!(departures.len(), 5);
-        departures.iter().find(|departure| departure.id == ids[0].to_string()).unwrap().handover
+        departures.iter().find(|departure| departure.id == ids[0]).unwrap().handover
     }
 
     #[test]

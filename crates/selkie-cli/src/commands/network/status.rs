@@ -13,7 +13,7 @@ use selkie_protocol::{Directory, EPOCH_DURATION, Epoch, RelayId, RelayInfo, wire
 use serde::{Serialize, Serializer};
 
 use super::check::{CheckInput, check_network};
-use super::departures::{Departure, list_departures, render_departures};
+use super::departures::{Departure, Handover, list_departures, render_departures};
 use super::registry_check::list_registry_problems;
 use crate::commands::cells::CellsReport;
 use crate::output::{Output, format_time, render_table, start_spinner};
@@ -95,6 +95,9 @@ pub(super) struct RelayReport {
     pub lost_epochs: Option<u64>,
     #[serde(skip)]
     custody: Option<wire::CustodyReport>,
+    /// The relays that it cannot reach.
+    #[serde(skip)]
+    pub unreachable_ids: Vec<RelayId>,
     version: Option<String>,
     height: Option<u64>,
     /// The height of a signed checkpoint that the relay has seen, and that its chain cannot have.
@@ -108,7 +111,7 @@ pub(super) struct RelayReport {
     rejections: BTreeMap<String, u64>,
 }
 
-fn serialize_id<S: Serializer>(id: &RelayId, serializer: S) -> Result<S::Ok, S::Error> {
+pub(super) fn serialize_id<S: Serializer>(id: &RelayId, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.collect_str(id)
 }
 
@@ -160,11 +163,26 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
     let first_retained_epoch = (session.get_time() - environment.network.parameters().retention()).epoch();
     let get_name = |id| directory.get_relay(RelayId(id)).map_or(RelayId(id).to_string(), |relay| relay.name.clone());
     let replacement = registry.as_ref().and_then(|status| status.pending_replacement);
+    let mut departures = list_departures(&directory, first_retained_epoch, &custody_reports);
+    let first_share_epoch = (view_time - environment.network.parameters().evidence_retention()).epoch();
+    let queries = departures.iter_mut().map(async |departure| {
+        if departure.handover == Handover::Done
+            && departure.end_epoch > first_share_epoch.0
+            && let Some(relay) = directory.get_relay(departure.id)
+        {
+            let answer = apply_timeout(QUERY_TIMEOUT, fetch_statistics(environment, relay)).await;
+            departure.apply_statistics(
+                &directory,
+                answer.ok().and_then(Result::ok).map(|(statistics, _)| statistics).as_ref(),
+            );
+        }
+    });
+    stream::iter(queries).buffered(MAX_CONCURRENT_QUERIES).count().await;
     Ok(Report {
         pending_replacement: replacement
             .map(|ids| PendingReplacement { replica: get_name(ids.old_id), successor: get_name(ids.new_id) }),
         registry_problems: list_registry_problems(checkpoint.time, view_time, registry.as_ref(), &relays),
-        departures: list_departures(&directory, first_retained_epoch, &custody_reports),
+        departures,
         name: environment.network.file.name.clone(),
         epoch: epoch.0,
         height: checkpoint.height,
@@ -192,6 +210,15 @@ fn describe_replica(registry: Option<&wire::RegistryStatus>, relay_id: RelayId) 
     }
 }
 
+/// Returns the statistics of `relay`, and the relays that it cannot reach.
+async fn fetch_statistics(
+    environment: &Environment,
+    relay: &Arc<RelayInfo>,
+) -> Result<(wire::Statistics, Vec<RelayId>), Error> {
+    let session = Session::connect(environment, relay.clone()).await?;
+    Ok((session.fetch_statistics().await?, session.get_view().unreachable_relays))
+}
+
 async fn query_relay(
     environment: &Environment,
     relay: &Arc<RelayInfo>,
@@ -205,10 +232,9 @@ async fn query_relay(
         None => "active",
     };
     let report = RelayReport { name, id: relay.id, address, region, roster, ..RelayReport::default() };
-    let statistics = loop {
-        let query = async { Session::connect(environment, relay.clone()).await?.fetch_statistics().await };
-        match apply_timeout(QUERY_TIMEOUT, query).await {
-            Ok(Ok(statistics)) => break statistics,
+    let (statistics, unreachable_ids) = loop {
+        match apply_timeout(QUERY_TIMEOUT, fetch_statistics(environment, relay)).await {
+            Ok(Ok(answer)) => break answer,
             // A relay refuses until it has a checkpoint, as after the loss of its disk.
             Ok(Err(Error::Refused(_))) => return RelayReport { state: "not_ready", ..report },
             Ok(Err(Error::Transport(error))) if error.is_version_mismatch() => {
@@ -223,6 +249,7 @@ async fn query_relay(
         repair_backlog_epochs: Some(statistics.repair_backlog_epochs),
         lost_epochs: statistics.custody.as_ref().map(|custody| custody.unrecoverable_epochs),
         custody: statistics.custody,
+        unreachable_ids,
         version: Some(statistics.version.chars().filter(char::is_ascii_graphic).take(32).collect()),
         height: Some(statistics.chain_height),
         conflict_height: statistics.conflict_height,

@@ -276,7 +276,10 @@ impl Cluster {
         let Node { context, chain, .. } = &mut self.nodes[target];
         let (sealed, opener) = seal_request(&context.keys.sealing_key(), kind, request, &mut context.rng).unwrap();
         self.openers.push(opener);
-        chain.handle_request(context, SealedRequest { key, kind, arrival_time: self.uptime, sealed, is_from_member });
+        chain.handle_request(
+            context,
+            SealedRequest { key, kind, arrival_time: self.uptime, sealed, is_low_priority: false, is_from_member },
+        );
         key.stream_id
     }
 

@@ -203,3 +203,22 @@ fn repeated_subscriptions_use_up_a_quota_and_a_busy_one_does_not() {
     harness.run_for(Duration::from_secs(5));
     assert_eq!(replay_large_messages(&mut harness, repeater, 20).len(), 20);
 }
+
+#[test]
+fn only_further_long_reads_of_a_member_have_low_priority() {
+    let mut harness = Harness::new();
+    let [member, other] = [1, 2].map(|member| harness.connect_member(member));
+    let reads = [(member, 5000, false), (member, 5000, true), (member, 100, false), (other, 5000, false)];
+    for (request_id, (connection, sealed_bytes, expected)) in (100..).zip(reads) {
+        let (relay_id, kind) = (harness.get_target().0, RequestKind::Read.into());
+        let forward = wire::Forward { relay_id, kind, sealed: vec![0; sealed_bytes].into(), ..Default::default() };
+        harness.handle_event(make_frame_event(connection, request_id, client_frame::Body::Forward(forward)));
+        harness.run_for(Duration::from_millis(20));
+        assert_eq!(harness.take_outputs(connection), []);
+        assert_eq!(
+            harness.opened_streams.pop().map(|open| open.is_low_priority),
+            Some(expected),
+            "request {request_id}"
+        );
+    }
+}

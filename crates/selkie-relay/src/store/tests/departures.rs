@@ -116,6 +116,7 @@ fn epochs_of_a_long_outage_complete_once_the_absent_store_is_dropped() {
     cluster.run_until(end_epoch.start_time() - SECOND);
     assert_eq!(cluster.read_tag(stores[6], EPOCH), ReadResult { ids: vec![id], is_complete: false });
     assert!(cluster.get_repair_backlog(stores[6]) >= 120);
+    assert_eq!(cluster.get_relay(stores[6]).get_blocked_epochs(), cluster.get_repair_backlog(stores[6]));
 
     cluster.run_for(120 * SECOND);
     cluster.assert_complete(&stores[1..], EPOCH, &[id]);

@@ -183,3 +183,23 @@ fn backlog_outlasts_a_full_disk() {
         assert!(evidence_count.get() > 0, "is_disk_freed = {is_disk_freed}");
     }
 }
+
+#[test]
+fn leaver_has_finished_only_once_the_validators_that_stay_have_its_shares() {
+    let end_epoch = Epoch(EPOCH.0 + 3);
+    let departures = vec![(0, end_epoch), (1, end_epoch)];
+    let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 8, departures, ..ClusterPlan::default() });
+    let [leaver, other_leaver, ..] = cluster.list_stores()[..] else { unreachable!() };
+    let message = make_message(&cluster, EPOCH, 0, b"a");
+    let index = list_validators(&cluster, &message).iter().position(|&relay_id| relay_id == leaver).unwrap();
+    let has_finished = |cluster: &Cluster| cluster.get_repair_backlog(leaver) == 0;
+    cluster.kill_relay(other_leaver);
+    cluster.set_partition(&[leaver]);
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(publish(&mut cluster, &message, index), Err(RejectionCode::NoQuorum));
+    cluster.run_past_freeze(end_epoch);
+    assert!(!has_finished(&cluster));
+    cluster.set_partition(&[]);
+    cluster.run_for(Duration::from_secs(30));
+    assert!(has_finished(&cluster));
+}
