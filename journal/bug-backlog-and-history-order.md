@@ -7,4 +7,5 @@ earlier still. Its acceptance now moves it to the start of its epoch at least, s
 Test: `accepted_message_is_dated_within_its_epoch`.
 
 **`listen --timeout 0` printed a backlog in order of arrival.** It waited only half of its timeout for the catch-up, although the run is
-extended until then. It now always waits up to 2 s. This has no test in the repository, because the order depends on that timer.
+extended until then. It now always waits up to 2 s.
+Test: `earlier_epoch_that_arrives_within_two_seconds_is_printed_first`.
