@@ -57,3 +57,33 @@ A second model, which wrote none of these changes, read them and ran nothing. No
 | The format tests inject four relays' confirmations instead of running them | As strict for the formats, and narrower by design: [a relay without a chain no longer counts](bug-fork-guard-below-half.md). |
 | A copy's takeover during a registration; the replacement by a dead relay; the Python exchange | Stricter. |
 | The first review's own changes: `e1b1bc3`, `f29fea8`, `15a2323`, `3c44cbf` | As strict, or stricter. |
+
+## Changed from 37bc523 to 7ba49f5
+
+A third model, which wrote none of these changes, read them and ran what is stated. It found none that hides a regression. Two had
+removed an expected failure although part of its bug remains.
+
+| Change | Verdict |
+|---|---|
+| `known_issue_takeover_can_end_on_the_leaf_of_an_unknown_home` was deleted | Its model registry was obsolete, but the real one still returns a former leaf in two cases. **Restored** as two expected failures of the registry: a leaf vacated under 0.2.0, and an emptied bucket after an incomplete restore. The README lacked the second. |
+| The quota's expected failure became a simulation | Stricter for four outages, but the fifth gets 11 s instead of 2. **Restored** for that case, with a README line. |
+| The tests of the residue, and of 63 and 64 relocations | The rule is gone, and 65 relocations through snapshots are stricter. The case of a full tree was dropped, and is **restored.** |
+| `relocation_skips_the_avoided_leaves`; the test of 32 relocations | As strict: all 16 avoided leaves are candidates again. |
+| The narrowed test of a shared leaf | As strict. Its second home is the same, and the fixed cases are asserted exactly. |
+| `is_leader_replaced` slows only the followers | As strict, since the leader is killed. Its 100 s say nothing about the deadline of 10 s, which now has its own tests. |
+| `isolate`'s expected failure moved from seed 37 to 10 | Stricter: seed 37 must now pass, and both limits stay. It passes [by chance](bug-failing-seeds.md). |
+| `forged_pushes_…` tries up to four streams | Not a rerun until it passes: a displaced message or a late forgery in any run fails the test. Only the precondition that a forgery passes unchecked is tried again, and the old test was wrong to demand it of every stream. |
+| The core tests' world sends upload reports | It follows the relay, with one for each 8 KiB of an incomplete frame and none from a paused proxy. The relay's side has a separate test. |
+| The flood of long reads sets `is_low_priority` itself | As strict. It stands in for the proxy, whose marking has a separate test. |
+| The rollback after the last freeze now comes 3 s after the write | The immediate case stays an expected failure. Full disks on the other stores keep a repair from hiding either result. |
+| Other expected failures that became ordinary tests; 17 pings a second; the chat's second screen size; the export without a log index; the model registries' restored directory | As strict, or stricter. |
+| The restore tests pass `--allow-unconfirmed-chain`, and delete no `registry-*` files | They follow the documented steps, with the same assertions. |
+
+**Added.** An election on slow disks and a rollback that no peer remembers had README lines without a test. Each has an expected
+failure now, and a passing control. The election's pair gave the same result in 120 runs.
+
+**Reverted fixes.** The tests of the pending replacement in `network status` and of the order of `listen --timeout 0` fail without
+their fixes, and pass with them. So does that of a stale chain, for each of its two checks.
+
+**Adapted scripts** kept their assertions. That of the restore's step 4 omits the `rm`, which the step no longer has. That of the
+dropped zone waits 24 hours instead of one, and still requires the drop. The offender's clones evade two more guards.
