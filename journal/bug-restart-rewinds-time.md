@@ -6,14 +6,14 @@ message, and no new one was accepted.
 
 **Cause.** The newest checkpoint was the only floor of the time, but stores go on freezing epochs for a lease after it.
 
-**Fix.** A relay whose time is before the freeze of its newest indexed epoch resumes at the next freeze, before which it must have
+**Fix.** A relay whose time would reopen its newest indexed epoch resumes at the next freeze, before which it must have
 stopped. It gives that up once a checked majority is behind, so one disk cannot hold a relay ahead of a running network. Flooring
 the wall clocks before the election was dropped on paper: the floors differ by whole epochs, so a bare majority would never agree.
 
 **Cost.** After such a restart the time can be up to 60 s ahead of where it stopped, and returns at 0.1 s per second.
 
-**Still open.** Clocks that are set back to between two freezes are not noticed. Messages of the epoch that had just opened are then
-hidden for up to 28 s. A marker on every disk whenever an epoch opens should close that, and was not tried.
+**Still open.** Clocks that are set back too little to reopen an epoch are not noticed. Messages of the epoch that had just opened are then
+hidden for up to 40 s. A marker on every disk whenever an epoch opens should close that, and was not tried.
 
 **Tests.** `network_that_restarts_with_slow_clocks_resumes_after_its_last_frozen_epoch`,
 `relay_that_has_frozen_future_epochs_follows_a_running_majority`, and

@@ -154,8 +154,8 @@ impl NetworkClock {
         });
     }
 
-    /// Returns `offset_ms`, unless it is before the freeze of `frozen_epoch`, which can be a lease after the newest
-    /// checkpoint. The relay stopped before the next freeze, so the time resumes there, after every accepted message.
+    /// Returns `offset_ms`, unless it would reopen `frozen_epoch`, which can be a lease after the newest checkpoint.
+    /// The relay stopped before the next freeze, so the time resumes there, after every accepted message.
     fn skip_frozen_epochs(
         &mut self,
         now: Now,
@@ -163,9 +163,7 @@ impl NetworkClock {
         checked_samples: &[ClockSample],
         offset_ms: i64,
     ) -> i64 {
-        let is_behind = |offset_ms: i64, epoch: Epoch| {
-            add_offset(now.uptime, offset_ms.saturating_add_unsigned(MAX_DISAGREEMENT_MS)) < epoch.freeze_time()
-        };
+        let is_behind = |offset_ms, epoch: Epoch| add_offset(now.uptime, offset_ms) < epoch.close_time();
         let Some(epoch) = self.frozen_epoch.filter(|&epoch| is_behind(offset_ms, epoch)) else { return offset_ms };
         let majority_range = Votes::count_roster(head, checked_samples).find_median_range();
         if majority_range.is_some_and(|range| is_behind(*range.end(), epoch)) {
