@@ -38,14 +38,10 @@ That run cost 29.7 KB per message, against 28.5 in the earlier one. In the failo
 | `isolate` 37 | **1,560 ms of 1,500** | An isolated proxy gets no confirmations, and blames the hop. The phone returns to it, and each quick refusal doubles the backoff. The slowest message took six requests, and waited 520 ms before the last. |
 | `--zone-cut` 101 | **2.11 s of 2** | Two requests got no answer, and the third left after 1.8 s, once the view showed the cut. That resembles [seed 157](bug-failing-seeds.md#still-open). A hedge delay without the hop's detour changed nothing. |
 | `isolate` 6 | 1,580 ms, then 1,150 | A silent hop cost a whole hedge delay, until the confirmation was added. |
-| `--zone-cut` 75 | 11.3 s of 10, then passed | The disputes' interval, below. |
+| `--zone-cut` 75 | 11.3 s of 10, then passed | [The disputes' interval](bug-dispute-interval.md), a bug of its own. |
 
 The first two passed until that day's changes to the phone's alerts and views. Before those, the worst second of `isolate` 1 to 16 was 1,120 to
 1,460 ms without the hop, and 1,110 to 1,520 ms with it. So the hop mostly changes which seeds miss.
-
-**The disputes' interval is a bug of its own, and the revert brought it back.** A heal can end three subscriptions at once. If two are disputed, the
-second read waits for `DISPUTE_INTERVAL`, 5 to 15 s. The attempt keeps one interval for each epoch. A common one with a burst let a liar cause
-8 reads where a test allows 4. No seed is known that shows this without the hop.
 
 ## Left to try
 

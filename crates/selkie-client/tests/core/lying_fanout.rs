@@ -109,3 +109,21 @@ fn invalid_certificates_displace_no_message_and_cause_few_requests() {
     assert_eq!(Vec::from_iter(late_reads.map(|seen| Epoch(seen.content.queries[0].epoch))), [epoch; 2]);
     assert_eq!((world.take_texts().len(), world.core.get_status(world.time).unwrap().missing_epoch_count), (0, 0));
 }
+
+#[test]
+fn dispute_of_one_epoch_does_not_delay_the_read_of_another() {
+    let mut world = World::connect(30, 6);
+    let first_epoch = world.time.epoch();
+    world.run_until(first_epoch.end_time() + 5 * SECOND);
+    for epoch in [first_epoch, first_epoch.next()] {
+        let mut forged = world.certify_text(&world.invite.clone(), epoch, "forged");
+        forged.certificate.as_mut().unwrap().incarnations.fill(2);
+        world.relays.reads.clear();
+        for _ in 0..20 {
+            world.relays.push_everywhere(&forged);
+            world.run_for(SECOND / 10);
+        }
+        let read_epochs = world.relays.reads.iter().map(|seen| Epoch(seen.content.queries[0].epoch));
+        assert_eq!(BTreeSet::from_iter(read_epochs), BTreeSet::from([epoch]));
+    }
+}

@@ -5,6 +5,7 @@ mod hole;
 mod preview;
 mod round;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -25,7 +26,8 @@ const IDLE_RETRY_DELAYS: Range<Duration> = Duration::from_secs(3)..Duration::fro
 const RELEASE_DELAYS: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(3);
 /// Spreads the reads that only confirm an epoch. After a restart of all relays, they would compete with the recovery.
 const CONFIRMATION_DELAYS: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(30);
-/// The time between two rounds for disputes. It bounds the reads that a lying relay can cause.
+/// The time between two rounds for disputes of one epoch. It bounds the reads that a lying relay can cause. Other epochs
+/// do not wait for it, because the end of a partition can dispute three at once.
 const DISPUTE_INTERVAL: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(15);
 /// How often the view is fetched while a request waits for a lease.
 const LEASE_VIEW_INTERVAL: Duration = Duration::from_secs(4);
@@ -37,7 +39,7 @@ pub struct CatchUp {
     /// Rounds in a row that left holes, and when the next one starts.
     failure_count: u32,
     retry_time: Option<Timestamp>,
-    next_dispute_time: Timestamp,
+    next_dispute_times: BTreeMap<Epoch, Timestamp>,
     /// Whether every hole was asked for since the phone came online.
     pub has_finished_round: bool,
     pub request_progress: RequestProgress,
@@ -102,11 +104,14 @@ impl CatchUp {
                         self.request_progress = RequestProgress::Serving;
                     }
                     (self.round, self.retry_time) = (Some(round), None);
-                } else if let Some(&(epoch, _)) = mailbox.disputes.first()
-                    && context.is_due(self.next_dispute_time)
+                } else if let Some(&(epoch, _)) = mailbox
+                    .disputes
+                    .iter()
+                    .find(|(epoch, _)| self.next_dispute_times.get(epoch).is_none_or(|&time| context.is_due(time)))
                 {
                     self.round = Some(Round::from_disputes(context, mailbox, subscriber, epoch));
-                    self.next_dispute_time = context.now + context.draw_duration(DISPUTE_INTERVAL);
+                    self.next_dispute_times.retain(|_, time| context.now < *time);
+                    self.next_dispute_times.insert(epoch, context.now + context.draw_duration(DISPUTE_INTERVAL));
                 } else {
                     return Ok(());
                 }
