@@ -385,3 +385,17 @@ async fn backup_is_complete_while_another_client_writes() {
     }
     writer.join().unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn backup_succeeds_while_writes_to_the_home_fail() {
+    let (home, [client, _]) = create_readers(0);
+    client.suspend();
+    client.send("friends", b"queued").unwrap();
+    let sql = "CREATE TRIGGER fail_write BEFORE UPDATE ON outbox BEGIN SELECT RAISE(ABORT, 'disk is full'); END";
+    rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap().execute_batch(sql).unwrap();
+    let copy = tempdir().unwrap();
+    let path = copy.path().join("client.sqlite");
+    client.write_backup(&path).unwrap();
+    rusqlite::Connection::open(path).unwrap().execute_batch("DROP TRIGGER fail_write").unwrap();
+    assert_eq!(open_client(copy.path()).count_pending(None).unwrap(), 1);
+}

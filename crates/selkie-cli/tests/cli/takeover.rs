@@ -17,6 +17,25 @@ async fn wait_until_inactive(workspace: &Workspace, home: &str) -> String {
 }
 
 #[tokio::test]
+async fn short_listen_completes_a_takeover_that_exceeds_the_progress_timeout() {
+    let (machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_devnet().await;
+    workspace.register_members(&["phone"]).await;
+    workspace.run("--home phone channel create chat").await;
+    drop(machine);
+    // Each attempt fails before its relocation, for 15 s.
+    let sql = "UPDATE device SET first_usable_epoch = NULL, is_takeover_requested = TRUE;
+        CREATE TABLE fault AS SELECT unixepoch() + 15 AS end_time;
+        CREATE TRIGGER delay_takeover BEFORE INSERT ON foreign_leaves
+        BEGIN SELECT RAISE(ABORT, 'injected fault') FROM fault WHERE unixepoch() < end_time; END";
+    let database = rusqlite::Connection::open(workspace.join("phone/client.sqlite")).unwrap();
+    database.execute_batch(sql).unwrap();
+    workspace.run("--home phone listen chat --timeout 0").await;
+    assert_eq!(database.query_row("SELECT is_takeover_requested FROM device", [], |row| row.get(0)), Ok(false));
+    devnet.stop(Signal::TERM).await;
+}
+
+#[tokio::test]
 async fn one_home_at_a_time_sends_and_each_reports_its_true_state() {
     let (machine, workspace) = (reserve_machine().await, Workspace::new());
     let devnet = workspace.start_devnet().await;

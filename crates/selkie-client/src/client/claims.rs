@@ -6,7 +6,6 @@
 use std::collections::HashSet;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -14,7 +13,7 @@ use std::time::Duration;
 use selkie_protocol::{hash_parts, take_prefix};
 
 use super::fork_safe_file::ForkSafeFile;
-use super::home::open_lock_file;
+use super::home::{is_lock_file_replaced, open_lock_file};
 use crate::{Error, Message, Result};
 
 const LOCK_FILE: &str = "inbox.lock";
@@ -69,7 +68,7 @@ impl Claims {
         if let Some((path, file)) = &mut table.lock_file {
             let mut try_lock = || {
                 // A restore can replace the home's files while the client is suspended.
-                if file.metadata()?.nlink() == 0 {
+                if is_lock_file_replaced(file, path)? {
                     *file = open_lock_file(path)?;
                 }
                 set_lock(file, key, libc::F_WRLCK as _)
@@ -122,4 +121,21 @@ fn set_lock(file: &ForkSafeFile, key: ClaimKey, lock_type: libc::c_short) -> io:
         libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &raw const lock)
     };
     if code == -1 { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn claim_excludes_the_readers_of_a_home_that_has_replaced_a_renamed_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let home = directory.path().join("home");
+        std::fs::create_dir(&home).unwrap();
+        let claims = Claims::open(Some(&home)).unwrap();
+        std::fs::rename(&home, home.with_extension("old")).unwrap();
+        std::fs::create_dir(&home).unwrap();
+        let _claim = claims.try_claim(ClaimKey(1)).unwrap().unwrap();
+        assert!(Claims::open(Some(&home)).unwrap().try_claim(ClaimKey(1)).unwrap().is_none());
+    }
 }

@@ -21,6 +21,16 @@ pub fn create_directory(home: &Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(home).map_err(|error| Error::from_io(home, error))
 }
 
+/// Whether `file` was deleted, or its directory was replaced. A directory that was only renamed keeps its lock files.
+pub fn is_lock_file_replaced(file: &ForkSafeFile, path: &Path) -> io::Result<bool> {
+    let opened = file.metadata()?;
+    Ok(opened.nlink() == 0
+        || match path.metadata() {
+            Ok(current) => (current.dev(), current.ino()) != (opened.dev(), opened.ino()),
+            Err(error) => error.kind() == io::ErrorKind::NotFound && path.with_file_name(".").exists(),
+        })
+}
+
 /// Opens or creates a lock file. One that root creates goes to the owner of its directory, who could not open it otherwise.
 pub fn open_lock_file(path: &Path) -> io::Result<ForkSafeFile> {
     let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(OWNER_ONLY).open(path)?;

@@ -168,8 +168,16 @@ impl Client {
             sleep(CONFIRMATION_DELAY).await;
             report = self.find_member(member, query).await?;
         }
-        if let (RegistryAnswer::Located { leaf_index, .. }, Query::Relocation) = (report.answer, query) {
-            self.update_store(|store| store.add_foreign_leaf(leaf_index))?;
+        if let (RegistryAnswer::Located { leaf_index, .. }, Query::Relocation) = (report.answer, query)
+            && (leaf_index == member.leaf_index || !self.read_store(Store::owns_leaf)?)
+        {
+            self.update_store(|store| {
+                // From here on, another leaf can be the result of this request, and shows no displacement.
+                if store.needs_takeover()? {
+                    store.invalidate_bindings()?;
+                }
+                store.add_foreign_leaf(leaf_index)
+            })?;
             report = self.locate_member(&member.identity, Some(leaf_index)).await?;
         }
         self.update_store(|store| {

@@ -420,7 +420,10 @@ impl Client {
     /// Writes the keys, channels and messages to the file `path`, which must be outside any home. All processes may use
     /// the home meanwhile, and this client's other calls wait. It replaces an existing file only once the copy is complete.
     pub fn write_backup(&self, path: &Path) -> Result<()> {
-        self.read_store(|store| home::write_backup(store, path))
+        let core = &mut self.shared.lock_state().core;
+        home::write_backup(core.store(), path)?;
+        core.record_backup();
+        Ok(())
     }
 
     /// Closes all connections and lets another process take over, until [`Self::resume`]. Sends still queue.

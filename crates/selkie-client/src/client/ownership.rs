@@ -24,7 +24,7 @@ use rustix::io::Errno;
 use tokio::time::Instant;
 
 use super::fork_safe_file::ForkSafeFile;
-use super::home::open_lock_file;
+use super::home::{is_lock_file_replaced, open_lock_file};
 use crate::{Connectivity, Error, Result};
 
 const LOCK_FILE: &str = "owner.lock";
@@ -108,6 +108,8 @@ impl RequestReceiver {
 struct LockFile {
     file: ForkSafeFile,
     is_held: bool,
+    /// Set by a release, after which the client opens the database by its path again.
+    needs_path_check: bool,
     ping_time: Instant,
     /// The owner's address and last answer.
     last_answer: [u8; size_of::<Address>() + 8],
@@ -117,7 +119,14 @@ struct LockFile {
 impl LockFile {
     fn open(path: &Path) -> io::Result<Self> {
         let file = open_lock_file(path)?;
-        Ok(Self { file, is_held: false, ping_time: Instant::now(), last_answer: [0; _], unanswered_count: 0 })
+        Ok(Self {
+            file,
+            is_held: false,
+            needs_path_check: false,
+            ping_time: Instant::now(),
+            last_answer: [0; _],
+            unanswered_count: 0,
+        })
     }
 
     fn is_deleted(&self) -> bool {
@@ -162,9 +171,10 @@ impl Ownership {
         bind_socket: fn() -> io::Result<RequestReceiver>,
     ) -> io::Result<Option<RequestReceiver>> {
         let mut lock = self.lock_handle();
-        if lock.is_deleted() {
+        if lock.is_deleted() || (lock.needs_path_check && is_lock_file_replaced(&lock.file, &self.lock_path)?) {
             *lock = LockFile::open(&self.lock_path)?;
         }
+        lock.needs_path_check = false;
         match flock(&*lock.file, FlockOperation::NonBlockingLockExclusive) {
             Err(Errno::WOULDBLOCK) => return Ok(None),
             result => result?,
@@ -181,9 +191,11 @@ impl Ownership {
         lock.is_held && !lock.is_deleted()
     }
 
-    /// Does nothing unless this process has taken the lock.
+    /// Releases the lock if this process has taken it.
     pub fn release(&self) {
-        self.lock_handle().release();
+        let mut lock = self.lock_handle();
+        lock.release();
+        lock.needs_path_check = true;
     }
 
     /// Pings the owner if that is due, and displaces one that does not answer. It counts pings instead of time, because
@@ -277,6 +289,21 @@ mod tests {
         let [first, second] = [(); 2].map(|()| Ownership::open(home.path()).unwrap());
         assert!(first.try_acquire_with(|| Err(Errno::MFILE.into())).is_err());
         assert!(second.try_acquire().unwrap().is_some());
+    }
+
+    #[tokio::test]
+    async fn owner_follows_a_replaced_home_only_after_a_release() {
+        let directory = tempfile::tempdir().unwrap();
+        let home = directory.path().join("home");
+        std::fs::create_dir(&home).unwrap();
+        let first = Ownership::open(&home).unwrap();
+        first.try_acquire().unwrap().unwrap();
+        std::fs::rename(&home, home.with_extension("old")).unwrap();
+        std::fs::create_dir(&home).unwrap();
+        assert!(first.is_held());
+        first.release();
+        first.try_acquire().unwrap().unwrap();
+        assert!(Ownership::open(&home).unwrap().try_acquire().unwrap().is_none());
     }
 
     #[tokio::test(start_paused = true)]

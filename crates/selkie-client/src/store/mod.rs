@@ -128,8 +128,11 @@ impl Store {
     fn guard_shared_leaf(&self, stamp: &StampFile) -> Result<()> {
         let sql = "SELECT may_share_leaf AND (ifnull(first_exclusive_epoch, 0) > 0
                                               OR EXISTS (SELECT 1 FROM channels WHERE joined_local_ms < ?)) FROM device";
-        if self.query_value(sql, [stamp.read_birth_time()?.as_millis() as u64])? {
+        if self.needs_takeover()? {
             self.invalidate_bindings()?;
+        } else if self.query_value(sql, [stamp.read_birth_time()?.as_millis() as u64])? {
+            // `may_share_leaf` stays set, for `owns_leaf`.
+            self.execute("UPDATE device SET first_usable_epoch = NULL", [])?;
             if self.count_pending()? > 0 {
                 self.request_takeover()?;
             }
@@ -162,7 +165,7 @@ impl Store {
     pub(crate) fn copy_database(&self, path: &Path) -> Result<()> {
         let sql = "VACUUM INTO CAST(? AS TEXT)";
         self.connection.connect()?.execute(sql, [path.as_os_str().as_encoded_bytes()])?;
-        self.mark_pending_as_attempted()
+        Ok(())
     }
 
     /// Returns a number that changes when another connection commits, and when the database is opened again.

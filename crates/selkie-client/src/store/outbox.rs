@@ -95,8 +95,8 @@ impl Store {
 
     pub(crate) fn accept_message(&self, uid: MessageUid, epoch: Epoch, keeps_payload: bool) -> Result<()> {
         let sql = "UPDATE outbox SET is_pending = FALSE, epoch = ?, payload = iif(?, payload, x''),
-                   time_ms = max(?, min(time_ms, ? - 1)) WHERE uid = ?";
-        self.execute(sql, (epoch.0, keeps_payload, epoch.start_time().0, epoch.end_time().0, uid.0))?;
+                   time_ms = min(time_ms, ? - 1) WHERE uid = ?";
+        self.execute(sql, (epoch.0, keeps_payload, epoch.end_time().0, uid.0))?;
         Ok(())
     }
 

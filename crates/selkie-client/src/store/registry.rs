@@ -32,6 +32,11 @@ impl Store {
         self.query_value("SELECT first_usable_epoch IS NULL FROM device", [])
     }
 
+    /// Whether this home has had the stored leaf, perhaps with another home, so that any other leaf shows its displacement.
+    pub(crate) fn owns_leaf(&self) -> Result<bool> {
+        self.query_value("SELECT first_usable_epoch IS NOT NULL OR may_share_leaf FROM device", [])
+    }
+
     /// Asks for a takeover if this home needs one, and returns whether the request is new.
     pub(crate) fn request_takeover(&self) -> Result<bool> {
         let sql = "UPDATE device SET is_takeover_requested = TRUE
@@ -139,7 +144,10 @@ impl Store {
             }
             RegistryAnswer::Located { height, .. } if Some(height) < member.included_height => Ok(()),
             RegistryAnswer::Located { leaf_index, height } => {
-                let is_displaced = leaf_index != member.leaf_index && !self.needs_takeover()?;
+                let is_displaced = leaf_index != member.leaf_index && self.owns_leaf()?;
+                if is_displaced {
+                    self.execute("UPDATE device SET is_takeover_requested = FALSE", [])?;
+                }
                 if is_displaced || member.membership == Membership::Moved {
                     self.invalidate_bindings()?;
                     self.add_foreign_leaf(leaf_index)?;

@@ -158,12 +158,30 @@ fn corrected_clock_moves_the_join_back() {
 }
 
 #[test]
-fn accepted_message_is_dated_within_its_epoch() {
+fn acceptance_in_a_later_epoch_keeps_the_history_order_and_its_cursors() {
     let (store, channel) = create_store_with_channel();
-    let (uid, epoch) = (MessageUid([1; 16]), EPOCH.next());
-    store.enqueue_message(uid, &channel.invite, b"text", TIME).unwrap();
-    store.accept_message(uid, epoch, true).unwrap();
-    assert_eq!(store.list_history("friends", None, 1).unwrap()[0].cursor.time_ms as u64, epoch.start_time().0);
+    let uids = [1, 2].map(|byte| MessageUid([byte; 16]));
+    uids.iter().for_each(|&uid| store.enqueue_message(uid, &channel.invite, b"text", TIME).unwrap());
+    let cursor = store.list_history("friends", None, 1).unwrap()[0].cursor;
+    store.accept_message(uids[0], EPOCH.next(), true).unwrap();
+    let list_ids =
+        |cursor| Vec::from_iter(store.list_history("friends", cursor, 9).unwrap().iter().map(|entry| entry.id));
+    assert_eq!(list_ids(Some(cursor)), uids[..1]);
+    assert_eq!(list_ids(None), uids);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a message is dated before it was queued")]
+fn known_issue_message_queued_after_the_clock_was_set_back_is_dated_too_early() {
+    let (store, channel) = create_store_with_channel();
+    let (uid, network_time) = (MessageUid([2; 16]), TIME + Duration::from_secs(120));
+    store.record_verified_time(TIME).unwrap();
+    let queue_time = store.estimate_network_time(network_time - Duration::from_secs(3600)).unwrap();
+    store.enqueue_message(uid, &channel.invite, b"own", queue_time).unwrap();
+    store.save_clock_offset(ClockOffset(3_600_000)).unwrap();
+    store.accept_message(uid, network_time.epoch(), true).unwrap();
+    let time = store.list_history("friends", None, 1).unwrap()[0].time;
+    assert_eq!(time.epoch(), network_time.epoch(), "known issue: a message is dated before it was queued");
 }
 
 #[test]

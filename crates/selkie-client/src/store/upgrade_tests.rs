@@ -94,6 +94,21 @@ fn home_that_was_imported_or_copied_before_the_upgrade_takes_over_before_it_send
 }
 
 #[test]
+fn imported_home_notices_its_displacement_after_the_upgrade_unless_it_had_yet_to_take_over() {
+    for (first_usable_epoch, expected) in [(Some(1), Membership::Moved), (None, Membership::Active)] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("client.sqlite");
+        create_version_4_database(&path, "active");
+        let sql = "UPDATE device SET first_exclusive_epoch = 1, first_usable_epoch = ?";
+        Connection::open(&path).unwrap().execute(sql, [first_usable_epoch]).unwrap();
+        let store = Store::open(&path, &NETWORK_ID).unwrap();
+        assert!(store.request_takeover().unwrap());
+        store.record_registry_answer(RegistryAnswer::Located { leaf_index: 1, height: 2 }).unwrap();
+        assert_eq!(store.load_registered_member().unwrap().membership, expected);
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: two homes have one leaf")]
 fn known_issue_copy_without_an_older_channel_shares_its_leaf_after_the_upgrade() {
     assert_ne!(upgrade_homes_on_one_leaf(""), [true, true], "known issue: two homes have one leaf");

@@ -70,6 +70,8 @@ pub struct Relays {
     pub hiding: BTreeSet<RelayId>,
     /// Pauses the proxy that gets the next publish, before it forwards that.
     pub pauses_next_carrier: bool,
+    /// Relays of 0.2.0 do not.
+    pub reports_uploads: bool,
     /// Replaces the views of one proxy.
     pub false_view: Option<(RelayId, wire::View)>,
     /// A proxy that forwards every request, and replaces each sealed reply with a refusal or, for `None`, drops it.
@@ -124,6 +126,7 @@ impl Relays {
             paused,
             hiding,
             pauses_next_carrier: false,
+            reports_uploads: true,
             false_view: None,
             withholding_proxy: None,
             is_completion_blocked: false,
@@ -225,6 +228,7 @@ impl Relays {
             checkpoint: Some(self.chain.sign_head(&self.test)),
             unreachable_relays: self.dead.iter().map(|relay_id| relay_id.0).collect(),
             round_trips: (0..3).map(measure).collect(),
+            reports_uploads: self.reports_uploads,
             directory: self
                 .chain
                 .restored_directory

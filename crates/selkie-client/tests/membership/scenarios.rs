@@ -286,6 +286,25 @@ async fn import_renames_local_channels_that_conflict() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn upgraded_home_takes_over_only_from_its_own_leaf() {
+    let network = Network::start(0).await;
+    for expected in [Membership::Active, Membership::Moved] {
+        let home = network.register_home().await;
+        home.suspend();
+        if expected == Membership::Moved {
+            network.import_home(&home.export_identity().unwrap()).await;
+        }
+        // The upgrade leaves this state in an imported home with a queued message.
+        home.execute_sql(
+            "UPDATE device SET may_share_leaf = TRUE, first_usable_epoch = NULL, is_takeover_requested = TRUE",
+        );
+        let home = network.restart_home(home);
+        home.wait_for_takeover().await.unwrap();
+        assert_eq!((home.get_membership(), home.needs_takeover().unwrap()), (expected, expected == Membership::Moved));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn flush_waits_for_a_takeover() {
     let network = Network::start(0).await;
     let home = network.create_home();

@@ -38,7 +38,7 @@ impl Proxy {
 }
 
 fn describe_peers(context: &Context, chain: &Chain) -> wire::View {
-    let mut view = wire::View::default();
+    let mut view = wire::View { reports_uploads: true, ..Default::default() };
     let mut region_round_trips = BTreeMap::new();
     for relay in chain.get_directory().relays() {
         if context.peers.is_reachable(relay.id) {

@@ -32,6 +32,8 @@ const PACKET_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Transfers {
+    /// Whether the proxy reports the progress of uploads.
+    pub(super) has_reports: bool,
     /// Oldest first.
     uploads: VecDeque<Upload>,
     /// The probe that precedes them.
@@ -172,9 +174,11 @@ impl Proxies {
         let upload_bytes: usize = uploading.clone().map(Proxy::count_upload_bytes).sum();
         let upload_time = Duration::from_millis((upload_bytes / MIN_UPLINK_BYTES_PER_MS) as u64);
         let progress_time = self.proxies.iter().map(|proxy| proxy.transfers.progress_time).max().unwrap_or_default();
+        let has_reports = uploading.clone().all(|proxy| proxy.transfers.has_reports);
         let report_time = progress_time + REPORT_TIMEOUT * uploading.count() as u32;
         let end_times = self.proxies.iter_mut().map(|proxy| {
-            let upload_deadline = report_time.min(proxy.transfers.upload_start_time + upload_time);
+            let end_time = proxy.transfers.upload_start_time + upload_time;
+            let upload_deadline = if has_reports { report_time.min(end_time) } else { end_time };
             proxy.update_busy_end_time(context, upload_deadline)
         });
         let end_time = end_times.max();
