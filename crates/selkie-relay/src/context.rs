@@ -59,6 +59,8 @@ pub(crate) struct Context {
     pub has_pending_handoffs: bool,
     /// The height of a signed checkpoint that this relay's chain cannot have, as of the last flush.
     pub conflict_height: Option<u64>,
+    /// Whether an error or a conflict has stopped the relay's registry replica.
+    pub has_replica_failed: bool,
     /// Monotonic time, for timeouts.
     pub uptime: Duration,
     pub rng: ChaCha12Rng,
@@ -91,6 +93,7 @@ impl Context {
             blocked_epochs: 0,
             has_pending_handoffs: false,
             conflict_height: None,
+            has_replica_failed: false,
             uptime: now.uptime,
             rng: ChaCha12Rng::from_seed(random_seed),
             peers: Peers::new(id, ChaCha12Rng::from_seed(selkie_protocol::hash_bytes(&random_seed))),
@@ -104,6 +107,10 @@ impl Context {
             liars: Liars::default(),
             lateness: Lateness::default(),
         }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.peers.is_ready() && !self.has_replica_failed
     }
 
     /// Sends a frame to any relay, this one included. Without a link the frame is dropped.

@@ -131,9 +131,14 @@ impl Relay {
         &self.context.peers.own_heartbeat
     }
 
-    /// Whether the relay has a checkpoint, votes, stores and reaches another relay.
+    /// Whether the relay has a checkpoint, votes, stores and reaches another relay, and its replica has not failed.
     pub fn is_ready(&self) -> bool {
-        self.context.peers.is_ready()
+        self.context.is_ready()
+    }
+
+    /// Records whether an error or a conflict has stopped the relay's registry replica.
+    pub fn set_replica_failure(&mut self, has_failed: bool) {
+        self.context.has_replica_failed = has_failed;
     }
 
     /// The number of epochs, frozen or open, for which the store lacks messages or cannot tell yet. It is zero only if
@@ -291,7 +296,9 @@ impl Relay {
         let (height, time, directory) =
             (self.chain.get_height(), self.chain.get_head_time(), self.chain.get_directory());
         let roster_epoch = time.epoch().max(Epoch(self.context.network.file.first_epoch));
-        let head = ChainHead { height, time, directory, roster_epoch };
+        // The head is verified, and a majority of restored replicas has three signatures.
+        let is_signed_by_operator = self.chain.get_signed_head().is_some_and(|head| head.signatures.len() == 1);
+        let head = ChainHead { height, time, is_signed_by_operator, directory, roster_epoch };
         self.clock.handle_timeout(self.local_time, &head, self.context.peers.list_clock_samples());
         self.set_time(self.local_time);
         let (_, next_second) = find_slot(self.context.uptime, self.context.now, Duration::from_secs(1));

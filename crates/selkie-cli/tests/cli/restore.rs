@@ -175,7 +175,7 @@ async fn replica_that_a_conflict_has_stopped_becomes_a_successor_after_the_resto
     wait_for_relays(&deployment.workspace, 5, |relay| relay["state"] == "ready").await;
     deployment.start_relays(&["f"]);
     let is_stopped = |relay: &Value| relay["conflict_height"].is_u64() && relay["replica"] == "recovering";
-    wait_for_relays(&deployment.workspace, 5, is_stopped).await;
+    wait_for_relays(&deployment.workspace, 5, |relay| is_stopped(relay) && relay["state"] == "not_ready").await;
 
     let next_replicas = ["b", "c", "d", "e", "f"];
     deployment.stop_relays(&next_replicas).await;
@@ -206,6 +206,19 @@ async fn stale_chain_is_refused_although_no_relay_answers() {
     for (backup, expected) in [("d", "no relay answers to confirm"), ("e", "the chain in --backup continues it")] {
         let restore = format!("{RESTORE} --backup {backup}/data --chain d/data {REPLICAS}");
         deployment.workspace.expect_failure(&restore, 1, expected).await;
+    }
+
+    // One relay of five gets no network time.
+    for (name, other_name, expected) in [("d", "e", "no relay answers to confirm"), ("e", "d", "relay e holds height")]
+    {
+        deployment.start_relays(&[name]);
+        let make_command = |chain| format!("{RESTORE} --backup d/data --chain {chain}/data {REPLICAS}");
+        let (workspace, restore) = (&deployment.workspace, make_command(name));
+        poll_until(async || workspace.run_with_input(restore.split(' '), b"").await.status.success().then_some(()))
+            .await;
+        fs::remove_dir_all(workspace.join("restored")).unwrap();
+        workspace.expect_failure(&make_command(other_name), 1, expected).await;
+        deployment.stop_relays(&[name]).await;
     }
 }
 

@@ -82,6 +82,39 @@ async fn replacement_by_a_dead_relay_stays_pending_until_it_is_cancelled_or_redi
 }
 
 #[tokio::test]
+async fn delayed_replacement_is_refused_once_the_reverse_command_has_succeeded() {
+    use selkie_client::{Environment, Error, Session};
+    use selkie_protocol::{RejectionCode, wire};
+
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_devnet().await;
+    let command = format!("roster replace-replica relay-0 relay-5 {OPERATOR}");
+    workspace.run(&command).await;
+
+    let environment = Environment::load(&workspace.join("net/network.toml")).unwrap();
+    let read_keys = |path| selkie_relay::read_key_file(&workspace.join(path)).unwrap();
+    let [old_public_key, new_public_key] = ["net/relay-5/relay.key", "net/relay-0/relay.key"]
+        .map(|path| read_keys(path).public_key().as_bytes().to_vec().into());
+    let action =
+        wire::operator_command::Action::ReplaceReplica(wire::ReplaceReplica { old_public_key, new_public_key });
+    let delayed_request =
+        selkie_registry::sign_command(&environment.network, &read_keys("net/operator.key"), 2, action);
+    workspace.run(&command).await;
+
+    let submit_request = async || {
+        let result = Session::connect_any(&environment).await.ok()?.call_registry(delayed_request.clone()).await;
+        (!result.as_ref().is_err_and(Error::is_retryable)).then_some(result)
+    };
+    let result = poll_until(submit_request).await.map(drop);
+    assert!(
+        matches!(&result, Err(Error::Refused(rejection)) if rejection.code == RejectionCode::Conflict),
+        "{result:?}"
+    );
+    assert!(result.unwrap_err().to_string().contains("sequence 2, expected 3"));
+    devnet.stop(Signal::TERM).await;
+}
+
+#[tokio::test]
 async fn operator_forces_the_recovery_of_a_replica_that_restarts_with_two_others_down() {
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
     let devnet = workspace.start_devnet().await;

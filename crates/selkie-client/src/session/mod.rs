@@ -57,11 +57,25 @@ impl Session {
     }
 
     async fn connect_with(environment: &Environment, relay: Arc<RelayInfo>, downloads: Downloads) -> Result<Self> {
-        let connection =
-            downloads.apply_timeout(REQUEST_TIMEOUT, environment.connect(&relay, RedialPolicy::ARRIVAL)).await??;
-        let (link, reader) = Link::start(connection, downloads);
+        let (link, reader) = Self::open_link(environment, &relay, downloads).await?;
         let view = Mutex::new(link.fetch_view(environment, &environment.network.genesis).await?);
         Ok(Self { environment: environment.clone(), proxy: relay, link, view, gateway_id: None, _reader: reader })
+    }
+
+    async fn open_link(
+        environment: &Environment,
+        relay: &RelayInfo,
+        downloads: Downloads,
+    ) -> Result<(Arc<Link>, JoinSet<()>)> {
+        let connection =
+            downloads.apply_timeout(REQUEST_TIMEOUT, environment.connect(relay, RedialPolicy::ARRIVAL)).await??;
+        Ok(Link::start(connection, downloads))
+    }
+
+    /// Returns the unauthenticated height of the chain of `relay`. Unlike a view, it needs no network time there.
+    pub async fn fetch_chain_height(environment: &Environment, relay: &RelayInfo) -> Result<u64> {
+        let (link, _reader) = Self::open_link(environment, relay, Downloads::default()).await?;
+        Ok(Self::request_statistics(&link).await?.chain_height)
     }
 
     /// Connects to a relay of the network file.
@@ -141,8 +155,12 @@ impl Session {
 
     /// Fetches what the proxy says about itself. Nothing in it is verified.
     pub async fn fetch_statistics(&self) -> Result<wire::Statistics> {
+        Self::request_statistics(&self.link).await
+    }
+
+    async fn request_statistics(link: &Arc<Link>) -> Result<wire::Statistics> {
         let request = client_frame::Body::GetStatistics(wire::GetStatistics {});
-        match self.link.apply_timeout(self.link.start_request(request)?.receive_body()).await? {
+        match link.apply_timeout(link.start_request(request)?.receive_body()).await? {
             proxy_frame::Body::Statistics(statistics) => Ok(statistics),
             _ => Err(reject_unexpected_reply().into()),
         }

@@ -6,7 +6,7 @@ use selkie_rln::{BUCKET_LEAF_COUNT, LEAF_COUNT};
 use serde::{Deserialize, Serialize};
 
 /// Joins are spread over up to this many new buckets, which bounds the delta that a phone in one of them downloads.
-const MAX_OPEN_BUCKET_COUNT: u32 = 16;
+pub const MAX_OPEN_BUCKET_COUNT: u32 = 16;
 /// One more bucket opens for this many full ones: a small network keeps its members together, where they hide best.
 const FULL_BUCKETS_PER_OPEN_BUCKET: u32 = 4;
 /// A relocation tries this many free leaves, and as many unopened ones. Each costs a table lookup.
@@ -18,7 +18,7 @@ pub struct LeafAllocator {
     /// The unused leaves below `opened_count`, in the order of allocation.
     free_leaves: VecDeque<u32>,
     opened_count: u32,
-    /// A restore has lost the former holders of the leaves below this index, so no relocation takes one. It is 0 before the
+    /// A restore can lack the former holders of the leaves below this index, so no relocation takes one. It is 0 before the
     /// first checkpoint of version 2, from which on a snapshot ends with it.
     #[serde(skip)]
     pub min_relocation_index: u32,
@@ -81,6 +81,11 @@ impl LeafAllocator {
                 None => self.open_buckets(),
             }
         }
+    }
+
+    /// Moves the first `count` free leaves, modulo their number, to the end.
+    pub fn rotate_leaves(&mut self, count: u64) {
+        self.free_leaves.rotate_left(count.checked_rem(self.free_leaves.len() as u64).unwrap_or(0) as usize);
     }
 
     /// Makes a leaf available again.

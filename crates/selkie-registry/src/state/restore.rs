@@ -5,13 +5,17 @@ use std::io;
 use std::sync::Arc;
 
 use selkie_protocol::{Checkpoint, Directory, Epoch, RelayKeys, Timestamp, sign_restore, wire};
-use selkie_rln::{BUCKET_LEAF_COUNT, Commitment, IdentitySecret, TreeNode};
+use selkie_rln::{BUCKET_LEAF_COUNT, Commitment, IdentitySecret, LEAF_COUNT, TreeNode};
 use selkie_voucher::OwnerPublicKey;
 
 use super::checkpoints::CHECKPOINT_VERSION;
+use super::leaves::MAX_OPEN_BUCKET_COUNT;
 use super::members::{Member, Registration, Status};
 use super::{Cut, Registry};
 use crate::codec::to_invalid_data;
+
+/// A restore skips as many buckets as the allocator opens at once.
+const SKIPPED_LEAF_COUNT: u32 = MAX_OPEN_BUCKET_COUNT * BUCKET_LEAF_COUNT;
 
 /// What a relay holds of the chain. All of it is authenticated.
 pub struct PublishedChain {
@@ -87,10 +91,6 @@ impl Registry {
                 unknown_count -= u64::from(self.replay_leaves(delta, withdrawn)?);
             }
         }
-        if unknown_count > 0 {
-            let min_index = &mut self.ledger.leaves.min_relocation_index;
-            *min_index = chain.count_bucket_leaves().max(*min_index);
-        }
         Ok(unknown_count)
     }
 
@@ -121,17 +121,26 @@ impl Registry {
         let order = self.make_cut_order(Timestamp(0), 0, 0);
         if self.tree.get_root() == chain.head.root {
             self.cut_checkpoint(&order, CHECKPOINT_VERSION)?;
-            self.rebuild_allocator();
         } else {
             self.cut_checkpoint_over(&order, &chain.bucket_roots)?;
-            // A home can hold a leaf that the published tree had, and that this one lacks. Such leaves are reused last.
-            let leaf_count = self.count_bucket_leaves().max(chain.count_bucket_leaves());
-            self.ledger.leaves.reset_leaves(leaf_count);
-            self.ledger.leaves.open_buckets();
-            self.release_empty_leaves(leaf_count);
         }
+        self.skip_lost_leaves(chain, restore_time);
         self.cuts.pop_front();
         Ok(self.cuts[0].clone())
+    }
+
+    /// A home can hold a leaf from a checkpoint that `chain` lacks, and nothing proves that there is none. So allocation
+    /// continues well above the tree. Registrations take the lower leaves last, and relocations never.
+    fn skip_lost_leaves(&mut self, chain: &PublishedChain, restore_time: Timestamp) {
+        let used_count = self.count_bucket_leaves().max(chain.count_bucket_leaves());
+        let min_index = (used_count + SKIPPED_LEAF_COUNT).min(LEAF_COUNT - SKIPPED_LEAF_COUNT);
+        let leaf_count = min_index.max(used_count);
+        self.ledger.leaves.min_relocation_index = min_index;
+        self.ledger.leaves.reset_leaves(leaf_count);
+        self.ledger.leaves.open_buckets();
+        // Two restores from the same inputs start at different leaves.
+        self.ledger.leaves.rotate_leaves(restore_time.0);
+        self.release_empty_leaves(leaf_count);
     }
 
     fn replay_slashing(&mut self, secret: &IdentitySecret) -> io::Result<()> {
@@ -188,7 +197,8 @@ impl Registry {
         Ok(())
     }
 
-    /// A replayed relocation takes its leaf without the allocator.
+    /// Makes the lowest empty leaves the next ones.
+    #[cfg(test)]
     pub(super) fn rebuild_allocator(&mut self) {
         let leaf_count = self.count_bucket_leaves();
         self.ledger.leaves.reset_leaves(leaf_count);

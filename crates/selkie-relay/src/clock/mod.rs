@@ -55,6 +55,8 @@ pub(crate) struct ClockSample {
 pub(crate) struct ChainHead<'a> {
     pub height: u64,
     pub time: Timestamp,
+    /// Whether it is the checkpoint of a restore.
+    pub is_signed_by_operator: bool,
     pub directory: &'a Directory,
     /// Selects the roster whose majority sets the time. It does not depend on this relay's clock.
     pub roster_epoch: Epoch,
@@ -235,7 +237,7 @@ fn elect_offset(head: &ChainHead<'_>, samples: &[ClockSample], has_waited: bool)
 fn is_restore_in_progress(head: &ChainHead<'_>) -> bool {
     let replicas = head.directory.replicas();
     let is_joining = |relay_id| head.directory.get_relay(relay_id).is_some_and(|it| it.first_epoch > head.roster_epoch);
-    replicas.restore_time() > Timestamp(0) && (head.time <= replicas.restore_time() || replicas.ids().any(is_joining))
+    replicas.restore_time() > Timestamp(0) && (head.is_signed_by_operator || replicas.ids().any(is_joining))
 }
 
 /// Follows a majority of the roster. Fewer peers correct only a monotonic clock that has stopped, as in a suspension.

@@ -38,7 +38,13 @@ impl Fixture {
             chain_height: self.peer_height,
         });
         let roster_epoch = Epoch(network.file.first_epoch);
-        let head = ChainHead { height: 1, time: self.head_time, directory: &network.genesis, roster_epoch };
+        let head = ChainHead {
+            height: 1,
+            time: self.head_time,
+            is_signed_by_operator: false,
+            directory: &network.genesis,
+            roster_epoch,
+        };
         self.clock.handle_timeout(now, &head, samples);
         self.clock.is_checked().then(|| compute_offset(self.clock.read_time(now), uptime) - TRUE_OFFSET_MS)
     }
@@ -166,8 +172,29 @@ fn majority_of_restored_replicas_sets_the_time_until_they_are_all_in_the_roster(
             chain_height: 1,
         });
         let roster_epoch = Epoch(head_epoch);
-        let head = ChainHead { height: 1, time: roster_epoch.start_time(), directory: &directory, roster_epoch };
+        let head = ChainHead {
+            height: 1,
+            time: roster_epoch.start_time(),
+            is_signed_by_operator: head_epoch == 49,
+            directory: &directory,
+            roster_epoch,
+        };
         clock.handle_timeout(make_now(Duration::from_secs(30)), &head, samples);
         assert_eq!(clock.is_checked(), is_checked, "head_epoch {head_epoch}, peers {peers:?}");
+    }
+}
+
+#[test]
+fn restore_with_a_future_time_ends_with_the_first_checkpoint_of_its_replicas() {
+    let keys = TestNetwork::new(9);
+    let mut directory = wire::Directory::decode(keys.network.genesis.encoded().clone()).unwrap();
+    let public_keys = keys.relay_keys[..5].iter().map(|keys| Bytes::copy_from_slice(keys.public_key().as_bytes()));
+    let (replicas, restore_time) = (keys.network.genesis.replicas(), Epoch(5000).start_time());
+    directory.handovers.push(sign_restore(&keys.operator_keys, replicas, public_keys.collect(), restore_time));
+    let directory = &Directory::decode(&keys.network, directory.encode_to_vec().into()).unwrap();
+    for is_signed_by_operator in [true, false] {
+        let (time, roster_epoch) = (Epoch(50).start_time(), Epoch(50));
+        let head = ChainHead { height: 1, time, is_signed_by_operator, directory, roster_epoch };
+        assert_eq!(is_restore_in_progress(&head), is_signed_by_operator);
     }
 }

@@ -21,6 +21,9 @@ impl EpochTotals {
         if epoch != self.epoch {
             (self.epoch, self.heartbeat) = (epoch, *heartbeat);
             self.previous = std::mem::replace(&mut self.current, counters.clone());
+        } else if !self.heartbeat.is_clock_checked {
+            // A relay starts with an empty heartbeat.
+            self.heartbeat = *heartbeat;
         }
     }
 
@@ -32,7 +35,7 @@ impl EpochTotals {
         });
         wire::Statistics {
             version: env!("CARGO_PKG_VERSION").into(),
-            is_ready: context.peers.is_ready(),
+            is_ready: context.is_ready(),
             chain_height: heartbeat.chain_height,
             repair_backlog_epochs: context.repair_backlog_epochs.saturating_sub(context.blocked_epochs),
             custody: Some(context.custody.clone()),
@@ -49,6 +52,17 @@ impl EpochTotals {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn disk_shortfall_is_published_in_the_epoch_of_the_start() {
+        let mut totals = EpochTotals::default();
+        let published = [(false, 0), (true, 7), (true, 8)].map(|(is_clock_checked, disk_shortfall_mb)| {
+            let heartbeat = wire::Heartbeat { is_clock_checked, disk_shortfall_mb, ..wire::Heartbeat::default() };
+            totals.advance_epoch(Epoch(1), &Counters::default(), &heartbeat);
+            totals.heartbeat.disk_shortfall_mb
+        });
+        assert_eq!(published, [0, 7, 7]);
+    }
 
     #[test]
     fn totals_change_only_when_an_epoch_ends() {

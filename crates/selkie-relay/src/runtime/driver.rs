@@ -242,8 +242,8 @@ impl Driver {
     }
 
     fn update_status(&mut self) {
-        let heartbeat = self.relay.get_heartbeat();
-        let is_ready = self.relay.is_ready() && !self.registry.has_failed();
+        self.relay.set_replica_failure(self.registry.has_failed());
+        let (heartbeat, is_ready) = (self.relay.get_heartbeat(), self.relay.is_ready());
         if is_ready != self.status.is_ready {
             tracing::info!(
                 is_ready,

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use data_encoding::HEXLOWER;
 use fs_err::File;
 use futures_util::future::join_all;
-use selkie_client::{Environment, Session};
+use selkie_client::{Environment, Error, Session};
 use selkie_protocol::{Directory, Epoch, Network, NetworkFile, RelayInfo, RelaySection};
 use selkie_registry::{PublishedChain, RestoreOrder, Restored};
 use selkie_relay::read_key_file;
@@ -77,7 +77,7 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
     let (input_storage, output_storage) =
         (Storage::open(input_directory.path())?, Storage::open(staging_directory.path())?);
     let (chain, restored) = selkie_relay::restore_registry(&order, &input_storage, output_storage).await?;
-    let relay_count = check_head(&environment, &chain).await?;
+    let relay_count = check_head(&environment, &chain, arguments.allow_unconfirmed_chain).await?;
     ensure!(
         arguments.allow_incomplete_chain || !has_later_checkpoint(&arguments.backup, parent_directory, &chain)?,
         "--chain ends at height {}, but the chain in --backup continues it: pass that directory as --chain",
@@ -98,7 +98,7 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
     let Restored { backup_height, member_count, unknown_checkpoint_count, .. } = restored;
     let height = chain.head.height;
     let text = format!(
-        "The backup is at height {backup_height} and the chain at {height}; {relay_count} relay(s) answered, and none is \
+        "The backup is at height {backup_height} and the chain at {height}; {relay_count} relay(s) confirm it, and none is \
          ahead.\nRestored {member_count} member(s). The changes of {unknown_checkpoint_count} checkpoint(s) are unknown.\n\
          Copy {output_directory}/restore-*.seg into the data/ of the five replicas, owned by the relay's user, and restart \
          them in any order. If all five are new, do the same on one admitted relay.\n\
@@ -174,20 +174,29 @@ fn has_later_checkpoint(backup_directory: &Path, parent_directory: &Path, chain:
     Ok(checkpoints.iter().any(|checkpoint| checkpoint.previous_hash == chain.head.hash))
 }
 
-/// Fails if a relay holds a later checkpoint, which the restore would discard. Returns how many relays have answered.
-async fn check_head(environment: &Environment, chain: &PublishedChain) -> Result<usize> {
+/// Fails if a relay holds a later checkpoint, which the restore would discard. Returns how many relays are at the height
+/// of `chain`. A relay without network time sends no signed checkpoint, so `allow_unconfirmed_chain` overrides its claim.
+async fn check_head(environment: &Environment, chain: &PublishedChain, allow_unconfirmed_chain: bool) -> Result<usize> {
     let queries = chain.directory.relays().map(async |relay| {
-        let session = apply_timeout(CONNECT_TIMEOUT, Session::connect(environment, relay.clone())).await.ok()?.ok()?;
-        Some((session.get_view().checkpoint.height, &relay.name))
+        match apply_timeout(CONNECT_TIMEOUT, Session::connect(environment, relay.clone())).await.ok()? {
+            Ok(session) => Some((session.get_view().checkpoint.height, true, &relay.name)),
+            Err(Error::Refused(_)) => {
+                let height = apply_timeout(CONNECT_TIMEOUT, Session::fetch_chain_height(environment, relay)).await;
+                Some((height.ok()?.ok()?, false, &relay.name))
+            }
+            Err(_) => None,
+        }
     });
     let answers: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
-    match answers.iter().max() {
-        Some((height, name)) if *height > chain.head.height => {
+    match answers.iter().filter(|(_, is_signed, _)| *is_signed || !allow_unconfirmed_chain).max() {
+        Some((height, is_signed, name)) if *height > chain.head.height => {
+            let alternative =
+                if *is_signed { "" } else { ", or pass --allow-unconfirmed-chain if that chain is wrong" };
             bail!(
-                "--chain ends at height {}, but relay {name} holds height {height}: copy its chain",
+                "--chain ends at height {}, but relay {name} holds height {height}: copy its chain{alternative}",
                 chain.head.height
             )
         }
-        _ => Ok(answers.len()),
+        _ => Ok(answers.iter().filter(|(height, ..)| *height == chain.head.height).count()),
     }
 }

@@ -1,8 +1,10 @@
 //! `selkie roster replace-replica`: starts, redirects or cancels a replacement, and waits for the new voters.
 
 use anyhow::{Result, bail, ensure};
+use selkie_client::Error;
 use selkie_protocol::wire::operator_command::Action;
-use selkie_protocol::{Directory, RelayId, RelayInfo, wire};
+use selkie_protocol::{Directory, RejectionCode, RelayId, RelayInfo, wire};
+use selkie_registry::sign_command;
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -20,7 +22,7 @@ pub fn describe_timeout(old_label: &str, new_label: &str) -> String {
 #[derive(Debug, PartialEq, Eq)]
 enum ReplacementPlan {
     Start,
-    /// Nothing: the replacement is pending, or it is the last one that took place.
+    /// No change: the replacement is pending, or it is the last one that took place.
     Wait,
     /// A cancellation, and then the replacement by another successor.
     Redirect,
@@ -83,7 +85,19 @@ impl CommandSigner {
         let cancellation = Action::CancelReplacement(wire::CancelReplacement {});
         let sequence = match plan {
             ReplacementPlan::Start => self.submit_replacement(old, new).await?,
-            ReplacementPlan::Wait => status.command_sequence,
+            ReplacementPlan::Wait if status.pending_replacement.is_some() => status.command_sequence,
+            // These labels also cancel the reverse replacement, which can be uncommitted. A command without effect takes
+            // its sequence number.
+            ReplacementPlan::Wait => {
+                let (sequence, action) = (status.command_sequence + 1, Action::AdmitRelay(new.to_wire()));
+                match self.call_registry(&sign_command(&self.environment.network, &self.keys, sequence, action)).await {
+                    Err(Error::Refused(rejection)) if rejection.code == RejectionCode::Conflict => {
+                        sleep(RETRY_DELAY).await;
+                        return Box::pin(self.replace_replica(old_label, new_label)).await;
+                    }
+                    result => result.map(|_| sequence)?,
+                }
+            }
             ReplacementPlan::Redirect => {
                 self.submit_action(cancellation).await?;
                 self.submit_replacement(old, new).await?

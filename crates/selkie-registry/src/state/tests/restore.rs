@@ -254,8 +254,7 @@ fn no_takeover_after_a_restore_gets_a_leaf_that_the_member_has_held_since_the_ba
 }
 
 #[test]
-#[should_panic(expected = "known issue: two homes have one leaf")]
-fn known_issue_takeover_after_an_incomplete_restore_can_draw_a_former_leaf_of_an_emptied_bucket() {
+fn takeover_after_an_incomplete_restore_avoids_a_former_leaf_of_an_emptied_bucket() {
     let (mut fixture, member) = (Fixture::new(9), TestMember::new(1));
     fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
     fixture.cut_after(SECOND);
@@ -268,5 +267,47 @@ fn known_issue_takeover_after_an_incomplete_restore_can_draw_a_former_leaf_of_an
     let mut chain = fixture.describe_chain();
     chain.history.last_chunk_mut::<2>().unwrap().iter_mut().for_each(|entry| entry.1 = None);
     assert_eq!(fixture.restore_incomplete_backup(backup, &chain), 2);
-    assert_ne!(fixture.relocate_member(&member), former_index, "known issue: two homes have one leaf");
+    assert_ne!(fixture.relocate_member(&member), former_index);
+}
+
+/// Returns a fixture in which `member` is registered, with a backup and a chain of that state.
+fn back_up_member(member: &TestMember) -> (Fixture, Registry, PublishedChain) {
+    let mut fixture = Fixture::new(9);
+    fixture.apply_request(&member.make_registration(&fixture.network)).unwrap();
+    fixture.cut_after(SECOND);
+    let (backup, chain) = (fixture.registry.clone(), fixture.describe_chain());
+    (fixture, backup, chain)
+}
+
+#[test]
+fn restores_from_a_stale_chain_repeat_no_leaf_of_an_undone_takeover_or_registration() {
+    let [member, later_member] = [1, 2].map(TestMember::new);
+    let (mut fixture, backup, chain) = back_up_member(&member);
+    let mut leaves = Vec::new();
+    for restore_count in 0..3 {
+        let relocated_index = fixture.relocate_member(&member);
+        fixture.apply_request(&later_member.make_registration(&fixture.network)).unwrap();
+        let Some(Status::Active { leaf_index }) = get_status(&fixture.registry, &later_member) else {
+            panic!("later_member is not active");
+        };
+        for leaf_index in [relocated_index, leaf_index] {
+            assert!(!leaves.contains(&leaf_index), "leaf {leaf_index} returns after {restore_count} restore(s)");
+            leaves.push(leaf_index);
+        }
+        fixture.restore_backup(backup.clone(), &chain);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: two homes have one leaf")]
+fn known_issue_takeover_after_a_restore_can_draw_a_lost_leaf_above_the_skipped_ones() {
+    let member = TestMember::new(1);
+    let (mut fixture, backup, chain) = back_up_member(&member);
+    let restore_time = fixture.now;
+    fixture.restore_backup(backup.clone(), &chain);
+    let lost_index = fixture.relocate_member(&member);
+    // Both restores skip the same number of leaves.
+    fixture.now = restore_time + selkie_rln::BUCKET_LEAF_COUNT * SECOND;
+    fixture.restore_backup(backup, &chain);
+    assert_ne!(fixture.relocate_member(&member), lost_index, "known issue: two homes have one leaf");
 }
