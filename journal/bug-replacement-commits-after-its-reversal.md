@@ -3,7 +3,7 @@
 **Finder.** A reading of the code.
 
 **Symptom.** `f` has replaced `a`. In an outage, `replace-replica f a` times out, and the advised `replace-replica a f` exits with 0.
-Once the registry has a quorum again, `a` replaces `f`.
+Once the registry has a quorum again, `a` can replace `f`. Real processes showed the exit with 0, but not the late commit.
 
 **Cause.** The uncommitted replacement is in no status, so the reverse command looked like a repeat of the last handover, and
 submitted nothing. Other cancellations are safe: they take a sequence number, or fail.

@@ -51,9 +51,11 @@ fn count_spare_relays(roster: &Roster) -> usize {
 
 impl CheckInput<'_> {
     fn is_absent(&self, relay: &RelayReport) -> bool {
-        ["unreachable", "incompatible"].contains(&relay.state)
-            || self.ignored_name == Some(&relay.name)
-            || self.is_cut_off(relay)
+        self.is_unreachable_or_ignored(relay) || self.is_cut_off(relay)
+    }
+
+    fn is_unreachable_or_ignored(&self, relay: &RelayReport) -> bool {
+        ["unreachable", "incompatible"].contains(&relay.state) || self.ignored_name == Some(&relay.name)
     }
 
     /// Whether at least half of the relays that have answered cannot reach `relay`. One of them may lie.
@@ -77,9 +79,11 @@ impl CheckInput<'_> {
                     reasons.push(format!("replica {name} is {phase}"))
                 }
                 _ if *roster == "joining" => {}
-                _ if is_absent => absent_names.push(name.as_str()),
+                _ if self.is_unreachable_or_ignored(relay) => absent_names.push(name.as_str()),
                 _ if *state != "ready" => reasons.push(format!("{name} is not ready")),
                 (_, Some(epoch_count @ 1..)) => reasons.push(format!("{name} has {epoch_count} epoch(s) to repair")),
+                // This comes last, because a relay that has just started also looks cut off.
+                _ if is_absent => absent_names.push(name.as_str()),
                 _ => {}
             }
         }
@@ -206,6 +210,15 @@ mod tests {
         assert_eq!(fixture.list_reasons(), "");
         fixture.relays[..7].iter_mut().for_each(|relay| relay.unreachable_ids = ids[7..].to_vec());
         assert_eq!(fixture.list_reasons(), "too many relays are absent: 7, 8");
+    }
+
+    #[test]
+    fn starting_relay_fails_the_check_before_its_peers_reach_it() {
+        let mut fixture = Fixture::new(9);
+        let relay_id = fixture.relays[8].id;
+        fixture.relays[..8].iter_mut().for_each(|relay| relay.unreachable_ids = vec![relay_id]);
+        fixture.relays[8].state = "not_ready";
+        assert_eq!(fixture.list_reasons(), "8 is not ready");
     }
 
     #[test]
