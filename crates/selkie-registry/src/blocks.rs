@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use selkie_protocol::{Hash, hash_bytes};
-use selkie_storage::{Location, SegmentId, Storage};
+use selkie_storage::{Location, SegmentId, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::to_invalid_data;
@@ -41,11 +42,13 @@ pub struct BlockStore {
     storage: Storage,
     /// The blocks whose last read failed.
     unreadable_ids: Arc<Mutex<BTreeSet<u64>>>,
+    /// Set once a read has failed with [`StorageError::Io`], which shows no damage.
+    has_io_error: Arc<AtomicBool>,
 }
 
 impl BlockStore {
     pub fn new(storage: Storage) -> Self {
-        Self { storage, unreadable_ids: Arc::default() }
+        Self { storage, unreadable_ids: Arc::default(), has_io_error: Arc::default() }
     }
 
     /// Durably stores `bytes` as the block `id`, in place of any file with that id.
@@ -62,7 +65,10 @@ impl BlockStore {
             let mut bytes = Vec::new();
             for index in pages.start..pages.end.min(block.count_pages()) {
                 let location = Location(Location::FIRST.0 + index as u64 * stride);
-                let page = reader.read(location).map_err(|error| self.mark_unreadable(block, &error.to_string()))?;
+                let page = reader.read(location).map_err(|error| {
+                    self.has_io_error.fetch_or(matches!(error, StorageError::Io { .. }), Ordering::Relaxed);
+                    self.mark_unreadable(block, &error.to_string())
+                })?;
                 if page.len() != PAGE_BYTES.min(block.length - index * PAGE_BYTES) {
                     return Err(self.mark_unreadable(block, &format!("page {index} has {} bytes", page.len())));
                 }
@@ -92,9 +98,9 @@ impl BlockStore {
         self.unreadable_ids.lock().contains(&block.id)
     }
 
-    /// Returns whether [`Self::is_unreadable`] holds for any block.
+    /// Returns whether [`Self::is_unreadable`] holds for any block, and only damage has failed reads.
     pub fn has_unreadable_block(&self) -> bool {
-        !self.unreadable_ids.lock().is_empty()
+        !self.unreadable_ids.lock().is_empty() && !self.has_io_error.load(Ordering::Relaxed)
     }
 
     /// Removes every block that is not in `used_ids`.

@@ -24,6 +24,7 @@ pub fn has_edited_genesis(
         return Ok(false);
     }
     let Some(published) = find_published() else { return Ok(false) };
+    let storage = storage.clone().with_strict_reads(true);
     let (log, machine) =
         (LogStore::open(storage.clone())?, StateMachine::open(network.clone(), storage.clone(), None)?);
     for entry in log.read_log().list_entries_after(None).into_iter().flatten() {

@@ -31,6 +31,7 @@ pub(crate) struct Layout {
     pub damaged_ranges: Vec<Range<u64>>,
     /// The length of the unfinished append after `end`.
     pub torn_bytes: u64,
+    pub has_end_marker: bool,
     /// The start of the first read that has met a bad block, or an early end of the file.
     pub unreadable_offset: Option<u64>,
 }
@@ -46,6 +47,7 @@ pub struct SegmentReader<'a> {
     buffer: Bytes,
     buffer_offset: u64,
     unreadable_offset: Option<u64>,
+    is_strict: bool,
 }
 
 impl<'a> SegmentReader<'a> {
@@ -55,6 +57,7 @@ impl<'a> SegmentReader<'a> {
         cached_header: &'a Mutex<Option<FileHeader>>,
         file_bytes: u64,
         read_ahead_bytes: usize,
+        is_strict: bool,
     ) -> Self {
         let (file_name, buffer) = (segment.to_string(), Bytes::new());
         Self {
@@ -67,6 +70,7 @@ impl<'a> SegmentReader<'a> {
             buffer,
             buffer_offset: 0,
             unreadable_offset: None,
+            is_strict,
         }
     }
 
@@ -107,7 +111,10 @@ impl<'a> SegmentReader<'a> {
         while layout.end < self.file_bytes {
             let offset = layout.end;
             match self.read_item(header, offset)? {
-                Some(Item::EndMarker) => break,
+                Some(Item::EndMarker) => {
+                    layout.has_end_marker = true;
+                    break;
+                }
                 Some(Item::Padding { length }) => layout.end += RECORD_HEADER_BYTES as u64 + length,
                 Some(Item::Record(record)) => {
                     layout.end += (RECORD_HEADER_BYTES + record.len()) as u64;
@@ -269,6 +276,10 @@ impl<'a> SegmentReader<'a> {
             let read_bytes = available_bytes.min(length.max(self.read_ahead_bytes) as u64) as usize;
             let (data, is_lost) =
                 read_surviving(self.disk, &self.file_name, offset, read_bytes).map_err(self.segment.wrap_error())?;
+            if is_lost && self.is_strict {
+                let detail = format!("some of the {read_bytes} bytes at offset {offset} are unreadable");
+                return Err(self.segment.wrap_error()(std::io::Error::other(detail)));
+            }
             self.unreadable_offset = self.unreadable_offset.or(is_lost.then_some(offset));
             (self.buffer, self.buffer_offset) = (data.into(), offset);
         }

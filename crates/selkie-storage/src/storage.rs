@@ -28,6 +28,7 @@ const TEMPORARY_SUFFIX: &str = ".tmp";
 pub struct Storage {
     shared: Arc<Shared>,
     budget_bytes: u64,
+    has_strict_reads: bool,
 }
 
 struct Shared {
@@ -75,7 +76,7 @@ impl Storage {
             }
         }
         let shared = Shared { disk, segments: segments.into(), used_bytes: used_bytes.into() };
-        Ok(Self { shared: Arc::new(shared), budget_bytes: u64::MAX })
+        Ok(Self { shared: Arc::new(shared), budget_bytes: u64::MAX, has_strict_reads: false })
     }
 
     /// Creates `directory` if it is missing, locks it and opens its segments.
@@ -87,6 +88,12 @@ impl Storage {
     #[must_use]
     pub fn with_budget(self, budget_bytes: u64) -> Self {
         Self { budget_bytes, ..self }
+    }
+
+    /// With `has_strict_reads`, unreadable bytes are [`StorageError::Io`] instead of damage, so no call discards them.
+    #[must_use]
+    pub fn with_strict_reads(self, has_strict_reads: bool) -> Self {
+        Self { has_strict_reads, ..self }
     }
 
     /// Returns the disk budget, or `u64::MAX` if there is none.
@@ -234,6 +241,17 @@ impl Storage {
         let state = entry.state.lock();
         let layout = self.read_layout(segment, &entry, *state, |_, _| {})?;
         check_layout(segment, &layout).map(|()| layout.torn_bytes)
+    }
+
+    /// Returns whether the segment exists without damage, and this process or an end marker confirms its length.
+    pub fn is_intact(&self, segment: SegmentId) -> bool {
+        let entry = self.get_segment(segment).unwrap_or_default();
+        let state = entry.state.lock();
+        self.shared.disk.close_file(&segment.to_string());
+        self.read_layout(segment, &entry, *state, |_, _| {}).is_ok_and(|layout| {
+            let is_length_confirmed = layout.has_end_marker || *state != SegmentState::Unscanned;
+            layout.end > 0 && is_length_confirmed && check_layout(segment, &layout).is_ok()
+        })
     }
 
     /// Durably drops the damaged records, so that scans succeed again. Intact records keep their locations.
@@ -433,7 +451,14 @@ impl Storage {
     }
 
     fn open_reader<'a>(&'a self, segment: SegmentId, entry: &'a Segment, read_ahead_bytes: usize) -> SegmentReader<'a> {
-        SegmentReader::new(&*self.shared.disk, segment, &entry.header, entry.length.load(Relaxed), read_ahead_bytes)
+        SegmentReader::new(
+            &*self.shared.disk,
+            segment,
+            &entry.header,
+            entry.length.load(Relaxed),
+            read_ahead_bytes,
+            self.has_strict_reads,
+        )
     }
 
     /// Checks that the budget allows the records of `entry` to end at `end`.

@@ -105,3 +105,25 @@ impl<M: Message + Default + 'static> LogWriter<M> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use selkie_storage::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: a read error at the start")]
+    fn known_issue_chain_records_outlast_a_read_error_at_the_start() {
+        let (disk, segment) = (Arc::new(MemoryDisk::new()), SegmentId { kind: "chain", number: 0 });
+        let open_storage = || Storage::new(disk.clone()).unwrap();
+        open_storage().append(segment, [7u64.encode_to_vec()]).unwrap();
+        disk.mark_bad_sector(&segment.to_string(), 0);
+        LogWriter::<u64>::open(&open_storage(), segment).unwrap();
+        disk.clear_bad_sectors();
+        let (_, records) = LogWriter::<u64>::open(&open_storage(), segment).unwrap();
+        assert_eq!(records, [7], "known issue: a read error at the start discards chain and evidence records");
+    }
+}

@@ -24,6 +24,8 @@ pub(super) struct FrozenEpoch {
     pub roster: Arc<Roster>,
     pub directory: Arc<Directory>,
     pub current_epoch: Epoch,
+    /// Whether the start found the log damaged, or a loss of the disk includes it.
+    pub has_lost_log: bool,
 }
 
 /// What the store knows about an epoch's log before it reads the index.
@@ -74,9 +76,29 @@ impl FrozenEpoch {
         holders.iter().any(|relay| relay.id == self.store_id && !relay.has_departed(self.current_epoch))
     }
 
+    /// Whether the log has lost no record, so that a failed read was transient or concerns only the index.
+    fn is_log_intact(&self, storage: &Storage) -> bool {
+        let log_segment = log::get_log_segment(self.epoch);
+        !self.has_lost_log
+            && !Marker::DAMAGED.is_set(storage, self.epoch)
+            && storage.is_intact(log_segment)
+            && log::scan_log(storage, self.epoch, |_, _| {}).is_ok()
+            && !matches!(
+                read_index(storage, self.epoch, |_| Ok(())),
+                Err(StorageError::Corrupt { segment, .. }) if segment == log_segment
+            )
+    }
+
     /// Writes the epoch's index if it is missing or stale, which freezes the epoch on disk, and returns what is left.
-    pub fn plan_repair(&self, storage: &Storage, history: LogHistory) -> Result<RepairPlan, StorageError> {
-        if history == LogHistory::Damaged {
+    pub fn plan_repair(&self, storage: &Storage, mut history: LogHistory) -> Result<RepairPlan, StorageError> {
+        if history == LogHistory::Damaged && self.is_log_intact(storage) {
+            if !storage.is_intact(get_index_segment(self.epoch)) || read_index(storage, self.epoch, |_| Ok(())).is_err()
+            {
+                storage.remove(get_index_segment(self.epoch))?;
+            }
+            self.record_progress(storage, &[])?;
+            history = LogHistory::Unknown;
+        } else if history == LogHistory::Damaged {
             Marker::DAMAGED.set_epoch(storage, self.epoch)?;
             storage.remove(get_index_segment(self.epoch))?;
             storage.remove(Marker::UNRECOVERABLE.get_segment(self.epoch))?;
@@ -85,6 +107,10 @@ impl FrozenEpoch {
         let header = read_index(storage, self.epoch, |index| Ok(index.header.clone()))?;
         let mut coverages = header.as_ref().map(list_coverages).unwrap_or_default();
         if header.is_none() {
+            if history == LogHistory::Lost && !self.has_lost_log && self.roster.get_position(self.store_id).is_some() {
+                // Otherwise only the index would record that the epoch's files were deleted.
+                Marker::DAMAGED.set_epoch(storage, self.epoch)?;
+            }
             let coverage = match history {
                 LogHistory::Uninterrupted => Coverage::Intact,
                 LogHistory::Unknown => Coverage::Unknown,
@@ -128,6 +154,9 @@ impl FrozenEpoch {
             return Ok(());
         };
         coverages.extend(positions.iter().map(|&position| (position, Coverage::Complete)));
+        if coverages.values().all(|&coverage| coverage == Coverage::Complete) {
+            log::finalize_log(storage, self.epoch)?;
+        }
         self.update_index(storage, &coverages, |_| {}).map(drop)
     }
 

@@ -30,8 +30,10 @@ pub(super) struct Lifecycle {
     has_recorded_loss: bool,
     /// The epochs that had no index at the start, and whose logs had lost records.
     pub damaged_epochs: BTreeSet<Epoch>,
-    /// [`Marker::INDEXED`] at the start. An earlier epoch without an index has had its files deleted.
+    /// [`Marker::INDEXED`] at the start. An earlier epoch without an index or a log has had its files deleted.
     pub indexed_end_epoch: Epoch,
+    /// The epochs that had a log but no index at the start.
+    loaded_epochs: BTreeSet<Epoch>,
     /// The epoch after the newest one with an index on disk at the start.
     first_unindexed_epoch: Epoch,
     /// The epochs that have been frozen by the clock and have not expired. `None` until the clock has been checked.
@@ -53,6 +55,7 @@ impl Lifecycle {
         storage: &Storage,
         newest_indexed_epoch: Option<Epoch>,
         damaged_epochs: BTreeSet<Epoch>,
+        loaded_epochs: BTreeSet<Epoch>,
     ) -> Result<Self, StorageError> {
         Ok(Self {
             start_uptime: context.uptime,
@@ -60,6 +63,7 @@ impl Lifecycle {
             was_disk_empty: newest_indexed_epoch.is_none() && storage.list(LOG_KIND)?.is_empty(),
             last_lost_epoch: Marker::LOST.list_epochs(storage)?.pop_last(),
             damaged_epochs,
+            loaded_epochs,
             indexed_end_epoch: Marker::INDEXED.list_epochs(storage)?.pop_last().unwrap_or_default(),
             has_recorded_loss: false,
             first_unindexed_epoch: newest_indexed_epoch.map_or(Epoch(0), Epoch::next),
@@ -105,7 +109,9 @@ impl Lifecycle {
             Some(LogHistory::Lost)
         } else if start_time + CLOCK_SLACK < epoch.open_time() {
             Some(LogHistory::Uninterrupted)
-        } else if Some(epoch) <= self.last_lost_epoch || epoch < self.indexed_end_epoch {
+        } else if Some(epoch) <= self.last_lost_epoch
+            || epoch < self.indexed_end_epoch && !self.loaded_epochs.contains(&epoch)
+        {
             Some(LogHistory::Lost)
         } else {
             // A validator votes only once a quorum has compared its incarnation.

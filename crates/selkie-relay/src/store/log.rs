@@ -82,6 +82,17 @@ pub(super) fn discard_damage(storage: &Storage, epoch: Epoch) -> Result<(), Stor
     storage.discard_damage_with_backup(get_log_segment(epoch), get_backup_segment(epoch))
 }
 
+/// Removes the backup of the complete `epoch`, and creates an empty log if it has none, to tell it from a deleted epoch.
+pub(super) fn finalize_log(storage: &Storage, epoch: Epoch) -> Result<(), StorageError> {
+    let segment = get_log_segment(epoch);
+    if storage.get_length(segment) == 0
+        && let Err(error) = storage.replace(segment, std::iter::empty::<Record>())
+    {
+        tracing::debug!(%epoch, %error, "cannot create an empty log");
+    }
+    storage.remove(get_backup_segment(epoch))
+}
+
 /// Appends the discarded records that have become readable to the log of the frozen `epoch`.
 pub(super) fn restore_records(storage: &Storage, epoch: Epoch) -> Result<(), StorageError> {
     let backup = get_backup_segment(epoch);
@@ -95,7 +106,8 @@ pub(super) fn restore_records(storage: &Storage, epoch: Epoch) -> Result<(), Sto
         records.extend(decoded.filter(|(entry, _)| stored_ids.insert(entry.id)).map(|(_, record)| record));
     });
     if !records.is_empty() {
-        append_records(storage, epoch, &records)?;
+        // The backups may have used up the budget, and only this append lets them be removed.
+        storage.clone().with_budget(u64::MAX).append(get_log_segment(epoch), &records)?;
         tracing::info!(%epoch, record_count = records.len(), "restored records that were unreadable");
     }
     if scan_result.is_ok() { storage.remove(backup) } else { Ok(()) }
@@ -164,4 +176,26 @@ pub fn scan_stored_messages(storage: &Storage, mut visit: impl FnMut(Envelope)) 
         result?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use selkie_storage::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn records_are_restored_although_the_backup_has_used_up_the_budget() {
+        let (disk, epoch) = (Arc::new(MemoryDisk::new()), Epoch(1));
+        let storage = Storage::new(disk.clone()).unwrap().with_budget(1500);
+        append_records(&storage, epoch, [&Record(vec![RECORD_VERSION; 1000].into())]).unwrap();
+        disk.mark_bad_sector(&get_log_segment(epoch).to_string(), 100);
+        discard_damage(&storage, epoch).unwrap();
+        disk.clear_bad_sectors();
+        restore_records(&storage, epoch).unwrap();
+        assert_eq!(storage.scan(get_log_segment(epoch)).unwrap().len(), 1);
+        assert!(storage.get_used_bytes() < 1500);
+    }
 }

@@ -37,8 +37,11 @@ impl Marker {
         if self.is_set(storage, epoch) { Ok(()) } else { storage.replace(self.get_segment(epoch), [[]]).map(drop) }
     }
 
-    /// Sets the marker of `epoch`, and removes the earlier ones.
+    /// Sets the marker of `epoch`, and removes the earlier ones, unless it is set.
     pub fn advance_epoch(self, storage: &Storage, epoch: Epoch) -> Result<(), StorageError> {
+        if self.is_set(storage, epoch) {
+            return Ok(());
+        }
         self.set_epoch(storage, epoch)?;
         self.list_epochs(storage)?.range(..epoch).try_for_each(|&earlier| storage.remove(self.get_segment(earlier)))
     }
@@ -78,8 +81,16 @@ pub(super) fn recover_open_logs(
     open_epochs.extend(storage.list(LOG_KIND)?.into_iter().map(Epoch));
     open_epochs.retain(|epoch| indexed_numbers.binary_search(&epoch.0).is_err());
     damaged_epochs.retain(|epoch| open_epochs.contains(epoch));
+    let indexed_end_epoch = Marker::INDEXED.list_epochs(storage)?.pop_last();
+    if indexed_end_epoch.is_none() {
+        // Releases before 0.3.0 wrote no marker, so only a gap between two indexes shows a deleted epoch.
+        let gaps = indexed_numbers.windows(2).flat_map(|pair| pair[0] + 1..pair[1]).map(Epoch);
+        damaged_epochs.extend(gaps.filter(|epoch| !open_epochs.contains(epoch)));
+    }
     for &epoch in &open_epochs {
         let segment = get_log_segment(epoch);
+        // The missing index had the log's length. The scan writes a new end marker, so this check precedes it.
+        let has_lost_end = Some(epoch) < indexed_end_epoch && !storage.is_intact(segment);
         let mut is_empty = true;
         let is_damaged = match storage.scan_with(segment, |_, _| is_empty = false) {
             Ok(()) if is_empty => written_epochs.contains(&epoch),
@@ -88,7 +99,7 @@ pub(super) fn recover_open_logs(
             Err(StorageError::Corrupt { .. }) => true,
             Err(error) => return Err(error),
         };
-        if is_damaged {
+        if is_damaged || has_lost_end {
             tracing::warn!(%epoch, "the log is damaged or missing; the store will repair the epoch from its peers");
             damaged_epochs.insert(epoch);
             // A full disk must not prevent the start.

@@ -65,7 +65,6 @@ use self::lifecycle::{Lifecycle, LifecycleStep};
 pub use self::log::scan_stored_messages;
 pub(crate) use self::lookup::MAX_LIST_PREFIXES;
 use self::lookup::{LogGeneration, Lookup, StoreView};
-use self::markers::Marker;
 use self::notifier::{Notice, Notifier};
 pub(crate) use self::notifier::{ShortDigest, get_registration_share};
 use self::peer_reads::{PeerRead, PeerReads, RequesterRole};
@@ -143,11 +142,14 @@ impl Store {
         let (open_epochs, damaged_epochs) = markers::recover_open_logs(storage, &indexed_numbers)?;
         let newest_indexed_epoch = indexed_numbers.last().copied().map(Epoch);
         let generation = LogGeneration(context.rng.random());
-        let writer = Writer::load(storage, open_epochs.into_iter())?;
+        let writer = Writer::load(storage, open_epochs.iter().copied())?;
+        let lifecycle = Lifecycle::load(context, storage, newest_indexed_epoch, damaged_epochs, open_epochs)?;
+        // A rollback takes the marker back too, unlike a deletion of indexes.
+        let start_epoch = newest_indexed_epoch.max(lifecycle.indexed_end_epoch.0.checked_sub(1).map(Epoch));
         Ok(Self {
-            progress_marks: ProgressMarks::new(u64::from_le_bytes(generation.0), newest_indexed_epoch, &writer.indexes),
+            progress_marks: ProgressMarks::new(u64::from_le_bytes(generation.0), start_epoch, &writer.indexes),
             capacity: Capacity::load(context, storage)?,
-            lifecycle: Lifecycle::load(context, storage, newest_indexed_epoch, damaged_epochs)?,
+            lifecycle,
             writer,
             attestations: Attestations::new(Timer::Store),
             receipts: Receipts::default(),
@@ -369,11 +371,7 @@ impl Store {
         for epoch in expired_epochs {
             self.writer.remove_epoch(epoch);
         }
-        let indexed_end_epoch = self.reconciler.find_first_unplanned_epoch().unwrap_or(epochs.end).min(epochs.end);
         context.spawn(Lane::Archive, move |services| {
-            if let Err(error) = Marker::INDEXED.advance_epoch(&services.storage, indexed_end_epoch) {
-                tracing::warn!(%error, "cannot record which epochs are indexed");
-            }
             Completion::EpochsExpired(archive::remove_expired(&services.storage, first_retained_epoch))
         });
         scrubber::check_file_lengths(context);

@@ -176,11 +176,6 @@ impl Reconciler {
         Arc::make_mut(&mut self.unindexed_epochs).retain(|&epoch, _| epoch >= first_retained_epoch);
     }
 
-    /// Returns the oldest added epoch that may lack an index.
-    pub fn find_first_unplanned_epoch(&self) -> Option<Epoch> {
-        self.unplanned_epochs.first().copied()
-    }
-
     fn set_unrecoverable(&mut self, epoch: Epoch, groups: Option<UnrecoverableGroups>) {
         if self.unrecoverable_epochs.get(&epoch) != groups.as_ref() {
             let epochs = Arc::make_mut(&mut self.unrecoverable_epochs);
@@ -197,7 +192,8 @@ impl Reconciler {
 
     pub fn get_log_history(&self, context: &Context, lifecycle: &Lifecycle, epoch: Epoch) -> Option<LogHistory> {
         if self.damaged_epochs.contains(&epoch) {
-            Some(LogHistory::Damaged)
+            // An intact log can still turn out to be rolled back.
+            lifecycle.get_log_history(context, epoch).map(|_| LogHistory::Damaged)
         } else {
             lifecycle.get_log_history(context, epoch)
         }
@@ -235,6 +231,7 @@ impl Reconciler {
                 roster: roster.clone(),
                 directory: chain.get_directory().clone(),
                 current_epoch: context.now.epoch(),
+                has_lost_log: lifecycle.has_lost_log(epoch),
             };
             let job = Job {
                 frozen: frozen.clone(),
@@ -250,8 +247,16 @@ impl Reconciler {
                 failure_count,
             };
             self.jobs.insert(epoch, job);
+            let first_unplanned_epoch = self.unplanned_epochs.iter().copied().find(|&other| other != epoch);
+            let indexed_end_epoch =
+                first_unplanned_epoch.into_iter().fold(lifecycle.get_retained_epochs().end, Epoch::min);
             context.spawn(Lane::Archive, move |services| {
                 let result = frozen.plan_repair(&services.storage, history);
+                if result.is_ok()
+                    && let Err(error) = Marker::INDEXED.advance_epoch(&services.storage, indexed_end_epoch)
+                {
+                    tracing::warn!(%error, "cannot record which epochs are indexed");
+                }
                 Completion::RepairPlanned { epoch, was_damaged: history == LogHistory::Damaged, result }
             });
         }

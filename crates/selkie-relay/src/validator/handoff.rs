@@ -5,11 +5,11 @@
 //! outlives the validator that took it. They forward it as such, and nobody keeps a forwarded share, so made-up shares
 //! neither circulate nor use up an honest validator's quota.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Epoch, Rate, RelayId, TokenBucket, wire};
+use selkie_protocol::{Epoch, Evidence, Rate, RelayId, TokenBucket, wire};
 
 use super::Completion;
 use super::epoch_records::EpochRecords;
@@ -60,7 +60,7 @@ struct UncertifiedShares {
     record_count: usize,
     /// For each peer that lacks some of `records`, the index of the first. `None` until the records have been seen.
     cursors: Option<BTreeMap<RelayId, usize>>,
-    /// Set if the last load has failed for some records: the uptime at which the handoff starts again.
+    /// Set if the last load, or a peer's, has failed for some records: the uptime at which the handoff starts again.
     retry_time: Option<Duration>,
 }
 
@@ -177,6 +177,14 @@ impl Handoff {
                 })
         };
         has_departed(&context.id) && !has_finished()
+    }
+
+    /// Returns the evidence that `records` give with the shares of `epoch` that the disk has refused.
+    pub fn match_unwritten_records(&self, epoch: Epoch, records: &[Record]) -> Vec<Evidence> {
+        let shares = HashMap::<_, _>::from_iter(records.iter().map(|record| (record.nullifier, record.share)));
+        let logs = [RecordLog::UNCERTIFIED, RecordLog::KEPT].into_iter();
+        let unwritten = logs.filter_map(|log| self.unwritten_records.get(&(epoch, log))).flatten();
+        unwritten.filter_map(|record| record.find_evidence(*shares.get(&record.nullifier)?)).collect()
     }
 
     pub fn finish_write(&mut self, context: &Context, write: BacklogWrite, is_durable: bool) {
@@ -337,15 +345,18 @@ impl Handoff {
         }
     }
 
-    pub fn handle_acknowledgement(&mut self, context: &Context, peer: RelayId, handoff_id: u64) {
+    pub fn handle_acknowledgement(&mut self, context: &Context, peer: RelayId, acknowledgement: wire::HandoffAck) {
+        let wire::HandoffAck { handoff_id, is_incomplete } = acknowledgement;
         let Some(window) = self.windows.get_mut(&peer) else { return };
         let Some((backlog_id, page)) = window.pages.extract_if(.., |_, page| page.handoff_id == handoff_id).next()
         else {
             return;
         };
         window.deadline = context.uptime + ACKNOWLEDGEMENT_TIMEOUT;
-        if let Some(UncertifiedShares { record_count, cursors: Some(cursors), .. }) = self.backlogs.get_mut(&backlog_id)
+        if let Some(UncertifiedShares { record_count, cursors: Some(cursors), retry_time, .. }) =
+            self.backlogs.get_mut(&backlog_id)
         {
+            *retry_time = retry_time.or(is_incomplete.then_some(context.uptime + READ_RETRY_INTERVAL));
             if page.end_index < *record_count {
                 cursors.insert(peer, page.end_index);
             } else {

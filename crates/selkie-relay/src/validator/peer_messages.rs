@@ -64,7 +64,7 @@ impl Validator {
             Validation::Handoff(handoff) => self.handle_handoff(context, chain, peer, &handoff)?,
             Validation::HandoffAck(acknowledgement) => {
                 context.trigger_timer(Timer::Validator);
-                self.handoff.handle_acknowledgement(context, peer, acknowledgement.handoff_id)
+                self.handoff.handle_acknowledgement(context, peer, acknowledgement)
             }
             Validation::MergeRequest(request) => self.handle_merge_request(context, chain, peer, request)?,
             Validation::MergePage(page) => self.handle_merge_page(context, chain, peer, &page)?,
@@ -91,6 +91,8 @@ impl Validator {
             let matched = handoff.match_records(peer, records);
             self.finish_handoff(context, chain, peer, matched);
         } else if self.ledger.as_ref().is_some_and(|ledger| ledger.has_closed(epoch)) {
+            let evidence = self.handoff.match_unwritten_records(epoch, &handoff.records);
+            self.events.extend(evidence.into_iter().map(ValidatorEvent::Offense));
             self.matching.queue_handoff(context, peer, handoff);
         }
         Ok(())
@@ -101,11 +103,11 @@ impl Validator {
         context: &mut Context,
         chain: &Chain,
         peer: RelayId,
-        MatchedHandoff { handoff_id, epoch, evidence, new_records }: MatchedHandoff,
+        MatchedHandoff { handoff_id, epoch, evidence, new_records, is_incomplete }: MatchedHandoff,
     ) {
         self.handoff.keep_records(context, chain, peer, epoch, new_records);
         self.events.extend(evidence.into_iter().map(ValidatorEvent::Offense));
-        send_validation(context, peer, Validation::HandoffAck(wire::HandoffAck { handoff_id }));
+        send_validation(context, peer, Validation::HandoffAck(wire::HandoffAck { handoff_id, is_incomplete }));
     }
 
     fn handle_merge_request(

@@ -103,6 +103,7 @@ impl RecordLog {
         })
     }
 
+    #[cfg(test)]
     pub fn read_records(self, storage: &Storage, epoch: Epoch) -> Result<Vec<Record>, StorageError> {
         Ok(self.read_pages(storage, epoch)?.into_iter().flat_map(|(_, records)| records).collect())
     }

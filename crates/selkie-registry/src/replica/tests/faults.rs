@@ -334,6 +334,31 @@ async fn replicas_with_an_unreadable_log_or_snapshot_recover_from_their_peers() 
     recover_from_damage(|disk, name, offset| disk.mark_bad_sector(name, offset / 8)).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn transient_read_error_at_the_start_of_all_replicas_loses_no_member() {
+    for prefix in ["registry-log", "registry-state", "registry-block"] {
+        let cluster = Cluster::start().await;
+        cluster.register_member(&TestMember::new(1)).await;
+        compact_logs(&cluster, &[0, 1, 2, 3, 4]).await;
+        cluster.register_member(&TestMember::new(2)).await;
+        (0..5).for_each(|index| cluster.kill_relay(index));
+        // Unlike a real link, this network delivers the heartbeats in flight to the next process.
+        sleep(Duration::from_secs(1)).await;
+        for index in 0..5 {
+            let disk = cluster.copy_disk(index);
+            let files = disk.list_files().unwrap().into_iter().filter(|(name, _)| name.starts_with(prefix));
+            files.for_each(|(name, _)| disk.mark_bad_sector(&name, 0));
+            cluster.replace_disk(index, disk);
+            cluster.start_relay(index);
+        }
+        sleep(Duration::from_secs(20)).await;
+        (0..5).for_each(|index| cluster.get_disk(index).clear_bad_sectors());
+        cluster.wait_until_running(0..5).await;
+        cluster.expect_member_count(0..5, 2).await;
+        (0..9).for_each(|index| cluster.kill_relay(index));
+    }
+}
+
 /// `damage` gets a file's name and the offset of its middle, in bits.
 async fn recover_from_damage(damage: fn(&MemoryDisk, &str, usize)) {
     for damaged_prefix in ["registry-log", "registry-state", "registry-block", ""] {

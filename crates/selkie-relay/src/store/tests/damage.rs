@@ -431,3 +431,61 @@ fn rollback_to_an_earlier_incarnation_leaves_the_epoch_incomplete_after_all_rela
     cluster.run_for(30 * SECOND);
     assert!(stores.iter().all(|&store| !cluster.read_tag(store, epoch).is_complete));
 }
+
+#[test]
+fn backup_of_an_unreadable_log_is_removed_once_the_epoch_is_complete() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    let id = cluster.store_message(&stores);
+    cluster.run_past_freeze(EPOCH);
+    cluster.disks[&stores[0]].mark_bad_sector(&get_log_name(), 100);
+    cluster.run_for(60 * SECOND);
+    cluster.assert_complete(&stores, EPOCH, &[id]);
+    assert!(cluster.open_storage(stores[0]).list("unreadable").unwrap().is_empty());
+}
+
+#[test]
+fn intact_logs_do_not_count_as_lost_with_deleted_or_unreadable_indexes() {
+    for is_deleted in [true, false] {
+        let mut cluster = Cluster::start();
+        let stores = cluster.list_stores();
+        let id = cluster.store_message(&stores);
+        cluster.run_past_freeze(Epoch(EPOCH.0 + 2));
+        for &store in &stores {
+            let disk = cluster.disks[&store].clone();
+            // The kernel's writeback makes the end marker durable.
+            disk.sync(&get_log_name()).unwrap();
+            cluster.kill_relay(store);
+            let disk = &cluster.disks[&store];
+            for (name, _) in disk.list_files().unwrap().iter().filter(|(name, _)| name.starts_with("index-")) {
+                if is_deleted { disk.remove(name).unwrap() } else { disk.mark_bad_sector(name, 0) }
+            }
+        }
+        stores.iter().for_each(|&store| cluster.start_relay(store));
+        cluster.run_for(40 * SECOND);
+        cluster.assert_complete(&stores, EPOCH, &[id]);
+        assert_eq!(cluster.get_relay(stores[0]).get_custody().unrecoverable_epochs, 0, "is_deleted = {is_deleted}");
+    }
+}
+
+#[test]
+fn deleted_epoch_is_lost_if_it_is_the_newest_or_precedes_the_marker_format() {
+    for has_marker in [true, false] {
+        let mut cluster = Cluster::start();
+        let stores = cluster.list_stores();
+        cluster.store_message(&stores);
+        cluster.run_past_freeze(if has_marker { EPOCH } else { EPOCH.next() });
+        cluster.list_relays().into_iter().for_each(|relay_id| cluster.kill_relay(relay_id));
+        for store in &stores {
+            let disk = &cluster.disks[store];
+            for (name, _) in disk.list_files().unwrap() {
+                if name.ends_with(&format!("-{EPOCH}.seg")) || !has_marker && name.starts_with("indexed-v1") {
+                    disk.remove(&name).unwrap();
+                }
+            }
+        }
+        cluster.list_relays().into_iter().for_each(|relay_id| cluster.start_relay(relay_id));
+        cluster.run_for(30 * SECOND);
+        assert!(is_listed_as_lost(&mut cluster, stores[0]), "has_marker = {has_marker}");
+    }
+}

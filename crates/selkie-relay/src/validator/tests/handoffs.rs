@@ -1,6 +1,7 @@
 //! How soon an offender's shares meet behind the backlog of a long partition.
 
 use selkie_rln::Nullifier;
+use selkie_storage::Disk as _;
 
 use super::attestations::send_validation;
 use super::lying_peer::forge_record;
@@ -202,4 +203,26 @@ fn leaver_has_finished_only_once_the_validators_that_stay_have_its_shares() {
     cluster.set_partition(&[]);
     cluster.run_for(Duration::from_secs(30));
     assert!(has_finished(&cluster));
+}
+
+#[test]
+fn handoff_is_repeated_after_a_read_error_of_its_receivers() {
+    let mut cluster = Cluster::start();
+    let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+    let validators = list_validators(&cluster, &first);
+    cluster.set_partition(&validators[..1]);
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(publish_all(&mut cluster, &[(&first, 0), (&second, 7)]), [Err(RejectionCode::NoQuorum), Ok(())]);
+    cluster.run_for(Duration::from_secs(300));
+    for disk in validators[1..].iter().map(|relay_id| &cluster.disks[relay_id]) {
+        let files = disk.list_files().unwrap().into_iter().filter(|(name, _)| name.starts_with("shares-v1"));
+        files.for_each(|(name, _)| disk.mark_bad_sector(&name, 0));
+    }
+    let evidence_count = count_frames(&mut cluster, is_evidence);
+    cluster.set_partition(&[]);
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(evidence_count.get(), 0);
+    cluster.disks.values().for_each(|disk| disk.clear_bad_sectors());
+    cluster.run_for(Duration::from_secs(30));
+    assert!(evidence_count.get() > 0);
 }
