@@ -489,3 +489,19 @@ fn deleted_epoch_is_lost_if_it_is_the_newest_or_precedes_the_marker_format() {
         assert!(is_listed_as_lost(&mut cluster, stores[0]), "has_marker = {has_marker}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a restored epoch")]
+fn known_issue_epoch_is_complete_after_a_transient_read_error_on_every_store() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    let id = cluster.store_message(&stores);
+    cluster.run_past_freeze(EPOCH);
+    stores.iter().for_each(|store| cluster.disks[store].mark_bad_sector(&get_log_name(), 100));
+    cluster.run_for(60 * SECOND);
+    cluster.disks.values().for_each(|disk| disk.clear_bad_sectors());
+    cluster.run_for(300 * SECOND);
+    let result = cluster.read_tag(stores[0], EPOCH);
+    assert_eq!(result.ids, [id]);
+    assert!(result.is_complete, "known issue: a restored epoch still counts as lost");
+}
