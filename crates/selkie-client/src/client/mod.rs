@@ -345,7 +345,8 @@ impl Client {
     }
 
     /// Waits until each message that [`Self::count_pending`] counts is settled or needs the quota of a later epoch, and
-    /// until a takeover that this home has started is complete, because [`Self::suspend`] would abort that.
+    /// until a takeover that this home has started is complete, because [`Self::suspend`] would abort that. The quota
+    /// counts as used up only while the phone is connected, and so knows the network time.
     pub async fn wait_until_flushed(&self, end_id: Option<MessageUid>) -> Result<()> {
         self.wait_for(|state| {
             if state.core.store().load_registry_task()? == Some(RegistryTask::TakeOver) {
@@ -355,7 +356,9 @@ impl Client {
             // The ids are read first, so that a binding by another process between the two reads is seen as pending.
             let has_free_id = !quota.awaits_takeover && store.load_bindings(quota.epoch)?.len() < quota.limit.into();
             let (pending_count, bound_count) = store.count_earlier_pending(end_id, quota.epoch)?;
-            Ok((if has_free_id { pending_count } else { bound_count } == 0).then_some(()))
+            // Without a connection, `quota` rests on a stored clock offset and registry state, which may be stale.
+            let may_send_more = has_free_id || !state.connectivity.is_connected;
+            Ok((if may_send_more { pending_count } else { bound_count } == 0).then_some(()))
         })
         .await
     }

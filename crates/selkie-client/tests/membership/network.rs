@@ -233,6 +233,10 @@ pub struct Home {
 }
 
 impl Home {
+    pub fn execute_sql(&self, sql: &str) {
+        rusqlite::Connection::open(self.directory.path().join(DATABASE_FILE)).unwrap().execute_batch(sql).unwrap();
+    }
+
     pub fn get_membership(&self) -> Membership {
         self.get_status().unwrap().membership
     }

@@ -312,3 +312,25 @@ async fn flush_waits_for_a_takeover() {
     home.wait_until_flushed(None).await.unwrap();
     assert!(!home.needs_takeover().unwrap());
 }
+
+#[tokio::test(start_paused = true)]
+async fn flush_does_not_judge_the_quota_by_a_stale_clock_offset() {
+    let network = Network::start(0).await;
+    let home = network.register_home().await;
+    home.suspend();
+    home.create_channel("friends").unwrap();
+    let used_epoch = network.get_time().epoch();
+    for message_id in 0..MESSAGE_LIMIT {
+        home.execute_sql(&format!("INSERT INTO bindings VALUES ({}, {message_id}, zeroblob(32))", used_epoch.0));
+    }
+    home.send("friends", b"over the quota").unwrap();
+    sleep(EPOCH_DURATION).await;
+    // The offset was measured while the phone's clock was one epoch ahead.
+    home.execute_sql(&format!("UPDATE device SET clock_offset_ms = -{}", EPOCH_DURATION.as_millis()));
+    home.resume();
+    assert_eq!(home.get_quota().unwrap().epoch, used_epoch);
+    // The home has no proving key, so a wait that outlasts the first view ends at the first proof.
+    let result = home.wait_until_flushed(None).await;
+    assert!(matches!(result, Err(Error::ProvingKey { .. })), "result = {result:?}");
+    assert_eq!(home.get_quota().unwrap().epoch, used_epoch.next());
+}
