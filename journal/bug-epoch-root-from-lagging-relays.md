@@ -17,3 +17,8 @@ the registry, it fetches a view every 2 s while it has a pending message.
 A proof that starts before the later view arrives still has the lagging root. The phone cannot tell that state from a partition, whose
 side a root shows. A phone that has just come online can also get one newest root on both sides of an epoch's start. The audit
 reports that as kept if an overload delays the second message by 30 s.
+
+Both stay open, and no fix was tried. Each would have the sender wait for a later checkpoint: in the first case none comes during a
+partition, and in the second an idle registry gives the same root again. The tests are
+`known_issue_proof_before_the_next_view_uses_the_root_of_lagging_relays` and
+`known_issue_arriving_phone_uses_one_root_on_both_sides_of_an_epoch_start`.

@@ -55,3 +55,16 @@ was not traced. It was the only miss of seeds 2 to 21, which ran before the seco
 |---|---|
 | After a second monitored loss, all pings get the short timeout of a reported peer | Seeds 37, 45 and 58 took at most 1,250 ms, and `--zone-cut` 157 still failed. Not kept: a pong that is 120 ms late would then count as a loss and could cause the next, and it was not run on starved relays. |
 | Monitors at 250 ms, and four idle pings a second instead of ten | `isolate` 6 and 10 failed, also before the second fix. |
+
+## A sweep of all failover tests
+
+With `FAILOVER_SEED` 1 to 30, no delivery was missing. `subscriptions_leave_relays_that_reach_only_each_other` passed on all of 115
+seeds, and its slowest delivery took 1.1 s. These limits were missed. The causes were not traced, and no fix was tried.
+
+| Fault | Seeds | Result | Limit | Expected failure |
+|---|---|---|---|---|
+| A tenth pause | 7, 27 | 1,690 ms in the fault's third second; 1,720 ms. Another random stream once gave 2,130 ms. | 1,500 ms | `known_issue_message_just_after_a_pause_exceeds_the_latency_goal` |
+| A tenth are isolated | 10, 22 | 1,610 and 1,530 ms | 1,500 ms | `known_issue_message_just_after_an_isolation_exceeds_the_latency_goal` |
+| A tenth crash | 22 | 632 ms | 600 ms | `known_issue_crash_of_a_tenth_raises_the_p99_above_600_ms` |
+| The busiest relay lies | 11 | 1.21 times the p99 | 1.2 | `known_issue_liar_raises_the_p99_by_over_a_fifth` |
+| Large messages at 1 Mbit/s | 3, 27 | 1.28 and 1.26 times the bytes | 1.25 | `known_issue_large_messages_cost_over_a_quarter_more_at_1_mbit_s` |

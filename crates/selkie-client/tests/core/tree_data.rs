@@ -78,8 +78,8 @@ fn running_phone_notices_that_a_shorter_chain_has_undone_its_takeover() {
     assert_eq!(world.core.get_status(world.time).unwrap().membership, Membership::Moved);
 }
 
-#[test]
-fn epoch_root_from_lagging_relays_is_replaced_once_they_have_caught_up() {
+/// Sends two messages in an epoch whose root was prefetched from lagging relays. Returns whether each used the epoch's root.
+fn send_after_relay_lag() -> [bool; 2] {
     let mut world = World::connect(9, 5);
     let epoch = world.time.epoch().next();
     world.send("makes the phone prefetch the next root");
@@ -91,5 +91,34 @@ fn epoch_root_from_lagging_relays_is_replaced_once_they_have_caught_up() {
         world.run_for(Duration::from_secs(1));
     }
     assert_eq!(world.relays.publishes.len(), 3);
-    assert!(world.relays.publishes[2].content.1 == world.relays.chain.get_epoch_root(epoch));
+    [1, 2].map(|index| world.relays.publishes[index].content.1 == world.relays.chain.get_epoch_root(epoch))
+}
+
+#[test]
+fn epoch_root_from_lagging_relays_is_replaced_once_they_have_caught_up() {
+    assert!(send_after_relay_lag()[1]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the proof uses a lagging root")]
+fn known_issue_proof_before_the_next_view_uses_the_root_of_lagging_relays() {
+    assert!(send_after_relay_lag()[0], "known issue: the proof uses a lagging root");
+}
+
+#[test]
+#[should_panic(expected = "known issue: two epochs share a root")]
+fn known_issue_arriving_phone_uses_one_root_on_both_sides_of_an_epoch_start() {
+    let mut world = World::new(9, 7, 0);
+    world.core.suspend(world.time);
+    world.run_for(EPOCH_DURATION - Duration::from_secs(2));
+    // The next checkpoint, which is due at the epoch's start, is a second late.
+    world.relays.chain.cut_time = Some(world.time);
+    world.core.resume(world.time);
+    for duration_s in [2, 1] {
+        world.send("hello");
+        world.run_for(Duration::from_secs(duration_s));
+    }
+    let [first, second] = &world.relays.publishes[..] else { panic!("expected two requests") };
+    assert_eq!(first.content.0.epoch().next(), second.content.0.epoch());
+    assert_ne!(first.content.1, second.content.1, "known issue: two epochs share a root");
 }

@@ -72,11 +72,22 @@ fn find_busiest_relay(network: &Network) -> usize {
     network.harness.find_relay(relay_id).unwrap()
 }
 
+fn pause_tenth(network: &mut Network) {
+    draw_tenth(network).into_iter().for_each(|relay| network.harness.set_paused(relay, true));
+}
+
 #[test]
 fn tenth_of_the_relays_pause() {
-    check_worst_second(&mut start_network(), |network| {
-        draw_tenth(network).into_iter().for_each(|relay| network.harness.set_paused(relay, true));
-    });
+    check_worst_second(&mut start_network(), pause_tenth);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a message")]
+fn known_issue_message_just_after_a_pause_exceeds_the_latency_goal() {
+    let seconds = run_fault(&mut Network::start(RELAY_COUNT, PHONE_COUNT, 27), 5, pause_tenth);
+    let p99 = seconds.iter().map(|latencies| compute_p99(latencies)).max().unwrap();
+    assert!(p99 <= 2200, "p99 = {p99}");
+    assert!(p99 <= MAX_P99_MS, "known issue: a message takes {p99} ms");
 }
 
 #[test]
@@ -150,12 +161,25 @@ fn subscriptions_leave_relays_that_reach_only_each_other() {
     }
 }
 
-#[test]
-fn tenth_of_the_relays_crash() {
-    let seconds = run_fault(&mut start_network(), 5, |network| {
+/// Returns the p99 of all messages while a tenth of the relays crash.
+fn measure_crash(seed: u64) -> u128 {
+    let seconds = run_fault(&mut Network::start(RELAY_COUNT, PHONE_COUNT, seed), 5, |network| {
         draw_tenth(network).into_iter().for_each(|relay| drop(network.harness.stop_relay(relay)));
     });
-    assert!(compute_p99(&seconds.concat()) <= 600);
+    compute_p99(&seconds.concat())
+}
+
+#[test]
+fn tenth_of_the_relays_crash() {
+    assert!(measure_crash(get_seed()) <= 600);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the p99")]
+fn known_issue_crash_of_a_tenth_raises_the_p99_above_600_ms() {
+    let p99 = measure_crash(22);
+    assert!(p99 <= 700, "p99 = {p99}");
+    assert!(p99 <= 600, "known issue: the p99 is {p99} ms");
 }
 
 #[test]
@@ -184,16 +208,29 @@ fn every_relay_restarts() {
     assert!(find_slowest(&seconds) <= 8000 && network.connection_count <= 7 * PHONE_COUNT);
 }
 
-#[test]
-fn busiest_relay_lies() {
-    let mut network = start_network();
+/// Returns the p99 before and while the busiest relay lies.
+fn measure_liar(seed: u64) -> [u128; 2] {
+    let mut network = Network::start(RELAY_COUNT, PHONE_COUNT, seed);
     let healthy_p99 = compute_p99(&run_fault(&mut network, 5, |_| {}).concat());
     assert_eq!(network.hedge_count, 0);
     let (relay, tampering) = (find_busiest_relay(&network), TamperSettings { seed: 0, excluded_codes: &[] });
     let liar = Liar::new(network.test.network.clone(), network.test.relay_keys[relay].clone().into(), tampering);
     network.misbehaviors.insert(relay, Misbehavior::Lie(liar));
-    let p99 = compute_p99(&run_fault(&mut network, 15, |_| {}).concat());
+    [healthy_p99, compute_p99(&run_fault(&mut network, 15, |_| {}).concat())]
+}
+
+#[test]
+fn busiest_relay_lies() {
+    let [healthy_p99, p99] = measure_liar(get_seed());
     assert!(10 * p99 <= 12 * healthy_p99, "p99 = {p99}, healthy_p99 = {healthy_p99}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the p99")]
+fn known_issue_liar_raises_the_p99_by_over_a_fifth() {
+    let [healthy_p99, p99] = measure_liar(11);
+    assert!(10 * p99 <= 13 * healthy_p99, "p99 = {p99}, healthy_p99 = {healthy_p99}");
+    assert!(10 * p99 <= 12 * healthy_p99, "known issue: the p99 rises from {healthy_p99} to {p99} ms");
 }
 
 #[test]

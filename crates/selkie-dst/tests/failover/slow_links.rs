@@ -27,10 +27,11 @@ fn wait_for_deliveries(network: &mut Network, message_count: usize) -> Duration 
     duration
 }
 
-#[test]
-fn large_messages_cost_about_as_much_at_1_as_at_100_mbit_s() {
-    let [fast_bytes, slow_bytes] = [100, 1].map(|mbit_per_s| {
-        let mut network = start_network(12, vec![MAX_PAYLOAD_BYTES]);
+/// Returns the bytes that three large messages cost at 100 and at 1 Mbit/s.
+fn measure_large_message_bytes(seed: u64) -> [usize; 2] {
+    [100, 1].map(|mbit_per_s| {
+        let mut network = Network::start(9, 12, seed);
+        network.payload_lengths = vec![MAX_PAYLOAD_BYTES];
         network.bottlenecks = Bottlenecks::limit_links(mbit_per_s);
         for phone in 0..3 {
             network.start_traffic(phone..phone + 1, 1, 1);
@@ -39,8 +40,21 @@ fn large_messages_cost_about_as_much_at_1_as_at_100_mbit_s() {
         assert_eq!(wait_for_deliveries(&mut network, 3), SECOND);
         assert!(network.bottlenecks.max_delay < SECOND);
         network.bottlenecks.sent_bytes
-    });
+    })
+}
+
+#[test]
+fn large_messages_cost_about_as_much_at_1_as_at_100_mbit_s() {
+    let [fast_bytes, slow_bytes] = measure_large_message_bytes(crate::get_seed());
     assert!(4 * slow_bytes <= 5 * fast_bytes);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a slow link")]
+fn known_issue_large_messages_cost_over_a_quarter_more_at_1_mbit_s() {
+    let [fast_bytes, slow_bytes] = measure_large_message_bytes(3);
+    assert!(2 * slow_bytes <= 3 * fast_bytes, "slow_bytes = {slow_bytes}, fast_bytes = {fast_bytes}");
+    assert!(4 * slow_bytes <= 5 * fast_bytes, "known issue: a slow link costs {slow_bytes} bytes, not {fast_bytes}");
 }
 
 #[test]
