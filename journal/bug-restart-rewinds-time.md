@@ -15,6 +15,8 @@ the wall clocks before the election was dropped on paper: the floors differ by w
 **Still open.** Clocks that are set back too little to reopen an epoch are not noticed. Messages of the epoch that had just opened are then
 hidden for up to 40 s. A marker on every disk whenever an epoch opens should close that, and was not tried.
 
+A model-run test of the fix showed that relays without the frozen epoch outvote the others if they are a majority: three that
+were down and two on empty disks, of nine. The frozen epoch in heartbeats, with two relays enough for a floor, was not tried.
+
 **Tests.** `network_that_restarts_with_slow_clocks_resumes_after_its_last_frozen_epoch`,
-`relay_that_has_frozen_future_epochs_follows_a_running_majority`, and
-`known_issue_restart_with_clocks_set_back_by_seconds_stays_in_the_epoch`.
+`relay_that_has_frozen_future_epochs_follows_a_running_majority`, and the two `known_issue_*` tests in `clock/cluster_tests.rs`.

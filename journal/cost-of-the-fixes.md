@@ -18,3 +18,29 @@ The relays' CPU time is within the old range. Catch-up takes about 50 ms longer,
 200 ms, which fits the comparison before a signature. The delivery p99 has two modes on both commits, and the slow one came twice
 instead of once. Three runs cannot tell that from chance, and its cause was not traced. The simulated phones keep their database
 in memory, so the homes' additional syncs are not in these figures.
+
+## With the stores' second fsync and faster monitors
+
+The same command on the same kind of machine. The host took CPU time from the third run of `0cb6927`.
+
+| Three runs each | `0cb6927` | `887e04a` |
+|---|---|---|
+| Relay CPU time per message, ms | 4.30, 4.24, 5.13 | 4.48, 4.45, 4.37 |
+| CPU time of the whole run, phones included, s | 446, 435, 513 | 475, 483, 476 |
+| Delivery p99, ms | 536, 1,162, 545 | 990, 553, 556 |
+| Acceptance p99, ms | 928, 912, 925 | 878, 914, 905 |
+| Catch-up p50, ms | 669, 658, 671 | 695, 731, 732 |
+| Registration p50, ms | 1,369, 1,368, 1,331 | 1,363, 1,400, 1,442 |
+
+## On starved relays
+
+`starved-botnet.toml --drain-s 150`, again alternately on an idle machine.
+
+| Three runs each | `0cb6927` | `37bc523` |
+|---|---|---|
+| Relay CPU time per message, ms | 16.7, 17.9, 17.4 | 19.6, 18.7, 19.9 |
+| Slowest registration, s | 7.9, not recorded, 7.5 | 7.3, 6.5, 7.8 |
+| The worst second's delivery p99, s | 77, 81, 79 | 81, 81, 81 |
+
+Every run kept `send_resolved` and `delivered_to_all`, so the backlog drains. The second run of `0cb6927`
+[failed `no_personal_root`](bug-epoch-root-from-lagging-relays.md).

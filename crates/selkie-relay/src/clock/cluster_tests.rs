@@ -1,8 +1,9 @@
 //! Whole relays that start with wrong wall clocks.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use selkie_protocol::RelayId;
+use selkie_protocol::{RelayId, Timestamp};
 
 use crate::test_cluster::{Cluster, EPOCH};
 
@@ -74,8 +75,9 @@ fn bare_majority_with_a_wrong_clock_starts_once_it_is_corrected() {
     assert_network_time(&cluster, majority);
 }
 
-#[test]
-fn network_that_restarts_with_slow_clocks_resumes_after_its_last_frozen_epoch() {
+/// Six of nine relays run 20 minutes past the last checkpoint. All then restart with clocks at that checkpoint, and
+/// `wiped_count` of the six on empty disks. Also returns the network time at which the six stopped.
+fn restart_with_slow_clocks(wiped_count: usize) -> (Cluster, Timestamp) {
     let mut cluster = Cluster::start();
     let relays = cluster.list_relays();
     // No checkpoint follows the first, as in an outage of the registry. Clearing the skews sets all clocks back.
@@ -87,9 +89,16 @@ fn network_that_restarts_with_slow_clocks_resumes_after_its_last_frozen_epoch() 
     kill_relays(&mut cluster, &relays[3..]);
 
     cluster.clock_skews.clear();
+    cluster.disks.extend(relays[3..3 + wiped_count].iter().map(|&relay_id| (relay_id, Arc::default())));
     start_relays(&mut cluster, &relays[..5]);
     start_relays(&mut cluster, &relays[5..]);
-    for relay_id in relays {
+    (cluster, stop_time)
+}
+
+#[test]
+fn network_that_restarts_with_slow_clocks_resumes_after_its_last_frozen_epoch() {
+    let (cluster, stop_time) = restart_with_slow_clocks(0);
+    for relay_id in cluster.list_relays() {
         let time = cluster.get_relay(relay_id).get_time();
         assert!((stop_time..stop_time + Duration::from_secs(70)).contains(&time), "{time:?} after {stop_time:?}");
         assert!(cluster.is_storing(relay_id));
@@ -113,4 +122,12 @@ fn known_issue_restart_with_clocks_set_back_by_seconds_stays_in_the_epoch() {
     start_relays(&mut cluster, &relays);
     let open_epochs = cluster.get_relay(relays[0]).get_time().open_epochs();
     assert!(open_epochs.contains(&EPOCH.next()), "known issue: the network time is back in {open_epochs:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the network time is back")]
+fn known_issue_majority_with_slow_clocks_and_old_disks_keeps_the_network_time() {
+    let (cluster, stop_time) = restart_with_slow_clocks(2);
+    let time = cluster.get_relay(cluster.list_relays()[0]).get_time();
+    assert!(time >= stop_time, "known issue: the network time is back at {time:?} from {stop_time:?}");
 }

@@ -37,7 +37,9 @@ impl Fixture {
 
     /// The same, after the shell commands of `prefix`.
     fn build_script(&self, prefix: &str, line: &str) -> Command {
-        let mut command = Command::new("sh");
+        // Under `nohup` the tests ignore SIGHUP, and a shell cannot undo that.
+        let mut command = Command::new("env");
+        command.args(["--default-signal=HUP", "sh"]);
         command.args(["-c", &format!("{prefix} exec \"$0\" --home alice {line}"), env!("CARGO_BIN_EXE_selkie")]);
         // The kernel discards SIGTSTP in an orphaned process group.
         command.current_dir(self.workspace.join("")).env("HOME", self.workspace.join("")).process_group(0);
