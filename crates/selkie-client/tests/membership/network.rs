@@ -241,10 +241,6 @@ impl Home {
         self.get_status().unwrap().membership
     }
 
-    pub fn execute_sql(&self, sql: &str) {
-        rusqlite::Connection::open(self.directory.path().join(DATABASE_FILE)).unwrap().execute_batch(sql).unwrap();
-    }
-
     pub fn get_commitment(&self) -> Option<Bytes> {
         let (identity, _) = self.get_identity().ok()?;
         Some(Bytes::copy_from_slice(identity.secret.compute_commitment().as_bytes()))
