@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use selkie_devnet::PortReservations;
@@ -11,6 +12,7 @@ use crate::forks::{REPLICA_NAMES, lose_all_replicas, wait_for_relays};
 use crate::harness::{Process, Workspace, poll_until, reserve_machine};
 use crate::operations::{REPLICAS, init_relay, start_relay};
 
+const OPERATOR: &str = "--network net/network.toml --key net/operator.key";
 const RESTORE: &str = "network restore --network net/network.toml --key net/operator.key --dir restored";
 
 struct Deployment {
@@ -19,6 +21,56 @@ struct Deployment {
 }
 
 impl Deployment {
+    /// Starts the relays a to e and `other_names`, and restores the registry on `next_replicas`. Keeps the restore file
+    /// in `kept/`, and creates the relay `new` without admitting it.
+    async fn start_restored(
+        ports: &mut PortReservations,
+        other_names: &[&'static str],
+        next_replicas: [&'static str; 5],
+    ) -> Self {
+        let mut deployment = Self { workspace: Workspace::new(), relays: BTreeMap::new() };
+        let names = [&REPLICA_NAMES[..], other_names].concat();
+        for name in names.iter().chain(&["new"]) {
+            init_relay(&deployment.workspace, ports, name).await;
+        }
+        let create = "network create --dir net --name test --issuer-url http://issuer.invalid --test-key";
+        let others: String = other_names.iter().flat_map(|name| [" --relays ", name, "/entry.toml"]).collect();
+        deployment.workspace.run(&format!("{create} {REPLICAS}{others}")).await;
+        deployment.start_relays(&names);
+        wait_for_relays(&deployment.workspace, names.len(), |relay| relay["state"] == "ready").await;
+        deployment.stop_relays(&names).await;
+        let entries = next_replicas.map(|name| format!("{name}/entry.toml")).join(" ");
+        let inputs = "--backup e/data --chain e/data --allow-unconfirmed-chain";
+        deployment.workspace.run(&format!("{RESTORE} {inputs} --replicas {entries}")).await;
+        deployment.copy_segments("restored", "kept");
+        deployment.install_files(&names);
+        deployment.wait_for_member_count(0).await;
+        wait_for_relays(&deployment.workspace, names.len(), |relay| relay["replica"] != "recovering").await;
+        deployment
+    }
+
+    /// Gives the stopped relays `names` the file in `kept/`, on empty disks if `is_wiped`, and starts them.
+    fn repeat_installation(&mut self, names: &[&'static str], is_wiped: bool) {
+        for name in names {
+            if is_wiped {
+                fs::remove_dir_all(self.workspace.join(name).join("data")).unwrap();
+            }
+            self.copy_segments("kept", &format!("{name}/data"));
+        }
+        self.start_relays(names);
+    }
+
+    /// Expects the replicas `names` to be recovering well after the recovery's delays of 3 s.
+    async fn expect_recovering(&self, relay_count: usize, names: &[&str]) {
+        let is_named = |relay: &Value| names.iter().any(|name| relay["name"] == *name);
+        let has_answered = |relay: &Value| !is_named(relay) || relay["replica"].is_string();
+        wait_for_relays(&self.workspace, relay_count, has_answered).await;
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        let status = wait_for_relays(&self.workspace, relay_count, has_answered).await;
+        let mut replicas = status["relays"].as_array().unwrap().iter().filter(|relay| is_named(relay));
+        assert!(!replicas.any(|relay| relay["replica"] == "running" || relay["replica"] == "leader"), "{status}");
+    }
+
     fn start_relays(&mut self, names: &[&'static str]) {
         self.relays.extend(names.iter().map(|&name| (name, start_relay(&self.workspace, name))));
     }
@@ -257,4 +309,56 @@ async fn known_issue_revoked_replicas_that_are_cut_off_answer_registrations() {
         !is_registered,
         "known issue: the revoked registry has answered a registration that the restored one lacks"
     );
+}
+
+#[tokio::test]
+async fn repeated_installation_on_four_wiped_replicas_waits_for_the_fifth() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment::start_restored(&mut ports, &[], REPLICA_NAMES).await;
+    deployment.workspace.run(&format!("roster admit new/entry.toml {OPERATOR}")).await;
+    let status = wait_for_relays(&deployment.workspace, 6, |_| true).await;
+    let height = status["relays"].as_array().unwrap().iter().filter_map(|relay| relay["height"].as_u64()).max();
+    let has_admission = |relay: &Value| relay["name"] == "new" || relay["height"].as_u64() >= height;
+    wait_for_relays(&deployment.workspace, 6, has_admission).await;
+    deployment.stop_relays(&REPLICA_NAMES).await;
+    deployment.repeat_installation(&REPLICA_NAMES[..4], true);
+    deployment.expect_recovering(5, &REPLICA_NAMES[..4]).await;
+
+    deployment.start_relays(&["e"]);
+    let has_returned =
+        |relay: &Value| relay["name"] == "new" || relay["replica"] == "recovering" || relay["replica"] == "running";
+    wait_for_relays(&deployment.workspace, 6, |relay| has_admission(relay) && has_returned(relay)).await;
+    deployment.workspace.run(&format!("roster force-recovery {OPERATOR}")).await;
+    deployment.wait_for_member_count(0).await;
+    wait_for_relays(&deployment.workspace, 6, |relay| has_admission(relay) && relay["conflict_height"].is_null()).await;
+}
+
+#[tokio::test]
+async fn repeated_installation_waits_for_the_other_relays() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment::start_restored(&mut ports, &["f"], REPLICA_NAMES).await;
+    deployment.stop_relays(&["f"]).await;
+    // Without f, the replicas cannot tell their disks from rolled-back ones, or this installation from the first.
+    for is_wiped in [false, true] {
+        deployment.stop_relays(&REPLICA_NAMES).await;
+        deployment.repeat_installation(&REPLICA_NAMES, is_wiped);
+        deployment.expect_recovering(6, &REPLICA_NAMES).await;
+    }
+    deployment.workspace.run(&format!("roster force-recovery {OPERATOR}")).await;
+    deployment.wait_for_member_count(0).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the restored registry has started again without the admission")]
+async fn known_issue_repeated_installation_on_five_wiped_replicas_waits_for_no_replaced_replica() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let next_replicas = ["b", "c", "d", "e", "f"];
+    let mut deployment = Deployment::start_restored(&mut ports, &["f"], next_replicas).await;
+    deployment.workspace.run(&format!("roster admit new/entry.toml {OPERATOR}")).await;
+    wait_for_relays(&deployment.workspace, 7, |_| true).await;
+    deployment.stop_relays(&["b", "c", "d", "e", "f", "a"]).await;
+    deployment.repeat_installation(&next_replicas, true);
+    deployment.wait_for_member_count(0).await;
+    wait_for_relays(&deployment.workspace, 6, |relay| relay["name"] != "new").await;
+    panic!("known issue: the restored registry has started again without the admission");
 }

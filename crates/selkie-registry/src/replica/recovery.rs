@@ -13,6 +13,7 @@
 //!   only 1 s.
 //! - After 3 s, three replicas with non-empty logs, if fewer than three of them are running. With at most two replicas
 //!   unreachable, wiped or rolled back, one intact copy of every committed entry is among these or on its own disk.
+//!   A log without an entry after the last restore counts as empty, because a wiped disk can get the restore file again.
 //!
 //! The log must also reach the newest checkpoint that the replica's relay knows, because going on would fork the chain.
 //! `fork_guard.rs` has what a registry needs beyond that when no majority of it runs.
@@ -25,9 +26,10 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
-use selkie_protocol::RelayId;
+use selkie_protocol::{RelayId, Timestamp};
 use tokio::time::{Instant, sleep};
 
+use super::fork_guard::Waiver;
 use super::messages::{PeerRequest, PeerResponse, Report};
 use super::node::Node;
 use super::raft_checks::is_log_continuation;
@@ -109,9 +111,16 @@ struct Round {
     /// From the start of the recovery until the questions were sent.
     elapsed: Duration,
     reports: BTreeMap<RelayId, Report>,
+    /// Of the last restore, or 0. A restore ends the log at the index that equals its time.
+    restore_time: Timestamp,
 }
 
 impl Round {
+    /// Returns whether a log that ends at `last_log_id` has an entry that no wiped disk gets from the restore file.
+    fn has_kept_entries(&self, last_log_id: Option<LogId>) -> bool {
+        last_log_id.is_some_and(|id| self.restore_time.0 == 0 || id.index > self.restore_time.0)
+    }
+
     fn find_highest_vote(&self) -> Option<Vote> {
         self.reports.values().map(|report| report.vote).fold(None, select_higher_vote)
     }
@@ -140,7 +149,7 @@ impl Round {
         // A running majority elects a leader by itself, so this weaker rule is only for when there is none.
         let has_fallback_quorum = running_count < majority
             && self.elapsed >= FALLBACK_DELAY
-            && reports().filter(|report| report.last_log_id.is_some()).count() >= required_count;
+            && reports().filter(|report| self.has_kept_entries(report.last_log_id)).count() >= required_count;
         reports().count() == other_ids.clone().count() || has_running_quorum || has_fallback_quorum
     }
 }
@@ -187,7 +196,9 @@ impl Node {
             self.log.align_with_snapshot(snapshot_end).await?;
         }
         let published_height = self.host.get_chain_height();
-        let round = Round { own_id: self.host.id, elapsed, reports: self.collect_reports(REPORT_TIMEOUT).await };
+        let reports = self.collect_reports(REPORT_TIMEOUT).await;
+        let restore_time = self.get_newest_directory().replicas().restore_time();
+        let round = Round { own_id: self.host.id, elapsed, reports, restore_time };
         self.check_answers(&round)?;
 
         // The log starts from the network file as it was then, and perhaps a bulk load. A snapshot has both.
@@ -212,8 +223,8 @@ impl Node {
         // Each replica writes an entry of term 0 for itself at the first boot.
         let mut claims = round.rank_reports();
         claims.retain(|report| report.last_log_id.filter(|id| id.leader_id.term > 0) > last_log_id);
-        let (is_unconfirmed, is_behind_chain) =
-            (last_log_id.is_none() && !claims.is_empty(), height < published_height);
+        let is_empty = last_log_id.is_none() || !(round.has_kept_entries(last_log_id) || self.recovery.is_forced());
+        let (is_unconfirmed, is_behind_chain) = (is_empty && !claims.is_empty(), height < published_height);
         let has_lowered_requirement = (is_unconfirmed || is_behind_chain) && self.recovery.allow_single_source();
         if is_unconfirmed || has_lowered_requirement {
             return Err(io::Error::other("no second replica confirms the registry's state"));
@@ -244,18 +255,23 @@ impl Node {
                           has ever run, bring back a replica's data or run `selkie network restore`";
             // The file can be a copy from before the first start, so the other relays get the time to object.
             return match self.host.config.is_first_start {
-                true => self.check_relay_heights(height, round.elapsed, true),
+                true => self.check_relay_heights(height, round.elapsed, Waiver::AllRelays),
                 false => Err(io::Error::other(detail)),
             };
         };
         if self.is_majority(|id| round.reports.get(&id).is_some_and(|report| report.is_running)) {
             return Ok(());
         }
-        // A restore ends the log at the index that equals its time. The relays that it has replaced may all be gone.
-        let is_restored = last_log_id.index == self.get_newest_directory().replicas().restore_time().0;
+        let is_restored = last_log_id.index == round.restore_time.0;
         // The restored registry runs once two replicas have its file, so the restart of the rest finds a longer log.
         let is_installing = self.host.config.has_restore_file && !self.recovery.has_ended.load(Ordering::Relaxed);
-        self.check_relay_heights(height, round.elapsed, is_restored || is_installing || self.recovery.is_forced())
+        // The file can be installed again on wiped or rolled-back disks, so it is no order to do without all relays.
+        let waiver = match (self.recovery.is_forced(), is_restored || is_installing) {
+            (true, _) => Waiver::AllRelays,
+            (false, true) => Waiver::ReplacedReplicas,
+            (false, false) => Waiver::None,
+        };
+        self.check_relay_heights(height, round.elapsed, waiver)
     }
 
     /// Fails unless enough voters have answered, or the recovery is forced.
@@ -325,7 +341,8 @@ mod tests {
             (!"x-".contains(peer)).then_some((RelayId(id), report))
         };
         let reports = (1..).zip(peers.chars()).filter_map(make_report).collect();
-        let round = Round { own_id: RelayId(0), elapsed: Duration::from_secs(elapsed_s), reports };
+        let round =
+            Round { own_id: RelayId(0), elapsed: Duration::from_secs(elapsed_s), reports, restore_time: Timestamp(0) };
         round.is_sufficient(&[0, 1, 2, 3, 4].map(RelayId))
     }
 

@@ -101,7 +101,8 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
         "The backup is at height {backup_height} and the chain at {height}; {relay_count} relay(s) confirm it, and none is \
          ahead.\nRestored {member_count} member(s). The changes of {unknown_checkpoint_count} checkpoint(s) are unknown.\n\
          Copy {output_directory}/restore-*.seg into the data/ of the five replicas, owned by the relay's user, and restart \
-         them in any order. If all five are new, do the same on one admitted relay.\n\
+         them in any order. If all five are new, do the same on one admitted relay. The registry waits for all five, and \
+         for half of the relays that were no replicas. Delete every copy of the file once it runs.\n\
          Then publish {output_directory}/network.toml, and restart the issuer with it: it revokes the former \
          replicas' keys."
     );
