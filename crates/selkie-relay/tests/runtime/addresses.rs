@@ -1,6 +1,6 @@
 //! Changed addresses, and IPv6.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use selkie_protocol::Network;
 use selkie_relay::RunError;
@@ -17,7 +17,7 @@ async fn relays_that_have_all_moved_link_through_the_corrected_network_file() {
     let mut file = cluster.network.network.file.clone();
     for index in 0..RELAY_COUNT {
         let address = match index {
-            0 => TcpListener::bind((Ipv6Addr::LOCALHOST, 0)).unwrap().local_addr().unwrap(),
+            0 => SocketAddr::from((Ipv6Addr::LOCALHOST, cluster.reserve_port())),
             _ => SocketAddr::from(([127, 77, 1, 2], cluster.configs[index].listen_address.port())),
         };
         (cluster.configs[index].listen_address, file.relays[index].address) = (address, address.to_string());
@@ -49,7 +49,7 @@ async fn replica_without_a_snapshot_refuses_an_edited_network_file() {
 #[tokio::test]
 async fn ipv6_wildcard_serves_both_families() {
     let mut cluster = Cluster::create(Ipv4Addr::new(127, 77, 1, 3));
-    let address = TcpListener::bind((Ipv6Addr::UNSPECIFIED, 0)).unwrap().local_addr().unwrap();
+    let address = SocketAddr::from((Ipv6Addr::UNSPECIFIED, cluster.reserve_port()));
     cluster.configs[0].listen_address = address;
     let mut relay = RunningRelay::start(&cluster.configs[0]);
     relay.wait_until_listening().await;

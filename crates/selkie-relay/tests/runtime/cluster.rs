@@ -1,6 +1,6 @@
 //! Relays on loopback sockets, each on a thread of this process.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, LazyLock};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -16,6 +16,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
+
+use crate::ports::PortReservations;
 
 pub const RELAY_COUNT: usize = 5;
 /// Ends a test that hangs. No assertion depends on its value.
@@ -59,9 +61,10 @@ impl RunningRelay {
         let (shutdown, shutdown_signal) = oneshot::channel();
         let thread = thread::spawn(move || {
             let runtime = selkie_relay::build_runtime().unwrap();
-            runtime.block_on(run(config, Arc::new(TestEnvironment { observer, clock_skew }), async {
+            let outcome = runtime.block_on(run(config, Arc::new(TestEnvironment { observer, clock_skew }), async {
                 _ = shutdown_signal.await
-            }))
+            }));
+            outcome.inspect_err(|error| eprintln!("the relay has failed: {error}"))
         });
         Self { status, shutdown, thread }
     }
@@ -84,14 +87,15 @@ pub struct Cluster {
     pub network: TestNetwork,
     pub configs: Vec<Config>,
     pub directory: TempDir,
+    ports: PortReservations,
 }
 
 impl Cluster {
-    /// Writes the files of a network whose relays listen on `host`. Each test has a host of its own, from which
-    /// nothing dials, so that a port stays free while its relay is down.
+    /// Writes the files of a network whose relays listen on `host`.
     pub fn create(host: Ipv4Addr) -> Self {
-        let listeners: Vec<_> = (0..2 * RELAY_COUNT).map(|_| TcpListener::bind((host, 0)).unwrap()).collect();
-        let get_address = |index: usize| listeners[index].local_addr().unwrap();
+        let mut ports = PortReservations::default();
+        let port_numbers: Vec<_> = (0..2 * RELAY_COUNT).map(|_| ports.reserve_any().unwrap().port()).collect();
+        let get_address = |index: usize| SocketAddr::from((host, port_numbers[index]));
         let network = TestNetwork::with_edit(RELAY_COUNT, |file| {
             file.issuer.public_key = ISSUER_PUBLIC_KEY.clone();
             file.first_epoch = selkie_relay::SystemEnvironment.get_wall_time().epoch().0 - 1;
@@ -108,11 +112,20 @@ impl Cluster {
             let defaults = Config::new(&network_file, key_file, data_directory, get_address(index));
             Config { allow_test_key: true, metrics_address: get_address(RELAY_COUNT + index), ..defaults }
         };
-        Self { configs: (0..RELAY_COUNT).map(create_config).collect(), network, directory }
+        Self { configs: (0..RELAY_COUNT).map(create_config).collect(), network, directory, ports }
+    }
+
+    /// Returns a port that no other test or outgoing connection takes while this cluster exists.
+    pub fn reserve_port(&mut self) -> u16 {
+        self.ports.reserve_any().unwrap().port()
     }
 
     pub async fn start_relays(&self) -> Vec<RunningRelay> {
         let mut relays: Vec<_> = self.configs.iter().map(RunningRelay::start).collect();
+        // Otherwise the first relay would wait until the timeout for one that has failed to start.
+        for relay in &mut relays {
+            relay.wait_until_listening().await;
+        }
         for relay in &mut relays {
             relay.wait_until(|status| status.is_ready && status.linked_peer_count == RELAY_COUNT - 1).await;
         }

@@ -4,6 +4,10 @@
 mod addresses;
 mod clocks;
 mod cluster;
+// selkie-devnet depends on this crate.
+#[path = "../../../selkie-devnet/src/ports.rs"]
+#[expect(dead_code, reason = "these tests reserve no range")]
+mod ports;
 
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
