@@ -148,3 +148,44 @@ fn successor_without_room_reports_no_handover_until_it_has_room() {
     cluster.run_for(300 * SECOND);
     cluster.assert_complete(&successors, EPOCH, &[id]);
 }
+
+/// Restarts all relays but the fourth store, which is dropped at `drop_epoch`. The first three leave at [`END_EPOCH`].
+fn depart_with_absent_store(drop_epoch: Option<Epoch>) -> (Cluster, Vec<RelayId>) {
+    let departures = (0..3).map(|index| (index, END_EPOCH)).chain(drop_epoch.map(|epoch| (3, epoch))).collect();
+    let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 12, departures, ..ClusterPlan::default() });
+    let (relays, stores) = (cluster.list_relays(), cluster.list_stores());
+    cluster.store_message(&stores[..4]);
+    relays.iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
+    relays.iter().filter(|&&relay_id| relay_id != stores[3]).for_each(|&relay_id| cluster.start_relay(relay_id));
+    cluster.run_until(END_EPOCH.start_time() + 240 * SECOND);
+    (cluster, stores)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a handover waits")]
+fn known_issue_handover_ends_while_another_store_is_absent() {
+    let (cluster, stores) = depart_with_absent_store(None);
+    let successors = Vec::from_iter(list_successors(&cluster, EPOCH).into_iter().filter(|&id| id != stores[3]));
+    assert!(successors.iter().all(|&relay_id| cluster.list_durable_ids(relay_id).len() == 1));
+    assert!(
+        successors.iter().all(|&relay_id| cluster.get_relay(relay_id).get_custody().complete_end_epoch >= END_EPOCH.0),
+        "known issue: a handover waits for the absent store"
+    );
+}
+
+#[test]
+fn epoch_that_waits_for_an_absent_store_completes_at_its_drop_only_with_the_leavers() {
+    for are_leavers_running in [true, false] {
+        let drop_epoch = Epoch(END_EPOCH.0 + 6);
+        let (mut cluster, stores) = depart_with_absent_store(Some(drop_epoch));
+        assert!(cluster.get_relay(stores[6]).get_custody().complete_end_epoch <= EPOCH.0);
+        if !are_leavers_running {
+            stores[..3].iter().for_each(|&store| cluster.kill_relay(store));
+        }
+        cluster.run_until(drop_epoch.start_time() + 300 * SECOND);
+        assert_eq!(cluster.read_tag(stores[6], EPOCH).is_complete, are_leavers_running);
+        let custody = cluster.get_relay(stores[6]).get_custody();
+        assert!(custody.complete_end_epoch >= END_EPOCH.0);
+        assert_eq!(custody.unrecoverable_epochs == 0, are_leavers_running);
+    }
+}
