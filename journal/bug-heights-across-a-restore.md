@@ -12,8 +12,7 @@
 answer from an earlier chain is undecided. So is an ignored answer with another leaf. `Roots` drops its bucket, paths and confirmation
 when the directory's restore time changes.
 
-**Cost.** One download of the bucket per restore. A registration or import stores no restore time, so on a restored network its
-height is reset once. A lagging root can then cause one needless `Locate`.
+**Cost.** One download of the bucket per restore. Registrations and imports were [fixed later](bug-new-height-reset-on-restored-chain.md).
 
 **Tests:** `home_takes_over_again_after_a_restore_below_its_height`, `former_leaf_from_a_lagging_or_revoked_chain_is_undecided`,
 `running_phone_fetches_its_whole_bucket_after_a_restore` and `running_phone_notices_that_a_shorter_chain_has_undone_its_takeover`.

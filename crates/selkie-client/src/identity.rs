@@ -2,6 +2,7 @@
 
 use prost::Message;
 use rand::CryptoRng;
+use selkie_protocol::Timestamp;
 use selkie_rln::IdentitySecret;
 use selkie_voucher::OwnerKey;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
@@ -61,6 +62,8 @@ pub(crate) struct Backup {
     pub identity: Identity,
     pub leaf_index: u32,
     pub included_height: Option<u64>,
+    /// Of the chain in which `included_height` counts.
+    pub restore_time: Timestamp,
     pub channels: Zeroizing<Vec<ExportedChannel>>,
     /// With it, the member registers again after a restore of the registry.
     pub voucher_signature: Option<Vec<u8>>,
@@ -87,6 +90,8 @@ struct EncodedBackup {
     voucher_signature: Option<Vec<u8>>,
     #[prost(uint32, repeated, tag = "8")]
     foreign_leaves: Vec<u32>,
+    #[prost(uint64, tag = "9")]
+    restore_time_ms: u64,
 }
 
 impl Backup {
@@ -97,6 +102,7 @@ impl Backup {
             owner_seed: self.identity.owner_key.expose_seed().to_vec(),
             leaf_index: self.leaf_index,
             included_height: self.included_height,
+            restore_time_ms: self.restore_time.0,
             channels: self.channels.to_vec(),
             voucher_signature: self.voucher_signature.clone(),
             foreign_leaves: self.foreign_leaves.clone(),
@@ -116,6 +122,7 @@ impl Backup {
             },
             leaf_index: encoded.leaf_index,
             included_height: encoded.included_height,
+            restore_time: Timestamp(encoded.restore_time_ms),
             channels: encoded.channels.clone().into(),
             voucher_signature: encoded.voucher_signature.clone(),
             foreign_leaves: encoded.foreign_leaves.clone(),

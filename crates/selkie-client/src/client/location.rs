@@ -143,9 +143,9 @@ impl Client {
         .await
     }
 
-    /// Returns the registry's own answer about `identity`, and stores nothing.
-    pub(super) async fn query_registry(&self, identity: &Identity) -> Result<RegistryAnswer> {
-        retry_request(|| self.locate_member(identity, None)).await.map(|report| report.answer)
+    /// Returns the registry's own answer about `identity` and the restore time of any height in it. It stores nothing.
+    pub(super) async fn query_registry(&self, identity: &Identity) -> Result<(RegistryAnswer, Option<Timestamp>)> {
+        retry_request(|| self.locate_member(identity, None)).await.map(|report| (report.answer, report.restore_time))
     }
 
     async fn update_membership(&self, query: Query) -> Result<Membership> {
@@ -181,9 +181,11 @@ impl Client {
             report = self.locate_member(&member.identity, Some(leaf_index)).await?;
         }
         self.update_store(|store| {
-if let Some(restore_time) = report.restore_time && !store.record_restore_time(restore_time)? {
-return Err(reject_as_undecided("the relays within reach have missed a restore of the registry"));
-}
+            if let Some(restore_time) = report.restore_time
+                && !store.record_restore_time(restore_time)?
+            {
+                return Err(reject_as_undecided("the relays within reach have missed a restore of the registry"));
+            }
             let deadline = store.load_withdrawal_deadline()?;
             let is_relocated = matches!(report.answer, RegistryAnswer::Relocated { .. });
             if !is_relocated && report.time.is_some_and(|time| time < deadline) {
@@ -196,11 +198,13 @@ return Err(reject_as_undecided("the relays within reach have missed a restore of
             if !is_left_to_takeover && !store.apply_transition(member, Transition::Answer(report.answer))? {
                 return Err(reject_as_undecided("another call has changed the membership during the request"));
             }
-let stored = store.load_registered_member()?;
-if !is_left_to_takeover && matches!(report.answer, RegistryAnswer::Located { leaf_index, .. } if leaf_index != stored.leaf_index) {
-return Err(reject_as_undecided("the answer is older than a checkpoint that this home has seen"));
-}
-Ok((stored.membership, report.certificate))
+            let stored = store.load_registered_member()?;
+            let is_other_leaf =
+                matches!(report.answer, RegistryAnswer::Located { leaf_index, .. } if leaf_index != stored.leaf_index);
+            if !is_left_to_takeover && is_other_leaf {
+                return Err(reject_as_undecided("the answer is older than a checkpoint that this home has seen"));
+            }
+            Ok((stored.membership, report.certificate))
         })
     }
 

@@ -93,6 +93,7 @@ impl Client {
                 identity,
                 leaf_index,
                 included_height,
+                restore_time: store.load_restore_time()?,
                 channels: store.export_channels()?.into(),
                 foreign_leaves: store.list_foreign_leaves()?,
             };
@@ -104,8 +105,16 @@ impl Client {
     ///
     /// For one lease, an hour by default, half of the quota is left to the old home, which may be cut off.
     pub fn import_identity(&self, code: &str) -> Result<()> {
-        let Backup { network_id, identity, leaf_index, included_height, channels, voucher_signature, foreign_leaves } =
-            Backup::from_code(code)?;
+        let Backup {
+            network_id,
+            identity,
+            leaf_index,
+            included_height,
+            restore_time,
+            channels,
+            voucher_signature,
+            foreign_leaves,
+        } = Backup::from_code(code)?;
         if network_id != self.environment().network.id.0 {
             return Err(Error::WrongNetwork);
         }
@@ -113,6 +122,7 @@ impl Client {
         self.update_store(|store| {
             store.invalidate_bindings()?;
             store.save_member(&member)?;
+            store.save_restore_time(restore_time)?;
             if let Some(signature) = &voucher_signature {
                 store.save_voucher(&member.identity, CacheKey::VoucherSignature, signature)?;
             }
@@ -229,11 +239,12 @@ impl Client {
         let is_first_registration = !is_successor
             && basis.membership == Membership::Unregistered
             && (has_no_copy
-                || matches!(self.query_registry(&identity).await?, RegistryAnswer::Inactive(Membership::Unlisted)));
-        let (answer, tree, is_exclusive) = match self.request_registration(&identity, &voucher_signature).await {
+                || matches!(self.query_registry(&identity).await?.0, RegistryAnswer::Inactive(Membership::Unlisted)));
+        let result = self.request_registration(&identity, &voucher_signature).await;
+        let ((answer, restore_time), tree, is_exclusive) = match result {
             // A copy of this home can have registered and taken over during this call.
-            Ok((answer, tree, was_relocated)) => {
-                (answer, Some(Box::new(tree)), is_first_registration && !was_relocated)
+            Ok((answer, restore_time, tree, was_relocated)) => {
+                ((answer, Some(restore_time)), Some(Box::new(tree)), is_first_registration && !was_relocated)
             }
             Err(Error::Refused(Rejection { code: RejectionCode::CommitmentUsed, .. })) => {
                 (self.query_registry(&identity).await?, None, false)
@@ -249,20 +260,24 @@ impl Client {
         let transition = if is_successor || matches!(basis.membership, Membership::Unregistered | Membership::Unlisted)
         {
             let member = Member { included_height: Some(height), ..Member::new(identity, membership, leaf_index) };
-            Transition::Registration { member: member.into(), voucher_signature, tree, is_exclusive }
-        } else {
+            let restore_time = restore_time.unwrap_or_default();
+            Transition::Registration { member: member.into(), restore_time, voucher_signature, tree, is_exclusive }
+        } else if restore_time.map_or(Ok(true), |time| self.update_store(|store| store.record_restore_time(time)))? {
             Transition::Answer(answer)
+        } else {
+            // The answer is from a chain that a restore has replaced.
+            return Ok(());
         };
         self.apply_transition(&basis, transition)?;
         Ok(())
     }
 
-    /// Returns the member's leaf, its bucket, and whether a relocation has given it that leaf.
+    /// Returns the member's leaf, the chain's restore time, the bucket, and whether a relocation has given it that leaf.
     async fn request_registration(
         &self,
         identity: &Identity,
         voucher_signature: &[u8],
-    ) -> Result<(RegistryAnswer, wire::Tree, bool)> {
+    ) -> Result<(RegistryAnswer, Timestamp, wire::Tree, bool)> {
         let commitment = identity.secret.compute_commitment();
         let request = registry_request::Body::Register(wire::Register {
             voucher: Some(wire::Voucher {
@@ -281,7 +296,8 @@ impl Client {
             let path =
                 BucketVersion::verify(self.environment(), &session.get_view().directory, leaf_index, None, &tree)?.path;
             if path.leaf == commitment.into() {
-                Ok((RegistryAnswer::Located { leaf_index, height: path.checkpoint.height }, tree, was_relocated))
+                let answer = RegistryAnswer::Located { leaf_index, height: path.checkpoint.height };
+                Ok((answer, session.get_view().directory.replicas().restore_time(), tree, was_relocated))
             } else {
                 Err(Rejection::malformed("the registration's root does not contain the member"))
             }

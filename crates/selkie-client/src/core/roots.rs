@@ -345,7 +345,7 @@ impl Roots {
         if path.leaf != self.leaf {
             return self.handle_absence(context, target, height);
         }
-        if !self.has_included_height {
+        if !self.has_included_height && context.store.record_restore_time(self.restore_time)? {
             context.store.save_included_height(height)?;
             self.has_included_height = true;
         }

@@ -40,6 +40,7 @@ impl Store {
     }
 
     /// Stores `member`. It can replace the same identity, its refunded predecessor, or one that has cost no stake.
+    /// If it has an `included_height`, [`Self::save_restore_time`] must follow in the same transaction.
     pub(crate) fn save_member(&self, member: &Member) -> Result<()> {
         self.run_transaction(|| {
             let Identity { secret, owner_key } = &member.identity;
@@ -56,7 +57,7 @@ impl Store {
             self.execute(sql, (secret.expose_bytes(), owner_key.expose_seed()))?;
             let sql = "UPDATE member SET leaf_index = ?, included_height = ?, revision = revision + 1";
             self.execute(sql, (member.leaf_index, member.included_height))?;
-self.remove_cached(CacheKey::RestoreTime)?;
+            self.remove_cached(CacheKey::RestoreTime)?;
             self.save_membership(member.membership)
         })
     }
@@ -83,14 +84,23 @@ self.remove_cached(CacheKey::RestoreTime)?;
         Ok(())
     }
 
+    /// Returns the restore time of the chain in which `included_height` counts.
+    pub(crate) fn load_restore_time(&self) -> Result<Timestamp> {
+        Ok(Timestamp(self.load_cached(CacheKey::RestoreTime)?.unwrap_or(0)))
+    }
+
+    pub(crate) fn save_restore_time(&self, restore_time: Timestamp) -> Result<()> {
+        self.save_cached(CacheKey::RestoreTime, &restore_time.0)
+    }
+
     /// Makes `included_height` comparable with the heights of the chain that was restored at `restore_time`, which can
     /// continue from any height. Returns false if the home knows of a later restore.
     pub(crate) fn record_restore_time(&self, restore_time: Timestamp) -> Result<bool> {
         self.run_transaction(|| {
-            let stored_time = Timestamp(self.load_cached(CacheKey::RestoreTime)?.unwrap_or(0));
+            let stored_time = self.load_restore_time()?;
             if stored_time < restore_time {
                 self.execute("UPDATE member SET included_height = 0 WHERE included_height IS NOT NULL", [])?;
-                self.save_cached(CacheKey::RestoreTime, &restore_time.0)?;
+                self.save_restore_time(restore_time)?;
             }
             Ok(stored_time <= restore_time)
         })

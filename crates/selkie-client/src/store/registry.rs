@@ -17,6 +17,8 @@ pub(crate) enum Transition {
     /// The registry knows `member`, which is the stored one or its successor.
     Registration {
         member: Box<Member>,
+        /// Of the chain in which the member's `included_height` counts.
+        restore_time: Timestamp,
         voucher_signature: Vec<u8>,
         tree: Option<Box<wire::Tree>>,
         /// Whether no other home can have been given the member's leaf.
@@ -111,11 +113,12 @@ impl Store {
                     }
                     self.save_membership(membership)?;
                 }
-                Transition::Registration { member, voucher_signature, tree, is_exclusive } => {
+                Transition::Registration { member, restore_time, voucher_signature, tree, is_exclusive } => {
                     if !is_exclusive {
                         self.invalidate_bindings()?;
                     }
                     self.save_member(&member)?;
+                    self.save_restore_time(restore_time)?;
                     self.save_voucher(&member.identity, CacheKey::VoucherSignature, &voucher_signature)?;
                     tree.map_or(Ok(()), |tree| self.save_cached(CacheKey::Tree, &*tree))?;
                 }

@@ -236,3 +236,28 @@ fn stalled_upload_fails_over_within_six_seconds() {
     assert_eq!((world.list_accepted(&[id]).len(), world.take_texts().len()), (1, 1));
     assert_eq!(early_count, 1);
 }
+
+/// Uploads at 3 KB/s, without reports for 9 s from `gap_start` on.
+fn check_single_upload(is_shared: bool, gap_start: Duration) {
+    let mut world = World::connect(9, 1);
+    (world.link, world.costs) = (Link { bytes_per_ms: 3, is_shared, ..Link::default() }, Default::default());
+    world.send(&"x".repeat(LARGE_TEXT_BYTES));
+    world.run_for(gap_start);
+    world.drops_upload_reports = true;
+    world.run_for(Duration::from_secs(9));
+    world.drops_upload_reports = false;
+    world.run_for(Duration::from_secs(11) - gap_start);
+    assert!(world.costs.frame_bytes < 2 * LARGE_TEXT_BYTES, "{:?}", world.costs);
+    world.run_for(Duration::from_secs(6));
+    assert_eq!(world.relays.publishes.len(), 1);
+}
+
+#[test]
+fn slow_upload_is_sent_once_although_its_queue_delays_the_first_report() {
+    check_single_upload(true, Duration::ZERO);
+}
+
+#[test]
+fn slow_upload_is_sent_once_although_a_retransmission_delays_later_reports() {
+    check_single_upload(false, Duration::from_secs(5));
+}

@@ -76,6 +76,8 @@ pub struct World {
     /// Added to each frame that the phone receives.
     pub queue_delay: Duration,
     pub link: Link,
+    /// While set, the proxies report nothing, as if they were waiting for a lost packet.
+    pub drops_upload_reports: bool,
     pub clock_skew_ms: i64,
     environment: Environment,
     home: TempDir,
@@ -120,6 +122,7 @@ impl World {
             costs,
             queue_delay: Duration::ZERO,
             link: Link::default(),
+            drops_upload_reports: false,
             clock_skew_ms,
             environment,
             home,
@@ -305,7 +308,7 @@ impl World {
                 self.core.handle_event(self.get_phone_time(), event);
             }
             Task::Relay(connection_id, frame) => self.relays.handle_frame(self.time, connection_id, frame),
-            Task::UploadReport(_) if !self.relays.reports_uploads => {}
+            Task::UploadReport(_) if !self.relays.reports_uploads || self.drops_upload_reports => {}
             Task::UploadReport(id) => {
                 if self.relays.proxies.get(&id).is_some_and(|proxy| !self.relays.paused.contains(proxy)) {
                     let body = Some(wire::proxy_frame::Body::Keepalive(wire::Keepalive {}));

@@ -36,3 +36,35 @@ async fn former_leaf_from_a_lagging_or_revoked_chain_is_undecided() {
         assert!(home.get_sending_leaf().is_some());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn registration_on_a_restored_chain_is_not_undone_by_a_lagging_answer() {
+    let network = Network::start(0).await;
+    let home = network.register_home().await;
+    let backup = network.lock_state().registry.clone();
+    network.lock_state().registry.restore_backup(backup, network.get_time());
+    let lagging = network.lock_state().registry.clone();
+    network.lock_state().registry.forget_members(network.get_time());
+    home.register(None).await.unwrap();
+    let expected_leaf = home.get_sending_leaf();
+    network.lock_state().registry = lagging;
+    assert!(home.refresh_membership().await.unwrap_err().is_retryable());
+    assert_eq!((home.get_membership(), home.get_sending_leaf()), (Membership::Active, expected_leaf));
+}
+
+#[tokio::test(start_paused = true)]
+async fn imported_height_is_reset_only_by_a_later_restore() {
+    let network = Network::start(0).await;
+    let earlier = network.register_home().await;
+    let backup = network.lock_state().registry.clone();
+    network.lock_state().registry.restore_backup(backup, network.get_time());
+    let later = network.register_home().await;
+    // This prevents the takeover, which would store a new height.
+    network.cut_off_registry();
+    for (original, expected_height) in [(&earlier, Some(0)), (&later, later.get_included_height().unwrap())] {
+        let home = network.create_home();
+        home.import_identity(&original.export_identity().unwrap()).unwrap();
+        assert_eq!(home.refresh_membership().await.unwrap(), Membership::Active);
+        assert_eq!(home.get_included_height().unwrap(), expected_height);
+    }
+}

@@ -21,6 +21,11 @@ const MIN_UPLOAD_BYTES: usize = 4096;
 const MIN_UPLINK_BYTES_PER_MS: usize = 2;
 /// An upload has stalled if the proxy's next report takes longer than at that rate, plus a second.
 const REPORT_TIMEOUT: Duration = Duration::from_millis((UPLOAD_REPORT_BYTES / MIN_UPLINK_BYTES_PER_MS) as u64 + 1000);
+/// A retransmission waits behind the bytes in flight, up to three times those that have arrived. So the timeout grows by
+/// this multiple of the time that an upload has taken.
+const REPORT_TIMEOUT_FACTOR: u32 = 4;
+/// This long before that timeout, probes to the other proxies check whether the uplink has a queue.
+const QUEUE_PROBE_LEAD_TIME: Duration = Duration::from_secs(1);
 /// Further reads wait while those under way take the uplink this long, because messages and probes queue behind them.
 const READ_WINDOW_TIME: Duration = Duration::from_secs(1);
 /// The window of reads until an upload has shown the rate.
@@ -42,6 +47,10 @@ pub struct Transfers {
     upload_start_time: Timestamp,
     /// When the uploads started, or the proxy last confirmed a part of them.
     progress_time: Timestamp,
+    /// The longest time from `upload_start_time` to a confirmation, since the connection last had no upload.
+    longest_upload_duration: Duration,
+    /// When the last probe left that waited in no queue.
+    empty_queue_time: Timestamp,
     /// Whether the uploads have timed out, and no longer count as occupying the link.
     is_stalled: bool,
     /// When the last upload arrived, and how many bytes pass in a round trip and [`READ_WINDOW_TIME`] at its rate.
@@ -79,6 +88,7 @@ impl Proxy {
             self.send_probe(context, None);
             self.transfers.leading_probe_id = self.probe.as_ref().map(|probe| probe.request_id);
             (self.transfers.upload_start_time, self.transfers.progress_time) = (context.now, context.now);
+            self.transfers.longest_upload_duration = Duration::ZERO;
         }
         self.send_frame(context, request_id, body);
         let probe_id = self.start_request(context, client_frame::Body::Keepalive(wire::Keepalive {}));
@@ -95,9 +105,16 @@ impl Proxy {
     /// Ends the transfers that a frame with `request_id` completes, or notes their progress.
     pub(super) fn finish_transfers(&mut self, now: Timestamp, request_id: RequestId) {
         let transfers = &mut self.transfers;
+        if let Some(probe) = self.probe.as_ref().filter(|probe| probe.request_id == request_id)
+            && now <= probe.sent_time + self.round_trip.get_mean() + PACKET_TIME
+        {
+            transfers.empty_queue_time = probe.sent_time;
+        }
         let upload = transfers.uploads.pop_front_if(|upload| upload.probe_id == request_id);
         if upload.is_some() || request_id == RequestId(0) || transfers.leading_probe_id == Some(request_id) {
             (transfers.progress_time, transfers.is_stalled) = (now, false);
+            transfers.longest_upload_duration =
+                transfers.longest_upload_duration.max(now.duration_since(transfers.upload_start_time));
         }
         if let Some(upload) = &upload {
             let duration_ms = now.duration_since(upload.sent_time).as_millis().max(1);
@@ -166,6 +183,19 @@ impl Proxies {
         uploading.flat_map(|proxy| &proxy.transfers.uploads)
     }
 
+    /// Returns whether the uplink had no queue at some time since `start_time`, and probes it until then.
+    ///
+    /// A queue also delays the reports, because the proxy's TCP waits for the acknowledgements in it.
+    fn confirm_empty_queue(&mut self, context: &mut Context, start_time: Timestamp) -> bool {
+        let is_confirmed = self.proxies.iter().any(|proxy| proxy.transfers.empty_queue_time >= start_time);
+        if !is_confirmed && context.is_due(start_time) {
+            for proxy in self.proxies.iter_mut().filter(|proxy| proxy.is_admitted() && !proxy.is_uploading()) {
+                proxy.send_probe(context, None);
+            }
+        }
+        is_confirmed
+    }
+
     /// Runs before a pass checks any timeout.
     pub fn update_busy_period(&mut self, context: &mut Context) {
         context.is_due(self.upload_backoff.resume_time);
@@ -175,10 +205,15 @@ impl Proxies {
         let upload_time = Duration::from_millis((upload_bytes / MIN_UPLINK_BYTES_PER_MS) as u64);
         let progress_time = self.proxies.iter().map(|proxy| proxy.transfers.progress_time).max().unwrap_or_default();
         let has_reports = uploading.clone().all(|proxy| proxy.transfers.has_reports);
-        let report_time = progress_time + REPORT_TIMEOUT * uploading.count() as u32;
+        let longest_duration = uploading.clone().map(|proxy| proxy.transfers.longest_upload_duration).max();
+        let report_time = progress_time
+            + REPORT_TIMEOUT * uploading.count() as u32
+            + REPORT_TIMEOUT_FACTOR * longest_duration.unwrap_or_default();
+        let has_report_timeout =
+            has_reports && upload_bytes > 0 && self.confirm_empty_queue(context, report_time - QUEUE_PROBE_LEAD_TIME);
         let end_times = self.proxies.iter_mut().map(|proxy| {
             let end_time = proxy.transfers.upload_start_time + upload_time;
-            let upload_deadline = if has_reports { report_time.min(end_time) } else { end_time };
+            let upload_deadline = if has_report_timeout { report_time.min(end_time) } else { end_time };
             proxy.update_busy_end_time(context, upload_deadline)
         });
         let end_time = end_times.max();
