@@ -15,3 +15,6 @@ The time at 2 KB/s stays the upper bound. On real processes, all 32 uploads then
 
 **Tests:** `slow_upload_is_sent_once_although_its_queue_delays_the_first_report` and
 `slow_upload_is_sent_once_although_a_retransmission_delays_later_reports`.
+
+**With 5% packet loss,** 2 of 16 uploads were still repeated, and 1 of 16 by a phone from before the reports. All three ran at 20 kbit/s,
+where the others took 29 to 33 s, so they probably reached the upper bound. That was not traced. Every message was accepted.
