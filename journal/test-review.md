@@ -87,3 +87,21 @@ their fixes, and pass with them. So does that of a stale chain, for each of its 
 
 **Adapted scripts** kept their assertions. That of the restore's step 4 omits the `rm`, which the step no longer has. That of the
 dropped zone waits 24 hours instead of one, and still requires the drop. The offender's clones evade two more guards.
+
+## Changed from ed45c7d to 7e528e2
+
+A model that wrote none of these changes read them and ran what is stated. It found none that hides a regression.
+
+| Change | Verdict |
+|---|---|
+| `accepted_message_is_dated_within_its_epoch` was replaced | Justified, but not as strict: its fix was reverted, because it made paging skip messages. The case of a clock that was set back is now an expected failure with a README line. With the reverted fix applied again, that case passes and the new paging test fails. |
+| The expected failure of an emptied bucket became an ordinary test | Stricter, with the same steps. The remaining case has a new expected failure and a README line. |
+| The test of a replica that a conflict has stopped also waits for `not_ready`; that of a stale chain has two more cases | Stricter. |
+| The clock tests set `is_signed_by_operator`; the recovery's set `restore_time` to 0 | As strict, with the same cases and results. |
+| The core tests' relays announce upload reports | As strict. A proxy without them has a new test. |
+| The tests of a pause, a crash, a liar, large messages, a lagging root and slow clocks share their setup with expected failures | Their limits, timing, workloads and seeds are the same. |
+| The shared home's scripts start with the default action for SIGHUP | As strict. |
+
+**Reverted fixes.** The six ordinary tests of f085a6c fail without its fixes. So do both cases of the test of missing indexes, and
+both of the test of a deleted epoch. The registry's three cases were not run separately. The expected failures of f085a6c and
+595bf85 fail with their stated messages, with and without those fixes.
