@@ -334,3 +334,25 @@ async fn flush_does_not_judge_the_quota_by_a_stale_clock_offset() {
     assert!(matches!(result, Err(Error::ProvingKey { .. })), "result = {result:?}");
     assert_eq!(home.get_quota().unwrap().epoch, used_epoch.next());
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the former home took over")]
+async fn known_issue_upgraded_home_stays_displaced_after_a_failed_takeover() {
+    let network = Network::start(0).await;
+    let home = network.register_home().await;
+    let code = home.export_identity().unwrap();
+    home.suspend();
+    home.execute_sql(
+        "UPDATE device SET may_share_leaf = TRUE, first_usable_epoch = NULL, is_takeover_requested = TRUE",
+    );
+    network.cut_off_registry();
+    let home = network.restart_home(home);
+    _ = timeout(Duration::from_secs(28), home.wait_for_takeover()).await;
+    home.suspend();
+    sleep(EPOCH_DURATION).await;
+    network.heal_cut(false);
+    network.import_home(&code).await;
+    let home = network.restart_home(home);
+    home.wait_for_takeover().await.unwrap();
+    assert_eq!(home.get_membership(), Membership::Moved, "known issue: the former home took over");
+}

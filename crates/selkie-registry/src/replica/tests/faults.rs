@@ -432,3 +432,31 @@ async fn replica_that_is_behind_its_relay_names_no_leader() {
     cluster.get_replica(followers[0]).unwrap().handle_message(cluster.get_keys(followers[0]).relay_id(), message);
     assert_eq!(cluster.get_status(followers[0]).await.leader_id, None);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the last copies of the log were discarded")]
+async fn known_issue_transient_read_error_beside_a_wiped_replica_loses_no_member() {
+    for has_read_error in [false, true] {
+        let cluster = Cluster::start().await;
+        cluster.register_member(&TestMember::new(1)).await;
+        (3..5).for_each(|index| cluster.kill_relay(index));
+        cluster.register_member(&TestMember::new(2)).await;
+        (0..3).for_each(|index| cluster.kill_relay(index));
+        sleep(Duration::from_secs(1)).await;
+        for index in (0..2).filter(|_| has_read_error) {
+            let disk = cluster.copy_disk(index);
+            let files = disk.list_files().unwrap().into_iter().filter(|(name, _)| name.starts_with("registry-log"));
+            files.for_each(|(name, _)| disk.mark_bad_sector(&name, 0));
+            cluster.replace_disk(index, disk);
+        }
+        cluster.replace_disk(2, MemoryDisk::new());
+        (0..5).for_each(|index| cluster.start_relay(index));
+        sleep(Duration::from_secs(20)).await;
+        (0..2).for_each(|index| cluster.get_disk(index).clear_bad_sectors());
+        sleep(Duration::from_secs(60)).await;
+        let member_count = cluster.get_replica(0).unwrap().get_member_count();
+        (0..9).for_each(|index| cluster.kill_relay(index));
+        assert!(has_read_error || member_count == Some(2), "member_count is {member_count:?} without a read error");
+        assert_eq!(member_count, Some(2), "known issue: the last copies of the log were discarded");
+    }
+}

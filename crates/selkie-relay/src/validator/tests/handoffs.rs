@@ -226,3 +226,30 @@ fn handoff_is_repeated_after_a_read_error_of_its_receivers() {
     cluster.run_for(Duration::from_secs(30));
     assert!(evidence_count.get() > 0);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the handover is unfinished")]
+fn known_issue_leaver_finishes_although_a_receiver_has_damaged_shares() {
+    for is_damaged in [false, true] {
+        let end_epoch = Epoch(EPOCH.0 + 5);
+        let departures = vec![(0, end_epoch)];
+        let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 8, departures, ..ClusterPlan::default() });
+        let leaver = cluster.list_stores()[0];
+        let [first, second] = [0, 1].map(|message_id| make_message(&cluster, EPOCH, message_id, b"a"));
+        assert_eq!(publish(&mut cluster, &first, 0), Ok(()));
+        let index = list_validators(&cluster, &second).iter().position(|&relay_id| relay_id == leaver).unwrap();
+        cluster.set_partition(&[leaver]);
+        cluster.run_for(Duration::from_secs(2));
+        assert_eq!(publish(&mut cluster, &second, index), Err(RejectionCode::NoQuorum));
+        cluster.run_past_freeze(end_epoch);
+        for (_, disk) in cluster.disks.iter().filter(|&(&relay_id, _)| is_damaged && relay_id != leaver) {
+            let files = disk.list_files().unwrap().into_iter().filter(|(name, _)| name.starts_with("shares-v1"));
+            files.for_each(|(name, _)| disk.mark_bad_sector(&name, 0));
+        }
+        cluster.set_partition(&[]);
+        cluster.run_for(Duration::from_secs(120));
+        let has_finished = cluster.get_repair_backlog(leaver) == 0;
+        assert!(is_damaged || has_finished);
+        assert!(has_finished, "known issue: the handover is unfinished");
+    }
+}
