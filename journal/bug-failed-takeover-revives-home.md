@@ -1,10 +1,16 @@
-# An upgraded former phone displaces the current one
+# An upgraded former phone displaced the current one
 
-Found by a model-run test of the fixes up to 595bf85. It is still open, and no fix was tried.
-Its first send after the upgrade met a registry outage. After a move, `listen` there took the identity back.
+**Found by** a model-run test of the fixes up to 595bf85. The home's first send after the upgrade met a registry outage. After a
+move, `listen` there took the identity back.
 
-**Cause.** `store_report` clears `may_share_leaf` before the relocation is answered, and the request for a takeover never expires.
+**Cause.** `store_report` clears `may_share_leaf` before it requests the relocation, because a lost answer must not look like a
+displacement. It had asked only for the tree by then, which relays serve without the registry.
 
-**To try.** Ask the registry before clearing the flag.
+**Fix.** Such a home first gets its leaf from the registry, which confirms it through a majority.
 
-**Test.** `known_issue_upgraded_home_stays_displaced_after_a_failed_takeover`.
+**Cost.** One more request, once.
+
+**Limit.** If the outage starts between that answer and the relocation's, the home cannot tell whose relocation a later leaf is. It
+then finishes its takeover later, as an interrupted import does.
+
+**Test.** `upgraded_home_stays_displaced_after_a_failed_takeover` fails on the earlier code.

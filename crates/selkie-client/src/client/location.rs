@@ -209,7 +209,10 @@ impl Client {
     }
 
     async fn find_member(&self, member: &Member, query: Query) -> Result<Report> {
-        if query != Query::Registry
+        // A relocation gives up the home's claim to its leaf, so the registry must first show that it answers.
+        let needs_registry =
+            query == Query::Registry || (query == Query::Relocation && self.read_store(Store::owns_leaf)?);
+        if !needs_registry
             && matches!(member.membership, Membership::Active | Membership::Moved)
             && let Some((path, restore_time)) =
                 self.fetch_own_path(&member.identity, member.leaf_index, &RouteHistory::default()).await?

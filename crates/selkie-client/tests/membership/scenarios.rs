@@ -336,8 +336,7 @@ async fn flush_does_not_judge_the_quota_by_a_stale_clock_offset() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the former home took over")]
-async fn known_issue_upgraded_home_stays_displaced_after_a_failed_takeover() {
+async fn upgraded_home_stays_displaced_after_a_failed_takeover() {
     let network = Network::start(0).await;
     let home = network.register_home().await;
     let code = home.export_identity().unwrap();
@@ -354,5 +353,5 @@ async fn known_issue_upgraded_home_stays_displaced_after_a_failed_takeover() {
     network.import_home(&code).await;
     let home = network.restart_home(home);
     home.wait_for_takeover().await.unwrap();
-    assert_eq!(home.get_membership(), Membership::Moved, "known issue: the former home took over");
+    assert_eq!(home.get_membership(), Membership::Moved);
 }
