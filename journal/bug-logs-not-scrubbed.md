@@ -11,3 +11,6 @@ restart of all, the registry needed a restore.
 
 **Tests.** `running_replica_rewrites_a_damaged_or_deleted_log_and_descriptor` and `running_relay_rewrites_a_damaged_or_deleted_chain`
 fail without the fix.
+
+**Incarnations.** A reading showed the same gap there: damage turned a restart, however much later, into a lost disk. They are now rewritten every ten minutes
+(`damaged_incarnations_of_a_running_relay_do_not_make_a_later_start_count_as_a_loss`).

@@ -6,6 +6,6 @@ Found by a model-run test of disk faults. The majority's shares gave `EIO` for 2
 
 **Fix.** After a partial read, the acknowledgement says `is_incomplete`, and the sender repeats the backlog after 20 s. Refused shares are matched in memory.
 
-**Cost.** With permanent damage at a receiver, that epoch's backlog is repeated until it expires, and a sender that has left the roster counts it as unfinished.
+**Cost.** With a permanently bad sector at a receiver, that epoch's backlog is repeated until it expires. That at first [blocked handovers](bug-damaged-shares-block-handover.md).
 
-**Test.** `handoff_is_repeated_after_a_read_error_of_its_receivers`. The case of two full disks comes from a reading, and has no test.
+**Tests.** `handoff_is_repeated_after_a_read_error_of_its_receivers` and `shares_that_two_full_disks_have_refused_meet_at_the_heal`.

@@ -11,6 +11,4 @@ for damage only once a majority of the replicas has sent it replication messages
 
 **Test.** `transient_read_error_at_the_start_of_all_replicas_loses_no_member`.
 
-**Open.** A start still discards the unreadable records of the chain, evidence, incarnations and markers, and does not hand off unreadable shares
-from its last seconds. A relay reads most of these before it has links, so the same rule would keep it from starting with a bad sector. Keeping the former
-file, and merging it into the running chain later, was not tried. `known_issue_chain_records_outlast_a_read_error_at_the_start` shows it.
+A relay's other files have [another fix](bug-read-error-discards-chain.md).

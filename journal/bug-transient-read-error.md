@@ -11,10 +11,8 @@ backlog, which counts as finished.
 **Fix.** The repair keeps the former file as `unreadable-EPOCH`. Each merge of the incomplete epoch scans it and appends what
 has become readable. A validator's reads no longer repair anything, and a backlog that was not read whole is handed off again every 20 s.
 
-**Cost.** A repaired log can take twice its space until it expires. A restored message can take ten minutes to appear, and its
-epoch still counts as lost if four stores had the error. A backlog with real damage is repeated until it expires.
+**Cost.** A repaired log can take twice its space until it expires. A restored message can take ten minutes to appear.
 
-**Not covered.** An epoch has one former file, so a second error before that one is readable discards newer records. A validator
-still discards unreadable shares before it appends to an earlier start's file. Both then count as a lost disk.
+Later fixes cover [the epoch's completeness](bug-unreadable-copies-fill-budget.md) and [the other files](bug-read-error-discards-chain.md).
 
 **Tests.** `transient_read_error_on_every_store_loses_no_message` and `backlog_outlasts_a_read_error` failed without the fix.

@@ -39,8 +39,8 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
 }
 
-/// Reads a range that the file is known to have had. Returns what is left of it, and whether any of it is lost: an
-/// unreadable block becomes zeroes, and a missing or truncated file gives fewer bytes.
+/// Reads a range that the file is known to have had. Returns what is left of it, and whether it has an unreadable
+/// block, which becomes zeroes. A missing or truncated file gives fewer bytes.
 pub(crate) fn read_surviving(disk: &dyn Disk, name: &str, offset: u64, length: usize) -> io::Result<(Vec<u8>, bool)> {
     let is_media_error = |error: &io::Error| Errno::from_io_error(error) == Some(Errno::IO);
     let (mut data, mut has_bad_block) = (Vec::new(), false);
@@ -62,6 +62,5 @@ pub(crate) fn read_surviving(disk: &dyn Disk, name: &str, offset: u64, length: u
         }
         Err(error) => return Err(error),
     }
-    let is_lost = has_bad_block || data.len() < length;
-    Ok((data, is_lost))
+    Ok((data, has_bad_block))
 }

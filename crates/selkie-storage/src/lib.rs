@@ -14,6 +14,7 @@
 //! # Ok::<(), selkie_storage::StorageError>(())
 //! ```
 
+mod backups;
 mod disk;
 mod error;
 mod file_disk;
@@ -23,11 +24,12 @@ mod reader;
 mod scrub;
 mod storage;
 
+pub use backups::{PreservedSegment, compute_reread_delay};
 pub use disk::Disk;
 pub use error::StorageError;
 pub use file_disk::FileDisk;
 pub use format::{Location, MAX_RECORD_BYTES, SegmentId};
 pub use memory_disk::{DiskFault, MemoryDisk};
-pub use reader::SegmentReader;
+pub use reader::{Integrity, SegmentReader};
 pub use scrub::SCRUB_INTERVAL;
 pub use storage::Storage;

@@ -34,6 +34,30 @@ pub(crate) struct Layout {
     pub has_end_marker: bool,
     /// The start of the first read that has met a bad block, or an early end of the file.
     pub unreadable_offset: Option<u64>,
+    pub has_bad_block: bool,
+}
+
+/// Whether a pass over a segment has missed records, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Integrity {
+    /// It has seen every record.
+    Intact,
+    /// Bytes are wrong, missing or torn. Another pass finds no more.
+    Damaged,
+    /// A read has failed with `EIO`, so a later pass may find more records.
+    Unreadable,
+}
+
+impl Layout {
+    pub fn get_integrity(&self) -> Integrity {
+        if self.has_bad_block {
+            Integrity::Unreadable
+        } else if self.damaged_ranges.is_empty() && self.unreadable_offset.is_none() && self.torn_bytes == 0 {
+            Integrity::Intact
+        } else {
+            Integrity::Damaged
+        }
+    }
 }
 
 /// Decodes a segment's records through a read-ahead buffer.
@@ -47,6 +71,7 @@ pub struct SegmentReader<'a> {
     buffer: Bytes,
     buffer_offset: u64,
     unreadable_offset: Option<u64>,
+    has_bad_block: bool,
     is_strict: bool,
 }
 
@@ -70,6 +95,7 @@ impl<'a> SegmentReader<'a> {
             buffer,
             buffer_offset: 0,
             unreadable_offset: None,
+            has_bad_block: false,
             is_strict,
         }
     }
@@ -102,11 +128,11 @@ impl<'a> SegmentReader<'a> {
         if header.is_none_or(|header| !start.starts_with(&header.encode())) {
             let has_records = start.iter().skip(FILE_HEADER_BYTES).any(|&byte| byte != 0);
             if !has_records && header != Some(FileHeader::VERSION_1) && (!is_synced || self.is_empty()) {
-                return Ok(Layout { torn_bytes: self.file_bytes, unreadable_offset: self.unreadable_offset, ..layout });
+                return Ok(self.add_read_errors(Layout { torn_bytes: self.file_bytes, ..layout }));
             }
             layout.damaged_ranges.push(0..header.map_or(self.file_bytes, FileHeader::get_first_offset));
         }
-        let Some(header) = header else { return Ok(Layout { unreadable_offset: self.unreadable_offset, ..layout }) };
+        let Some(header) = header else { return Ok(self.add_read_errors(layout)) };
         layout.end = header.get_first_offset();
         while layout.end < self.file_bytes {
             let offset = layout.end;
@@ -134,7 +160,11 @@ impl<'a> SegmentReader<'a> {
                 }
             }
         }
-        Ok(Layout { unreadable_offset: self.unreadable_offset, ..layout })
+        Ok(self.add_read_errors(layout))
+    }
+
+    fn add_read_errors(&self, layout: Layout) -> Layout {
+        Layout { unreadable_offset: self.unreadable_offset, has_bad_block: self.has_bad_block, ..layout }
     }
 
     /// Returns `None` if the header is torn or damaged beyond recovery. A header of a later version is an error.
@@ -274,8 +304,10 @@ impl<'a> SegmentReader<'a> {
         }
         if offset < self.buffer_offset || offset + length as u64 > self.buffer_offset + self.buffer.len() as u64 {
             let read_bytes = available_bytes.min(length.max(self.read_ahead_bytes) as u64) as usize;
-            let (data, is_lost) =
+            let (data, has_bad_block) =
                 read_surviving(self.disk, &self.file_name, offset, read_bytes).map_err(self.segment.wrap_error())?;
+            let is_lost = has_bad_block || data.len() < read_bytes;
+            self.has_bad_block |= has_bad_block;
             if is_lost && self.is_strict {
                 let detail = format!("some of the {read_bytes} bytes at offset {offset} are unreadable");
                 return Err(self.segment.wrap_error()(std::io::Error::other(detail)));

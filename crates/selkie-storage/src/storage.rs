@@ -12,7 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::disk::read_surviving;
 use crate::format::{FileHeader, MAX_RECORD_BYTES, PADDING_FLAG, RECORD_HEADER_BYTES, parse_file_name};
 use crate::reader::Layout;
-use crate::{Disk, FileDisk, Location, SegmentId, SegmentReader, StorageError};
+use crate::{Disk, FileDisk, Integrity, Location, SegmentId, SegmentReader, StorageError};
 
 const SCAN_READ_AHEAD_BYTES: usize = 256 * 1024;
 /// Covers most records and their header in one read.
@@ -227,9 +227,7 @@ impl Storage {
     /// the previous one, and whose end other relays can supply.
     pub fn scan_prefix(&self, segment: SegmentId) -> Result<Vec<(Location, Bytes)>, StorageError> {
         match self.scan(segment) {
-            Err(StorageError::Corrupt { .. }) => {
-                self.repair_file(segment, true, None).and_then(|()| self.scan(segment))
-            }
+            Err(StorageError::Corrupt { .. }) => self.repair_file(segment, true, None).and_then(|_| self.scan(segment)),
             result => result,
         }
     }
@@ -241,6 +239,17 @@ impl Storage {
         let state = entry.state.lock();
         let layout = self.read_layout(segment, &entry, *state, |_, _| {})?;
         check_layout(segment, &layout).map(|()| layout.torn_bytes)
+    }
+
+    /// Calls `visit` with each intact record, and writes nothing. An earlier process's records may not be durable.
+    pub fn inspect_segment(
+        &self,
+        segment: SegmentId,
+        visit: impl FnMut(Location, Bytes),
+    ) -> Result<Integrity, StorageError> {
+        let entry = self.get_segment(segment).unwrap_or_default();
+        let state = entry.state.lock();
+        Ok(self.read_layout(segment, &entry, *state, visit)?.get_integrity())
     }
 
     /// Returns whether the segment exists without damage, and this process or an end marker confirms its length.
@@ -258,14 +267,14 @@ impl Storage {
     ///
     /// Nothing shows the loss afterwards, so first withdraw whatever says that the segment is complete.
     pub fn discard_damage(&self, segment: SegmentId) -> Result<(), StorageError> {
-        self.repair_file(segment, false, None)
+        self.repair_file(segment, false, None).map(drop)
     }
 
     /// Like [`Storage::discard_damage`], but a file with unreadable bytes becomes the segment `backup`, unless that
     /// exists. A read error can be transient, and a later scan of `backup` then has the discarded records.
     ///
-    /// A crash during the call can leave all records in `backup` alone.
-    pub fn discard_damage_with_backup(&self, segment: SegmentId, backup: SegmentId) -> Result<(), StorageError> {
+    /// Returns what it has found. A crash during the call can leave all records in `backup` alone.
+    pub fn discard_damage_with_backup(&self, segment: SegmentId, backup: SegmentId) -> Result<Integrity, StorageError> {
         self.repair_file(segment, false, Some(backup))
     }
 
@@ -371,15 +380,16 @@ impl Storage {
         segment: SegmentId,
         keeps_prefix_only: bool,
         backup: Option<SegmentId>,
-    ) -> Result<(), StorageError> {
+    ) -> Result<Integrity, StorageError> {
         let entry = self.get_segment(segment).unwrap_or_default();
         let mut state = entry.state.lock();
         let (disk, name) = (&*self.shared.disk, segment.to_string());
         disk.close_file(&name);
-        let Layout { mut end, damaged_ranges, unreadable_offset, .. } =
-            self.read_layout(segment, &entry, *state, |_, _| {})?;
+        let layout = self.read_layout(segment, &entry, *state, |_, _| {})?;
+        let integrity = layout.get_integrity();
+        let Layout { mut end, damaged_ranges, unreadable_offset, .. } = layout;
         if damaged_ranges.is_empty() && unreadable_offset.is_none() {
-            return Ok(());
+            return Ok(integrity);
         }
         let (header, mut patches) = (*entry.header.lock(), Vec::new());
         for range in damaged_ranges {
@@ -410,13 +420,13 @@ impl Storage {
             *state = SegmentState::DirtyTail;
             self.set_length(&entry, end);
             self.write_end_marker(&name, &entry);
-            return Ok(());
+            return Ok(integrity);
         }
         for (offset, patch) in patches {
             disk.write_at(&name, offset, &patch).map_err(segment.wrap_error())?;
         }
         disk.truncate(&name, end).map_err(segment.wrap_error())?;
-        self.adopt_file(segment, &entry, &mut state, end)
+        self.adopt_file(segment, &entry, &mut state, end).map(|()| integrity)
     }
 
     /// Makes the file `name` the segment `backup`, unless the file is missing or `backup` exists.

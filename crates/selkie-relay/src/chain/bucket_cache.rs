@@ -227,7 +227,7 @@ impl BucketCache {
         self.stored.unverified.remove(&bucket_index);
         let Some(bucket) = bucket else { return self.call_remaining_targets(context, bucket_index) };
         if is_kept_bucket(context.id, self.bucket_count, bucket_index) {
-            self.stored.writer.append_record(bucket.to_wire(bucket_index));
+            self.stored.add_bucket(bucket_index, &bucket);
         }
         self.buckets.put(bucket_index, bucket);
         self.end_fetch(bucket_index);

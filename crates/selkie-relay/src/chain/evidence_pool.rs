@@ -15,16 +15,17 @@ use selkie_protocol::{
     split_chunks, wire,
 };
 use selkie_rln::IdentitySecret;
-use selkie_storage::{SegmentId, Storage, StorageError};
+use selkie_storage::{PreservedSegment, SegmentId, Storage, StorageError};
 
 use super::blocklist::{Blocklist, OffenderId};
 use super::calls::{Calls, Outcome, list_replicas};
-use super::log_writer::LogWriter;
+use super::log_writer::{BackupRecords, LogWriter};
 use super::{Completion, send_chain_message};
 use crate::context::Context;
 use crate::timers::Timer;
 
-const SEGMENT: SegmentId = SegmentId { kind: "evidence", number: 0 };
+const SEGMENT: PreservedSegment =
+    PreservedSegment { segment: SegmentId { kind: "evidence", number: 0 }, backup_kind: "evidence-unreadable" };
 /// The most reports that one other relay can make this one hold.
 pub const MAX_REPORTS_PER_ORIGIN: usize = 2048;
 /// The limit for all other relays' reports together, and separately for this relay's own.
@@ -100,16 +101,31 @@ impl EvidencePool {
             takeover_time: Duration::ZERO,
             restore_time: Timestamp::default(),
         };
+        reports.iter().for_each(|reports| pool.restore_reports(context, blocklist, reports));
+        Ok(pool)
+    }
+
+    fn restore_reports(&mut self, context: &Context, blocklist: &mut Blocklist, reports: &[wire::EvidenceReport]) {
         // Newest first, because the older reports of an origin that is over its limit have been settled and dropped.
         for report in reports.iter().rev() {
             let Ok(evidence) = decode_evidence(report) else { continue };
             if report.origin == context.id.0 {
-                pool.insert_own_report(context, blocklist, &evidence);
-            } else if pool.has_room_for(RelayId(report.origin)) && pool.is_new(blocklist, &evidence) {
-                pool.insert_report(context, blocklist, evidence.secret(), copy_report(report, &evidence));
+                self.insert_own_report(context, blocklist, &evidence);
+            } else if self.has_room_for(RelayId(report.origin)) && self.is_new(blocklist, &evidence) {
+                self.insert_report(context, blocklist, evidence.secret(), copy_report(report, &evidence));
             }
         }
-        Ok(pool)
+    }
+
+    pub fn finish_backup_read(
+        &mut self,
+        context: &Context,
+        blocklist: &mut Blocklist,
+        results: Vec<BackupRecords<wire::EvidenceReport>>,
+    ) {
+        for reports in self.writer.finish_backup_read(context, results) {
+            self.restore_reports(context, blocklist, &reports);
+        }
     }
 
     /// Takes evidence that this relay has found.
@@ -362,6 +378,7 @@ impl EvidencePool {
     }
 
     pub fn start_write(&mut self, context: &mut Context) {
+        self.writer.start_backup_read(context, Completion::EvidenceBackupRead);
         let export_state = || self.entries.values().map(|entry| entry.report.clone()).collect();
         self.writer.start_write(context, export_state, |is_written| Completion::EvidenceWrite { is_written });
     }

@@ -8,12 +8,12 @@ use prost::Message;
 use rand::seq::{IteratorRandom, SliceRandom};
 use selkie_protocol::wire::{chain_message::Body, registry_message};
 use selkie_protocol::{Checkpoint, Directory, Hash, Network, Rejection, RelayId, Timestamp, require_field, wire};
-use selkie_storage::{SegmentId, Storage, StorageError};
+use selkie_storage::{PreservedSegment, SegmentId, Storage, StorageError};
 
 use super::broadcast::list_recipients;
 use super::conflicts::{Conflicts, make_head};
 use super::ledger::Ledger;
-use super::log_writer::LogWriter;
+use super::log_writer::{BackupRecords, LogWriter};
 use super::paging::take_page;
 use super::past_deltas::convert_past_deltas;
 use super::{Completion, send_chain_message, send_registry_message};
@@ -21,6 +21,7 @@ use crate::context::Context;
 use crate::timers::Timer;
 
 pub const SEGMENT: SegmentId = SegmentId { kind: "chain", number: 0 };
+pub const PRESERVED_SEGMENT: PreservedSegment = PreservedSegment { segment: SEGMENT, backup_kind: "chain-unreadable" };
 /// How long the broadcast tree, or the last peer asked, gets to deliver an update before the next peer is asked.
 const FETCH_INTERVAL: Duration = Duration::from_millis(400);
 /// How long an answer may take if it contains a snapshot.
@@ -61,7 +62,7 @@ pub struct Follower {
 impl Follower {
     /// Replays the stored chain, with the checks that it passed when it arrived.
     pub fn load(network: &Network, storage: &Storage) -> Result<Self, StorageError> {
-        let (writer, records) = LogWriter::<wire::ChainMessage>::open(storage, SEGMENT)?;
+        let (writer, record_lists) = LogWriter::open(storage, PRESERVED_SEGMENT)?;
         let mut follower = Self {
             ledger: None,
             genesis: network.genesis.clone(),
@@ -77,13 +78,50 @@ impl Follower {
             report_time: Duration::ZERO,
             reported_directory_hash: None,
         };
-        let mut bodies = convert_past_deltas(records.into_iter().filter_map(|record| record.body)).into_iter();
-        if let Err(error) = bodies.try_for_each(|body| follower.apply_record(network, &body)) {
-            tracing::warn!(%error, height = follower.get_height(), "the stored chain is invalid above this height");
-            follower.writer.request_rewrite();
+        for records in record_lists {
+            // A backup is read again after the start, which reports a conflict.
+            follower.merge_records(network, records);
         }
         follower.durable_height = follower.get_height();
         Ok(follower)
+    }
+
+    /// Replays the `records` of one file, keeps the later of that chain and this one, and extends its history with the
+    /// other's. Returns the other.
+    fn merge_records(&mut self, network: &Network, records: Vec<wire::ChainMessage>) -> Option<Ledger> {
+        let previous = self.ledger.take();
+        let mut bodies = convert_past_deltas(records.into_iter().filter_map(|record| record.body)).into_iter();
+        if let Err(error) = bodies.try_for_each(|body| self.apply_record(network, &body)) {
+            tracing::warn!(%error, height = self.get_height(), "the stored chain is invalid above this height");
+            self.writer.request_rewrite();
+        }
+        let mut ledgers = [self.ledger.take(), previous];
+        ledgers.sort_by_key(|ledger| {
+            let replicas = ledger.as_ref()?.directory().replicas();
+            Some((replicas.restore_time(), replicas.version(), ledger.as_ref()?.checkpoint().height))
+        });
+        let [earlier, later] = ledgers;
+        self.ledger = later;
+        let earlier = earlier?;
+        while let Some(gap_height) = self.get_gap_height()
+            && let Some(encoded) = earlier.history.list_before(gap_height).next()
+            && self
+                .apply_record(network, &Body::History(wire::ChainHistory { checkpoints: vec![encoded.clone()] }))
+                .is_ok()
+        {}
+        let ledger = self.ledger_mut()?;
+        if let Some(gap_height) = ledger.find_delta_gap_height() {
+            ledger.prepend_deltas(&Vec::from_iter(earlier.list_deltas_before(gap_height).cloned()));
+        }
+        Some(earlier)
+    }
+
+    pub fn finish_backup_read(&mut self, context: &mut Context, results: Vec<BackupRecords<wire::ChainMessage>>) {
+        for records in self.writer.finish_backup_read(context, results) {
+            if let Some((other, ledger)) = self.merge_records(&context.network, records).zip(self.ledger.as_ref()) {
+                self.conflicts.check_checkpoint(context, ledger, None, other.signed_checkpoint(), other.directory());
+            }
+        }
     }
 
     pub fn ledger(&self) -> Option<&Ledger> {
@@ -439,6 +477,7 @@ impl Follower {
     }
 
     pub fn start_write(&mut self, context: &mut Context) {
+        self.writer.start_backup_read(context, Completion::ChainBackupRead);
         let (ledger, height) = (self.ledger.as_ref(), self.get_height());
         let export_state = || ledger.map(Ledger::export_records).unwrap_or_default();
         self.writer.start_write(context, export_state, move |is_written| Completion::ChainWrite { height, is_written });

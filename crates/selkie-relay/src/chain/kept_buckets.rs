@@ -6,7 +6,7 @@
 use selkie_protocol::RelayId;
 
 /// Half of the cache.
-const MAX_KEPT_COUNT: u32 = 512;
+pub const MAX_KEPT_COUNT: u32 = 512;
 
 fn find_first_index(relay_id: RelayId, bucket_count: u32) -> u32 {
     ((u64::from(relay_id.0) * u64::from(bucket_count)) >> u32::BITS) as u32

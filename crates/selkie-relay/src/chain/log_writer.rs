@@ -1,10 +1,16 @@
 //! Keeps one segment current by appending, and rewrites it when it has grown long, is damaged or a write has failed.
+//!
+//! A file that is unreadable at the start stays as a backup. It is read again until that succeeds, the owner merges its
+//! records, and the next rewrite removes it.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
 use prost::Message;
-use selkie_storage::{SCRUB_INTERVAL, SegmentId, Storage, StorageError};
+use selkie_storage::{
+    Integrity, PreservedSegment, SCRUB_INTERVAL, SegmentId, Storage, StorageError, compute_reread_delay,
+};
 
 use super::Completion;
 use crate::Lane;
@@ -16,6 +22,14 @@ use crate::group_commit::GroupCommit;
 pub const MAX_APPENDED_COUNT: usize = 1024;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
+/// The readable records of one backup.
+pub struct BackupRecords<M> {
+    backup: SegmentId,
+    records: Vec<M>,
+    /// Whether another read would find no more.
+    is_final: bool,
+}
+
 pub struct LogWriter<M> {
     segment: SegmentId,
     unwritten: Vec<M>,
@@ -24,13 +38,29 @@ pub struct LogWriter<M> {
     /// The uptime at which the segment is next checked for damage.
     scrub_time: Duration,
     group_commit: GroupCommit,
+    /// The backups that may have more records, each with the number that the owner has merged.
+    unread_backups: BTreeMap<SegmentId, usize>,
+    /// The uptime of their next read; [`Duration::MAX`] while one runs.
+    read_time: Duration,
+    merged_backups: Vec<SegmentId>,
+}
+
+fn read_backup<M: Message + Default>(storage: &Storage, backup: SegmentId) -> BackupRecords<M> {
+    let mut records = Vec::new();
+    let result = storage.inspect_segment(backup, |_, bytes| records.extend(M::decode(bytes).ok()));
+    BackupRecords { backup, records, is_final: result.is_ok_and(|integrity| integrity < Integrity::Unreadable) }
 }
 
 impl<M: Message + Default + 'static> LogWriter<M> {
-    /// Returns the writer and the intact records that the segment holds.
-    pub fn open(storage: &Storage, segment: SegmentId) -> Result<(Self, Vec<M>), StorageError> {
-        let records: Vec<_> =
-            storage.scan_intact(segment)?.into_iter().map_while(|(_, bytes)| M::decode(bytes).ok()).collect();
+    /// Returns the writer, and the intact records of the segment and then of each of its backups.
+    pub fn open(storage: &Storage, preserved: PreservedSegment) -> Result<(Self, Vec<Vec<M>>), StorageError> {
+        let segment = preserved.segment;
+        let records = match storage.scan(segment) {
+            Err(StorageError::Corrupt { .. }) => preserved.discard_damage(storage).and_then(|()| storage.scan(segment)),
+            result => result,
+        };
+        let records = Vec::from_iter(records?.into_iter().map_while(|(_, bytes)| M::decode(bytes).ok()));
+        let backups = preserved.list_backups(storage);
         let writer = Self {
             segment,
             unwritten: Vec::new(),
@@ -38,8 +68,47 @@ impl<M: Message + Default + 'static> LogWriter<M> {
             needs_rewrite: false,
             scrub_time: SCRUB_INTERVAL,
             group_commit: GroupCommit::new(TIMER_RESOLUTION, RETRY_DELAY),
+            unread_backups: backups.iter().map(|&backup| (backup, 0)).collect(),
+            read_time: Duration::ZERO,
+            merged_backups: Vec::new(),
         };
-        Ok((writer, records))
+        let backup_records = backups.into_iter().map(|backup| read_backup(storage, backup).records);
+        Ok((writer, [records].into_iter().chain(backup_records).collect()))
+    }
+
+    /// Starts to read the backups if that is due.
+    pub fn start_backup_read(
+        &mut self,
+        context: &mut Context,
+        make_completion: fn(Vec<BackupRecords<M>>) -> Completion,
+    ) {
+        if !self.unread_backups.is_empty() && context.uptime >= self.read_time {
+            self.read_time = Duration::MAX;
+            let backups = Vec::from_iter(self.unread_backups.keys().copied());
+            // A bad sector can block a read for seconds, which must not delay the chain's writes.
+            context.spawn(Lane::Archive, move |services| {
+                make_completion(backups.into_iter().map(|backup| read_backup(&services.storage, backup)).collect())
+            });
+        }
+    }
+
+    /// Returns the records of each backup that has new ones. The owner must merge them before the next write.
+    pub fn finish_backup_read(&mut self, context: &Context, results: Vec<BackupRecords<M>>) -> Vec<Vec<M>> {
+        self.read_time = context.uptime + compute_reread_delay(context.uptime);
+        let mut record_lists = Vec::new();
+        for BackupRecords { backup, records, is_final } in results {
+            let is_changed = self.unread_backups.insert(backup, records.len()) != Some(records.len());
+            if is_final {
+                tracing::info!(%backup, record_count = records.len(), "restored records that were unreadable");
+                self.unread_backups.remove(&backup);
+                self.merged_backups.push(backup);
+            }
+            if is_final || is_changed {
+                self.request_rewrite();
+                record_lists.push(records);
+            }
+        }
+        record_lists
     }
 
     pub fn append_record(&mut self, record: M) {
@@ -83,6 +152,7 @@ impl<M: Message + Default + 'static> LogWriter<M> {
         } else {
             mem::take(&mut self.unwritten)
         };
+        let merged_backups = self.merged_backups.clone();
         context.spawn(Lane::Chain, move |services| {
             let (storage, records) = (&services.storage, records.iter().map(M::encode_to_vec));
             if is_scrub_due && !is_rewrite && storage.is_damaged(segment) {
@@ -90,9 +160,11 @@ impl<M: Message + Default + 'static> LogWriter<M> {
                 return make_completion(false);
             }
             let result = match (is_rewrite, records.len()) {
-                (true, _) => storage.replace(segment, records),
-                (false, 0) => Ok(Vec::new()),
-                (false, _) => storage.append(segment, records),
+                (true, _) => storage
+                    .replace(segment, records)
+                    .and_then(|_| merged_backups.into_iter().try_for_each(|backup| storage.remove(backup))),
+                (false, 0) => Ok(()),
+                (false, _) => storage.append(segment, records).map(drop),
             };
             make_completion(result.inspect_err(|error| tracing::warn!(%error, "write failed; retrying")).is_ok())
         });
@@ -115,15 +187,15 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "known issue: a read error at the start")]
-    fn known_issue_chain_records_outlast_a_read_error_at_the_start() {
+    fn chain_records_outlast_a_read_error_at_the_start() {
         let (disk, segment) = (Arc::new(MemoryDisk::new()), SegmentId { kind: "chain", number: 0 });
+        let preserved = PreservedSegment { segment, backup_kind: "chain-unreadable" };
         let open_storage = || Storage::new(disk.clone()).unwrap();
         open_storage().append(segment, [7u64.encode_to_vec()]).unwrap();
         disk.mark_bad_sector(&segment.to_string(), 0);
-        LogWriter::<u64>::open(&open_storage(), segment).unwrap();
+        LogWriter::<u64>::open(&open_storage(), preserved).unwrap();
         disk.clear_bad_sectors();
-        let (_, records) = LogWriter::<u64>::open(&open_storage(), segment).unwrap();
-        assert_eq!(records, [7], "known issue: a read error at the start discards chain and evidence records");
+        let (_, records) = LogWriter::<u64>::open(&open_storage(), preserved).unwrap();
+        assert_eq!(records.concat(), [7]);
     }
 }

@@ -41,6 +41,7 @@ use self::evidence_pool::EvidencePool;
 use self::follower::Follower;
 use self::gateway::Gateway;
 use self::ledger::Ledger;
+use self::log_writer::BackupRecords;
 use self::peer_budget::PeerBudgets;
 pub(crate) use self::probe::Probe;
 pub use self::restore::{install_restore, restore_registry};
@@ -62,6 +63,9 @@ pub(crate) enum Completion {
     ChainWrite { height: u64, is_written: bool },
     EvidenceWrite { is_written: bool },
     BucketWrite { is_written: bool },
+    ChainBackupRead(Vec<BackupRecords<wire::ChainMessage>>),
+    EvidenceBackupRead(Vec<BackupRecords<wire::EvidenceReport>>),
+    BucketBackupRead(Vec<BackupRecords<wire::Bucket>>),
     Hashing(HashedBatch),
     BucketVerification { bucket_index: u32, bucket: Option<BucketLeaves> },
 }
@@ -249,6 +253,15 @@ impl Chain {
             Completion::ChainWrite { height, is_written } => self.follower.finish_write(context, height, is_written),
             Completion::EvidenceWrite { is_written } => self.evidence.finish_write(context, is_written),
             Completion::BucketWrite { is_written } => self.trees.cache.stored.writer.finish_write(context, is_written),
+            Completion::ChainBackupRead(results) => {
+                self.update_chain(context, |chain, context| chain.follower.finish_backup_read(context, results));
+            }
+            Completion::EvidenceBackupRead(results) => {
+                self.evidence.finish_backup_read(context, &mut self.blocklist, results);
+            }
+            Completion::BucketBackupRead(results) => {
+                self.trees.cache.stored.finish_backup_read(context, self.follower.ledger(), results);
+            }
             Completion::Hashing(batch) => self.blocked_admissions.extend(self.blocklist.finish_batch(batch)),
             Completion::BucketVerification { bucket_index, bucket } => {
                 self.trees.cache.finish_verification(context, bucket_index, bucket);

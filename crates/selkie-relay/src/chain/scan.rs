@@ -4,12 +4,12 @@ use selkie_protocol::wire::chain_message::Body;
 use selkie_protocol::{Checkpoint, wire};
 use selkie_storage::{Storage, StorageError};
 
-use super::follower::SEGMENT;
+use super::follower::PRESERVED_SEGMENT;
 use super::log_writer::LogWriter;
 
 /// Returns the stored checkpoints in no particular order, without verifying their signatures.
 pub fn list_stored_checkpoints(storage: &Storage) -> Result<Vec<Checkpoint>, StorageError> {
-    let (_, records) = LogWriter::<wire::ChainMessage>::open(storage, SEGMENT)?;
+    let (_, records) = LogWriter::<wire::ChainMessage>::open(storage, PRESERVED_SEGMENT)?;
     let list_encoded = |body| match body {
         Body::Snapshot(wire::ChainSnapshot { checkpoint, .. }) | Body::Update(wire::ChainUpdate { checkpoint, .. }) => {
             Vec::from_iter(checkpoint.map(|signed| signed.checkpoint))
@@ -17,6 +17,6 @@ pub fn list_stored_checkpoints(storage: &Storage) -> Result<Vec<Checkpoint>, Sto
         Body::History(history) => history.checkpoints,
         _ => Vec::new(),
     };
-    let encoded = records.into_iter().filter_map(|record| record.body).flat_map(list_encoded);
+    let encoded = records.into_iter().flatten().filter_map(|record| record.body).flat_map(list_encoded);
     Ok(encoded.filter_map(|encoded| Checkpoint::decode(&encoded).ok()).collect())
 }

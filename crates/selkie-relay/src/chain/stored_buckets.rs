@@ -2,21 +2,23 @@
 //!
 //! Each record is a `Bucket`. The chain's deltas bring it up to date, and it is verified like a fetched one before its use.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use prost::Message;
 use selkie_protocol::{decode_nodes, wire};
 use selkie_rln::{BUCKET_LEAF_COUNT, MerkleRoot, TreeNode};
-use selkie_storage::{SegmentId, Storage, StorageError};
+use selkie_storage::{PreservedSegment, SegmentId, Storage, StorageError};
 
 use super::Completion;
 use super::bucket_cache::BucketLeaves;
+use super::kept_buckets::MAX_KEPT_COUNT;
 use super::ledger::Ledger;
-use super::log_writer::LogWriter;
+use super::log_writer::{BackupRecords, LogWriter};
 use crate::context::Context;
 
-const SEGMENT: SegmentId = SegmentId { kind: "buckets-v1", number: 0 };
+const SEGMENT: PreservedSegment =
+    PreservedSegment { segment: SegmentId { kind: "buckets-v1", number: 0 }, backup_kind: "buckets-v1-unreadable" };
 /// The chain keeps the deltas of 23 minutes at 50 changes per second.
 const REWRITE_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -24,16 +26,53 @@ pub struct StoredBuckets {
     pub writer: LogWriter<wire::Bucket>,
     /// The loaded buckets that have not been needed yet, by index.
     pub unverified: BTreeMap<u32, BucketLeaves>,
-    /// The head's root at the last rewrite.
+    /// The buckets that the segment has.
+    stored_indices: BTreeSet<u32>,
+    /// The head's root at the last rewrite, unless a bucket waits for the next.
     stored_root: Option<MerkleRoot>,
     rewrite_time: Duration,
 }
 
 impl StoredBuckets {
     pub fn load(storage: &Storage, ledger: Option<&Ledger>) -> Result<Self, StorageError> {
-        let (writer, records) = LogWriter::open(storage, SEGMENT)?;
-        let unverified = ledger.filter(|_| !records.is_empty()).and_then(|ledger| replay_deltas(records, ledger));
-        Ok(Self { writer, unverified: unverified.unwrap_or_default(), stored_root: None, rewrite_time: Duration::ZERO })
+        let (writer, record_lists) = LogWriter::<wire::Bucket>::open(storage, SEGMENT)?;
+        let stored_indices = record_lists[0].iter().map(|bucket| bucket.bucket_index).collect();
+        let mut stored = Self {
+            writer,
+            unverified: BTreeMap::new(),
+            stored_indices,
+            stored_root: None,
+            rewrite_time: Duration::ZERO,
+        };
+        stored.restore_buckets(ledger, record_lists);
+        Ok(stored)
+    }
+
+    fn restore_buckets(&mut self, ledger: Option<&Ledger>, record_lists: Vec<Vec<wire::Bucket>>) {
+        for records in record_lists.into_iter().filter(|records| !records.is_empty()) {
+            for (index, bucket) in ledger.and_then(|ledger| replay_deltas(records, ledger)).unwrap_or_default() {
+                self.unverified.entry(index).or_insert(bucket);
+            }
+        }
+    }
+
+    pub fn finish_backup_read(
+        &mut self,
+        context: &Context,
+        ledger: Option<&Ledger>,
+        results: Vec<BackupRecords<wire::Bucket>>,
+    ) {
+        let record_lists = self.writer.finish_backup_read(context, results);
+        self.restore_buckets(ledger, record_lists);
+    }
+
+    /// Appends a verified bucket. If the segment is full or has an earlier version, the next rewrite stores it.
+    pub fn add_bucket(&mut self, index: u32, bucket: &BucketLeaves) {
+        if self.stored_indices.len() < MAX_KEPT_COUNT as usize && self.stored_indices.insert(index) {
+            self.writer.append_record(bucket.to_wire(index));
+        } else {
+            self.stored_root = None;
+        }
     }
 
     /// Rewrites the segment if it is due, and the tree has changed.
@@ -50,8 +89,13 @@ impl StoredBuckets {
         context: &mut Context,
         verified: impl Iterator<Item = (&'a u32, &'a BucketLeaves)>,
     ) {
-        let records = self.unverified.iter().chain(verified).map(|(&index, bucket)| bucket.to_wire(index));
-        self.writer.start_write(context, || records.collect(), |is_written| Completion::BucketWrite { is_written });
+        self.writer.start_backup_read(context, Completion::BucketBackupRead);
+        let export_state = || {
+            let buckets = BTreeMap::from_iter(self.unverified.iter().chain(verified));
+            self.stored_indices = buckets.keys().map(|&&index| index).collect();
+            buckets.into_iter().map(|(&index, bucket)| bucket.to_wire(index)).collect()
+        };
+        self.writer.start_write(context, export_state, |is_written| Completion::BucketWrite { is_written });
     }
 }
 

@@ -10,7 +10,7 @@ use selkie_storage::{SegmentId, Storage, StorageError};
 
 use super::entry::Entry;
 use super::index::{INDEX_KIND, IndexBuilder, IndexHeader, get_index_segment, read_index};
-use super::log::{self, BACKUP_KIND, LOG_KIND};
+use super::log::{self, BACKUP_KIND, FULL_BACKUP_KIND, LOG_KIND};
 use super::markers::Marker;
 
 /// Earlier releases kept a list of entries for absent stores in these segments. Nothing reads them.
@@ -26,6 +26,8 @@ pub(super) struct FrozenEpoch {
     pub current_epoch: Epoch,
     /// Whether the start found the log damaged, or a loss of the disk includes it.
     pub has_lost_log: bool,
+    /// Whether a loss of the disk includes the epoch.
+    pub has_lost_disk: bool,
 }
 
 /// What the store knows about an epoch's log before it reads the index.
@@ -89,6 +91,22 @@ impl FrozenEpoch {
             )
     }
 
+    /// Removes the index and the log's damage, and returns the history of the remaining log.
+    fn discard_damage(&self, storage: &Storage) -> Result<LogHistory, StorageError> {
+        let was_complete = match read_index(storage, self.epoch, |index| Ok(list_coverages(&index.header))) {
+            Ok(Some(coverages)) => coverages.values().all(|&coverage| coverage != Coverage::Lost),
+            Err(StorageError::Corrupt { segment, .. }) if segment.kind == LOG_KIND => false,
+            _ => !self.has_lost_log && !Marker::DAMAGED.is_set(storage, self.epoch),
+        };
+        Marker::DAMAGED.set_epoch(storage, self.epoch)?;
+        storage.remove(get_index_segment(self.epoch))?;
+        storage.remove(Marker::UNRECOVERABLE.get_segment(self.epoch))?;
+        if !log::discard_damage(storage, self.epoch, was_complete)? {
+            return Ok(LogHistory::Damaged);
+        }
+        storage.remove(Marker::DAMAGED.get_segment(self.epoch)).map(|()| LogHistory::Unknown)
+    }
+
     /// Writes the epoch's index if it is missing or stale, which freezes the epoch on disk, and returns what is left.
     pub fn plan_repair(&self, storage: &Storage, mut history: LogHistory) -> Result<RepairPlan, StorageError> {
         if history == LogHistory::Damaged && self.is_log_intact(storage) {
@@ -99,10 +117,7 @@ impl FrozenEpoch {
             self.record_progress(storage, &[])?;
             history = LogHistory::Unknown;
         } else if history == LogHistory::Damaged {
-            Marker::DAMAGED.set_epoch(storage, self.epoch)?;
-            storage.remove(get_index_segment(self.epoch))?;
-            storage.remove(Marker::UNRECOVERABLE.get_segment(self.epoch))?;
-            log::discard_damage(storage, self.epoch)?;
+            history = self.discard_damage(storage)?;
         }
         let header = read_index(storage, self.epoch, |index| Ok(index.header.clone()))?;
         let mut coverages = header.as_ref().map(list_coverages).unwrap_or_default();
@@ -130,12 +145,23 @@ impl FrozenEpoch {
             coverages.entry(position).or_insert(Coverage::Unknown);
         }
 
-        if let Err(error) = log::restore_records(storage, self.epoch) {
+        let is_backup_restored = log::restore_records(storage, self.epoch).unwrap_or_else(|error| {
             tracing::warn!(epoch = %self.epoch, %error, "cannot restore unreadable records; the next merge tries again");
+            false
+        });
+        let is_log_restored = is_backup_restored && !self.has_lost_disk;
+        for coverage in coverages.values_mut().filter(|coverage| is_log_restored && **coverage == Coverage::Lost) {
+            *coverage = Coverage::Unknown;
         }
         let unrecoverable_positions = Marker::UNRECOVERABLE.read_values(storage, self.epoch);
         let mut stored_ids = HashSet::new();
         let header = self.update_index(storage, &coverages, |entry| stored_ids.extend([entry.id]))?;
+        if is_log_restored {
+            storage.remove(Marker::DAMAGED.get_segment(self.epoch))?;
+        }
+        if is_backup_restored {
+            storage.remove(log::get_full_backup_segment(self.epoch))?;
+        }
         let describe_group = |position: u32| IncompleteGroup {
             members: self.roster.get_group(position as usize, STORE_GROUP_SIZE).ids().collect(),
             custodians: self.list_custodians(position),
@@ -209,6 +235,7 @@ pub(super) fn remove_expired(storage: &Storage, first_retained_epoch: Epoch) -> 
         INDEX_KIND,
         LOG_KIND,
         BACKUP_KIND,
+        FULL_BACKUP_KIND,
         Marker::UNRECOVERABLE.0,
         Marker::DAMAGED.0,
         Marker::LOST.0,

@@ -1,6 +1,6 @@
 //! Which epochs take writes, which are frozen, and which have expired.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use selkie_storage::{Storage, StorageError};
 
 use super::Completion;
 use super::archive::LogHistory;
-use super::log::LOG_KIND;
+use super::log::{FULL_BACKUP_KIND, LOG_KIND, find_backup};
 use super::markers::Marker;
 use crate::Lane;
 use crate::chain::Chain;
@@ -30,6 +30,8 @@ pub(super) struct Lifecycle {
     has_recorded_loss: bool,
     /// The epochs that had no index at the start, and whose logs had lost records.
     pub damaged_epochs: BTreeSet<Epoch>,
+    /// The epochs that had no index at the start and a backup of their log, with the length of a full backup.
+    backup_lengths: BTreeMap<Epoch, Option<u64>>,
     /// [`Marker::INDEXED`] at the start. An earlier epoch without an index or a log has had its files deleted.
     pub indexed_end_epoch: Epoch,
     /// The epochs that had a log but no index at the start.
@@ -57,7 +59,12 @@ impl Lifecycle {
         damaged_epochs: BTreeSet<Epoch>,
         loaded_epochs: BTreeSet<Epoch>,
     ) -> Result<Self, StorageError> {
+        let describe_backup = |&epoch: &Epoch| {
+            let backup = find_backup(storage, epoch)?;
+            Some((epoch, (backup.kind == FULL_BACKUP_KIND).then(|| storage.get_length(backup))))
+        };
         Ok(Self {
+            backup_lengths: loaded_epochs.iter().filter_map(describe_backup).collect(),
             start_uptime: context.uptime,
             check_uptime: None,
             was_disk_empty: newest_indexed_epoch.is_none() && storage.list(LOG_KIND)?.is_empty(),
@@ -106,7 +113,8 @@ impl Lifecycle {
     pub fn get_log_history(&self, context: &Context, epoch: Epoch) -> Option<LogHistory> {
         let start_time = context.now - (context.uptime - self.start_uptime);
         if self.damaged_epochs.contains(&epoch) {
-            Some(LogHistory::Lost)
+            // A full backup can still turn out to be rolled back.
+            (self.get_full_backup_length(epoch).is_none() || self.has_heard_peers(context)).then_some(LogHistory::Lost)
         } else if start_time + CLOCK_SLACK < epoch.open_time() {
             Some(LogHistory::Uninterrupted)
         } else if Some(epoch) <= self.last_lost_epoch
@@ -122,7 +130,26 @@ impl Lifecycle {
 
     /// Whether the start found the log of `epoch` damaged, or a recorded loss of the disk includes it.
     pub fn has_lost_log(&self, epoch: Epoch) -> bool {
-        self.damaged_epochs.contains(&epoch) || Some(epoch) <= self.last_lost_epoch
+        self.damaged_epochs.contains(&epoch) || self.has_lost_disk(epoch)
+    }
+
+    /// Whether a recorded loss of the disk includes `epoch`.
+    pub fn has_lost_disk(&self, epoch: Epoch) -> bool {
+        Some(epoch) <= self.last_lost_epoch
+    }
+
+    /// The file length of the full backup that the start found for the unindexed `epoch`.
+    pub fn get_full_backup_length(&self, epoch: Epoch) -> Option<u64> {
+        *self.backup_lengths.get(&epoch)?
+    }
+
+    /// Refuses a receipt for an epoch whose log has a backup, which must have every message that the store has signed for.
+    pub fn check_receipt(&self, epoch: Epoch) -> Result<(), Rejection> {
+        if self.backup_lengths.contains_key(&epoch) {
+            let detail = format!("the store could not read its log of epoch {epoch}");
+            return Err(Rejection::new(RejectionCode::DiskFailure, detail));
+        }
+        Ok(())
     }
 
     fn can_tell_loss(&self, context: &Context) -> bool {

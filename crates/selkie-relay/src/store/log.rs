@@ -5,13 +5,15 @@ use std::collections::HashSet;
 use bytes::Bytes;
 use prost::Message;
 use selkie_protocol::{CertifiedMessage, Envelope, Epoch, MessageId, TagPrefix, wire};
-use selkie_storage::{Location, SegmentId, Storage, StorageError};
+use selkie_storage::{Integrity, Location, SegmentId, Storage, StorageError};
 
 use super::entry::Entry;
 
 pub(super) const LOG_KIND: &str = "messages";
 /// The former file of a log that was repaired after a read error.
 pub(super) const BACKUP_KIND: &str = "unreadable";
+/// The same for a log that had lost nothing. If it reads intact, it has every message that the store has signed for.
+pub(super) const FULL_BACKUP_KIND: &str = "unreadable-full";
 const RECORD_VERSION: u8 = 1;
 pub(super) const RECORD_HEADER_BYTES: usize = 1 + TagPrefix::BYTES + MessageId::BYTES;
 /// Messages leave this fraction of the disk budget to indexes and to the relay's other roles.
@@ -73,13 +75,27 @@ pub(super) fn append_records<'a>(
     limit_to_message_budget(storage).append(get_log_segment(epoch), records)
 }
 
-fn get_backup_segment(epoch: Epoch) -> SegmentId {
-    SegmentId { kind: BACKUP_KIND, number: epoch.0 }
+pub(super) fn get_full_backup_segment(epoch: Epoch) -> SegmentId {
+    SegmentId { kind: FULL_BACKUP_KIND, number: epoch.0 }
+}
+
+/// An epoch has at most one backup. The store signs for no message after making it, so later records are peers' copies.
+pub(super) fn find_backup(storage: &Storage, epoch: Epoch) -> Option<SegmentId> {
+    let backups = [FULL_BACKUP_KIND, BACKUP_KIND].map(|kind| SegmentId { kind, number: epoch.0 });
+    backups.into_iter().find(|&backup| storage.get_length(backup) > 0)
 }
 
 /// Drops the log's damaged records. Those that were only unreadable remain for [`restore_records`].
-pub(super) fn discard_damage(storage: &Storage, epoch: Epoch) -> Result<(), StorageError> {
-    storage.discard_damage_with_backup(get_log_segment(epoch), get_backup_segment(epoch))
+///
+/// `was_complete` says that the log had lost nothing before this damage. Returns whether that still holds, because the
+/// read error has ended.
+pub(super) fn discard_damage(storage: &Storage, epoch: Epoch, was_complete: bool) -> Result<bool, StorageError> {
+    let segment = get_log_segment(epoch);
+    let has_full_length =
+        was_complete && storage.get_length(segment) > 0 && !storage.list_truncated(LOG_KIND)?.contains(&segment);
+    let kind = if has_full_length { FULL_BACKUP_KIND } else { BACKUP_KIND };
+    let backup = find_backup(storage, epoch).unwrap_or(SegmentId { kind, number: epoch.0 });
+    Ok(storage.discard_damage_with_backup(segment, backup)? == Integrity::Intact && has_full_length)
 }
 
 /// Removes the backup of the complete `epoch`, and creates an empty log if it has none, to tell it from a deleted epoch.
@@ -90,27 +106,30 @@ pub(super) fn finalize_log(storage: &Storage, epoch: Epoch) -> Result<(), Storag
     {
         tracing::debug!(%epoch, %error, "cannot create an empty log");
     }
-    storage.remove(get_backup_segment(epoch))
+    find_backup(storage, epoch).map_or(Ok(()), |backup| storage.remove(backup))
 }
 
 /// Appends the discarded records that have become readable to the log of the frozen `epoch`.
-pub(super) fn restore_records(storage: &Storage, epoch: Epoch) -> Result<(), StorageError> {
-    let backup = get_backup_segment(epoch);
-    if storage.get_length(backup) == 0 {
-        return Ok(());
-    }
+///
+/// Returns whether the log now has all records of a full backup, which the caller removes once it has recorded that.
+pub(super) fn restore_records(storage: &Storage, epoch: Epoch) -> Result<bool, StorageError> {
+    let Some(backup) = find_backup(storage, epoch) else { return Ok(false) };
     let (mut stored_ids, mut records) = (HashSet::new(), Vec::new());
     scan_log(storage, epoch, |entry, _| stored_ids.extend([entry.id]))?;
-    let scan_result = storage.scan_with(backup, |location, record| {
+    let integrity = storage.inspect_segment(backup, |location, record| {
         let decoded = Record::decode(backup, location, record).ok();
         records.extend(decoded.filter(|(entry, _)| stored_ids.insert(entry.id)).map(|(_, record)| record));
-    });
+    })?;
     if !records.is_empty() {
         // The backups may have used up the budget, and only this append lets them be removed.
         storage.clone().with_budget(u64::MAX).append(get_log_segment(epoch), &records)?;
         tracing::info!(%epoch, record_count = records.len(), "restored records that were unreadable");
     }
-    if scan_result.is_ok() { storage.remove(backup) } else { Ok(()) }
+    match integrity {
+        Integrity::Intact if backup.kind == FULL_BACKUP_KIND => Ok(true),
+        Integrity::Intact | Integrity::Damaged => storage.remove(backup).map(|()| false),
+        Integrity::Unreadable => Ok(false),
+    }
 }
 
 /// Calls `visit` with each record of the log.
@@ -192,7 +211,7 @@ mod tests {
         let storage = Storage::new(disk.clone()).unwrap().with_budget(1500);
         append_records(&storage, epoch, [&Record(vec![RECORD_VERSION; 1000].into())]).unwrap();
         disk.mark_bad_sector(&get_log_segment(epoch).to_string(), 100);
-        discard_damage(&storage, epoch).unwrap();
+        discard_damage(&storage, epoch, false).unwrap();
         disk.clear_bad_sectors();
         restore_records(&storage, epoch).unwrap();
         assert_eq!(storage.scan(get_log_segment(epoch)).unwrap().len(), 1);

@@ -91,12 +91,16 @@ pub(super) fn recover_open_logs(
         let segment = get_log_segment(epoch);
         // The missing index had the log's length. The scan writes a new end marker, so this check precedes it.
         let has_lost_end = Some(epoch) < indexed_end_epoch && !storage.is_intact(segment);
-        let mut is_empty = true;
+        let (mut is_empty, mut was_complete) = (true, false);
+        let is_truncated = || Marker::WRITTEN.read_values(storage, epoch).last() > Some(&storage.get_length(segment));
         let is_damaged = match storage.scan_with(segment, |_, _| is_empty = false) {
             Ok(()) if is_empty => written_epochs.contains(&epoch),
             // Damage to the last write, or a truncation, has the shape of a torn write.
-            Ok(()) => Marker::WRITTEN.read_values(storage, epoch).last() > Some(&storage.get_length(segment)),
-            Err(StorageError::Corrupt { .. }) => true,
+            Ok(()) => is_truncated(),
+            Err(StorageError::Corrupt { .. }) => {
+                was_complete = !has_lost_end && !damaged_epochs.contains(&epoch) && !is_truncated();
+                true
+            }
             Err(error) => return Err(error),
         };
         if is_damaged || has_lost_end {
@@ -106,7 +110,10 @@ pub(super) fn recover_open_logs(
             if let Err(error) = Marker::DAMAGED.set_epoch(storage, epoch) {
                 tracing::warn!(%epoch, %error, "cannot record the damage of the log");
             }
-            discard_damage(storage, epoch)?;
+            if discard_damage(storage, epoch, was_complete)? {
+                damaged_epochs.remove(&epoch);
+                storage.remove(Marker::DAMAGED.get_segment(epoch))?;
+            }
         }
     }
     Ok((open_epochs, damaged_epochs))

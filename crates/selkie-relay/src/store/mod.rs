@@ -172,7 +172,10 @@ impl Store {
 
     /// Whether the store would take a new message for the current epoch.
     pub fn is_storing(&self, context: &Context) -> bool {
-        self.lifecycle.check_open(context, context.now.epoch()).is_ok() && self.writer.check_capacity(true).is_ok()
+        let epoch = context.now.epoch();
+        self.lifecycle.check_open(context, epoch).is_ok()
+            && self.lifecycle.check_receipt(epoch).is_ok()
+            && self.writer.check_capacity(true).is_ok()
     }
 
     pub fn handle_message(&mut self, context: &mut Context, chain: &Chain, peer: RelayId, message: wire::StoreMessage) {

@@ -15,6 +15,8 @@ use super::send_to_store;
 use crate::context::Context;
 
 const SIGNATURE_BYTES: usize = 64;
+/// Less than any record of a log, and more than the file header and end marker that a location does not count.
+const MIN_RECORD_BYTES: u64 = 64;
 
 pub(super) struct ProgressMarks {
     boot_nonce: u64,
@@ -100,7 +102,10 @@ impl ProgressMarks {
             Some(location) => location.0 < mark.location,
             None => log_epoch > self.start_epoch,
         };
-        Epoch(mark.epoch) > self.start_epoch || (lacks_record && !lifecycle.has_lost_log(log_epoch))
+        let backup_length = lifecycle.get_full_backup_length(log_epoch).filter(|_| !lifecycle.has_lost_disk(log_epoch));
+        let is_beyond_backup =
+            backup_length.is_some_and(|length| mark.location > length.saturating_sub(MIN_RECORD_BYTES));
+        Epoch(mark.epoch) > self.start_epoch || is_beyond_backup || (lacks_record && !lifecycle.has_lost_log(log_epoch))
     }
 
     /// Either end may have restarted, so `peer` gets its own mark and this store's.

@@ -232,6 +232,7 @@ impl Reconciler {
                 directory: chain.get_directory().clone(),
                 current_epoch: context.now.epoch(),
                 has_lost_log: lifecycle.has_lost_log(epoch),
+                has_lost_disk: lifecycle.has_lost_disk(epoch),
             };
             let job = Job {
                 frozen: frozen.clone(),

@@ -192,6 +192,7 @@ impl Store {
         let envelope = message.envelope();
         let (epoch, prefix, id) = (envelope.epoch(), envelope.tag().prefix(), envelope.id());
         self.lifecycle.check_open(context, epoch)?;
+        receipt.map_or(Ok(()), |_| self.lifecycle.check_receipt(epoch))?;
         let first_copy = (!self.writer.contains(epoch, id)).then(|| (Record::new(message), notice));
         self.writer.check_capacity(first_copy.is_some())?;
         if let Some((record, _)) = &first_copy {

@@ -55,12 +55,14 @@ pub struct EpochRecords {
     handed_off_shares: BTreeMap<(RelayId, bool), SharesByNullifier>,
     /// How many of `records` are on disk.
     pub written_count: usize,
+    /// Whether a read error has hidden some of the stored records.
+    pub is_incomplete: bool,
 }
 
 impl EpochRecords {
     /// Restores the records that a segment holds.
-    pub fn restore(records: Vec<Record>) -> Self {
-        let mut restored = Self::default();
+    pub fn restore(records: Vec<Record>, is_complete: bool) -> Self {
+        let mut restored = Self { is_incomplete: !is_complete, ..Self::default() };
         for record in records {
             restored.insert(record, Origin::Disk);
         }

@@ -3,13 +3,14 @@
 //!
 //! While a member of the group is unreachable, some receivers take the share into their own backlogs, so that it
 //! outlives the validator that took it. They forward it as such, and nobody keeps a forwarded share, so made-up shares
-//! neither circulate nor use up an honest validator's quota.
+//! neither circulate nor use up an honest validator's quota. A receiver that cannot read its own shares keeps it too.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
 use selkie_protocol::wire::validation_message::Body as Validation;
 use selkie_protocol::{Epoch, Evidence, Rate, RelayId, TokenBucket, wire};
+use selkie_storage::compute_reread_delay;
 
 use super::Completion;
 use super::epoch_records::EpochRecords;
@@ -36,13 +37,14 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 const RESIDENT_EPOCHS: u64 = 3;
 const MAX_LOADING_BACKLOGS: usize = 16;
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
-const READ_RETRY_INTERVAL: Duration = Duration::from_secs(20);
+/// How long a peer's read error delays this relay's handover. The peer keeps the shares, and its error may be permanent.
+const PEER_READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// Unacknowledged pages for one peer. A day has 1,440 epochs, which then take 23 round trips.
 pub const MAX_WINDOW_PAGES: usize = 64;
 /// A peer gets no further page while this many records are unacknowledged.
 pub const MAX_WINDOW_RECORDS: usize = 4 * MAX_PAGE_RECORDS;
 
-/// An epoch, and [`RecordLog::UNCERTIFIED`] or [`RecordLog::KEPT`].
+/// An epoch, and any log but [`RecordLog::ALL`].
 pub type BacklogId = (Epoch, RecordLog);
 
 enum Records {
@@ -62,10 +64,29 @@ struct UncertifiedShares {
     cursors: Option<BTreeMap<RelayId, usize>>,
     /// Set if the last load, or a peer's, has failed for some records: the uptime at which the handoff starts again.
     retry_time: Option<Duration>,
+    /// The uptime of the first such failure since `records` last grew.
+    failure_time: Option<Duration>,
+    /// Whether the last load has failed for some records.
+    is_incomplete: bool,
+    /// Whether every peer has got `records`, and only read errors beyond [`PEER_READ_TIMEOUT`] have them repeated.
+    is_delivered: bool,
 }
 
 impl UncertifiedShares {
-    const UNSEEN: Self = Self { records: Records::OnDisk, record_count: 0, cursors: None, retry_time: None };
+    const UNSEEN: Self = Self {
+        records: Records::OnDisk,
+        record_count: 0,
+        cursors: None,
+        retry_time: None,
+        failure_time: None,
+        is_incomplete: false,
+        is_delivered: false,
+    };
+
+    fn schedule_retry(&mut self, uptime: Duration) {
+        let error_age = uptime - *self.failure_time.get_or_insert(uptime);
+        self.retry_time.get_or_insert(uptime + compute_reread_delay(error_age));
+    }
 
     /// Has the records loaded and handed off again. Loads run on the lane of the writes, so they see every earlier one.
     fn invalidate_records(&mut self) {
@@ -164,16 +185,19 @@ impl Handoff {
     }
 
     /// Whether this relay has left the roster, and a relay that has not may lack one of its shares.
-    pub fn is_pending_after_departure(&self, context: &Context, chain: &Chain) -> bool {
+    pub fn is_pending_after_departure(&mut self, context: &Context, chain: &Chain) -> bool {
         let has_departed_by =
             |relay_id, epoch| chain.get_directory().get_relay(relay_id).is_some_and(|relay| relay.has_departed(epoch));
         let has_departed = |&relay_id: &RelayId| has_departed_by(relay_id, context.now.epoch());
-        let has_finished = || {
+        let mut has_finished = || {
             has_departed_by(context.id, *context.now.open_epochs().start())
                 && self.undecided.is_empty()
-                && self.backlogs.values().all(|backlog| {
-                    backlog.retry_time.is_none()
-                        && backlog.cursors.as_ref().is_some_and(|cursors| cursors.keys().all(has_departed))
+                && self.backlogs.values_mut().all(|backlog| {
+                    let is_acknowledged = !backlog.is_incomplete
+                        && backlog.cursors.as_ref().is_some_and(|cursors| cursors.keys().all(has_departed));
+                    backlog.is_delivered |= is_acknowledged
+                        && backlog.failure_time.is_some_and(|time| context.uptime >= time + PEER_READ_TIMEOUT);
+                    backlog.is_delivered || is_acknowledged && backlog.retry_time.is_none()
                 })
         };
         has_departed(&context.id) && !has_finished()
@@ -203,7 +227,8 @@ impl Handoff {
         }
     }
 
-    /// Takes those of `records` into the backlog that an unreachable member lacks. `peer` has handed them off.
+    /// Takes those of `records` into the backlog that an unreachable member lacks, or all if their match `is_incomplete`.
+    /// `peer` has handed them off.
     pub fn keep_records(
         &mut self,
         context: &mut Context,
@@ -211,15 +236,16 @@ impl Handoff {
         peer: RelayId,
         epoch: Epoch,
         mut records: Vec<Record>,
+        is_incomplete: bool,
     ) {
         let Ok(roster) = chain.get_roster(epoch) else { return };
         let quota = self.keeping_quotas.entry(peer).or_insert_with(|| TokenBucket::new(KEPT_SHARE_RATE));
         records.retain(|record| {
             let group = roster.get_validators(&record.nullifier);
             let reachable = || group.ids().filter(|&id| id == context.id || context.peers.is_reachable(id));
-            reachable().count() < group.size()
-                && reachable().take(KEEPER_COUNT).any(|id| id == context.id)
-                && quota.try_take(context.uptime, 1.0)
+            let is_keeper =
+                reachable().count() < group.size() && reachable().take(KEEPER_COUNT).any(|id| id == context.id);
+            (is_keeper || is_incomplete) && quota.try_take(context.uptime, 1.0)
         });
         if !records.is_empty() {
             self.add_records(context, chain, (epoch, RecordLog::KEPT), records);
@@ -232,7 +258,9 @@ impl Handoff {
             cursors: Some(BTreeMap::new()),
             ..UncertifiedShares::UNSEEN
         };
-        match self.backlogs.entry((epoch, log)).or_insert_with(empty) {
+        let backlog = self.backlogs.entry((epoch, log)).or_insert_with(empty);
+        (backlog.failure_time, backlog.is_delivered) = (None, false);
+        match backlog {
             UncertifiedShares { records: Records::Loaded(records), record_count, cursors: Some(cursors), .. } => {
                 add_cursors(cursors, context.id, chain, epoch, records.len(), &new_records);
                 records.extend(&new_records);
@@ -253,7 +281,8 @@ impl Handoff {
             if matches!(backlog.records, Records::OnDisk | Records::Loaded(_))
                 && backlog.retry_time.is_some_and(|retry_time| context.is_due(retry_time))
             {
-                *backlog = UncertifiedShares::UNSEEN;
+                let UncertifiedShares { failure_time, is_delivered, .. } = *backlog;
+                *backlog = UncertifiedShares { failure_time, is_delivered, ..UncertifiedShares::UNSEEN };
             }
             let is_finished = backlog.retry_time.is_none() && backlog.cursors.as_ref().is_some_and(BTreeMap::is_empty);
             let is_old = epoch < first_resident;
@@ -298,7 +327,10 @@ impl Handoff {
             Records::Outdated => return backlog.records = Records::OnDisk,
             Records::OnDisk | Records::Loaded(_) => return,
         }
-        backlog.retry_time = backlog.retry_time.or((!is_complete).then_some(context.uptime + READ_RETRY_INTERVAL));
+        backlog.is_incomplete = !is_complete;
+        if !is_complete {
+            backlog.schedule_retry(context.uptime);
+        }
         let unwritten = self.unwritten_records.get(&backlog_id);
         records.extend(unwritten.into_iter().flatten());
         // A failed read or write leaves a gap, and earlier indices then mean nothing.
@@ -353,11 +385,12 @@ impl Handoff {
             return;
         };
         window.deadline = context.uptime + ACKNOWLEDGEMENT_TIMEOUT;
-        if let Some(UncertifiedShares { record_count, cursors: Some(cursors), retry_time, .. }) =
-            self.backlogs.get_mut(&backlog_id)
-        {
-            *retry_time = retry_time.or(is_incomplete.then_some(context.uptime + READ_RETRY_INTERVAL));
-            if page.end_index < *record_count {
+        let Some(backlog) = self.backlogs.get_mut(&backlog_id) else { return };
+        if is_incomplete {
+            backlog.schedule_retry(context.uptime);
+        }
+        if let Some(cursors) = &mut backlog.cursors {
+            if page.end_index < backlog.record_count {
                 cursors.insert(peer, page.end_index);
             } else {
                 cursors.remove(&peer);

@@ -1,11 +1,12 @@
 //! The newest start of each neighbor that this validator knows of (its crash vector).
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use prost::Message;
 use rand::Rng;
 use selkie_protocol::{Directory, Hash, NetworkId, PublicKey, RelayId, hash_parts, wire};
-use selkie_storage::{SegmentId, Storage, StorageError};
+use selkie_storage::{SCRUB_INTERVAL, SegmentId, Storage, StorageError};
 
 use crate::context::Context;
 
@@ -39,6 +40,7 @@ pub struct Incarnations {
     pub is_dirty: bool,
     /// Whether this start's claim is on disk. If a peer knew it earlier, the next start would take that for a rollback.
     pub is_stored: bool,
+    rewrite_time: Duration,
 }
 
 impl Incarnations {
@@ -50,9 +52,17 @@ impl Incarnations {
             claims: stored.map(|claim| (RelayId(claim.relay_id), claim)).collect(),
             is_dirty: true,
             is_stored: false,
+            rewrite_time: context.uptime + SCRUB_INTERVAL,
         };
         incarnations.claim_number(context, incarnations.get_number(context.id) + 1);
         Ok(incarnations)
+    }
+
+    /// Has the claims written again at intervals, because the next start would take damage to them for a lost disk.
+    pub fn schedule_rewrite(&mut self, uptime: Duration) {
+        if uptime >= self.rewrite_time {
+            (self.is_dirty, self.rewrite_time) = (true, uptime + SCRUB_INTERVAL);
+        }
     }
 
     pub fn store(storage: &Storage, claims: &[wire::Incarnation]) -> Result<(), StorageError> {

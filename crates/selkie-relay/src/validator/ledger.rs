@@ -7,13 +7,13 @@ use std::time::Duration;
 use selkie_protocol::{Epoch, RelayId, Timestamp, wire};
 use selkie_storage::{Storage, StorageError};
 
-use super::Completion;
 use super::epoch_records::EpochRecords;
 use super::handoff::{BacklogId, MAX_UNDECIDED_TIME};
 use super::incarnations::Incarnations;
 use super::intake::VerifiedRequest;
 use super::records::{Record, RecordLog};
 use super::recovery::Answer;
+use super::{Completion, log_failure};
 use crate::Lane;
 use crate::context::Context;
 use crate::group_commit::GroupCommit;
@@ -35,25 +35,30 @@ pub struct StoredState {
 impl StoredState {
     pub fn load(storage: &Storage, now: Timestamp) -> Result<Self, StorageError> {
         let stored_epochs = RecordLog::ALL.list_epochs(storage)?;
-        let (mut epochs, mut undecided) = (BTreeMap::new(), Vec::new());
+        let (mut epochs, mut undecided, mut backlog_ids) = (BTreeMap::new(), Vec::new(), Vec::new());
         for (age, &epoch) in stored_epochs.iter().rev().enumerate() {
             // At most two epochs were open at the stop.
             let (was_open, is_kept) = (age < 2, epoch >= get_first_kept_epoch(now));
             if !was_open && !is_kept {
                 break;
             }
-            let pages = RecordLog::ALL.read_pages(storage, epoch)?;
+            RecordLog::ALL.sync_inherited(storage, epoch)?;
+            let mut pages = Vec::new();
+            let is_complete = RecordLog::ALL.scan_pages(storage, epoch, |time, records| pages.push((time, records)))?;
+            if !is_complete {
+                log_failure(RecordLog::REREAD.append(storage, epoch, now, &[]));
+                backlog_ids.push((epoch, RecordLog::REREAD));
+            }
             if let Some(&(last_time, _)) = pages.last().filter(|_| was_open) {
                 let last_pages = pages.iter().filter(|(time, _)| *time + MAX_UNDECIDED_TIME >= last_time);
                 undecided.extend(last_pages.flat_map(|(_, records)| records).map(|&record| (epoch, record)));
             }
             if is_kept {
-                epochs
-                    .insert(epoch, EpochRecords::restore(pages.into_iter().flat_map(|(_, records)| records).collect()));
+                let records = pages.into_iter().flat_map(|(_, records)| records).collect();
+                epochs.insert(epoch, EpochRecords::restore(records, is_complete));
             }
         }
-        let mut backlog_ids = Vec::new();
-        for log in [RecordLog::UNCERTIFIED, RecordLog::KEPT] {
+        for log in [RecordLog::UNCERTIFIED, RecordLog::KEPT, RecordLog::REREAD] {
             backlog_ids.extend(log.list_epochs(storage)?.into_iter().map(|epoch| (epoch, log)));
         }
         Ok(Self { epochs, undecided, backlog_ids })
@@ -140,6 +145,7 @@ impl Ledger {
     }
 
     pub fn start_commit(&mut self, context: &mut Context, incarnations: &mut Incarnations) {
+        incarnations.schedule_rewrite(context.uptime);
         let has_unwritten = |records: &EpochRecords| records.written_count < records.as_slice().len();
         let Waiters { votes, page_requests, merge_answers } = &self.waiters;
         let has_waiters = votes.len() + page_requests.len() + merge_answers.len() > 0;

@@ -27,7 +27,7 @@ pub struct MatchedHandoff {
     pub evidence: Vec<Evidence>,
     /// Those that this validator may have to keep. Another share of the nullifier, which can be made up, excludes none.
     pub new_records: Vec<Record>,
-    /// Whether some stored shares were unreadable or damaged.
+    /// Whether some stored shares were unreadable.
     pub is_incomplete: bool,
 }
 
@@ -44,7 +44,7 @@ impl ReceivedHandoff {
                 new_records.push(record);
             }
         }
-        MatchedHandoff { handoff_id, epoch, evidence, new_records, is_incomplete: false }
+        MatchedHandoff { handoff_id, epoch, evidence, new_records, is_incomplete: known.is_incomplete }
     }
 }
 
@@ -91,24 +91,21 @@ fn match_stored_shares(
     handoff: ReceivedHandoff,
 ) -> Result<MatchedHandoff, StorageError> {
     let nullifiers = HashSet::<_>::from_iter(handoff.records.iter().map(|record| record.nullifier));
-    let mut is_incomplete = false;
+    let mut is_complete = true;
     let mut read_records = |log: RecordLog| {
         let mut records = Vec::new();
-        let result = log.scan_pages(storage, handoff.epoch, |_, page| {
+        is_complete &= log.scan_pages(storage, handoff.epoch, |_, page| {
             records.extend(page.into_iter().filter(|record| nullifiers.contains(&record.nullifier)));
-        });
-        match result {
-            Err(StorageError::Corrupt { .. }) => is_incomplete = true,
-            result => result?,
-        }
+        })?;
         Ok::<_, StorageError>(records)
     };
     let (uncertified, kept) = (read_records(RecordLog::UNCERTIFIED)?, read_records(RecordLog::KEPT)?);
-    let mut known = EpochRecords::restore([&read_records(RecordLog::ALL)?[..], &uncertified].concat());
+    let recorded = [&read_records(RecordLog::ALL)?[..], &uncertified].concat();
+    let mut known = EpochRecords::restore(recorded, is_complete);
     kept.iter().for_each(|&record| _ = known.add_handoff(own_id, true, record));
     let encode_record = |record: &Record| Record::encode_list([record]);
     let backlog = HashSet::<_>::from_iter(uncertified.iter().chain(&kept).map(encode_record));
     let mut matched = handoff.match_records(peer, &mut known);
     matched.new_records.retain(|record| !backlog.contains(&encode_record(record)));
-    Ok(MatchedHandoff { is_incomplete, ..matched })
+    Ok(matched)
 }

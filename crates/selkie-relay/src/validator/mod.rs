@@ -41,8 +41,8 @@ pub(crate) enum Completion {
     Loaded(Timestamp, Result<StoredState, StorageError>),
     Verified(Verdicts),
     Committed(Commit, Result<(), StorageError>),
-    /// After an error, the records are those that could be read.
-    UncertifiedLoaded(BacklogId, Vec<Record>, Result<(), StorageError>),
+    /// The records that could be read, and whether those are all.
+    UncertifiedLoaded(BacklogId, Vec<Record>, Result<bool, StorageError>),
     UncertifiedWritten(BacklogWrite, Result<(), StorageError>),
     /// A peer's handoff has been matched against a closed epoch's segment.
     Matched(RelayId, Result<MatchedHandoff, StorageError>),
@@ -188,7 +188,7 @@ impl Validator {
                 self.finish_commit(context, chain, commit, log_failure(result).is_some())
             }
             Completion::UncertifiedLoaded(backlog_id, records, result) => {
-                self.handoff.handle_backlog(context, chain, backlog_id, records, log_failure(result).is_some());
+                self.handoff.handle_backlog(context, chain, backlog_id, records, log_failure(result) == Some(true));
                 context.trigger_timer(Timer::Validator);
             }
             Completion::UncertifiedWritten(write, result) => {

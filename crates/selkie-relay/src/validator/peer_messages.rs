@@ -105,7 +105,7 @@ impl Validator {
         peer: RelayId,
         MatchedHandoff { handoff_id, epoch, evidence, new_records, is_incomplete }: MatchedHandoff,
     ) {
-        self.handoff.keep_records(context, chain, peer, epoch, new_records);
+        self.handoff.keep_records(context, chain, peer, epoch, new_records, is_incomplete);
         self.events.extend(evidence.into_iter().map(ValidatorEvent::Offense));
         send_validation(context, peer, Validation::HandoffAck(wire::HandoffAck { handoff_id, is_incomplete }));
     }

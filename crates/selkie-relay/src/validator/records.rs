@@ -1,9 +1,11 @@
 //! The encoding of shares on disk and on the wire.
 
+use std::collections::{BTreeSet, HashSet};
+
 use bytes::Bytes;
 use selkie_protocol::{Epoch, Evidence, Rejection, Timestamp, split_chunks};
 use selkie_rln::{Nullifier, Share, ShareValue, Signal};
-use selkie_storage::{SegmentId, Storage, StorageError};
+use selkie_storage::{Integrity, PreservedSegment, SegmentId, Storage, StorageError};
 
 const RECORD_BYTES: usize = 96;
 /// The most records in one merge page, handoff or storage record.
@@ -48,18 +50,24 @@ impl Record {
 /// A kind of segment that holds one epoch's records. Each storage record is the time of its write, as 8 little-endian
 /// bytes, and then a page of records.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct RecordLog(&'static str);
+pub struct RecordLog {
+    kind: &'static str,
+    backup_kind: &'static str,
+}
 
 impl RecordLog {
     /// Every share that the validator has recorded.
-    pub const ALL: Self = Self("shares-v1");
+    pub const ALL: Self = Self { kind: "shares-v1", backup_kind: "shares-v1-unreadable" };
     /// The shares that got no certificate, until the rest of their groups have them.
-    pub const UNCERTIFIED: Self = Self("handoff-v1");
+    pub const UNCERTIFIED: Self = Self { kind: "handoff-v1", backup_kind: "handoff-v1-unreadable" };
     /// The same for the shares that other validators have handed off, and can have made up.
-    pub const KEPT: Self = Self("kept-shares-v1");
+    pub const KEPT: Self = Self { kind: "kept-shares-v1", backup_kind: "kept-shares-v1-unreadable" };
+    /// Has the records of [`Self::ALL`] for an epoch in which a start could not read those, until their groups have them.
+    /// Its own segment is empty.
+    pub const REREAD: Self = Self { kind: "reread-shares-v1", backup_kind: "reread-shares-v1-unreadable" };
 
-    fn get_segment(self, epoch: Epoch) -> SegmentId {
-        SegmentId { kind: self.0, number: epoch.0 }
+    fn get_segment(self, epoch: Epoch) -> PreservedSegment {
+        PreservedSegment { segment: SegmentId { kind: self.kind, number: epoch.0 }, backup_kind: self.backup_kind }
     }
 
     pub fn append(
@@ -70,37 +78,54 @@ impl RecordLog {
         records: &[Record],
     ) -> Result<(), StorageError> {
         let encode_page = |page| [&time.0.to_le_bytes()[..], &Record::encode_list(page)].concat();
-        let segment = self.get_segment(epoch);
-        let append_pages = || storage.append(segment, records.chunks(MAX_PAGE_RECORDS).map(encode_page)).map(drop);
+        let preserved = self.get_segment(epoch);
+        let append_pages =
+            || storage.append(preserved.segment, records.chunks(MAX_PAGE_RECORDS).map(encode_page)).map(drop);
         match append_pages() {
-            Err(StorageError::Corrupt { .. }) => storage.discard_damage(segment).and_then(|()| append_pages()),
+            Err(StorageError::Corrupt { .. }) => preserved.discard_damage(storage).and_then(|()| append_pages()),
             result => result,
         }
     }
 
-    /// Reads the intact pages of `epoch`, each with the time of its write.
-    pub fn read_pages(self, storage: &Storage, epoch: Epoch) -> Result<Vec<(Timestamp, Vec<Record>)>, StorageError> {
-        let mut pages = Vec::new();
-        match self.scan_pages(storage, epoch, |time, records| pages.push((time, records))) {
-            Ok(()) | Err(StorageError::Corrupt { .. }) => Ok(pages),
-            Err(error) => Err(error),
+    /// Makes the records that an earlier process has written to the intact segment of `epoch` durable.
+    pub fn sync_inherited(self, storage: &Storage, epoch: Epoch) -> Result<(), StorageError> {
+        match storage.scan_with(self.get_segment(epoch).segment, |_, _| {}) {
+            Err(StorageError::Corrupt { .. }) => Ok(()),
+            result => result,
         }
     }
 
-    /// Calls `visit` with each intact page of `epoch`. Damage stays in the file, because a read error can be transient.
+    /// Calls `visit` once with each intact page of `epoch`. Returns false if a later call may find more.
     pub fn scan_pages(
         self,
         storage: &Storage,
         epoch: Epoch,
         mut visit: impl FnMut(Timestamp, Vec<Record>),
-    ) -> Result<(), StorageError> {
-        storage.scan_with(self.get_segment(epoch), |_, bytes| {
-            if let Some((time, records)) = bytes.split_first_chunk()
-                && let Ok(records) = Record::decode_list(records)
-            {
-                visit(Timestamp(u64::from_le_bytes(*time)), records);
+    ) -> Result<bool, StorageError> {
+        let preserved = if self == Self::REREAD { Self::ALL } else { self }.get_segment(epoch);
+        let (backups, mut seen_pages, mut is_complete) = (preserved.list_backups(storage), HashSet::new(), true);
+        for &segment in backups.iter().chain([&preserved.segment]) {
+            let integrity = storage.inspect_segment(segment, |_, bytes| {
+                if (backups.is_empty() || seen_pages.insert(bytes.clone()))
+                    && let Some((time, records)) = bytes.split_first_chunk()
+                    && let Ok(records) = Record::decode_list(records)
+                {
+                    visit(Timestamp(u64::from_le_bytes(*time)), records);
+                }
+            })?;
+            if integrity == Integrity::Unreadable {
+                tracing::warn!(%segment, "some shares are unreadable, and will be read again");
+                is_complete = false;
             }
-        })
+        }
+        Ok(is_complete)
+    }
+
+    #[cfg(test)]
+    pub fn read_pages(self, storage: &Storage, epoch: Epoch) -> Result<Vec<(Timestamp, Vec<Record>)>, StorageError> {
+        let mut pages = Vec::new();
+        self.scan_pages(storage, epoch, |time, records| pages.push((time, records)))?;
+        Ok(pages)
     }
 
     #[cfg(test)]
@@ -108,13 +133,17 @@ impl RecordLog {
         Ok(self.read_pages(storage, epoch)?.into_iter().flat_map(|(_, records)| records).collect())
     }
 
-    /// The epochs that have a segment, oldest first.
+    /// The epochs that have a segment or a backup, oldest first.
     pub fn list_epochs(self, storage: &Storage) -> Result<Vec<Epoch>, StorageError> {
-        Ok(storage.list(self.0)?.into_iter().map(Epoch).collect())
+        let mut numbers = BTreeSet::from_iter(storage.list(self.kind)?);
+        numbers.extend(PreservedSegment::list_segment_numbers(storage, self.backup_kind)?);
+        Ok(numbers.into_iter().map(Epoch).collect())
     }
 
     pub fn remove(self, storage: &Storage, epoch: Epoch) -> Result<(), StorageError> {
-        storage.remove(self.get_segment(epoch))
+        let preserved = self.get_segment(epoch);
+        let mut segments = preserved.list_backups(storage).into_iter().chain([preserved.segment]);
+        segments.try_for_each(|segment| storage.remove(segment))
     }
 
     pub fn remove_before(self, storage: &Storage, first_kept: Epoch) -> Result<(), StorageError> {

@@ -270,3 +270,23 @@ fn evidence_that_the_registry_has_answered_is_submitted_again_after_a_restore() 
     cluster.run_for(SECOND);
     assert_eq!(count_submissions(&cluster), 2 * settled_count + 1);
 }
+
+#[test]
+fn evidence_that_was_unreadable_at_two_starts_is_reported_later() {
+    let mut cluster = Cluster::start(7);
+    cluster.partition(|index| index == 6);
+    for number in 0..2 {
+        report_offender(&mut cluster, 6, number);
+        cluster.run_for(SECOND);
+        cluster.disks[6].mark_bad_sector("evidence-0.seg", 0);
+        cluster.restart_node(6);
+    }
+    cluster.run_for(10 * SECOND);
+    cluster.disks[6].clear_bad_sectors();
+    wait_until_blocked(&mut cluster, 25, 0, |index| index == 6);
+    cluster.run_for(SECOND);
+    assert!(cluster.disks[6].list_files().unwrap().iter().all(|(name, _)| !name.contains("unreadable")));
+    cluster.restart_node(6);
+    cluster.heal();
+    (0..2).for_each(|number| wait_until_blocked(&mut cluster, 2, number, |_| true));
+}

@@ -101,3 +101,29 @@ fn a_slashing_stays_in_the_history_for_the_unbonding_period() {
     let history = describe_chain(cluster.nodes[0].chain.follower.ledger_mut().unwrap()).unwrap().history;
     assert_eq!(history.iter().map(|(checkpoint, _)| checkpoint.slashed_secrets.len()).sum::<usize>(), 1);
 }
+
+#[test]
+fn chain_that_was_unreadable_at_the_start_of_every_relay_returns_with_its_history() {
+    // A replica's snapshot has the head, but neither earlier checkpoints nor their deltas.
+    for has_snapshot in [false, true] {
+        let mut cluster = Cluster::start(5);
+        add_members(&mut cluster);
+        cluster.run_for(SECOND);
+        let snapshot = cluster.nodes[0].chain.follower.ledger_mut().unwrap().get_hashed_head().to_snapshot();
+        for index in 0..5 {
+            cluster.disks[index].mark_bad_sector("chain-0.seg", 0);
+            cluster.restart_node(index);
+            if has_snapshot {
+                cluster.deliver_chain_message(index, index, Body::Snapshot(snapshot.clone()));
+            }
+        }
+        if has_snapshot {
+            cluster.add_member(MEMBER_COUNT + 1);
+        }
+        cluster.run_for(10 * SECOND);
+        cluster.disks.iter().for_each(|disk| disk.clear_bad_sectors());
+        cluster.run_for(25 * SECOND);
+        assert!(Storage::new(cluster.disks[4].clone()).unwrap().list("chain-unreadable").unwrap().is_empty());
+        assert_eq!(list_stored_heights(&mut cluster, 4), list_published_heights(&cluster), "{has_snapshot}");
+    }
+}

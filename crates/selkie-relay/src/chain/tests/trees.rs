@@ -11,6 +11,7 @@ use selkie_protocol::{
     encode_sibling_prefixes,
 };
 use selkie_rln::{BUCKET_COUNT, BUCKET_LEAF_COUNT, Bucket, TreeNode, UpperPath};
+use selkie_storage::{SegmentId, Storage};
 
 use super::cluster::{Cluster, REPLICA_COUNT, SECOND, START_EPOCH};
 
@@ -216,4 +217,15 @@ fn a_side_without_a_replica_serves_buckets_that_no_phone_has_asked_for() {
 #[test]
 fn side_without_a_replica_serves_buckets_after_all_of_it_has_restarted() {
     assert_eq!(sync_without_replicas(5..12).unwrap().leaves.len(), 2 * 32);
+}
+
+#[test]
+fn stored_buckets_have_one_record_each_after_a_restart() {
+    let mut cluster = Cluster::start(6);
+    cluster.add_member(BUCKET_LEAF_COUNT);
+    cluster.run_for(60 * SECOND);
+    cluster.restart_node(5);
+    cluster.run_for(60 * SECOND);
+    let storage = Storage::new(cluster.disks[5].clone()).unwrap();
+    assert_eq!(storage.scan(SegmentId { kind: "buckets-v1", number: 0 }).unwrap().len(), 2);
 }

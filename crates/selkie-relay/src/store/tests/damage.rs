@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::{self, store_message};
-use selkie_protocol::{Epoch, RelayId, Tag};
-use selkie_storage::{Disk, DiskFault, MemoryDisk};
+use selkie_protocol::{Epoch, RejectionCode, RelayId, Tag};
+use selkie_storage::{Disk, DiskFault, MemoryDisk, SCRUB_INTERVAL};
 
 use super::phone::make_read;
 use crate::Lane;
@@ -367,6 +367,8 @@ fn transient_read_error_on_every_store_loses_no_message() {
         for &store in &stores {
             assert_eq!(cluster.read_tag(store, EPOCH).ids, [id], "is_frozen = {is_frozen}");
         }
+        cluster.run_for(300 * SECOND);
+        cluster.assert_complete(&stores, EPOCH, &[id]);
     }
 }
 
@@ -491,8 +493,7 @@ fn deleted_epoch_is_lost_if_it_is_the_newest_or_precedes_the_marker_format() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restored epoch")]
-fn known_issue_epoch_is_complete_after_a_transient_read_error_on_every_store() {
+fn epoch_is_complete_after_a_transient_read_error_on_every_store() {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
     let id = cluster.store_message(&stores);
@@ -503,5 +504,75 @@ fn known_issue_epoch_is_complete_after_a_transient_read_error_on_every_store() {
     cluster.run_for(300 * SECOND);
     let result = cluster.read_tag(stores[0], EPOCH);
     assert_eq!(result.ids, [id]);
-    assert!(result.is_complete, "known issue: a restored epoch still counts as lost");
+    assert!(result.is_complete);
+}
+
+#[test]
+fn epoch_stays_lost_if_the_backups_of_its_unreadable_logs_have_lost_records() {
+    let damages: [fn(&MemoryDisk, &str); 2] =
+        [|disk, name| disk.flip_bit(name, 8 * 200), |disk, name| disk.remove(name).unwrap()];
+    for damage in damages {
+        let mut cluster = Cluster::start();
+        let stores = cluster.list_stores();
+        cluster.store_message(&stores);
+        cluster.run_past_freeze(EPOCH);
+        stores.iter().for_each(|store| cluster.disks[store].mark_bad_sector(&get_log_name(), 100));
+        cluster.run_for(60 * SECOND);
+        for disk in stores.iter().map(|store| &cluster.disks[store]) {
+            let mut files = disk.list_files().unwrap().into_iter();
+            damage(disk, &files.find(|(name, _)| name.starts_with("unreadable")).unwrap().0);
+            disk.clear_bad_sectors();
+        }
+        cluster.run_for(300 * SECOND);
+        assert!(stores.iter().all(|&store| is_listed_as_lost(&mut cluster, store)));
+    }
+}
+
+#[test]
+fn rollback_of_logs_that_are_unreadable_at_the_start_leaves_the_epoch_incomplete() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    let (holders, others) = stores.split_at(4);
+    cluster.run_for(45 * SECOND);
+    cluster.store_message(&stores);
+    let copies = Vec::from_iter(holders.iter().map(|store| MemoryDisk::clone(&cluster.disks[store])));
+    others.iter().for_each(|store| cluster.disks[store].set_fault(Some(DiskFault::Full)));
+    cluster.store_message(holders);
+    cluster.run_for(3 * SECOND);
+    holders.iter().for_each(|&store| cluster.kill_relay(store));
+    for (&store, copy) in holders.iter().zip(copies) {
+        copy.mark_bad_sector(&get_log_name(), 100);
+        cluster.replace_disk(store, copy);
+    }
+    others.iter().for_each(|store| cluster.disks[store].set_fault(None));
+    cluster.disks.values().for_each(|disk| disk.clear_bad_sectors());
+    cluster.run_for(120 * SECOND);
+    assert!(stores.iter().all(|&store| !cluster.read_tag(store, EPOCH).is_complete));
+}
+
+#[test]
+fn store_signs_for_no_message_of_an_epoch_whose_log_was_unreadable_at_its_start() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    cluster.store_message(&stores);
+    cluster.kill_relay(stores[0]);
+    cluster.disks[&stores[0]].mark_bad_sector(&get_log_name(), 100);
+    cluster.start_relay(stores[0]);
+    cluster.run_for(5 * SECOND);
+    let message = cluster.make_message();
+    assert_eq!(cluster.write_message(&message, &stores[..1]), [Err(RejectionCode::DiskFailure)]);
+    cluster.run_for(60 * SECOND);
+    cluster.store_message(&stores);
+}
+
+#[test]
+fn damaged_incarnations_of_a_running_relay_do_not_make_a_later_start_count_as_a_loss() {
+    let mut cluster = Cluster::start();
+    let store = cluster.list_stores()[0];
+    cluster.disks[&store].remove("incarnations-v1-0.seg").unwrap();
+    cluster.run_for(SCRUB_INTERVAL + 5 * SECOND);
+    cluster.kill_relay(store);
+    cluster.start_relay(store);
+    cluster.run_for(8 * SECOND);
+    assert!(cluster.open_storage(store).list("lost").unwrap().is_empty());
 }

@@ -89,6 +89,7 @@ fn measure_writing_freezing_and_checking_a_peak_epoch() {
     let messages: Vec<_> = (0..PEAK_EPOCH_MESSAGES).map(make_message).collect();
     let frozen = FrozenEpoch {
         has_lost_log: false,
+        has_lost_disk: false,
         store_id: network.relay_keys[0].relay_id(),
         epoch: Epoch(0),
         roster: network.roster().clone(),

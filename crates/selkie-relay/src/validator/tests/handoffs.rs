@@ -228,8 +228,7 @@ fn handoff_is_repeated_after_a_read_error_of_its_receivers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the handover is unfinished")]
-fn known_issue_leaver_finishes_although_a_receiver_has_damaged_shares() {
+fn leaver_finishes_although_a_receiver_has_damaged_shares() {
     for is_damaged in [false, true] {
         let end_epoch = Epoch(EPOCH.0 + 5);
         let departures = vec![(0, end_epoch)];
@@ -248,8 +247,92 @@ fn known_issue_leaver_finishes_although_a_receiver_has_damaged_shares() {
         }
         cluster.set_partition(&[]);
         cluster.run_for(Duration::from_secs(120));
-        let has_finished = cluster.get_repair_backlog(leaver) == 0;
-        assert!(is_damaged || has_finished);
-        assert!(has_finished, "known issue: the handover is unfinished");
+        for _ in 0..60 {
+            assert_eq!(cluster.get_repair_backlog(leaver), 0, "is_damaged = {is_damaged}");
+            cluster.run_for(Duration::from_secs(1));
+        }
     }
+}
+
+/// Gives each file whose name starts with `prefix` a bad first sector, on the disks of `relay_ids`.
+fn mark_bad_sectors(cluster: &Cluster, relay_ids: &[RelayId], prefix: &str) {
+    for disk in relay_ids.iter().map(|relay_id| &cluster.disks[relay_id]) {
+        let files = disk.list_files().unwrap().into_iter().filter(|(name, _)| name.starts_with(prefix));
+        files.for_each(|(name, _)| disk.mark_bad_sector(&name, 0));
+    }
+}
+
+/// Cuts the first validator of an offender's two messages off, and returns them and their validators.
+fn isolate_first_validator(cluster: &mut Cluster) -> ([Message; 2], Vec<RelayId>) {
+    let messages = [b"a", b"b"].map(|text| make_message(cluster, EPOCH, 0, text));
+    let validators = list_validators(cluster, &messages[0]);
+    cluster.set_partition(&validators[..1]);
+    cluster.run_for(Duration::from_secs(2));
+    (messages, validators)
+}
+
+#[test]
+fn share_outlives_its_sender_while_the_receivers_cannot_read_theirs() {
+    let mut cluster = Cluster::start();
+    let ([first, second], validators) = isolate_first_validator(&mut cluster);
+    assert_eq!(publish_all(&mut cluster, &[(&first, 0), (&second, 7)]), [Err(RejectionCode::NoQuorum), Ok(())]);
+    cluster.run_for(Duration::from_secs(300));
+    mark_bad_sectors(&cluster, &validators[1..], "shares-v1");
+    let evidence_count = count_frames(&mut cluster, is_evidence);
+    cluster.set_partition(&[]);
+    cluster.run_for(Duration::from_secs(30));
+    cluster.kill_relay(validators[0]);
+    assert_eq!(evidence_count.get(), 0);
+    cluster.disks.values().for_each(|disk| disk.clear_bad_sectors());
+    cluster.run_for(Duration::from_secs(30));
+    assert!(evidence_count.get() > 0);
+}
+
+#[test]
+fn last_shares_that_were_unreadable_at_a_start_are_handed_off_later() {
+    for is_restarted_again in [false, true] {
+        let mut cluster = Cluster::start();
+        let ([first, second], validators) = isolate_first_validator(&mut cluster);
+        let (holder, ballot) = (validators[0], first.envelope.ballot());
+        assert_eq!(publish(&mut cluster, &second, 7), Ok(()));
+        cluster.kill_relay(holder);
+        let record = Record { nullifier: ballot.nullifier, share: Share { x: ballot.x, y: first.proof.y } };
+        RecordLog::ALL.append(&cluster.open_storage(holder), EPOCH, cluster.get_time(), &[record]).unwrap();
+        cluster.set_partition(&[]);
+        cluster.run_for(Duration::from_secs(200));
+        mark_bad_sectors(&cluster, &[holder], "shares-v1");
+        let evidence_count = count_frames(&mut cluster, is_evidence);
+        cluster.start_relay(holder);
+        cluster.run_for(Duration::from_secs(10));
+        assert_eq!(evidence_count.get(), 0);
+        if is_restarted_again {
+            cluster.kill_relay(holder);
+            // The first append replaces the unreadable file, and the others make its epoch an old one.
+            for epoch in EPOCH.through(Epoch(EPOCH.0 + 2)) {
+                RecordLog::ALL.append(&cluster.open_storage(holder), epoch, cluster.get_time(), &[]).unwrap();
+            }
+            cluster.start_relay(holder);
+            cluster.run_for(Duration::from_secs(10));
+        }
+        cluster.disks[&holder].clear_bad_sectors();
+        cluster.run_for(Duration::from_secs(30));
+        assert!(evidence_count.get() > 0, "is_restarted_again = {is_restarted_again}");
+    }
+}
+
+#[test]
+fn shares_that_two_full_disks_have_refused_meet_at_the_heal() {
+    let mut cluster = Cluster::start();
+    let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+    let holders = &list_validators(&cluster, &first)[..2];
+    cluster.set_partition(holders);
+    cluster.disconnect_link(holders[0], holders[1]);
+    cluster.run_for(Duration::from_secs(2));
+    holders.iter().for_each(|holder| cluster.disks[holder].set_fault(Some(DiskFault::Full)));
+    assert!(publish_all(&mut cluster, &[(&first, 0), (&second, 1)]).iter().all(Result::is_err));
+    cluster.run_for(Duration::from_secs(300));
+    let evidence_count = count_frames(&mut cluster, is_evidence);
+    cluster.connect_link(holders[0], holders[1]);
+    cluster.run_for(Duration::from_secs(15));
+    assert!(evidence_count.get() > 0);
 }
