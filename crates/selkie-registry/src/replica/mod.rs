@@ -6,6 +6,7 @@ mod call_limiter;
 mod calls;
 mod comparison;
 mod confirmations;
+mod discard_guard;
 mod election;
 mod fork_guard;
 mod leader;
@@ -45,6 +46,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::raft::log_store::LogStore;
 use crate::run_blocking;
+use discard_guard::DiscardGuard;
 use fork_guard::ForkGuard;
 use node::Node;
 
@@ -92,6 +94,7 @@ struct Host {
     /// The height of the relay's chain, likewise.
     chain_height: AtomicU64,
     fork_guard: ForkGuard,
+    discard_guard: DiscardGuard,
     /// Set while the state cannot be loaded, or Raft has stopped for a storage error or a conflict.
     has_failed: AtomicBool,
     /// The replicas that have sent replication messages while this one was idle.
@@ -111,6 +114,7 @@ impl Replica {
             outbound,
             chain_height: AtomicU64::new(0),
             fork_guard: ForkGuard::default(),
+            discard_guard: DiscardGuard::default(),
             has_failed: AtomicBool::new(false),
             inviter_ids: watch::Sender::default(),
             runtime: Handle::current(),
@@ -147,7 +151,11 @@ impl Replica {
             (Body::Replication(encoded) | Body::BulkReplication(encoded), Some(node)) => {
                 node.handle_replication(from, &encoded)
             }
-            (Body::Replication(_), None) => self.host.record_invitation(from),
+            (Body::Replication(encoded), None) => {
+                let directory = self.host.directory.borrow().clone();
+                self.host.discard_guard.record_message(directory.replicas(), from, &encoded);
+                self.host.record_invitation(from);
+            }
             (Body::ConfirmedHeight(height), Some(node)) => node.record_confirmation(from, height),
             (Body::GetUpdatesAfter(height), Some(node)) if is_from_own_relay => node.send_updates_after(height),
             _ => {}

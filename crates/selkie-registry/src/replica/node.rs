@@ -73,10 +73,8 @@ impl Node {
         let network = config.network.clone();
         // The registry's files count against the relay's disk budget, but it is the messages that must give way.
         let storage = config.storage.clone().with_budget(u64::MAX);
-        // A read error can be transient, and on all replicas at once. Unreadable bytes are therefore discarded only once
-        // a majority has loaded its state, and so has every committed entry.
-        let majority = host.directory.borrow().replicas().majority();
-        let storage = storage.with_strict_reads(host.inviter_ids.borrow().len() < majority);
+        let storage =
+            storage.with_strict_reads(!host.discard_guard.permits_discard(host.directory.borrow().replicas()));
         let log = LogStore::open(storage.clone())?;
         Ok(Self {
             peers: Arc::new(Peers::new(host.id, host.outbound.clone())),

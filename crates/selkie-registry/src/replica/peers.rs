@@ -17,7 +17,7 @@ use crate::codec;
 use crate::raft::Vote;
 
 /// A replica that has sent no heartbeat for this long is unreachable.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A replica that has been silent for this long no longer keeps the others from removing its snapshot.
 const PIN_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The requests of one replica that are in progress, with their answers.

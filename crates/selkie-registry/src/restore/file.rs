@@ -71,13 +71,24 @@ impl RestoreFile {
 
     /// Replaces the replica's state, unless that is from this restore or a later one. A call after a crash completes it.
     pub async fn install_snapshot(&self, network: &Arc<Network>) -> io::Result<()> {
-        let (snapshots, applied) = SnapshotStore::open(self.storage.clone(), network.clone())?;
-        if applied.is_none_or(|applied| applied.registry.get_directory().replicas().restore_time() < self.restore_time)
-        {
+        let describe_error = |error| {
+            io::Error::other(format!("{error}; if the error persists, move the registry-* files away and start again"))
+        };
+        // A read error can be transient, and the replica can have voted since the restore. An unreadable snapshot is
+        // therefore discarded only if the log precedes the restore, and an unreadable log only if the snapshot does.
+        let make_storage = |is_outdated: bool| self.storage.clone().with_strict_reads(!is_outdated);
+        let is_log_outdated = LogStore::open(make_storage(false))
+            .is_ok_and(|log| log.read_log().get_last_log_id().is_some_and(|id| id.index < self.restore_time.0));
+        let (snapshots, applied) =
+            SnapshotStore::open(make_storage(is_log_outdated), network.clone()).map_err(describe_error)?;
+        let is_snapshot_outdated =
+            applied.map(|applied| applied.registry.get_directory().replicas().restore_time() < self.restore_time);
+        let log = LogStore::open(make_storage(is_snapshot_outdated == Some(true))).map_err(describe_error)?;
+        if is_snapshot_outdated != Some(false) {
             let descriptor = self.visit_records(drop, |id, bytes| snapshots.blocks.write_block(id, bytes).map(drop))?;
             snapshots.replace_snapshots(descriptor)?;
         }
-        LogStore::open(self.storage.clone())?.align_with_snapshot(snapshots.get_current_end()).await?;
+        log.align_with_snapshot(snapshots.get_current_end()).await?;
         snapshots.remove_unused_files()
     }
 

@@ -187,6 +187,39 @@ fn count_members_and_entries(keys: &TestNetwork, disk: &Arc<MemoryDisk>) -> (u64
     (member_count, LogStore::open(storage).unwrap().read_log().entries.len())
 }
 
+async fn append_first_entry(storage: &Storage) {
+    let append_entry = |log: &mut Log| {
+        let log_id = log.purged.map(|purged| LogId::new(purged.leader_id, purged.index + 1)).unwrap();
+        log.entries.push_back(Entry { log_id, payload: EntryPayload::Blank });
+    };
+    LogStore::open(storage.clone()).unwrap().rewrite_log(append_entry).await.unwrap();
+}
+
+#[tokio::test]
+async fn installation_discards_an_unreadable_file_only_if_the_state_precedes_the_restore() {
+    for prefix in ["registry-log", "registry-state", "registry-block"] {
+        let (keys, disk) = (make_network(5), Arc::new(MemoryDisk::new()));
+        let install_with_read_error = async || {
+            let files = disk.list_files().unwrap().into_iter().filter(|(name, _)| name.starts_with(prefix));
+            files.for_each(|(name, _)| disk.mark_bad_sector(&name, 0));
+            let file = RestoreFile::find_latest(&Storage::new(disk.clone()).unwrap()).unwrap().unwrap();
+            let result = file.install_snapshot(&keys.network).await;
+            disk.clear_bad_sectors();
+            result
+        };
+        let file = write_restore_file(&keys, 1, &disk).await;
+        file.install_snapshot(&keys.network).await.unwrap();
+        append_first_entry(&file.storage).await;
+        let result = install_with_read_error().await;
+        assert_eq!(count_members_and_entries(&keys, &disk), (1, 1), "{prefix}");
+        assert!(result.unwrap_err().to_string().contains("move the registry-* files away"), "{prefix}");
+
+        write_restore_file(&keys, 3, &disk).await;
+        install_with_read_error().await.unwrap();
+        assert_eq!(count_members_and_entries(&keys, &disk), (3, 0), "{prefix}");
+    }
+}
+
 #[tokio::test]
 async fn restore_file_replaces_only_the_state_of_an_earlier_restore() {
     let keys = make_network(5);
@@ -201,11 +234,7 @@ async fn restore_file_replaces_only_the_state_of_an_earlier_restore() {
         assert_eq!(count_members_and_entries(&keys, &disk), (member_count, 0));
     }
 
-    let append_entry = |log: &mut Log| {
-        let log_id = log.purged.map(|purged| LogId::new(purged.leader_id, purged.index + 1)).unwrap();
-        log.entries.push_back(Entry { log_id, payload: EntryPayload::Blank });
-    };
-    LogStore::open(file.storage.clone()).unwrap().rewrite_log(append_entry).await.unwrap();
+    append_first_entry(&file.storage).await;
     for file in [&file, &earlier_file] {
         file.install_snapshot(&keys.network).await.unwrap();
         assert_eq!(count_members_and_entries(&keys, &disk), (2, 1));

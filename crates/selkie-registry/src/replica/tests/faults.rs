@@ -10,6 +10,7 @@ use selkie_storage::{Disk, DiskFault, MemoryDisk};
 use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
+use super::forks::force_recovery;
 use crate::testing::{TestMember, make_request};
 
 /// Longer than every delay in recovery and elections.
@@ -434,8 +435,7 @@ async fn replica_that_is_behind_its_relay_names_no_leader() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the last copies of the log were discarded")]
-async fn known_issue_transient_read_error_beside_a_wiped_replica_loses_no_member() {
+async fn transient_read_error_beside_a_wiped_replica_loses_no_member() {
     for has_read_error in [false, true] {
         let cluster = Cluster::start().await;
         cluster.register_member(&TestMember::new(1)).await;
@@ -443,12 +443,7 @@ async fn known_issue_transient_read_error_beside_a_wiped_replica_loses_no_member
         cluster.register_member(&TestMember::new(2)).await;
         (0..3).for_each(|index| cluster.kill_relay(index));
         sleep(Duration::from_secs(1)).await;
-        for index in (0..2).filter(|_| has_read_error) {
-            let disk = cluster.copy_disk(index);
-            let files = disk.list_files().unwrap().into_iter().filter(|(name, _)| name.starts_with("registry-log"));
-            files.for_each(|(name, _)| disk.mark_bad_sector(&name, 0));
-            cluster.replace_disk(index, disk);
-        }
+        (0..2).filter(|_| has_read_error).for_each(|index| make_log_unreadable(&cluster, index));
         cluster.replace_disk(2, MemoryDisk::new());
         (0..5).for_each(|index| cluster.start_relay(index));
         sleep(Duration::from_secs(20)).await;
@@ -456,7 +451,44 @@ async fn known_issue_transient_read_error_beside_a_wiped_replica_loses_no_member
         sleep(Duration::from_secs(60)).await;
         let member_count = cluster.get_replica(0).unwrap().get_member_count();
         (0..9).for_each(|index| cluster.kill_relay(index));
-        assert!(has_read_error || member_count == Some(2), "member_count is {member_count:?} without a read error");
-        assert_eq!(member_count, Some(2), "known issue: the last copies of the log were discarded");
+        assert_eq!(member_count, Some(2), "has_read_error {has_read_error}");
     }
+}
+
+/// Stops the relay, and makes the first sector of its log unreadable.
+fn make_log_unreadable(cluster: &Cluster, index: usize) {
+    let disk = cluster.copy_disk(index);
+    let files = disk.list_files().unwrap().into_iter().filter(|(name, _)| name.starts_with("registry-log"));
+    files.for_each(|(name, _)| disk.mark_bad_sector(&name, 0));
+    cluster.replace_disk(index, disk);
+}
+
+#[tokio::test(start_paused = true)]
+async fn majority_that_has_stopped_running_permits_no_discard_of_an_unreadable_log() {
+    let cluster = Cluster::start().await;
+    cluster.register_member(&TestMember::new(1)).await;
+    let last_log_id = cluster.get_node(0).log.read_log().get_last_log_id();
+    make_log_unreadable(&cluster, 0);
+    sleep(Duration::from_secs(1)).await;
+    cluster.start_relay(0);
+    sleep(Duration::from_secs(2)).await;
+    (1..3).for_each(|index| cluster.kill_relay(index));
+    sleep(Duration::from_secs(20)).await;
+    cluster.get_disk(0).clear_bad_sectors();
+    sleep(Duration::from_secs(6)).await;
+    assert!(cluster.get_node(0).log.read_log().get_last_log_id() >= last_log_id);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_replicas_with_bad_sectors_recover_once_the_other_three_are_forced() {
+    let cluster = Cluster::start().await;
+    cluster.register_member(&TestMember::new(1)).await;
+    (0..5).for_each(|index| cluster.kill_relay(index));
+    (0..2).for_each(|index| make_log_unreadable(&cluster, index));
+    sleep(Duration::from_secs(1)).await;
+    (0..5).for_each(|index| cluster.start_relay(index));
+    sleep(SETTLE_TIME).await;
+    force_recovery(&cluster, 2).await;
+    cluster.wait_until_running(0..5).await;
+    cluster.expect_member_count(0..5, 1).await;
 }
