@@ -8,7 +8,7 @@ Once the registry has a quorum again, `a` can replace `f`. Real processes showed
 **Cause.** The uncommitted replacement is in no status, so the reverse command looked like a repeat of the last handover, and
 submitted nothing. Other cancellations are safe: they take a sequence number, or fail.
 
-**Fix.** The repeat commits a command without effect, the admission of the replica's current entry. If the replacement has got that
+**Fix.** The repeat commits a command without effect, [`AdvanceSequence`](bug-repeated-replacement-undoes-address.md). If the replacement has got that
 sequence number, the command plans again and cancels it.
 
 **Test.** `delayed_replacement_is_refused_once_the_reverse_command_has_succeeded`.

@@ -115,6 +115,50 @@ async fn delayed_replacement_is_refused_once_the_reverse_command_has_succeeded()
 }
 
 #[tokio::test]
+async fn repeated_replacement_keeps_an_address_change_that_no_checkpoint_has_yet() {
+    use selkie_client::{Environment, Session};
+    use selkie_protocol::{Directory, wire};
+
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_devnet().await;
+    let command = format!("roster replace-replica relay-0 relay-5 {OPERATOR}");
+    workspace.run(&command).await;
+
+    let environment = Environment::load(&workspace.join("net/network.toml")).unwrap();
+    let keys = selkie_relay::read_key_file(&workspace.join("net/operator.key")).unwrap();
+    let get_relay = |name| environment.network.genesis.relays().find(|relay| relay.name == name).unwrap();
+    let session = Session::connect_any(&environment).await.unwrap();
+    // Returns once the change is committed, which can be a second before its checkpoint.
+    let change_address = async |name| {
+        let relay = get_relay(name);
+        let entry = wire::RelayEntry { address: relay.address.replace("127.0.0.1", "localhost"), ..relay.to_wire() };
+        let submit_entry = async || {
+            let sequence = session.fetch_registry_status().await.ok()?.command_sequence + 1;
+            let action = wire::operator_command::Action::AdmitRelay(entry.clone());
+            session
+                .call_registry(selkie_registry::sign_command(&environment.network, &keys, sequence, action))
+                .await
+                .ok()
+        };
+        poll_until(submit_entry).await;
+    };
+    let has_new_address =
+        |directory: &Directory, name| directory.get_relay(get_relay(name).id).unwrap().address.starts_with("localhost");
+    let wait_for_new_address = async |name| {
+        let fetch_directory = async || Some(Session::connect_any(&environment).await.ok()?.get_view().directory);
+        poll_until(async || fetch_directory().await.filter(|directory| has_new_address(directory, name))).await
+    };
+    change_address("relay-6").await;
+    wait_for_new_address("relay-6").await;
+    change_address("relay-5").await;
+    workspace.run(&command).await;
+    change_address("relay-7").await;
+    let directory = wait_for_new_address("relay-7").await;
+    assert!(has_new_address(&directory, "relay-5"));
+    devnet.stop(Signal::TERM).await;
+}
+
+#[tokio::test]
 async fn operator_forces_the_recovery_of_a_replica_that_restarts_with_two_others_down() {
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
     let devnet = workspace.start_devnet().await;

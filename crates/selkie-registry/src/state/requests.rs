@@ -269,7 +269,7 @@ impl Registry {
             Action::ReplaceReplica(replacement) => {
                 (self.directory.clone(), Some(editor.list_next_replicas(replacement)?))
             }
-            Action::CancelReplacement(_) => (self.directory.clone(), None),
+            Action::CancelReplacement(_) | Action::AdvanceSequence(_) => (self.directory.clone(), None),
             Action::ForceRecovery(_) => return Err(Rejection::malformed("force_recovery is not a log command")),
         };
         Ok(Plan::Change(Change::Command { digest, directory, next_replicas }))

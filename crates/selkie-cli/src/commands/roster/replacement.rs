@@ -89,7 +89,8 @@ impl CommandSigner {
             // These labels also cancel the reverse replacement, which can be uncommitted. A command without effect takes
             // its sequence number.
             ReplacementPlan::Wait => {
-                let (sequence, action) = (status.command_sequence + 1, Action::AdmitRelay(new.to_wire()));
+                let (sequence, action) =
+                    (status.command_sequence + 1, Action::AdvanceSequence(wire::AdvanceSequence {}));
                 match self.call_registry(&sign_command(&self.environment.network, &self.keys, sequence, action)).await {
                     Err(Error::Refused(rejection)) if rejection.code == RejectionCode::Conflict => {
                         sleep(RETRY_DELAY).await;
