@@ -20,14 +20,14 @@ pub(super) struct CheckInput<'a> {
     pub relays: &'a [RelayReport],
     pub departures: &'a [Departure],
     pub registry_problems: &'a [String],
-    /// This relay counts as unreachable.
-    pub ignored_name: Option<&'a str>,
+    /// These relays count as unreachable.
+    pub ignored_names: &'a [String],
     pub allows_lost_epochs: bool,
 }
 
 /// Fails with every reason not to take a relay down.
 pub(super) fn check_network(input: &CheckInput) -> Result<()> {
-    if let Some(name) = input.ignored_name {
+    for name in input.ignored_names {
         let mut names = input
             .relays
             .iter()
@@ -55,7 +55,7 @@ impl CheckInput<'_> {
     }
 
     fn is_unreachable_or_ignored(&self, relay: &RelayReport) -> bool {
-        ["unreachable", "incompatible"].contains(&relay.state) || self.ignored_name == Some(&relay.name)
+        ["unreachable", "incompatible"].contains(&relay.state) || self.ignored_names.contains(&relay.name)
     }
 
     /// Whether at least half of the relays that have answered cannot reach `relay`. One of them may lie.
@@ -118,7 +118,7 @@ impl CheckInput<'_> {
         let handovers = (self.departures.iter())
             .filter(|departure| match departure.handover {
                 Handover::Pending => departure.end_epoch <= self.epoch.0,
-                Handover::PendingShares => self.ignored_name != Some(&departure.name),
+                Handover::PendingShares => !self.ignored_names.contains(&departure.name),
                 Handover::Missing | Handover::Unreachable | Handover::Done => false,
             })
             .map(|departure| format!("the handover from {} is pending", departure.name));
@@ -141,7 +141,9 @@ mod tests {
     struct Fixture {
         entries: Vec<wire::RelayEntry>,
         relays: Vec<RelayReport>,
-        ignored_name: Option<&'static str>,
+        ignored_names: Vec<String>,
+        /// Replaces the handover of each departure.
+        handover: Option<Handover>,
         allows_lost_epochs: bool,
     }
 
@@ -156,21 +158,24 @@ mod tests {
                 entries.push(wire::RelayEntry { name: relay.name.clone(), first_epoch: 0, ..info.to_wire() });
                 relays.push(relay);
             }
-            Self { entries, relays, ignored_name: None, allows_lost_epochs: false }
+            Self { entries, relays, ignored_names: Vec::new(), handover: None, allows_lost_epochs: false }
         }
 
         fn list_reasons(&self) -> String {
             let encoded = wire::Directory { relays: self.entries.clone(), ..Default::default() }.encode_to_vec();
             let directory = &Directory::decode(&TestNetwork::new(5).network, encoded.into()).unwrap();
-            let departures = &list_departures(directory, Epoch(0), &Default::default());
-            let Self { ref relays, ignored_name, allows_lost_epochs, .. } = *self;
+            let departures = &mut list_departures(directory, Epoch(0), &Default::default());
+            departures
+                .iter_mut()
+                .for_each(|departure| departure.handover = self.handover.unwrap_or(departure.handover));
+            let Self { ref relays, ref ignored_names, allows_lost_epochs, .. } = *self;
             let input = CheckInput {
                 epoch: EPOCH,
                 directory,
                 relays,
                 departures,
                 registry_problems: &[],
-                ignored_name,
+                ignored_names,
                 allows_lost_epochs,
             };
             let error = check_network(&input).err().map(|error| error.to_string()).unwrap_or_default();
@@ -179,7 +184,8 @@ mod tests {
     }
 
     fn list_reasons(relay_count: usize, ignored_name: Option<&'static str>, edit: fn(&mut [RelayReport])) -> String {
-        let mut fixture = Fixture { ignored_name, ..Fixture::new(relay_count) };
+        let ignored_names = Vec::from_iter(ignored_name.map(String::from));
+        let mut fixture = Fixture { ignored_names, ..Fixture::new(relay_count) };
         edit(&mut fixture.relays);
         fixture.list_reasons()
     }
@@ -236,6 +242,18 @@ mod tests {
         fixture.relays.pop();
         fixture.entries[8].end_epoch = Some(EPOCH.0);
         assert_eq!(fixture.list_reasons(), "the handover from 8 is pending");
+    }
+
+    #[test]
+    fn pending_shares_of_two_leavers_are_accepted_beside_an_ignored_relay() {
+        let mut fixture = Fixture { handover: Some(Handover::PendingShares), ..Fixture::new(9) };
+        fixture.relays.truncate(7);
+        fixture.relays[6].state = "not_ready";
+        fixture.entries[7..].iter_mut().for_each(|entry| entry.end_epoch = Some(EPOCH.0));
+        fixture.ignored_names = vec!["6".into(), "7".into()];
+        assert_eq!(fixture.list_reasons(), "the handover from 8 is pending");
+        fixture.ignored_names.push("8".into());
+        assert_eq!(fixture.list_reasons(), "");
     }
 
     #[test]

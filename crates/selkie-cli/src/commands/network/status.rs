@@ -33,9 +33,10 @@ pub struct Arguments {
     /// Exit with status 1 unless it is safe to take one more relay down
     #[arg(long)]
     check: bool,
-    /// Count this relay as the one that may be absent, whatever it reports
+    /// Count this relay as the one that may be absent, whatever it reports, or accept this leaver's pending_shares.
+    /// Can be repeated
     #[arg(long, value_name = "NAME", requires = "check")]
-    ignore: Option<String>,
+    ignore: Vec<String>,
     /// Pass although epochs are lost, which otherwise fail the check until they expire
     #[arg(long, requires = "check")]
     allow_lost_epochs: bool,
@@ -127,7 +128,7 @@ pub async fn print_status(arguments: &Arguments, output: Output) -> Result<()> {
         relays: &report.relays,
         departures: &report.departures,
         registry_problems: &report.registry_problems,
-        ignored_name: arguments.ignore.as_deref(),
+        ignored_names: &arguments.ignore,
         allows_lost_epochs: arguments.allow_lost_epochs,
     };
     if arguments.check { check_network(&input) } else { Ok(()) }
