@@ -65,6 +65,7 @@ pub fn install_network(home: &Path, network_file: &Path) -> Result<Option<Networ
         (previous.id, previous.proving_key_hash) == (network.id, network.proving_key_hash)
             && get_restore_time(previous) > get_restore_time(&network)
     }) {
+        tracing::warn!(?network_file, "ignoring a network file from before the registry's last restore");
         network.file = newer.file.clone();
     }
     network.file.proof.proving_key_file = PROVING_KEY_FILE.into();
