@@ -13,8 +13,9 @@ replica, because it soon copies the old chain from the replicas' relays and then
 needs two of three. If most other relays are wiped or have never run, it needs `force-recovery`.
 
 **Limits.** Half of the other relays on disks as old as the replicas' still let a second chain start. A wiped relay that has copied
-the old chain before it links to a replica counts as one of those. No rule can prevent it. The replicas and those relays then have the
-disks and messages of a power cut after which the other relays stay down, and the brief has the registry continue through crashes. A
+the old chain before it links to a replica counts as one of those. No rule can prevent it. Take two runs that are equal until a
+registration is saved. In the first, all relays then crash, and the replicas and half of the others return, so the brief has them sign.
+In the second, the network goes on, and the same relays later return on images from that moment. Disks, clocks and messages are equal. A
 higher threshold only moves the case, up to waiting for every volunteer. The expected failure is
 `known_issue_replicas_that_are_rolled_back_with_half_of_the_other_relays_start_no_second_chain`.
 

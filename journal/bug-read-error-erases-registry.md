@@ -5,7 +5,7 @@ Found by a model-run test of disk faults. One block of `registry-log-0.seg` gave
 **Cause.** [An earlier fix](bug-read-error-blocks-start.md) took every unreadable block for damage. An unreadable descriptor or snapshot block emptied the log too.
 
 **Fix.** A replica loads with strict reads, for which `EIO` is an error that discards nothing, and retries every 5 s. It takes unreadable bytes
-for damage only once a majority of the replicas has sent it replication messages. Those have loaded their states, so one has each committed entry.
+for damage only once a majority of the replicas [runs](bug-wiped-replica-permits-discard.md), and so has each committed entry.
 
 **Cost.** With permanently bad sectors on three replicas, the registry waits until an operator deletes the `registry-*` files of one.
 

@@ -10,19 +10,27 @@ rolled-back disks that found the file started without any other relay's confirma
 for the operator's order to do without all other relays, although only the replaced replicas were meant.
 
 **Fix.** A log without an entry after the restore counts as empty: it is no part of that quorum, and it waits while a peer claims
-a longer log that no second replica confirms. The file takes only the replaced replicas out of the relays that must confirm.
+a longer log that no second replica confirms. The file then took only the replaced replicas out of the relays that must confirm.
 
 **Tests.** `repeated_installation_on_four_wiped_replicas_waits_for_the_fifth` and
 `repeated_installation_waits_for_the_other_relays` fail without the fix. The first case passes on real processes with five and
 eight relays.
 
-**Cost.** A restored registry starts only once all five replicas answer, and half of the relays that were no replicas. One replica
+**Cost.** A restored registry starts only once all five replicas answer, and half of the other relays. One replica
 that lies about its log can hold it up, as at the first start. `force-recovery` waives all three.
 
-**Limits.** If all five replicas are wiped or rolled back and get the file again, and only unreachable replaced replicas hold the
-later chain, a second chain starts. Disks and messages then equal those of a first installation after the loss of those relays.
-The expected failure is `known_issue_repeated_installation_on_five_wiped_replicas_waits_for_no_replaced_replica`.
+## The replaced replicas
 
-**Rejected.** Without any waiver, `force-recovery` becomes a routine step of a small network's restore. It waives more, including
-the silent replicas, and an operator who repeats the steps repeats it too. An expiry of the file leaves the case open until then,
-and the restore's time can come from a fast clock.
+That fix left one case. All five replicas were wiped and got the file again, and only an unreachable replaced replica held the later
+chain. Disks and messages then equal those of a first installation after the loss of that relay. But the brief does not require
+that installation to start by itself, so both can wait.
+
+**Fix.** The file waives no relay. Only `force-recovery` does. It names the running recoveries, so no copy of a disk or file repeats it.
+
+**Test.** `repeated_installation_on_five_wiped_replicas_waits_for_a_replaced_replica`, on real processes, fails without the fix. Two tests
+relied on the waiver. The one that loses three keys now forces the recovery, and the one of a late installation runs two replaced replicas as relays.
+
+**Cost.** If most relays other than the five are gone, as in a small network's restore, the operator must run `force-recovery`. It
+loses whatever only the absent relays hold. With five new replicas and no running relay of the roster, it reaches them only once the lease has ended.
+
+**Rejected.** An expiry of the file leaves the case open until then, and the restore's time can come from a fast clock.

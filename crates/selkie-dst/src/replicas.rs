@@ -101,7 +101,6 @@ impl Cluster {
                 clock: Arc::new(move || FIRST_EPOCH.start_time() + start_time.elapsed()),
                 bulk_load_file: None,
                 is_first_start: true,
-                has_restore_file: false,
             };
             let send_frame = move |target, frame| _ = sender.send((id, Action::Send(target, frame)));
             replicas.insert(id, (Replica::start(config, Arc::new(send_frame)), storage));

@@ -64,7 +64,6 @@ async fn start_replica(network: &TestNetwork, storage: &Storage, member_file: &P
         clock: Arc::new(|| SystemTime::now().into()),
         bulk_load_file: Some(member_file.into()),
         is_first_start: true,
-        has_restore_file: false,
     };
     let published = Arc::new(Notify::new());
     let notifier = published.clone();

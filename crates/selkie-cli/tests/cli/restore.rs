@@ -166,7 +166,11 @@ async fn registry_is_restored_after_the_loss_of_five_disks_and_then_of_three_key
     assert!(next_file.contains("name = \"new\""), "a phone that has only this file must find the new replicas");
     assert!(deployment.workspace.join("restored/proving.key").exists());
     deployment.stop_relays(&["f", "g"]).await;
-    deployment.install_files(&["a", "b", "f", "g", "new"]);
+    let next_names = ["a", "b", "f", "g", "new"];
+    deployment.install_files(&next_names);
+    // Three of the four other relays are gone.
+    deployment.expect_recovering(9, &next_names).await;
+    deployment.workspace.run(&format!("roster force-recovery {OPERATOR}")).await;
     deployment.wait_for_member_count(3).await;
     deployment.workspace.register_members(&["dave"]).await;
     deployment.workspace.run("roster remove c --network net/network.toml --key net/operator.key").await;
@@ -202,6 +206,8 @@ async fn late_installation_keeps_what_the_restored_registry_has_committed() {
     // The other three download the snapshot from these two, so the registry runs before they get the file.
     early_names.iter().for_each(|name| deployment.copy_segments("restored", &format!("{name}/data")));
     deployment.start_relays(&early_names);
+    // Two of the three other relays must confirm the restored height.
+    deployment.start_relays(&["a", "b"]);
     let has_recovered = |relay: &Value| {
         relay["name"].as_str() < Some("d") || relay["replica"] == "running" || relay["replica"] == "leader"
     };
@@ -303,7 +309,6 @@ async fn known_issue_revoked_replicas_that_are_cut_off_answer_registrations() {
     let arguments = "--home bob register --network net/network.toml".split(' ');
     let is_registered = deployment.workspace.run_with_input(arguments, b"").await.status.success();
     deployment.install_files(&next_replicas);
-    deployment.stop_relays(&["a", "b", "c"]).await;
     deployment.wait_for_member_count(0).await;
     assert!(
         !is_registered,
@@ -349,16 +354,20 @@ async fn repeated_installation_waits_for_the_other_relays() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the restored registry has started again without the admission")]
-async fn known_issue_repeated_installation_on_five_wiped_replicas_waits_for_no_replaced_replica() {
+async fn repeated_installation_on_five_wiped_replicas_waits_for_a_replaced_replica() {
     let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
     let next_replicas = ["b", "c", "d", "e", "f"];
     let mut deployment = Deployment::start_restored(&mut ports, &["f"], next_replicas).await;
     deployment.workspace.run(&format!("roster admit new/entry.toml {OPERATOR}")).await;
-    wait_for_relays(&deployment.workspace, 7, |_| true).await;
+    let status = wait_for_relays(&deployment.workspace, 7, |_| true).await;
+    let height = status["relays"].as_array().unwrap().iter().filter_map(|relay| relay["height"].as_u64()).max();
+    wait_for_relays(&deployment.workspace, 7, |relay| relay["name"] != "a" || relay["height"].as_u64() >= height).await;
     deployment.stop_relays(&["b", "c", "d", "e", "f", "a"]).await;
     deployment.repeat_installation(&next_replicas, true);
-    deployment.wait_for_member_count(0).await;
-    wait_for_relays(&deployment.workspace, 6, |relay| relay["name"] != "new").await;
-    panic!("known issue: the restored registry has started again without the admission");
+    deployment.expect_recovering(6, &next_replicas).await;
+
+    // Their relays get the admission from a, so a new restore keeps it.
+    deployment.start_relays(&["a"]);
+    deployment.expect_recovering(7, &next_replicas).await;
+    wait_for_relays(&deployment.workspace, 7, |relay| relay["conflict_height"].is_null()).await;
 }

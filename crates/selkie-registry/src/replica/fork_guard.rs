@@ -18,16 +18,6 @@ use super::node::Node;
 /// Relays redial within 2 s. The ones that have not answered get this long, and so do those that no old directory lists.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The relays whose confirmation a start does without.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Waiver {
-    None,
-    /// The replicas before the last handover. If that is a restore, they may all be gone.
-    ReplacedReplicas,
-    /// The operator has ordered this start.
-    AllRelays,
-}
-
 /// What the relays have told a replica about the published chain.
 #[derive(Default)]
 pub struct ForkGuard {
@@ -94,20 +84,14 @@ impl Node {
 
     /// Fails unless the relays that are no replicas allow a registry without a running majority to resume at `height`.
     ///
-    /// It takes half of the active ones, rounded up, not counting those in `waiver`. Any two that are ahead prevent
-    /// it; one may lie.
-    pub fn check_relay_heights(&self, height: u64, elapsed: Duration, waiver: Waiver) -> io::Result<()> {
+    /// It takes half of the active ones, rounded up, unless `waives_silent_relays` is set. Any two that are ahead
+    /// prevent it; one may lie.
+    pub fn check_relay_heights(&self, height: u64, elapsed: Duration, waives_silent_relays: bool) -> io::Result<()> {
         let (directory, epoch) = (self.host.directory.borrow().clone(), self.host.get_time().epoch());
         let relays = directory.relays().filter(|relay| !directory.replicas().contains(relay.id));
         let active_relays = relays.clone().filter(|relay| relay.is_active(epoch) && relay.end_epoch.is_none());
-        let replaced_ids = self.list_replica_sets().into_iter().nth_back(1).unwrap_or_default();
-        let is_waived = |relay: &RelayInfo| match waiver {
-            Waiver::None => false,
-            Waiver::ReplacedReplicas => replaced_ids.contains(&relay.id.0),
-            Waiver::AllRelays => true,
-        };
         let has_timed_out = elapsed >= CONFIRMATION_TIMEOUT;
-        let active_relays = active_relays.filter(|relay| !(has_timed_out && is_waived(relay)));
+        let active_relays = active_relays.filter(|_| !(has_timed_out && waives_silent_relays));
         let active_count = active_relays.clone().count();
         let heights = self.host.fork_guard.heights.lock().clone();
         let empty_relay_ids = self.host.fork_guard.empty_relay_ids.lock().clone();

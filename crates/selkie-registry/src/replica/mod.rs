@@ -74,8 +74,6 @@ pub struct ReplicaConfig {
     pub bulk_load_file: Option<PathBuf>,
     /// Whether the relay has never held a checkpoint. Only then may it start an empty registry.
     pub is_first_start: bool,
-    /// Whether this start has found the file of the current restore. The relays that it has replaced may all be gone.
-    pub has_restore_file: bool,
 }
 
 /// The registry's part of a relay. It stays idle unless the relay is, or becomes, one of the replicas.

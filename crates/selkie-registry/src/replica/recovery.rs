@@ -29,7 +29,6 @@ use parking_lot::Mutex;
 use selkie_protocol::{RelayId, Timestamp};
 use tokio::time::{Instant, sleep};
 
-use super::fork_guard::Waiver;
 use super::messages::{PeerRequest, PeerResponse, Report};
 use super::node::Node;
 use super::raft_checks::is_log_continuation;
@@ -250,28 +249,20 @@ impl Node {
 
     /// Fails if this replica, whose log ends at `last_log_id`, could start a second chain after `height`.
     fn check_start(&self, round: &Round, last_log_id: Option<LogId>, height: u64) -> io::Result<()> {
-        let Some(last_log_id) = last_log_id.filter(|id| id.leader_id.term > 0) else {
+        if last_log_id.is_none_or(|id| id.leader_id.term == 0) {
             let detail = "no replica has the registry's state, and this relay has no first-start file; if the network \
                           has ever run, bring back a replica's data or run `selkie network restore`";
             // The file can be a copy from before the first start, so the other relays get the time to object.
             return match self.host.config.is_first_start {
-                true => self.check_relay_heights(height, round.elapsed, Waiver::AllRelays),
+                true => self.check_relay_heights(height, round.elapsed, true),
                 false => Err(io::Error::other(detail)),
             };
-        };
+        }
         if self.is_majority(|id| round.reports.get(&id).is_some_and(|report| report.is_running)) {
             return Ok(());
         }
-        let is_restored = last_log_id.index == round.restore_time.0;
-        // The restored registry runs once two replicas have its file, so the restart of the rest finds a longer log.
-        let is_installing = self.host.config.has_restore_file && !self.recovery.has_ended.load(Ordering::Relaxed);
-        // The file can be installed again on wiped or rolled-back disks, so it is no order to do without all relays.
-        let waiver = match (self.recovery.is_forced(), is_restored || is_installing) {
-            (true, _) => Waiver::AllRelays,
-            (false, true) => Waiver::ReplacedReplicas,
-            (false, false) => Waiver::None,
-        };
-        self.check_relay_heights(height, round.elapsed, waiver)
+        // A restore file waives no relay, because it can be installed again on wiped or rolled-back disks.
+        self.check_relay_heights(height, round.elapsed, self.recovery.is_forced())
     }
 
     /// Fails unless enough voters have answered, or the recovery is forced.

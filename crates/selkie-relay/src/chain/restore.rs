@@ -32,12 +32,11 @@ pub async fn restore_registry(
     Ok((chain, restored))
 }
 
-/// Takes from the [`RestoreFile`] in `storage` what the relay `relay_id` lacks, and removes the file. Returns whether
-/// there was one, it is of the relay's current restore, and the relay is a replica.
+/// Takes from the [`RestoreFile`] in `storage` what the relay `relay_id` lacks, and removes the file.
 ///
 /// A chain or snapshot of the same restore stays: the relay can have got it from its peers, and voted since.
-pub async fn install_restore(network: &Arc<Network>, relay_id: RelayId, storage: &Storage) -> io::Result<bool> {
-    let Some(file) = RestoreFile::find_latest(storage)? else { return Ok(false) };
+pub async fn install_restore(network: &Arc<Network>, relay_id: RelayId, storage: &Storage) -> io::Result<()> {
+    let Some(file) = RestoreFile::find_latest(storage)? else { return Ok(()) };
     let load_directory = |storage: &Storage| {
         Follower::load(network, storage).map(|follower| follower.get_directory().clone()).map_err(io::Error::other)
     };
@@ -54,13 +53,12 @@ pub async fn install_restore(network: &Arc<Network>, relay_id: RelayId, storage:
         file.storage.replace(SEGMENT, &records).map_err(io::Error::other)?;
     }
     let is_current = directory.replicas().restore_time() == file.restore_time;
-    let is_restored_replica = is_current && directory.replicas().contains(relay_id);
-    if is_restored_replica {
+    if is_current && directory.replicas().contains(relay_id) {
         file.install_snapshot(network).await?;
     }
     file.remove_files()?;
     tracing::info!(%segment, is_new_restore, is_current, "processed and removed the restore file");
-    Ok(is_restored_replica)
+    Ok(())
 }
 
 pub(super) fn describe_chain(ledger: &mut Ledger) -> Result<PublishedChain, Rejection> {

@@ -102,7 +102,7 @@ async fn run_event_loop(
     {
         return Err(RunError::ForeignData(config.data_directory));
     }
-    let has_restore_file = (install_restore(&setup.network, setup.keys.relay_id(), &storage).await)
+    (install_restore(&setup.network, setup.keys.relay_id(), &storage).await)
         .map_err(|cause| RunError::RestoreFile { path: config.data_directory.clone(), cause })?;
     raise_file_limit(&config);
 
@@ -128,9 +128,8 @@ async fn run_event_loop(
     let is_first_start = first_start_file.is_some() && relay.get_chain_height() == 0;
     let is_replica = network.genesis.replicas().contains(shared.relay_id);
     let bulk_load_file = config.bulk_load_file.clone();
-    let registry =
-        RegistryHost::start(&shared, network, keys, storage.clone(), bulk_load_file, is_first_start, has_restore_file)
-            .map_err(RunError::Thread)?;
+    let registry = RegistryHost::start(&shared, network, keys, storage.clone(), bulk_load_file, is_first_start)
+        .map_err(RunError::Thread)?;
     start_listeners(&shared, listeners);
 
     // As a task, the driver is woken without a system call; the future that a runtime blocks on is not.

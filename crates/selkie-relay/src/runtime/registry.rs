@@ -44,7 +44,6 @@ impl RegistryHost {
         storage: Storage,
         bulk_load_file: Option<PathBuf>,
         is_first_start: bool,
-        has_restore_file: bool,
     ) -> io::Result<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("Registry").enable_time().build()?;
         let now = shared.read_clocks();
@@ -55,7 +54,7 @@ impl RegistryHost {
         };
         let inbox = shared.inboxes.local.clone();
         let outbound = Arc::new(move |relay_id, frame| _ = inbox.send(Input::ReplicaFrame(relay_id, frame)));
-        let config = ReplicaConfig { network, keys, storage, clock, bulk_load_file, is_first_start, has_restore_file };
+        let config = ReplicaConfig { network, keys, storage, clock, bulk_load_file, is_first_start };
         let replica = {
             let _guard = runtime.enter();
             Arc::new(Replica::start(config, outbound))

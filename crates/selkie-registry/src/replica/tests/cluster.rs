@@ -135,7 +135,6 @@ impl Cluster {
         let storage = Storage::new(disk.clone()).unwrap().with_budget(self.state.lock().disk_budget_bytes);
         let config = ReplicaConfig {
             is_first_start: self.with_relay(index, |relay| relay.is_first_start),
-            has_restore_file: false,
             network: self.network.clone(),
             keys,
             storage,
