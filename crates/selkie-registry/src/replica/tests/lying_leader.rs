@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
 use crate::raft::{Command, Entry, LogId, Types};
-use crate::replica::messages::{CheckpointSignatures, Message, PeerRequest};
+use crate::replica::messages::{CheckpointId, CheckpointSignatures, Message, PeerRequest};
 use crate::replica::node::Node;
 use crate::state::Registry;
 use crate::testing::TestMember;
@@ -115,6 +115,74 @@ async fn known_issue_registry_continues_after_its_leader_has_split_the_followers
     split_followers(&cluster, leader, &followers, [0; 4]).await;
     sleep(90 * SECOND).await;
     assert!(cluster.get_chain().len() > height, "known issue: the registry has stopped");
+}
+
+/// Makes `leader` object to every checkpoint, and returns whether the registry signs one of a later epoch.
+async fn has_progress_despite_objections(cluster: &Cluster, leader: usize) -> bool {
+    cluster.edit_messages(leader, |message| match message {
+        Message::Proposal(checkpoint) => checkpoint.hash = [0; 32],
+        Message::Comparison { proposal, own, .. } => *own = Some(CheckpointId { hash: [0; 32], ..*proposal }),
+        Message::Request { request, .. } => *request = PeerRequest::GetReport,
+        _ => {}
+    });
+    let epoch = cluster.get_time().epoch();
+    sleep(90 * SECOND).await;
+    cluster.get_chain().last().unwrap().time.epoch() > epoch
+}
+
+fn send_append(cluster: &Cluster, leader: usize, follower: usize, append: AppendEntriesRequest<Types>) {
+    let request = Message::Request { id: FORGED_CALL_ID, request: PeerRequest::Append(append) };
+    cluster.get_node(leader).peers.send_message(cluster.get_keys(follower).relay_id(), &request);
+}
+
+/// Gives `holder_count` followers the same entries, and tells the first that they are committed if `claims_commit`.
+/// Returns whether the registry continues once the leader has voted for a follower that lacks them.
+async fn has_progress_after_partial_append(holder_count: usize, claims_commit: bool) -> bool {
+    let (cluster, leader, followers) = start_cluster().await;
+    let append = make_append(&cluster, &cluster.get_node(leader), &TestMember::new(1));
+    for &follower in &followers[..holder_count] {
+        send_append(&cluster, leader, follower, AppendEntriesRequest { leader_commit: None, ..append.clone() });
+        // Another follower's timeout expires first.
+        let (node, vote) = (cluster.get_node(followers[3]), append.vote);
+        cluster.edit_messages(follower, move |message| {
+            if let Message::Request { request: request @ PeerRequest::PreVote(_), .. } = message
+                && node.log.read_log().get_last_log_id().unwrap().leader_id == vote.leader_id
+            {
+                *request = PeerRequest::GetReport;
+            }
+        });
+    }
+    sleep(SECOND / 2).await;
+    if claims_commit {
+        send_append(&cluster, leader, followers[0], append);
+    }
+    sleep(SECOND / 2).await;
+    has_progress_despite_objections(&cluster, leader).await
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the registry has stopped")]
+async fn known_issue_registry_continues_after_its_leader_has_voted_against_its_own_commit() {
+    assert!(has_progress_after_partial_append(2, false).await, "no progress without the commit");
+    assert!(has_progress_after_partial_append(2, true).await, "known issue: the registry has stopped");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the registry has stopped")]
+async fn known_issue_registry_continues_after_a_false_commit_on_one_follower() {
+    assert!(has_progress_after_partial_append(1, true).await, "known issue: the registry has stopped");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the registry has stopped")]
+async fn known_issue_registry_continues_after_its_leader_has_given_one_follower_another_entry() {
+    let (cluster, leader, followers) = start_cluster().await;
+    let appends = [1, 2].map(|seed| make_append(&cluster, &cluster.get_node(leader), &TestMember::new(seed)));
+    send_append(&cluster, leader, followers[0], appends[0].clone());
+    sleep(SECOND).await;
+    followers[1..].iter().for_each(|&follower| send_append(&cluster, leader, follower, appends[1].clone()));
+    sleep(SECOND).await;
+    assert!(has_progress_despite_objections(&cluster, leader).await, "known issue: the registry has stopped");
 }
 
 #[tokio::test(start_paused = true)]
