@@ -38,4 +38,33 @@ revoked. Letting the three follow A fails once the leader has had one of them si
 each signature and a view change, which is Byzantine consensus in place of Raft, or signed appends that convict the leader. Neither was
 built: both change every commit, and a rollback would be the only code that discards applied entries.
 
-Both have a test that is expected to fail, in `replica/tests/lying_leader.rs`.
+## A failed attempt in code
+
+The commit "Try comparing a leader's entries between followers" has three rules, each on top of the one before. `COMPARISON_LEVEL` selects them.
+
+1. Before it appends, a follower sends the entries' hashes to the other followers that it hears. Two objections refuse the append.
+2. The first hash that a follower hears binds it, and one objection refuses. This is the best that signed appends could do. The
+   signatures were not built, so a lying follower could block every append.
+3. A follower believes a commit only once a second follower holds the entry.
+
+The table gives the runs of ten in which the registry went on, in simulated time at round trips of 310 ms. After the last three
+lies, the leader objects to every checkpoint. The times are from one run each, and are the first that exceeded its test's limit.
+
+| | No rule | 1 | 2 | 3 |
+|---|---|---|---|---|
+| Other entries for each pair of followers | 0 | 10 | 10 | 10 |
+| Another entry for one follower, a second earlier | 0 | 0 | 10 | 10 |
+| An entry and its commit for one follower | 0 | 0 | 0 | 10 |
+| An entry for two followers, its commit for one, and a vote for a candidate that lacks it | 0 | 0 | 0 | 0 |
+| Registration through a leader's crash | under 5 s | 5.57 s | 5.60 s | 5.96 s |
+| Slashing | under 1.5 s | 2.02 s | 2.02 s | 2.33 s |
+| Registration at round trips of 1.2 s | under 10 s | 55 s | 55 s | 56 s |
+
+All three passed `random_faults` with 100 seeds, and missed the 10 s of a saved registration at round trips of 1.4 s.
+
+They were removed because of the fourth row, not their cost: a liar picks the lie that works. There the leader sends the same
+entries to everyone, and its commit is true. Only its later vote is false, so no comparison of entries finds anything. A follower would have
+to lock an entry on two others before it applies it, and a new leader would have to take over the locked entries that it lacks. That
+replaces Raft's election. None of the rules can help followers that do not hear each other.
+
+The four stops and the fork each have a test that is expected to fail, in `replica/tests/lying_leader.rs`.

@@ -53,7 +53,6 @@ impl Message {
                 PeerRequest::GetEntries { previous } | PeerRequest::GetEntryHashes { previous } => is_valid(*previous),
                 PeerRequest::GetSnapshotChunk { .. }
                 | PeerRequest::GetReport
-                | PeerRequest::CompareEntries(_)
                 | PeerRequest::Forward(_)
                 | PeerRequest::Attest(_) => true,
             },
@@ -108,8 +107,6 @@ pub enum PeerRequest {
     Attest(Attestation),
     /// Asks whether the receiver still grants a vote that it has saved. It changes nothing.
     ConfirmVote(VoteRequest<Types>),
-    /// Asks which hashes the leader has given the receiver for these log ids.
-    CompareEntries(Vec<(LogId, Hash)>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,7 +8,6 @@ mod comparison;
 mod confirmations;
 mod discard_guard;
 mod election;
-mod entry_comparison;
 mod fork_guard;
 mod leader;
 mod log_copy;

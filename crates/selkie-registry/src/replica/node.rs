@@ -50,7 +50,6 @@ pub struct Node {
     /// `None` during recovery and after a storage error: the replica then neither votes nor acknowledges.
     pub raft: watch::Sender<Option<Raft>>,
     pub recovery: Recovery,
-    pub entry_hashes: Mutex<super::entry_comparison::EntryHashes>,
     pub interruption_limits: InterruptionLimits,
     /// One snapshot is downloaded at a time.
     pub download_lock: tokio::sync::Mutex<()>,
@@ -84,7 +83,6 @@ impl Node {
             machine: StateMachine::open(network, storage, config.bulk_load_file.as_deref())?,
             raft: watch::Sender::new(None),
             recovery: Recovery::new(),
-            entry_hashes: Mutex::default(),
             interruption_limits: InterruptionLimits::new(),
             download_lock: tokio::sync::Mutex::default(),
             head: watch::Sender::new(None),

@@ -97,7 +97,6 @@ impl Node {
                 if !self.is_credible_append(from, &request).await {
                     return None;
                 }
-                let request = self.compare_append(from, request).await?;
                 // openraft would truncate this replica's first entry, without whose membership it cannot campaign.
                 let own_first_id = self.log.read_log().get_log_id(0);
                 let conflict =
@@ -144,7 +143,6 @@ impl Node {
                 let entries = self.log.read_log().get_page_after(previous)?;
                 PeerResponse::EntryHashes(entries.iter().map(hash_entry).collect())
             }
-            PeerRequest::CompareEntries(claims) => PeerResponse::EntryHashes(self.answer_comparison(&claims)),
             PeerRequest::GetReport => PeerResponse::Report(self.make_report()),
             PeerRequest::GetEntries { previous } => PeerResponse::Entries(self.log.read_log().get_page_after(previous)),
             PeerRequest::Forward(request) => {
