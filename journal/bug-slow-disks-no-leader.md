@@ -29,3 +29,18 @@ as long as the disks are slow. The timeouts stop growing at writes of 2 s, and n
 **Tests.** `leader_stays_if_every_disk_turns_slow_at_once`,
 `leader_is_elected_while_every_write_takes_900_ms` and `leader_is_elected_while_writes_take_1500_ms_in_every_majority`
 fail without the fix.
+
+**Open.** An election on slow disks misses the 10 s of a saved registration:
+`known_issue_saved_registration_is_signed_within_10_s_of_a_crash_while_writes_take_1800_ms`. A model measured what fewer sequential
+writes could gain, by taking the delay off those writes. Each row adds to the one before, in 16 simulated crashes with writes of 1.8 s.
+
+| Change | From the crash to the checkpoint |
+|---|---|
+| None | 17.8 to 20.2 s |
+| A vote is not synced again when it is committed | 14.5 to 16.9 s |
+| An append's timeout is three times as long | 13.9 to 16.2 s |
+| The leader's appends overlap its followers' | 10.6 to 13.0 s |
+| The candidate's vote overlaps its voters' | 8.8 to 11.2 s, and over 10 s in 14 runs |
+
+None was kept. The rest would need a cut in the same append as the leader's first entry. The overlaps need a log that is ahead of its
+disk, and the recovery relies on the opposite. A vote and an entry still follow each other, so writes of 5 s miss the deadline in any case.
