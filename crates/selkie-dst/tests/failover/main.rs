@@ -313,34 +313,19 @@ fn start_registry_outage(network: &mut Network) -> Timestamp {
     network.harness.get_time().epoch().end_time()
 }
 
-/// Runs one outage of the registry for each of `notice_delays_s`, and expects the halved quota after that delay.
-fn run_registry_outages(notice_delays_s: &[u32]) -> Network {
+#[test]
+fn quota_of_idle_phones_follows_each_outage_of_the_registry() {
     let mut network = Network::start(9, 4, get_seed());
     let check_limit_at = |network: &mut Network, time: Timestamp, expected_limit| {
         assert_eq!(get_limits_at(network, time), [expected_limit; 4], "at {time:?}");
     };
-    for &notice_s in notice_delays_s {
+    for _ in 0..6 {
         let start_time = start_registry_outage(&mut network);
         check_limit_at(&mut network, start_time - SECOND, 20);
-        (notice_s..=100).for_each(|second| check_limit_at(&mut network, start_time + second * SECOND, 10));
+        (2..=100).for_each(|second| check_limit_at(&mut network, start_time + second * SECOND, 10));
         network.is_registry_down = false;
         check_limit_at(&mut network, start_time + 110 * SECOND, 20);
     }
-    network
-}
-
-#[test]
-fn quota_of_idle_phones_follows_each_outage_of_the_registry() {
-    // After four outages in a day, the proxies wait for the longest delay of a checkpoint.
-    run_registry_outages(&[2, 2, 2, 2, 11]);
-}
-
-#[test]
-#[should_panic(expected = "known issue: the quota does not show the cut")]
-fn known_issue_idle_phones_learn_late_of_the_fifth_outage_in_a_day() {
-    let mut network = run_registry_outages(&[2; 4]);
-    let time = start_registry_outage(&mut network) + 2 * SECOND;
-    assert_eq!(get_limits_at(&mut network, time), [10; 4], "known issue: the quota does not show the cut");
 }
 
 #[test]

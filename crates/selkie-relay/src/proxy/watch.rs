@@ -7,9 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use selkie_protocol::wire::proxy_frame::Body;
-use selkie_protocol::{
-    Epoch, MAX_CHECKPOINT_LAG, Rate, Rejection, RejectionCode, RelayId, TokenBucket, get_takeover_epoch, wire,
-};
+use selkie_protocol::{Epoch, Rate, Rejection, RejectionCode, RelayId, TokenBucket, get_takeover_epoch, wire};
 
 use super::limits::MAX_WATCHED_RELAYS;
 use super::{ConnectionId, Proxy};
@@ -21,8 +19,6 @@ use crate::store::check_count;
 const ALERT_RATE: Rate = Rate { per_second: 1.0 / 300.0, burst: 4.0 };
 /// An epoch's first checkpoint is overdue after this long.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Further alerts wait for [`MAX_CHECKPOINT_LAG`], so that a slow registry does not wake idle phones in each epoch.
-const CHECKPOINT_ALERT_RATE: Rate = Rate { per_second: 4.0 / 86_400.0, burst: 4.0 };
 
 #[derive(Default)]
 pub(super) struct Alerts {
@@ -33,7 +29,6 @@ pub(super) struct Alerts {
     had_majority: bool,
     /// The last epoch whose checkpoint was overdue.
     overdue_epoch: Epoch,
-    checkpoint_budget: Option<TokenBucket>,
 }
 
 impl Proxy {
@@ -75,7 +70,7 @@ impl Proxy {
         }
     }
 
-    /// Alerts all watchers once in each outage of the registry.
+    /// Alerts all watchers once in each outage of the registry, which is at most once per epoch.
     fn send_checkpoint_alerts(&mut self, context: &mut Context, chain: &Chain) {
         let epoch = get_takeover_epoch(chain.get_head_time());
         let overdue_time = epoch.start_time() + CHECKPOINT_TIMEOUT;
@@ -83,11 +78,7 @@ impl Proxy {
             self.next_sweep_time = self.next_sweep_time.min(context.uptime + overdue_time.duration_since(context.now));
             return;
         }
-        let budget = self.alerts.checkpoint_budget.get_or_insert_with(|| TokenBucket::new(CHECKPOINT_ALERT_RATE));
-        if epoch != self.alerts.overdue_epoch
-            && chain.get_height() > 0
-            && (context.now >= epoch.start_time() + MAX_CHECKPOINT_LAG || budget.try_take(context.uptime, 1.0))
-        {
+        if epoch != self.alerts.overdue_epoch && chain.get_height() > 0 {
             self.alerts.overdue_epoch = epoch;
             for connection in self.connections.values_mut().filter(|other| !other.watch.relay_ids.is_empty()) {
                 connection.send_frame(context, 0, Body::Alert(wire::Alert {}));
