@@ -57,7 +57,7 @@ pub use self::store::{
 };
 pub use self::tree::MemberPath;
 pub use self::types::{
-    ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, Quota, RegistryAnswer, RegistryTask, SendState,
-    Status,
+    CatchUpResult, ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, Quota, RegistryAnswer,
+    RegistryTask, SendState, Status,
 };
 pub use self::view::NetworkView;

@@ -85,6 +85,16 @@ pub struct ExpiredPeriod {
     pub epochs: Range<Epoch>,
 }
 
+/// What the answers that ended [`Client::wait_until_caught_up`](crate::Client::wait_until_caught_up) show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CatchUpResult {
+    /// No message is missing, even if one store has lied.
+    Confirmed,
+    /// No message is missing unless one store has lied, because for some channel and epoch only the minimum has answered,
+    /// which is four of seven stores. Such a message arrives once another of its stores is reachable.
+    Unconfirmed,
+}
+
 /// How many more messages the member can send in the current epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Quota {

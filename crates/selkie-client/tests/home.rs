@@ -152,7 +152,7 @@ async fn owner_that_caught_up_before_the_call_does_not_end_the_wait_of_another_p
         }
     };
     tokio::select! {
-        result = wait => result.unwrap(),
+        result = wait => assert_eq!(result.unwrap(), selkie_client::CatchUpResult::Unconfirmed),
         _ = tokio::time::timeout(Duration::from_secs(60), answer_requests) => panic!("the answer was ignored"),
     }
 }

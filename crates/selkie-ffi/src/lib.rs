@@ -13,7 +13,7 @@ pub use error::SelkieError;
 pub use message_claim::MessageClaim;
 pub use pending_receive::PendingReceive;
 use tokio::task::{JoinSet, spawn_blocking};
-pub use types::{ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, SendState, Status};
+pub use types::{CatchUpResult, ExpiredPeriod, HistoryCursor, HistoryEntry, Membership, Message, SendState, Status};
 
 uniffi::setup_scaffolding!("selkie");
 
@@ -200,7 +200,8 @@ impl Client {
 
     /// Waits until the inbox has every message that was accepted before the call, as far as its stores answer. A
     /// background task calls it between `go_online` and `go_offline`. It keeps waiting while the phone is offline.
-    pub async fn wait_until_caught_up(&self) -> Result<()> {
+    /// The result says whether enough stores have answered to rule out a lie.
+    pub async fn wait_until_caught_up(&self) -> Result<CatchUpResult> {
         self.run_in_background(async move |client| client.wait_until_caught_up().await).await
     }
 

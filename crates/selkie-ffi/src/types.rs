@@ -80,6 +80,15 @@ pub struct HistoryCursor {
     pub sequence: i64,
 }
 
+/// `Unconfirmed` means that so few stores have answered that a lying one can have hidden a message.
+pub type CatchUpResult = client::CatchUpResult;
+
+#[uniffi::remote(Enum)]
+pub enum CatchUpResult {
+    Confirmed,
+    Unconfirmed,
+}
+
 /// How far a sent message has come.
 #[derive(uniffi::Enum)]
 pub enum SendState {

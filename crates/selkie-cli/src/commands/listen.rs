@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use data_encoding::BASE64;
 use futures_util::FutureExt;
-use selkie_client::{ClaimedMessage, Client, Error, ExpiredPeriod, Message};
+use selkie_client::{CatchUpResult, ClaimedMessage, Client, Error, ExpiredPeriod, Message};
 use selkie_protocol::Epoch;
 use serde_json::json;
 use tokio::task::JoinSet;
@@ -111,13 +111,21 @@ async fn print_until_done(
 /// Waits for `timeout`, or for ever without one. Returns it, and whether the client has caught up and is still connected.
 async fn wait_for_timeout(client: &Client, timeout: Option<Duration>) -> (Duration, bool) {
     let Some(timeout) = timeout else { return std::future::pending().await };
-    let catch_up = wait_for_network(client, timeout, client.wait_until_caught_up());
+    let catch_up = wait_for_network(client, timeout, run_catch_up(client));
     let (has_caught_up, ()) = tokio::join!(catch_up, tokio::time::sleep(timeout));
     if !has_caught_up || client.get_status().is_ok_and(|status| status.is_connected) {
         return (timeout, has_caught_up);
     }
     // The exit of the process that held the connections, or Ctrl-Z, disconnects the client on a healthy network too.
-    (timeout, wait_for_network(client, Duration::ZERO, client.wait_until_caught_up()).await)
+    (timeout, wait_for_network(client, Duration::ZERO, run_catch_up(client)).await)
+}
+
+/// Waits until the client has caught up, and reports an unconfirmed result on standard error.
+async fn run_catch_up(client: &Client) -> selkie_client::Result<()> {
+    if client.wait_until_caught_up().await? == CatchUpResult::Unconfirmed {
+        print_notice(format_args!("Too few stores have answered to rule out that one of them hides a message"));
+    }
+    Ok(())
 }
 
 /// Names each period of `channel` that has expired unread, once, on standard error.

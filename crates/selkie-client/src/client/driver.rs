@@ -130,8 +130,8 @@ impl Driver {
         }
         self.update_registry_task(state.core.get_registry_task());
         self.announce_changes(state);
-        if let Some(requests) = self.requests.as_mut().filter(|_| state.connectivity.is_caught_up) {
-            requests.answer_waiters();
+        if let Some((requests, result)) = self.requests.as_mut().zip(state.core.get_catch_up_result()) {
+            requests.answer_waiters(result);
         }
         match state.role {
             Role::Follower => FOLLOWER_POLL_INTERVAL,

@@ -27,8 +27,8 @@ pub use self::inbox::ClaimedMessage;
 use self::ownership::{Ownership, REQUEST_INTERVAL, Request};
 use crate::invite::InviteDate;
 use crate::{
-    ClientCore, Connectivity, Environment, Error, Invite, MessageUid, Quota, RegistryTask, Result, SendState, Status,
-    Store,
+    CatchUpResult, ClientCore, Connectivity, Environment, Error, Invite, MessageUid, Quota, RegistryTask, Result,
+    SendState, Status, Store,
 };
 
 /// A phone: one identity, its channels, and a background task that sends and receives for them.
@@ -401,18 +401,15 @@ impl Client {
 
     /// Waits until a proxy has admitted the phone.
     pub async fn wait_until_connected(&self) -> Result<()> {
-        self.wait_for_connectivity(|connectivity| connectivity.is_connected).await
+        self.wait_for_connectivity(|state| state.connectivity.is_connected.then_some(())).await
     }
 
     /// Waits until every channel is subscribed, and the inbox has every message that was accepted before the call. It keeps
-    /// waiting while too few stores answer to tell. A lying store hides nothing unless three others are down. Each call
-    /// reads the open epochs from the stores, so do not poll with it.
-    pub async fn wait_until_caught_up(&self) -> Result<()> {
-        self.update_state(|state, now| {
-            state.core.request_catch_up(now);
-            state.connectivity.is_caught_up = false;
-        });
-        let own_catch_up = self.wait_for_connectivity(|connectivity| connectivity.is_caught_up);
+    /// waiting while too few stores answer to tell. The result says whether enough have answered to rule out a
+    /// lie. Each call reads the open epochs from the stores, so do not poll with it.
+    pub async fn wait_until_caught_up(&self) -> Result<CatchUpResult> {
+        self.update_state(|state, now| state.core.request_catch_up(now));
+        let own_catch_up = self.wait_for_connectivity(|state| state.core.get_catch_up_result());
         let Some(ownership) = &self.shared.ownership else { return own_catch_up.await };
         tokio::select! {
             result = own_catch_up => result,
@@ -494,10 +491,10 @@ impl Client {
         result
     }
 
-    async fn wait_for_connectivity(&self, is_reached: impl Fn(Connectivity) -> bool) -> Result<()> {
+    async fn wait_for_connectivity<T>(&self, check: impl Fn(&State) -> Option<T>) -> Result<T> {
         self.update_core(Request::Connect, ClientCore::request_connection);
         loop {
-            let wait = self.wait_for(|state| Ok(is_reached(state.connectivity).then_some(())));
+            let wait = self.wait_for(|state| Ok(check(state)));
             match tokio::time::timeout(REQUEST_INTERVAL, wait).await {
                 Ok(result) => return result,
                 Err(_) if self.shared.lock_state().role == Role::Follower => {

@@ -25,7 +25,7 @@ use tokio::time::Instant;
 
 use super::fork_safe_file::ForkSafeFile;
 use super::home::{is_lock_file_replaced, open_lock_file};
-use crate::{Connectivity, Error, Result};
+use crate::{CatchUpResult, Connectivity, Error, Result};
 
 const LOCK_FILE: &str = "owner.lock";
 /// Homes with a database of version 2 or lower have it.
@@ -38,6 +38,8 @@ const PING_ANSWER_OFFSET: u64 = ADDRESS_OFFSET + size_of::<Address>() as u64;
 const MAX_UNANSWERED_PINGS: u32 = 4;
 /// Beyond this, the oldest waiter is forgotten, and counts as new when it repeats its request.
 const MAX_CATCH_UP_WAITERS: usize = 256;
+/// Replaces the request in the answer to a [`Request::CatchUp`] whose result is [`CatchUpResult::Confirmed`].
+const CONFIRMED_ANSWER: u8 = u8::MAX;
 /// A process that waits for the owner repeats its request, because the owner can change.
 pub const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -97,8 +99,11 @@ impl RequestReceiver {
     }
 
     /// Answers every [`Request::CatchUp`] received so far.
-    pub fn answer_waiters(&mut self) {
-        for (source, datagram) in self.catch_up_waiters.drain(..) {
+    pub fn answer_waiters(&mut self, result: CatchUpResult) {
+        for (source, mut datagram) in self.catch_up_waiters.drain(..) {
+            if result == CatchUpResult::Confirmed {
+                datagram[size_of::<Address>()] = CONFIRMED_ANSWER;
+            }
             // A waiter that gets no answer asks again.
             _ = self.socket.try_send_to(&datagram, source);
         }
@@ -237,7 +242,7 @@ impl Ownership {
     }
 
     /// Waits until an owner has caught up after this call. It asks only while `is_follower` holds.
-    pub async fn wait_for_catch_up(&self, is_follower: impl Fn() -> bool) -> Result<()> {
+    pub async fn wait_for_catch_up(&self, is_follower: impl Fn() -> bool) -> Result<CatchUpResult> {
         let id: [u8; 8] = rand::rng().random();
         let exchange = async {
             let (socket, mut answer) =
@@ -248,7 +253,8 @@ impl Ownership {
                 }
                 tokio::time::timeout(REQUEST_INTERVAL, socket.recv(&mut answer)).await.ok().transpose()?;
             }
-            io::Result::Ok(())
+            let is_confirmed = answer[size_of::<Address>()] == CONFIRMED_ANSWER;
+            io::Result::Ok(if is_confirmed { CatchUpResult::Confirmed } else { CatchUpResult::Unconfirmed })
         };
         exchange.await.map_err(|error| Error::from_io(&self.lock_path, error))
     }
@@ -282,6 +288,24 @@ impl Ownership {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn follower_gets_the_catch_up_result_of_the_owner() {
+        let home = tempfile::tempdir().unwrap();
+        let [owner, follower] = [(); 2].map(|()| Ownership::open(home.path()).unwrap());
+        let mut receiver = owner.try_acquire().unwrap().unwrap();
+        for expected in [CatchUpResult::Confirmed, CatchUpResult::Unconfirmed] {
+            let answer_requests = async {
+                while receiver.receive_request().await.is_ok() {
+                    receiver.answer_waiters(expected);
+                }
+            };
+            tokio::select! {
+                result = follower.wait_for_catch_up(|| true) => assert_eq!(result.unwrap(), expected),
+                () = answer_requests => panic!("the owner's socket has failed"),
+            }
+        }
+    }
 
     #[tokio::test]
     async fn failed_bind_releases_the_lock() {

@@ -10,8 +10,8 @@ use super::catch_up::get_readable_epochs;
 use crate::identity::derive_uid;
 use crate::store::Member;
 use crate::{
-    Environment, Error, Identity, Invite, Membership, Message, MessageUid, Quota, RegistryAnswer, Result, SendState,
-    Status, Store,
+    CatchUpResult, Environment, Error, Identity, Invite, Membership, Message, MessageUid, Quota, RegistryAnswer,
+    Result, SendState, Status, Store,
 };
 
 impl ClientCore {
@@ -93,6 +93,12 @@ impl ClientCore {
     /// Marks `message` as read, and returns whether it was unread.
     pub fn mark_read(&self, message: &Message) -> Result<bool> {
         self.store().mark_read(message, self.context.environment.keeps_history)
+    }
+
+    /// Returns the result of the latest [`Self::request_catch_up`], or `None` while the phone is not caught up.
+    pub fn get_catch_up_result(&self) -> Option<CatchUpResult> {
+        let online = self.online.as_ref().filter(|_| self.connectivity.is_caught_up)?;
+        Some(if online.catch_up.lacks_confirmation { CatchUpResult::Unconfirmed } else { CatchUpResult::Confirmed })
     }
 
     /// Returns what is left of the current epoch's quota.

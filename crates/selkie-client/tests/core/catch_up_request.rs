@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use selkie_client::Invite;
+use selkie_client::{CatchUpResult, Invite};
 use selkie_protocol::RelayId;
 
 use crate::frames::Input;
@@ -21,9 +21,10 @@ fn run_until_caught_up(world: &mut World, timeout: Duration) -> bool {
 }
 
 /// Does what `Client::wait_until_caught_up` does, and fails after `timeout`.
-fn wait_until_caught_up(world: &mut World, timeout: Duration) {
+fn wait_until_caught_up(world: &mut World, timeout: Duration) -> CatchUpResult {
     world.core.request_catch_up(world.time);
     assert!(run_until_caught_up(world, timeout), "not caught up after {timeout:?}");
+    world.core.get_catch_up_result().unwrap()
 }
 
 /// Returns a suspended phone that has missed one message of the current epoch, and that message's stores.
@@ -63,7 +64,7 @@ fn neither_a_liar_nor_wiped_stores_end_the_request_early() {
         let holders = &stores[4 + wiped_count..];
         world.relays.hiding = world.relays.test.list_relay_ids().filter(|id| !holders.contains(id)).collect();
         world.core.resume(world.time);
-        wait_until_caught_up(&mut world, 2 * SECOND);
+        assert_eq!(wait_until_caught_up(&mut world, 2 * SECOND), CatchUpResult::Confirmed);
         assert_eq!(world.take_texts(), ["missed"], "seed {seed}");
     }
 }
@@ -174,7 +175,7 @@ fn only_a_request_reads_the_open_epoch_and_later_messages_still_arrive() {
 #[test]
 fn store_of_an_open_epoch_sees_neither_the_proxy_nor_its_region() {
     let mut world = World::connect(30, 1);
-    (0..10).for_each(|_| wait_until_caught_up(&mut world, SECOND));
+    (0..10).for_each(|_| _ = wait_until_caught_up(&mut world, SECOND));
     let get_region = |relay_id| &world.relays.test.network.genesis.get_relay(relay_id).unwrap().region;
     assert!(world.relays.reads.len() >= 40);
     for read in &world.relays.reads {
@@ -183,16 +184,26 @@ fn store_of_an_open_epoch_sees_neither_the_proxy_nor_its_region() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the request ends without the message")]
-fn known_issue_liar_beside_three_dead_stores_does_not_end_the_request_early() {
-    let (mut world, stores) = create_suspended_world(1);
-    // The write quorum is `stores[3..]`, and the phone reaches only its liar.
-    world.relays.hiding = world.relays.test.list_relay_ids().collect();
-    world.relays.dead = stores[4..].iter().copied().collect();
-    world.core.resume(world.time);
-    world.core.request_catch_up(world.time);
-    let is_caught_up = run_until_caught_up(&mut world, 10 * SECOND);
-    assert!(!is_caught_up || !world.take_texts().is_empty(), "known issue: the request ends without the message");
+fn request_that_a_liar_beside_three_dead_stores_can_end_is_unconfirmed() {
+    // With 80 s, the message's epoch is frozen.
+    for (offline_time, is_detected) in [(SECOND, false), (SECOND, true), (80 * SECOND, false), (80 * SECOND, true)] {
+        let (mut world, stores) = create_suspended_world(1);
+        world.run_for(offline_time);
+        // The write quorum is `stores[3..]`, and the phone reaches only its liar.
+        let holders = BTreeSet::from_iter(stores[4..].iter().copied());
+        world.relays.hiding = world.relays.test.list_relay_ids().filter(|id| !holders.contains(id)).collect();
+        world.relays.is_completion_blocked = true;
+        *(if is_detected { &mut world.relays.dead } else { &mut world.relays.paused }) = holders;
+        world.core.resume(world.time);
+        assert_eq!(wait_until_caught_up(&mut world, 30 * SECOND), CatchUpResult::Unconfirmed);
+        assert!(world.take_texts().is_empty());
+
+        world.relays.dead.clear();
+        world.relays.paused.clear();
+        world.run_for(20 * SECOND);
+        assert_eq!(wait_until_caught_up(&mut world, 2 * SECOND), CatchUpResult::Confirmed);
+        assert_eq!(world.take_texts(), ["missed"], "{offline_time:?}, is_detected = {is_detected}");
+    }
 }
 
 #[test]

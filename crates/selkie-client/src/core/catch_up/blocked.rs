@@ -25,6 +25,8 @@ pub struct BlockedHoles {
     holes: BTreeSet<(Epoch, ChannelId)>,
     /// Whether one of `holes` has too few answers for a catch-up request.
     pub lacks_answers: bool,
+    /// Whether one has too few for a confirmed result.
+    pub lacks_confirmation: bool,
     end_time: Timestamp,
     /// Those of the last view.
     unreachable_relays: Vec<RelayId>,
@@ -43,7 +45,7 @@ impl BlockedHoles {
 
     pub fn clear(&mut self) {
         self.holes.clear();
-        self.lacks_answers = false;
+        (self.lacks_answers, self.lacks_confirmation) = (false, false);
     }
 
     pub fn add_holes<'a>(&mut self, context: &mut Context, holes: impl Iterator<Item = &'a Hole>) {
@@ -51,6 +53,7 @@ impl BlockedHoles {
         for hole in holes {
             self.holes.insert((hole.epoch, hole.channel_id));
             self.lacks_answers |= hole.lacks_answers();
+            self.lacks_confirmation |= hole.lacks_confirmation();
         }
         if was_empty && !self.is_empty() {
             self.end_time = context.now + context.draw_duration(BLOCK_DURATION);

@@ -73,9 +73,14 @@ impl Hole {
         self.unrecoverable_count >= COMPLETE_STORE_QUORUM
     }
 
+    /// Whether one liar and the stores that have not answered can be the only ones with an accepted message.
+    pub fn lacks_confirmation(&self) -> bool {
+        !self.is_closed && !self.was_lost && !self.is_lost() && self.count_missing_answers() > 0
+    }
+
     /// Whether the stores that have not answered can be the only ones with an accepted message.
     pub fn lacks_answers(&self) -> bool {
-        !self.is_closed && !self.was_lost && !self.is_lost() && self.intact_count < self.get_intersecting_count()
+        self.lacks_confirmation() && self.intact_count < self.get_intersecting_count()
     }
 
     /// Whether the phone has all that its side of a partition can supply.

@@ -43,6 +43,8 @@ pub struct CatchUp {
     /// Whether every hole was asked for since the phone came online.
     pub has_finished_round: bool,
     pub request_progress: RequestProgress,
+    /// Whether a lying store can have hidden a message from the rounds that serve the latest request.
+    pub lacks_confirmation: bool,
 }
 
 /// How far the rounds have come with the application's latest catch-up request.
@@ -102,6 +104,7 @@ impl CatchUp {
                     if is_requested && !self.blocked.lacks_answers {
                         round.add_live_epochs(context, mailbox, subscriber);
                         self.request_progress = RequestProgress::Serving;
+                        self.lacks_confirmation = self.blocked.lacks_confirmation;
                     }
                     (self.round, self.retry_time) = (Some(round), None);
                 } else if let Some(&(epoch, _)) = mailbox
@@ -121,6 +124,7 @@ impl CatchUp {
             };
             round.record_end(context)?;
             self.blocked.add_holes(context, round.list_blocked_holes());
+            self.lacks_confirmation |= context.is_catch_up_requested && round.lacks_confirmation();
             if self.request_progress == RequestProgress::Serving && round.lacks_answers() {
                 self.request_progress = RequestProgress::Failed;
             }

@@ -260,6 +260,10 @@ impl Round {
         self.holes.iter().any(Hole::lacks_answers)
     }
 
+    pub fn lacks_confirmation(&self) -> bool {
+        self.holes.iter().any(Hole::lacks_confirmation)
+    }
+
     pub fn list_blocked_holes(&self) -> impl Iterator<Item = &Hole> {
         self.holes.iter().filter(|hole| hole.is_blocked())
     }
