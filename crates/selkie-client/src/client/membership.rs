@@ -372,7 +372,7 @@ impl Client {
         // The core's proxies check each other's time.
         if !self.shared.lock_state().connectivity.is_connected {
             self.update_store(|store| {
-                store.save_clock_offset(session.get_clock_offset())?;
+                store.save_clock_offset(session.get_clock_offset(), self.shared.get_time())?;
                 store.record_head(&session.get_view().checkpoint, session.get_time())
             })?;
         }

@@ -43,7 +43,7 @@ impl Mailbox {
     pub fn reload(&mut self, context: &Context) -> Result<bool> {
         let network_time = context.get_network_time().max(self.verified_time);
         context.store.correct_future_dates(network_time.epoch())?;
-        context.store.correct_future_times(network_time)?;
+        context.store.correct_send_times(network_time)?;
         let channels: BTreeMap<_, _> =
             context.store.load_channels()?.into_iter().map(|channel| (channel.id, channel)).collect();
         let get_key = |channel: &Channel| (channel.id, channel.first_epoch);

@@ -26,12 +26,17 @@ impl Store {
         cursor: Option<HistoryCursor>,
         limit: usize,
     ) -> Result<Vec<HistoryEntry>> {
+        // Another process's correction between two of the queries would skip or repeat entries.
+        let _read_transaction = self.connection.connect()?.unchecked_transaction()?;
         let channel = self.find_channel(channel)?;
         let (end_time_ms, end_sequence) = cursor.map_or((i64::MAX, 0), |cursor| (cursor.time_ms, cursor.sequence));
         let row_limit = i64::try_from(limit).unwrap_or(i64::MAX);
 
         let columns = "is_pending, epoch, rejection_code, rejection_detail, is_pending AND is_deferred AS is_deferred";
         let outbox_sequence = end_sequence.saturating_sub(OUTBOX_SEQUENCE_OFFSET);
+        // The time of a sent message may have been corrected since its cursor was returned.
+        let sql = "SELECT ifnull((SELECT time_ms FROM outbox WHERE sequence = ? AND channel_secret = ?), ?)";
+        let end_time_ms: i64 = self.query_value(sql, (outbox_sequence, channel.invite.expose_secret(), end_time_ms))?;
         let mut entries = self.query_rows(
             &build_page_query(columns, "outbox WHERE channel_secret = ?1"),
             (channel.invite.expose_secret(), 0, end_time_ms, outbox_sequence, row_limit),

@@ -227,7 +227,7 @@ fn sent_messages_stay_in_order_when_the_clock_jumps() {
     for (index, time) in (0..).zip(times) {
         store.enqueue_message(MessageUid([index; 16]), &channel.invite, &[index], time).unwrap();
         if index == 2 {
-            store.correct_future_times(TIME).unwrap();
+            store.correct_send_times(TIME).unwrap();
         }
     }
     store.accept_message(MessageUid([4; 16]), TIME.epoch(), true).unwrap();

@@ -15,6 +15,7 @@ mod outbox;
 mod registry;
 #[cfg(test)]
 mod rollback_tests;
+mod send_times;
 mod stamp;
 #[cfg(test)]
 mod tests;
@@ -24,7 +25,7 @@ mod upgrade_tests;
 use std::path::Path;
 
 use rusqlite::{OptionalExtension, Params, Row};
-use selkie_protocol::NetworkId;
+use selkie_protocol::{NetworkId, Timestamp};
 
 pub(crate) use cache::CacheKey;
 pub(crate) use channels::{Channel, ChannelId, ExportedChannel};
@@ -44,11 +45,12 @@ use crate::view::ClockOffset;
 use crate::{Error, Result};
 
 /// Element `n` takes the schema from version `n + 1` to the next.
-const MIGRATIONS: [&str; 4] = [
+const MIGRATIONS: [&str; 5] = [
     include_str!("schema-v2.sql"),
     include_str!("schema-v3.sql"),
     include_str!("schema-v4.sql"),
     include_str!("schema-v5.sql"),
+    include_str!("schema-v6.sql"),
 ];
 const SCHEMA_VERSION: u32 = 1 + MIGRATIONS.len() as u32;
 /// The first version that has `counter_name`.
@@ -177,9 +179,14 @@ impl Store {
         self.query_value("SELECT clock_offset_ms FROM device", []).map(ClockOffset)
     }
 
-    pub(crate) fn save_clock_offset(&self, offset: ClockOffset) -> Result<()> {
+    /// Stores the `offset` that was measured at the phone's time `now`, and corrects what the previous one has dated.
+    pub(crate) fn save_clock_offset(&self, offset: ClockOffset, now: Timestamp) -> Result<()> {
         self.run_transaction(|| {
+            let step_ms = offset.0.saturating_sub(self.load_clock_offset()?.0);
             self.execute("UPDATE device SET clock_offset_ms = ?", [offset.0])?;
+            if step_ms > 0 {
+                self.advance_send_times(step_ms.unsigned_abs(), self.estimate_network_time(now)?)?;
+            }
             self.correct_first_epochs(offset)
         })
     }

@@ -40,16 +40,14 @@ impl Store {
                 return Err(Error::LimitReached { name: "MAX_PENDING_MESSAGES", limit: MAX_PENDING_MESSAGES });
             }
             // The history is ordered by this time, and the phone's clock may have been set back.
-            let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, payload) VALUES (?, ?,
-                       max(?, ifnull((SELECT time_ms FROM outbox ORDER BY sequence DESC LIMIT 1), 0)), ?)";
-            self.execute(sql, (uid.0, invite.expose_secret(), time.0, payload))?;
+            let sql = "SELECT max(ifnull((SELECT time_ms FROM outbox ORDER BY sequence DESC LIMIT 1), 0),
+                       ifnull((SELECT max(time_ms) FROM inbox WHERE channel_id = (SELECT id FROM channels WHERE secret = ?)), 0))";
+            let min_time = Timestamp(self.query_value(sql, [invite.expose_secret()])?);
+            let is_time_unknown = time < min_time || Some(time) <= self.load_verified_time()?;
+            let sql = "INSERT INTO outbox (uid, channel_secret, time_ms, is_time_unknown, payload) VALUES (?, ?, ?, ?, ?)";
+            self.execute(sql, (uid.0, invite.expose_secret(), time.max(min_time).0, is_time_unknown, payload))?;
             Ok(())
         })
-    }
-
-    /// Corrects the pending messages that a fast clock or an outdated offset has dated after `network_time`.
-    pub(crate) fn correct_future_times(&self, network_time: Timestamp) -> Result<()> {
-        self.execute("UPDATE outbox SET time_ms = ?1 WHERE is_pending AND time_ms > ?1", [network_time.0]).map(drop)
     }
 
     /// Returns the oldest `limit` pending messages after `sequence`.
@@ -94,10 +92,11 @@ impl Store {
     }
 
     pub(crate) fn accept_message(&self, uid: MessageUid, epoch: Epoch, keeps_payload: bool) -> Result<()> {
-        let sql = "UPDATE outbox SET is_pending = FALSE, epoch = ?, payload = iif(?, payload, x''),
-                   time_ms = min(time_ms, ? - 1) WHERE uid = ?";
-        self.execute(sql, (epoch.0, keeps_payload, epoch.end_time().0, uid.0))?;
-        Ok(())
+        let sql = "UPDATE outbox SET is_pending = FALSE, epoch = ?, payload = iif(?, payload, x'') WHERE uid = ?";
+        self.run_transaction(|| {
+            self.execute(sql, (epoch.0, keeps_payload, uid.0))?;
+            self.limit_send_time(uid, Timestamp(epoch.end_time().0 - 1))
+        })
     }
 
     pub(crate) fn reject_message(&self, uid: MessageUid, rejection: &Rejection) -> Result<()> {

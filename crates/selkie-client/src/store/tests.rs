@@ -153,7 +153,7 @@ fn channel_conflicts_and_bad_names_are_refused() {
 fn corrected_clock_moves_the_join_back() {
     let (store, channel) = create_store_with_channel();
     assert_eq!(channel.first_epoch, EPOCH);
-    store.save_clock_offset(ClockOffset(-300_000)).unwrap();
+    store.save_clock_offset(ClockOffset(-300_000), TIME).unwrap();
     assert_eq!(store.find_channel("friends").unwrap().first_epoch, Epoch(EPOCH.0 - 5));
 }
 
@@ -171,17 +171,16 @@ fn acceptance_in_a_later_epoch_keeps_the_history_order_and_its_cursors() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a message is dated before it was queued")]
-fn known_issue_message_queued_after_the_clock_was_set_back_is_dated_too_early() {
+fn message_queued_after_the_clock_was_set_back_is_dated_in_its_epoch() {
     let (store, channel) = create_store_with_channel();
     let (uid, network_time) = (MessageUid([2; 16]), TIME + Duration::from_secs(120));
     store.record_verified_time(TIME).unwrap();
     let queue_time = store.estimate_network_time(network_time - Duration::from_secs(3600)).unwrap();
     store.enqueue_message(uid, &channel.invite, b"own", queue_time).unwrap();
-    store.save_clock_offset(ClockOffset(3_600_000)).unwrap();
+    store.save_clock_offset(ClockOffset(3_600_000), network_time - Duration::from_secs(3600)).unwrap();
     store.accept_message(uid, network_time.epoch(), true).unwrap();
     let time = store.list_history("friends", None, 1).unwrap()[0].time;
-    assert_eq!(time.epoch(), network_time.epoch(), "known issue: a message is dated before it was queued");
+    assert_eq!(time.epoch(), network_time.epoch());
 }
 
 #[test]
@@ -209,8 +208,8 @@ fn another_network_or_a_newer_version_is_refused() {
     let path = directory.path().join("client.sqlite");
     let store = Store::open(&path, &NETWORK_ID).unwrap();
     assert!(matches!(Store::open(&path, &NetworkId([8; 32])), Err(Error::WrongNetwork)));
-    store.connection.connect().unwrap().pragma_update(None, "user_version", 6).unwrap();
-    assert!(matches!(Store::open(&path, &NETWORK_ID), Err(Error::UnsupportedStoreVersion { version: 6, .. })));
+    store.connection.connect().unwrap().pragma_update(None, "user_version", 7).unwrap();
+    assert!(matches!(Store::open(&path, &NETWORK_ID), Err(Error::UnsupportedStoreVersion { version: 7, .. })));
 }
 
 #[test]

@@ -89,7 +89,7 @@ impl Proxies {
         let adopted = self.confirmed_offset.filter(|confirmed| !confirmed.agrees_with(adopted)).unwrap_or(adopted);
         let uncertainty = context.now.duration_since(sent_time) / 2;
         if adopted.get_distance(context.clock_offset) > CLOCK_TOLERANCE + uncertainty {
-            context.store.save_clock_offset(adopted)?;
+            context.store.save_clock_offset(adopted, context.now)?;
             context.clock_offset = adopted;
         }
         Ok(())
