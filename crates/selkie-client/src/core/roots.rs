@@ -2,6 +2,7 @@
 //!
 //! A root must not set its user apart. A phone proves against the epoch's root, as all others do. Until an epoch root
 //! postdates its arrival it takes the newest root, as every new member must, and keeps that for one short period.
+//! If the newest root is still one of the previous epoch, it takes the epoch's root at once, provided that holds the member.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -63,8 +64,12 @@ pub struct Roots {
     epoch_paths: BTreeMap<Epoch, Arc<MemberPath>>,
     /// The epochs whose root came without a successor. Either the registry was idle, or the relay and the proxy lagged.
     provisional_epochs: BTreeSet<Epoch>,
+    /// The epoch whose provisional root is not used until a recent view shows whether the relays still lag.
+    unchecked_epoch: Option<Epoch>,
     /// The first epoch whose root postdates the phone's arrival.
     first_settled_epoch: Option<Epoch>,
+    /// The epoch whose root was last tried in place of a newest root of the previous epoch.
+    early_epoch: Option<Epoch>,
     /// The first path that this pass asked for and did not get.
     missing: Option<Target>,
     fetch: Option<Fetch>,
@@ -101,7 +106,9 @@ impl Roots {
             newest_period: context.store.load_cached(CacheKey::NewestRootPeriod)?,
             epoch_paths: BTreeMap::new(),
             provisional_epochs: BTreeSet::new(),
+            unchecked_epoch: None,
             first_settled_epoch: None,
+            early_epoch: None,
             missing: None,
             fetch: None,
             failure_count: 0,
@@ -113,7 +120,7 @@ impl Roots {
 
     /// Keeps the bucket, and makes the next connection count as a new arrival.
     pub fn handle_offline(&mut self) {
-        (self.first_settled_epoch, self.missing, self.fetch) = (None, None, None);
+        (self.first_settled_epoch, self.early_epoch, self.missing, self.fetch) = (None, None, None, None);
         (self.failure_count, self.retry_time) = (0, Timestamp(0));
     }
 
@@ -154,9 +161,17 @@ impl Roots {
     /// Returns the path for a message of `epoch`, or has it fetched.
     pub fn require_message_path(&mut self, context: &Context, epoch: Epoch) -> Option<Arc<MemberPath>> {
         if self.is_settled(epoch) {
-            return self.require(Some(epoch), self.epoch_paths.get(&epoch).cloned());
+            let path = self.require(Some(epoch), self.epoch_paths.get(&epoch).cloned());
+            return path.filter(|_| self.unchecked_epoch != Some(epoch));
         }
         let newest = self.latest.as_ref().filter(|_| self.newest_period == Some(get_period(context)));
+        let is_of_previous_epoch = newest.is_some_and(|(path, _)| {
+            path.checkpoint.time < epoch.start_time() && !path.checkpoint.precedes_epoch(epoch)
+        });
+        if is_of_previous_epoch && self.early_epoch.replace(epoch) != Some(epoch) {
+            self.first_settled_epoch = Some(epoch);
+            return self.require_message_path(context, epoch);
+        }
         self.require(None, newest.map(|(path, _)| path.clone()))
     }
 
@@ -191,12 +206,16 @@ impl Roots {
         head: &Checkpoint,
         epoch: Epoch,
     ) {
+        self.unchecked_epoch = None;
         let Some(path) = self.epoch_paths.get(&epoch).filter(|_| self.provisional_epochs.contains(&epoch)) else {
             return;
         };
         if head.height > path.checkpoint.height && head.root != path.root {
             self.epoch_paths.remove(&epoch);
         } else if head.precedes_epoch(epoch) {
+            // Every connected relay has the epoch's root by the epoch's start.
+            let start_time = context.clock_offset.to_local_time(epoch.start_time());
+            self.unchecked_epoch = (!proxies.require_recent_view(context, start_time)).then_some(epoch);
             proxies.poll_view(context, PROVISIONAL_VIEW_INTERVAL);
         }
     }

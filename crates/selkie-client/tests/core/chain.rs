@@ -152,8 +152,10 @@ impl Chain {
             answer.changes.drain(..usize::from(self.has_prefix_collision));
         } else {
             let known_leaves = self.checkpoints[request.known_height as usize - 1].1.get_leaves();
-            let changed =
-                (0..).zip(tree.get_leaves()).filter(|&(index, leaf)| known_leaves.get(index as usize) != Some(&leaf));
+            // The known version can be later, and longer.
+            let mut leaves = tree.get_leaves();
+            leaves.resize(leaves.len().max(known_leaves.len()), TreeNode::EMPTY_LEAF);
+            let changed = (0..).zip(leaves).filter(|&(index, leaf)| known_leaves.get(index as usize) != Some(&leaf));
             answer.changes = changed.map(|(index, leaf)| wire::NodeChange::new(index, leaf.as_bytes())).collect();
         }
         answer

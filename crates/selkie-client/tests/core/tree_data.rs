@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selkie_client::Membership;
+use selkie_client::{Membership, RegistryAnswer};
 use selkie_protocol::EPOCH_DURATION;
 
 use crate::world::World;
@@ -100,14 +100,12 @@ fn epoch_root_from_lagging_relays_is_replaced_once_they_have_caught_up() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the proof uses a lagging root")]
-fn known_issue_proof_before_the_next_view_uses_the_root_of_lagging_relays() {
-    assert!(send_after_relay_lag()[0], "known issue: the proof uses a lagging root");
+fn first_proof_of_an_epoch_does_not_use_the_root_of_lagging_relays() {
+    assert!(send_after_relay_lag()[0]);
 }
 
 #[test]
-#[should_panic(expected = "known issue: two epochs share a root")]
-fn known_issue_arriving_phone_uses_one_root_on_both_sides_of_an_epoch_start() {
+fn arriving_phone_uses_different_roots_on_both_sides_of_an_epoch_start() {
     let mut world = World::new(9, 7, 0);
     world.core.suspend(world.time);
     world.run_for(EPOCH_DURATION - Duration::from_secs(2));
@@ -120,5 +118,24 @@ fn known_issue_arriving_phone_uses_one_root_on_both_sides_of_an_epoch_start() {
     }
     let [first, second] = &world.relays.publishes[..] else { panic!("expected two requests") };
     assert_eq!(first.content.0.epoch().next(), second.content.0.epoch());
-    assert_ne!(first.content.1, second.content.1, "known issue: two epochs share a root");
+    assert_ne!(first.content.1, second.content.1);
+    assert_eq!(second.content.1, world.relays.chain.get_epoch_root(second.content.0.epoch()));
+}
+
+#[test]
+fn member_that_the_epoch_root_lacks_sends_although_the_next_checkpoint_is_late() {
+    let mut world = World::new(9, 7, 0);
+    world.core.suspend(world.time);
+    world.run_for(EPOCH_DURATION - Duration::from_secs(5));
+    world.relays.chain.advance(&world.relays.test, world.time);
+    world.relays.chain.relocate_member();
+    let RegistryAnswer::Located { leaf_index, height } = world.relays.chain.locate_member() else { unreachable!() };
+    world.execute_sql(&format!("UPDATE member SET leaf_index = {leaf_index}, included_height = {height}"));
+    world.relays.chain.cut_time = Some(world.time + Duration::from_secs(3));
+    world.run_for(Duration::from_secs(5));
+    world.restart_phone();
+    let id = world.send("hello");
+    world.run_for(Duration::from_secs(2));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+    assert_eq!(world.relays.tree_requests.iter().filter(|seen| seen.content.epoch.is_some()).count(), 1);
 }

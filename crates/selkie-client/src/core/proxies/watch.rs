@@ -6,15 +6,26 @@
 use std::collections::BTreeSet;
 
 use selkie_protocol::wire::{self, client_frame};
-use selkie_protocol::{Directory, RelayId, RelayInfo};
+use selkie_protocol::{Directory, RelayId, RelayInfo, Timestamp};
 
-use super::{Proxies, VIEW_INTERVAL};
+use super::{MAX_VIEW_AGE, Proxies, VIEW_INTERVAL};
 use crate::core::context::Context;
 
 /// A block has this many relays or up to twice as many, unless the whole region has fewer.
 const MIN_BLOCK_SIZE: usize = 8;
 
 impl Proxies {
+    /// Returns whether a view has arrived since `min_time` and within [`MAX_VIEW_AGE`], and asks every proxy if not.
+    pub fn require_recent_view(&mut self, context: &mut Context, min_time: Timestamp) -> bool {
+        let has_view = self.proxies.iter().any(|proxy| proxy.view_time >= min_time.max(context.now - MAX_VIEW_AGE));
+        for proxy in self.proxies.iter_mut().filter(|proxy| !has_view && proxy.view.is_some()) {
+            if context.is_due(proxy.view_request_time + VIEW_INTERVAL) {
+                proxy.send_probe(context, Some(self.directory.clone()));
+            }
+        }
+        has_view
+    }
+
     /// A round of views skips a proxy that has just been probed. If that one has sent the alert, only its view has the news.
     pub(super) fn request_alerted_views(&mut self, context: &mut Context) {
         for proxy in self.proxies.iter_mut().filter(|proxy| proxy.has_alerted && proxy.view.is_some()) {
