@@ -261,3 +261,14 @@ fn slow_upload_is_sent_once_although_its_queue_delays_the_first_report() {
 fn slow_upload_is_sent_once_although_a_retransmission_delays_later_reports() {
     check_single_upload(false, Duration::from_secs(5));
 }
+
+#[test]
+fn upload_that_packet_loss_slows_below_the_minimum_rate_is_sent_once() {
+    let mut world = World::connect(9, 1);
+    world.core.prepare(world.time);
+    world.run_for(Duration::from_secs(1));
+    (world.link, world.costs) = (Link { bytes_per_ms: 1, ..Link::default() }, Default::default());
+    world.send(&"x".repeat(LARGE_TEXT_BYTES));
+    world.run_for(Duration::from_secs(48));
+    assert!(world.costs.frame_bytes < 2 * LARGE_TEXT_BYTES, "{:?}", world.costs);
+}

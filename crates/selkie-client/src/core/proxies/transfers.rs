@@ -17,7 +17,7 @@ use crate::timing::MAX_PACKET_INTERVAL;
 
 /// A request of this size is an upload.
 const MIN_UPLOAD_BYTES: usize = 4096;
-/// An upload is given the time that it takes at this rate.
+/// An upload without progress is given the time that it takes at this rate.
 const MIN_UPLINK_BYTES_PER_MS: usize = 2;
 /// An upload has stalled if the proxy's next report takes longer than at that rate, plus a second.
 const REPORT_TIMEOUT: Duration = Duration::from_millis((UPLOAD_REPORT_BYTES / MIN_UPLINK_BYTES_PER_MS) as u64 + 1000);
@@ -212,7 +212,9 @@ impl Proxies {
         let has_report_timeout =
             has_reports && upload_bytes > 0 && self.confirm_empty_queue(context, report_time - QUEUE_PROBE_LEAD_TIME);
         let end_times = self.proxies.iter_mut().map(|proxy| {
-            let end_time = proxy.transfers.upload_start_time + upload_time;
+            // Progress renews the time only up to twice its length, because a proxy can report falsely.
+            let Transfers { upload_start_time, progress_time, .. } = proxy.transfers;
+            let end_time = progress_time.min(upload_start_time + upload_time) + upload_time;
             let upload_deadline = if has_report_timeout { report_time.min(end_time) } else { end_time };
             proxy.update_busy_end_time(context, upload_deadline)
         });
