@@ -57,6 +57,7 @@ pub struct HistoryEntry {
     /// The content.
     pub payload: Vec<u8>,
     /// The network time at which this phone queued or received it, or the end of its epoch if it arrived after that.
+    /// After a change of the phone's clock, the next connection corrects that of a pending message, but not its position.
     pub time: Timestamp,
     /// `None` for another member's message.
     pub send_state: Option<SendState>,
@@ -69,7 +70,7 @@ pub struct HistoryEntry {
 /// The position of an entry in its channel's history. It stays valid while messages are added and deleted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct HistoryCursor {
-    /// The entry's time.
+    /// The entry's time when it was listed.
     pub time_ms: i64,
     /// Orders the entries of one time.
     pub sequence: i64,

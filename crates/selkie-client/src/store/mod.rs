@@ -3,6 +3,8 @@
 mod bindings;
 mod cache;
 mod channels;
+#[cfg(test)]
+mod copy_tests;
 mod counter;
 mod database;
 mod expiry;
@@ -24,7 +26,7 @@ mod upgrade_tests;
 
 use std::path::Path;
 
-use rusqlite::{OptionalExtension, Params, Row};
+use rusqlite::{OptionalExtension, Params, Row, ffi};
 use selkie_protocol::{NetworkId, Timestamp};
 
 pub(crate) use cache::CacheKey;
@@ -99,6 +101,7 @@ impl Store {
 
     fn initialize(self, network_id: &NetworkId) -> Result<Self> {
         self.run_transaction(|| {
+            self.verify_copy()?;
             // Another process changes the stamp only under the write lock, which this transaction holds.
             let file_id = &self.stamp.as_ref().map(StampFile::read_stamp).transpose()?.unwrap_or_default();
             match self.query_value("PRAGMA user_version", [])? {
@@ -123,6 +126,25 @@ impl Store {
             tracing::warn!(%error, "the files still hold a channel that was left");
         }
         Ok(self)
+    }
+
+    /// Fails if the database is a copy, and corrupt. It reads all of a copy, until [`Self::check_copies`] has recorded it.
+    pub(crate) fn verify_copy(&self) -> Result<()> {
+        let Some(stamp) = &self.stamp else { return Ok(()) };
+        if !self.connection.connect()?.column_exists(None, "device", "file_id")?
+            || self.query_value("SELECT file_id = ? FROM device", [stamp.read_stamp()?])?
+        {
+            return Ok(());
+        }
+        let report: String = self.query_value("PRAGMA integrity_check(1)", [])?;
+        if report == "ok" {
+            return Ok(());
+        }
+        let report = report.lines().last().unwrap_or_default();
+        let detail = format!(
+            "the file is corrupt ({report}); it may have been copied during a write, so restore another backup"
+        );
+        Err(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), Some(detail)).into())
     }
 
     /// Of two homes that version 4 has left on one leaf, one was imported or copied. Such a home takes over before it

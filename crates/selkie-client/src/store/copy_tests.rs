@@ -1,0 +1,63 @@
+//! Tests of plain copies of the database that overlap a write.
+
+use std::fs::{self, File};
+use std::io::Read;
+
+use tempfile::TempDir;
+
+use super::tests::{NETWORK_ID, TIME};
+use super::*;
+use crate::{Invite, MessageUid};
+
+const PAGE_BYTES: usize = 4096;
+
+fn open_store(home: &TempDir) -> Result<Store> {
+    Store::open(&home.path().join("client.sqlite"), &NETWORK_ID)
+}
+
+/// Copies a closed database, which queues its second message once `page_count` pages are copied.
+fn copy_during_send(page_count: usize) -> TempDir {
+    let [home, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut store = open_store(&home).unwrap();
+    let mut send_message = |byte| {
+        store.enqueue_message(MessageUid([byte; 16]), &Invite::from_bytes([2; 32]), b"text", TIME).unwrap();
+        store.close();
+    };
+    send_message(1);
+    let (source, mut content) = (File::open(home.path().join("client.sqlite")).unwrap(), Vec::new());
+    (&source).take((page_count * PAGE_BYTES) as u64).read_to_end(&mut content).unwrap();
+    send_message(2);
+    (&source).read_to_end(&mut content).unwrap();
+    fs::write(copy.path().join("client.sqlite"), content).unwrap();
+    copy
+}
+
+#[test]
+fn copy_that_overlaps_a_write_is_consistent_or_refused() {
+    let mut refusal_count = 0;
+    for page_count in (0..40).step_by(3) {
+        let copy = copy_during_send(page_count);
+        match open_store(&copy) {
+            Ok(store) => {
+                let row_count: u64 = store.query_value("SELECT count(*) FROM outbox NOT INDEXED", []).unwrap();
+                assert_eq!(store.count_pending().unwrap(), row_count, "page_count = {page_count}");
+            }
+            Err(error) => {
+                assert!(error.to_string().contains("copied during a write"), "page_count = {page_count}: {error}");
+                assert!(open_store(&copy).is_err());
+                assert!(Store::load_snapshot(&copy.path().join("client.sqlite"), &NETWORK_ID).is_ok());
+                refusal_count += 1;
+            }
+        }
+    }
+    assert!(refusal_count > 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the copy is corrupt")]
+fn known_issue_copy_that_overlaps_a_write_is_usable() {
+    assert!(
+        (0..40).all(|page_count| open_store(&copy_during_send(page_count)).is_ok()),
+        "known issue: the copy is corrupt"
+    );
+}
