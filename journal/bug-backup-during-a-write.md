@@ -14,3 +14,12 @@ checkpoint, until the home is next opened. `write_backup` reads the log too.
 
 The same model-run test found that a restored backup with a queued message takes over without a `send`. That is intended, because the
 message must leave, and the table in `docs/client.md` lacked it. Waiting for a catch-up to show its echo was not tried.
+
+## Plain copies
+
+**A corrupt copy opened without an error.** On real processes, 6 of 15 mixtures of the pages from before and after one `send` had an
+index that contradicted its table, and all opened. A copy now gets SQLite's `integrity_check` before its first use, and is refused with
+the cause. `identity export` still reads it. That costs one pass over a restored database. Pages have no checksums, so a mixture with
+an intact structure passes. Test: `copy_that_overlaps_a_write_is_consistent_or_refused`.
+
+**Open: such a copy is not usable,** although the documents of 0.2.0 allowed it. See `known_issue_copy_that_overlaps_a_write_is_usable`.

@@ -21,5 +21,11 @@ successors have merged the epoch, which takes until its freeze.
 **Tests.** `neither_a_liar_nor_wiped_stores_end_the_request_early`, `successors_serve_no_request_until_they_are_complete`,
 `listing_admits_an_epoch_that_was_wiped_or_cannot_be_read`.
 
-No rule can close the remaining case, because a liar's answer equals that of an honest store without the message. The call could
-say that it had only four answers, by its result. That is not built.
+**The remaining case is now in the result.** Take stores A to G, with E, F and G down. In one history nothing was sent. In the other,
+D to G accepted a message, and D lies. The phone gets the same four empty answers in both. It must return in the first, since three
+relays may be down, so it returns in the second too, and only what it claims can be right in both. The call therefore returns
+`Unconfirmed` if any channel and epoch had only the minimum of answers, and `Confirmed` otherwise. An owner passes that to the other
+processes on its home, and `listen --timeout` prints it. An error would have failed every such call on an honest network.
+
+On real processes, with two of seven relays down there was no notice, and with three there was, also in a second process. The lie itself
+ran only in `request_that_a_liar_beside_three_dead_stores_can_end_is_unconfirmed`. See also `follower_gets_the_catch_up_result_of_the_owner`.

@@ -12,7 +12,11 @@ first epoch for which it lacks a checkpoint. The quota follows a view from 1 s i
 view in each epoch would have woken an idle phone 60 times an hour.
 
 **Limit.** An idle registry cuts its checkpoint at the epoch's start, so nobody can tell a cut from a late checkpoint in the first
-moments. A proxy sends four early alerts a day and the others after 10 s, or a slow registry would wake its phones in each epoch.
+moments.
+
+**A bug of the first fix,** found by a review of its tests: a proxy sent only four early alerts a day, so from the fifth outage on
+the quota showed 10 messages too many for 9 s. That budget is gone. Refunding it after real outages would have left the bug after four
+late checkpoints. A nearly idle registry whose checkpoints take over 1.5 s now wakes its phones in each epoch.
 
 **Cost.** A connected phone wakes every 8 s during an outage of the registry, and every 2 s in its first 10 s. A checkpoint that
 is over 1 s late can make the quota show 10 too few until 2 s after its arrival.

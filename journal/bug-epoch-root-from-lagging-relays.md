@@ -14,11 +14,17 @@ the registry, it fetches a view every 2 s while it has a pending message.
 
 **Test:** `epoch_root_from_lagging_relays_is_replaced_once_they_have_caught_up`.
 
-A proof that starts before the later view arrives still has the lagging root. The phone cannot tell that state from a partition, whose
-side a root shows. A phone that has just come online can also get one newest root on both sides of an epoch's start. The audit
-reports that as kept if an overload delays the second message by 30 s.
+## Two remaining cases
 
-Both stay open, and no fix was tried. Each would have the sender wait for a later checkpoint: in the first case none comes during a
-partition, and in the second an idle registry gives the same root again. The tests are
-`known_issue_proof_before_the_next_view_uses_the_root_of_lagging_relays` and
-`known_issue_arriving_phone_uses_one_root_on_both_sides_of_an_epoch_start`.
+Both stayed open at first, on the wrong guess that the sender would have to wait for a later checkpoint.
+
+**A proof that started before the next view had the lagging root.** Every connected relay has an epoch's root by the epoch's start. So a
+provisional root is now used only with a view from that epoch, at most 3 s old. That needs no checkpoint, and works in a partition. Relays
+that still lag then are cut off, and a root shows the side of a partition, as the privacy page says. On a nearly idle registry, a proof
+can start one round trip later. Test: `first_proof_of_an_epoch_does_not_use_the_root_of_lagging_relays`.
+
+**A phone that had just come online used one newest root on both sides of an epoch's start.** If the newest checkpoint is from the
+previous epoch's last 10 s, it now takes the epoch's root, as settled phones do. The rule ignores what the phone has sent, so it
+reveals nothing of that. It costs one more tree request. A member who registered in those 10 s is in no other root, and keeps the newest.
+Tests: `arriving_phone_uses_different_roots_on_both_sides_of_an_epoch_start` and
+`member_that_the_epoch_root_lacks_sends_although_the_next_checkpoint_is_late`. Neither case ran on real processes.
