@@ -22,4 +22,5 @@ late checkpoints. A nearly idle registry whose checkpoints take over 1.5 s now w
 is over 1 s late can make the quota show 10 too few until 2 s after its arrival.
 
 **Tests:** `quota_of_a_cut_off_phone_stays_halved_until_the_heal` and `quota_of_idle_phones_follows_each_outage_of_the_registry`.
-Both fail on the earlier code. The second replaces a known-issue test, whose scripted chain the proxies could not see.
+On real processes, the quota was wrong 3 s into the fifth and sixth outage with the budget, and right in all six without it.
+Both tests fail on the earlier code. The second replaces a known-issue test, whose scripted chain the proxies could not see.
