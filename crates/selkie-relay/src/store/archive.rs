@@ -59,6 +59,10 @@ pub(super) struct IncompleteGroup {
     pub digest: Bytes,
     /// Whether the disk has the group as unrecoverable.
     pub was_unrecoverable: bool,
+    /// Whether [`Marker::MERGED`] has the group.
+    pub was_merged: bool,
+    /// Whether the departure of one of `holders` is published.
+    pub has_leaver: bool,
 }
 
 impl FrozenEpoch {
@@ -122,6 +126,7 @@ impl FrozenEpoch {
         let header = read_index(storage, self.epoch, |index| Ok(index.header.clone()))?;
         let mut coverages = header.as_ref().map(list_coverages).unwrap_or_default();
         if header.is_none() {
+            storage.remove(Marker::MERGED.get_segment(self.epoch))?;
             if history == LogHistory::Lost && !self.has_lost_log && self.roster.get_position(self.store_id).is_some() {
                 // Otherwise only the index would record that the epoch's files were deleted.
                 Marker::DAMAGED.set_epoch(storage, self.epoch)?;
@@ -154,6 +159,7 @@ impl FrozenEpoch {
             *coverage = Coverage::Unknown;
         }
         let unrecoverable_positions = Marker::UNRECOVERABLE.read_values(storage, self.epoch);
+        let merged_positions = Marker::MERGED.read_values(storage, self.epoch);
         let mut stored_ids = HashSet::new();
         let header = self.update_index(storage, &coverages, |entry| stored_ids.extend([entry.id]))?;
         if is_log_restored {
@@ -169,6 +175,8 @@ impl FrozenEpoch {
             coverage: coverages[&position],
             digest: header.groups[&position].digest.clone(),
             was_unrecoverable: unrecoverable_positions.contains(&position.into()),
+            was_merged: merged_positions.contains(&position.into()),
+            has_leaver: self.list_holders(position).iter().any(|relay| relay.end_epoch.is_some()),
         };
         let groups = incomplete_positions.into_iter().map(|position| (position, describe_group(position))).collect();
         Ok(RepairPlan { groups, stored_ids })
@@ -237,6 +245,7 @@ pub(super) fn remove_expired(storage: &Storage, first_retained_epoch: Epoch) -> 
         BACKUP_KIND,
         FULL_BACKUP_KIND,
         Marker::UNRECOVERABLE.0,
+        Marker::MERGED.0,
         Marker::DAMAGED.0,
         Marker::LOST.0,
     ];

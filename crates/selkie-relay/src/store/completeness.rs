@@ -18,6 +18,8 @@ pub(super) struct Tally {
     pub custodian_count: usize,
     /// Members that are not known to have lost their disk.
     pub surviving_count: usize,
+    /// Whether [`Self::intersects_write_quorums`] held in an earlier attempt, whose messages the store still has.
+    pub was_merged: bool,
 }
 
 impl Tally {
@@ -34,10 +36,15 @@ impl Tally {
         self.intact_count + MIN_HONEST_COPIES > member_count || self.complete_count >= COMPLETE_STORE_QUORUM
     }
 
+    /// Returns whether every write quorum has a merged member that is not known to have lost its disk.
+    pub fn intersects_write_quorums(&self, member_count: usize) -> bool {
+        self.was_merged || self.surviving_count + WRITE_QUORUM > member_count
+    }
+
     /// Without a quorum, all custodians together have every copy that has survived. That proves nothing if all four
     /// stores that signed for a message may have lost their disks before any store was complete.
     pub fn is_complete(&self, member_count: usize, custodian_count: usize) -> bool {
-        let has_surviving_copy = self.surviving_count + WRITE_QUORUM > member_count || self.complete_count > 0;
+        let has_surviving_copy = self.intersects_write_quorums(member_count) || self.complete_count > 0;
         self.has_quorum(member_count) || (self.custodian_count >= custodian_count && has_surviving_copy)
     }
 }

@@ -22,6 +22,8 @@ impl Marker {
     pub const DAMAGED: Self = Self("damaged");
     /// A merge of all custodians has not completed the epoch's groups at these ring positions.
     pub const UNRECOVERABLE: Self = Self("unrecoverable-v1");
+    /// In the groups at these ring positions, the store has merged a member of every write quorum, so leavers may stop.
+    pub const MERGED: Self = Self("merged-v1");
 
     pub fn get_segment(self, epoch: Epoch) -> SegmentId {
         SegmentId { kind: self.0, number: epoch.0 }

@@ -52,6 +52,10 @@ struct Job {
     /// The groups that are being merged. `None` while the index is being written, before and after that.
     plan: Option<RepairPlan>,
     complete_positions: Vec<u32>,
+    /// The groups that [`Marker::MERGED`] lacks.
+    merged_positions: Vec<u32>,
+    /// Whether an incomplete group may need a leaver.
+    needs_leavers: bool,
     /// The stores that an incomplete group needs.
     failed_sources: Vec<RelayId>,
     unrecoverable: UnrecoverableGroups,
@@ -70,6 +74,8 @@ enum MergeResult {
     Complete,
     /// Every custodian is or was merged, but too many members have lost their disks or are among these failed sources.
     Unrecoverable(Vec<RelayId>),
+    /// The group needs no leaver any more, and is complete once these custodians are merged or dropped.
+    Merged(Vec<RelayId>),
     /// These stores could not be merged.
     Failed(Vec<RelayId>),
 }
@@ -85,6 +91,8 @@ pub(super) struct Reconciler {
     pub unindexed_epochs: UnindexedEpochs,
     /// The epochs whose last job has merged every holder but this one.
     blocked_epochs: BTreeMap<Epoch, RelayId>,
+    /// The incomplete epochs that no handover waits for.
+    merged_epochs: BTreeSet<Epoch>,
     /// The added epochs that have had no plan since, and so may lack an index.
     unplanned_epochs: BTreeSet<Epoch>,
 }
@@ -97,7 +105,8 @@ fn poll_merge(
     group: &IncompleteGroup,
 ) -> Option<MergeResult> {
     let IncompleteGroup { members, custodians, holders, .. } = group;
-    let (mut tally, mut failed_sources, mut is_running) = (Tally::default(), Vec::new(), false);
+    let mut tally = Tally { was_merged: group.was_merged, ..Tally::default() };
+    let (mut failed_sources, mut is_running) = (Vec::new(), false);
     for id in holders {
         let own_state = (*id == context.id).then_some(TransferState::Finished(group.coverage));
         match own_state.unwrap_or_else(|| fetcher.poll_transfer(context, *id, listing)) {
@@ -117,6 +126,9 @@ fn poll_merge(
         Some(MergeResult::Complete)
     } else if tally.custodian_count == custodians.len() || group.was_unrecoverable {
         Some(MergeResult::Unrecoverable(failed_sources))
+    } else if group.has_leaver && tally.intersects_write_quorums(members.len()) {
+        failed_sources.retain(|id| custodians.contains(id));
+        Some(MergeResult::Merged(failed_sources))
     } else {
         Some(MergeResult::Failed(failed_sources))
     }
@@ -145,9 +157,9 @@ impl Reconciler {
 
     /// Reports the progress with the epochs before `end_epoch`, which must all have been scheduled for `directory_hash`.
     pub fn report_custody(&self, directory_hash: &[u8], end_epoch: Epoch) -> wire::CustodyReport {
-        let is_recoverable = |epoch: &Epoch| !self.unrecoverable_epochs.contains_key(epoch);
-        let first_epochs =
-            [self.schedule.list_epochs().find(is_recoverable), self.jobs.keys().copied().find(is_recoverable)];
+        let is_awaited =
+            |epoch: &Epoch| !self.unrecoverable_epochs.contains_key(epoch) && !self.merged_epochs.contains(epoch);
+        let first_epochs = [self.schedule.list_epochs().find(is_awaited), self.jobs.keys().copied().find(is_awaited)];
         let missing_ids = self.unrecoverable_epochs.values().flat_map(|groups| &groups.missing_ids);
         wire::CustodyReport {
             directory_hash: Bytes::copy_from_slice(directory_hash),
@@ -162,6 +174,7 @@ impl Reconciler {
         for epoch in epochs {
             self.set_unrecoverable(epoch, None);
             self.unplanned_epochs.insert(epoch);
+            self.merged_epochs.remove(&epoch);
             self.blocked_epochs.remove(&epoch);
             self.jobs.entry(epoch).and_modify(|job| job.is_outdated = true);
             self.schedule.add_epochs([epoch]);
@@ -171,6 +184,7 @@ impl Reconciler {
     pub fn remove_expired(&mut self, first_retained_epoch: Epoch) {
         self.schedule.remove_expired(first_retained_epoch);
         self.blocked_epochs.retain(|&epoch, _| epoch >= first_retained_epoch);
+        self.merged_epochs.retain(|&epoch| epoch >= first_retained_epoch);
         self.unplanned_epochs.retain(|&epoch| epoch >= first_retained_epoch);
         Arc::make_mut(&mut self.unrecoverable_epochs).retain(|&epoch, _| epoch >= first_retained_epoch);
         Arc::make_mut(&mut self.unindexed_epochs).retain(|&epoch, _| epoch >= first_retained_epoch);
@@ -238,6 +252,8 @@ impl Reconciler {
                 frozen: frozen.clone(),
                 plan: None,
                 complete_positions: Vec::new(),
+                merged_positions: Vec::new(),
+                needs_leavers: false,
                 failed_sources: Vec::new(),
                 unrecoverable: UnrecoverableGroups::default(),
                 unrecorded_positions: Vec::new(),
@@ -354,6 +370,11 @@ impl Reconciler {
         if !has_only_failed_sources {
             self.set_unrecoverable(epoch, is_unrecoverable.then_some(job.unrecoverable));
         }
+        if has_only_failed_sources && !job.is_outdated && !job.needs_leavers {
+            self.merged_epochs.insert(epoch);
+        } else {
+            self.merged_epochs.remove(&epoch);
+        }
         let only_source = job.failed_sources.first().filter(|first| job.failed_sources.iter().all(|id| id == *first));
         match only_source.filter(|_| has_only_failed_sources && !job.is_outdated) {
             Some(&peer) => self.blocked_epochs.insert(epoch, peer),
@@ -389,12 +410,21 @@ impl Job {
             // The merges have counted the messages of the failed append as stored.
             plan.groups.clear();
             self.complete_positions.clear();
+            self.merged_positions.clear();
         }
         plan.groups.retain(|&position, group| {
             match poll_merge(context, fetcher, Listing { epoch, position: Some(position) }, group) {
                 Some(MergeResult::Complete) => self.complete_positions.push(position),
-                Some(MergeResult::Failed(sources)) => self.failed_sources.extend(sources),
+                Some(MergeResult::Merged(sources)) => {
+                    self.merged_positions.extend((!group.was_merged).then_some(position));
+                    self.failed_sources.extend(sources);
+                }
+                Some(MergeResult::Failed(sources)) => {
+                    self.needs_leavers |= group.has_leaver;
+                    self.failed_sources.extend(sources);
+                }
                 Some(MergeResult::Unrecoverable(sources)) => {
+                    self.needs_leavers |= group.has_leaver;
                     self.unrecoverable.positions.insert(position);
                     self.unrecoverable.missing_ids.extend(sources);
                     self.unrecorded_positions.extend((!group.was_unrecoverable).then_some(position));
@@ -408,11 +438,15 @@ impl Job {
 
     /// Starts to write the result of the merges to the index. Returns false if there is nothing to write.
     fn record_progress(&mut self, context: &mut Context) -> bool {
-        let has_progress = self.has_copied || !self.complete_positions.is_empty();
+        let has_progress = self.has_copied || !self.complete_positions.is_empty() || !self.merged_positions.is_empty();
         if has_progress {
             let (frozen, positions) = (self.frozen.clone(), std::mem::take(&mut self.complete_positions));
+            let merged_positions = Vec::from_iter(self.merged_positions.drain(..).map(u64::from));
             context.spawn(Lane::Archive, move |services| {
-                let result = frozen.record_progress(&services.storage, &positions);
+                let mut result = frozen.record_progress(&services.storage, &positions);
+                if result.is_ok() && !merged_positions.is_empty() {
+                    result = Marker::MERGED.append_values(&services.storage, frozen.epoch, merged_positions);
+                }
                 Completion::ProgressRecorded { epoch: frozen.epoch, result }
             });
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use selkie_protocol::{Epoch, RelayId, Tag, is_prefix_complete};
-use selkie_storage::DiskFault;
+use selkie_storage::{Disk, DiskFault};
 
 use super::phone::{ReadResult, make_read};
 use crate::test_cluster::{Cluster, ClusterPlan, EPOCH, TAG};
@@ -162,30 +162,56 @@ fn depart_with_absent_store(drop_epoch: Option<Epoch>) -> (Cluster, Vec<RelayId>
 }
 
 #[test]
-#[should_panic(expected = "known issue: a handover waits")]
-fn known_issue_handover_ends_while_another_store_is_absent() {
+fn handover_ends_while_another_store_is_absent() {
     let (cluster, stores) = depart_with_absent_store(None);
     let successors = Vec::from_iter(list_successors(&cluster, EPOCH).into_iter().filter(|&id| id != stores[3]));
     assert!(successors.iter().all(|&relay_id| cluster.list_durable_ids(relay_id).len() == 1));
     assert!(
         successors.iter().all(|&relay_id| cluster.get_relay(relay_id).get_custody().complete_end_epoch >= END_EPOCH.0),
-        "known issue: a handover waits for the absent store"
+        "a handover waits for the absent store"
     );
 }
 
 #[test]
-fn epoch_that_waits_for_an_absent_store_completes_at_its_drop_only_with_the_leavers() {
+fn epoch_that_waits_for_an_absent_store_completes_at_its_drop_without_the_leavers() {
     for are_leavers_running in [true, false] {
         let drop_epoch = Epoch(END_EPOCH.0 + 6);
         let (mut cluster, stores) = depart_with_absent_store(Some(drop_epoch));
-        assert!(cluster.get_relay(stores[6]).get_custody().complete_end_epoch <= EPOCH.0);
         if !are_leavers_running {
             stores[..3].iter().for_each(|&store| cluster.kill_relay(store));
         }
+        // What the successors have merged must outlast their restart.
+        for relay_id in cluster.list_relays().into_iter().filter(|relay_id| !stores[..4].contains(relay_id)) {
+            cluster.kill_relay(relay_id);
+            cluster.start_relay(relay_id);
+        }
+        cluster.run_for(20 * SECOND);
+        assert!(!cluster.read_tag(stores[6], EPOCH).is_complete);
+        assert!(cluster.get_relay(stores[6]).get_custody().complete_end_epoch >= END_EPOCH.0);
         cluster.run_until(drop_epoch.start_time() + 300 * SECOND);
-        assert_eq!(cluster.read_tag(stores[6], EPOCH).is_complete, are_leavers_running);
-        let custody = cluster.get_relay(stores[6]).get_custody();
-        assert!(custody.complete_end_epoch >= END_EPOCH.0);
-        assert_eq!(custody.unrecoverable_epochs == 0, are_leavers_running);
+        let result = cluster.read_tag(stores[6], EPOCH);
+        assert!(result.is_complete && result.ids.len() == 1);
+        assert_eq!(cluster.get_relay(stores[6]).get_custody().unrecoverable_epochs, 0);
     }
+}
+
+#[test]
+fn handover_waits_while_the_absent_store_and_the_leavers_can_have_the_only_copies() {
+    let departures = (0..3).map(|index| (index, END_EPOCH)).collect();
+    let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 12, departures, ..ClusterPlan::default() });
+    let stores = cluster.list_stores();
+    cluster.store_message_at_freeze(&stores[..4]);
+    stores[..4].iter().for_each(|&store| cluster.kill_relay(store));
+    cluster.run_until(END_EPOCH.start_time() + 240 * SECOND);
+    assert!(stores[4..].iter().all(|&store| cluster.get_relay(store).get_custody().complete_end_epoch <= EPOCH.0));
+}
+
+#[test]
+fn successors_that_lose_their_merged_logs_do_not_call_the_epoch_complete() {
+    let drop_epoch = Epoch(END_EPOCH.0 + 6);
+    let (mut cluster, stores) = depart_with_absent_store(Some(drop_epoch));
+    stores[..3].iter().for_each(|&store| cluster.kill_relay(store));
+    cluster.disks.values().for_each(|disk| disk.remove(&format!("messages-{EPOCH}.seg")).unwrap());
+    cluster.run_until(drop_epoch.start_time() + 300 * SECOND);
+    assert!(!cluster.read_tag(stores[6], EPOCH).is_complete);
 }
