@@ -11,6 +11,9 @@ slowing to every 10 minutes.
 - The chain, evidence and buckets merge what becomes readable, and remove the former file after their next rewrite. Of two chains, the later one is kept and gets the other's history.
 - Every read of shares includes the former files. If a start cannot read an epoch's shares, it marks the epoch, and later hands off all of them.
 
+With the chain unreadable on all relays, real processes then showed a registry that stayed `recovering` after the error: the relays had confirmed height 0, like wiped ones.
+Such a relay now confirms nothing until it has read its chain or gets a new checkpoint (`relay_with_an_unreadable_chain_confirms_no_height_until_it_reads_it_or_gets_a_new_checkpoint`).
+
 Refusing to start was [tried before](bug-read-error-blocks-start.md). Waiting for peers, as a replica does, is impossible, because a relay needs the chain to find them.
 
 **Cost.** A permanently unreadable copy of the chain stays until an operator deletes it. An epoch with permanently unreadable shares is handed off

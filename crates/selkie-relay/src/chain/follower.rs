@@ -44,6 +44,8 @@ pub struct Follower {
     pub conflicts: Conflicts,
     writer: LogWriter<wire::ChainMessage>,
     durable_height: u64,
+    /// Whether an update has arrived within [`MAX_FORWARD_AGE`] of its signing, which shows a running registry.
+    has_seen_fresh_update: bool,
     /// Checkpoints with slashings that [`Follower::take_slashings`] has not returned yet.
     slashings: Vec<Arc<Checkpoint>>,
     /// When each peer was last asked for updates.
@@ -69,6 +71,7 @@ impl Follower {
             conflicts: Conflicts::default(),
             writer,
             durable_height: 0,
+            has_seen_fresh_update: false,
             slashings: Vec::new(),
             ask_times: BTreeMap::new(),
             fetch_time: None,
@@ -318,11 +321,13 @@ impl Follower {
     }
 
     /// Passes on `update`, which has just become the head.
-    fn forward_update(&self, context: &mut Context, source: RelayId, update: &wire::ChainUpdate) {
-        let Some(ledger) = self.ledger().filter(|ledger| ledger.checkpoint().time + MAX_FORWARD_AGE > context.now)
+    fn forward_update(&mut self, context: &mut Context, source: RelayId, update: &wire::ChainUpdate) {
+        let Some(ledger) =
+            self.ledger.as_ref().filter(|ledger| ledger.checkpoint().time + MAX_FORWARD_AGE > context.now)
         else {
             return;
         };
+        self.has_seen_fresh_update = true;
         let (directory, own_id) = (ledger.directory(), context.id);
         let mut recipients =
             list_recipients(directory, ledger.checkpoint(), own_id, |relay_id| context.peers.is_reachable(relay_id));
@@ -460,7 +465,14 @@ impl Follower {
             send_registry_message(context, own_id, head);
         }
         for relay_id in directory.replicas().ids().filter(|&replica| replica != own_id).chain([own_id]) {
-            send_registry_message(context, relay_id, registry_message::Body::ConfirmedHeight(self.durable_height));
+            self.confirm_height(context, relay_id);
+        }
+    }
+
+    /// A recovering registry concludes that the chain has gone no further, which a relay with a read error cannot know.
+    fn confirm_height(&self, context: &mut Context, replica: RelayId) {
+        if self.has_seen_fresh_update || !self.writer.may_lack_last_records() {
+            send_registry_message(context, replica, registry_message::Body::ConfirmedHeight(self.durable_height));
         }
     }
 
@@ -468,7 +480,7 @@ impl Follower {
     pub fn handle_link_up(&self, context: &mut Context, peer: RelayId) {
         self.send_head(context, peer);
         if self.get_directory().replicas().contains(peer) {
-            send_registry_message(context, peer, registry_message::Body::ConfirmedHeight(self.durable_height));
+            self.confirm_height(context, peer);
         }
     }
 

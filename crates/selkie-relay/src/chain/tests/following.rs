@@ -163,3 +163,25 @@ fn running_relay_rewrites_a_damaged_or_deleted_chain() {
     (5..7).for_each(|index| cluster.restart_node(index));
     cluster.run_until_all(SECOND, |_, chain| chain.get_height() >= height);
 }
+
+/// A replica would take height 0 for a wiped disk, and then ignore the relay's confirmations in its recovery.
+#[test]
+fn relay_with_an_unreadable_chain_confirms_no_height_until_it_reads_it_or_gets_a_new_checkpoint() {
+    for is_error_permanent in [false, true] {
+        let mut cluster = Cluster::start(7);
+        cluster.run_for(10 * SECOND);
+        cluster.disks[6].mark_bad_sector("chain-0.seg", 0);
+        cluster.restart_node(6);
+        cluster.confirmed_heights.clear();
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.confirmed_heights.get(&6), None);
+        let height = if is_error_permanent {
+            cluster.add_member(1)
+        } else {
+            cluster.disks[6].clear_bad_sectors();
+            1
+        };
+        cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.confirmed_heights.get(&6), Some(&height));
+    }
+}
