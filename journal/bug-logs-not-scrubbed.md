@@ -14,3 +14,4 @@ fail without the fix.
 
 **Incarnations.** A reading showed the same gap there: damage turned a restart, however much later, into a lost disk. They are now rewritten every ten minutes
 (`damaged_incarnations_of_a_running_relay_do_not_make_a_later_start_count_as_a_loss`).
+A damaged `owner-v1` would have admitted any relay, and is checked as often (`owner_that_is_damaged_while_the_relay_runs_still_refuses_a_neighbor`).

@@ -14,10 +14,7 @@ wake-ups changed the relays' batching: one burst test failed without a delay, an
 **Cost.** Two fsyncs for each batch instead of one, so a receipt comes one fsync later. At most one signature for each batch,
 and about 100 bytes for each neighbor every 2 s. Neither was measured.
 
-**What remains.** A rolled-back disk equals one that stopped at the time of the copy, so only another relay's memory can show the
-difference. The store is undetected until it links to a relay with a newer mark than its disk, and for good if all of those have restarted
-or it stopped within 2 s of its first write after the copy. Marks on the peers' disks would take a third fsync and fail when those are rolled back too.
-`known_issue_rollback_of_every_relay_at_once_is_not_detected` and `known_issue_rollback_of_the_last_two_seconds_is_not_detected` show it.
+A [later fix](bug-undetected-rollback.md) covers the last 2 s and restarted peers.
 
 **Tests.** These failed without the fix: `open_log_that_was_partly_truncated_during_downtime_is_listed_as_lost_until_complete`,
 `damage_to_the_last_write_before_a_power_cut_is_detected` and `rollback_to_a_copy_from_after_the_last_freeze_is_detected`.

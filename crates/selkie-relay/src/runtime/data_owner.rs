@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use selkie_protocol::{NetworkId, PublicKey};
-use selkie_storage::{SegmentId, Storage, StorageError};
+use selkie_storage::{SCRUB_INTERVAL, SegmentId, Storage, StorageError};
 use tracing::warn;
 
 use crate::validator::has_only_foreign_claims;
@@ -19,6 +19,10 @@ pub(super) fn find_configured_owner(data_directory: &Path) -> Option<PublicKey> 
     Some(is_named.then(|| read_key_file(&config.key_file))?.ok()?.public_key())
 }
 
+pub(super) fn encode_owner(network_id: &NetworkId, public_key: &PublicKey) -> Vec<u8> {
+    [&network_id.0[..], public_key.as_bytes()].concat()
+}
+
 /// Records the owner of `storage` if it has none, and returns whether it is `public_key` in the network `network_id`.
 pub(super) fn claim_storage(
     storage: &Storage,
@@ -26,7 +30,7 @@ pub(super) fn claim_storage(
     public_key: &PublicKey,
     find_configured_owner: impl FnOnce() -> Option<PublicKey>,
 ) -> Result<bool, StorageError> {
-    let owner = [&network_id.0[..], public_key.as_bytes()].concat();
+    let owner = encode_owner(network_id, public_key);
     let is_inherited = storage.get_length(SEGMENT) == 0;
     if let Some((_, record)) = storage.scan_intact(SEGMENT)?.first() {
         return Ok(*record == owner);
@@ -40,10 +44,28 @@ pub(super) fn claim_storage(
     {
         return Ok(false);
     }
-    if let Err(error) = storage.replace(SEGMENT, [owner]) {
-        warn!(%error, "cannot record the owner of data_directory; the next start tries again");
-    }
+    write_owner(storage, &owner);
     Ok(true)
+}
+
+fn write_owner(storage: &Storage, owner: &[u8]) {
+    if let Err(error) = storage.replace(SEGMENT, [owner]) {
+        warn!(%error, "cannot record the owner of data_directory; retrying");
+    }
+}
+
+/// Writes the encoded `owner` of the claimed `storage` again whenever its record is missing or damaged.
+pub(super) async fn scrub_owner(storage: Storage, owner: Vec<u8>) {
+    loop {
+        tokio::time::sleep(SCRUB_INTERVAL).await;
+        let (storage, owner) = (storage.clone(), owner.clone());
+        let repair_record = move || {
+            if !storage.is_intact(SEGMENT) {
+                write_owner(&storage, &owner);
+            }
+        };
+        _ = tokio::task::spawn_blocking(repair_record).await;
+    }
 }
 
 #[cfg(test)]
@@ -115,6 +137,18 @@ mod tests {
             }
             assert!(claim_storage(&Storage::new(disk).unwrap(), &network.id, &public_key, || None).unwrap());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn owner_that_is_damaged_while_the_relay_runs_still_refuses_a_neighbor() {
+        let (disk, test) = (Arc::new(MemoryDisk::new()), TestNetwork::new(5));
+        let (network_id, [owner, neighbor]) =
+            (test.network.id, [0, 1].map(|index| test.relay_keys[index].public_key()));
+        let storage = Storage::new(disk.clone()).unwrap();
+        assert!(claim_storage(&storage, &network_id, &owner, || None).unwrap());
+        disk.flip_bit(&SEGMENT.to_string(), 8 * 45);
+        _ = tokio::time::timeout(SCRUB_INTERVAL * 3 / 2, scrub_owner(storage, encode_owner(&network_id, &owner))).await;
+        assert!(!claim_storage(&Storage::new(disk).unwrap(), &network_id, &neighbor, || None).unwrap());
     }
 
     #[test]

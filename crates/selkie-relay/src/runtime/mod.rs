@@ -127,10 +127,12 @@ async fn run_event_loop(
     let first_start_file = FirstStartFile::find(&config.key_file);
     let is_first_start = first_start_file.is_some() && relay.get_chain_height() == 0;
     let is_replica = network.genesis.replicas().contains(shared.relay_id);
+    let owner = data_owner::encode_owner(&network.id, &keys.public_key());
     let bulk_load_file = config.bulk_load_file.clone();
     let registry = RegistryHost::start(&shared, network, keys, storage.clone(), bulk_load_file, is_first_start)
         .map_err(RunError::Thread)?;
     start_listeners(&shared, listeners);
+    shared.spawn(data_owner::scrub_owner(storage.clone(), owner));
 
     // As a task, the driver is woken without a system call; the future that a runtime blocks on is not.
     let driver = Driver::new(shared.clone(), relay, storage, lanes, registry.handle.clone(), bandwidth);
