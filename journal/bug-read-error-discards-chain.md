@@ -19,8 +19,8 @@ Refusing to start was [tried before](bug-read-error-blocks-start.md). Waiting fo
 **Cost.** A permanently unreadable copy of the chain stays until an operator deletes it. An epoch with permanently unreadable shares is handed off
 repeatedly for a day, and keeps its own relay's handover at `pending_shares`.
 
-**Not covered.** The owner, the incarnations and a store's markers are still written anew. They hold no member's data. Peers then treat
-unreadable incarnations as a lost disk, so the open epochs count as lost if that happens to four of their stores. The messages are still delivered.
+**Other files.** The owner, the incarnations and a store's markers are still written anew, because they hold no member's data. Unreadable incarnations no longer count
+as a lost disk (`epoch_is_complete_after_its_stores_have_started_with_every_file_unreadable`), so only progress marks show a rollback at the same start.
 
 **Tests.** `chain_records_outlast_a_read_error_at_the_start`, `chain_that_was_unreadable_at_the_start_of_every_relay_returns_with_its_history`,
 `evidence_that_was_unreadable_at_two_starts_is_reported_later` and `last_shares_that_were_unreadable_at_a_start_are_handed_off_later`.

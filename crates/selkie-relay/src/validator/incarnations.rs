@@ -6,7 +6,7 @@ use std::time::Duration;
 use prost::Message;
 use rand::Rng;
 use selkie_protocol::{Directory, Hash, NetworkId, PublicKey, RelayId, hash_parts, wire};
-use selkie_storage::{SCRUB_INTERVAL, SegmentId, Storage, StorageError};
+use selkie_storage::{Integrity, SCRUB_INTERVAL, SegmentId, Storage, StorageError};
 
 use crate::context::Context;
 
@@ -41,17 +41,21 @@ pub struct Incarnations {
     /// Whether this start's claim is on disk. If a peer knew it earlier, the next start would take that for a rollback.
     pub is_stored: bool,
     rewrite_time: Duration,
+    /// Whether a read error at the start explains a missing claim. Only the store's progress marks then show a rollback.
+    was_unreadable: bool,
 }
 
 impl Incarnations {
     /// Loads the known claims, and claims the number after this relay's last. The disk may be old: peers correct that.
     pub fn load(context: &mut Context, storage: &Storage) -> Result<Self, StorageError> {
+        let was_unreadable = storage.inspect_segment(SEGMENT, |_, _| {})? == Integrity::Unreadable;
         let stored =
             storage.scan_intact(SEGMENT)?.into_iter().filter_map(|(_, bytes)| wire::Incarnation::decode(bytes).ok());
         let mut incarnations = Self {
             claims: stored.map(|claim| (RelayId(claim.relay_id), claim)).collect(),
             is_dirty: true,
             is_stored: false,
+            was_unreadable,
             rewrite_time: context.uptime + SCRUB_INTERVAL,
         };
         incarnations.claim_number(context, incarnations.get_number(context.id) + 1);
@@ -115,7 +119,7 @@ impl Incarnations {
             return ClaimOutcome::NumberKept;
         }
         if is_own {
-            context.has_lost_disk = true;
+            context.has_lost_disk |= !self.was_unreadable;
             self.claim_number(context, claim.number + 1);
             return ClaimOutcome::Renumbered;
         }

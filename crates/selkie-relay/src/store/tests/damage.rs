@@ -576,3 +576,20 @@ fn damaged_incarnations_of_a_running_relay_do_not_make_a_later_start_count_as_a_
     cluster.run_for(8 * SECOND);
     assert!(cluster.open_storage(store).list("lost").unwrap().is_empty());
 }
+
+#[test]
+fn epoch_is_complete_after_its_stores_have_started_with_every_file_unreadable() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    let id = cluster.store_message(&stores);
+    stores.iter().for_each(|&store| cluster.kill_relay(store));
+    for &store in &stores {
+        let disk = &cluster.disks[&store];
+        disk.list_files().unwrap().iter().for_each(|(name, _)| disk.mark_bad_sector(name, 0));
+        cluster.start_relay(store);
+    }
+    cluster.run_for(10 * SECOND);
+    cluster.disks.values().for_each(|disk| disk.clear_bad_sectors());
+    cluster.run_past_freeze(EPOCH);
+    cluster.assert_complete(&stores, EPOCH, &[id]);
+}
