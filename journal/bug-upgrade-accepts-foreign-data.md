@@ -9,7 +9,8 @@ became ready and recorded itself as the owner, so the real owner was refused. No
 no other relay may claim the directory. That covers a wrong `data_directory`, as in the find.
 
 **Why a moved or copied directory stays open.** No segment of 0.2.0 names its writer: the chain, evidence, claims, shares, messages and indexes were checked in its
-source. With seven relays, as in the find, every relay is in every store group, so the indexes do not differ either. These were
+source. With seven relays, as in the find, every relay is in every store group, so the indexes do not differ either. In a run of seven relays of 0.2.0,
+all had byte-identical records in their claims, index and messages. Any rule that admits the owner to such a directory therefore admits its neighbors. These were
 considered and not built:
 
 - An index's groups identify the writer in a larger network. That needs the chain before the check, and does not cover the find.
