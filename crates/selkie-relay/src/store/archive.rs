@@ -182,12 +182,12 @@ impl FrozenEpoch {
         Ok(RepairPlan { groups, stored_ids })
     }
 
-    /// Indexes the copied messages, and marks the groups at `positions` complete.
-    pub fn record_progress(&self, storage: &Storage, positions: &[u32]) -> Result<(), StorageError> {
+    /// Indexes the copied messages, and gives groups their `new_coverages`, by ring position.
+    pub fn record_progress(&self, storage: &Storage, new_coverages: &[(u32, Coverage)]) -> Result<(), StorageError> {
         let Some(mut coverages) = read_index(storage, self.epoch, |index| Ok(list_coverages(&index.header)))? else {
             return Ok(());
         };
-        coverages.extend(positions.iter().map(|&position| (position, Coverage::Complete)));
+        coverages.extend(new_coverages.iter().copied());
         if coverages.values().all(|&coverage| coverage == Coverage::Complete) {
             log::finalize_log(storage, self.epoch)?;
         }

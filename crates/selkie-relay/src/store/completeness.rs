@@ -41,6 +41,11 @@ impl Tally {
         self.was_merged || self.surviving_count + WRITE_QUORUM > member_count
     }
 
+    /// Returns whether a store that has lost its log has got back all that it has signed for, even if one member lies.
+    pub fn replaces_lost_log(&self, member_count: usize) -> bool {
+        self.surviving_count + MIN_HONEST_COPIES > member_count
+    }
+
     /// Without a quorum, all custodians together have every copy that has survived. That proves nothing if all four
     /// stores that signed for a message may have lost their disks before any store was complete.
     pub fn is_complete(&self, member_count: usize, custodian_count: usize) -> bool {

@@ -51,7 +51,10 @@ struct Job {
     frozen: FrozenEpoch,
     /// The groups that are being merged. `None` while the index is being written, before and after that.
     plan: Option<RepairPlan>,
-    complete_positions: Vec<u32>,
+    /// By ring position.
+    new_coverages: Vec<(u32, Coverage)>,
+    /// Whether a group keeps [`Coverage::Lost`].
+    has_lost_group: bool,
     /// The groups that [`Marker::MERGED`] lacks.
     merged_positions: Vec<u32>,
     /// Whether an incomplete group may need a leaver.
@@ -103,7 +106,7 @@ fn poll_merge(
     fetcher: &mut Fetcher,
     listing: Listing,
     group: &IncompleteGroup,
-) -> Option<MergeResult> {
+) -> Option<(MergeResult, Tally)> {
     let IncompleteGroup { members, custodians, holders, .. } = group;
     let mut tally = Tally { was_merged: group.was_merged, ..Tally::default() };
     let (mut failed_sources, mut is_running) = (Vec::new(), false);
@@ -117,7 +120,7 @@ fn poll_merge(
             TransferState::Running => is_running = true,
         }
     }
-    if tally.has_quorum(members.len()) {
+    let result = if tally.has_quorum(members.len()) {
         Some(MergeResult::Complete)
     } else if is_running {
         // A departed member that still answers is merged before the custodians alone decide.
@@ -131,7 +134,8 @@ fn poll_merge(
         Some(MergeResult::Merged(failed_sources))
     } else {
         Some(MergeResult::Failed(failed_sources))
-    }
+    };
+    Some((result?, tally))
 }
 
 impl Reconciler {
@@ -146,7 +150,7 @@ impl Reconciler {
     }
 
     /// Counts the pending epochs that lack only an unreachable relay, if that is the same one for all. The store has
-    /// whatever the others hold of them.
+    /// whatever the others hold of them, and counts as a surviving copy.
     pub fn count_blocked_epochs(&self, is_reachable: impl Fn(RelayId) -> bool) -> u64 {
         let is_blocked = |&(epoch, &peer): &(&Epoch, &RelayId)| {
             !is_reachable(peer) && !self.unrecoverable_epochs.contains_key(epoch)
@@ -251,7 +255,8 @@ impl Reconciler {
             let job = Job {
                 frozen: frozen.clone(),
                 plan: None,
-                complete_positions: Vec::new(),
+                new_coverages: Vec::new(),
+                has_lost_group: false,
                 merged_positions: Vec::new(),
                 needs_leavers: false,
                 failed_sources: Vec::new(),
@@ -376,7 +381,7 @@ impl Reconciler {
             self.merged_epochs.remove(&epoch);
         }
         let only_source = job.failed_sources.first().filter(|first| job.failed_sources.iter().all(|id| id == *first));
-        match only_source.filter(|_| has_only_failed_sources && !job.is_outdated) {
+        match only_source.filter(|_| has_only_failed_sources && !job.is_outdated && !job.has_lost_group) {
             Some(&peer) => self.blocked_epochs.insert(epoch, peer),
             None => self.blocked_epochs.remove(&epoch),
         };
@@ -409,27 +414,38 @@ impl Job {
         if self.has_disk_failed {
             // The merges have counted the messages of the failed append as stored.
             plan.groups.clear();
-            self.complete_positions.clear();
+            self.new_coverages.clear();
             self.merged_positions.clear();
         }
         plan.groups.retain(|&position, group| {
-            match poll_merge(context, fetcher, Listing { epoch, position: Some(position) }, group) {
-                Some(MergeResult::Complete) => self.complete_positions.push(position),
-                Some(MergeResult::Merged(sources)) => {
+            let Some((result, tally)) =
+                poll_merge(context, fetcher, Listing { epoch, position: Some(position) }, group)
+            else {
+                return true;
+            };
+            if group.coverage == Coverage::Lost && !matches!(result, MergeResult::Complete) {
+                if tally.replaces_lost_log(group.members.len()) {
+                    self.new_coverages.push((position, Coverage::Unknown));
+                } else {
+                    self.has_lost_group = true;
+                }
+            }
+            match result {
+                MergeResult::Complete => self.new_coverages.push((position, Coverage::Complete)),
+                MergeResult::Merged(sources) => {
                     self.merged_positions.extend((!group.was_merged).then_some(position));
                     self.failed_sources.extend(sources);
                 }
-                Some(MergeResult::Failed(sources)) => {
+                MergeResult::Failed(sources) => {
                     self.needs_leavers |= group.has_leaver;
                     self.failed_sources.extend(sources);
                 }
-                Some(MergeResult::Unrecoverable(sources)) => {
+                MergeResult::Unrecoverable(sources) => {
                     self.needs_leavers |= group.has_leaver;
                     self.unrecoverable.positions.insert(position);
                     self.unrecoverable.missing_ids.extend(sources);
                     self.unrecorded_positions.extend((!group.was_unrecoverable).then_some(position));
                 }
-                None => return true,
             }
             false
         });
@@ -438,12 +454,12 @@ impl Job {
 
     /// Starts to write the result of the merges to the index. Returns false if there is nothing to write.
     fn record_progress(&mut self, context: &mut Context) -> bool {
-        let has_progress = self.has_copied || !self.complete_positions.is_empty() || !self.merged_positions.is_empty();
+        let has_progress = self.has_copied || !self.new_coverages.is_empty() || !self.merged_positions.is_empty();
         if has_progress {
-            let (frozen, positions) = (self.frozen.clone(), std::mem::take(&mut self.complete_positions));
+            let (frozen, new_coverages) = (self.frozen.clone(), std::mem::take(&mut self.new_coverages));
             let merged_positions = Vec::from_iter(self.merged_positions.drain(..).map(u64::from));
             context.spawn(Lane::Archive, move |services| {
-                let mut result = frozen.record_progress(&services.storage, &positions);
+                let mut result = frozen.record_progress(&services.storage, &new_coverages);
                 if result.is_ok() && !merged_positions.is_empty() {
                     result = Marker::MERGED.append_values(&services.storage, frozen.epoch, merged_positions);
                 }

@@ -1,9 +1,10 @@
 //! The handover from relays that leave the roster together.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, RelayId, Tag, is_prefix_complete};
-use selkie_storage::{Disk, DiskFault};
+use selkie_protocol::{Epoch, MessageId, RelayId, Tag, is_prefix_complete};
+use selkie_storage::{Disk, DiskFault, MemoryDisk};
 
 use super::phone::{ReadResult, make_read};
 use crate::test_cluster::{Cluster, ClusterPlan, EPOCH, TAG};
@@ -214,4 +215,36 @@ fn successors_that_lose_their_merged_logs_do_not_call_the_epoch_complete() {
     cluster.disks.values().for_each(|disk| disk.remove(&format!("messages-{EPOCH}.seg")).unwrap());
     cluster.run_until(drop_epoch.start_time() + 300 * SECOND);
     assert!(!cluster.read_tag(stores[6], EPOCH).is_complete);
+}
+
+/// Restarts all relays but the last store, and wipes each of `wipes` at once, which are ranges of the stores' indices.
+fn wipe_beside_absent_store(wipes: &[Range<usize>]) -> (Cluster, Vec<RelayId>, MessageId) {
+    let mut cluster = Cluster::start();
+    let (relays, stores) = (cluster.list_relays(), cluster.list_stores());
+    let id = cluster.store_message(&stores[..4]);
+    relays.iter().for_each(|&relay_id| cluster.kill_relay(relay_id));
+    relays.iter().filter(|&&relay_id| relay_id != stores[6]).for_each(|&relay_id| cluster.start_relay(relay_id));
+    cluster.run_past_freeze(EPOCH);
+    for indices in wipes {
+        stores[indices.clone()].iter().for_each(|&store| cluster.replace_disk(store, MemoryDisk::new()));
+        cluster.run_for(120 * SECOND);
+    }
+    (cluster, stores, id)
+}
+
+#[test]
+fn wipes_one_at_a_time_beside_an_absent_store_lose_no_epoch() {
+    let (mut cluster, stores, id) = wipe_beside_absent_store(&[0..1, 1..2, 2..3, 3..4]);
+    for &store in &stores[..6] {
+        assert_eq!(cluster.get_relay(store).get_blocked_epochs(), cluster.get_repair_backlog(store));
+    }
+    cluster.replace_disk(stores[6], MemoryDisk::new());
+    cluster.run_for(60 * SECOND);
+    cluster.assert_complete(&stores, EPOCH, &[id]);
+}
+
+#[test]
+fn stores_that_were_wiped_together_beside_an_absent_store_have_an_epoch_to_repair() {
+    let (cluster, stores, _) = wipe_beside_absent_store(&[0..1, 1..3]);
+    assert!(cluster.get_relay(stores[1]).get_blocked_epochs() < cluster.get_repair_backlog(stores[1]));
 }
