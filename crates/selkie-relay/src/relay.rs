@@ -360,6 +360,7 @@ impl Relay {
             is_storing: self.store.is_storing(&self.context) && !self.chain.is_disk_failing(),
             disk_pressure: self.store.capacity.get_pressure(),
             disk_shortfall_mb: self.store.capacity.get_shortfall_mb(),
+            forwards_messages: true,
             ..wire::Heartbeat::default()
         };
     }
@@ -435,10 +436,10 @@ impl Relay {
     fn handle_request(&mut self, proxy: RelayId, open: wire::StreamOpen) {
         let (context, chain) = (&mut self.context, &mut self.chain);
         let Some(request) = SealedRequest::from_wire(context, proxy, &open) else { return };
-        if let Some(store) = open.next_relay_id {
-            return self.second_hop.handle_request(context, request, RelayId(store));
-        }
         let priority = Priority::from(&open);
+        if let Some(target) = open.next_relay_id {
+            return self.second_hop.handle_request(context, request, RelayId(target), priority);
+        }
         match request.kind {
             RequestKind::Publish => self.coordinator.handle_request(context, request, priority),
             RequestKind::Subscribe => self.fanout.handle_request(context, request),

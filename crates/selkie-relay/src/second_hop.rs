@@ -1,7 +1,9 @@
-//! Passes a sealed read from a proxy to a store, and the replies back.
+//! Passes a sealed request from a proxy to its target, and the replies back.
 //!
-//! Phones read open epochs this way. The store then sees no proxy beside a tag under which the phone may be about to send,
-//! and this relay sees no tag.
+//! Phones send messages and read open epochs this way. The target then sees no proxy beside a tag, and this relay no tag.
+//!
+//! A target's queues are fair by sender, and cannot tell one proxy behind many second hops from many proxies. The second
+//! hops therefore limit each proxy: its reads always, and its messages while their coordinator refuses them as overload.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,60 +15,106 @@ use selkie_protocol::{Rate, Rejection, RejectionCode, RelayId, RequestKind, Toke
 
 use crate::chain::Chain;
 use crate::context::Context;
+use crate::coordinator::Priority;
 use crate::flow::{MIN_LARGE_BYTES, Subject};
-use crate::proxy::{MIN_COUNTED_REPLY_BYTES, cancel_stream, get_request_limits};
+use crate::proxy::{MIN_COUNTED_REPLY_BYTES, cancel_stream, check_backlog, get_request_limits};
 use crate::role::Role;
 use crate::stream::{SealedRequest, StreamKey};
 
-/// A proxy can have at most as many streams as remain free.
-const MAX_STREAMS: usize = 4096;
-/// The small reads that one proxy gets through all second hops together. It bounds what a lying proxy can add to a store's
-/// queue under other relays' names.
+/// Of the open streams of one kind. Those of a target can have as much as remains free, and those of a proxy half of that.
+const MAX_OPEN_WEIGHT: usize = 4096;
+/// The small reads that one proxy gets through all second hops together.
 const NETWORK_READ_RATE: Rate = Rate { per_second: 1000.0, burst: 16_000.0 };
+/// The small messages of a throttled [`FlowKey`] through all second hops together.
+const NETWORK_THROTTLED_RATE: Rate = Rate { per_second: 200.0, burst: 400.0 };
+/// A throttle lasts this long after the coordinator's last refusal.
+const THROTTLE_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct SecondHop {
     /// By the proxy's key.
     streams: BTreeMap<StreamKey, Stream>,
-    /// The proxy's key for each store and stream id.
+    /// The proxy's key for each target and stream id.
     proxy_keys: BTreeMap<(RelayId, u64), StreamKey>,
-    quotas: BTreeMap<RelayId, TokenBucket>,
+    read_quotas: BTreeMap<RelayId, TokenBucket>,
+    throttles: BTreeMap<FlowKey, Throttle>,
 }
 
+/// A proxy, a coordinator and a priority.
+type FlowKey = (RelayId, RelayId, Priority);
+
+struct Throttle {
+    quota: TokenBucket,
+    end_time: Duration,
+}
+
+#[derive(Clone, Copy)]
 struct Stream {
-    store: RelayId,
+    target: RelayId,
     stream_id: u64,
+    kind: RequestKind,
+    priority: Priority,
+    /// One, and one more for each [`MIN_LARGE_BYTES`] of the request.
+    weight: usize,
     deadline: Duration,
     reply_bytes: usize,
 }
 
 impl SecondHop {
-    pub fn handle_request(&mut self, context: &mut Context, request: SealedRequest, store: RelayId) {
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        request: SealedRequest,
+        target: RelayId,
+        priority: Priority,
+    ) {
         self.handle_cancel(context, request.key);
-        if let Err(rejection) = self.admit_request(context, &request, store) {
+        if self.streams.contains_key(&request.key) {
+            return;
+        }
+        if let Err(rejection) = self.admit_request(context, &request, target, priority) {
             return request.refuse(context, rejection);
         }
-        let (stream_id, deadline) = (context.rng.next_u64(), context.uptime + get_request_limits(request.kind).timeout);
-        self.streams.insert(request.key, Stream { store, stream_id, deadline, reply_bytes: 0 });
-        self.proxy_keys.insert((store, stream_id), request.key);
-        let open =
-            wire::StreamOpen { stream_id, kind: request.kind.into(), sealed: request.sealed, ..Default::default() };
-        context.send_payload(store, Subject::Stream(stream_id), Body::StreamOpen(open));
+        let (stream_id, kind, weight) = (context.rng.next_u64(), request.kind, compute_weight(&request));
+        let deadline = context.uptime + get_request_limits(kind).timeout;
+        self.streams
+            .insert(request.key, Stream { target, stream_id, kind, priority, weight, deadline, reply_bytes: 0 });
+        self.proxy_keys.insert((target, stream_id), request.key);
+        let open = wire::StreamOpen {
+            stream_id,
+            kind: kind.into(),
+            sealed: request.sealed,
+            is_low_priority: priority != Priority::First,
+            is_retry: priority == Priority::Retry,
+            ..Default::default()
+        };
+        context.send_payload(target, Subject::Stream(stream_id), Body::StreamOpen(open));
+        if kind == RequestKind::Publish {
+            let confirmation = wire::StreamReply { stream_id: request.key.stream_id, ..Default::default() };
+            context.send(request.key.proxy, Body::StreamReply(confirmation));
+        }
     }
 
     /// Returns `reply` unless it belongs to one of these streams.
     pub fn handle_reply(
         &mut self,
         context: &mut Context,
-        store: RelayId,
+        target: RelayId,
         reply: wire::StreamReply,
     ) -> Option<wire::StreamReply> {
-        let Some(&key) = self.proxy_keys.get(&(store, reply.stream_id)) else { return Some(reply) };
+        let Some(&key) = self.proxy_keys.get(&(target, reply.stream_id)) else { return Some(reply) };
         let (stream, body) = (self.streams.get_mut(&key)?, reply.body?);
         stream.reply_bytes += body.encoded_len().max(MIN_COUNTED_REPLY_BYTES);
-        if stream.reply_bytes > get_request_limits(RequestKind::Read).max_reply_bytes {
+        if stream.reply_bytes > get_request_limits(stream.kind).max_reply_bytes {
             self.fail_streams(context, "has exceeded max_reply_bytes", |other| other.stream_id == reply.stream_id);
             return None;
+        }
+        if stream.kind == RequestKind::Publish
+            && matches!(&body, stream_reply::Body::Refusal(refusal) if refusal.code() == RejectionCode::Overloaded)
+        {
+            let (quota, end_time) = (TokenBucket::new(NETWORK_THROTTLED_RATE), context.uptime + THROTTLE_DURATION);
+            let throttle = self.throttles.entry((key.proxy, target, stream.priority));
+            throttle.or_insert(Throttle { quota, end_time }).end_time = end_time;
         }
         if !matches!(&body, stream_reply::Body::Reply(sealed) if !sealed.is_last) {
             self.remove_stream(key);
@@ -76,53 +124,84 @@ impl SecondHop {
     }
 
     /// Renews the timeout of a stream that a slow link is holding up, and tells its proxy.
-    pub fn handle_delay(&mut self, context: &mut Context, store: RelayId, stream_id: u64) {
-        if let Some(&key) = self.proxy_keys.get(&(store, stream_id)) {
-            let deadline = context.uptime + get_request_limits(RequestKind::Read).timeout;
-            self.streams.entry(key).and_modify(|stream| stream.deadline = deadline);
+    pub fn handle_delay(&mut self, context: &mut Context, target: RelayId, stream_id: u64) {
+        if let Some(&key) = self.proxy_keys.get(&(target, stream_id))
+            && let Some(stream) = self.streams.get_mut(&key)
+        {
+            stream.deadline = context.uptime + get_request_limits(stream.kind).timeout;
             key.report_delay(context);
         }
     }
 
-    fn admit_request(&mut self, context: &Context, request: &SealedRequest, store: RelayId) -> Result<(), Rejection> {
-        let proxy = request.key.proxy;
-        if request.kind != RequestKind::Read || store == context.id {
-            return Err(Rejection::malformed("next_relay_id must name another relay, and requires a Read"));
-        }
-        if !context.peers.is_reachable(store) {
-            return Err(Rejection::new(
-                RejectionCode::Unreachable,
-                format!("the second hop cannot reach relay {store}"),
+    fn admit_request(
+        &mut self,
+        context: &Context,
+        request: &SealedRequest,
+        target: RelayId,
+        priority: Priority,
+    ) -> Result<(), Rejection> {
+        let (proxy, kind) = (request.key.proxy, request.kind);
+        if !matches!(kind, RequestKind::Read | RequestKind::Publish) || target == context.id {
+            return Err(Rejection::malformed(
+                "next_relay_id must name another relay, and requires a Read or a Publish",
             ));
         }
-        let [first_key, last_key] = [0, u64::MAX].map(|stream_id| StreamKey { proxy, stream_id });
-        let quota = self.quotas.entry(proxy).or_insert_with(|| TokenBucket::new(NETWORK_READ_RATE));
-        if quota.get_refill_delay(context.uptime).is_some()
-            || self.streams.range(first_key..=last_key).count() >= MAX_STREAMS - self.streams.len()
-        {
-            return Err(Rejection::new(RejectionCode::Overloaded, "the proxy has used its share of the second hop"));
+        if !context.peers.is_reachable(target) {
+            return Err(Rejection::new(
+                RejectionCode::Unreachable,
+                format!("the second hop cannot reach relay {target}"),
+            ));
         }
-        let cost = context.peers.count_reachable() * (1 + request.sealed.len() / MIN_LARGE_BYTES);
-        quota.charge(context.uptime, cost as f64);
+        check_backlog(context, target, kind, request.sealed.len())?;
+        let has_capacity = self.has_capacity(kind, proxy, target);
+        let quota = match kind {
+            RequestKind::Read => {
+                Some(self.read_quotas.entry(proxy).or_insert_with(|| TokenBucket::new(NETWORK_READ_RATE)))
+            }
+            _ => self.throttles.get_mut(&(proxy, target, priority)).map(|throttle| &mut throttle.quota),
+        };
+        if !has_capacity || quota.as_ref().is_some_and(|quota| quota.get_refill_delay(context.uptime).is_some()) {
+            let detail = "the proxy or the target has used its share of the second hop";
+            return Err(Rejection::new(RejectionCode::Overloaded, detail));
+        }
+        if let Some(quota) = quota {
+            quota.charge(context.uptime, (context.peers.count_reachable() * compute_weight(request)) as f64);
+        }
         Ok(())
     }
 
+    fn has_capacity(&self, kind: RequestKind, proxy: RelayId, target: RelayId) -> bool {
+        let (mut total_weight, mut proxy_weight, mut target_weight) = (0, 0, 0);
+        for (key, stream) in self.streams.iter().filter(|(_, stream)| stream.kind == kind) {
+            total_weight += stream.weight;
+            proxy_weight += if key.proxy == proxy { stream.weight } else { 0 };
+            target_weight += if stream.target == target { stream.weight } else { 0 };
+        }
+        // A proxy's weight counts twice, so that it cannot use up a target's share alone.
+        total_weight + target_weight.max(2 * proxy_weight) < MAX_OPEN_WEIGHT
+    }
+
     fn remove_stream(&mut self, key: StreamKey) -> Option<Stream> {
-        self.streams.remove(&key).inspect(|stream| _ = self.proxy_keys.remove(&(stream.store, stream.stream_id)))
+        self.streams.remove(&key).inspect(|stream| _ = self.proxy_keys.remove(&(stream.target, stream.stream_id)))
     }
 
     fn fail_streams(&mut self, context: &mut Context, problem: &str, has_failed: impl Fn(&Stream) -> bool) {
-        for (key, Stream { store, stream_id, .. }) in self.streams.extract_if(.., |_, stream| has_failed(stream)) {
-            self.proxy_keys.remove(&(store, stream_id));
-            cancel_stream(context, store, stream_id);
-            key.refuse_openly(context, Rejection::new(RejectionCode::Unreachable, format!("relay {store} {problem}")));
+        for (key, Stream { target, stream_id, .. }) in self.streams.extract_if(.., |_, stream| has_failed(stream)) {
+            self.proxy_keys.remove(&(target, stream_id));
+            cancel_stream(context, target, stream_id);
+            key.refuse_openly(context, Rejection::new(RejectionCode::Unreachable, format!("relay {target} {problem}")));
         }
     }
+}
+
+fn compute_weight(request: &SealedRequest) -> usize {
+    1 + request.sealed.len() / MIN_LARGE_BYTES
 }
 
 impl Role for SecondHop {
     fn handle_timeout(&mut self, context: &mut Context, _chain: &Chain) {
         let uptime = context.uptime;
+        self.throttles.retain(|_, throttle| uptime < throttle.end_time);
         self.fail_streams(context, "did not answer the second hop", |stream| stream.deadline <= uptime);
     }
 
@@ -133,12 +212,16 @@ impl Role for SecondHop {
     }
 
     fn handle_unreachable(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {
-        self.fail_streams(context, "is unreachable for the second hop", |stream| stream.store == peer);
+        self.fail_streams(context, "is unreachable for the second hop", |stream| stream.target == peer);
     }
 
+    /// A message that has left stays open for its verdict, so that cancelling does not avoid the throttle.
     fn handle_cancel(&mut self, context: &mut Context, key: StreamKey) {
-        if let Some(stream) = self.remove_stream(key) {
-            cancel_stream(context, stream.store, stream.stream_id);
+        if let Some(&Stream { target, stream_id, kind, .. }) = self.streams.get(&key)
+            && (kind == RequestKind::Read || context.flow.is_queued(target, Subject::Stream(stream_id)))
+        {
+            self.remove_stream(key);
+            cancel_stream(context, target, stream_id);
         }
     }
 }
@@ -167,18 +250,47 @@ mod tests {
     fn send_request(hop: &mut SecondHop, context: &mut Context, proxy: RelayId, stream_id: u64, kind: RequestKind) {
         let open = wire::StreamOpen { stream_id, kind: kind.into(), ..Default::default() };
         let request = SealedRequest::from_wire(context, proxy, &open).unwrap();
-        hop.handle_request(context, request, STORE);
+        hop.handle_request(context, request, STORE, Priority::First);
     }
 
     #[test]
-    fn only_reads_pass_and_each_proxy_has_its_own_quota() {
+    fn subscriptions_do_not_pass_and_each_proxy_has_its_own_read_quota() {
         let (mut hop, context) = (SecondHop::default(), &mut create_context());
         (0..1000).for_each(|stream_id| send_request(&mut hop, context, RelayId(2), stream_id, RequestKind::Read));
         send_request(&mut hop, context, RelayId(3), 0, RequestKind::Read);
-        send_request(&mut hop, context, RelayId(3), 1, RequestKind::Publish);
+        send_request(&mut hop, context, RelayId(3), 1, RequestKind::Subscribe);
         let counts = [2, 3].map(|id| hop.streams.keys().filter(|key| key.proxy == RelayId(id)).count());
         // The last admitted read overdraws the quota.
         assert_eq!(counts, [NETWORK_READ_RATE.burst as usize / PEER_COUNT as usize + 1, 1]);
+    }
+
+    #[test]
+    fn refusal_as_overload_throttles_only_its_proxy_even_after_a_cancel() {
+        let (mut hop, context) = (SecondHop::default(), &mut create_context());
+        send_request(&mut hop, context, RelayId(2), 0, RequestKind::Publish);
+        hop.handle_cancel(context, StreamKey { proxy: RelayId(2), stream_id: 0 });
+        let &(_, stream_id) = hop.proxy_keys.keys().next().unwrap();
+        let body = Some(stream_reply::Body::Refusal(Rejection::new(RejectionCode::Overloaded, "").into()));
+        hop.handle_reply(context, STORE, wire::StreamReply { stream_id, body, is_from_registry: false });
+        let counts = [2, 3].map(RelayId).map(|proxy| {
+            (0..1000).for_each(|stream_id| send_request(&mut hop, context, proxy, stream_id, RequestKind::Publish));
+            hop.streams.keys().filter(|key| key.proxy == proxy).count()
+        });
+        assert_eq!(counts, [NETWORK_THROTTLED_RATE.burst as usize / PEER_COUNT as usize + 1, 1000]);
+    }
+
+    #[test]
+    fn flooding_proxy_or_silent_coordinator_leaves_capacity_to_the_others() {
+        for proxy_count in [1, 50] {
+            let (mut hop, context) = (SecondHop::default(), &mut create_context());
+            for index in 0..MAX_OPEN_WEIGHT as u32 {
+                send_request(&mut hop, context, RelayId(2 + index % proxy_count), index.into(), RequestKind::Publish);
+            }
+            assert!(hop.streams.len() <= MAX_OPEN_WEIGHT / 2);
+            let target = if proxy_count == 1 { STORE } else { RelayId(99) };
+            assert!(hop.has_capacity(RequestKind::Publish, RelayId(100), target));
+            assert!(hop.has_capacity(RequestKind::Read, RelayId(2), STORE));
+        }
     }
 
     #[test]

@@ -131,6 +131,23 @@ fn withheld_or_forged_answers_only_delay_an_acceptance() {
 }
 
 #[test]
+fn lying_second_hop_only_delays_an_acceptance() {
+    let codes =
+        [RejectionCode::BadProof, RejectionCode::Malformed, RejectionCode::Overloaded, RejectionCode::Unreachable];
+    for (code, seed) in codes.map(Some).into_iter().chain([None]).cycle().zip(0..15) {
+        let mut world = World::connect(20, seed);
+        world.send_many(5);
+        world.run_for(Duration::from_secs(3));
+        let liar = world.relays.publishes.iter().find(|seen| seen.sender != seen.proxy).unwrap().sender;
+        world.relays.withholding_hop = Some((liar, code));
+        let (proxies, ids) = (world.relays.proxies.clone(), world.send_many(15));
+        world.run_for(Duration::from_secs(15));
+        assert_eq!(world.list_accepted(&ids).len(), 15, "refusal {code:?}, seed {seed}");
+        assert_eq!(world.relays.proxies, proxies, "refusal {code:?}, seed {seed}");
+    }
+}
+
+#[test]
 fn forged_refusal_is_not_confirmed_by_a_later_one_for_another_cause() {
     for seed in 0..6 {
         let mut world = World::connect(9, seed);

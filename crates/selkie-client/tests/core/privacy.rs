@@ -143,23 +143,24 @@ fn newest_root_is_not_taken_into_the_next_epoch() {
 
 /// Pitfall test (schedules): A channel's tag and fanouts change with each epoch.
 #[test]
-fn each_epoch_has_a_new_nearby_fanout_at_a_new_moment_with_padded_tags() {
+fn each_epoch_has_a_new_fanout_at_a_new_moment_with_padded_tags() {
     let mut world = World::connect(30, 3);
     world.run_for(30 * EPOCH_DURATION);
     let subscribes = &world.relays.subscribes;
     assert!(subscribes.windows(2).all(|pair| pair[0].target != pair[1].target));
     for seen in subscribes {
         assert_ne!(seen.target, seen.proxy);
-        assert_eq!(world.relays.test.network.genesis.get_relay(seen.target).unwrap().region, "region-0");
         assert_eq!(seen.content.tags.len(), 4 * Tag::BYTES);
     }
+    let fanouts = subscribes.iter().map(|seen| world.relays.test.network.genesis.get_relay(seen.target).unwrap());
+    assert_eq!(BTreeSet::from_iter(fanouts.map(|relay| &relay.region)).len(), 3);
     let get_lead = |seen: &Seen<wire::Subscribe>| Epoch(seen.content.epoch).start_time().duration_since(seen.time);
     let leads: BTreeSet<_> = subscribes[2..].iter().map(get_lead).collect();
     assert!(leads.len() > 10 && leads.iter().all(|&lead| lead > EPOCH_ROOT_AGE / 2));
 }
 
 #[test]
-fn fanouts_are_drawn_from_the_own_region_and_the_nearest_hub_and_spare_coordinators() {
+fn replacement_fanouts_are_drawn_from_the_own_region_and_the_nearest_hub_and_spare_coordinators() {
     let create_zone = |region: &str| ZoneSection { weight: 1, regions: vec![region.into()] };
     // Without zones, the largest regions have the most coordinators.
     for zones in [["region-1", "far-0", "far-1"].map(create_zone).into(), Vec::new()] {
@@ -169,11 +170,16 @@ fn fanouts_are_drawn_from_the_own_region_and_the_nearest_hub_and_spare_coordinat
             file.relays.iter_mut().zip(regions).for_each(|(relay, region)| relay.region = region.into());
             file.cells = Some(CellsSection { zones, ..Default::default() });
         });
-        while world.relays.subscribes.len() < 100 {
+        let mut subscribes = Vec::new();
+        while subscribes.len() < 100 {
             world.restart_phone();
-            world.run_for(Duration::from_millis(600));
+            world.run_for(Duration::from_secs(1));
+            world.relays.subscribes.clear();
+            world.relays.refuse_subscriptions();
+            world.run_for(Duration::from_millis(200));
+            subscribes.extend(world.relays.subscribes.drain(..).find(|seen| seen.content.epoch == seen.time.epoch().0));
         }
-        let (subscribes, directory) = (&world.relays.subscribes[..100], &world.relays.test.network.genesis);
+        let directory = &world.relays.test.network.genesis;
         let [own_count, hub_count] = ["region-0", "region-1"].map(|region| {
             subscribes.iter().filter(|seen| directory.get_relay(seen.target).unwrap().region == region).count()
         });
@@ -260,30 +266,54 @@ fn messages_and_subscriptions_change_together_among_the_nearest_proxies() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the coordinator sees the phone's proxy")]
-fn known_issue_coordinator_gets_no_message_from_a_proxy_of_the_phone() {
-    let mut world = World::connect(30, 1);
-    let ids = world.send_many(4);
-    world.run_for(Duration::from_secs(5));
-    assert_eq!(world.list_accepted(&ids).len(), 4);
-    let proxies: BTreeSet<_> = world.relays.proxies.values().collect();
-    let is_hidden = world.relays.publishes.iter().any(|seen| !proxies.contains(&seen.proxy));
-    assert!(is_hidden, "known issue: the coordinator sees the phone's proxy");
+fn coordinator_gets_a_message_from_its_proxy_only_by_chance() {
+    for relay_count in [20, 60] {
+        let (mut direct_count, mut expected_count) = (0.0, 0.0);
+        for seed in 0..8 {
+            let mut world = World::connect(relay_count, seed);
+            world.use_coarse_timers();
+            let ids = world.send_many(40);
+            world.run_for(EPOCH_DURATION + Duration::from_secs(10));
+            assert_eq!(world.list_accepted(&ids).len(), 40);
+            let (roster, directory) = (world.relays.test.roster(), &world.relays.test.network.genesis);
+            let get_class =
+                |relay_id| (&directory.get_relay(relay_id).unwrap().region, roster.is_coordinator(relay_id));
+            for &Seen { proxy, sender, content: (ref envelope, _), .. } in &world.relays.publishes {
+                let groups =
+                    [roster.get_validators(&envelope.ballot().nullifier), roster.get_stores(envelope.tag().prefix())];
+                let is_alike = |&relay_id: &_| {
+                    get_class(relay_id) == get_class(sender) && groups.iter().all(|group| !group.contains(relay_id))
+                };
+                let candidates = Vec::from_iter(world.relays.test.list_relay_ids().filter(is_alike));
+                assert!(candidates.contains(&sender), "the second hop is a validator or store");
+                direct_count += f64::from(sender == proxy);
+                expected_count += f64::from(candidates.contains(&proxy)) / candidates.len() as f64;
+            }
+        }
+        // A second hop that is never the proxy would reveal that by its absence.
+        let is_chance = (direct_count - expected_count).abs() <= 3.0 * expected_count.sqrt();
+        assert!(is_chance && expected_count < 100.0, "{direct_count} of 320, expected {expected_count}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the fanouts' regions depend on the phone's")]
-fn known_issue_fanouts_are_drawn_from_every_region() {
+fn fanouts_are_drawn_from_every_region() {
+    check_fanout_regions(World::restart_phone);
+    check_fanout_regions(|world| world.core.handle_network_change(world.get_phone_time()));
+}
+
+fn check_fanout_regions(reconnect_phone: fn(&mut World)) {
     let mut world = World::with_edit(40, 3, 0, |file| {
         let regions = ["region-0", "region-1", "region-2", "far-0"].into_iter().cycle();
         file.relays.iter_mut().zip(regions).for_each(|(relay, region)| relay.region = region.into());
     });
-    while world.relays.subscribes.len() < 40 {
-        world.restart_phone();
+    while world.relays.subscribes.len() < 120 {
+        reconnect_phone(&mut world);
         world.run_for(Duration::from_millis(600));
     }
     let directory = &world.relays.test.network.genesis;
-    let fanouts = world.relays.subscribes.iter().map(|seen| directory.get_relay(seen.target).unwrap());
+    let fanouts = world.relays.subscribes.iter().filter(|seen| seen.content.epoch == seen.time.epoch().0);
+    let fanouts = fanouts.map(|seen| directory.get_relay(seen.target).unwrap());
     let regions: BTreeSet<_> = fanouts.map(|relay| &relay.region).collect();
-    assert!(regions.len() == 4, "known issue: the fanouts' regions depend on the phone's");
+    assert!(regions.len() == 4, "the fanouts' regions depend on the phone's");
 }

@@ -36,17 +36,19 @@ pub enum Verdict {
     SignAlone,
 }
 
-/// A request, with the two relays that saw parts of it.
+/// A request, with the relays that saw parts of it.
 pub struct Seen<T> {
     pub time: Timestamp,
-    /// The relay from which the target got the request.
+    /// For a message, the relay to which the phone gave it. Otherwise `sender`.
     pub proxy: RelayId,
+    /// The relay from which the target got the request.
+    pub sender: RelayId,
     pub target: RelayId,
     pub content: T,
 }
 
 struct Stream {
-    proxy: RelayId,
+    sender: RelayId,
     target: RelayId,
     /// Toward the phone.
     sealer: ReplySealer,
@@ -76,6 +78,8 @@ pub struct Relays {
     pub false_view: Option<(RelayId, wire::View)>,
     /// A proxy that forwards every request, and replaces each sealed reply with a refusal or, for `None`, drops it.
     pub withholding_proxy: Option<(RelayId, Option<RejectionCode>)>,
+    /// A second hop that replaces each reply with a refusal or, for `None`, drops it.
+    pub withholding_hop: Option<(RelayId, Option<RejectionCode>)>,
     /// While set, no store or fanout is complete for any epoch.
     pub is_completion_blocked: bool,
     /// These stores report every complete prefix as unrecoverable instead.
@@ -107,6 +111,8 @@ pub struct Relays {
     streams: BTreeMap<u64, Stream>,
     /// Of the streams from a proxy to a second hop, which pass unopened.
     hop_stream_ids: BTreeSet<u64>,
+    /// The proxies of the messages among those streams, by sealed request.
+    hop_proxies: BTreeMap<Vec<u8>, RelayId>,
     rng: StdRng,
 }
 
@@ -129,6 +135,7 @@ impl Relays {
             reports_uploads: true,
             false_view: None,
             withholding_proxy: None,
+            withholding_hop: None,
             is_completion_blocked: false,
             unrecoverable: BTreeSet::new(),
             lost_end_epoch: Epoch(0),
@@ -150,6 +157,7 @@ impl Relays {
             killed,
             streams,
             hop_stream_ids: BTreeSet::new(),
+            hop_proxies: BTreeMap::new(),
             rng: StdRng::seed_from_u64(0),
         }
     }
@@ -264,7 +272,20 @@ impl Relays {
             Body::StreamOpen(_) if self.paused.contains(&frame.sender) || self.paused.contains(&frame.receiver) => {
                 false
             }
-            Body::StreamOpen(open) if open.next_relay_id.is_some() => self.hop_stream_ids.insert(open.stream_id),
+            Body::StreamOpen(open) if open.next_relay_id.is_some() => {
+                if open.kind() == RequestKind::Publish {
+                    self.hop_proxies.insert(open.sealed.to_vec(), frame.sender);
+                }
+                self.hop_stream_ids.insert(open.stream_id)
+            }
+            Body::StreamReply(reply)
+                if self.hop_stream_ids.contains(&reply.stream_id)
+                    && self.withholding_hop.is_some_and(|(liar, _)| liar == frame.sender) =>
+            {
+                let code = self.withholding_hop.and_then(|(_, code)| code);
+                reply.body = code.map(|code| stream_reply::Body::Refusal(Rejection::new(code, "scripted").into()));
+                code.is_some()
+            }
             Body::StreamReply(wire::StreamReply { stream_id, .. })
             | Body::StreamCancel(wire::StreamCancel { stream_id })
                 if self.hop_stream_ids.contains(stream_id) =>
@@ -272,8 +293,9 @@ impl Relays {
                 true
             }
             Body::StreamOpen(open) => {
+                let proxy = self.hop_proxies.remove(&open.sealed[..]).unwrap_or(frame.sender);
                 self.filter_request(
-                    &Seen { time: now, proxy: frame.sender, target: frame.receiver, content: () },
+                    &Seen { time: now, proxy, sender: frame.sender, target: frame.receiver, content: () },
                     open,
                 );
                 self.streams.get(&open.stream_id).is_some_and(|stream| stream.opener.is_some())
@@ -324,14 +346,14 @@ impl Relays {
     }
 
     fn filter_publish(&mut self, route: &Seen<()>, open: &mut wire::StreamOpen) {
-        let Seen { time, proxy, target, content: mut publish } = self.open_stream::<wire::Publish>(route, open);
+        let Seen { time, proxy, sender, target, content: mut publish } = self.open_stream::<wire::Publish>(route, open);
         let (envelope, root) =
             (Envelope::from_wire(publish.envelope.clone()).unwrap(), replace_root(&mut publish.proof));
         let is_second_share = |seen: &Seen<(Envelope, _)>| {
             seen.content.0.ballot().nullifier == envelope.ballot().nullifier && seen.content.0 != envelope
         };
         assert!(!self.publishes.iter().any(is_second_share), "the phone has revealed its secret");
-        self.publishes.push(Seen { time, proxy, target, content: (envelope.clone(), root) });
+        self.publishes.push(Seen { time, proxy, sender, target, content: (envelope.clone(), root) });
         self.low_priority_count += usize::from(open.is_low_priority);
         self.retry_count += usize::from(open.is_retry);
 
@@ -355,14 +377,14 @@ impl Relays {
     }
 
     fn open_stream<T: prost::Message + Default>(&mut self, route: &Seen<()>, open: &wire::StreamOpen) -> Seen<T> {
-        let &Seen { time, proxy, target, .. } = route;
+        let &Seen { time, proxy, sender, target, .. } = route;
         let (content, sealer) =
             open_request(self.test.get_keys(target), open.kind(), &open.sealed, &mut self.rng).unwrap();
         let (opener, is_muted, is_fanout, witness_prefix_count, unpushed_envelopes) = Default::default();
         let stream =
-            Stream { proxy, target, sealer, opener, is_muted, is_fanout, witness_prefix_count, unpushed_envelopes };
+            Stream { sender, target, sealer, opener, is_muted, is_fanout, witness_prefix_count, unpushed_envelopes };
         self.streams.insert(open.stream_id, stream);
-        Seen { time, proxy, target, content }
+        Seen { time, proxy, sender, target, content }
     }
 
     fn reseal_request(&mut self, open: &mut wire::StreamOpen, content: &impl prost::Message) -> &mut Stream {
@@ -411,10 +433,21 @@ impl Relays {
         Some(())
     }
 
+    /// Has every fanout end its subscriptions.
+    pub fn refuse_subscriptions(&mut self) {
+        let fanouts = self.streams.iter().filter(|(_, stream)| stream.is_fanout);
+        for stream_id in Vec::from_iter(fanouts.map(|(&stream_id, _)| stream_id)) {
+            self.send_reply(
+                stream_id,
+                reply::Body::Refusal(Rejection::new(RejectionCode::NotReady, "scripted").into()),
+            );
+        }
+    }
+
     /// Answers in the name of the target.
     fn send_reply(&mut self, stream_id: u64, body: reply::Body) {
         let (stream, is_last) = (self.streams.get_mut(&stream_id).unwrap(), !matches!(body, reply::Body::Delivery(_)));
-        let frame = StreamFrame::seal_reply([stream.target, stream.proxy], stream_id, &mut stream.sealer, body);
+        let frame = StreamFrame::seal_reply([stream.target, stream.sender], stream_id, &mut stream.sealer, body);
         self.send_input(Input::Stream(frame));
         if is_last {
             self.streams.remove(&stream_id);

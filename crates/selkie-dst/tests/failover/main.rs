@@ -82,12 +82,8 @@ fn tenth_of_the_relays_pause() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a message")]
-fn known_issue_message_just_after_a_pause_exceeds_the_latency_goal() {
-    let seconds = run_fault(&mut Network::start(RELAY_COUNT, PHONE_COUNT, 27), 5, pause_tenth);
-    let p99 = seconds.iter().map(|latencies| compute_p99(latencies)).max().unwrap();
-    assert!(p99 <= 2200, "p99 = {p99}");
-    assert!(p99 <= MAX_P99_MS, "known issue: a message takes {p99} ms");
+fn message_just_after_a_pause_meets_the_latency_goal() {
+    check_worst_second(&mut Network::start(RELAY_COUNT, PHONE_COUNT, 27), pause_tenth);
 }
 
 #[test]
@@ -116,11 +112,8 @@ fn isolation_seed_that_once_failed_passes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a message")]
-fn known_issue_message_just_after_an_isolation_exceeds_the_latency_goal() {
-    let p99 = measure_isolation(10);
-    assert!(p99 <= 2000, "p99 = {p99}");
-    assert!(p99 <= MAX_P99_MS, "known issue: a message takes {p99} ms");
+fn message_just_after_an_isolation_meets_the_latency_goal() {
+    assert!(measure_isolation(10) <= MAX_P99_MS);
 }
 
 #[test]
@@ -175,9 +168,15 @@ fn tenth_of_the_relays_crash() {
 }
 
 #[test]
+fn crash_seed_that_once_failed_passes() {
+    assert!(measure_crash(22) <= 600);
+}
+
+/// One miss among the seeds is enough, because each moves a little with any change of timing.
+#[test]
 #[should_panic(expected = "known issue: the p99")]
 fn known_issue_crash_of_a_tenth_raises_the_p99_above_600_ms() {
-    let p99 = measure_crash(22);
+    let p99 = [24].map(measure_crash).into_iter().max().unwrap();
     assert!(p99 <= 700, "p99 = {p99}");
     assert!(p99 <= 600, "known issue: the p99 is {p99} ms");
 }
@@ -226,11 +225,9 @@ fn busiest_relay_lies() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the p99")]
-fn known_issue_liar_raises_the_p99_by_over_a_fifth() {
+fn liar_seed_that_once_failed_passes() {
     let [healthy_p99, p99] = measure_liar(11);
-    assert!(10 * p99 <= 13 * healthy_p99, "p99 = {p99}, healthy_p99 = {healthy_p99}");
-    assert!(10 * p99 <= 12 * healthy_p99, "known issue: the p99 rises from {healthy_p99} to {p99} ms");
+    assert!(10 * p99 <= 12 * healthy_p99, "p99 = {p99}, healthy_p99 = {healthy_p99}");
 }
 
 #[test]

@@ -28,9 +28,9 @@ fn wait_for_deliveries(network: &mut Network, message_count: usize) -> Duration 
 }
 
 /// Returns the bytes that three large messages cost at 100 and at 1 Mbit/s.
-fn measure_large_message_bytes(seed: u64) -> [usize; 2] {
+fn measure_large_message_bytes(relay_count: usize, seed: u64) -> [usize; 2] {
     [100, 1].map(|mbit_per_s| {
-        let mut network = Network::start(9, 12, seed);
+        let mut network = Network::start(relay_count, 12, seed);
         network.payload_lengths = vec![MAX_PAYLOAD_BYTES];
         network.bottlenecks = Bottlenecks::limit_links(mbit_per_s);
         for phone in 0..3 {
@@ -45,16 +45,20 @@ fn measure_large_message_bytes(seed: u64) -> [usize; 2] {
 
 #[test]
 fn large_messages_cost_about_as_much_at_1_as_at_100_mbit_s() {
-    let [fast_bytes, slow_bytes] = measure_large_message_bytes(crate::get_seed());
+    let [fast_bytes, slow_bytes] = measure_large_message_bytes(9, crate::get_seed());
     assert!(4 * slow_bytes <= 5 * fast_bytes);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a slow link")]
-fn known_issue_large_messages_cost_over_a_quarter_more_at_1_mbit_s() {
-    let [fast_bytes, slow_bytes] = measure_large_message_bytes(3);
-    assert!(2 * slow_bytes <= 3 * fast_bytes, "slow_bytes = {slow_bytes}, fast_bytes = {fast_bytes}");
-    assert!(4 * slow_bytes <= 5 * fast_bytes, "known issue: a slow link costs {slow_bytes} bytes, not {fast_bytes}");
+fn large_messages_are_not_repeated_behind_a_second_hop() {
+    let [fast_bytes, slow_bytes] = measure_large_message_bytes(20, crate::get_seed());
+    assert!(4 * slow_bytes <= 5 * fast_bytes);
+}
+
+#[test]
+fn large_message_seed_that_once_failed_passes() {
+    let [fast_bytes, slow_bytes] = measure_large_message_bytes(9, 3);
+    assert!(4 * slow_bytes <= 5 * fast_bytes);
 }
 
 #[test]

@@ -40,7 +40,7 @@ const RETRY_SHARE: f64 = 1.0 / 3.0;
 const MIN_HEDGE_SLACK: Duration = Duration::from_millis(60);
 
 /// The class of a publish request, in the order of service.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
     /// A new message's first request.
     First,

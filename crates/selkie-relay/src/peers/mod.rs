@@ -6,6 +6,7 @@
 mod lateness;
 mod liars;
 mod peer;
+mod ping_round;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -22,9 +23,10 @@ use selkie_protocol::{RelayId, wire};
 pub(crate) use self::lateness::{Duty, Lateness};
 pub(crate) use self::liars::Liars;
 use self::peer::{
-    ANSWER_DELAY, Capabilities, MONITOR_INTERVAL, NEIGHBOR_INTERVAL, PROBE_INTERVAL, Peer, REFRESH_INTERVAL,
-    UNKNOWN_ROUND_TRIP,
+    ANSWER_DELAY, Capabilities, MONITOR_INTERVAL, NEIGHBOR_INTERVAL, PONG_SLACK, PROBE_INTERVAL, Peer,
+    REFRESH_INTERVAL, UNKNOWN_ROUND_TRIP,
 };
+use self::ping_round::PingRound;
 use self::table::PeerTable;
 use crate::clock::ClockSample;
 
@@ -36,7 +38,11 @@ const NEAR_MONITORED_PEER_COUNT: usize = 2;
 const IDLE_PING_SPACING: Duration = Duration::from_millis(100);
 /// After the loss of a monitored peer a relay pings all peers, and reports those that it loses within this time.
 const REPORTING_PERIOD: Duration = Duration::from_secs(4);
-const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// Its monitors ping a relay more often than this, so a relay that gets no frame at all for this long may be isolated.
+const ISOLATION_SILENCE: Duration = Duration::from_millis(550);
+/// The time that the other peers then get to answer a ping, after the first one has timed out.
+const ISOLATION_PONG_DELAY: Duration = Duration::from_millis(120);
 /// Checkpoints by which a peer can be ahead while they are on their way to this relay.
 const MAX_HEIGHT_LEAD: u64 = 2;
 /// A timeout that runs this late shows a stall of this relay, which counts for only this long against a ping.
@@ -91,6 +97,11 @@ pub(crate) struct Peers {
     unreported_ids: Vec<u32>,
     reporting_end_time: Duration,
     next_report_time: Duration,
+    ping_round: PingRound,
+    /// Of any peer.
+    last_frame_time: Duration,
+    /// From when this relay counts as isolated, unless a frame arrives.
+    isolation_time: Option<Duration>,
     /// The uptimes of the last and the next call of [`Self::handle_timeout`].
     update_time: Duration,
     timeout: Duration,
@@ -111,6 +122,9 @@ impl Peers {
             unreported_ids: Vec::new(),
             reporting_end_time: Duration::ZERO,
             next_report_time: Duration::ZERO,
+            last_frame_time: Duration::ZERO,
+            isolation_time: None,
+            ping_round: PingRound::default(),
             update_time: Duration::ZERO,
             timeout: Duration::ZERO,
         }
@@ -119,6 +133,11 @@ impl Peers {
     /// Whether `relay_id` answers pings.
     pub fn is_reachable(&self, relay_id: RelayId) -> bool {
         relay_id == self.own_id || self.linked.get(&relay_id).is_some_and(|peer| peer.is_reachable)
+    }
+
+    /// Whether all peers have fallen silent together. The pings of the distant ones take another second to time out.
+    pub fn is_isolated(&self) -> bool {
+        self.isolation_time.is_some_and(|time| time <= self.update_time)
     }
 
     /// Whether the frames of `relay_id` arrive, but not its pong.
@@ -258,6 +277,10 @@ impl Peers {
             peer.record_frame(uptime);
             standing_delay
         });
+        if standing_delay.is_some() {
+            (self.last_frame_time, self.isolation_time) = (uptime, None);
+            self.ping_round.record_frame(relay_id);
+        }
         if standing_delay > Some(Duration::ZERO) {
             self.record_slow_link(relay_id, uptime + SLOW_PONG_MEMORY);
         }
@@ -286,12 +309,17 @@ impl Peers {
         }
     }
 
-    /// Pings the relays that `reporter` has lost.
+    /// Pings the relays that `reporter` has lost, and all peers if more seem to be failing.
     pub fn handle_report(&mut self, reporter: RelayId, report: &wire::FailureReport, uptime: Duration) {
         let relay_count = report.relay_ids.len();
         if self.linked.update_peer(reporter, |peer| peer.take_report_budget(uptime, relay_count)) == Some(true) {
             for &relay_id in &report.relay_ids {
                 self.linked.update_peer(RelayId(relay_id), |peer| peer.record_report(reporter));
+            }
+            if self.ping_round.record_report(uptime, reporter, &report.relay_ids) {
+                let round_trips = self.linked.iter().map(|(&id, _)| (id, self.get_round_trip(id))).collect();
+                self.ping_round.start_round(uptime, round_trips);
+                self.request_pings(Duration::ZERO);
             }
             self.set_timeout(uptime);
         }
@@ -320,6 +348,13 @@ impl Peers {
         let elapsed = uptime - std::mem::replace(&mut self.update_time, uptime);
         let elapsed = if has_stalled { elapsed.min(MAX_TIMEOUT_DELAY) } else { elapsed };
         self.request_routine_pings(uptime);
+        // Most of a partition's other side has no monitor on this one, so nobody would report it.
+        for relay_id in self.ping_round.take_partitioned(uptime) {
+            for &reporter in &self.ping_round.reporters {
+                self.linked.update_peer(relay_id, |peer| peer.record_report(reporter));
+            }
+        }
+        self.set_timeout(self.ping_round.get_timeout(uptime));
         let (monitored, mut unreachable) = (self.list_monitored(is_near), Vec::new());
         let mut relay_ids =
             Vec::from_iter(self.linked.list_pending().chain(neighbors.iter().chain(&monitored).copied()));
@@ -345,6 +380,12 @@ impl Peers {
             self.reporting_end_time = uptime + REPORTING_PERIOD;
             self.set_timeout(uptime);
         }
+        if !unreachable.is_empty() && self.isolation_time.is_none() && uptime >= self.last_frame_time + PONG_SLACK {
+            self.isolation_time = Some((self.last_frame_time + ISOLATION_SILENCE).max(uptime + ISOLATION_PONG_DELAY));
+            self.request_pings(Duration::ZERO);
+            self.set_timeout(uptime);
+        }
+        self.set_timeout(self.isolation_time.filter(|&time| time > uptime).unwrap_or(Duration::MAX));
         if uptime < self.reporting_end_time {
             self.unreported_ids.extend(unreachable.iter().map(|relay_id| relay_id.0));
         }

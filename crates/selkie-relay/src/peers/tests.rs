@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use rand::SeedableRng;
 
-use super::peer::PONG_SLACK;
 use super::*;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
@@ -159,6 +158,37 @@ fn idle_relays_detect_a_silent_relay_or_a_partition_on_both_sides() {
         network.run_for(max_delay);
         assert!(network.is_partition_detected(), "{side:?}");
     }
+}
+
+#[test]
+fn only_a_relay_without_any_peer_counts_as_isolated() {
+    for (side, expected_ids) in [(vec![7], vec![7]), (vec![7, 30], vec![]), (Vec::from_iter(0..20), vec![])] {
+        let (mut network, mut isolated_ids) = (Network::start(40), BTreeSet::new());
+        network.isolated_ids.extend(&side);
+        let end_time = network.uptime + MONITOR_INTERVAL + PING_TIMEOUT + ISOLATION_PONG_DELAY;
+        while network.uptime < end_time {
+            network.run_tick();
+            isolated_ids.extend((0..40).filter(|&id| network.relays[id].is_isolated()));
+        }
+        assert_eq!(Vec::from_iter(isolated_ids), expected_ids);
+        network.relays[7].record_frame(RelayId(8), network.uptime);
+        assert!(!network.relays[7].is_isolated());
+    }
+}
+
+#[test]
+fn reports_of_two_relays_about_two_peers_cause_one_round_of_pings() {
+    let mut network = Network::start(100);
+    let is_round_started = [(1, 50), (1, 51), (2, 51), (3, 52), (4, 53)].map(|(reporter, relay_id)| {
+        let report = wire::FailureReport { relay_ids: vec![relay_id], liar_id: None };
+        network.relays[0].handle_report(RelayId(reporter), &report, network.uptime);
+        network.run_tick();
+        let pings = network.frames.iter().filter(|frame| matches!(frame, (0, _, Body::Ping(_))));
+        let ping_count = pings.count();
+        network.run_for(2 * ROUND_TRIP);
+        ping_count > 90
+    });
+    assert_eq!(is_round_started, [false, false, false, true, false]);
 }
 
 #[test]

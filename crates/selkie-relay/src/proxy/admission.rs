@@ -8,6 +8,7 @@ use selkie_protocol::wire::proxy_frame::Body;
 use selkie_protocol::{Hash, MembershipProof, Rejection, RejectionCode, RelayId, Timestamp, hash_bytes, wire};
 use selkie_rln::{Nullifier, Proof, PublicInputs};
 
+use super::forwarding::Path;
 use super::limits::{
     ADMISSION_EXPIRY_SPREAD, ADMISSION_HOUR_SLACK, BAN_ACCUSER_COUNT, MAX_ADMISSION_BATCH, MAX_ADMISSION_BATCH_DELAY,
     MAX_MEMBER_RECORDS, MAX_QUEUED_ADMISSIONS, MIN_FORGED_ADMISSION_BATCH, Quotas, create_quota_rejection,
@@ -22,14 +23,19 @@ pub(super) struct Member {
     pub(super) quotas: Quotas,
     pub(super) connection: Option<ConnectionId>,
     is_banned: bool,
-    /// The coordinators that have reported an invalid proof. They get no further message of this admission.
-    pub(super) accusers: Vec<RelayId>,
+    /// The path of each report of an invalid proof. They are disjoint, and get no further message of this admission.
+    accusers: Vec<Path>,
     hour: u64,
     /// Hash of the last Admit that verified. The same bytes are admitted again without a verification.
     admit_hash: Hash,
 }
 
 impl Member {
+    /// Returns a relay of `path` that can have written a report of an invalid proof.
+    pub(super) fn find_accuser(&self, path: Path) -> Option<RelayId> {
+        path.into_iter().find(|relay_id| self.accusers.as_flattened().contains(relay_id))
+    }
+
     pub(super) fn is_expired(&self, now: Timestamp) -> bool {
         self.connection.is_none() && self.hour < (now - ADMISSION_HOUR_SLACK).hour()
     }
@@ -138,13 +144,13 @@ impl Proxy {
         self.ban_member(context, nullifier);
     }
 
-    /// Notes that `coordinator` has reported an invalid proof. Only this relay's own report is certain.
-    pub(super) fn record_accusation(&mut self, context: &mut Context, nullifier: Nullifier, coordinator: RelayId) {
+    /// Notes that a relay of `path` has reported an invalid proof. Only this relay's own report is certain.
+    pub(super) fn record_accusation(&mut self, context: &mut Context, nullifier: Nullifier, path: Path) {
         let Some(member) = self.members.get_mut(&nullifier) else { return };
-        if !member.accusers.contains(&coordinator) {
-            member.accusers.push(coordinator);
+        if member.find_accuser(path).is_none() {
+            member.accusers.push(path);
         }
-        if coordinator == context.id || member.accusers.len() >= BAN_ACCUSER_COUNT {
+        if path == [context.id; 2] || member.accusers.len() >= BAN_ACCUSER_COUNT {
             self.ban_member(context, nullifier);
         }
     }

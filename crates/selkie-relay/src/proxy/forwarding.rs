@@ -26,14 +26,29 @@ const ADMISSION_CODES: [RejectionCode; 4] =
 
 const LIAR_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
+/// The relay to which the proxy sends a request, and the request's `relay_id`. They differ for a message with a second hop.
+pub(super) type Path = [RelayId; 2];
+
+fn get_path(context: &Context, forward: &wire::Forward) -> Path {
+    // A relay of an earlier build would refuse the message for good.
+    let can_forward = |id| context.peers.get_heartbeat(RelayId(id)).is_none_or(|state| state.forwards_messages);
+    let second_hop_id = forward
+        .second_hop_id
+        .filter(|&id| forward.kind() == RequestKind::Publish && id != context.id.0 && can_forward(id));
+    [second_hop_id.unwrap_or(forward.relay_id), forward.relay_id].map(RelayId)
+}
+
 /// A request that its target has not ended.
 #[derive(Clone, Copy)]
 pub(super) struct Stream {
     /// The connection and the request id. `None` once the phone has stopped waiting.
     requester: Option<(ConnectionId, u64)>,
     member: Option<Nullifier>,
+    path: Path,
     kind: RequestKind,
     deadline: Duration,
+    /// Set until the second hop has confirmed the message.
+    hop_deadline: Option<Duration>,
     /// Whether the request or its replies can be large frames.
     can_be_delayed: bool,
     /// The earliest uptime at which the phone is told of a delay again.
@@ -99,20 +114,16 @@ impl Proxy {
         let (kind, release_time) = (forward.kind(), Timestamp(forward.release_time_ms));
         self.check_open_requests(id, kind)?;
         let is_held = kind == RequestKind::Subscribe && release_time > context.now;
-        if !is_held {
+        let path = get_path(context, &forward);
+        for relay_id in path.into_iter().filter(|_| !is_held) {
             // Before the quota: a phone's search for a live target costs it nothing.
-            check_reachable(context, RelayId(forward.relay_id))?;
-            self.warn_of_liar(context, id, &forward)?;
+            check_reachable(context, relay_id)?;
+            self.warn_of_liar(context, id, kind, relay_id)?;
         }
-        // Flow control holds back a large message, whose refusal would only cost another upload.
-        let is_small_message = kind == RequestKind::Publish && forward.sealed.len() < MIN_LARGE_BYTES;
-        if is_small_message && context.peers.is_backlogged(RelayId(forward.relay_id)) {
-            return Err(Rejection::new(RejectionCode::Overloaded, "the link to the coordinator has a backlog"));
-        }
+        check_backlog(context, path[0], kind, forward.sealed.len())?;
         if let Some(member) = self.get_member_mut(id) {
-            let target = RelayId(forward.relay_id);
-            if kind == RequestKind::Publish && member.accusers.contains(&target) {
-                let detail = format!("relay {target} has reported an invalid proof from this admission");
+            if let Some(accuser) = member.find_accuser(path).filter(|_| kind == RequestKind::Publish) {
+                let detail = format!("relay {accuser} has reported an invalid proof from this admission");
                 return Err(Rejection::new(RejectionCode::Unreachable, detail));
             }
             member.quotas.take_request(context.uptime, kind, forward.sealed.len())?;
@@ -135,9 +146,22 @@ impl Proxy {
         }
     }
 
+    /// Their streams stay open for a verdict, because the second hop may only be late.
+    pub(super) fn refuse_unconfirmed_messages(&mut self, context: &mut Context) {
+        while let Some(key) = self.hop_timeouts.pop_expired(context, |key| self.streams.contains_key(key)) {
+            context.peers.probe_link(key.0);
+            if let Some((id, request_id)) = self.streams.get_mut(&key).and_then(|stream| stream.requester.take()) {
+                self.refuse_request(context, id, request_id, create_unreachable(key.0));
+            }
+        }
+    }
+
     pub fn handle_stream_reply(&mut self, context: &mut Context, peer: RelayId, reply: wire::StreamReply) {
         let key = (peer, reply.stream_id);
         let Some(stream) = self.streams.get_mut(&key) else { return };
+        if let Some(deadline) = stream.hop_deadline.take() {
+            self.hop_timeouts.cancel_timeout(key, deadline);
+        }
         match reply.body {
             Some(stream_reply::Body::Reply(reply)) => {
                 stream.reply_bytes += reply.ciphertext.len().max(MIN_COUNTED_REPLY_BYTES);
@@ -235,9 +259,14 @@ impl Proxy {
 
     /// Refuses a message for a confirmed liar, so that the phone takes the next coordinator without the detour. A phone
     /// that asks again within [`LIAR_WARNING_INTERVAL`] gets through.
-    fn warn_of_liar(&mut self, context: &Context, id: ConnectionId, forward: &wire::Forward) -> Result<(), Rejection> {
-        let target = RelayId(forward.relay_id);
-        if forward.kind() == RequestKind::Publish
+    fn warn_of_liar(
+        &mut self,
+        context: &Context,
+        id: ConnectionId,
+        kind: RequestKind,
+        target: RelayId,
+    ) -> Result<(), Rejection> {
+        if kind == RequestKind::Publish
             && context.liars.is_confirmed(context.uptime, target)
             && let Some(connection) = self.connections.get_mut(&id)
             && context.uptime >= connection.next_warning_time
@@ -272,12 +301,17 @@ impl Proxy {
     }
 
     fn open_stream(&mut self, context: &mut Context, id: ConnectionId, request_id: u64, forward: wire::Forward) {
-        let (target, kind, stream_id) = (RelayId(forward.relay_id), forward.kind(), context.rng.next_u64());
+        let (path @ [target, _], kind, stream_id) =
+            (get_path(context, &forward), forward.kind(), context.rng.next_u64());
+        let hop_deadline = (path[0] != path[1])
+            .then(|| self.hop_timeouts.start_timeout(context, (target, stream_id), forward.sealed.len()));
         let stream = Stream {
             requester: Some((id, request_id)),
             member: self.connections.get(&id).and_then(|connection| connection.member),
+            path,
             kind,
             deadline: context.uptime + get_request_limits(kind).timeout,
+            hop_deadline: hop_deadline.flatten(),
             can_be_delayed: kind == RequestKind::Read
                 || (kind == RequestKind::Publish && forward.sealed.len() >= MIN_LARGE_BYTES),
             next_notice_time: Duration::ZERO,
@@ -302,7 +336,10 @@ impl Proxy {
             is_from_member,
             is_low_priority: is_low_priority || is_further_read,
             is_retry,
-            next_relay_id: forward.next_relay_id.filter(|_| kind == RequestKind::Read),
+            next_relay_id: match kind {
+                RequestKind::Read => forward.next_relay_id,
+                _ => (path[0] != path[1]).then_some(forward.relay_id),
+            },
         };
         context.send_payload(target, Subject::Stream(stream_id), peer_frame::Body::StreamOpen(open));
     }
@@ -366,7 +403,7 @@ impl Proxy {
             connection.send_frame(context, request_id, proxy_frame::Body::Refusal(rejection.into()));
         }
         if is_bad_proof && let Some(nullifier) = stream.member {
-            self.record_accusation(context, nullifier, target);
+            self.record_accusation(context, nullifier, stream.path);
         }
     }
 }
@@ -374,6 +411,20 @@ impl Proxy {
 pub(crate) fn cancel_stream(context: &mut Context, target: RelayId, stream_id: u64) {
     context.flow.cancel_frames(target, Subject::Stream(stream_id));
     context.send(target, peer_frame::Body::StreamCancel(wire::StreamCancel { stream_id }));
+}
+
+/// Refuses a small message if the link to `peer` has a backlog. Flow control holds back a large one, whose refusal would only
+/// cost another upload.
+pub(crate) fn check_backlog(
+    context: &Context,
+    peer: RelayId,
+    kind: RequestKind,
+    sealed_bytes: usize,
+) -> Result<(), Rejection> {
+    if kind == RequestKind::Publish && sealed_bytes < MIN_LARGE_BYTES && context.peers.is_backlogged(peer) {
+        return Err(Rejection::new(RejectionCode::Overloaded, "a link toward the coordinator has a backlog"));
+    }
+    Ok(())
 }
 
 fn check_reachable(context: &Context, target: RelayId) -> Result<(), Rejection> {

@@ -39,7 +39,7 @@ pub(super) const MAX_ADMISSION_BATCH_DELAY: Duration = Duration::from_millis(50)
 /// Admission nullifiers whose quotas and bans are remembered.
 pub(super) const MAX_MEMBER_RECORDS: usize = 65_536;
 
-/// An admission is banned once this many coordinators have reported an invalid message proof. The proxy cannot check a
+/// An admission is banned once this many disjoint paths have reported an invalid message proof. The proxy cannot check a
 /// report, so fewer could be liars.
 pub(super) const BAN_ACCUSER_COUNT: usize = 3;
 

@@ -6,6 +6,7 @@
 mod admission;
 mod connection;
 mod forwarding;
+mod hop_timeouts;
 mod limits;
 mod statistics;
 #[cfg(test)]
@@ -22,8 +23,9 @@ use selkie_rln::Nullifier;
 
 use self::admission::{Member, PendingAdmission};
 use self::connection::Connection;
-pub(crate) use self::forwarding::cancel_stream;
 use self::forwarding::{HeldRequests, Stream};
+pub(crate) use self::forwarding::{cancel_stream, check_backlog};
+use self::hop_timeouts::HopTimeouts;
 use self::limits::{MAX_UNAUTHENTICATED_FRAMES, create_quota_rejection};
 pub(crate) use self::limits::{MIN_COUNTED_REPLY_BYTES, get_request_limits};
 use self::statistics::EpochTotals;
@@ -76,6 +78,8 @@ pub(crate) struct Proxy {
     /// By target and stream id.
     streams: BTreeMap<(RelayId, u64), Stream>,
     held_requests: HeldRequests,
+    hop_timeouts: HopTimeouts,
+    quorum_alerts: view::QuorumAlerts,
     /// The part of a view that is the same for every phone. Dropped at each timeout.
     cached_view: Option<wire::View>,
     alerts: Alerts,
@@ -202,8 +206,10 @@ impl Role for Proxy {
         }
     }
 
-    fn flush(&mut self, context: &mut Context, _chain: &Chain) {
+    fn flush(&mut self, context: &mut Context, chain: &Chain) {
+        self.send_quorum_alerts(context, chain);
         self.release_held_requests(context);
+        self.refuse_unconfirmed_messages(context);
         self.verify_queued_admissions(context);
         self.send_alerts(context);
     }

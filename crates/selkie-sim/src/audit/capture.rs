@@ -5,8 +5,8 @@ use std::path::Path;
 
 use anyhow::Result;
 use prost::Message;
-use selkie_protocol::Ballot;
 use selkie_protocol::wire::{self, peer_frame, validation_message};
+use selkie_protocol::{Ballot, RelayId};
 use serde::{Deserialize, Serialize};
 
 const CAPTURE_DIRECTORY: &str = "audit";
@@ -20,6 +20,7 @@ pub enum Category {
     Watched,
     Registration,
     Publish,
+    ForwardedPublish,
     OtherRequest,
     /// Any other frames.
     Sampled,
@@ -39,7 +40,7 @@ pub enum Content {
     LogLine(Vec<u8>),
     /// An encoded `PeerFrame` that the relay sent.
     SentFrame(Vec<u8>),
-    /// An encoded `StreamOpen` that the relay received from the proxy with this id, and so can decrypt.
+    /// An encoded `StreamOpen` that the relay received from the proxy or second hop with this id, and so can decrypt.
     Request {
         proxy_id: u32,
         request: Vec<u8>,
@@ -48,9 +49,23 @@ pub enum Content {
     Registration(Vec<u8>),
     /// The relay, as a store, received the write of the followed message with this nullifier.
     ReceivedWrite(Vec<u8>),
+    /// The relay, as a second hop, received a publish from the proxy with this id.
+    ForwardedPublish {
+        proxy_id: u32,
+        sealed_prefix: SealedPrefix,
+    },
 }
 
+/// The start of a sealed request, which is random and the same on each of its links.
+pub type SealedPrefix = [u8; 8];
+
 impl Entry {
+    /// Returns a publish that the relay got as a second hop, and its proxy.
+    pub fn find_forwarded_publish(&self) -> Option<(SealedPrefix, RelayId)> {
+        let Content::ForwardedPublish { proxy_id, sealed_prefix } = self.content else { return None };
+        Some((sealed_prefix, RelayId(proxy_id)))
+    }
+
     /// Returns the ballot of a sent vote request or vote.
     pub fn find_ballot(&self) -> Option<Ballot> {
         let Content::SentFrame(bytes) = &self.content else { return None };

@@ -1,13 +1,13 @@
 //! Reduces what one relay left behind to a [`Sample`].
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use prost::Message;
 use selkie_client::Invite;
 use selkie_protocol::wire::{self, peer_frame, validation_message};
 use selkie_protocol::{Ballot, Epoch, RelayId, RelayKeys, RequestKind, Tag, open_request};
 
-use super::capture::{Content, Entry, get_nullifier};
+use super::capture::{Content, Entry, SealedPrefix, get_nullifier};
 use super::fields::list_fields;
 use super::sample::{Arrival, Evidence, Mention, MessageSlot, Sample, Trace};
 use super::scanner::{Hit, Scanner};
@@ -41,6 +41,8 @@ pub struct Inspector<'a> {
     tags: TagIndex,
     binary_scanner: Scanner,
     text_scanner: Scanner,
+    /// The proxy of each publish that a second hop has received.
+    pub publish_proxies: HashMap<SealedPrefix, RelayId>,
 }
 
 impl<'a> Inspector<'a> {
@@ -51,7 +53,13 @@ impl<'a> Inspector<'a> {
         ballots: impl IntoIterator<Item = Ballot>,
     ) -> Self {
         let (binary_scanner, text_scanner) = Scanner::build_pair(subjects, ballots);
-        Self { subjects, tags: index_tags(channels, &subjects.epochs), binary_scanner, text_scanner }
+        Self {
+            subjects,
+            tags: index_tags(channels, &subjects.epochs),
+            binary_scanner,
+            text_scanner,
+            publish_proxies: HashMap::new(),
+        }
     }
 
     pub fn inspect_relay(&self, evidence: &RelayEvidence) -> Sample {
@@ -97,6 +105,7 @@ impl Inspection<'_> {
             }
             Content::SentFrame(bytes) => self.inspect_frame(bytes, time_ms),
             Content::Request { proxy_id, request } => _ = self.inspect_request(RelayId(*proxy_id), request, keys),
+            Content::ForwardedPublish { .. } => {}
             Content::ReceivedWrite(nullifier) => {
                 if let Some(slot) = self.inspector.subjects.find_slot(nullifier) {
                     let relay = self.relay;
@@ -206,7 +215,10 @@ impl Inspection<'_> {
                 let plaintext = publish.encode_to_vec();
                 if let Some(slot) = subjects.find_slot(&publish.envelope?.nullifier) {
                     self.record_fields(slot, "Publish", &plaintext);
-                    self.get_trace(slot).mentions.extend(subjects.find_relay(proxy_id).map(Mention::Proxy));
+                    let origin_id = self.inspector.publish_proxies.get(request.sealed.first_chunk()?).copied();
+                    let mentions = &mut self.get_trace(slot).mentions;
+                    mentions.extend(subjects.find_relay(origin_id.unwrap_or(proxy_id)).map(Mention::Proxy));
+                    mentions.extend(origin_id.and(subjects.find_relay(proxy_id)).map(Mention::SecondHop));
                 }
                 plaintext
             }

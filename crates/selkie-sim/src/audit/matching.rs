@@ -128,7 +128,7 @@ pub fn list_proxies(message: &Observation) -> Vec<u64> {
 }
 
 /// Returns the relays whose mentions are of the variant `role`.
-fn list_mentioned(message: &Observation, role: fn(RelayIndex) -> Mention) -> Vec<u64> {
+pub fn list_mentioned(message: &Observation, role: fn(RelayIndex) -> Mention) -> Vec<u64> {
     let mentions = message.trace.mentions.range(role(0)..=role(RelayIndex::MAX));
     mentions.map(|mention| mention.get_index().into()).collect()
 }

@@ -12,7 +12,8 @@
 //! - Every vote request, vote and write about a followed message, forwarded ones too, and every registration of a tag.
 //! - A sample of each other kind of frame between relays, except Raft's.
 //! - Sealed requests, opened with the relay's key, and their proxies: each relay's first 16,383 publishes, 2,047 fanout
-//!   or witness requests, 511 reads and 511 registry requests (`Locate` among them), and then a sample.
+//!   or witness requests, 511 reads and 511 registry requests (`Locate` among them), and then a sample. The proxy of a publish is
+//!   known only if its second hop runs on the coordinator's machine.
 //! - A sample of each log statement at level `trace`, those of dependencies included.
 //! - The last page of metrics, and the first 4 MiB of each file in the data directory, up to 64 MiB.
 //!
@@ -124,13 +125,16 @@ impl Audit {
 fn inspect_relays(testbed: &Testbed, subjects: &Subjects, metrics: Vec<Option<String>>) -> Result<Sample> {
     let relays: Vec<_> = testbed.list_local_relays().zip(metrics).collect();
     let load_entries = |relay: RelayIndex| capture::load_entries(&testbed.layout.get_relay(relay as usize).directory);
-    let list_ballots = |(relay, _): &(RelayIndex, _)| {
-        anyhow::Ok(load_entries(*relay)?.iter().filter_map(Entry::find_ballot).collect::<Vec<_>>())
+    let index_entries = |(relay, _): &(RelayIndex, _)| {
+        let entries = load_entries(*relay)?;
+        let ballots = Vec::from_iter(entries.iter().filter_map(Entry::find_ballot));
+        anyhow::Ok((ballots, Vec::from_iter(entries.iter().filter_map(Entry::find_forwarded_publish))))
     };
-    let ballots: Vec<_> = relays.par_iter().map(list_ballots).collect::<Result<_>>()?;
+    let (ballots, publishes): (Vec<_>, Vec<_>) = relays.par_iter().map(index_entries).collect::<Result<_>>()?;
     let channels = (0..testbed.plan.topology.subscribers.len() as ChannelIndex)
         .map(|channel| (channel, testbed.keys.derive_invite(channel)));
-    let inspector = Inspector::new(subjects, &Vec::from_iter(channels), ballots.into_iter().flatten());
+    let mut inspector = Inspector::new(subjects, &Vec::from_iter(channels), ballots.into_iter().flatten());
+    inspector.publish_proxies.extend(publishes.into_iter().flatten());
     let inspect_relay = |(relay, metrics): (RelayIndex, Option<String>)| {
         let layout = testbed.layout.get_relay(relay as usize);
         let evidence = RelayEvidence {

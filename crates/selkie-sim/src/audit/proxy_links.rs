@@ -1,12 +1,15 @@
-//! Measures what a coordinator learns from the link on which a message arrives: a phone keeps its proxies across epochs.
+//! Measures what a coordinator learns from the link on which a message arrives. Without a second hop, that is the
+//! link to a proxy, which a phone keeps across epochs.
 
 use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::matching::{Observation, list_proxies};
+use super::matching::{Observation, list_mentioned, list_proxies};
+use super::sample::Mention;
 
-/// How well one coordinator matches a message with those that it has itself coordinated in the previous epoch.
+/// How well one coordinator matches a message with those that it has itself coordinated in the previous epoch. It takes
+/// a second hop for the proxy.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct ProxyLinks {
     /// Messages with one known proxy, whose sender has such a message in the previous epoch.
@@ -38,7 +41,8 @@ impl ProxyLinks {
         let (mut by_coordinator, mut by_member) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
         for message @ Observation { slot, arrival, .. } in messages {
             // With a hedge, the trace does not say which coordinator saw which proxy.
-            if let [proxy] = list_proxies(message)[..] {
+            let (proxies, second_hops) = (list_proxies(message), list_mentioned(message, Mention::SecondHop));
+            if let (&[proxy], &[]) | (&[_], &[proxy]) = (&proxies[..], &second_hops[..]) {
                 by_coordinator.entry((arrival.coordinator, slot.epoch)).or_default().push((slot.member, proxy));
                 by_member.entry((slot.member, slot.epoch)).or_default().push((arrival.coordinator, proxy));
             }

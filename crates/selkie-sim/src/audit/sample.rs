@@ -24,12 +24,14 @@ pub enum Mention {
     Address(MemberIndex),
     LeafIndex(MemberIndex),
     Relay(RelayIndex),
-    /// The link on which the coordinator got the message. No relay keeps it, so it is never a finding itself.
+    /// The relay to which the phone gave the message. No relay keeps it, so it is never a finding itself.
     Proxy(RelayIndex),
     /// As named in a write.
     EntryStore(RelayIndex),
     /// As named in a write or a vote request.
     Attester(RelayIndex),
+    /// The link on which the coordinator got the message, unless that is the proxy's.
+    SecondHop(RelayIndex),
 }
 
 impl Mention {
@@ -40,7 +42,8 @@ impl Mention {
         | Self::Relay(index)
         | Self::Proxy(index)
         | Self::EntryStore(index)
-        | Self::Attester(index)) = self;
+        | Self::Attester(index)
+        | Self::SecondHop(index)) = self;
         index
     }
 }

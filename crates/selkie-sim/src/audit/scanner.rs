@@ -40,7 +40,11 @@ impl Hit {
             Self::Message(slot) => format!("an identifier of a message of member {}", slot.member),
             Self::Mention(Mention::LeafIndex(member)) => format!("the leaf index of member {member}"),
             Self::Mention(
-                Mention::Relay(relay) | Mention::Proxy(relay) | Mention::EntryStore(relay) | Mention::Attester(relay),
+                Mention::Relay(relay)
+                | Mention::Proxy(relay)
+                | Mention::EntryStore(relay)
+                | Mention::Attester(relay)
+                | Mention::SecondHop(relay),
             ) => format!("the id of relay {relay}"),
         }
     }

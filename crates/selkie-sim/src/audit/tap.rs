@@ -186,6 +186,13 @@ impl Tap {
             state.append_content(Category::Watched, Content::ReceivedWrite(nullifier.to_vec()));
         }
         let Some(peer_frame::Body::StreamOpen(request)) = &frame.body else { return };
+        if request.next_relay_id.is_some()
+            && request.kind() == RequestKind::Publish
+            && let Some(&sealed_prefix) = request.sealed.first_chunk()
+        {
+            let content = Content::ForwardedPublish { proxy_id: sender.0, sealed_prefix };
+            state.append_content(Category::ForwardedPublish, content);
+        }
         if request.next_relay_id.is_none() && state.draw_sample(Source::Request(request.kind())) {
             let content = Content::Request { proxy_id: sender.0, request: request.encode_to_vec() };
             state.append_content(Category::Sampled, content);

@@ -7,7 +7,7 @@ use selkie_protocol::wire::{self, proxy_frame, reply};
 use selkie_protocol::{MAX_CHECKPOINT_LAG, RejectionCode, RequestKind, Timestamp};
 
 use super::proxy::Probe;
-use super::{Proxies, Proxy, Reply};
+use super::{Proxies, Proxy, Reply, VIEW_MERGE_WINDOW};
 use crate::core::context::Context;
 use crate::core::roots::Roots;
 use crate::core::{ConnectionId, RequestId};
@@ -17,8 +17,6 @@ use crate::store::CacheKey;
 use crate::timing::DelayEstimator;
 use crate::{NetworkView, Result};
 
-/// Views that arrive this close together describe the same moment.
-const VIEW_MERGE_WINDOW: Duration = Duration::from_secs(1);
 /// During an outage, a relay that is not ready is asked this many times before its connection is given up.
 const MAX_UNREADY_COUNT: u32 = 25;
 /// How late the next checkpoint is at least, and how often the quota then needs a new view.
@@ -171,7 +169,7 @@ impl Proxies {
         else {
             return;
         };
-        let (kind, target) = (request.kind, request.target);
+        let (kind, target, second_hop) = (request.kind, request.target, request.second_hop);
         let is_delayed_upload = kind == RequestKind::Publish && request.first_delay_time.is_some();
         let is_sealed = matches!(body, proxy_frame::Body::Reply(_));
         let (opened, has_ended) = match body {
@@ -182,6 +180,10 @@ impl Proxies {
             _ => (Err(make_retryable(reject_unexpected_reply())), false),
         };
         if let Some(proxy) = self.find_proxy_mut(connection_id) {
+            // `is_last` is not sealed, and no honest fanout sets it on a delivery.
+            if has_ended && kind == RequestKind::Subscribe && matches!(opened, Ok(reply::Body::Delivery(_))) {
+                proxy.request_failure_time = Some(context.now);
+            }
             proxy.unsealed_refusal_count =
                 if opened.is_ok() { 0 } else { proxy.unsealed_refusal_count + u32::from(kind != RequestKind::Read) };
         }
@@ -204,7 +206,7 @@ impl Proxies {
         }
         match result {
             Err(RejectionCode::Unreachable) => {
-                self.avoid_relay(context.now, target);
+                second_hop.into_iter().chain([target]).for_each(|relay_id| self.avoid_relay(context.now, relay_id));
                 self.invalidate_view();
             }
             Err(RejectionCode::BadEpoch) => self.distrust_time_source(context),

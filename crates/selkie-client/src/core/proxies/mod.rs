@@ -42,10 +42,12 @@ const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
 const MAX_UNSEALED_REFUSALS: u32 = 32;
 /// The shortest time between two requests for a view.
 const VIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// Views that arrive this close together describe the same moment.
+const VIEW_MERGE_WINDOW: Duration = Duration::from_secs(1);
 /// A tree request that finds its proxy's view older than this asks for a new one.
 const MAX_VIEW_AGE: Duration = Duration::from_secs(3);
 /// Failures make every phone ask for views, so after a burst a phone asks only this often.
-const VIEW_RATE: Rate = Rate { per_second: 0.5, burst: 6.0 };
+const VIEW_RATE: Rate = Rate { per_second: 0.5, burst: 12.0 };
 /// An active phone probes a silent proxy that carries its subscriptions after this long.
 const ACTIVE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// Proxies close a connection after 15 minutes of silence.
@@ -84,7 +86,7 @@ pub struct Proxies {
     /// Until then the phone opens only the proxies that it needs at once.
     standby_time: Timestamp,
     /// When the phone went online, or last changed its network.
-    arrival_time: Timestamp,
+    pub arrival_time: Timestamp,
     upload_backoff: delays::UploadBackoff,
     /// Whether the proxies are to alert the phone when an unreachable relay returns.
     pub awaits_returning_relay: bool,
@@ -93,6 +95,8 @@ pub struct Proxies {
 struct OpenRequest {
     connection_id: ConnectionId,
     target: RelayId,
+    /// That of a message.
+    second_hop: Option<RelayId>,
     kind: RequestKind,
     opener: ReplyOpener,
     /// When the proxy first reported the request as delayed.
@@ -111,12 +115,20 @@ pub enum Schedule {
     Immediate,
     /// At once, and through this second hop, which hides the proxy from the target.
     Via(RelayId),
-    /// A busy target serves new messages first, but keeps a share for these.
-    Retry,
-    /// A busy target refuses these.
-    Hedge,
+    /// A message, and the second hop from which its coordinator gets it.
+    Publish(Priority, Option<RelayId>),
     /// The proxy holds the request until this network time.
     Held(Timestamp),
+}
+
+/// How a busy coordinator treats a message.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Priority {
+    First,
+    /// It serves new messages first, but keeps a share for these.
+    Retry,
+    /// It refuses these.
+    Hedge,
 }
 
 /// One decrypted reply, or the refusal that ends a request.
@@ -254,20 +266,32 @@ impl Proxies {
         let sealed = seal_request(&route.target.sealing_key, kind, plaintext, &mut context.rng);
         match (sealed, self.find_proxy_mut(route.connection_id)) {
             (Ok((sealed, opener)), Some(proxy)) => {
-                let second_hop = if let Schedule::Via(relay_id) = schedule { Some(relay_id) } else { None };
+                let read_hop = if let Schedule::Via(relay_id) = schedule { Some(relay_id) } else { None };
+                let (priority, second_hop) = match schedule {
+                    Schedule::Publish(priority, second_hop) => (priority, second_hop),
+                    _ => (Priority::First, None),
+                };
                 let forward = wire::Forward {
-                    relay_id: second_hop.unwrap_or(target).0,
-                    next_relay_id: second_hop.map(|_| target.0),
+                    relay_id: read_hop.unwrap_or(target).0,
+                    next_relay_id: read_hop.map(|_| target.0),
+                    second_hop_id: second_hop.map(|relay_id| relay_id.0),
                     kind: kind.into(),
                     sealed,
                     release_time_ms: if let Schedule::Held(release_time) = schedule { release_time.0 } else { 0 },
-                    is_low_priority: matches!(schedule, Schedule::Retry | Schedule::Hedge),
-                    is_retry: schedule == Schedule::Retry,
+                    is_low_priority: priority != Priority::First,
+                    is_retry: priority == Priority::Retry,
                 };
                 proxy.send_forward(context, request_id, forward);
                 self.requests.insert(
                     request_id,
-                    OpenRequest { connection_id: route.connection_id, target, kind, opener, first_delay_time: None },
+                    OpenRequest {
+                        connection_id: route.connection_id,
+                        target,
+                        second_hop,
+                        kind,
+                        opener,
+                        first_delay_time: None,
+                    },
                 );
             }
             _ => {
@@ -315,7 +339,8 @@ impl Proxies {
         let Some(own_view) = proxy.view.as_ref().filter(|_| proxy.is_losing_peers(now)) else {
             return false;
         };
-        self.proxies.iter().filter_map(|other| other.view.as_ref()).any(|view| {
+        let recent = self.proxies.iter().filter(|other| other.view_time + VIEW_MERGE_WINDOW >= proxy.view_time);
+        recent.filter_map(|other| other.view.as_ref()).any(|view| {
             !view.is_reachable(proxy.relay.id) && 2 * view.unreachable_member_count < own_view.unreachable_member_count
         })
     }

@@ -1,7 +1,7 @@
 //! Which of the equally near proxies carries an epoch's messages.
 //!
-//! A coordinator sees each message's proxy, so a fixed choice would link a sender's epochs. Subscriptions follow the same
-//! order, or a fanout that also coordinates would see a pair of proxies. See `journal/privacy-audit.md`.
+//! Fanouts and second hops see the proxy, so a fixed choice would hint at a phone's epochs. Subscriptions follow the same
+//! order, or a fanout that is also a second hop would see a pair of proxies. See `journal/privacy-audit.md`.
 
 use rand::seq::SliceRandom;
 use selkie_protocol::Epoch;

@@ -1,5 +1,6 @@
 //! One envelope under one nullifier, sent with the same bytes to one coordinator after another.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,16 +8,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
-    Envelope, Epoch, Group, MAX_STORE_BATCH_DELAY, Rejection, RejectionCode, RelayId, RequestKind, RetryClass, Roster,
-    Timestamp, WRITE_QUORUM,
+    Envelope, Epoch, Group, MAX_STORE_BATCH_DELAY, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind,
+    RetryClass, Roster, Timestamp, WRITE_QUORUM,
 };
 
 use super::backlog::{Backlog, Turn};
 use super::sending::BLOCKED_VIEW_INTERVAL;
 use crate::core::RequestId;
 use crate::core::context::{Context, SLOW_ANSWER_TIMEOUT};
-use crate::core::proxies::{MIN_SEPARATING_ROSTER, Proxies, Proxy, Reply, Route, Schedule};
+use crate::core::proxies::{MIN_SEPARATING_ROSTER, Priority, Proxies, Proxy, Reply, Route, Schedule};
 use crate::error::{make_retryable, reject_unexpected_reply};
+use crate::view::draw_relay;
 use crate::{NetworkView, Result};
 
 /// Added to the round trips for verification and two fsyncs, before the message also goes to the next coordinator.
@@ -25,6 +27,8 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
 const MAX_HEDGED_REQUESTS: usize = 3;
 /// After this many requests in a row through one proxy without a sealed answer, the next takes another, even a new one.
 const MAX_UNANSWERED_REQUESTS: u32 = 4;
+/// This many refusals as unreachable add no backoff. Each rules out a path, and costs no verification.
+const MAX_PROMPT_REROUTES: u32 = 3;
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(60)..Duration::from_secs(2);
 const STORAGE_FULL_DELAYS: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(32);
 
@@ -80,6 +84,7 @@ pub struct Request {
     id: RequestId,
     sent_time: Timestamp,
     turn: Turn,
+    second_hop: Option<RelayId>,
 }
 
 pub struct Attempt {
@@ -92,8 +97,12 @@ pub struct Attempt {
     request_count: u32,
     /// How many coordinators of the nullifier's order were tried or skipped.
     coordinator_index: usize,
+    /// The number of requests through each second hop.
+    second_hop_counts: BTreeMap<RelayId, u32>,
     pub next_send_time: Timestamp,
     failure_count: u32,
+    /// The failures that [`MAX_PROMPT_REROUTES`] covers.
+    reroute_count: u32,
     /// The next request's turn, unless the backlog paces it. Without one, it is a hedge or a retry.
     planned_turn: Option<Turn>,
     pub no_quorum_count: u32,
@@ -114,8 +123,10 @@ impl Attempt {
             requests: Vec::new(),
             request_count: 0,
             coordinator_index: 0,
+            second_hop_counts: BTreeMap::new(),
             next_send_time: Timestamp(0),
             failure_count: 0,
+            reroute_count: 0,
             planned_turn: Some(Turn::First),
             no_quorum_count: 0,
             unresolved_count: 0,
@@ -207,10 +218,16 @@ impl Attempt {
         self.coordinator_index = index + 1;
         let previous = self.unanswered.filter(|&(relay_id, _)| relay_id == proxy_id);
         self.unanswered = Some((proxy_id, previous.map_or(1, |(_, count)| count + 1)));
-        self.open_request(context, proxies, &route, turn);
+        let second_hop = self.draw_second_hop(context, proxies, view, &route.target);
+        self.open_request(context, proxies, &route, second_hop.as_ref().map(|relay| relay.id), turn);
 
         // The votes and the write take up to three more one-way trips. The payload crosses two links before it is copied.
+        let second_hop_time = second_hop.map_or(Duration::ZERO, |relay| {
+            let is_detour = relay.region != route.target.region;
+            self.envelope.estimate_transfer_time() + view.get_round_trip(&relay.region) * u32::from(is_detour)
+        });
         let path_time = proxy_round_trip
+            + second_hop_time
             + view.get_round_trip(&route.target.region)
             + view.get_longest_round_trip() * 3 / 2
             + 2 * self.envelope.estimate_transfer_time();
@@ -222,6 +239,31 @@ impl Attempt {
         self.next_send_time = context.now + hedge_delay.min(MAX_HEDGE_DELAY.max(2 * path_time));
         context.wake_at(self.next_send_time);
         Ok(true)
+    }
+
+    /// Draws the relay from which `coordinator` gets the next request, if the roster is large enough. It is outside both
+    /// groups, whose members could match the message with its proxy by time, and if possible in the coordinator's region.
+    ///
+    /// The draw must not depend on the proxies, so it can give the request's own, which the coordinator cannot tell.
+    fn draw_second_hop(
+        &mut self,
+        context: &mut Context,
+        proxies: &Proxies,
+        view: &NetworkView,
+        coordinator: &RelayInfo,
+    ) -> Option<Arc<RelayInfo>> {
+        let (Groups { validators, stores, .. }, now) =
+            (Some(self.get_groups()).filter(|groups| groups.is_strict)?, context.now);
+        let second_hop = draw_relay(proxies.directory(), self.envelope.epoch(), &mut context.rng, |relay| {
+            let is_outside_cell_regions = validators.members().all(|member| member.region != relay.region);
+            let distance = (relay.region != coordinator.region, is_outside_cell_regions);
+            let health = (proxies.is_avoided(now, relay.id), self.second_hop_counts.get(&relay.id));
+            let rank = (health, distance, self.roster.is_coordinator(relay.id));
+            (view.is_reachable(relay.id) && !validators.contains(relay.id) && !stores.contains(relay.id))
+                .then_some(rank)
+        })?;
+        *self.second_hop_counts.entry(second_hop.id).or_default() += 1;
+        Some(second_hop)
     }
 
     /// Returns the best proxy for a request to `coordinator_id`. In a large roster it opens one if none qualifies.
@@ -260,7 +302,14 @@ impl Attempt {
         Ok(connection_id.and_then(|connection_id| proxies.find_proxy(connection_id)))
     }
 
-    fn open_request(&mut self, context: &mut Context, proxies: &mut Proxies, route: &Route, turn: Turn) {
+    fn open_request(
+        &mut self,
+        context: &mut Context,
+        proxies: &mut Proxies,
+        route: &Route,
+        second_hop: Option<RelayId>,
+        turn: Turn,
+    ) {
         if !self.requests.is_empty() {
             proxies.probe_all(context);
         }
@@ -268,18 +317,19 @@ impl Attempt {
             proxies.cancel_request(context, self.requests.remove(0).id);
         }
         self.planned_turn = None;
-        let schedule = match turn {
+        let priority = match turn {
             // A replacement adds no load, and the small windows of retries could not take a failed relay's messages.
-            Turn::First | Turn::Replacement => Schedule::Immediate,
-            Turn::Hedge => Schedule::Hedge,
-            Turn::Diversion | Turn::Retry | Turn::Paced => Schedule::Retry,
+            Turn::First | Turn::Replacement => Priority::First,
+            Turn::Hedge => Priority::Hedge,
+            Turn::Diversion | Turn::Retry | Turn::Paced => Priority::Retry,
         };
+        let schedule = Schedule::Publish(priority, second_hop);
         let id = proxies.send_request(context, route, RequestKind::Publish, &self.publish, schedule);
         // The probe shares the request's packet, and exposes a silent proxy long before an acceptance is late.
         if turn != Turn::Paced && !context.is_overloaded() {
             proxies.probe_request_proxy(context, id);
         }
-        self.requests.push(Request { id, sent_time: context.now, turn });
+        self.requests.push(Request { id, sent_time: context.now, turn, second_hop });
         self.request_count += 1;
         self.unresolved_count += 1;
     }
@@ -289,7 +339,7 @@ impl Attempt {
         context: &mut Context,
         proxies: &mut Proxies,
         backlog: &mut Backlog,
-        Request { sent_time, turn, .. }: Request,
+        Request { sent_time, turn, second_hop, .. }: Request,
         reply: Reply,
     ) -> Outcome {
         self.unanswered.take_if(|_| reply.forwarder.is_none());
@@ -317,7 +367,9 @@ impl Attempt {
             return self.handle_overload(context, backlog, turn);
         }
         self.failure_count += 1;
-        self.next_send_time = context.get_retry_time(self.failure_count, RETRY_DELAYS);
+        let is_path_failure = rejection.code == RejectionCode::Unreachable && reply.forwarder.is_some();
+        self.reroute_count = (self.reroute_count + u32::from(is_path_failure)).min(MAX_PROMPT_REROUTES);
+        self.next_send_time = context.get_retry_time(self.failure_count - self.reroute_count, RETRY_DELAYS);
         match rejection.code {
             RejectionCode::StaleRoot if reply.forwarder.is_none() => {
                 backlog.record_progress(context, turn);
@@ -338,7 +390,8 @@ impl Attempt {
             RejectionCode::Unreachable => self.planned_turn = Some(Turn::Replacement),
             RejectionCode::WrongRelay | RejectionCode::NotReady => proxies.invalidate_view(),
             code if code == RejectionCode::NullifierUsed || code.retry_class() == RetryClass::Never => {
-                let author_ids: Vec<_> = reply.forwarder.into_iter().chain([reply.target]).collect();
+                let forwarders = [reply.forwarder, reply.forwarder.and(second_hop)];
+                let author_ids: Vec<_> = forwarders.into_iter().flatten().chain([reply.target]).collect();
                 if self.confirm_refusal(code, author_ids) {
                     return Outcome::Refused(rejection);
                 }

@@ -1,8 +1,10 @@
 //! Which relays become an epoch's fanout and witness.
 //!
 //! A store sees which fanouts register a tag. If each were in its phone's region, the counts per region would identify a
-//! group channel in every epoch. A phone therefore pools its region with the nearest hub, one of the few regions with the
-//! most coordinators. Messages come from the hubs, so that is hardly a detour. See `journal/fanout-regions.md`.
+//! group channel in every epoch. The draws therefore ignore regions.
+//!
+//! Only a fanout that fails during its epoch is replaced nearby, because deliveries are waiting. The phone then pools its
+//! region with the nearest hub, one of the few regions with the most coordinators. See `journal/fanout-regions.md`.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -44,8 +46,14 @@ fn list_hubs<'a>(coordinators: impl Iterator<Item = &'a RelayInfo>) -> impl Iter
     regions.into_iter().take(MAX_HUB_COUNT).map(|(_, relay)| relay)
 }
 
-/// Draws among the relays of the proxy's region and of its nearest hub, or else takes the nearest other.
-pub fn draw_fanout(context: &mut Context, proxies: &Proxies, proxy: &Proxy, exclusions: Exclusions) -> Option<Route> {
+/// Draws among the relays of all regions or, if `is_urgent`, of the proxy's region and its nearest hub.
+pub fn draw_fanout(
+    context: &mut Context,
+    proxies: &Proxies,
+    proxy: &Proxy,
+    exclusions: Exclusions,
+    is_urgent: bool,
+) -> Option<Route> {
     let (now, epoch, view) = (context.now, context.get_network_time().epoch(), proxy.view.as_ref()?);
     let get_distance = |relay: &RelayInfo| view.get_distance(&proxy.relay.region, relay);
     let roster = proxies.directory().get_roster(epoch);
@@ -54,7 +62,7 @@ pub fn draw_fanout(context: &mut Context, proxies: &Proxies, proxy: &Proxy, excl
     coordinators.retain(|_, _| !context.rng.random_bool(COORDINATOR_WEIGHT));
     let target = draw_relay(proxies.directory(), epoch, &mut context.rng, |relay| {
         let is_exposed = (exclusions.counterpart == Some(relay.id), exclusions.used_relays.contains(&relay.id));
-        let detour = get_distance(relay).filter(|_| hub.is_none_or(|hub| hub.region != relay.region));
+        let detour = get_distance(relay).filter(|_| is_urgent && hub.is_none_or(|hub| hub.region != relay.region));
         let is_skipped = coordinators.contains_key(&relay.id);
         let rank = (proxies.is_avoided(now, relay.id), is_exposed, detour, proxies.is_proxy(relay.id), is_skipped);
         (relay.id != proxy.relay.id).then_some(rank)
@@ -62,7 +70,7 @@ pub fn draw_fanout(context: &mut Context, proxies: &Proxies, proxy: &Proxy, excl
     Some(Route { connection_id: proxy.connection_id, target })
 }
 
-/// A witness's distance delays nothing, so it leaves the nearby relays to the fanouts.
+/// Draws among the relays of all regions, except the fanout.
 pub fn draw_witness(
     context: &mut Context,
     proxies: &Proxies,
@@ -73,7 +81,7 @@ pub fn draw_witness(
     let now = context.now;
     let target = draw_relay(proxies.directory(), epoch.next(), &mut context.rng, |relay| {
         let is_exposed = (exclusions.used_relays.contains(&relay.id), proxies.is_proxy(relay.id));
-        let rank = (proxies.is_avoided(now, relay.id), is_exposed, relay.region == proxy.relay.region);
+        let rank = (proxies.is_avoided(now, relay.id), is_exposed);
         (relay.id != proxy.relay.id && Some(relay.id) != exclusions.counterpart).then_some(rank)
     })?;
     Some(Route { connection_id: proxy.connection_id, target })

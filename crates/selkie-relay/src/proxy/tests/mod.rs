@@ -2,6 +2,7 @@
 
 mod admission;
 mod forwarding;
+mod second_hop;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,6 +46,8 @@ struct Harness {
     /// Selects the relay to which requests are forwarded.
     target_index: usize,
     silent_peers: BTreeSet<RelayId>,
+    /// The index of a peer that does not set `forwards_messages`.
+    outdated_peer: Option<usize>,
     outputs: BTreeMap<ConnectionId, Vec<Output>>,
     opened_streams: Vec<wire::StreamOpen>,
     cancelled_streams: Vec<u64>,
@@ -61,7 +64,8 @@ impl Model for Harness {
         let (Node::Relay(peer), Packet::Peer(frame)) = (route.receiver, packet) else { return };
         match frame.body.unwrap() {
             peer_frame::Body::Ping(ping) if !self.silent_peers.contains(&self.get_relay_id(peer)) => {
-                self.inner.send_frame(peer, PROXY, wire::PeerFrame { body: Some(peer_frame::Body::Pong(ping)) });
+                let pong = wire::Heartbeat { forwards_messages: self.outdated_peer != Some(peer), ..ping };
+                self.inner.send_frame(peer, PROXY, wire::PeerFrame { body: Some(peer_frame::Body::Pong(pong)) });
             }
             peer_frame::Body::StreamOpen(open) => self.opened_streams.push(open),
             peer_frame::Body::StreamCancel(cancel) => self.cancelled_streams.push(cancel.stream_id),
@@ -83,15 +87,21 @@ impl Model for Harness {
 
 impl Harness {
     fn new() -> Self {
-        let (network, start_time) = (TestNetwork::new(5), Timestamp::from_hour(HOUR) + Duration::from_secs(600));
+        Self::with_relay_count(5)
+    }
+
+    fn with_relay_count(relay_count: usize) -> Self {
+        let (network, start_time) =
+            (TestNetwork::new(relay_count), Timestamp::from_hour(HOUR) + Duration::from_secs(600));
         let storage = Storage::new(Arc::new(MemoryDisk::new())).unwrap();
         let setup = RelaySetup { max_member_connections: MAX_MEMBER_CONNECTIONS, ..create_setup(&network, PROXY, 0) };
         let mut inner = harness::Harness::new(network.list_relay_ids(), start_time);
         inner.paces_reads = false;
         inner.start_relay(setup, Services { storage, verifier: Box::new(FirstByteVerifier(VALID_PROOF[0])) }).unwrap();
-        (1..5).for_each(|peer| inner.link_relays(PROXY, peer));
+        (1..relay_count).for_each(|peer| inner.link_relays(PROXY, peer));
         let mut harness = Self {
             inner,
+            outdated_peer: None,
             network,
             head_hash: [0; 32],
             next_id: 0,
