@@ -57,6 +57,8 @@ const PADDING_DRAWS_PER_RELAY: usize = 2;
 /// The pause after a refusal for overload or quota.
 const OVERLOAD_DELAY: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(600);
 const MAX_BATCH_REFUSALS: u32 = 3;
+/// A read without any answer is tried through this many second hops.
+const MAX_SECOND_HOPS: usize = 3;
 
 pub struct Round {
     holes: Vec<Hole>,
@@ -93,6 +95,8 @@ struct Batch {
     progress_time: Timestamp,
     request_time: Timestamp,
     refusal_count: u32,
+    /// Of its requests so far.
+    second_hop_ids: Vec<RelayId>,
     /// Whether the current page has a message that the phone had already.
     has_duplicate: bool,
 }
@@ -227,6 +231,7 @@ impl Round {
                 None => self.plan_wave(context, proxies, view),
             }
         }
+        self.replace_silent_hops(context, proxies, view);
         while self.open.len() < MAX_OPEN_READS
             && !self.queued.is_empty()
             && proxies.has_read_capacity(context.now)
@@ -245,6 +250,28 @@ impl Round {
             return false;
         }
         true
+    }
+
+    /// Once no other store is left to ask, a silent second hop would make the round fail, and only after [`READ_TIMEOUT`].
+    fn replace_silent_hops(&mut self, context: &mut Context, proxies: &mut Proxies, view: &NetworkView) {
+        if self.has_further_reads() {
+            return;
+        }
+        let deadline = self.wave_deadline + 2 * view.get_longest_round_trip();
+        let is_silent = |_: &RequestId, batch: &mut Batch| {
+            (1..MAX_SECOND_HOPS).contains(&batch.second_hop_ids.len())
+                && batch.progress_time <= batch.request_time
+                && batch
+                    .entries
+                    .iter()
+                    .filter_map(|entry| entry.hole_index)
+                    .any(|index| self.holes[index].lacks_answers())
+                && context.is_timed_out(deadline)
+        };
+        for (request_id, batch) in Vec::from_iter(self.open.extract_if(.., is_silent)) {
+            proxies.cancel_request(context, request_id);
+            self.queued.push_back(batch);
+        }
     }
 
     fn has_further_reads(&self) -> bool {
@@ -361,6 +388,11 @@ impl Round {
             return self.unrouted.push(batch);
         };
         let Some(schedule) = self.draw_schedule(context, proxies, proxy.relay.id, &batch) else { return };
+        if let Schedule::Via(relay_id) = schedule
+            && batch.second_hop_ids.len() < MAX_SECOND_HOPS
+        {
+            batch.second_hop_ids.push(relay_id);
+        }
         let queries = batch.entries.chunk_by(|left, right| left.epoch == right.epoch).map(|entries| wire::EpochQuery {
             epoch: entries[0].epoch.0.0,
             prefixes: TagPrefix::encode_list(entries.iter().map(|entry| entry.prefix)),
@@ -399,6 +431,7 @@ impl Round {
             let rank = (
                 proxies.is_avoided(now, relay.id),
                 self.open_epoch_stores.contains(&relay.id),
+                batch.second_hop_ids.contains(&relay.id) && batch.cursor.is_empty() && batch.preview.is_none(),
                 relay.region != store.region,
             );
             (relay.id != proxy_id && relay.id != store.id).then_some(rank)
@@ -521,6 +554,7 @@ impl Batch {
             progress_time: context.now,
             request_time: context.now,
             refusal_count: 0,
+            second_hop_ids: Vec::new(),
             has_duplicate: false,
         }
     }
