@@ -272,3 +272,44 @@ fn upload_that_packet_loss_slows_below_the_minimum_rate_is_sent_once() {
     world.run_for(Duration::from_secs(48));
     assert!(world.costs.frame_bytes < 2 * LARGE_TEXT_BYTES, "{:?}", world.costs);
 }
+
+#[test]
+fn slow_upload_keeps_its_connection_although_the_answer_to_its_leading_probe_is_late() {
+    let mut world = World::connect(9, 1);
+    world.core.prepare(world.time);
+    world.run_for(Duration::from_secs(1));
+    let proxies = world.relays.proxies.clone();
+    (world.link.bytes_per_ms, world.queue_delay) = (3, Duration::from_secs(20));
+    world.send(&"x".repeat(LARGE_TEXT_BYTES));
+    world.run_for(Duration::from_secs(19));
+    assert!(proxies.keys().all(|connection_id| world.relays.proxies.contains_key(connection_id)));
+}
+
+#[test]
+fn slow_upload_is_hedged_only_once_its_answer_has_taken_as_long_as_the_upload() {
+    let mut world = World::connect(9, 1);
+    (world.link.bytes_per_ms, world.relays.default_verdict) = (6, crate::relays::Verdict::StoreWithoutAnswer);
+    // The download of an echo would postpone the hedge too.
+    let invite = selkie_client::Invite::generate(&mut world.rng);
+    world.core.send_to(world.time, &invite, &[0; LARGE_TEXT_BYTES]).unwrap();
+    while world.relays.publishes.is_empty() {
+        world.run_for(ONE_WAY_DELAY);
+    }
+    world.link.bytes_per_ms = u64::MAX;
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(world.relays.publishes.len(), 1);
+    world.run_for(Duration::from_secs(3));
+    assert_eq!(world.relays.publishes.len(), 2);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the upload is repeated")]
+fn known_issue_slow_upload_that_outlasts_its_epoch_is_sent_again() {
+    let mut world = World::connect(9, 1);
+    world.run_until(world.time.epoch().end_time() - Duration::from_secs(3));
+    world.link.bytes_per_ms = 3;
+    let id = world.send(&"x".repeat(LARGE_TEXT_BYTES));
+    world.run_for(2 * EPOCH_DURATION);
+    assert_eq!((world.list_accepted(&[id]).len(), world.take_texts().len()), (1, 1));
+    assert_eq!(world.relays.publishes.len(), 1, "known issue: the upload is repeated");
+}
