@@ -23,3 +23,8 @@ the cause. `identity export` still reads it. That costs one pass over a restored
 an intact structure passes. Test: `copy_that_overlaps_a_write_is_consistent_or_refused`.
 
 **Open: such a copy is not usable,** although the documents of 0.2.0 allowed it. See `known_issue_copy_that_overlaps_a_write_is_usable`.
+
+**Failed attempt.** A suspended client left its commits in the log. Every overlapping copy was then usable, but a copy made after a
+`send` lacked that message, which failed `copy_of_a_suspended_clients_database_file_is_complete`. That loss is silent, so the attempt
+was dropped. Both would hold if each write of a suspended client replaced the whole file by a rename. That was not built: it copies the
+database for each call, and a process that has just opened the old file would share the log of the new one.

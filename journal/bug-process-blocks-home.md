@@ -14,7 +14,9 @@ file after four unanswered pings; the database alone guards the ids. A failed so
 arrived by then, and gives up on a line after 5 s.
 
 **Open.** SIGSTOP inside a commit keeps SQLite's write lock, which only the process's end can release:
-`known_issue_process_that_is_frozen_in_a_commit_blocks_writes`.
+`known_issue_process_that_is_frozen_in_a_commit_blocks_writes`. No fix was built. Taking the lock away is unsafe, because the stopped
+process later continues its writes at the offsets that it has chosen. A second file for queued writes would let `send` return, but the
+message could not leave before its id is committed to the locked database.
 
 **Tests.** `listener_with_a_full_pipe_keeps_working_and_times_out`, `short_listen_prints_all_that_has_arrived_to_a_slow_reader`,
 `stopped_listener_does_not_block_a_send_and_continues_afterwards`, `suspend_releases_the_lock_before_it_returns`,
