@@ -60,9 +60,10 @@ fn cut_off_zone_delivers_for_ten_minutes_and_the_heal_completes_its_messages() {
 }
 
 /// In 75, 95 and 101 a message of the cut's first 2 s needs a new proxy or id. In 99 a fanout fails just before the heal.
+/// In 151 the sender's dials across the cut fill its list of proxies.
 #[test]
 fn zone_cut_seeds_that_once_failed_pass() {
-    [75, 95, 99, 101].into_par_iter().for_each(|seed| {
+    [75, 95, 99, 101, 151].into_par_iter().for_each(|seed| {
         assert_eq!(run_scenario(&Scenario::generate_zone_cut(seed), false).violations, [""; 0], "seed {seed}");
     });
 }

@@ -105,15 +105,22 @@ impl Proxies {
         let is_candidate = |relay: &Arc<RelayInfo>| {
             relay.is_active(epoch) && is_outside(relay.id) && view.is_some_and(|view| view.is_reachable(relay.id))
         };
-        if !self.directory.relays().any(is_candidate) {
+        let candidate_ids =
+            Vec::from_iter(self.directory.relays().filter(|relay| is_candidate(relay)).map(|relay| relay.id));
+        if candidate_ids.is_empty() {
             return Ok(false);
         }
         if self.proxies.iter().any(|proxy| is_outside(proxy.relay.id)) && !context.try_failover() {
             return Ok(true);
         }
+        // A dial that the view has ruled out yields before any working proxy.
+        let is_ruled_out = |proxy: &&Proxy| proxy.view.is_none() && !is_reachable(proxy.relay.id);
+        if let Some(dial) = self.proxies.iter().find(is_ruled_out).filter(|_| self.proxies.len() >= MAX_PROXIES) {
+            self.close_proxy(context, dial.connection_id);
+        }
         self.close_unused_proxies(context, MAX_PROXIES - 1);
         if self.proxies.len() < MAX_PROXIES && context.is_due(self.redial_time) {
-            self.dial_relay(context, |relay| is_outside(relay.id))?;
+            self.dial_relay(context, |relay| candidate_ids.contains(&relay.id))?;
         }
         Ok(true)
     }
