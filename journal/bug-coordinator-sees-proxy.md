@@ -1,10 +1,10 @@
 # A coordinator links a member's messages by their proxy
 
-Found by [the privacy audit](privacy-audit.md#the-proxy-that-a-coordinator-sees). It is still open. No log or message names the proxy, but a modified
+Found by [the privacy audit](privacy-audit.md#the-proxy-that-a-coordinator-sees). No log or message names the proxy, but a modified
 coordinator can record the link on which each message arrives.
 
-A second hop removes the leak, but misses two deadlines of the fault tests. It is in the history as "Send messages to their coordinator
-through a second hop", followed by its revert.
+A second hop removes the leak. It was reverted once for two missed deadlines, and came back with
+[faster failover](bug-failing-seeds.md#with-the-second-hop-and-distant-fanouts).
 
 ## What was built
 
@@ -31,7 +31,7 @@ stable as the first. Retries without a hop would let a slow validator provoke th
 That run cost 29.7 KB per message, against 28.5 in the earlier one. In the failover simulation the fault-free p99 went from 390 to 400 ms.
 `liar.toml` at scale 0.005 with 20 relays kept every promise that it tested. The capacity at the peak and a lying proxy's flood were not measured.
 
-## What failed
+## What failed at first
 
 | Test | Result | Cause |
 |---|---|---|
@@ -43,21 +43,26 @@ That run cost 29.7 KB per message, against 28.5 in the earlier one. In the failo
 The first two passed until that day's changes to the phone's alerts and views. Before those, the worst second of `isolate` 1 to 16 was 1,120 to
 1,460 ms without the hop, and 1,110 to 1,520 ms with it. So the hop mostly changes which seeds miss.
 
-## Left to try
+## The second attempt
 
-- Give an unconfirmed message a refusal code of its own, which does not prolong the backoff, and leave a proxy after two of them.
-- Detect a cut faster between relays, which seed 157 needs too.
+A hop of an earlier build refuses a message as malformed, and two such refusals would reject it for good. That was found by reading. A heartbeat
+now says whether a relay forwards messages, and a proxy bypasses one that does not. A refusal code for an unconfirmed hop was not needed: the
+first three refusals as unreachable add no backoff.
 
-Even with the hop, three gaps would remain:
+`workloads/privacy.toml` on real processes gave 50% right two-way guesses by the link, and 1 right match in 172. It kept every promise that it
+tested, at 31.9 KB per message. A phone of 0.2.0 chatted with a new one over 20 real relays, also with two of them paused.
 
-- A hop that is also a fanout of the tag can match the request with the delivery by time.
+Three gaps remain, and no fix was tried:
+
+- A hop that is also a fanout of the tag can match the request with the delivery by time, as a proxy can. The sender does not know the
+  fanouts, so it cannot avoid them.
 - A hop throttles only after a refusal, so a lying proxy gets an unthrottled burst through each hop every 5 s.
 - In a split run the audit knows a message's proxy only if its hop and coordinator share a machine.
 
 ## The fanouts' regions
 
-A store singles out 3.2% of channels among 20 relays, by the regions of their fanouts. Drawing fanouts from every region ends that, and
-[also misses the failover deadline](fanout-regions.md#fanouts-that-ignore-the-phones-region).
+A store singled out 3.2% of channels among 20 relays, by the regions of their fanouts. With
+[fanouts from every region](fanout-regions.md#fanouts-that-ignore-the-phones-region) it is 0.49%.
 
-**Tests.** `known_issue_coordinator_gets_no_message_from_a_proxy_of_the_phone` and `known_issue_fanouts_are_drawn_from_every_region`, which are
-expected to fail.
+**Tests.** `coordinator_gets_a_message_from_its_proxy_only_by_chance`, `fanouts_are_drawn_from_every_region` and
+`message_bypasses_a_second_hop_of_an_earlier_build`.

@@ -23,6 +23,8 @@ without a nearby proxy. A proxy that drops a delivery and then also ends the con
 
 ## Still open
 
+This was the state then. [The last section](#with-the-second-hop-and-distant-fanouts) has the present one.
+
 | Sweep | Before | After |
 |---|---|---|
 | `isolate`, seeds 2 to 41 | 6 and 37 fail | 37 fails, with 1,507 ms |
@@ -68,3 +70,43 @@ seeds, and its slowest delivery took 1.1 s. These limits were missed. The causes
 | A tenth crash | 22 | 632 ms | 600 ms | `known_issue_crash_of_a_tenth_raises_the_p99_above_600_ms` |
 | The busiest relay lies | 11 | 1.21 times the p99 | 1.2 | `known_issue_liar_raises_the_p99_by_over_a_fifth` |
 | Large messages at 1 Mbit/s | 3, 27 | 1.28 and 1.26 times the bytes | 1.25 | `known_issue_large_messages_cost_over_a_quarter_more_at_1_mbit_s` |
+
+## With the second hop and distant fanouts
+
+Those [privacy fixes](bug-coordinator-sees-proxy.md) made half of all seeds miss. The slowest deliveries were traced from their phones' frames.
+
+| Cause | Fix |
+|---|---|
+| A failed fanout's replacement was distant. | It is drawn nearby. |
+| A distant relay was pinged only after its own report, and a second report could wait 500 ms. | Two reports about different peers start a round of pings to all, at most every 30 s. Reports wait 250 ms. |
+| Most relays beyond a cut have no monitor on this side. | If a quarter of that round is overdue, they get the short timeout of a reported peer. |
+| An isolated proxy's view took up to 1.1 s to differ from a healthy one's. | After 550 ms without any frame, and a timeout, it shows all peers as unreachable and alerts its phones. |
+| Crashes cause no alerts, so messages went to dead relays and to a cell without a quorum for seconds. | A proxy alerts when it loses a quorum or a twentieth of the roster. |
+| Quick refusals as unreachable doubled the backoff. | The first three add none. |
+| A view from 1.4 s before made a healthy proxy count as cut off. | Only views from the last second count. |
+| Alerts used up the quota of views before those showed the whole cut. | Its burst is 12 instead of 6. |
+| `--zone-cut` 151: the phone kept dialing relays that its view had ruled out, and closed working proxies for them. | It dials only relays that the view reaches, and such dials yield first. |
+| `busiest_relay_lies` 4: a proxy ended a subscription with a forged `is_last`, got the next one, and dropped a delivery. | That counts as the proxy's failure. No test shows this one. |
+
+| Misses | Before | Privacy fixes alone | After |
+|---|---|---|---|
+| A tenth pause | 2 of 30, up to 1,720 ms | 10 of 24, 1,630 ms | 1 of 30, 1,651 ms |
+| A tenth are isolated | 2 of 30, 1,610 ms | 16 of 24, 1,800 ms | 0 of 30, 1,430 ms |
+| A tenth crash | 1 of 30, 632 ms | 17 of 24, 750 ms | **3 of 30,** 640 ms |
+| Bytes at 1 Mbit/s | 2 of 100 | 0 of 32 | 0 of 100 |
+| A queue of over 1 s in that test | 1 of 100 | 1 of 32 | 2 of 100, 1.05 s |
+| `--zone-cut` 130 to 161 | 157 | Not run | 157, and 151 before its fix |
+
+**No fix was made for the bytes or the liar.** The bytes' misses were not traced, and went away with the new fanouts. The liar's ratio was at most
+1.08 in 15 seeds, probably because the fault-free p99 is higher.
+
+**Cost.** A fault of many relays costs a ping on every link, and wakes idle phones once more. The short timeouts were not run on starved relays.
+
+**What failed.** Polling the views while two proxies contradict each other left four isolation seeds above the limit, one at 2.8 s.
+
+| Open | Cause | Expected failure |
+|---|---|---|
+| Crash 24, 25 and 27 | The fault-free p99 leaves 110 ms, and a request in flight to a crashed coordinator loses about 200. | Any of the three seeds |
+| Pause 11 | All proxies of one phone pause, and it notices at its next request or probe. Traced on a build that just met the limit. | A small region pauses |
+| `--zone-cut` 157, 2.09 s | One proxy needs 1.55 s to lose the other side, and the phone believes the view that reaches the most. | That seed |
+| The queue at 1 Mbit/s | Not traced | The first miss among 300 seeds |

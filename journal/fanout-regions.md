@@ -57,7 +57,7 @@ model 0.14%. Among 20 relays the hubs gain nothing: 2.7% before and 3.2% after, 
 
 Two draws that do not depend on the phone were built. All three columns include [the reverted second hop](bug-coordinator-sees-proxy.md),
 and the draws were not run without it. Both miss the
-failover tests' 1,500 ms, so the leak is still open. The first is in the history as "Draw fanouts and witnesses from every region".
+failover tests' 1,500 ms by themselves.
 
 | Fanouts | Own region and hub | Every region | All three hubs |
 |---|---|---|---|
@@ -67,9 +67,13 @@ failover tests' 1,500 ms, so the leak is still open. The first is in the history
 | Worst second of `tenth_of_the_relays_are_isolated_while_phones_arrive` | 1,240 ms | **1,610 ms** | **1,560 ms** |
 | Worst second of `messages_leave_a_cell_that_has_lost_its_quorum` | 1,150 ms | **1,510 ms** | **1,670 ms** |
 
-Guessing by the channel's size alone gives 0.78%, so every region does remove the leak. The misses were not traced. A likely cause is that a proxy
-needs two round trips and 300 ms to notice a distant fanout's silence, and the replacement then crosses continents again. Left to try are two fanouts
-at once, which doubles the deliveries, and a nearby replacement after a failure, which shows the region only then.
+Guessing by the channel's size alone gives 0.78%, so every region does remove the leak. Traces showed that a proxy
+took up to 1.15 s to notice a distant fanout's silence, and the replacement then crossed continents again for up to 0.7 s.
+
+**Every region is now the rule.** Only a replacement within the current epoch is drawn from the own region and hub, which shows the region in that
+epoch. A change of the phone's network does not count as a failure. A lying proxy can provoke such replacements. On real processes,
+`privacy.toml` gave 0.49% singled out and 46% right two-way guesses. The simulation's fault-free p99 rose from about 390 to 490 ms. Two fanouts at
+once were not built. The capacity at the peak was not measured again.
 
 ## Residual leaks at `f1f8b4d`
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Models how many of a workload's channels a store can single out by the regions of their fanouts.
 
-The model has the simulator's regions and the client's choice of fanouts, but no faults or reconnections.
+The model has the simulator's regions and the fanouts of a 0.2.0 client, but no faults or reconnections.
 docs/privacy.md explains the figures.
 """
 
