@@ -186,11 +186,11 @@ fn create_idle_world(relay_count: usize) -> World {
 fn idle_phone_reads_from_no_store_between_reconnections() {
     let mut world = create_idle_world(20);
     world.run_for(HOUR);
-    assert!(world.costs.wake_up_count <= 152 && world.costs.frame_bytes <= 34_000, "{:?}", world.costs);
+    assert!(world.costs.wake_up_count <= 13 && world.costs.frame_bytes <= 33_000, "{:?}", world.costs);
     assert_eq!(world.relays.reads.len(), 0);
 }
 
-/// Pitfall test (phones): An idle phone keeps to 40 KB and 152 wake-ups an hour.
+/// Pitfall test (phones): An idle phone keeps to 40 KB and 14 wake-ups an hour.
 #[test]
 fn idle_phone_stays_within_its_budget_under_full_churn() {
     check_idle_budget(9);
@@ -208,7 +208,7 @@ fn check_idle_budget(relay_count: usize) {
     world.run_for(6 * HOUR);
     let Costs { frame_bytes, wake_up_count, proof_count } = world.costs;
     println!("per hour: {} bytes, {} wake-ups, {} proofs", frame_bytes / 6, wake_up_count / 6, proof_count / 6);
-    assert!(frame_bytes <= 6 * 40_000 && wake_up_count / 6 <= 152 && proof_count <= 6 * 2);
+    assert!(frame_bytes <= 6 * 40_000 && wake_up_count / 6 <= 14 && proof_count <= 6 * 2);
     assert_eq!(world.relays.tree_requests.len(), tree_request_count);
 }
 

@@ -1,35 +1,20 @@
-//! Has each proxy watch the others, so that the phone hears of a silent one before its next probe.
+//! Has each proxy watch the others, so that the phone hears of a silent one without probing it.
 //!
 //! A relay that knew a phone's other proxies could match its address with the requests that they forward. So a watch
 //! names a fixed block of relays around each, and the phone answers every alert in the same way.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use selkie_protocol::wire::{self, client_frame};
-use selkie_protocol::{Directory, RelayId, RelayInfo, RequestKind, Timestamp};
+use selkie_protocol::{Directory, RelayId, RelayInfo, Timestamp};
 
 use super::{MAX_VIEW_AGE, Proxies, VIEW_INTERVAL};
 use crate::core::context::Context;
 
 /// A block has this many relays or up to twice as many, unless the whole region has fewer.
 const MIN_BLOCK_SIZE: usize = 8;
-/// An idle phone probes its proxies once one has been silent for this long.
-const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(25);
 
 impl Proxies {
-    /// No alert comes if all proxies fall silent together. The probes leave at once, so that they share a wake-up.
-    fn probe_idle_proxies(&mut self, context: &mut Context) {
-        let answering = self.proxies.iter().filter(|proxy| proxy.view.is_some() && proxy.probe.is_none());
-        if context.is_idle()
-            && self.requests.values().any(|request| request.kind == RequestKind::Subscribe)
-            && let Some(frame_time) = answering.map(|proxy| proxy.last_frame_time).min()
-            && context.is_due(frame_time + IDLE_PROBE_INTERVAL)
-        {
-            self.probe_all(context);
-        }
-    }
-
     /// Returns whether a view has arrived since `min_time` and within [`MAX_VIEW_AGE`], and asks every proxy if not.
     pub fn require_recent_view(&mut self, context: &mut Context, min_time: Timestamp) -> bool {
         let has_view = self.proxies.iter().any(|proxy| proxy.view_time >= min_time.max(context.now - MAX_VIEW_AGE));
@@ -52,7 +37,6 @@ impl Proxies {
 
     /// Renews the watch of each proxy that does not cover all the others, or has an outdated `unreachable_count`.
     pub(super) fn advance_watches(&mut self, context: &mut Context) {
-        self.probe_idle_proxies(context);
         for index in 0..self.proxies.len() {
             let watcher = &self.proxies[index];
             let others = self.proxies.iter().filter(|other| other.is_admitted() && other.relay.id != watcher.relay.id);
