@@ -10,10 +10,19 @@ from an earlier start for an epoch that the disk lacks shows the loss, and the e
 number in each epoch was dropped on paper, because votes name that number. The marks cost one frame of about 90 bytes per peer and epoch.
 `rollback_within_an_incarnation_leaves_the_epoch_incomplete` fails without them.
 
-**Still open.** If every relay is rolled back or restarted at once, nothing remembers a mark, and the disks are those of an
-outage. No rule in the relays can tell the two apart (`known_issue_rollback_of_every_relay_at_once_is_not_detected`). A copy from after
-the store's last freeze is not noticed either (`known_issue_rollback_to_a_copy_from_after_the_last_freeze_is_not_detected`).
-Either needs more than the two lost disks that a message is promised to survive.
+**Recent writes and restarted peers.** A mark also names [the last record](bug-lost-log-tail.md), but reached peers only with their next poll, and only their memory.
+After each batch it now goes at once to one neighbor outside the message's group, and peers store their marks in `progress-marks-v1`.
+That costs a signature and a frame for each batch, and at most one small rewrite per second. Sending it to a relay that is no neighbor was dropped on paper,
+because a proxy would learn which stores its phones write to. `rollback_of_the_last_two_seconds_is_detected` and `rollback_is_detected_after_all_peers_have_restarted` fail without this.
+
+**What no relay can detect.** Take two runs. In one, a store writes a message and is rolled back. In the other, it stops at the time of the copy, and the message is never sent.
+If every relay that has heard of the write is down or rolled back too, all running relays have the same disks, memory and clocks in both, and so give the same answer.
+
+- With every relay rolled back, they would have to report each outage as a loss (`known_issue_rollback_of_every_relay_at_once_is_not_detected`).
+- After a write in a partition whose other stores are down, a restarted store would have to count as lost whenever three of its group are down. That would block `wait_until_caught_up`
+  after every such plain restart (`known_issue_rollback_of_a_write_in_a_partition_is_detected_without_its_side`). The message arrives when one of the three returns.
+
+Both take faults on four of a group's stores.
 
 **Damage.** The search after a damaged length skipped records over 256 KiB, and a lost first sector lost the salt, and so the file. Long
 records are now found from their end, and the salt is recovered from the end marker. `long_records_after_a_damaged_length_are_kept` and

@@ -12,11 +12,11 @@ use selkie_storage::{
     Integrity, PreservedSegment, SCRUB_INTERVAL, SegmentId, Storage, StorageError, compute_reread_delay,
 };
 
-use super::Completion;
 use crate::Lane;
 use crate::TIMER_RESOLUTION;
 use crate::context::Context;
 use crate::group_commit::GroupCommit;
+use crate::task::RoleCompletion;
 
 /// The segment is rewritten from the current state after this many appended records.
 pub const MAX_APPENDED_COUNT: usize = 1024;
@@ -87,10 +87,10 @@ impl<M: Message + Default + 'static> LogWriter<M> {
     }
 
     /// Starts to read the backups if that is due.
-    pub fn start_backup_read(
+    pub fn start_backup_read<C: Into<RoleCompletion> + 'static>(
         &mut self,
         context: &mut Context,
-        make_completion: fn(Vec<BackupRecords<M>>) -> Completion,
+        make_completion: fn(Vec<BackupRecords<M>>) -> C,
     ) {
         if !self.unread_backups.is_empty() && context.uptime >= self.read_time {
             self.read_time = Duration::MAX;
@@ -141,11 +141,11 @@ impl<M: Message + Default + 'static> LogWriter<M> {
 
     /// Starts a write if one is due. `export_state` returns the records of a rewritten segment, and `make_completion`
     /// takes whether the write succeeded.
-    pub fn start_write(
+    pub fn start_write<C: Into<RoleCompletion>>(
         &mut self,
         context: &mut Context,
         export_state: impl FnOnce() -> Vec<M>,
-        make_completion: impl FnOnce(bool) -> Completion + Send + 'static,
+        make_completion: impl FnOnce(bool) -> C + Send + 'static,
     ) {
         let is_scrub_due = context.uptime >= self.scrub_time;
         let has_work = self.needs_rewrite || is_scrub_due || !self.unwritten.is_empty();

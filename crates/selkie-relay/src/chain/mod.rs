@@ -41,7 +41,7 @@ use self::evidence_pool::EvidencePool;
 use self::follower::Follower;
 use self::gateway::Gateway;
 use self::ledger::Ledger;
-use self::log_writer::BackupRecords;
+pub(crate) use self::log_writer::{BackupRecords, LogWriter};
 use self::peer_budget::PeerBudgets;
 pub(crate) use self::probe::Probe;
 pub use self::restore::{install_restore, restore_registry};

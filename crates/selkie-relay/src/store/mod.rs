@@ -78,7 +78,7 @@ use self::writer::{BatchResult, Writer};
 use self::writes::Replica;
 use crate::Lane;
 use crate::attestations::Attestations;
-use crate::chain::Chain;
+use crate::chain::{BackupRecords, Chain};
 use crate::context::Context;
 use crate::flow::Subject;
 use crate::role::Role;
@@ -103,6 +103,8 @@ pub(crate) enum Completion {
     EpochsExpired(Result<(), StorageError>),
     LossRecorded(Result<(), StorageError>),
     MarkerWritten(Result<(), StorageError>),
+    MarksWritten { is_written: bool },
+    MarkBackupRead(Vec<BackupRecords<wire::ProgressMark>>),
     Fetched(Fetched),
     EpochScrubbed { epoch: Epoch, log_bytes: u64, error: Option<StorageError> },
     LengthsChecked(Result<Vec<SegmentId>, StorageError>),
@@ -147,7 +149,12 @@ impl Store {
         // A rollback takes the marker back too, unlike a deletion of indexes.
         let start_epoch = newest_indexed_epoch.max(lifecycle.indexed_end_epoch.0.checked_sub(1).map(Epoch));
         Ok(Self {
-            progress_marks: ProgressMarks::new(u64::from_le_bytes(generation.0), start_epoch, &writer.indexes),
+            progress_marks: ProgressMarks::load(
+                storage,
+                u64::from_le_bytes(generation.0),
+                start_epoch,
+                &writer.indexes,
+            )?,
             capacity: Capacity::load(context, storage)?,
             lifecycle,
             writer,
@@ -238,7 +245,10 @@ impl Store {
     pub fn handle_completion(&mut self, context: &mut Context, chain: &Chain, completion: Completion) {
         let is_routine = matches!(
             completion,
-            Completion::BatchWritten(..) | Completion::PhoneSliceRead(_, None) | Completion::PeerSliceRead(_, None)
+            Completion::BatchWritten(..)
+                | Completion::MarksWritten { .. }
+                | Completion::PhoneSliceRead(_, None)
+                | Completion::PeerSliceRead(_, None)
         );
         if !is_routine {
             context.trigger_timer(Timer::Store);
@@ -247,10 +257,12 @@ impl Store {
             Completion::BatchWritten(result, probe_error) => {
                 let messages = self.writer.finish_batch(context, result, probe_error);
                 if let Some(&(epoch, entry, _)) = messages.last() {
-                    self.progress_marks.set_last_record(epoch, entry.location);
+                    self.progress_marks.set_last_record(context, chain, epoch, entry);
                 }
                 self.notifier.announce_messages(context, &messages);
             }
+            Completion::MarksWritten { is_written } => self.progress_marks.finish_write(context, is_written),
+            Completion::MarkBackupRead(results) => self.progress_marks.finish_backup_read(context, results),
             Completion::Fetched(fetched) => self.store_fetched(context, fetched),
             Completion::EpochScrubbed { epoch, log_bytes, error } => {
                 self.scrubber.finish_check(context.uptime, log_bytes);
@@ -419,6 +431,7 @@ impl Role for Store {
     fn flush(&mut self, context: &mut Context, chain: &Chain) {
         self.notifier.send_pushes(context);
         self.writer.start_batch(context);
+        self.progress_marks.start_write(context, chain);
         let holdings = Holdings { store_id: context.id, chain, writer: &self.writer, reconciler: &self.reconciler };
         self.fetcher.send_requests(context, &holdings);
         let (store_id, lost_end_epoch) = (context.id, self.lifecycle.get_lost_end_epoch(context));

@@ -1,19 +1,29 @@
 //! Detects a disk that was rolled back to a copy from the same incarnation, which looks like downtime to its relay.
 //!
-//! A store signs each epoch that it has indexed and the last record that it has written. Its peers return the newest
-//! such mark whenever a link comes up.
+//! A store signs each epoch that it has indexed and the last record that it has written. Its peers store the newest
+//! such mark, and return it whenever a link comes up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use selkie_protocol::wire::{self, store_message};
-use selkie_protocol::{Epoch, Hash, RelayId, hash_parts};
-use selkie_storage::Location;
+use selkie_protocol::{Epoch, Hash, RelayId, STORE_GROUP_SIZE, hash_parts};
+use selkie_storage::{Location, PreservedSegment, SegmentId, Storage, StorageError};
 
+use super::entry::Entry;
 use super::lifecycle::Lifecycle;
 use super::open_index::OpenIndexes;
-use super::send_to_store;
+use super::{Completion, send_to_store};
+use crate::chain::{BackupRecords, Chain, LogWriter};
 use crate::context::Context;
 
+const SEGMENT: PreservedSegment = PreservedSegment {
+    segment: SegmentId { kind: "progress-marks-v1", number: 0 },
+    backup_kind: "progress-marks-v1-unreadable",
+};
+/// Stretched by the same again for each [`MARKS_PER_WRITE_INTERVAL`] marks, which bounds the writes at 4 KB/s.
+const WRITE_INTERVAL: Duration = Duration::from_secs(1);
+const MARKS_PER_WRITE_INTERVAL: usize = 40;
 const SIGNATURE_BYTES: usize = 64;
 /// Less than any record of a log, and more than the file header and end marker that a location does not count.
 const MIN_RECORD_BYTES: u64 = 64;
@@ -26,8 +36,10 @@ pub(super) struct ProgressMarks {
     start_locations: BTreeMap<Epoch, Location>,
     /// This store's newest mark, and the last one from each peer. Only its signer checks a mark.
     marks: BTreeMap<RelayId, wire::ProgressMark>,
-    /// The last durable record, if this store's mark lacks it.
-    unsigned_record: Option<(Epoch, Location)>,
+    writer: LogWriter<wire::ProgressMark>,
+    has_unwritten_marks: bool,
+    /// The earliest uptime of their write.
+    write_time: Duration,
     /// The peers that have got a mark with the last durable record.
     informed_peers: BTreeSet<RelayId>,
 }
@@ -38,17 +50,57 @@ fn hash_mark(context: &Context, mark: &wire::ProgressMark) -> Hash {
 }
 
 impl ProgressMarks {
-    pub fn new(boot_nonce: u64, newest_indexed_epoch: Option<Epoch>, open_indexes: &OpenIndexes) -> Self {
+    pub fn load(
+        storage: &Storage,
+        boot_nonce: u64,
+        newest_indexed_epoch: Option<Epoch>,
+        open_indexes: &OpenIndexes,
+    ) -> Result<Self, StorageError> {
+        let (writer, mark_lists) = LogWriter::open(storage, SEGMENT)?;
         let start_locations =
             open_indexes.iter().filter_map(|(&epoch, index)| Some((epoch, index.get_last_location()?))).collect();
-        Self {
+        let mut loaded = Self {
             boot_nonce,
             start_epoch: newest_indexed_epoch.unwrap_or_default(),
             start_locations,
             marks: BTreeMap::new(),
-            unsigned_record: None,
+            writer,
+            has_unwritten_marks: false,
+            write_time: Duration::ZERO,
             informed_peers: BTreeSet::new(),
+        };
+        loaded.restore_marks(mark_lists);
+        Ok(loaded)
+    }
+
+    /// Takes the last stored mark of each peer that has none yet.
+    fn restore_marks(&mut self, mark_lists: Vec<Vec<wire::ProgressMark>>) {
+        for mark in mark_lists.into_iter().flat_map(|marks| marks.into_iter().rev()) {
+            self.marks.entry(RelayId(mark.relay_id)).or_insert(mark);
         }
+    }
+
+    /// Starts to write the peers' new marks, if that is due.
+    pub fn start_write(&mut self, context: &mut Context, chain: &Chain) {
+        if context.uptime >= self.write_time && std::mem::take(&mut self.has_unwritten_marks) {
+            self.write_time =
+                context.uptime + WRITE_INTERVAL * (1 + self.marks.len() / MARKS_PER_WRITE_INTERVAL) as u32;
+            self.writer.request_rewrite();
+        }
+        let own_id = context.id;
+        let is_peer = |relay_id| relay_id != own_id && chain.get_directory().get_relay(relay_id).is_some();
+        let export_state = || self.marks.values().filter(|mark| is_peer(RelayId(mark.relay_id))).cloned().collect();
+        self.writer.start_backup_read(context, Completion::MarkBackupRead);
+        self.writer.start_write(context, export_state, |is_written| Completion::MarksWritten { is_written });
+    }
+
+    pub fn finish_write(&mut self, context: &Context, is_written: bool) {
+        self.writer.finish_write(context, is_written);
+    }
+
+    pub fn finish_backup_read(&mut self, context: &Context, results: Vec<BackupRecords<wire::ProgressMark>>) {
+        let mark_lists = self.writer.finish_backup_read(context, results);
+        self.restore_marks(mark_lists);
     }
 
     /// Tells the peers that the index of `epoch` is durable, unless they know of a later one.
@@ -62,17 +114,22 @@ impl ProgressMarks {
         }
     }
 
-    /// Notes that the log of `epoch` has a durable record at `location`.
-    pub fn set_last_record(&mut self, epoch: Epoch, location: Location) {
-        self.unsigned_record = Some((epoch, location));
+    /// Signs that the log of `epoch` has the durable `entry`. The stores of its group can fail together, so a neighbor
+    /// outside that group gets the mark at once.
+    pub fn set_last_record(&mut self, context: &mut Context, chain: &Chain, epoch: Epoch, entry: Entry) {
+        let mark = wire::ProgressMark { log_epoch: epoch.0, location: entry.location.0, ..self.get_own_mark(context) };
+        self.sign_mark(context, mark);
         self.informed_peers.clear();
+        let Ok(roster) = chain.get_roster(epoch) else { return };
+        let group = roster.get_stores(entry.prefix);
+        let mut neighbors = roster.list_neighbors(context.id, STORE_GROUP_SIZE).into_iter();
+        if let Some(peer) = neighbors.find(|&peer| !group.contains(peer) && context.peers.is_reachable(peer)) {
+            self.announce_record(context, peer);
+        }
     }
 
-    /// Tells `peer` of the last durable record, unless it knows. Call it with a response, whose packet it then shares.
+    /// Tells `peer` of the last durable record, unless it knows. After a response, it shares that packet.
     pub fn announce_record(&mut self, context: &mut Context, peer: RelayId) {
-        if let Some((Epoch(log_epoch), Location(location))) = self.unsigned_record.take() {
-            self.sign_mark(context, wire::ProgressMark { log_epoch, location, ..self.get_own_mark(context) });
-        }
         if self.informed_peers.insert(peer) {
             self.send_mark(context, context.id, peer);
         }
@@ -122,6 +179,7 @@ impl ProgressMarks {
         mark: wire::ProgressMark,
     ) {
         if mark.relay_id == peer.0 && mark.signature.len() == SIGNATURE_BYTES {
+            self.has_unwritten_marks = true;
             // The copy frees the receive buffer that the signature points into.
             self.marks.insert(peer, wire::ProgressMark { signature: mark.signature.to_vec().into(), ..mark });
         } else if !context.has_lost_disk

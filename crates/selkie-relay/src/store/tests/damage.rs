@@ -281,7 +281,10 @@ fn unrecoverable_epoch_stays_so_while_a_custodian_is_down() {
 
 /// Stops a store `run_time` after a write, and rolls it back. Returns whether it has the message or admits the loss.
 fn is_rollback_detected(run_time: Duration, are_peers_restarted: bool) -> bool {
-    let mut cluster = Cluster::start();
+    is_rollback_detected_in(Cluster::start(), run_time, are_peers_restarted)
+}
+
+fn is_rollback_detected_in(mut cluster: Cluster, run_time: Duration, are_peers_restarted: bool) -> bool {
     let stores = cluster.list_stores();
     let store = stores[0];
     cluster.run_until(EPOCH.freeze_time() - 10 * SECOND);
@@ -299,6 +302,7 @@ fn is_rollback_detected(run_time: Duration, are_peers_restarted: bool) -> bool {
             cluster.start_relay(relay_id);
         }
     }
+    cluster.set_partition(&[]);
     cluster.replace_disk(store, copy);
     cluster.run_for(8 * SECOND);
     !cluster.list_durable_ids(store).is_empty() || is_listed_as_lost(&mut cluster, store)
@@ -310,19 +314,22 @@ fn rollback_to_a_copy_from_after_the_last_freeze_is_detected() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a rollback of the last 2 s")]
-fn known_issue_rollback_of_the_last_two_seconds_is_not_detected() {
-    assert!(
-        is_rollback_detected(Duration::ZERO, false),
-        "known issue: a rollback of the last 2 s looks like a restart"
-    );
+fn rollback_of_the_last_two_seconds_is_detected() {
+    assert!(is_rollback_detected(Duration::ZERO, false));
 }
 
 #[test]
-#[should_panic(expected = "known issue: a rollback that no peer remembers")]
-fn known_issue_rollback_is_not_detected_after_all_peers_have_restarted() {
-    let is_detected = is_rollback_detected(3 * SECOND, true);
-    assert!(is_detected, "known issue: a rollback that no peer remembers looks like a restart");
+fn rollback_is_detected_after_all_peers_have_restarted() {
+    assert!(is_rollback_detected(3 * SECOND, true));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a rollback that no running relay knows of")]
+fn known_issue_rollback_of_a_write_in_a_partition_is_detected_without_its_side() {
+    let mut cluster = Cluster::start();
+    cluster.set_partition(&cluster.list_stores()[..4]);
+    let is_detected = is_rollback_detected_in(cluster, 3 * SECOND, false);
+    assert!(is_detected, "known issue: a rollback that no running relay knows of looks like a restart");
 }
 
 #[test]
