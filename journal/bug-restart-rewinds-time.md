@@ -12,11 +12,15 @@ the wall clocks before the election was dropped on paper: the floors differ by w
 
 **Cost.** After such a restart the time can be up to 60 s ahead of where it stopped, and returns at 0.1 s per second.
 
-**Still open.** Clocks that are set back too little to reopen an epoch are not noticed. Messages of the epoch that had just opened are then
-hidden for up to 40 s. A marker on every disk whenever an epoch opens should close that, and was not tried.
+**Two more cases.** Clocks that were set back too little to reopen an epoch hid the messages of the one that had just opened, for up to 40 s. And a model-run
+test of the fix showed that relays without the frozen epoch outvoted the others: three that were down and two on empty disks, of nine.
 
-A model-run test of the fix showed that relays without the frozen epoch outvote the others if they are a majority: three that
-were down and two on empty disks, of nine. The frozen epoch in heartbeats, with two relays enough for a floor, was not tried.
+Each relay now writes `opened-v1-EPOCH` when an epoch opens. While it sees a clock behind the epochs that it had frozen or opened at its start, its heartbeats
+name them. What two relays of the roster name is a floor for all, so one liar moves nothing.
 
-**Tests.** `network_that_restarts_with_slow_clocks_resumes_after_its_last_frozen_epoch`,
-`relay_that_has_frozen_future_epochs_follows_a_running_majority`, and the two `known_issue_*` tests in `clock/cluster_tests.rs`.
+That costs one small file per epoch. Two liars could move a restarted relay's time ahead, so a floor counts only within one lease of the time at which the relay's clock was checked.
+Until two relays with the later epochs run, the others cannot tell them from a liar, and keep the earlier time.
+
+**Tests.** `network_that_restarts_with_slow_clocks_resumes_after_its_last_frozen_epoch`, `relay_that_has_frozen_future_epochs_follows_a_running_majority`,
+`restart_with_clocks_set_back_by_seconds_stays_in_the_epoch`, `majority_with_slow_clocks_and_old_disks_keeps_the_network_time` and
+`floor_moves_the_time_only_with_two_relays_and_within_a_lease`.

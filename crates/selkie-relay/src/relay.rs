@@ -13,7 +13,7 @@ use selkie_protocol::{
 use selkie_storage::{Storage, StorageError};
 
 use crate::chain::{Chain, Probe};
-use crate::clock::{ChainHead, NetworkClock};
+use crate::clock::{ChainHead, EpochFloor, NetworkClock};
 use crate::context::Context;
 use crate::coordinator::{Coordinator, Priority};
 use crate::fanout::Fanout;
@@ -82,7 +82,7 @@ impl Relay {
         let validator = Validator::load(&mut context, storage, setup.verifier_threads)?;
         let store = Store::load(&mut context, storage)?;
         Ok(Self {
-            clock: NetworkClock::new(context.id, now, store.get_last_frozen_epoch()),
+            clock: NetworkClock::new(context.id, now, store.get_epoch_floor(), setup.network.parameters().lease()),
             local_time: now,
             conditions: Conditions::default(),
             proxy: Proxy::new(&setup),
@@ -289,7 +289,10 @@ impl Relay {
     }
 
     fn make_heartbeat(&self, sequence: u64) -> wire::Heartbeat {
-        wire::Heartbeat { sequence, time_ms: self.clock.get_reported_time(self.local_time).0, ..*self.get_heartbeat() }
+        let EpochFloor { frozen_epoch: Epoch(frozen_epoch), opened_epoch: Epoch(opened_epoch) } =
+            self.clock.get_reported_floor();
+        let time_ms = self.clock.get_reported_time(self.local_time).0;
+        wire::Heartbeat { sequence, time_ms, frozen_epoch, opened_epoch, ..*self.get_heartbeat() }
     }
 
     fn update_clock(&mut self) {

@@ -106,8 +106,7 @@ fn network_that_restarts_with_slow_clocks_resumes_after_its_last_frozen_epoch() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: the network time is back")]
-fn known_issue_restart_with_clocks_set_back_by_seconds_stays_in_the_epoch() {
+fn restart_with_clocks_set_back_by_seconds_stays_in_the_epoch() {
     let mut cluster = Cluster::start();
     let relays = cluster.list_relays();
     let step = Duration::from_secs(30);
@@ -121,13 +120,12 @@ fn known_issue_restart_with_clocks_set_back_by_seconds_stays_in_the_epoch() {
     cluster.clock_skews.clear();
     start_relays(&mut cluster, &relays);
     let open_epochs = cluster.get_relay(relays[0]).get_time().open_epochs();
-    assert!(open_epochs.contains(&EPOCH.next()), "known issue: the network time is back in {open_epochs:?}");
+    assert!(open_epochs.contains(&EPOCH.next()), "the network time is back in {open_epochs:?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: the network time is back")]
-fn known_issue_majority_with_slow_clocks_and_old_disks_keeps_the_network_time() {
+fn majority_with_slow_clocks_and_old_disks_keeps_the_network_time() {
     let (cluster, stop_time) = restart_with_slow_clocks(2);
     let time = cluster.get_relay(cluster.list_relays()[0]).get_time();
-    assert!(time >= stop_time, "known issue: the network time is back at {time:?} from {stop_time:?}");
+    assert!(time >= stop_time, "the network time is back at {time:?} from {stop_time:?}");
 }

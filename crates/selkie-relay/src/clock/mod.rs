@@ -6,6 +6,8 @@
 //!
 //! The monotonic clock of a paused virtual machine stands still, and its wall clock jumps ahead afterwards. Such a relay
 //! takes its wall clock's time if two checked peers have that time. They wait for this before they follow a majority back.
+//!
+//! A restarted network resumes no earlier than the epochs that the disks of two relays show it to have reached.
 
 #[cfg(test)]
 mod cluster_tests;
@@ -40,6 +42,21 @@ const MIN_VOTER_COUNT: usize = 3;
 /// Replicas sign no checkpoint that is this far ahead of the network time.
 const MAX_CHECKPOINT_LEAD: Duration = Duration::from_secs(15);
 
+/// The newest epochs that a relay's disk showed at its start. 0 stands for none.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct EpochFloor {
+    pub frozen_epoch: Epoch,
+    pub opened_epoch: Epoch,
+}
+
+impl EpochFloor {
+    /// Returns where the network resumes if its clocks show `time`. It stopped before the freeze after `frozen_epoch`.
+    fn raise_time(self, time: Timestamp) -> Timestamp {
+        let is_reopened = self.frozen_epoch > Epoch(0) && time < self.frozen_epoch.close_time();
+        if is_reopened { self.frozen_epoch.next().freeze_time() } else { time }.max(self.opened_epoch.open_time())
+    }
+}
+
 /// One relay's reported time.
 #[derive(Clone, Copy)]
 pub(crate) struct ClockSample {
@@ -49,6 +66,7 @@ pub(crate) struct ClockSample {
     /// Whether it is the network time, as opposed to a wall clock.
     pub is_checked: bool,
     pub chain_height: u64,
+    pub floor: EpochFloor,
 }
 
 /// The newest checkpoint, or the start of the network at height 0.
@@ -60,6 +78,12 @@ pub(crate) struct ChainHead<'a> {
     pub directory: &'a Directory,
     /// Selects the roster whose majority sets the time. It does not depend on this relay's clock.
     pub roster_epoch: Epoch,
+}
+
+impl ChainHead<'_> {
+    fn is_voter(&self, relay_id: RelayId) -> bool {
+        self.directory.get_relay(relay_id).is_some_and(|relay| relay.is_active(self.roster_epoch))
+    }
 }
 
 pub(crate) struct NetworkClock {
@@ -77,10 +101,16 @@ pub(crate) struct NetworkClock {
     backward_step_time: Option<Duration>,
     /// The newest epoch that the store had frozen at the start, unless a checked majority has been behind it.
     frozen_epoch: Option<Epoch>,
+    floor: EpochFloor,
+    /// Whether a reported time was below `floor` at the last update.
+    is_floor_needed: bool,
+    lease: Duration,
+    /// The last epoch that can have been leased when the clock was checked. A later floor is ignored.
+    max_floor_epoch: Option<Epoch>,
 }
 
 impl NetworkClock {
-    pub fn new(own_id: RelayId, now: Now, frozen_epoch: Option<Epoch>) -> Self {
+    pub fn new(own_id: RelayId, now: Now, floor: EpochFloor, lease: Duration) -> Self {
         Self {
             own_id,
             offset_ms: None,
@@ -90,7 +120,11 @@ impl NetworkClock {
             wall_offset_ms: compute_offset(now.wall_time, now.uptime),
             has_wall_clock_jumped: false,
             backward_step_time: None,
-            frozen_epoch,
+            frozen_epoch: Some(floor.frozen_epoch).filter(|&epoch| epoch > Epoch(0)),
+            floor,
+            is_floor_needed: floor.raise_time(now.wall_time) > now.wall_time,
+            lease,
+            max_floor_epoch: None,
         }
     }
 
@@ -118,6 +152,11 @@ impl NetworkClock {
         add_offset(now.uptime, self.get_reported_offset(now))
     }
 
+    /// The floor to put in heartbeats.
+    pub fn get_reported_floor(&self) -> EpochFloor {
+        if self.is_floor_needed { self.floor } else { EpochFloor::default() }
+    }
+
     /// The uptime of the next update.
     pub fn poll_timeout(&self) -> Duration {
         self.update_time + UPDATE_INTERVAL
@@ -134,9 +173,12 @@ impl NetworkClock {
             offset_ms: self.get_reported_offset(now),
             is_checked: self.is_checked(),
             chain_height: head.height,
+            floor: self.floor,
         };
         let mut samples: Vec<_> = peer_samples.chain([own_sample]).collect();
         samples.sort_unstable_by_key(|sample| sample.offset_ms);
+        let earliest_time = add_offset(now.uptime, samples[0].offset_ms);
+        self.is_floor_needed = self.floor.raise_time(earliest_time) > earliest_time;
         let checked_samples: Vec<_> = samples.iter().copied().filter(|sample| sample.is_checked).collect();
         self.record_wall_clock(now);
         let offset_ms = match self.offset_ms {
@@ -152,8 +194,26 @@ impl NetworkClock {
         self.offset_ms = offset_ms.map(|offset_ms| {
             let offset_ms = self.skip_frozen_epochs(now, head, &checked_samples, offset_ms);
             let is_behind = add_offset(now.uptime, offset_ms) + MAX_CHECKPOINT_LEAD < head.time;
-            if is_behind { compute_offset(head.time, now.uptime) } else { offset_ms }
+            let offset_ms = if is_behind { compute_offset(head.time, now.uptime) } else { offset_ms };
+            let time = add_offset(now.uptime, offset_ms);
+            compute_offset(self.find_confirmed_floor(time, head, &samples).raise_time(time), now.uptime)
         });
+    }
+
+    /// Returns the highest floor that [`MIN_CONFIRMING_PEER_COUNT`] relays of the roster have reached.
+    fn find_confirmed_floor(&mut self, time: Timestamp, head: &ChainHead<'_>, samples: &[ClockSample]) -> EpochFloor {
+        let max_epoch = *self.max_floor_epoch.get_or_insert((time + MAX_CHECKPOINT_LEAD + self.lease).epoch().next());
+        let find_confirmed = |get_epoch: fn(EpochFloor) -> Epoch| {
+            let voters = samples.iter().filter(|sample| head.is_voter(sample.relay_id));
+            let mut epochs =
+                Vec::from_iter(voters.map(|sample| get_epoch(sample.floor)).filter(|&epoch| epoch <= max_epoch));
+            epochs.sort_unstable();
+            epochs.into_iter().nth_back(MIN_CONFIRMING_PEER_COUNT - 1).unwrap_or_default()
+        };
+        EpochFloor {
+            frozen_epoch: find_confirmed(|floor| floor.frozen_epoch),
+            opened_epoch: find_confirmed(|floor| floor.opened_epoch),
+        }
     }
 
     /// Returns `offset_ms`, unless it would reopen `frozen_epoch`, which can be a lease after the newest checkpoint.
@@ -265,8 +325,7 @@ impl Votes {
     }
 
     fn count_roster(head: &ChainHead<'_>, sorted_samples: &[ClockSample]) -> Self {
-        let is_voter = |relay_id| head.directory.get_relay(relay_id).is_some_and(|it| it.is_active(head.roster_epoch));
-        let voters = sorted_samples.iter().filter(|sample| is_voter(sample.relay_id));
+        let voters = sorted_samples.iter().filter(|sample| head.is_voter(sample.relay_id));
         Self {
             sorted_offsets_ms: voters.map(|sample| sample.offset_ms).collect(),
             voter_count: head.directory.relays().filter(|relay| relay.is_active(head.roster_epoch)).count(),

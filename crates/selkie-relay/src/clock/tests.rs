@@ -16,13 +16,19 @@ struct Fixture {
     wall_error_ms: i64,
     head_time: Timestamp,
     peer_height: u64,
+    peer_floors: Vec<EpochFloor>,
 }
 
 impl Fixture {
     fn new(wall_error_ms: i64) -> Self {
         let (network, uptime) = (TestNetwork::with_edit(9, |_| {}), Duration::ZERO);
-        let clock = NetworkClock::new(network.relay_keys[0].relay_id(), Now { uptime, wall_time: Timestamp(0) }, None);
-        Self { network, clock, uptime, wall_error_ms, head_time: Timestamp(0), peer_height: 1 }
+        let clock = NetworkClock::new(
+            network.relay_keys[0].relay_id(),
+            Now { uptime, wall_time: Timestamp(0) },
+            EpochFloor::default(),
+            Duration::from_hours(1),
+        );
+        Self { peer_floors: Vec::new(), network, clock, uptime, wall_error_ms, head_time: Timestamp(0), peer_height: 1 }
     }
 
     /// Ticks a second later, and returns the error of the network time if the clock is checked.
@@ -36,6 +42,7 @@ impl Fixture {
             offset_ms: TRUE_OFFSET_MS + error_ms,
             is_checked: index < checked_errors_ms.len(),
             chain_height: self.peer_height,
+            floor: self.peer_floors.get(index).copied().unwrap_or_default(),
         });
         let roster_epoch = Epoch(network.file.first_epoch);
         let head = ChainHead {
@@ -164,12 +171,18 @@ fn majority_of_restored_replicas_sets_the_time_until_they_are_all_in_the_roster(
         (100, &[(1, 0), (9, 0), (10, 0), (11, 0)], false),
     ] {
         let make_now = |uptime| Now { uptime, wall_time: add_offset(uptime, TRUE_OFFSET_MS) };
-        let mut clock = NetworkClock::new(keys.relay_keys[0].relay_id(), make_now(Duration::ZERO), None);
+        let mut clock = NetworkClock::new(
+            keys.relay_keys[0].relay_id(),
+            make_now(Duration::ZERO),
+            EpochFloor::default(),
+            Duration::from_hours(1),
+        );
         let samples = peers.iter().map(|&(index, error_ms): &(usize, i64)| ClockSample {
             relay_id: keys.relay_keys[index].relay_id(),
             offset_ms: TRUE_OFFSET_MS + error_ms,
             is_checked: false,
             chain_height: 1,
+            floor: EpochFloor::default(),
         });
         let roster_epoch = Epoch(head_epoch);
         let head = ChainHead {
@@ -196,5 +209,15 @@ fn restore_with_a_future_time_ends_with_the_first_checkpoint_of_its_replicas() {
         let (time, roster_epoch) = (Epoch(50).start_time(), Epoch(50));
         let head = ChainHead { height: 1, time, is_signed_by_operator, directory, roster_epoch };
         assert_eq!(is_restore_in_progress(&head), is_signed_by_operator);
+    }
+}
+
+#[test]
+fn floor_moves_the_time_only_with_two_relays_and_within_a_lease() {
+    for (peer_count, lead_ms, is_moved) in [(1, HOUR_MS / 2, false), (2, 2 * HOUR_MS, false), (2, HOUR_MS / 2, true)] {
+        let (mut fixture, epoch) = (Fixture::new(0), Timestamp((TRUE_OFFSET_MS + lead_ms) as u64).epoch());
+        fixture.peer_floors = vec![EpochFloor { frozen_epoch: epoch, opened_epoch: epoch.next() }; peer_count];
+        let error_ms = fixture.measure_error(&[0; 8], &[]).unwrap();
+        assert!(if is_moved { error_ms > lead_ms } else { error_ms == 0 }, "{peer_count} peers, error_ms {error_ms}");
     }
 }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use selkie_protocol::{DelayEstimator, Rate, RelayId, TokenBucket, wire};
+use selkie_protocol::{DelayEstimator, Epoch, Rate, RelayId, TokenBucket, wire};
 
-use crate::clock::{ClockSample, MAX_DISAGREEMENT_MS};
+use crate::clock::{ClockSample, EpochFloor, MAX_DISAGREEMENT_MS};
 use crate::store::{MAX_PRESSURE, find_limited_class};
 
 /// This relay needs its neighbors' state before it has traffic for them.
@@ -195,6 +195,10 @@ impl Peer {
             offset_ms: time_ms - midpoint_ms,
             is_checked: heartbeat.is_clock_checked,
             chain_height: heartbeat.chain_height,
+            floor: EpochFloor {
+                frozen_epoch: Epoch(heartbeat.frozen_epoch),
+                opened_epoch: Epoch(heartbeat.opened_epoch),
+            },
         });
         let samples = std::mem::replace(&mut self.clock_sample, clock_sample).zip(clock_sample);
         samples.is_some_and(|(old, new)| old.is_checked && old.offset_ms.abs_diff(new.offset_ms) > MAX_DISAGREEMENT_MS)

@@ -28,6 +28,8 @@ pub(super) struct Lifecycle {
     /// The last epoch that was open when the disk was wiped or rolled back.
     last_lost_epoch: Option<Epoch>,
     has_recorded_loss: bool,
+    /// The newest [`Marker::OPENED`], or 0.
+    pub opened_epoch: Epoch,
     /// The epochs that had no index at the start, and whose logs had lost records.
     pub damaged_epochs: BTreeSet<Epoch>,
     /// The epochs that had no index at the start and a backup of their log, with the length of a full backup.
@@ -73,6 +75,7 @@ impl Lifecycle {
             loaded_epochs,
             indexed_end_epoch: Marker::INDEXED.list_epochs(storage)?.pop_last().unwrap_or_default(),
             has_recorded_loss: false,
+            opened_epoch: Marker::OPENED.list_epochs(storage)?.pop_last().unwrap_or_default(),
             first_unindexed_epoch: newest_indexed_epoch.map_or(Epoch(0), Epoch::next),
             retained_epochs: None,
             departures: Default::default(),
@@ -85,6 +88,17 @@ impl Lifecycle {
             let epoch = *self.last_lost_epoch.insert(*(context.now + CLOCK_SLACK).open_epochs().end());
             context.spawn(Lane::Archive, move |services| {
                 Completion::LossRecorded(Marker::LOST.set_epoch(&services.storage, epoch))
+            });
+        }
+    }
+
+    /// Records each leased epoch that opens, so that a restart with slow clocks does not resume before it.
+    pub fn record_opening(&mut self, context: &mut Context, chain: &Chain) {
+        let epoch = *context.now.open_epochs().end();
+        if context.is_clock_checked && self.opened_epoch < epoch && epoch < chain.get_lease_end_epoch() {
+            self.opened_epoch = epoch;
+            context.spawn(Lane::Archive, move |services| {
+                Completion::MarkerWritten(Marker::OPENED.advance_epoch(&services.storage, epoch))
             });
         }
     }

@@ -18,6 +18,8 @@ impl Marker {
     pub const WRITTEN: Self = Self("written");
     /// Each retained epoch before this one has had an index, if the store is in its roster.
     pub const INDEXED: Self = Self("indexed-v1");
+    /// The network time has reached the opening of this epoch.
+    pub const OPENED: Self = Self("opened-v1");
     /// The epoch's log has lost records.
     pub const DAMAGED: Self = Self("damaged");
     /// A merge of all custodians has not completed the epoch's groups at these ring positions.

@@ -79,6 +79,7 @@ use self::writes::Replica;
 use crate::Lane;
 use crate::attestations::Attestations;
 use crate::chain::{BackupRecords, Chain};
+use crate::clock::EpochFloor;
 use crate::context::Context;
 use crate::flow::Subject;
 use crate::role::Role;
@@ -172,9 +173,12 @@ impl Store {
         })
     }
 
-    /// The newest epoch that the store has frozen.
-    pub fn get_last_frozen_epoch(&self) -> Option<Epoch> {
-        self.lifecycle.get_first_open_epoch().0.checked_sub(1).map(Epoch)
+    /// The newest epochs that the store has frozen and opened.
+    pub fn get_epoch_floor(&self) -> EpochFloor {
+        EpochFloor {
+            frozen_epoch: self.lifecycle.get_first_open_epoch().previous(),
+            opened_epoch: self.lifecycle.opened_epoch,
+        }
     }
 
     /// Whether the store would take a new message for the current epoch.
@@ -403,6 +407,7 @@ fn can_register(context: &Context, epoch: Epoch) -> bool {
 impl Role for Store {
     fn handle_timeout(&mut self, context: &mut Context, chain: &Chain) {
         self.lifecycle.record_loss(context);
+        self.lifecycle.record_opening(context, chain);
         if let Some(step) = self.lifecycle.advance(context, chain) {
             self.apply_lifecycle_step(context, step);
         }
