@@ -176,7 +176,7 @@ fn crash_seed_that_once_failed_passes() {
 #[test]
 #[should_panic(expected = "known issue: the p99")]
 fn known_issue_crash_of_a_tenth_raises_the_p99_above_600_ms() {
-    let p99 = [24].map(measure_crash).into_iter().max().unwrap();
+    let p99 = [3, 4, 14, 24].map(measure_crash).into_iter().max().unwrap();
     assert!(p99 <= 700, "p99 = {p99}");
     assert!(p99 <= 600, "known issue: the p99 is {p99} ms");
 }
