@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use openraft::rt::WatchReceiver;
 use prost::Message;
 use selkie_protocol::wire::operator_command::Action;
 use selkie_protocol::wire::registry_response::Body;
@@ -17,11 +16,12 @@ use tokio::time::timeout;
 use super::call_limiter::Caller;
 use super::messages::{Attestation, PeerRequest};
 use super::node::Node;
+use super::peers::SILENCE_TIMEOUT;
 use super::replacement::find_pending_replacement;
 use super::signer::Head;
 use super::submission::FORWARD_TIMEOUT;
 use crate::Request;
-use crate::state::{Outcome, decode_directory};
+use crate::state::{Outcome, Registry, decode_directory};
 
 /// Long enough for an election and the next checkpoint.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(6);
@@ -212,7 +212,18 @@ impl Node {
         Ok(wire::MemberCertificate { owner_key, handovers, signatures }.encode_to_vec().into())
     }
 
+    /// Returns the leader if it runs and a majority is reachable.
+    pub fn get_reported_leader_id(&self) -> Option<RelayId> {
+        // The relay then asks the other replicas, so one whose state may be stale names no leader.
+        let is_current = self.has_recovered()
+            && self.get_newest_directory().replicas().contains(self.host.id)
+            && self.read_registry(Registry::get_height) >= self.host.get_chain_height().max(1);
+        let leader_id = self.get_leader_id().filter(|&id| self.peers.has_run_within(id, SILENCE_TIMEOUT));
+        leader_id.filter(|_| is_current && self.get_majority_time().is_some())
+    }
+
     fn get_status(&self) -> wire::RegistryStatus {
+        let leader_id = self.get_reported_leader_id();
         let (heartbeats, applied) = (self.peers.list_reachable(), self.machine.applied.borrow().clone());
         let (registry, membership) = (&applied.registry, applied.meta.last_membership.membership());
         let is_voter = |id: RelayId| membership.get_joint_config().iter().all(|voter_ids| voter_ids.contains(&id.0));
@@ -233,15 +244,8 @@ impl Node {
                 recovery_id: recovery_id.unwrap_or(0),
             }
         };
-        let leader_id = self.get_raft().and_then(|raft| raft.server_metrics().borrow_watched().current_leader);
-        let is_running = |id| heartbeats.get(&RelayId(id)).is_some_and(|heartbeat| heartbeat.recovery_id.is_none());
-        // The relay then asks the other replicas, so one whose state may be stale names no leader.
-        let is_current = self.has_recovered()
-            && self.get_newest_directory().replicas().contains(self.host.id)
-            && registry.get_height() >= self.host.get_chain_height().max(1);
-        let leader_id = leader_id.filter(|&id| is_current && is_running(id) && self.get_majority_time().is_some());
         wire::RegistryStatus {
-            leader_id,
+            leader_id: leader_id.map(|id| id.0),
             member_count: registry.get_member_count(),
             height: self.get_signed_height(),
             command_sequence: registry.get_command_sequence(),

@@ -166,6 +166,8 @@ pub struct Heartbeat {
     pub stalled_leader_id: Option<u32>,
     /// How long the last write of the sender's log took.
     pub write_duration_ms: u64,
+    /// The leader, if the sender hears it. A leader names itself only while it hears a majority that names it.
+    pub connected_leader_id: Option<u32>,
 }
 
 /// Identifies a checkpoint and, through the hash chain, all before it.

@@ -165,6 +165,11 @@ impl Replica {
         self.node.get().is_some_and(|node| node.is_leader())
     }
 
+    /// Returns whether this replica's status names it as the leader, which needs a reachable majority.
+    pub fn is_reported_leader(&self) -> bool {
+        self.node.get().is_some_and(|node| node.get_reported_leader_id() == Some(self.host.id))
+    }
+
     /// Returns whether the relay is one of the replicas, and an error or a conflict has stopped this one.
     pub fn has_failed(&self) -> bool {
         self.host.has_failed.load(Ordering::Relaxed) && self.host.directory.borrow().replicas().contains(self.host.id)

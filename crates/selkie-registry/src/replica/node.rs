@@ -260,6 +260,7 @@ impl Node {
             observation: self.sign_observation(),
             stalled_leader_id: self.get_stalled_leader_id().map(|id| id.0),
             write_duration_ms: self.log.get_last_write_duration().as_millis() as u64,
+            connected_leader_id: self.get_connected_leader_id().map(|id| id.0),
         };
         self.peers.record_heartbeat(self.host.id, heartbeat.clone());
         self.peers.broadcast_message(&Message::Heartbeat(heartbeat));

@@ -2,8 +2,11 @@
 //!
 //! A replica names such a leader in its heartbeats. Two followers' word deposes it, because one may lie, and so does
 //! its own. Every replica then ignores its appends and campaigns for a while, and `election.rs` elects another.
+//!
+//! A leader without links to a majority still holds the lease of each follower that it reaches, whose vote the rest may
+//! need. Such a follower deposes it on the leader's word, or on its own complaint if another replica has lost the leader.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -38,6 +41,8 @@ const DEPOSITION_LIFETIME: Duration = Duration::from_secs(6);
 const MIN_DEPOSITION_INTERVAL: Duration = Duration::from_secs(20);
 /// Where a majority's writes stall, a leader gets the time of this many for a checkpoint. A new one needs about ten.
 const CHECKPOINT_WRITE_COUNT: u32 = 20;
+/// How long a replica may report no connection to the leader. After an election, that takes two heartbeats to change.
+const DISCONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// One replica's judgement of its leaders.
@@ -62,6 +67,27 @@ impl Node {
     /// outlast a partition, and depose a leader that has worked throughout.
     fn get_reachable_leader_id(&self) -> Option<RelayId> {
         self.get_leader_id().filter(|id| self.peers.list_reachable().contains_key(id))
+    }
+
+    /// Returns the leader if its heartbeats arrive. For the leader itself, those of a majority must say the same.
+    pub fn get_connected_leader_id(&self) -> Option<RelayId> {
+        let (own_id, heartbeats) = (self.host.id, self.peers.list_reachable());
+        let is_connected = |id| {
+            id == own_id || heartbeats.get(&id).is_some_and(|heartbeat| heartbeat.connected_leader_id == Some(own_id.0))
+        };
+        self.get_reachable_leader_id().filter(|&id| id != own_id || self.is_majority(is_connected))
+    }
+
+    /// Returns the running replicas, the leader included, that report no connection to the leader. Returns none unless
+    /// a majority runs without the leader.
+    fn list_disconnected_ids(&self) -> Vec<RelayId> {
+        let (Some(leader_id), mut heartbeats) = (self.get_reachable_leader_id(), self.peers.list_reachable()) else {
+            return Vec::new();
+        };
+        heartbeats.retain(|_, heartbeat| heartbeat.recovery_id.is_none());
+        let has_majority = self.is_majority(|id| id != leader_id && heartbeats.contains_key(&id));
+        heartbeats.retain(|_, heartbeat| has_majority && heartbeat.connected_leader_id != Some(leader_id.0));
+        heartbeats.into_keys().collect()
     }
 
     /// Returns the leader that this replica complains about.
@@ -185,16 +211,20 @@ impl Node {
 
     async fn monitor_complaints(&self) -> Infallible {
         let (mut last_state, mut progress_time) = ((None, 0), Instant::now());
+        let mut disconnection_times = BTreeMap::new();
         loop {
             let state = (self.get_leader_id(), self.get_signed_height());
             if std::mem::replace(&mut last_state, state) != state {
                 progress_time = Instant::now();
+                disconnection_times.clear();
             }
+            let add_start_time = |id| (id, disconnection_times.get(&id).copied().unwrap_or_else(Instant::now));
+            disconnection_times = self.list_disconnected_ids().into_iter().map(add_start_time).collect();
             // Slow disks delay every leader.
             let write_duration = self.get_majority_write_duration();
             if let Some(leader_id) = self.get_leader_id().filter(|&id| id != self.host.id)
                 && (write_duration < STALL_TIMEOUT || progress_time.elapsed() > write_duration * CHECKPOINT_WRITE_COUNT)
-                && self.is_deposition_due(leader_id).await
+                && self.is_deposition_due(leader_id, &disconnection_times).await
             {
                 tracing::warn!(%leader_id, "the registry's leader makes no progress; electing another");
                 self.progress.lock().deposition = Some((leader_id, Instant::now()));
@@ -203,7 +233,8 @@ impl Node {
         }
     }
 
-    async fn is_deposition_due(&self, leader_id: RelayId) -> bool {
+    /// `disconnection_times` has since when each replica has reported no connection to `leader_id`.
+    async fn is_deposition_due(&self, leader_id: RelayId, disconnection_times: &BTreeMap<RelayId, Instant>) -> bool {
         let Progress { deposition, last_stall_time, .. } = *self.progress.lock();
         if deposition.is_some_and(|(_, time)| time.elapsed() < MIN_DEPOSITION_INTERVAL) {
             return false;
@@ -212,8 +243,11 @@ impl Node {
         complaints.retain(|_, heartbeat| heartbeat.stalled_leader_id == Some(leader_id.0));
         let is_healthy = last_stall_time.is_none_or(|time| time.elapsed() >= STALL_MEMORY);
         let has_admitted_stall = complaints.remove(&leader_id).is_some();
+        let is_disconnected = disconnection_times.iter().any(|(&id, time)| {
+            time.elapsed() >= DISCONNECTION_TIMEOUT && (id == leader_id || complaints.contains_key(&self.host.id))
+        });
         has_admitted_stall && is_healthy && self.is_own_disk_fast().await
-            || complaints.len() >= 2 && self.can_elect_without(leader_id).await
+            || (complaints.len() >= 2 || is_disconnected) && self.can_elect_without(leader_id).await
     }
 
     /// The leader writes first, so it reports a stall of all disks before any follower has noticed its own.

@@ -74,7 +74,7 @@ impl RegistryHandle {
     }
 
     pub(super) fn is_leader(&self) -> bool {
-        self.replica.is_leader()
+        self.replica.is_reported_leader()
     }
 
     pub(super) fn has_failed(&self) -> bool {

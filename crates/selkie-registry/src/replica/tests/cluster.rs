@@ -48,7 +48,7 @@ struct State {
     relays: Vec<Relay>,
     /// These relays reach each other and none of the rest.
     isolated: BTreeSet<usize>,
-    /// Pairs of relays without a link, in both orders.
+    /// The sender and the receiver of each direction that drops its frames.
     cut_links: BTreeSet<(usize, usize)>,
     link_delay: Duration,
     link_bytes_per_second: Option<u32>,
@@ -209,6 +209,11 @@ impl Cluster {
     pub fn cut_links(&self, first_indices: &[usize], second_indices: &[usize]) {
         let links = first_indices.iter().flat_map(|&first| second_indices.iter().map(move |&second| (first, second)));
         self.state.lock().cut_links.extend(links.flat_map(|(first, second)| [(first, second), (second, first)]));
+    }
+
+    /// Drops the frames from the relay `from` to the relay `to`.
+    pub fn cut_direction(&self, from: usize, to: usize) {
+        self.state.lock().cut_links.insert((from, to));
     }
 
     /// Sets the one-way delay of the frames that are sent from now on.

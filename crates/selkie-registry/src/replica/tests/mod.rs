@@ -10,6 +10,7 @@ mod lying_leader;
 mod membership;
 mod old_registry;
 mod operator;
+mod partitions;
 mod relocations;
 mod replacement;
 mod snapshots;
