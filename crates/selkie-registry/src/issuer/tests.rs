@@ -157,8 +157,7 @@ async fn spent_codes_outlive_the_loss_rollback_or_truncation_of_either_copy() {
     }
 }
 
-#[tokio::test]
-async fn every_spelling_that_the_hook_maps_to_one_credential_buys_the_same_voucher() {
+async fn start_lowercase_hook() -> Policy {
     let normalize_credential = async |Json(body): Json<serde_json::Value>| {
         Json(serde_json::json!({ "credential": body["credential"].as_str().unwrap().to_lowercase(), "amount": 5 }))
     };
@@ -166,7 +165,26 @@ async fn every_spelling_that_the_hook_maps_to_one_credential_buys_the_same_vouch
     tokio::spawn(
         axum::serve(listener, Router::new().route("/", axum::routing::post(normalize_credential))).into_future(),
     );
-    let client = start_issuer(Policy::Hook { url: url.parse().unwrap() }, &Arc::default()).await;
+    Policy::Hook { url: url.parse().unwrap() }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: another spelling of a credential that 0.2.0 has spent works once")]
+async fn known_issue_credential_from_before_the_upgrade_is_spent_in_every_spelling() {
+    let disk = Arc::new(MemoryDisk::new());
+    let ledger = super::Ledger::open(add_empty_mirror(Storage::new(disk.clone()).unwrap())).unwrap();
+    // Version 0.2.0 has recorded only the submitted spelling.
+    ledger.spend_claim(&selkie_protocol::hash_parts("selkie hook claim v1", &[b"Paid"]), &[0; 32]).unwrap();
+    drop(ledger);
+    let client = start_issuer(start_lowercase_hook().await, &disk).await;
+    assert_eq!(get_status(client.request_voucher(&make_key(1), Some("Paid")).await), 409);
+    let status = get_status(client.request_voucher(&make_key(1), Some("paid")).await);
+    assert_eq!(status, 409, "known issue: another spelling of a credential that 0.2.0 has spent works once");
+}
+
+#[tokio::test]
+async fn every_spelling_that_the_hook_maps_to_one_credential_buys_the_same_voucher() {
+    let client = start_issuer(start_lowercase_hook().await, &Arc::default()).await;
     for (seed, credential, status) in
         [(1, "Paid", 200), (2, "PAID", 409), (2, "paid", 409), (1, "PAID", 200), (1, "Paid", 200), (2, "other", 200)]
     {
