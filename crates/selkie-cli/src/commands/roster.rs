@@ -1,5 +1,6 @@
 //! `selkie roster`: signed commands that change a live network's relays, cells and registry replicas.
 
+mod clocks;
 mod replacement;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -10,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use selkie_client::{Environment, Error, Session};
 use selkie_protocol::wire::operator_command::Action;
-use selkie_protocol::wire::{self, ReplicaPhase};
+use selkie_protocol::wire::{self, ReplicaPhase, registry_request, registry_response};
 use selkie_protocol::{CellsSection, Directory, Epoch, RejectionCode, RelayId, RelayInfo, RelayKeys};
 use selkie_registry::sign_command;
 use selkie_relay::{Config, read_key_file};
@@ -202,6 +203,7 @@ impl CommandSigner {
     }
 
     async fn force_recovery(&self) -> Result<Summary> {
+        self.start_network_time().await;
         let mut replicas = self.fetch_status().await?.replicas;
         replicas.retain(|replica| replica.phase() == ReplicaPhase::Recovering);
         ensure!(!replicas.is_empty(), "no reachable replica is recovering");
@@ -216,19 +218,22 @@ impl CommandSigner {
     /// Signs `action` with the next sequence number, and again if another command takes that number first. Returns
     /// the number.
     async fn submit_action(&self, action: Action) -> Result<u64> {
-        let mut last_sequence = self.fetch_status().await?.command_sequence;
         loop {
-            let request = sign_command(&self.environment.network, &self.keys, last_sequence + 1, action.clone());
-            let Err(error) = self.call_registry(&request).await else { return Ok(last_sequence + 1) };
-            sleep(RETRY_DELAY).await;
-            let sequence = self.fetch_status().await?.command_sequence;
-            if sequence <= last_sequence
-                || !matches!(&error, Error::Refused(rejection) if rejection.code == RejectionCode::Conflict)
-            {
-                return Err(error.into());
+            let last_sequence = self.fetch_status().await?.command_sequence;
+            if let Some(sequence) = self.submit_after(last_sequence, action.clone()).await? {
+                return Ok(sequence);
             }
-            last_sequence = sequence;
         }
+    }
+
+    /// Signs `action` as the command after `last_sequence`. Returns its number, or `None` if another command has that.
+    async fn submit_after(&self, last_sequence: u64, action: Action) -> Result<Option<u64>> {
+        let request = sign_command(&self.environment.network, &self.keys, last_sequence + 1, action);
+        let Err(error) = self.call_registry(&request).await else { return Ok(Some(last_sequence + 1)) };
+        sleep(RETRY_DELAY).await;
+        let is_conflict = matches!(&error, Error::Refused(rejection) if rejection.code == RejectionCode::Conflict);
+        let is_taken = is_conflict && self.fetch_current_status().await?.command_sequence > last_sequence;
+        if is_taken { Ok(None) } else { Err(error.into()) }
     }
 
     async fn fetch_directory(&self) -> Result<Arc<Directory>, Error> {
@@ -260,11 +265,33 @@ impl CommandSigner {
     }
 
     async fn fetch_status(&self) -> Result<wire::RegistryStatus> {
-        Ok(self.query_network(async |session| session.fetch_registry_status().await).await?)
+        loop {
+            match extract_status(self.call_registry(&build_status_request()).await?) {
+                Some(status) => return Ok(status),
+                None => sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+
+    /// Waits for a status that names a leader. Any other can come from a replica that has not applied its log.
+    async fn fetch_current_status(&self) -> Result<wire::RegistryStatus> {
+        loop {
+            match self.fetch_status().await? {
+                status if status.leader_id.is_some() => return Ok(status),
+                _ => sleep(RETRY_DELAY).await,
+            }
+        }
     }
 
     async fn call_registry(&self, request: &wire::RegistryRequest) -> Result<wire::RegistryResponse, Error> {
-        self.query_network(async |session| session.call_registry(request.clone()).await).await
+        self.query_network(async |session| match session.call_registry(request.clone()).await {
+            // A session's gateway is in the roster, of which no relay may run after a restore on new replicas.
+            Err(Error::Refused(rejection)) if rejection.code == RejectionCode::Unreachable => {
+                Session::call_registry_at(&self.environment, session.proxy(), request).await
+            }
+            result => result,
+        })
+        .await
     }
 
     /// Every other attempt prefers `local_relay`, if that reaches the registry.
@@ -294,6 +321,15 @@ impl CommandSigner {
             }
         }
     }
+}
+
+fn build_status_request() -> wire::RegistryRequest {
+    wire::RegistryRequest { body: Some(registry_request::Body::GetStatus(wire::GetStatus {})) }
+}
+
+fn extract_status(response: wire::RegistryResponse) -> Option<wire::RegistryStatus> {
+    let registry_response::Body::Status(status) = response.body? else { return None };
+    Some(status)
 }
 
 /// Returns an entry with which this machine dials the relay that has `keys` and listens on `address`.

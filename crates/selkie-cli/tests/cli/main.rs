@@ -3,6 +3,7 @@
 mod cells;
 mod ceremony;
 mod commands;
+mod first_start;
 mod forks;
 mod harness;
 mod log_failure;

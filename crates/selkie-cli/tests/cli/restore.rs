@@ -21,13 +21,8 @@ struct Deployment {
 }
 
 impl Deployment {
-    /// Starts the relays a to e and `other_names`, and restores the registry on `next_replicas`. Keeps the restore file
-    /// in `kept/`, and creates the relay `new` without admitting it.
-    async fn start_restored(
-        ports: &mut PortReservations,
-        other_names: &[&'static str],
-        next_replicas: [&'static str; 5],
-    ) -> Self {
+    /// Starts and stops the relays a to e and `other_names`. Creates the relay `new` without admitting it.
+    async fn create_stopped(ports: &mut PortReservations, other_names: &[&'static str]) -> Self {
         let mut deployment = Self { workspace: Workspace::new(), relays: BTreeMap::new() };
         let names = [&REPLICA_NAMES[..], other_names].concat();
         for name in names.iter().chain(&["new"]) {
@@ -39,6 +34,17 @@ impl Deployment {
         deployment.start_relays(&names);
         wait_for_relays(&deployment.workspace, names.len(), |relay| relay["state"] == "ready").await;
         deployment.stop_relays(&names).await;
+        deployment
+    }
+
+    /// Restores the registry of [`Self::create_stopped`] on `next_replicas`, and keeps the restore file in `kept/`.
+    async fn start_restored(
+        ports: &mut PortReservations,
+        other_names: &[&'static str],
+        next_replicas: [&'static str; 5],
+    ) -> Self {
+        let mut deployment = Self::create_stopped(ports, other_names).await;
+        let names = [&REPLICA_NAMES[..], other_names].concat();
         let entries = next_replicas.map(|name| format!("{name}/entry.toml")).join(" ");
         let inputs = "--backup e/data --chain e/data --allow-unconfirmed-chain";
         deployment.workspace.run(&format!("{RESTORE} {inputs} --replicas {entries}")).await;
@@ -370,4 +376,29 @@ async fn repeated_installation_on_five_wiped_replicas_waits_for_a_replaced_repli
     deployment.start_relays(&["a"]);
     deployment.expect_recovering(7, &next_replicas).await;
     wait_for_relays(&deployment.workspace, 7, |relay| relay["conflict_height"].is_null()).await;
+}
+
+#[tokio::test]
+async fn recovery_is_forced_while_most_of_the_roster_is_stopped() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment::create_stopped(&mut ports, &["f", "g", "h", "i", "j", "k", "l"]).await;
+    deployment.start_relays(&["a", "b", "c", "d", "e", "f"]);
+    deployment.workspace.run(&format!("roster force-recovery {OPERATOR}")).await;
+    deployment.workspace.run(&format!("roster admit new/entry.toml {OPERATOR}")).await;
+}
+
+#[tokio::test]
+async fn recovery_is_forced_on_five_new_replicas_without_a_relay_of_the_roster() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment::create_stopped(&mut ports, &[]).await;
+    let next_replicas = ["f", "g", "h", "i", "j"];
+    for name in next_replicas {
+        init_relay(&deployment.workspace, &mut ports, name).await;
+    }
+    let entries = next_replicas.map(|name| format!("{name}/entry.toml")).join(" ");
+    let inputs = "--backup e/data --chain e/data --allow-unconfirmed-chain";
+    deployment.workspace.run(&format!("{RESTORE} {inputs} --replicas {entries}")).await;
+    deployment.install_files(&next_replicas);
+    deployment.workspace.run(&format!("roster force-recovery {OPERATOR}")).await;
+    deployment.workspace.run(&format!("roster admit new/entry.toml {OPERATOR}")).await;
 }

@@ -1,6 +1,7 @@
 //! `selkie roster` and `selkie issuer` on a live network.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::Ipv4Addr;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use selkie_devnet::PortReservations;
@@ -26,7 +27,8 @@ async fn new_relay_is_admitted_and_replaces_a_dead_replica() {
     let (_machine, workspace) = (reserve_machine().await, Workspace::new());
     let devnet = workspace.start_devnet().await;
     workspace.register_members(&["alice"]).await;
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let mut ports = PortReservations::default();
+    let address = ports.reserve_any().unwrap();
     let settings = format!("--address {address} --listen {address} --metrics 127.0.0.1:0 --allow-test-key");
     workspace
         .run(&format!("relay init --dir new --name new --region local --network net/network.toml {settings}"))
@@ -78,6 +80,35 @@ async fn replacement_by_a_dead_relay_stays_pending_until_it_is_cancelled_or_redi
     // A majority now needs the new voter.
     ["relay-0", "relay-1"].into_iter().for_each(|name| workspace.kill_relay(name));
     workspace.register_members(&["alice"]).await;
+    devnet.stop(Signal::TERM).await;
+}
+
+#[tokio::test]
+async fn replacement_is_cancelled_by_a_command_that_starts_while_the_replicas_recover() {
+    let (_machine, workspace) = (reserve_machine().await, Workspace::new());
+    let devnet = workspace.start_devnet().await;
+    workspace.kill_relay("relay-5");
+    let command = format!("roster replace-replica relay-0 relay-5 {OPERATOR} --timeout 10");
+    workspace.expect_failure(&command, 4, "cancel it with").await;
+    (0..5).for_each(|index| workspace.kill_relay(&format!("relay-{index}")));
+    let start_replica = async |index| {
+        let path = format!("net/relay-{index}/relay.toml");
+        let address = Config::load(&workspace.join(&path)).unwrap().listen_address;
+        poll_until(async || tokio::net::TcpStream::connect(address).await.err()).await;
+        workspace.spawn(&format!("relay --config {path}"))
+    };
+    // The other relays must notice the crashes first, or the command's first call waits for a dead replica.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let _first = start_replica(0).await;
+    wait_for_replica(&workspace, "relay-0", "recovering").await;
+
+    let cancellation = format!("roster replace-replica relay-5 relay-0 {OPERATOR}");
+    let start_others = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        futures_util::future::join_all((1..5).map(&start_replica)).await
+    };
+    let (output, _others) = tokio::join!(workspace.run(&cancellation), start_others);
+    assert!(output.contains("Cancelled"), "{output}");
     devnet.stop(Signal::TERM).await;
 }
 

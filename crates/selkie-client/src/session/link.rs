@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::wire::{self, client_frame, proxy_frame, reply};
-use selkie_protocol::{Directory, Rejection, ReplyOpener};
+use selkie_protocol::{Directory, Rejection, RelayInfo, ReplyOpener, RequestKind, seal_request};
 use selkie_transport::{FrameSender, TransportError};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -40,6 +40,25 @@ impl Replies {
         match self.opener.open_reply(&sealed.ciphertext)? {
             reply::Body::Refusal(refusal) => Err(Rejection::from(refusal).into()),
             body => Ok(Some(wire::Reply { body: Some(body) })),
+        }
+    }
+}
+
+impl super::Session {
+    /// Sends `request` to the registry over a link of its own, with `relay` as both proxy and gateway, which hides nothing
+    /// from it. A relay without the network time asks only its own replica.
+    pub async fn call_registry_at(
+        environment: &Environment,
+        relay: &RelayInfo,
+        request: &wire::RegistryRequest,
+    ) -> Result<wire::RegistryResponse> {
+        let (link, _reader) = Self::open_link(environment, relay, Downloads::default()).await?;
+        let (sealed, opener) = seal_request(&relay.sealing_key, RequestKind::Registry, request, &mut rand::rng())?;
+        let forward =
+            wire::Forward { relay_id: relay.id.0, kind: RequestKind::Registry.into(), sealed, ..Default::default() };
+        match link.apply_timeout(link.start_forward(forward, opener)?.next()).await?.and_then(|reply| reply.body) {
+            Some(reply::Body::Registry(response)) => Ok(response),
+            _ => Err(reject_unexpected_reply().into()),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Answers the relays' calls. Any replica takes one.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -103,6 +104,11 @@ impl Node {
                     peer_ids.map(|id| self.peers.call_peer(id, PeerRequest::Forward(encoded.clone()), FORWARD_TIMEOUT)),
                 )
                 .await;
+                Outcome::Done
+            }
+            Request::Command { action: Action::ConfirmClocks(command), .. } => {
+                let is_named = command.recovery_ids.contains(&self.recovery.id);
+                self.recovery.is_clock_confirmed.fetch_or(is_named, Ordering::Relaxed);
                 Outcome::Done
             }
             Request::Locate { commitment, vacated_leaf_index: Some(_), .. } => {
@@ -254,6 +260,7 @@ impl Node {
             pending_replacement: find_pending_replacement(registry),
             signer_ids: registry.get_directory().replicas().ids().map(|id| id.0).collect(),
             voter_ids: membership.voter_ids().collect(),
+            time_ms: self.host.get_time().0,
         }
     }
 }

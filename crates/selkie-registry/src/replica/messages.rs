@@ -143,6 +143,8 @@ pub struct Report {
     pub membership: Option<Membership>,
     /// Oldest first.
     pub snapshots: Vec<Descriptor>,
+    /// Of the directory in the sender's network file.
+    pub genesis_hash: Hash,
 }
 
 /// Sent by every replica to every other, whether or not Raft runs.

@@ -170,6 +170,11 @@ impl Replica {
         self.node.get().is_some_and(|node| node.get_reported_leader_id() == Some(self.host.id))
     }
 
+    /// Returns whether the operator has confirmed that the relay's wall clock may serve as the network time.
+    pub fn is_clock_confirmed(&self) -> bool {
+        self.node.get().is_some_and(|node| node.recovery.is_clock_confirmed.load(Ordering::Relaxed))
+    }
+
     /// Returns whether the relay is one of the replicas, and an error or a conflict has stopped this one.
     pub fn has_failed(&self) -> bool {
         self.host.has_failed.load(Ordering::Relaxed) && self.host.directory.borrow().replicas().contains(self.host.id)

@@ -48,6 +48,8 @@ pub struct Recovery {
     /// Random, so that a command that forces this recovery forces no later one.
     pub id: u64,
     is_forced: AtomicBool,
+    /// Set once the operator has confirmed the wall clock of this process.
+    pub is_clock_confirmed: AtomicBool,
     /// Set when no two peers can supply what this replica needs.
     needs_single_source: AtomicBool,
     has_ended: AtomicBool,
@@ -70,6 +72,7 @@ impl Recovery {
         Self {
             id: rand::random(),
             is_forced: AtomicBool::new(false),
+            is_clock_confirmed: AtomicBool::new(false),
             needs_single_source: AtomicBool::new(false),
             has_ended: AtomicBool::new(false),
             reported_membership: Mutex::default(),
@@ -158,7 +161,8 @@ impl Node {
     pub fn make_report(&self) -> Report {
         let (is_running, membership) = (self.has_recovered(), self.find_membership());
         let (snapshots, log) = (self.machine.snapshots.list_complete(), self.log.read_log());
-        Report { is_running, vote: log.vote, last_log_id: log.get_last_log_id(), membership, snapshots }
+        let genesis_hash = *self.machine.network.genesis.hash();
+        Report { is_running, vote: log.vote, last_log_id: log.get_last_log_id(), membership, snapshots, genesis_hash }
     }
 
     /// Returns whether Raft runs, with a log that has reached what the recovery found on honest peers.
@@ -201,8 +205,18 @@ impl Node {
         self.check_answers(&round)?;
 
         // The log starts from the network file as it was then, and perhaps a bulk load. A snapshot has both.
-        if snapshot_end.is_none() && self.host.config.bulk_load_file.is_none() {
+        let needs_snapshot = snapshot_end.is_none() && !self.can_start_from_file(&round);
+        if needs_snapshot || snapshot_end.is_none() && self.host.config.bulk_load_file.is_none() {
             self.install_snapshot_after(&round, None).await?;
+        }
+        if needs_snapshot {
+            self.recovery.allow_single_source();
+            return Err(io::Error::other(match round.reports.values().all(|report| report.snapshots.is_empty()) {
+                true => {
+                    "the [[relays]] of this relay's network file differ from a majority's; give all replicas one file"
+                }
+                false => "no second replica confirms the registry's snapshot",
+            }));
         }
         let own_report = self.make_report();
         let mut log = self.copy_log(&round.reports).await;
@@ -245,6 +259,16 @@ impl Node {
             unconfirmed: claims.first().and_then(|report| Some((report.last_log_id?, deadline))),
         };
         Ok(())
+    }
+
+    /// Returns whether this replica has already started its log from its network file, or a majority has the same
+    /// directory in theirs. The network id omits addresses, but the first checkpoint covers them.
+    fn can_start_from_file(&self, round: &Round) -> bool {
+        let own_report = self.make_report();
+        let has_same_file =
+            |id| round.reports.get(&id).is_some_and(|report| report.genesis_hash == own_report.genesis_hash);
+        own_report.last_log_id.is_some_and(|id| id.leader_id.term > 0)
+            || self.is_majority(|id| id == round.own_id || has_same_file(id))
     }
 
     /// Fails if this replica, whose log ends at `last_log_id`, could start a second chain after `height`.

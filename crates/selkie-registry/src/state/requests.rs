@@ -270,7 +270,9 @@ impl Registry {
                 (self.directory.clone(), Some(editor.list_next_replicas(replacement)?))
             }
             Action::CancelReplacement(_) | Action::AdvanceSequence(_) => (self.directory.clone(), None),
-            Action::ForceRecovery(_) => return Err(Rejection::malformed("force_recovery is not a log command")),
+            Action::ForceRecovery(_) | Action::ConfirmClocks(_) => {
+                return Err(Rejection::malformed("force_recovery and confirm_clocks are not log commands"));
+            }
         };
         Ok(Plan::Change(Change::Command { digest, directory, next_replicas }))
     }

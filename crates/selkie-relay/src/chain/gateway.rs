@@ -9,7 +9,7 @@ use selkie_protocol::{Directory, Network, Rejection, RejectionCode, RelayId, req
 use selkie_registry::{Request, verify_request};
 use selkie_voucher::IssuerPublicKey;
 
-use super::calls::{Calls, Outcome, list_replicas};
+use super::calls::{Calls, Outcome, Target, list_replicas};
 use super::request_queue::RequestQueue;
 use crate::context::Context;
 use crate::stream::{Responder, SealedRequest};
@@ -73,12 +73,15 @@ impl Gateway {
         while self.calls.len() < MAX_CALL_COUNT
             && let Some(request) = self.queue.pop_request(context)
         {
+            // Without the network time a replica is isolated, and only the operator sends requests through its relay.
+            let is_local = !context.is_clock_checked && request.key.proxy == context.id;
             let Some((request, responder)) = request.open::<wire::RegistryRequest>(context) else { continue };
             match self.check_request(context, &request).and_then(|key| Ok((require_field("body", request.body)?, key)))
             {
                 Ok((body, owner_key)) => {
                     self.queue.charge_credit(context, CALL_COST);
-                    let replicas = list_replicas(context, directory);
+                    let replicas =
+                        if is_local { vec![Target::Replica(context.id)] } else { list_replicas(context, directory) };
                     self.calls.start_call(context, Caller { responder, owner_key }, body, replicas);
                 }
                 Err(rejection) => responder.refuse(context, rejection),

@@ -212,6 +212,9 @@ impl Driver {
     }
 
     fn run_maintenance(&mut self) {
+        if !self.relay.is_clock_checked() && self.registry.is_clock_confirmed() {
+            self.relay.trust_wall_clock();
+        }
         let uptime = self.shared.get_uptime();
         self.registry.set_network_time(self.relay.get_time(), uptime);
         let events = self.mesh.maintain_links(self.relay.get_directory(), uptime);

@@ -77,6 +77,10 @@ impl RegistryHandle {
         self.replica.is_reported_leader()
     }
 
+    pub(super) fn is_clock_confirmed(&self) -> bool {
+        self.replica.is_clock_confirmed()
+    }
+
     pub(super) fn has_failed(&self) -> bool {
         self.replica.has_failed()
     }

@@ -1,10 +1,8 @@
 //! `selkie roster replace-replica`: starts, redirects or cancels a replacement, and waits for the new voters.
 
 use anyhow::{Result, bail, ensure};
-use selkie_client::Error;
 use selkie_protocol::wire::operator_command::Action;
-use selkie_protocol::{Directory, RejectionCode, RelayId, RelayInfo, wire};
-use selkie_registry::sign_command;
+use selkie_protocol::{Directory, RelayId, RelayInfo, wire};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -78,49 +76,46 @@ fn plan_replacement<'a>(
     Ok((if new.id == successor_id { ReplacementPlan::Wait } else { ReplacementPlan::Redirect }, replica, new))
 }
 
+fn build_replacement(old: &RelayInfo, new: &RelayInfo) -> Action {
+    let [old_public_key, new_public_key] = [old, new].map(|relay| relay.public_key.as_bytes().to_vec().into());
+    Action::ReplaceReplica(wire::ReplaceReplica { old_public_key, new_public_key })
+}
+
 impl CommandSigner {
     pub(super) async fn replace_replica(&self, old_label: &str, new_label: &str) -> Result<Summary> {
-        let (status, directory) = (self.fetch_status().await?, self.fetch_directory().await?);
+        let (status, directory) = (self.fetch_current_status().await?, self.fetch_directory().await?);
         let (plan, old, new) = plan_replacement(&directory, &status, old_label, new_label)?;
         let cancellation = Action::CancelReplacement(wire::CancelReplacement {});
+        let last_sequence = status.command_sequence;
         let sequence = match plan {
-            ReplacementPlan::Start => self.submit_replacement(old, new).await?,
-            ReplacementPlan::Wait if status.pending_replacement.is_some() => status.command_sequence,
+            ReplacementPlan::Start => self.submit_after(last_sequence, build_replacement(old, new)).await?,
+            ReplacementPlan::Wait if status.pending_replacement.is_some() => Some(last_sequence),
             // These labels also cancel the reverse replacement, which can be uncommitted. A command without effect takes
             // its sequence number.
             ReplacementPlan::Wait => {
-                let (sequence, action) =
-                    (status.command_sequence + 1, Action::AdvanceSequence(wire::AdvanceSequence {}));
-                match self.call_registry(&sign_command(&self.environment.network, &self.keys, sequence, action)).await {
-                    Err(Error::Refused(rejection)) if rejection.code == RejectionCode::Conflict => {
-                        sleep(RETRY_DELAY).await;
-                        return Box::pin(self.replace_replica(old_label, new_label)).await;
-                    }
-                    result => result.map(|_| sequence)?,
-                }
+                self.submit_after(last_sequence, Action::AdvanceSequence(wire::AdvanceSequence {})).await?
             }
-            ReplacementPlan::Redirect => {
-                self.submit_action(cancellation).await?;
-                self.submit_replacement(old, new).await?
-            }
-            ReplacementPlan::Cancel { successor_id } => {
-                self.wait_for_voters(self.submit_action(cancellation).await?).await?;
-                let text = format!("Cancelled the replacement. Relay {} remains a registry replica.", old.name);
-                return Ok((text, json!({ "old_id": successor_id.to_string(), "new_id": new.id.to_string() })));
-            }
+            ReplacementPlan::Redirect => match self.submit_after(last_sequence, cancellation).await? {
+                // `old_label` can name the cancelled successor.
+                Some(_) => Some(self.submit_action(build_replacement(old, new)).await?),
+                None => None,
+            },
+            ReplacementPlan::Cancel { .. } => self.submit_after(last_sequence, cancellation).await?,
         };
+        // The plan holds only for the command that follows `status`.
+        let Some(sequence) = sequence else { return Box::pin(self.replace_replica(old_label, new_label)).await };
+        let voter_ids = self.wait_for_voters(sequence).await?;
+        if let ReplacementPlan::Cancel { successor_id } = plan {
+            let text = format!("Cancelled the replacement. Relay {} remains a registry replica.", old.name);
+            return Ok((text, json!({ "old_id": successor_id.to_string(), "new_id": new.id.to_string() })));
+        }
         ensure!(
-            self.wait_for_voters(sequence).await?.contains(&new.id.0),
+            voter_ids.contains(&new.id.0),
             "relay {} has not become a replica: the replacement was cancelled, or a replica has left the roster",
             new.name
         );
         let text = format!("Relay {} has replaced {} as a registry replica.", new.name, old.name);
         Ok((text, json!({ "old_id": old.id.to_string(), "new_id": new.id.to_string() })))
-    }
-
-    async fn submit_replacement(&self, old: &RelayInfo, new: &RelayInfo) -> Result<u64> {
-        let [old_public_key, new_public_key] = [old, new].map(|relay| relay.public_key.as_bytes().to_vec().into());
-        self.submit_action(Action::ReplaceReplica(wire::ReplaceReplica { old_public_key, new_public_key })).await
     }
 
     /// Returns the voters once they are the replica set that the command `sequence` has led to.
