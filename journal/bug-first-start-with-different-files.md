@@ -1,0 +1,15 @@
+# Replicas whose network files differed in an address forked at the first start
+
+**Finder.** A model-run test of the operator's tools.
+
+**Symptom.** With a corrected address on one replica, that one stopped for a conflict. With it on three, nothing was ever signed.
+Equal files and a restart repaired neither.
+
+**Cause.** The network id omits addresses, but each replica derived the first checkpoint from its own file, and saved it in a snapshot.
+
+**Fix.** A recovery report has the hash of the file's directory. A replica with no state starts from its file only if a majority has
+the same. The others wait for that majority's first snapshot. Without any majority, all wait and log the cause, and write nothing.
+
+**Test.** `registry_starts_from_the_network_file_of_a_majority`, on real processes, fails without the fix.
+
+**Limit.** The fix does not repair replicas that have forked already.

@@ -1,0 +1,11 @@
+# `selkie_registry_leader` stayed 1 without a quorum
+
+**Finder.** A model-run test of the operator's tools.
+
+**Symptom.** With three followers stopped, `network status` said "no leader", but the former leader exported 1.
+
+**Cause.** The metric was Raft's own belief, and a Raft leader does not step down by itself.
+
+**Fix.** The metric and the status share `get_reported_leader_id`.
+
+**Test.** `leader_without_a_quorum_is_not_reported` fails without the fix. The case passes on real processes.
