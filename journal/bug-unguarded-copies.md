@@ -21,13 +21,8 @@ and now counts 10. Each takeover halves the quota for one lease. Nothing is sent
 
 **Left.** A snapshot that includes the machine's memory restores everything that a program can read. A rollback without a
 restart is also missed if the counter is gone, as in a new container. A takeover can still draw the leaf of a home that it has
-never heard of; the registry would have to store each member's earlier leaves, which was not tried. Both have a `known_issue`
-test.
-
-A later reading checked the first argument. It excludes only a fix inside the home: two running clones have equal state, and send
-before either can hear of the other. A protocol could prevent the slashing, if a cell reserved the nullifier for one signal before the
-phone revealed its share. That adds a round trip and a synced quorum to every message, and was not tried. Nor was comparing the boot clock
-with the network time, which would show only a snapshot whose hypervisor does not advance that clock.
+never heard of; the registry would have to store each member's earlier leaves, which was not tried. `bug-undetected-copies.md` has since
+removed the slashing from both.
 
 **Test:** `home_that_never_exported_and_its_copy_use_different_ids_across_a_cut`,
 `takeover_does_not_end_on_the_leaf_of_an_earlier_home`, `relocation_skips_the_avoided_leaves` and `store::rollback_tests`.

@@ -175,7 +175,11 @@ impl Script<'_> {
         let envelope: Envelope = TEST.make_envelope(secret, message_id, epoch, TAG.into(), &text);
         let (_, y) =
             secret.compute_share(&TEST.network.id.derive_external_nullifier(epoch), message_id, envelope.ballot().x);
-        Ok(wire::Publish { envelope: Some(envelope.to_wire()), proof: self.build_proof(y.as_bytes()) })
+        Ok(wire::Publish {
+            envelope: Some(envelope.to_wire()),
+            proof: self.build_proof(y.as_bytes()),
+            reservation: None,
+        })
     }
 
     /// Edits the plaintext or the frame around it, or neither, and sends it on the member's connection.

@@ -62,7 +62,7 @@ impl World<'_> {
         let Some(roster) = self.registry.get_roster(envelope.epoch()) else { return };
         let validators: Vec<_> = roster.get_validators(&envelope.ballot().nullifier).members().collect();
         let Some(coordinator) = validators.choose(&mut self.rng) else { return };
-        let publish = wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(proof) };
+        let publish = wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(proof), reservation: None };
         let (sealed, _) = seal_request(&coordinator.sealing_key, RequestKind::Publish, &publish, &mut self.rng)
             .expect("the key is valid");
         let open = wire::StreamOpen {

@@ -25,6 +25,7 @@ mod rate_limit;
 mod reassembler;
 mod receipt;
 mod rejection;
+mod reservation;
 mod sealing;
 mod signature_checker;
 #[cfg(feature = "testing")]
@@ -78,6 +79,7 @@ pub use rate_limit::{ADMISSION_LIMIT, AdmissionScope, MAX_AVOIDED_LEAVES, MESSAG
 pub use reassembler::Reassembler;
 pub use receipt::{MAX_STORE_BATCH_DELAY, hash_receipt};
 pub use rejection::{Rejection, RetryClass, require_field};
+pub use reservation::{Reservation, ShareDigest};
 pub use sealing::{EncodedReply, ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
 pub use signature_checker::SignatureChecker;
 pub use time::{EPOCH_DURATION, Epoch, Timestamp};

@@ -71,6 +71,8 @@ pub(crate) struct Context {
     pub actions: VecDeque<Action>,
     /// Frames from one role to another of the same relay.
     pub loopback: VecDeque<Body>,
+    /// Each with its validator, until the coordinator's next flush.
+    pub reservation_answers: Vec<(RelayId, wire::ReservationAnswer)>,
     /// For each peer, the frames that wait for another frame, and the uptime at which they leave without one.
     deferred: BTreeMap<RelayId, (Vec<Body>, Duration)>,
     pub timers: Timers,
@@ -102,6 +104,7 @@ impl Context {
             counters: Counters::default(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
+            reservation_answers: Vec::new(),
             deferred: BTreeMap::new(),
             timers: Timers::new(),
             liars: Liars::default(),

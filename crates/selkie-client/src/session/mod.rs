@@ -222,7 +222,7 @@ impl Session {
         let (nullifier, proof) =
             self.prove(secret, path, claim, Envelope::compute_signal(epoch, &tag, &payload)).await?;
         let envelope = Envelope::new(epoch, tag, payload, nullifier)?;
-        Ok(wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(proof) })
+        Ok(wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(proof), reservation: None })
     }
 
     /// Sends `publish` to `coordinator`, or to the first reachable one of its group, and checks the receipts.

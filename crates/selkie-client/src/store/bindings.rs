@@ -99,6 +99,13 @@ impl Store {
         Ok(())
     }
 
+    /// Records that another home has used this one's ids of `epoch`. This one takes over, unless that one already has.
+    pub(crate) fn record_shared_leaf(&self, epoch: Epoch) -> Result<()> {
+        let sql = "UPDATE device SET first_usable_epoch = NULL, may_share_leaf = TRUE, is_takeover_requested = TRUE
+                   WHERE first_usable_epoch <= ?";
+        self.execute(sql, [epoch.0]).map(drop)
+    }
+
     /// Never binds in the epochs before `epoch` again.
     pub(crate) fn skip_epochs_before(&self, epoch: Epoch) -> Result<()> {
         self.execute("UPDATE device SET first_usable_epoch = ?1 WHERE first_usable_epoch < ?1", [epoch.0])?;

@@ -10,7 +10,7 @@ use super::tests::{EPOCH, NETWORK_ID, TIME};
 use crate::MessageUid;
 
 /// Binds an id, rolls the database and its stamp back, and returns whether the id can be bound to another signal.
-fn can_bind_after_rollback(includes_counter: bool) -> bool {
+fn can_bind_after_rollback() -> bool {
     let directory = tempfile::tempdir().unwrap();
     let [path, snapshot] = ["client.sqlite", "snapshot"].map(|name| directory.path().join(name));
     let open_store = || Store::open(&path, &NETWORK_ID).unwrap();
@@ -22,27 +22,17 @@ fn can_bind_after_rollback(includes_counter: bool) -> bool {
     let store = open_store();
     assert!(can_bind(&store, b"a"));
     let stamp = store.stamp.as_ref().unwrap().read_stamp().unwrap();
-    let (counter, _) = store.load_counter().unwrap();
     drop(store);
     assert!(!open_store().needs_takeover().unwrap());
 
     std::fs::rename(&snapshot, &path).unwrap();
     rusqlite::Connection::open(&path).unwrap().execute("UPDATE device SET file_id = ?", [stamp]).unwrap();
-    if includes_counter {
-        counter.write_count(0);
-    }
     can_bind(&open_store(), b"b")
 }
 
 #[test]
 fn rollback_that_keeps_the_stamp_valid_is_detected() {
-    assert!(!can_bind_after_rollback(false));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a snapshot that includes the counter")]
-fn known_issue_snapshot_of_the_whole_machine_reuses_an_id() {
-    assert!(!can_bind_after_rollback(true), "known issue: a snapshot that includes the counter is not detected");
+    assert!(!can_bind_after_rollback());
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod privacy;
 mod quota;
 mod relays;
 mod slow_link;
+mod snapshots;
 mod takeover;
 mod tree_data;
 mod world;

@@ -93,6 +93,8 @@ pub struct Relays {
     /// The verdicts of the next publishes, last first. Then comes `default_verdict`.
     pub verdicts: Vec<Verdict>,
     pub default_verdict: Verdict,
+    /// Replaces the answer to every reservation.
+    pub reservation_answer: Option<reply::Body>,
     pub stale_root: Option<MerkleRoot>,
     pub publishes: Vec<Seen<(Envelope, MerkleRoot)>>,
     pub subscribes: Vec<Seen<wire::Subscribe>>,
@@ -143,6 +145,7 @@ impl Relays {
             other_side_envelope: None,
             verdicts,
             default_verdict: Verdict::Accept,
+            reservation_answer: None,
             stale_root: None,
             publishes,
             subscribes,
@@ -347,6 +350,12 @@ impl Relays {
 
     fn filter_publish(&mut self, route: &Seen<()>, open: &mut wire::StreamOpen) {
         let Seen { time, proxy, sender, target, content: mut publish } = self.open_stream::<wire::Publish>(route, open);
+        if publish.reservation.is_some() {
+            return match self.reservation_answer.clone() {
+                Some(answer) => self.send_reply(open.stream_id, answer),
+                None => _ = self.reseal_request(open, &publish),
+            };
+        }
         let (envelope, root) =
             (Envelope::from_wire(publish.envelope.clone()).unwrap(), replace_root(&mut publish.proof));
         let is_second_share = |seen: &Seen<(Envelope, _)>| {

@@ -2,6 +2,7 @@
 
 mod attempt;
 mod byte_window;
+mod reserving;
 mod store_order;
 mod tag_limiter;
 mod voting;
@@ -21,6 +22,7 @@ use selkie_protocol::{
 use self::attempt::{Attempt, Outcome};
 pub(crate) use self::attempt::{compute_attempt_timeout, reject_timeout};
 use self::byte_window::ByteWindow;
+use self::reserving::ReservationRounds;
 use self::tag_limiter::TagLimiter;
 pub(crate) use self::window::Priority;
 use self::window::Windows;
@@ -57,6 +59,7 @@ pub(crate) struct Coordinator {
     windows: Windows,
     byte_window: ByteWindow,
     tag_limiter: TagLimiter,
+    reservations: ReservationRounds,
     /// Certified nullifiers to report to each voter.
     notices: BTreeMap<(RelayId, Epoch), Vec<u8>>,
     notice_time: Duration,
@@ -78,6 +81,7 @@ impl Coordinator {
             windows: Windows::new(),
             byte_window: ByteWindow::new(),
             tag_limiter: TagLimiter::default(),
+            reservations: ReservationRounds::default(),
             notices: BTreeMap::new(),
             notice_time: Duration::ZERO,
         }
@@ -109,7 +113,11 @@ impl Coordinator {
         let mut vote_requests = Vec::new();
         for _ in 0..max_count {
             let Some((request, priority)) = self.pop_request(context) else { break };
-            let Some((publish, responder)) = request.open(context) else { continue };
+            let Some((publish, responder)) = request.open::<wire::Publish>(context) else { continue };
+            if let Some(reservation) = &publish.reservation {
+                self.reservations.start_round(context, chain, reservation, responder);
+                continue;
+            }
             match plan_attempt(context, chain, publish, priority) {
                 Ok((mut attempt, proof)) => {
                     attempt.has_uncounted_share = is_new_share(attempt.envelope.ballot());
@@ -324,6 +332,7 @@ impl Role for Coordinator {
             // An attempt that has ended makes room for a queued request.
             context.trigger_timer(Timer::Flush);
         }
+        self.reservations.finish_rounds(context);
         self.windows.are_links_slow = context.peers.are_links_slow();
         self.windows.advance_time(context.uptime);
     }

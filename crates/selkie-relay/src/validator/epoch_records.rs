@@ -110,10 +110,15 @@ impl EpochRecords {
         self.slots.get(nullifier).is_some_and(|slot| matches!(slot.origin, Origin::Request(_)))
     }
 
+    /// Returns the recorded shares of `nullifier`.
+    pub fn list_shares(&self, nullifier: &Nullifier) -> impl Iterator<Item = Share> {
+        let indices = self.slots.get(nullifier).into_iter().flat_map(|slot| &slot.indices);
+        indices.map(|&index| self.records[index as usize].share)
+    }
+
     /// Matches `record` against the recorded and the handed-off shares.
     pub fn find_evidence(&self, record: Record) -> Option<Evidence> {
-        let indices = self.slots.get(&record.nullifier).into_iter().flat_map(|slot| &slot.indices);
-        let recorded = indices.map(|&index| self.records[index as usize].share);
+        let recorded = self.list_shares(&record.nullifier);
         let handed_off =
             self.handed_off_shares.values().filter_map(|shares| shares.get(&record.nullifier)).flatten().copied();
         recorded.chain(handed_off).filter(|&share| share != record.share).find_map(|share| record.find_evidence(share))

@@ -10,6 +10,7 @@ mod peer_messages;
 mod records;
 mod recovery;
 mod request;
+mod reservations;
 #[cfg(test)]
 mod tests;
 
@@ -18,7 +19,7 @@ use std::collections::BTreeSet;
 use selkie_protocol::{
     Ballot, Epoch, Evidence, Group, MembershipProof, Rejection, RejectionCode, RelayId, Timestamp, sign_vote, wire,
 };
-use selkie_rln::Share;
+use selkie_rln::{Nullifier, Share};
 use selkie_storage::{Storage, StorageError};
 
 use self::epoch_records::{Insertion, Origin};
@@ -30,7 +31,8 @@ use self::ledger::{Commit, Durable, Ledger, StoredState, Waiters};
 use self::matching::{MatchedHandoff, Matching};
 use self::records::Record;
 use self::recovery::Recovery;
-pub(crate) use self::request::{VoteRequest, send_validation};
+pub(crate) use self::request::{VoteRequest, find_shared_group, send_validation};
+use self::reservations::Reservations;
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
@@ -79,6 +81,7 @@ pub(crate) struct Validator {
     /// The chain height and epoch for which `neighbors` was computed.
     neighbors_version: (u64, Epoch),
     matching: Matching,
+    reservations: Reservations,
     events: Vec<ValidatorEvent>,
 }
 
@@ -106,6 +109,7 @@ impl Validator {
             neighbors: Vec::new(),
             neighbors_version: Default::default(),
             matching: Matching::default(),
+            reservations: Reservations::default(),
             events: Vec::new(),
         })
     }
@@ -134,9 +138,9 @@ impl Validator {
             })
     }
 
-    /// Refuses a vote on `ballot` for reasons that lie with this validator.
-    fn check_ready(&self, chain: &Chain, ballot: &Ballot) -> Result<(), Rejection> {
-        if !self.recovery.may_vote(ballot.epoch, chain.get_roster(ballot.epoch)?.get_validators(&ballot.nullifier)) {
+    /// Refuses a vote on `nullifier` for reasons that lie with this validator.
+    fn check_ready(&self, chain: &Chain, epoch: Epoch, nullifier: &Nullifier) -> Result<(), Rejection> {
+        if !self.recovery.may_vote(epoch, chain.get_roster(epoch)?.get_validators(nullifier)) {
             return Err(reject_not_ready("the validator is recovering its records"));
         }
         if !chain.is_caught_up() {
@@ -164,7 +168,11 @@ impl Validator {
             return Err(reject_not_ready("the validator is starting"));
         }
         request.ballot.epoch.check_within(&context.now.open_epochs())?;
-        if request.coordinator == context.id { Ok(()) } else { self.check_ready(chain, &request.ballot) }
+        if request.coordinator == context.id {
+            Ok(())
+        } else {
+            self.check_ready(chain, request.ballot.epoch, &request.ballot.nullifier)
+        }
     }
 
     pub fn handle_completion(&mut self, context: &mut Context, chain: &Chain, completion: Completion) {
@@ -219,7 +227,7 @@ impl Validator {
         }
         if request.coordinator == context.id {
             let (ballot, proof) = (request.ballot, (*request.proof).clone());
-            let will_vote = self.check_ready(chain, &ballot).is_ok();
+            let will_vote = self.check_ready(chain, ballot.epoch, &ballot.nullifier).is_ok();
             self.events.push(ValidatorEvent::ProofVerified(ValidProof { ballot, proof, will_vote }));
         }
         match self.ledger.as_mut().filter(|ledger| !ledger.is_disk_failing()) {
@@ -273,7 +281,7 @@ impl Validator {
     }
 
     fn sign_vote(&self, context: &Context, chain: &Chain, ballot: &Ballot) -> Result<wire::Vote, Rejection> {
-        self.check_ready(chain, ballot)?;
+        self.check_ready(chain, ballot.epoch, &ballot.nullifier)?;
         // An earlier start may have voted for the other share, or a peer may have made it up.
         if self.count_shares(ballot) != 1 {
             return Err(reject_not_ready("a merge has reported another share of the nullifier"));
@@ -298,6 +306,7 @@ impl Role for Validator {
     fn handle_timeout(&mut self, context: &mut Context, chain: &Chain) {
         self.update_neighbors(context, chain);
         self.intake.handle_timeout(context, chain);
+        self.reservations.remove_before(*context.now.open_epochs().start());
         if let Some(ledger) = &mut self.ledger {
             ledger.expire_epochs(context);
             self.handoff.handle_timeout(context, chain, &ledger.epochs);

@@ -68,6 +68,8 @@ impl Validator {
             }
             Validation::MergeRequest(request) => self.handle_merge_request(context, chain, peer, request)?,
             Validation::MergePage(page) => self.handle_merge_page(context, chain, peer, &page)?,
+            Validation::ReservationRequest(request) => self.handle_reservation(context, chain, peer, request)?,
+            Validation::ReservationAnswer(answer) => context.reservation_answers.push((peer, answer)),
             Validation::Vote(_) | Validation::VoteRefusal(_) => {}
         }
         Ok(())

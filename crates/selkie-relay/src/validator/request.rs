@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use selkie_protocol::wire::peer_frame::Body;
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Ballot, MembershipProof, Rejection, RejectionCode, RelayId, VALIDATOR_GROUP_SIZE, wire};
+use selkie_protocol::{
+    Ballot, Epoch, Group, MembershipProof, Rejection, RejectionCode, RelayId, VALIDATOR_GROUP_SIZE, wire,
+};
+use selkie_rln::Nullifier;
 
 use crate::chain::Chain;
 use crate::context::Context;
@@ -53,10 +56,7 @@ impl VoteRequest {
     /// Everything that can be checked without the proof.
     pub fn check(&self, context: &Context, chain: &Chain) -> Result<(), Rejection> {
         let Ballot { epoch, nullifier, .. } = self.ballot;
-        let group = chain.get_roster(epoch)?.get_validators(&nullifier);
-        if !group.contains(context.id) || !group.contains(self.coordinator) {
-            return Err(Rejection::new(RejectionCode::WrongRelay, "the relay is not in the nullifier's group"));
-        }
+        let group = find_shared_group(context, chain, self.coordinator, epoch, &nullifier)?;
         let is_third_party = |id| {
             fail::fail_point!("second_verifier", |_| id != context.id);
             id != self.coordinator && id != context.id
@@ -69,6 +69,21 @@ impl VoteRequest {
         }
         chain.check_root(epoch, &self.proof.root)
     }
+}
+
+/// Returns the validators of `nullifier`, if both this relay and `coordinator` are among them.
+pub fn find_shared_group<'a>(
+    context: &Context,
+    chain: &'a Chain,
+    coordinator: RelayId,
+    epoch: Epoch,
+    nullifier: &Nullifier,
+) -> Result<Group<'a>, Rejection> {
+    let group = chain.get_roster(epoch)?.get_validators(nullifier);
+    if !group.contains(context.id) || !group.contains(coordinator) {
+        return Err(Rejection::new(RejectionCode::WrongRelay, "the relay is not in the nullifier's group"));
+    }
+    Ok(group)
 }
 
 pub fn send_validation(context: &mut Context, relay_id: RelayId, body: Validation) {

@@ -5,14 +5,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
     Envelope, Epoch, Group, MAX_STORE_BATCH_DELAY, Rejection, RejectionCode, RelayId, RelayInfo, RequestKind,
     RetryClass, Roster, Timestamp, WRITE_QUORUM,
 };
+use selkie_rln::MerkleRoot;
 
 use super::backlog::{Backlog, Turn};
+use super::disclosure::Disclosure;
 use super::sending::BLOCKED_VIEW_INTERVAL;
 use crate::core::RequestId;
 use crate::core::context::{Context, SLOW_ANSWER_TIMEOUT};
@@ -67,6 +68,8 @@ pub enum Outcome {
     StorageFull,
     /// The proof's root is too old. The same id can carry a new proof.
     StaleRoot,
+    /// Another copy of the identity has reserved or used the nullifier. The share has not left.
+    Conflict,
     /// Two coordinators agree that this envelope cannot succeed.
     Refused(Rejection),
 }
@@ -91,7 +94,7 @@ pub struct Attempt {
     pub envelope: Envelope,
     pub message_id: u16,
     pub roster: Arc<Roster>,
-    publish: wire::Publish,
+    pub disclosure: Disclosure,
     /// Oldest first.
     requests: Vec<Request>,
     request_count: u32,
@@ -114,9 +117,9 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(envelope: Envelope, message_id: u16, proof: wire::MembershipProof, roster: Arc<Roster>) -> Self {
+    pub fn new(envelope: Envelope, message_id: u16, disclosure: Disclosure, roster: Arc<Roster>) -> Self {
         Self {
-            publish: wire::Publish { envelope: Some(envelope.to_wire()), proof: Some(proof) },
+            disclosure,
             envelope,
             message_id,
             roster,
@@ -140,9 +143,9 @@ impl Attempt {
         Groups::new(&self.roster, validators, self.roster.get_stores(self.envelope.tag().prefix()))
     }
 
-    /// Returns the epoch and the encoded root of the proof.
-    pub fn get_root(&self) -> Option<(Epoch, Bytes)> {
-        Some((self.envelope.epoch(), self.publish.proof.as_ref()?.root.clone()))
+    /// Returns the epoch and the root of the proof.
+    pub fn get_root(&self) -> (Epoch, MerkleRoot) {
+        (self.envelope.epoch(), self.disclosure.claim.root)
     }
 
     pub fn has_open_request(&self) -> bool {
@@ -180,7 +183,8 @@ impl Attempt {
             (None, Some(_)) => Turn::Hedge,
             (None, None) => Turn::Retry,
         };
-        let is_due = proxies.is_request_due(context, open_id, self.next_send_time)
+        let is_due = !self.disclosure.awaits_proof()
+            && proxies.is_request_due(context, open_id, self.next_send_time)
             && proxies.has_upload_capacity(context.now, self.envelope.payload().len());
         (is_due && (turn != Turn::Paced || backlog.is_send_due(context))).then_some(turn)
     }
@@ -324,7 +328,8 @@ impl Attempt {
             Turn::Diversion | Turn::Retry | Turn::Paced => Priority::Retry,
         };
         let schedule = Schedule::Publish(priority, second_hop);
-        let id = proxies.send_request(context, route, RequestKind::Publish, &self.publish, schedule);
+        let publish = self.disclosure.build_request(&self.envelope);
+        let id = proxies.send_request(context, route, RequestKind::Publish, &publish, schedule);
         // The probe shares the request's packet, and exposes a silent proxy long before an acceptance is late.
         if turn != Turn::Paced && !context.is_overloaded() {
             proxies.probe_request_proxy(context, id);
@@ -343,6 +348,15 @@ impl Attempt {
         reply: Reply,
     ) -> Outcome {
         self.unanswered.take_if(|_| reply.forwarder.is_none());
+        match self.disclosure.decide_reservation(&self.envelope, &reply) {
+            Some(true) => {
+                self.restart_requests(context, proxies, reply.target);
+                backlog.record_reservation(turn);
+                return Outcome::Undecided;
+            }
+            Some(false) => return Outcome::Conflict,
+            None => {}
+        }
         let rejection = match reply.body {
             Ok(body) => match (self.verify_receipts(context, &body), body) {
                 (Ok(()), reply::Body::PartlyStored(partial)) => {
@@ -399,6 +413,16 @@ impl Attempt {
             _ => {}
         }
         Outcome::Undecided
+    }
+
+    /// Makes the next request a first one, to `coordinator_id`, which has granted the reservation.
+    fn restart_requests(&mut self, context: &mut Context, proxies: &mut Proxies, coordinator_id: RelayId) {
+        self.cancel_requests(context, proxies);
+        let mut coordinators = self.roster.list_coordinators(&self.envelope.ballot().nullifier);
+        self.coordinator_index = coordinators.position(|relay| relay.id == coordinator_id).unwrap_or(0);
+        (self.request_count, self.unresolved_count) = (0, 0);
+        (self.failure_count, self.reroute_count, self.no_quorum_count) = (0, 0, 0);
+        (self.next_send_time, self.planned_turn, self.suspect_refusal) = (Timestamp(0), Some(Turn::First), None);
     }
 
     /// Too few receipts are a failure like any other, unless the view explains them.

@@ -86,6 +86,11 @@ impl Backlog {
         }
     }
 
+    /// Lets a message follow its granted reservation without a second delay.
+    pub fn record_reservation(&mut self, turn: Turn) {
+        self.permit_count = (self.permit_count + u32::from(turn == Turn::Paced)).min(MAX_PERMITS);
+    }
+
     /// Notes an acceptance, or an answer that leads to a better request.
     pub fn record_progress(&mut self, context: &Context, turn: Turn) {
         self.failure_start_time = None;

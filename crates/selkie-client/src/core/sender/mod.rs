@@ -7,6 +7,7 @@
 
 mod attempt;
 mod backlog;
+mod disclosure;
 mod sending;
 mod slots;
 
@@ -89,7 +90,9 @@ impl Sender {
 
     pub fn list_proof_jobs(&mut self) -> impl Iterator<Item = &mut ProofJob> {
         let tables = self.current.iter_mut().chain(&mut self.previous);
-        tables.flat_map(|table| &mut table.slots).filter_map(|slot| slot.job.as_mut())
+        let attempts = self.queue.iter_mut().filter_map(|sending| sending.attempt.as_mut());
+        let slot_jobs = tables.flat_map(|table| &mut table.slots).map(|slot| &mut slot.job);
+        slot_jobs.chain(attempts.map(|attempt| &mut attempt.disclosure.job)).flatten()
     }
 
     pub fn advance(&mut self, context: &mut Context, proxies: &mut Proxies, roots: &mut Roots) -> Result<()> {
@@ -98,6 +101,7 @@ impl Sender {
         let Some(view) = proxies.get_view() else { return Ok(()) };
         if !self.queue.is_empty() || !self.prepare_expiry_times.is_empty() {
             self.rotate_tables(context)?;
+            let has_attempt = self.has_attempt();
             let current = self.current.as_mut().expect("rotate_tables has loaded the table");
             current.own_ids = roots.require_ids(context, proxies, &view.checkpoint, current.epoch);
             let (repeats, others): (Vec<_>, Vec<_>) =
@@ -115,6 +119,7 @@ impl Sender {
                 spare_id_count,
                 repeat_id_count: 0,
                 full_class_index: usize::MAX,
+                has_attempt,
             };
             for sending in others {
                 sending.renew_attempt(pass, current, self.previous.as_mut())?;
@@ -157,7 +162,7 @@ impl Sender {
         let (epoch, message_id, root) = (attempt.envelope.epoch(), attempt.message_id, attempt.get_root());
         let outcome = attempt.handle_reply(context, proxies, &mut self.backlog, request, reply);
         let sending = &mut self.queue[index];
-        if matches!(outcome, Outcome::Accepted(_) | Outcome::StaleRoot | Outcome::Refused(_)) {
+        if matches!(outcome, Outcome::Accepted(_) | Outcome::StaleRoot | Outcome::Conflict | Outcome::Refused(_)) {
             sending.end_attempt(context, proxies);
         }
         match outcome {
@@ -193,6 +198,12 @@ impl Sender {
                 let stale = self.queue.iter_mut().filter(|other| other.attempt.as_ref().is_some_and(is_stale));
                 stale.for_each(|other| other.end_attempt(context, proxies));
                 self.current.iter_mut().filter(|table| table.epoch == epoch).for_each(SlotTable::release_slots);
+            }
+            Outcome::Conflict => {
+                tracing::warn!("another copy of this home has sent in this epoch, so this one takes over");
+                context.store.record_shared_leaf(epoch)?;
+                (self.current, self.previous, context.has_failed_binding) = (None, None, true);
+                context.wake_at(context.now);
             }
             Outcome::Refused(rejection) if rejection.code == RejectionCode::NullifierUsed => {
                 // Another copy of the identity is sending, so any other id of the epoch may be in use too.

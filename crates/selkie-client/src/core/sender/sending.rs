@@ -9,8 +9,9 @@ use selkie_rln::{IdentitySecret, Signal};
 
 use super::attempt::{Attempt, Groups};
 use super::backlog::{Backlog, Turn};
+use super::disclosure::Disclosure;
 use super::slots::{Slot, SlotTable};
-use crate::core::context::{Context, ProofJob};
+use crate::core::context::Context;
 use crate::core::proxies::Proxies;
 use crate::core::roots::Roots;
 use crate::store::Outgoing;
@@ -69,6 +70,8 @@ pub struct Pass<'a> {
     /// The smallest class of which an earlier message lacks room. Later messages of that size or more take no id, so
     /// that the quota remains for smaller ones.
     pub full_class_index: usize,
+    /// Whether an attempt was under way before this pass. Its answer can spare the ids of the messages that are being proved.
+    pub has_attempt: bool,
 }
 
 impl Sending {
@@ -156,7 +159,7 @@ impl Sending {
         }
     }
 
-    /// Reserves the best id of `table`, and binds it once its proof is prepared.
+    /// Reserves the best id of `table`, and binds it once an attempt can start.
     fn start_attempt(&mut self, pass: &mut Pass, table: &mut SlotTable, is_prepared_only: bool) -> Result<()> {
         let draft = self.get_draft(table.epoch)?;
         let roster = pass.view.get_roster(table.epoch).ok();
@@ -299,7 +302,7 @@ impl Pass<'_> {
         has_quorum.then_some((is_abandoned, slot.binding.is_none(), slot.rank_proof()))
     }
 
-    /// Finishes the slot's proof if it is prepared. The binding is on disk before the share exists.
+    /// Starts an attempt once it has a request to send. The binding is on disk before the share exists.
     fn bind_slot(
         &mut self,
         slot: &mut Slot,
@@ -307,7 +310,9 @@ impl Pass<'_> {
         roster: &Arc<Roster>,
         sending: &Sending,
     ) -> Result<Option<Attempt>> {
-        let Some((claim, prepared)) = ProofJob::take_prepared(&mut slot.job) else { return Ok(None) };
+        let needs_reservation = self.context.store.is_persistent();
+        let binds_early = needs_reservation && !self.has_attempt;
+        let Some(job) = slot.job.take_if(|job| binds_early || job.prepared.is_some()) else { return Ok(None) };
         if !self.context.store.bind_message_id(draft.epoch, slot.message_id, draft.x, sending.outgoing.uid)? {
             // No signal is zero, so the slot is out of use.
             slot.binding = Some([0; 32]);
@@ -316,9 +321,9 @@ impl Pass<'_> {
             return Ok(None);
         }
         slot.binding = Some(*draft.x.as_bytes());
-        let (nullifier, proof) = claim.finish_proof(self.secret, prepared, draft.x);
-        let envelope = Envelope::new(draft.epoch, draft.tag, draft.ciphertext, nullifier)?;
-        Ok(Some(Attempt::new(envelope, slot.message_id, proof, roster.clone())))
+        let disclosure = Disclosure::new(self.secret.clone(), job, needs_reservation);
+        let envelope = Envelope::new(draft.epoch, draft.tag, draft.ciphertext, slot.nullifier)?;
+        Ok(Some(Attempt::new(envelope, slot.message_id, disclosure, roster.clone())))
     }
 
     /// Keeps a proof ready for a message that does not exist yet, or for one that may have to leave `suspect_cell`.

@@ -5,6 +5,7 @@ mod disks;
 mod entry_store;
 mod handoffs;
 mod lying_peer;
+mod reservations;
 mod restart;
 
 use std::cell::Cell;
@@ -72,13 +73,35 @@ fn publish_within(
     messages: &[(&Message, usize)],
     timeout: Duration,
 ) -> Vec<Result<(), RejectionCode>> {
+    let build_request = |message: &Message| wire::Publish {
+        envelope: Some(message.envelope.to_wire()),
+        proof: Some(message.proof.to_wire()),
+        reservation: None,
+    };
+    let replies = send_requests(cluster, messages, timeout, build_request);
+    let check_reply = |(reply, (message, _)): (Result<_, _>, &(&Message, _))| match reply? {
+        reply::Body::Accepted(accepted) => accepted
+            .verify_receipts(&message.envelope, cluster.network.roster(), &SignatureChecker::default())
+            .map_err(|rejection| rejection.code),
+        reply::Body::PartlyStored(_) => Err(PARTLY_STORED),
+        _ => panic!("a publish has no other reply"),
+    };
+    replies.into_iter().zip(messages).map(check_reply).collect()
+}
+
+/// Sends a request for each of `messages` to the validator at its index, and returns the replies after `timeout`.
+fn send_requests(
+    cluster: &mut Cluster,
+    messages: &[(&Message, usize)],
+    timeout: Duration,
+    build_request: impl Fn(&Message) -> wire::Publish,
+) -> Vec<Result<reply::Body, RejectionCode>> {
     cluster.received.clear();
     let mut rng = ChaCha12Rng::seed_from_u64(cluster.allocate_number());
     let mut openers = Vec::new();
     for (stream_id, (message, index)) in (0..).zip(messages) {
         let coordinator = list_validators(cluster, message)[*index];
-        let publish =
-            wire::Publish { envelope: Some(message.envelope.to_wire()), proof: Some(message.proof.to_wire()) };
+        let publish = build_request(message);
         let key = cluster.network.get_keys(coordinator).sealing_key();
         let (sealed, opener) = seal_request(&key, RequestKind::Publish, &publish, &mut rng).unwrap();
         let (kind, is_low_priority) = (RequestKind::Publish.into(), message.is_low_priority);
@@ -94,16 +117,8 @@ fn publish_within(
         outcomes[index] = match body {
             stream_reply::Body::Refusal(refusal) => Err(refusal.code()),
             stream_reply::Body::Reply(reply) => match openers[index].open_reply(&reply.ciphertext).unwrap() {
-                reply::Body::Accepted(accepted) => accepted
-                    .verify_receipts(
-                        &messages[index].0.envelope,
-                        cluster.network.roster(),
-                        &SignatureChecker::default(),
-                    )
-                    .map_err(|rejection| rejection.code),
-                reply::Body::PartlyStored(_) => Err(PARTLY_STORED),
                 reply::Body::Refusal(refusal) => Err(refusal.code()),
-                _ => panic!("a publish has no other reply"),
+                body => Ok(body),
             },
         };
     }

@@ -159,7 +159,8 @@ impl Model {
         self.relays[(send.first_store % RELAY_COUNT) as usize].files[0].1.extend(stored_record);
 
         if let Some(proxy) = send.proxy {
-            let publish = wire::Publish { envelope: Some(envelope.clone()), proof: Some(proof.clone()) };
+            let publish =
+                wire::Publish { envelope: Some(envelope.clone()), proof: Some(proof.clone()), reservation: None };
             self.record_request(proxy as usize, coordinator, RequestKind::Publish, &publish);
         }
         let request = wire::VoteRequest { ballot: ballot.clone(), proof: Some(proof), ..Default::default() };

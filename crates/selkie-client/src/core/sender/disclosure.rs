@@ -1,0 +1,67 @@
+//! When a share may leave the phone.
+//!
+//! The store's bindings cannot show what a snapshot, a clone or another home on the same leaf has sent. An attempt
+//! therefore first reserves its nullifier with the validators, while its proof is being prepared.
+//! `journal/bug-undetected-copies.md` has the alternatives.
+
+use selkie_protocol::wire::{self, reply};
+use selkie_protocol::{Ballot, Envelope, Rejection, RejectionCode, Reservation, ShareDigest, VALIDATOR_GROUP_SIZE};
+use selkie_rln::IdentitySecret;
+
+use crate::core::context::ProofJob;
+use crate::core::proxies::Reply;
+use crate::proof::Claim;
+
+pub struct Disclosure {
+    pub claim: Claim,
+    /// Until `proof` is finished.
+    pub job: Option<ProofJob>,
+    pub needs_reservation: bool,
+    proof: Option<wire::MembershipProof>,
+    secret: IdentitySecret,
+}
+
+impl Disclosure {
+    pub fn new(secret: IdentitySecret, job: ProofJob, needs_reservation: bool) -> Self {
+        Self { claim: job.claim, job: Some(job), needs_reservation, proof: None, secret }
+    }
+
+    /// Whether the next request waits for the prover.
+    pub fn awaits_proof(&self) -> bool {
+        !self.needs_reservation && self.job.as_ref().is_some_and(|job| job.prepared.is_none())
+    }
+
+    /// Returns the reservation of `envelope`, or once that is granted the message itself.
+    pub fn build_request(&mut self, envelope: &Envelope) -> wire::Publish {
+        let Ballot { epoch, nullifier, x } = *envelope.ballot();
+        if self.needs_reservation {
+            let digest = ShareDigest::compute(&self.secret, &self.claim.external_nullifier, self.claim.message_id, x);
+            let reservation = Some(Reservation { epoch, nullifier, digest }.to_wire());
+            return wire::Publish { reservation, ..Default::default() };
+        }
+        if let Some((claim, prepared)) = ProofJob::take_prepared(&mut self.job) {
+            self.proof = Some(claim.finish_proof(&self.secret, prepared, x).1);
+        }
+        wire::Publish { envelope: Some(envelope.to_wire()), proof: self.proof.clone(), reservation: None }
+    }
+
+    /// Returns whether the nullifier is free of other copies' shares, if `reply` decides that.
+    pub fn decide_reservation(&mut self, envelope: &Envelope, reply: &Reply) -> Option<bool> {
+        let other_digests = match &reply.body {
+            _ if !self.needs_reservation => return None,
+            Ok(reply::Body::Reserved(reserved)) => {
+                let max_count = VALIDATOR_GROUP_SIZE * Reservation::MAX_OTHER_DIGESTS;
+                ShareDigest::decode_list(&reserved.other_digests, max_count).ok()?
+            }
+            // A coordinator of 0.2.0 knows no reservations, and misses the envelope.
+            Err(Rejection { code: RejectionCode::Malformed, .. }) if reply.forwarder.is_none() => Vec::new(),
+            _ => return None,
+        };
+        let Claim { external_nullifier: ref scope, message_id, .. } = self.claim;
+        let own_digest = ShareDigest::compute(&self.secret, scope, message_id, envelope.ballot().x);
+        self.needs_reservation = other_digests
+            .iter()
+            .any(|other| *other != own_digest && other.is_authentic(&self.secret, scope, message_id));
+        Some(!self.needs_reservation)
+    }
+}

@@ -1,0 +1,93 @@
+//! Copies that no home can detect. The scripted relays fail the test if two envelopes have one nullifier.
+
+use std::time::Duration;
+
+use selkie_client::Membership;
+use selkie_protocol::wire::{self, reply};
+use selkie_protocol::{EPOCH_DURATION, Rejection, ShareDigest};
+use selkie_rln::{Share, ShareValue, Signal};
+use tempfile::TempDir;
+
+use crate::relays::Verdict;
+use crate::world::World;
+
+/// Returns a second home with the right to bind the same ids: a snapshot with the machine's memory, a clone on another
+/// machine, or a home that was left on the same leaf.
+fn clone_home(world: &mut World) -> TempDir {
+    let mut clone = world.copy_home();
+    world.swap_home(&mut clone);
+    world.execute_sql("UPDATE device SET first_usable_epoch = 0");
+    world.swap_home(&mut clone);
+    clone
+}
+
+/// Sends 20 messages, runs `fault`, and expects a clone from before both to get its own messages accepted.
+fn send_from_both_homes(mut world: World, fault: impl FnOnce(&mut World)) {
+    let mut other_home = clone_home(&mut world);
+    world.send_many(20);
+    world.run_for(Duration::from_secs(5));
+    fault(&mut world);
+    world.swap_home(&mut other_home);
+    let ids = world.send_many(5);
+    world.run_for(2 * EPOCH_DURATION);
+    assert_eq!(world.list_accepted(&ids).len(), 5);
+
+    world.swap_home(&mut other_home);
+    world.send("too late");
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.core.get_status(world.time).unwrap().membership, Membership::Moved);
+}
+
+fn restart_all_relays(world: &mut World) {
+    world.relays.test.list_relay_ids().collect::<Vec<_>>().into_iter().for_each(|id| world.kill_relay(id));
+    world.run_for(Duration::from_secs(1));
+    world.relays.dead.clear();
+}
+
+#[test]
+fn undetected_copy_reveals_no_second_share_and_takes_over() {
+    send_from_both_homes(World::connect(9, 1), |_| {});
+}
+
+#[test]
+fn recorded_shares_stop_a_copy_after_a_restart_of_all_relays() {
+    send_from_both_homes(World::connect(9, 1), restart_all_relays);
+}
+
+#[test]
+fn reservations_stop_a_copy_while_the_shares_are_in_transit() {
+    let mut world = World::connect(9, 1);
+    // No validator gets the first home's shares.
+    world.relays.default_verdict = Verdict::SignAlone;
+    send_from_both_homes(world, |world| world.relays.default_verdict = Verdict::Accept);
+}
+
+#[test]
+fn forged_conflict_or_coordinator_without_reservations_holds_up_no_message() {
+    let share = Share { x: Signal::derive("test", &[]), y: ShareValue::from_bytes(&[1; 32]).unwrap() };
+    let forged = wire::Reserved { other_digests: ShareDigest::encode_list([ShareDigest::new(share)]) };
+    for answer in [reply::Body::Reserved(forged), reply::Body::Refusal(Rejection::malformed("scripted").into())] {
+        let mut world = World::connect(9, 1);
+        world.relays.reservation_answer = Some(answer);
+        let ids = world.send_many(20);
+        world.run_for(Duration::from_secs(5));
+        assert_eq!(world.list_accepted(&ids).len(), 20);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lying coordinator hides")]
+fn known_issue_lying_coordinator_gets_an_undetected_copy_slashed() {
+    let mut world = World::connect(9, 1);
+    world.relays.reservation_answer = Some(reply::Body::Reserved(wire::Reserved::default()));
+    let mut other_home = clone_home(&mut world);
+    let nullifiers = [20, 1].map(|message_count| {
+        world.send_many(message_count);
+        world.run_for(Duration::from_secs(5));
+        world.swap_home(&mut other_home);
+        world.relays.default_verdict = Verdict::SignAlone;
+        Vec::from_iter(world.relays.publishes.drain(..).map(|seen| seen.content.0.ballot().nullifier))
+    });
+    let is_reused = nullifiers[1].iter().any(|nullifier| nullifiers[0].contains(nullifier));
+    assert!(!is_reused, "known issue: a lying coordinator hides the first copy's reservation");
+}

@@ -1,0 +1,55 @@
+//! Reservations on whole relays.
+
+use selkie_protocol::{Reservation, ShareDigest};
+
+use super::*;
+
+fn get_digest(message: &Message) -> ShareDigest {
+    ShareDigest::new(Share { x: message.envelope.ballot().x, y: message.proof.y })
+}
+
+/// Reserves all `messages` at once, each through the validator at its index. Returns the number of other digests.
+fn reserve_all(cluster: &mut Cluster, messages: &[(&Message, usize)]) -> Vec<Result<usize, RejectionCode>> {
+    let build_request = |message: &Message| {
+        let ballot = message.envelope.ballot();
+        let reservation = Reservation { epoch: ballot.epoch, nullifier: ballot.nullifier, digest: get_digest(message) };
+        wire::Publish { reservation: Some(reservation.to_wire()), ..Default::default() }
+    };
+    let count_digests = |body| match body {
+        reply::Body::Reserved(reserved) => ShareDigest::decode_list(&reserved.other_digests, usize::MAX).unwrap().len(),
+        _ => panic!("a reservation has no other reply"),
+    };
+    let replies = send_requests(cluster, messages, PUBLISH_TIME, build_request);
+    replies.into_iter().map(|reply| reply.map(count_digests)).collect()
+}
+
+#[test]
+fn at_most_one_of_two_simultaneous_reservations_finds_no_other() {
+    let mut cluster = Cluster::start();
+    for index in 0..8 {
+        let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, index as u16, text));
+        let counts = reserve_all(&mut cluster, &[(&first, 0), (&second, index)]);
+        assert!(counts.iter().all(Result::is_ok) && counts.contains(&Ok(1)), "coordinator {index}: {counts:?}");
+    }
+    assert_eq!(count_records(&cluster), 0);
+}
+
+#[test]
+fn reservation_is_idempotent_and_blocks_no_vote() {
+    let mut cluster = Cluster::start();
+    let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+    assert_eq!(reserve_all(&mut cluster, &[(&first, 0), (&first, 0), (&first, 1)]), [Ok(0); 3]);
+    assert_eq!(publish(&mut cluster, &second, 0), Ok(()));
+    assert_eq!(reserve_all(&mut cluster, &[(&first, 7)]), [Ok(1)]);
+}
+
+#[test]
+fn reservation_needs_a_vote_quorum() {
+    let mut cluster = Cluster::start();
+    let message = make_message(&cluster, EPOCH, 0, b"a");
+    let validators = list_validators(&cluster, &message);
+    for (index, expected) in [(7, Ok(0)), (6, Ok(0)), (5, Ok(0)), (4, Err(RejectionCode::NoQuorum))] {
+        cluster.kill_relay(validators[index]);
+        assert_eq!(reserve_all(&mut cluster, &[(&message, 0)]), [expected], "{index} validators");
+    }
+}
