@@ -20,6 +20,8 @@ pub(crate) enum CacheKey {
     RefundVoucherSignature,
     /// The restore time of the chain in which the member's `included_height` counts.
     RestoreTime,
+    /// The phone's time at which the home stored an identity that had never sent.
+    AdoptionTime,
 }
 
 impl CacheKey {
@@ -31,6 +33,7 @@ impl CacheKey {
             Self::VoucherSignature => "voucher_signature",
             Self::RefundVoucherSignature => "refund_voucher_signature",
             Self::RestoreTime => "restore_time",
+            Self::AdoptionTime => "adoption_time",
         }
     }
 }

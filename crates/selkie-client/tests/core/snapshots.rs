@@ -75,19 +75,38 @@ fn forged_conflict_or_coordinator_without_reservations_holds_up_no_message() {
     }
 }
 
+/// Returns whether a message after `roll_back` reuses a nullifier of the 20 before it.
+fn is_nullifier_reused(mut world: World, mut roll_back: impl FnMut(&mut World)) -> bool {
+    let nullifiers = [20, 1].map(|message_count| {
+        world.send_many(message_count);
+        world.run_for(Duration::from_secs(5));
+        roll_back(&mut world);
+        world.relays.default_verdict = Verdict::SignAlone;
+        Vec::from_iter(world.relays.publishes.drain(..).map(|seen| seen.content.0.ballot().nullifier))
+    });
+    nullifiers[1].iter().any(|nullifier| nullifiers[0].contains(nullifier))
+}
+
+#[test]
+#[should_panic(expected = "known issue: a share leaves without a reservation")]
+fn known_issue_copy_that_stays_connected_reserves_nothing() {
+    let mut world = World::connect(9, 1);
+    let mut other_home = clone_home(&mut world);
+    world.swap_home(&mut other_home);
+    let refusal = Rejection::new(selkie_protocol::RejectionCode::NoQuorum, "scripted");
+    world.relays.reservation_answer = Some(reply::Body::Refusal(refusal.into()));
+    world.run_for(EPOCH_DURATION);
+    world.send("unreserved");
+    world.run_for(Duration::from_secs(5));
+    assert!(world.relays.publishes.is_empty(), "known issue: a share leaves without a reservation");
+}
+
 #[test]
 #[should_panic(expected = "known issue: a lying coordinator hides")]
 fn known_issue_lying_coordinator_gets_an_undetected_copy_slashed() {
     let mut world = World::connect(9, 1);
     world.relays.reservation_answer = Some(reply::Body::Reserved(wire::Reserved::default()));
     let mut other_home = clone_home(&mut world);
-    let nullifiers = [20, 1].map(|message_count| {
-        world.send_many(message_count);
-        world.run_for(Duration::from_secs(5));
-        world.swap_home(&mut other_home);
-        world.relays.default_verdict = Verdict::SignAlone;
-        Vec::from_iter(world.relays.publishes.drain(..).map(|seen| seen.content.0.ballot().nullifier))
-    });
-    let is_reused = nullifiers[1].iter().any(|nullifier| nullifiers[0].contains(nullifier));
+    let is_reused = is_nullifier_reused(world, |world| world.swap_home(&mut other_home));
     assert!(!is_reused, "known issue: a lying coordinator hides the first copy's reservation");
 }

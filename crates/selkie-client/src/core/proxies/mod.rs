@@ -87,6 +87,8 @@ pub struct Proxies {
     standby_time: Timestamp,
     /// When the phone went online, or last changed its network.
     pub arrival_time: Timestamp,
+    /// Since when the phone has been awake and online, and has lost no admitted connection.
+    pub connected_time: Option<Timestamp>,
     upload_backoff: delays::UploadBackoff,
     /// Whether the proxies are to alert the phone when an unreachable relay returns.
     pub awaits_returning_relay: bool,
@@ -168,6 +170,7 @@ impl Proxies {
             majority_search: None,
             standby_time: Timestamp(0),
             arrival_time: now,
+            connected_time: None,
             upload_backoff: Default::default(),
             awaits_returning_relay: false,
         }
@@ -180,6 +183,12 @@ impl Proxies {
 
     pub fn directory(&self) -> &Arc<Directory> {
         &self.directory
+    }
+
+    /// Whether the home can be a snapshot that was restored after `epoch` opened. That would have cost it its connections.
+    pub fn needs_reservation(&self, context: &Context, epoch: Epoch) -> bool {
+        context.store.is_persistent()
+            && self.connected_time.is_none_or(|time| time >= context.clock_offset.to_local_time(epoch.open_time()))
     }
 
     pub fn is_admitted(&self) -> bool {
@@ -420,6 +429,7 @@ impl Proxies {
 
     /// Closes every connection and forgets what was learned about the old network path.
     pub fn close_all(&mut self, context: &mut Context) {
+        self.connected_time = None;
         while let Some(proxy) = self.proxies.last() {
             self.close_proxy(context, proxy.connection_id);
         }
@@ -529,6 +539,9 @@ impl Proxies {
             return context.actions.push_back(Action::Close(connection_id));
         }
         let Some(relay_id) = self.find_proxy(connection_id).map(|proxy| proxy.relay.id) else { return };
+        if self.find_proxy(connection_id).is_some_and(Proxy::is_admitted) {
+            self.connected_time = None;
+        }
         self.avoid_relay(context.now, relay_id);
         self.close_proxy(context, connection_id);
         self.delay_redial(context);

@@ -52,7 +52,7 @@ impl Proxies {
     /// Keeps the connections after the phone's clock has jumped ahead. Their silence meanwhile does not count, and the
     /// network time is measured again, because a sleep and a change of the clock look the same.
     pub fn handle_wake(&mut self, context: &mut Context) {
-        self.confirmed_offset = None;
+        (self.confirmed_offset, self.connected_time) = (None, None);
         let source_id = self.choose_proxy(context.now, |_| Some(())).map(|proxy| proxy.connection_id);
         for proxy in &mut self.proxies {
             (proxy.last_frame_time, proxy.clock_offset) = (context.now, None);

@@ -68,7 +68,7 @@ pub enum Outcome {
     StorageFull,
     /// The proof's root is too old. The same id can carry a new proof.
     StaleRoot,
-    /// Another copy of the identity has reserved or used the nullifier. The share has not left.
+    /// Another copy of the identity has reserved or used the nullifier.
     Conflict,
     /// Two coordinators agree that this envelope cannot succeed.
     Refused(Rejection),
@@ -420,8 +420,10 @@ impl Attempt {
         self.cancel_requests(context, proxies);
         let mut coordinators = self.roster.list_coordinators(&self.envelope.ballot().nullifier);
         self.coordinator_index = coordinators.position(|relay| relay.id == coordinator_id).unwrap_or(0);
-        (self.request_count, self.unresolved_count) = (0, 0);
-        (self.failure_count, self.reroute_count, self.no_quorum_count) = (0, 0, 0);
+        if !self.disclosure.has_sent_share() {
+            self.unresolved_count = 0;
+        }
+        (self.request_count, self.failure_count, self.reroute_count, self.no_quorum_count) = (0, 0, 0, 0);
         (self.next_send_time, self.planned_turn, self.suspect_refusal) = (Timestamp(0), Some(Turn::First), None);
     }
 

@@ -1,7 +1,7 @@
 //! When a share may leave the phone.
 //!
-//! The store's bindings cannot show what a snapshot, a clone or another home on the same leaf has sent. An attempt
-//! therefore first reserves its nullifier with the validators, while its proof is being prepared.
+//! The store's bindings cannot show what a snapshot, a clone or another home on the same leaf has sent. After an
+//! interruption, an attempt therefore first reserves its nullifier with the validators, while its proof is being prepared.
 //! `journal/bug-undetected-copies.md` has the alternatives.
 
 use selkie_protocol::wire::{self, reply};
@@ -16,14 +16,25 @@ pub struct Disclosure {
     pub claim: Claim,
     /// Until `proof` is finished.
     pub job: Option<ProofJob>,
-    pub needs_reservation: bool,
+    needs_reservation: bool,
+    is_reserved: bool,
     proof: Option<wire::MembershipProof>,
     secret: IdentitySecret,
 }
 
 impl Disclosure {
     pub fn new(secret: IdentitySecret, job: ProofJob, needs_reservation: bool) -> Self {
-        Self { claim: job.claim, job: Some(job), needs_reservation, proof: None, secret }
+        Self { claim: job.claim, job: Some(job), needs_reservation, is_reserved: false, proof: None, secret }
+    }
+
+    /// Makes the next request a reservation, unless one was granted.
+    pub fn require_reservation(&mut self) {
+        self.needs_reservation = !self.is_reserved;
+    }
+
+    /// Whether a request has carried the share.
+    pub fn has_sent_share(&self) -> bool {
+        self.proof.is_some()
     }
 
     /// Whether the next request waits for the prover.
@@ -62,6 +73,7 @@ impl Disclosure {
         self.needs_reservation = other_digests
             .iter()
             .any(|other| *other != own_digest && other.is_authentic(&self.secret, scope, message_id));
-        Some(!self.needs_reservation)
+        self.is_reserved = !self.needs_reservation;
+        Some(self.is_reserved)
     }
 }

@@ -230,6 +230,9 @@ impl Pass<'_> {
     pub fn advance_attempt(&mut self, sending: &mut Sending, usual_latency: Duration) -> Result<()> {
         let is_in_backlog = sending.is_in_backlog(self.context.now);
         let Some(attempt) = &mut sending.attempt else { return Ok(()) };
+        if self.proxies.needs_reservation(self.context, attempt.envelope.epoch()) {
+            attempt.disclosure.require_reservation();
+        }
         let Some(turn) = attempt.get_due_turn(self.context, self.proxies, self.backlog, is_in_backlog) else {
             return Ok(());
         };
@@ -310,7 +313,7 @@ impl Pass<'_> {
         roster: &Arc<Roster>,
         sending: &Sending,
     ) -> Result<Option<Attempt>> {
-        let needs_reservation = self.context.store.is_persistent();
+        let needs_reservation = self.proxies.needs_reservation(self.context, draft.epoch);
         let binds_early = needs_reservation && !self.has_attempt;
         let Some(job) = slot.job.take_if(|job| binds_early || job.prepared.is_some()) else { return Ok(None) };
         if !self.context.store.bind_message_id(draft.epoch, slot.message_id, draft.x, sending.outgoing.uid)? {
