@@ -5,7 +5,8 @@
 //! outlives the validator that took it. They forward it as such, and nobody keeps a forwarded share, so made-up shares
 //! neither circulate nor use up an honest validator's quota. A receiver that cannot read its own shares keeps it too.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::validation_message::Body as Validation;
@@ -39,6 +40,10 @@ const MAX_LOADING_BACKLOGS: usize = 16;
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a peer's read error delays this relay's handover. The peer keeps the shares, and its error may be permanent.
 const PEER_READ_TIMEOUT: Duration = Duration::from_secs(60);
+/// A reachable peer that has sent no handoff for this long has none left for this relay.
+const HANDOFF_IDLE_TIMEOUT: Duration = MAX_UNDECIDED_TIME.saturating_add(ACKNOWLEDGEMENT_TIMEOUT.saturating_mul(2));
+/// A leaver's certified shares are redundant if this many of their voters stay, of which one may lie.
+const MIN_REMAINING_VOTERS: usize = 2;
 /// Unacknowledged pages for one peer. A day has 1,440 epochs, which then take 23 round trips.
 pub const MAX_WINDOW_PAGES: usize = 64;
 /// A peer gets no further page while this many records are unacknowledged.
@@ -146,6 +151,8 @@ pub struct Handoff {
     write_retry_time: Duration,
     page_count: u64,
     keeping_quotas: BTreeMap<RelayId, TokenBucket>,
+    /// After this relay's departure: the uptime since which each peer has been reachable and has sent no handoff.
+    idle_start_times: BTreeMap<RelayId, Duration>,
 }
 
 impl Handoff {
@@ -184,13 +191,15 @@ impl Handoff {
         }
     }
 
-    /// Whether this relay has left the roster, and a relay that has not may lack one of its shares.
+    /// Whether this relay has left the roster, and a relay that has not may lack one of its shares, or have one that only
+    /// leavers can match.
     pub fn is_pending_after_departure(&mut self, context: &Context, chain: &Chain) -> bool {
         let has_departed_by =
             |relay_id, epoch| chain.get_directory().get_relay(relay_id).is_some_and(|relay| relay.has_departed(epoch));
         let has_departed = |&relay_id: &RelayId| has_departed_by(relay_id, context.now.epoch());
         let mut has_finished = || {
             has_departed_by(context.id, *context.now.open_epochs().start())
+                && self.has_received_handoffs(context, chain)
                 && self.undecided.is_empty()
                 && self.backlogs.values_mut().all(|backlog| {
                     let is_acknowledged = !backlog.is_incomplete
@@ -201,6 +210,22 @@ impl Handoff {
                 })
         };
         has_departed(&context.id) && !has_finished()
+    }
+
+    /// Whether each of [`list_dependent_validators`] has been idle for [`HANDOFF_IDLE_TIMEOUT`]. This relay's epochs must
+    /// have closed, so that a peer which fails after that has no further share of them.
+    fn has_received_handoffs(&mut self, context: &Context, chain: &Chain) -> bool {
+        let can_hand_off = |peer| {
+            let heartbeat = context.peers.get_heartbeat(peer);
+            heartbeat.is_some_and(|heartbeat| heartbeat.is_clock_checked && heartbeat.chain_height > 0)
+        };
+        let has_elapsed = |start_time: &Duration| context.uptime >= *start_time + HANDOFF_IDLE_TIMEOUT;
+        self.idle_start_times.retain(|&peer, start_time| has_elapsed(start_time) || can_hand_off(peer));
+        let peers = list_dependent_validators(context, chain);
+        for &peer in peers.iter().filter(|&&peer| can_hand_off(peer)) {
+            self.idle_start_times.entry(peer).or_insert(context.uptime);
+        }
+        peers.iter().all(|peer| self.idle_start_times.get(peer).is_some_and(has_elapsed))
     }
 
     /// Returns the evidence that `records` give with the shares of `epoch` that the disk has refused.
@@ -238,6 +263,7 @@ impl Handoff {
         mut records: Vec<Record>,
         is_incomplete: bool,
     ) {
+        self.idle_start_times.remove(&peer);
         let Ok(roster) = chain.get_roster(epoch) else { return };
         let quota = self.keeping_quotas.entry(peer).or_insert_with(|| TokenBucket::new(KEPT_SHARE_RATE));
         records.retain(|record| {
@@ -397,6 +423,25 @@ impl Handoff {
             }
         }
     }
+}
+
+/// The validators that stay, of those of this relay's groups in which a certificate can have fewer than
+/// [`MIN_REMAINING_VOTERS`] left. A certified share is never handed off, so theirs must come to this relay.
+fn list_dependent_validators(context: &Context, chain: &Chain) -> BTreeSet<RelayId> {
+    let current_epoch = context.now.epoch();
+    let first_epoch = (context.now - context.network.parameters().evidence_retention()).epoch();
+    let mut rosters =
+        Vec::from_iter(first_epoch.through(current_epoch).filter_map(|epoch| chain.get_directory().get_roster(epoch)));
+    rosters.dedup_by(|left, right| Arc::ptr_eq(left, right));
+    let mut validators = BTreeSet::new();
+    for group in rosters.into_iter().flat_map(|roster| roster.list_cells_of(context.id)) {
+        let remaining = group.members().filter(|relay| !relay.has_departed(current_epoch));
+        let leaver_count = group.size() - remaining.clone().count();
+        if leaver_count + MIN_REMAINING_VOTERS > group.vote_quorum() {
+            validators.extend(remaining.map(|relay| relay.id));
+        }
+    }
+    validators
 }
 
 /// Notes that the other validators of `records`, which start at `first_index` of their backlog, lack them.

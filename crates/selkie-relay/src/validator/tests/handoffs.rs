@@ -336,3 +336,34 @@ fn shares_that_two_full_disks_have_refused_meet_at_the_heal() {
     cluster.run_for(Duration::from_secs(15));
     assert!(evidence_count.get() > 0);
 }
+
+#[test]
+fn last_voters_of_a_share_wait_for_the_handoff_of_an_absent_validator() {
+    for leaver_count in [1, 7] {
+        let end_epoch = Epoch(EPOCH.0 + 3);
+        let departures = (0..leaver_count).map(|index| (index, end_epoch)).collect();
+        let plan = ClusterPlan { relay_count: 12, departures, has_cells: false, ..ClusterPlan::default() };
+        let mut cluster = Cluster::start_with(plan);
+        let stores = cluster.list_stores();
+        let has_all_stores = |message_id: &u16| {
+            let validators = list_validators(&cluster, &make_message(&cluster, EPOCH, *message_id, b"a"));
+            validators[1..] == stores
+        };
+        let message_id = (0..1000).find(has_all_stores).unwrap();
+        let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, message_id, text));
+        cluster.set_partition(&list_validators(&cluster, &first)[..1]);
+        cluster.run_for(Duration::from_secs(2));
+        assert_eq!(publish_all(&mut cluster, &[(&first, 0), (&second, 7)]), [Err(RejectionCode::NoQuorum), Ok(())]);
+        cluster.run_until(end_epoch.start_time() + Duration::from_secs(240));
+        let list_finished = |cluster: &Cluster| {
+            Vec::from_iter(stores[..leaver_count].iter().filter(|&&leaver| cluster.get_repair_backlog(leaver) == 0))
+        };
+        // One leaver need not wait, because four voters stay.
+        assert_eq!(list_finished(&cluster).len(), usize::from(leaver_count == 1));
+        let evidence_count = count_frames(&mut cluster, is_evidence);
+        cluster.set_partition(&[]);
+        cluster.run_for(Duration::from_secs(30));
+        assert!(evidence_count.get() > 0);
+        assert_eq!(list_finished(&cluster).len(), leaver_count);
+    }
+}
