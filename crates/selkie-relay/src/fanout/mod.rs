@@ -242,6 +242,7 @@ impl Role for Fanout {
     fn handle_timeout(&mut self, context: &mut Context, chain: &Chain) {
         self.epochs.list_witnesses().for_each(|witness| witness.send_digests(context));
         self.epochs.remove_finished(context);
+        self.registrar.poll_stores(context, chain, &mut self.epochs);
         for ((epoch, store), prefixes) in self.epochs.start_rounds(context, chain) {
             let start_time = context.uptime + LISTING_SPREAD.mul_f64(context.rng.random());
             self.get_source(store).add_listing(epoch, prefixes, start_time);

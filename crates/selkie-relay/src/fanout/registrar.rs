@@ -7,6 +7,7 @@ use selkie_protocol::wire::{self, store_message};
 use selkie_protocol::{Epoch, RelayId, TagPrefix, Timestamp};
 
 use super::epochs::Epochs;
+use crate::chain::Chain;
 use crate::context::Context;
 use crate::store::send_to_store;
 use crate::timers::Timer;
@@ -20,6 +21,10 @@ const DEADLINE_SPREAD: Duration = Duration::from_millis(800);
 /// The least time between two rounds of registrations for open epochs. A subscription reaches about a hundred stores, and
 /// a fault moves thousands of subscriptions at once, whose packets would otherwise congest every relay.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(150);
+/// How often a prefix is replayed while its pushes and announcements can both be missed.
+const POLL_INTERVAL: Duration = Duration::from_secs(3);
+/// The stores that tell the fanouts of a message: its entry store and its attester.
+const NOTIFYING_STORE_COUNT: usize = 2;
 /// 192 KiB.
 const MAX_FRAME_PREFIXES: usize = 16_384;
 
@@ -36,6 +41,8 @@ pub(super) struct Registrar {
     next_send_time: Timestamp,
     /// The time of the last or next round for open epochs.
     round_time: Timestamp,
+    /// The uptime of the last poll, in units of [`POLL_INTERVAL`].
+    poll_index: usize,
 }
 
 /// All fanouts get an epoch's first subscriptions at the same time, so each pair of fanout and store has its own phase.
@@ -65,6 +72,34 @@ impl Registrar {
             batch.send_time = now;
         }
         self.next_send_time = self.next_send_time.min(batch.send_time);
+    }
+
+    /// Registers the prefixes again whose messages can be written through unreachable stores alone, which replays them.
+    /// The reachable stores take turns, because one can lack a message. A relay's own store announces what it backfills.
+    pub fn poll_stores(&mut self, context: &Context, chain: &Chain, epochs: &mut Epochs) {
+        let poll_index = (context.uptime.as_secs() / POLL_INTERVAL.as_secs()) as usize;
+        if std::mem::replace(&mut self.poll_index, poll_index) == poll_index {
+            return;
+        }
+        let is_reachable = |relay_id: &RelayId| context.peers.is_reachable(*relay_id);
+        for (epoch, subscriptions) in epochs.list_subscriptions() {
+            let Ok(roster) = chain.get_roster(epoch) else { continue };
+            if !(epoch.open_time()..epoch.freeze_time()).contains(&context.now)
+                || roster.relays().iter().filter(|relay| !is_reachable(&relay.id)).count() < NOTIFYING_STORE_COUNT
+            {
+                continue;
+            }
+            for (prefix, _) in subscriptions.list_channels() {
+                let group = roster.get_stores(prefix);
+                let stores = Vec::from_iter(group.ids().filter(is_reachable));
+                if !group.contains(context.id)
+                    && !stores.is_empty()
+                    && stores.len() + NOTIFYING_STORE_COUNT <= group.size()
+                {
+                    self.queue_prefix(context, epoch, stores[poll_index % stores.len()], prefix);
+                }
+            }
+        }
     }
 
     /// Sends the batches that are due.

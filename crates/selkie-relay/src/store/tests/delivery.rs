@@ -373,3 +373,18 @@ fn message_accepted_and_frozen_across_a_partition_arrives_after_the_heal() {
     assert_eq!(stream.poll_replies(&cluster).delivered_ids, [id]);
     assert!(stream.is_complete);
 }
+
+#[test]
+fn fanout_that_reaches_neither_the_entry_store_nor_the_attester_polls_another_store() {
+    let mut cluster = Cluster::start();
+    let (fanout, stores) = cluster.select_fanout();
+    let (mut stream, message) = (cluster.subscribe(fanout, EPOCH), cluster.make_message());
+    stores[..2].iter().for_each(|&store| cluster.disconnect_link(fanout, store));
+    cluster.run_for(10 * SECOND);
+    let senders = record_body_senders(&mut cluster);
+    cluster.enter_message(message.to_wire(), stores[0], stores[1]);
+    cluster.run_for(4 * SECOND);
+    assert_eq!(stream.poll_replies(&cluster).delivered_ids, [message.envelope().id()]);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(senders.borrow().len(), 1);
+}
