@@ -61,6 +61,8 @@ struct Job {
     needs_leavers: bool,
     /// The stores that an incomplete group needs.
     failed_sources: Vec<RelayId>,
+    /// The holders of the planned groups.
+    holders: BTreeSet<RelayId>,
     unrecoverable: UnrecoverableGroups,
     /// The unrecoverable groups that the disk does not have as such.
     unrecorded_positions: Vec<u32>,
@@ -260,6 +262,7 @@ impl Reconciler {
                 merged_positions: Vec::new(),
                 needs_leavers: false,
                 failed_sources: Vec::new(),
+                holders: BTreeSet::new(),
                 unrecoverable: UnrecoverableGroups::default(),
                 unrecorded_positions: Vec::new(),
                 is_outdated: false,
@@ -388,6 +391,7 @@ impl Reconciler {
         if !is_complete {
             let failure_count = if job.has_copied { 0 } else { job.failure_count };
             self.schedule.delay_epoch(context, epoch, failure_count, job.failed_sources);
+            self.schedule.track_failing_stores(context, job.holders);
         }
     }
 
@@ -423,6 +427,7 @@ impl Job {
             else {
                 return true;
             };
+            self.holders.extend(&group.holders);
             if group.coverage == Coverage::Lost && !matches!(result, MergeResult::Complete) {
                 if tally.replaces_lost_log(group.members.len()) {
                     self.new_coverages.push((position, Coverage::Unknown));

@@ -21,6 +21,8 @@ pub(super) struct Schedule {
     due: BTreeSet<Epoch>,
     /// Unreachable relays that a delayed epoch needs. The return of one ends every delay.
     awaited_peers: BTreeSet<RelayId>,
+    /// The same for reachable stores that refuse writes, this one included.
+    failing_stores: BTreeSet<RelayId>,
 }
 
 impl Schedule {
@@ -55,9 +57,17 @@ impl Schedule {
         }
     }
 
+    /// Notes which of a delayed epoch's `holders` refuse writes. They cannot index the epoch until that ends.
+    pub fn track_failing_stores(&mut self, context: &Context, holders: BTreeSet<RelayId>) {
+        let is_failing = |&store: &RelayId| context.peers.is_reachable(store) && !context.peers.is_storing(store);
+        self.failing_stores.extend(holders.into_iter().chain([context.id]).filter(is_failing));
+    }
+
     /// Ends the delays that are over.
     pub fn handle_timeout(&mut self, context: &mut Context) {
-        if self.awaited_peers.extract_if(.., |&peer| context.peers.is_reachable(peer)).count() > 0 {
+        let returned_peers = self.awaited_peers.extract_if(.., |&peer| context.peers.is_reachable(peer));
+        let recovered_stores = self.failing_stores.extract_if(.., |&store| context.peers.is_storing(store));
+        if returned_peers.count() + recovered_stores.count() > 0 {
             self.add_epochs(Vec::from_iter(self.list_epochs()));
         }
         while self.delayed.first().is_some_and(|&(retry_time, _)| context.is_due(retry_time)) {

@@ -359,3 +359,32 @@ fn scrub_finds_damage_that_nobody_reads_and_fetches_only_the_damaged_message() {
     assert_eq!(*fetched_count.borrow(), 1);
     cluster.assert_complete(&stores[..1], EPOCH, &ids);
 }
+
+#[test]
+fn repair_resumes_as_soon_as_a_full_disk_has_room() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    cluster.disks[&stores[6]].set_fault(Some(DiskFault::Full));
+    let id = cluster.store_message(&stores[..6]);
+    cluster.run_for(700 * SECOND);
+    cluster.disks[&stores[6]].set_fault(None);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.list_durable_ids(stores[6]), [id]);
+}
+
+#[test]
+fn repair_resumes_as_soon_as_its_sources_store_again() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    let id = cluster.store_message(&stores);
+    stores[..4].iter().for_each(|store| cluster.disks[store].set_fault(Some(DiskFault::Full)));
+    let message = cluster.make_message();
+    assert_eq!(cluster.write_message(&message, &stores[..4]), [Err(RejectionCode::DiskFailure); 4]);
+    // Without this store, the epoch needs the indexes of the full ones.
+    cluster.kill_relay(stores[5]);
+    cluster.run_for(700 * SECOND);
+    assert!(!cluster.read_tag(stores[6], EPOCH).is_complete);
+    stores[..4].iter().for_each(|store| cluster.disks[store].set_fault(None));
+    cluster.run_for(10 * SECOND);
+    cluster.assert_complete(&stores[6..], EPOCH, &[id]);
+}
