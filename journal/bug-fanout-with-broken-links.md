@@ -9,7 +9,10 @@ the freeze. Its phones stayed, because it reached most relays.
 That replays the store's entries, and the fanout fetches what it lacks. A request that a store announce every write would be faster, but needs a
 new message and still a replay. It was not built.
 
-**Cost.** Such a message takes up to 3 s longer, and another 3 s for each polled store that lacks it. During any outage of two relays, the entries
+A first version polled as soon as the stores were unreachable, and zone-cut seed 101 missed a deadline. Polls now leave a fault's first
+3 s to the failover.
+
+**Cost.** Such a message takes up to 3 s longer, or 6 s at the start of the fault, and another 3 s for each polled store that lacks it. During any outage of two relays, the entries
 of their common prefixes are listed again every 3 s.
 
 **Test.** `fanout_that_reaches_neither_the_entry_store_nor_the_attester_polls_another_store` failed without the fix.

@@ -43,6 +43,8 @@ pub(super) struct Registrar {
     round_time: Timestamp,
     /// The uptime of the last poll, in units of [`POLL_INTERVAL`].
     poll_index: usize,
+    /// The epochs whose rosters had [`NOTIFYING_STORE_COUNT`] unreachable relays then.
+    degraded_epochs: BTreeSet<Epoch>,
 }
 
 /// All fanouts get an epoch's first subscriptions at the same time, so each pair of fanout and store has its own phase.
@@ -81,12 +83,16 @@ impl Registrar {
         if std::mem::replace(&mut self.poll_index, poll_index) == poll_index {
             return;
         }
+        let previous_epochs = std::mem::take(&mut self.degraded_epochs);
         let is_reachable = |relay_id: &RelayId| context.peers.is_reachable(*relay_id);
         for (epoch, subscriptions) in epochs.list_subscriptions() {
             let Ok(roster) = chain.get_roster(epoch) else { continue };
-            if !(epoch.open_time()..epoch.freeze_time()).contains(&context.now)
-                || roster.relays().iter().filter(|relay| !is_reachable(&relay.id)).count() < NOTIFYING_STORE_COUNT
-            {
+            if roster.relays().iter().filter(|relay| !is_reachable(&relay.id)).count() < NOTIFYING_STORE_COUNT {
+                continue;
+            }
+            self.degraded_epochs.insert(epoch);
+            // In the first interval of a fault, the failover needs the links.
+            if !previous_epochs.contains(&epoch) || !(epoch.open_time()..epoch.freeze_time()).contains(&context.now) {
                 continue;
             }
             for (prefix, _) in subscriptions.list_channels() {
