@@ -80,6 +80,8 @@ impl Relay {
         let mut context = Context::new(setup.network.clone(), setup.keys.clone(), setup.random_seed, now);
         let chain = Chain::load(&mut context, storage)?;
         let validator = Validator::load(&mut context, storage, setup.verifier_threads)?;
+        // The validator clears it once it has read its backlogs.
+        context.has_pending_handoffs = true;
         let store = Store::load(&mut context, storage)?;
         Ok(Self {
             clock: NetworkClock::new(context.id, now, store.get_epoch_floor(), setup.network.parameters().lease()),
@@ -142,8 +144,8 @@ impl Relay {
     }
 
     /// The number of epochs, frozen or open, for which the store lacks messages or cannot tell yet. It is zero only if
-    /// the relay counts as a full copy, so that another one can be taken down. A departed relay adds one while it
-    /// has shares to hand off.
+    /// the relay counts as a full copy, so that another one can be taken down. For a departed relay it is one while
+    /// its shares are needed, and otherwise zero.
     pub fn get_repair_backlog(&self) -> u64 {
         self.context.repair_backlog_epochs
     }

@@ -423,7 +423,13 @@ impl Role for Store {
         let holdings = Holdings { store_id: context.id, chain, writer: &self.writer, reconciler: &self.reconciler };
         self.fetcher.handle_timeout(context, &holdings);
         self.scrubber.start_check(context, self.lifecycle.get_retained_epochs());
-        context.repair_backlog_epochs = self.count_backlog_epochs(context) + u64::from(context.has_pending_handoffs);
+        // The relays that stay report whether they need a departed relay's messages.
+        let own_entry = chain.get_directory().get_relay(context.id);
+        context.repair_backlog_epochs = if own_entry.is_some_and(|relay| relay.has_departed(context.now.epoch())) {
+            context.has_pending_handoffs.into()
+        } else {
+            self.count_backlog_epochs(context)
+        };
         // Without a checked clock, the lifecycle has not scheduled the epochs for this directory.
         if context.is_clock_checked && context.uptime >= self.report_time {
             self.report_time = context.uptime + CUSTODY_REPORT_INTERVAL;

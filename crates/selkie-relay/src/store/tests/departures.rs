@@ -248,3 +248,12 @@ fn stores_that_were_wiped_together_beside_an_absent_store_have_an_epoch_to_repai
     let (cluster, stores, _) = wipe_beside_absent_store(&[0..1, 1..3]);
     assert!(cluster.get_relay(stores[1]).get_blocked_epochs() < cluster.get_repair_backlog(stores[1]));
 }
+
+#[test]
+fn leaver_with_a_full_disk_and_no_share_has_no_backlog() {
+    let mut cluster = Cluster::start_with(ClusterPlan { departures: vec![(0, END_EPOCH)], ..ClusterPlan::default() });
+    let leaver = cluster.list_stores()[0];
+    cluster.disks[&leaver].set_fault(Some(DiskFault::Full));
+    cluster.run_until(END_EPOCH.start_time() + 120 * SECOND);
+    assert_eq!(cluster.get_repair_backlog(leaver), 0);
+}
