@@ -280,6 +280,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a proxy")]
+    fn known_issue_burst_of_a_proxy_passes_before_the_throttle() {
+        let (mut hop, context) = (SecondHop::default(), &mut create_context());
+        (0..1000).for_each(|stream_id| send_request(&mut hop, context, RelayId(2), stream_id, RequestKind::Publish));
+        assert!(hop.streams.len() < 1000, "known issue: a proxy gets 1,000 messages through one hop at once");
+    }
+
+    #[test]
     fn flooding_proxy_or_silent_coordinator_leaves_capacity_to_the_others() {
         for proxy_count in [1, 50] {
             let (mut hop, context) = (SecondHop::default(), &mut create_context());

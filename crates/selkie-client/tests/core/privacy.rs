@@ -297,6 +297,23 @@ fn coordinator_gets_a_message_from_its_proxy_only_by_chance() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a second hop")]
+fn known_issue_second_hop_can_be_a_fanout_of_its_message() {
+    for seed in 0..40 {
+        let mut world = World::connect(20, seed);
+        world.send_many(10);
+        world.run_for(Duration::from_secs(5));
+        for Seen { sender, content: (envelope, _), .. } in &world.relays.publishes {
+            let mut subscribes = world.relays.subscribes.iter().filter(|seen| seen.content.epoch == envelope.epoch().0);
+            assert!(
+                subscribes.all(|seen| seen.target != *sender),
+                "known issue: a second hop also delivers the message"
+            );
+        }
+    }
+}
+
+#[test]
 fn fanouts_are_drawn_from_every_region() {
     check_fanout_regions(World::restart_phone);
     check_fanout_regions(|world| world.core.handle_network_change(world.get_phone_time()));

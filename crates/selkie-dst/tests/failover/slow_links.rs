@@ -27,20 +27,35 @@ fn wait_for_deliveries(network: &mut Network, message_count: usize) -> Duration 
     duration
 }
 
+fn deliver_large_messages(relay_count: usize, seed: u64, mbit_per_s: u32) -> Bottlenecks {
+    let mut network = Network::start(relay_count, 12, seed);
+    network.payload_lengths = vec![MAX_PAYLOAD_BYTES];
+    network.bottlenecks = Bottlenecks::limit_links(mbit_per_s);
+    for phone in 0..3 {
+        network.start_traffic(phone..phone + 1, 1, 1);
+        network.advance_time(20 * SECOND);
+    }
+    assert_eq!(wait_for_deliveries(&mut network, 3), SECOND);
+    network.bottlenecks
+}
+
 /// Returns the bytes that three large messages cost at 100 and at 1 Mbit/s.
 fn measure_large_message_bytes(relay_count: usize, seed: u64) -> [usize; 2] {
     [100, 1].map(|mbit_per_s| {
-        let mut network = Network::start(relay_count, 12, seed);
-        network.payload_lengths = vec![MAX_PAYLOAD_BYTES];
-        network.bottlenecks = Bottlenecks::limit_links(mbit_per_s);
-        for phone in 0..3 {
-            network.start_traffic(phone..phone + 1, 1, 1);
-            network.advance_time(20 * SECOND);
-        }
-        assert_eq!(wait_for_deliveries(&mut network, 3), SECOND);
-        assert!(network.bottlenecks.max_delay < SECOND);
-        network.bottlenecks.sent_bytes
+        let bottlenecks = deliver_large_messages(relay_count, seed, mbit_per_s);
+        assert!(bottlenecks.max_delay < SECOND);
+        bottlenecks.sent_bytes
     })
+}
+
+/// About one seed in fifty misses, and which ones changes with the timing. The search ends at the first.
+#[test]
+#[should_panic(expected = "known issue: a frame")]
+fn known_issue_large_message_queues_a_frame_for_over_a_second_at_1_mbit_s() {
+    for seed in 1..=300 {
+        let delay = deliver_large_messages(9, seed, 1).max_delay;
+        assert!(delay < SECOND, "known issue: a frame of seed {seed} waits for {delay:?}");
+    }
 }
 
 #[test]
