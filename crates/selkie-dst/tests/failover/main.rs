@@ -86,6 +86,20 @@ fn message_just_after_a_pause_meets_the_latency_goal() {
     check_worst_second(&mut Network::start(RELAY_COUNT, PHONE_COUNT, 27), pause_tenth);
 }
 
+/// These are all the proxies of some phones, so nobody alerts those.
+#[test]
+#[should_panic(expected = "known issue: a message")]
+fn known_issue_pause_of_all_proxies_of_a_phone_exceeds_the_latency_goal() {
+    let seconds = run_fault(&mut start_network(), 5, |network| {
+        let region = find_region("oceania").unwrap();
+        for relay in (0..RELAY_COUNT).filter(|&relay| network.regions[relay] == region) {
+            network.harness.set_paused(relay, true);
+        }
+    });
+    let p99 = seconds.iter().map(|latencies| compute_p99(latencies)).max().unwrap();
+    assert!(p99 <= MAX_P99_MS, "known issue: a message takes {p99} ms");
+}
+
 #[test]
 fn tenth_of_the_relays_are_isolated_while_phones_arrive() {
     let mut network = start_network();
