@@ -13,3 +13,11 @@ can pause together, so more of them make the case rarer, but leave the delay.
 failed `idle_phone_stays_within_its_budget_under_full_churn`.
 
 **Test.** `known_issue_idle_phone_whose_proxies_pause_together_gets_messages_late`, which also checks that the message arrives.
+
+## Probing every 25 s
+
+`4884f32` had an idle phone probe its proxies once one had been silent for 25 s. On real processes, with both proxies stopped, a message
+then came after 8 s instead of over 90 s. It cost 150 wake-ups and 37 KB per hour instead of 14 and 34 KB.
+
+It was reverted. It exceeded the pitfall test's idle budget tenfold, on every idle phone and all day, and apps plan their battery use
+by that budget. The bug needs two relays to fall silent together, loses nothing, and stays within the documented five minutes.
