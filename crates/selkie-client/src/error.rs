@@ -22,6 +22,9 @@ pub enum Error {
     /// [`Client::create`](crate::Client::create) never ran for this directory.
     #[error("{} is not a Selkie home: register first", .0.display())]
     NoHome(PathBuf),
+    /// The client's database is no longer the one in its home directory. The client has stopped for good.
+    #[error("the home's database was deleted or replaced while it was open; open the home again")]
+    HomeReplaced,
     /// A file of the home directory is inaccessible.
     #[error("cannot access {}: {cause}", path.display())]
     File { path: PathBuf, cause: Arc<io::Error> },

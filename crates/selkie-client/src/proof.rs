@@ -1,7 +1,7 @@
 //! Where a phone's proofs come from.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use selkie_protocol::{ADMISSION_LIMIT, AdmissionScope, Hash, MembershipProof, hash_bytes, wire};
@@ -40,25 +40,33 @@ impl PreparedProof for selkie_rln::PreparedProof {
 pub struct Groth16Source {
     key_file: PathBuf,
     key_hash: Hash,
-    prover: OnceLock<Result<Prover>>,
+    prover: Mutex<Option<Arc<Prover>>>,
     cache: Mutex<ProofCache>,
 }
 
 impl Groth16Source {
     /// Returns the prover whose key is in `key_file`, which must have `key_hash`.
     pub fn new(key_file: PathBuf, key_hash: Hash) -> Self {
-        Self { key_file, key_hash, prover: OnceLock::new(), cache: Mutex::default() }
+        // The working directory can change before the first proof.
+        let key_file = std::path::absolute(&key_file).unwrap_or(key_file);
+        Self { key_file, key_hash, prover: Mutex::default(), cache: Mutex::default() }
+    }
+
+    /// Reads the key unless an earlier call has succeeded.
+    fn load_prover(&self) -> Result<Arc<Prover>> {
+        let mut prover = self.prover.lock().expect("no panic occurs while the key is loaded");
+        if let Some(prover) = &*prover {
+            return Ok(prover.clone());
+        }
+        let key = ProvingKey::from_bytes(&read_proving_key(&self.key_file, &self.key_hash)?);
+        let key = key.map_err(|error| Error::ProvingKey { path: self.key_file.clone(), detail: error.to_string() })?;
+        Ok(prover.insert(Arc::new(Prover::new(key))).clone())
     }
 }
 
 impl ProofSource for Groth16Source {
     fn prepare(&self, witness: &Witness) -> Result<Box<dyn PreparedProof>> {
-        let prover = self.prover.get_or_init(|| {
-            let key = ProvingKey::from_bytes(&read_proving_key(&self.key_file, &self.key_hash)?);
-            let key = key.map_err(|error| Error::ProvingKey { path: self.key_file.clone(), detail: error.to_string() });
-            key.map(Prover::new)
-        });
-        let prover = prover.as_ref().map_err(Error::clone)?;
+        let prover = self.load_prover()?;
         // Concurrent proofs each work on a copy: any cache gives a correct proof.
         let lock_cache = || self.cache.lock().expect("no panic occurs while the cache is locked");
         let mut cache = lock_cache().clone();

@@ -1,7 +1,7 @@
 //! The async client on a real home directory, without a network.
 
 use std::net::UdpSocket;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -398,4 +398,73 @@ async fn backup_succeeds_while_writes_to_the_home_fail() {
     client.write_backup(&path).unwrap();
     rusqlite::Connection::open(path).unwrap().execute_batch("DROP TRIGGER fail_write").unwrap();
     assert_eq!(open_client(copy.path()).count_pending(None).unwrap(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_client_fails_and_leaves_the_lock_to_a_home_that_has_replaced_its_own() {
+    for is_renamed in [false, true] {
+        let ((home, clients), scratch) = (create_readers(0), tempdir().unwrap());
+        let backup_path = scratch.path().join("backup.sqlite");
+        clients[0].write_backup(&backup_path).unwrap();
+        tokio::task::yield_now().await;
+        if is_renamed { fs::rename(&home, scratch.path().join("old")) } else { fs::remove_dir_all(&home) }.unwrap();
+        fs::create_dir(&home).unwrap();
+        fs::copy(backup_path, home.path().join("client.sqlite")).unwrap();
+        for client in &clients {
+            let result = tokio::time::timeout(Duration::from_secs(2), client.wait_until_caught_up()).await;
+            for error in [result.unwrap().unwrap_err(), client.send("friends", b"text").unwrap_err()] {
+                assert!(error.to_string().contains("replaced"), "{error}");
+            }
+        }
+        let restored = open_client(home.path());
+        assert!(!is_locked(home.path()));
+        assert_eq!(restored.count_pending(None).unwrap(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failing_owner_leaves_the_home_to_another_process() {
+    let ((home, owner), scratch) = (create_member(), tempdir().unwrap());
+    owner.create_channel("friends").unwrap();
+    let (pipe_sender, mut pipes) = mpsc::unbounded_channel();
+    let dialer = Arc::new(PipeDialer(pipe_sender));
+    let environment = Environment { dialer, ..Environment::new(TestNetwork::new(5).network) };
+    // The owner's next step reads the stamp file by its former path.
+    owner.run_suspended(|| ());
+    owner.list_channels().unwrap();
+    let renamed_home = scratch.path().join("home");
+    fs::rename(&home, &renamed_home).unwrap();
+    assert!(matches!(owner.wait_until_connected().await, Err(Error::File { .. })));
+    assert!(is_locked(&renamed_home));
+    let _follower = Client::open_with(Some(&renamed_home), environment).unwrap();
+    assert!(tokio::time::timeout(Duration::from_secs(20), pipes.recv()).await.is_ok(), "the follower never dials");
+}
+
+#[tokio::test]
+async fn backup_creates_its_directory() {
+    let ((_home, client), scratch) = (create_member(), tempdir().unwrap());
+    client.write_backup(&scratch.path().join("backup/client.sqlite")).unwrap();
+    assert_eq!(open_client(&scratch.path().join("backup")).get_status().unwrap().membership, Membership::Active);
+}
+
+#[tokio::test]
+async fn restored_read_only_backup_becomes_writable() {
+    let ((_home, client), scratch) = (create_member(), tempdir().unwrap());
+    let path = scratch.path().join("client.sqlite");
+    client.write_backup(&path).unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o400)).unwrap();
+    open_client(scratch.path()).create_channel("friends").unwrap();
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[tokio::test]
+async fn first_open_waits_for_another_process_that_creates_the_database() {
+    let home = tempdir().unwrap();
+    let other_process = rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap();
+    other_process.execute_batch("BEGIN IMMEDIATE").unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_millis(500));
+        drop(other_process);
+    });
+    open_client(home.path()).create_channel("friends").unwrap();
 }

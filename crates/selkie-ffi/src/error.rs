@@ -30,6 +30,7 @@ impl From<Error> for SelkieError {
             _ if error.is_retryable() => Self::Unavailable(error),
             Error::Membership(_) => Self::Membership(error),
             Error::NoHome(_)
+            | Error::HomeReplaced
             | Error::File { .. }
             | Error::Database(_)
             | Error::UnsupportedStoreVersion { .. }

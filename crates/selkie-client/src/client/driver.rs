@@ -11,11 +11,11 @@ use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::Instant;
 
-use super::ownership::{Request, RequestReceiver};
+use super::ownership::{REQUEST_INTERVAL, Request, RequestReceiver};
 use super::{Client, Role, Shared, State};
 use crate::proof::prepare_proof;
 use crate::redial::RedialPolicy;
-use crate::{Action, ConnectionId, Connectivity, Environment, Error, Event, RegistryTask};
+use crate::{Action, ConnectionId, Connectivity, Environment, Error, Event, RegistryTask, Result};
 
 /// How often a process that is not the owner looks at the database and the lock.
 const FOLLOWER_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -41,6 +41,8 @@ pub(super) struct Driver {
     registry_task: Option<(RegistryTask, AbortHandle)>,
     /// Set while this process owns a home directory.
     requests: Option<RequestReceiver>,
+    /// Until then, a lock that was released after a failure is left to the other processes.
+    next_acquire_time: Instant,
     last_wake: (Instant, Timestamp),
     /// The store's data version at the last [`Request::Ping`].
     ping_data_version: Option<i64>,
@@ -70,13 +72,14 @@ impl Driver {
             tasks,
             registry_task: None,
             requests: None,
+            next_acquire_time: Instant::now(),
             last_wake,
             ping_data_version: None,
             announced,
         };
         let (mut inputs, mut request) = (Vec::new(), None);
         loop {
-            let timeout = driver.run_step(std::mem::take(&mut inputs), request.take());
+            let Ok(timeout) = driver.run_step(std::mem::take(&mut inputs), request.take()) else { return };
             let receive_request = async {
                 match &mut driver.requests {
                     Some(requests) => requests.receive_request().await,
@@ -96,12 +99,21 @@ impl Driver {
         }
     }
 
-    /// Feeds the core, carries out its actions, and returns the time until the next step.
-    fn run_step(&mut self, inputs: Vec<Input>, request: Option<Request>) -> Duration {
+    /// Feeds the core, carries out its actions, and returns the time until the next step. Fails if the home was
+    /// replaced, because the other processes would take this one's answers for those of their own database.
+    fn run_step(&mut self, inputs: Vec<Input>, request: Option<Request>) -> Result<Duration> {
         let shared = self.shared.clone();
         let state = &mut *shared.lock_state();
         let now = shared.get_time();
+        state.core.store().check_path().inspect_err(|_| shared.suspend(state))?;
         self.handle_clock_step(state, now);
+        if let (Some(Request::Ping), Some(ownership)) = (request, &shared.ownership)
+            && state.core.has_failed()
+        {
+            // The process that has pinged may not share the fault. If it does, it learns the cause.
+            ownership.release();
+            self.next_acquire_time = Instant::now() + REQUEST_INTERVAL;
+        }
         self.update_role(state, now);
         if let (Some(Request::Ping), Some(ownership), Role::Owner) = (request, &shared.ownership, state.role) {
             ownership.answer_ping();
@@ -133,10 +145,10 @@ impl Driver {
         if let Some((requests, result)) = self.requests.as_mut().zip(state.core.get_catch_up_result()) {
             requests.answer_waiters(result);
         }
-        match state.role {
+        Ok(match state.role {
             Role::Follower => FOLLOWER_POLL_INTERVAL,
             _ => state.core.get_deadline().map_or(Duration::MAX, |deadline| deadline.duration_since(shared.get_time())),
-        }
+        })
     }
 
     fn handle_clock_step(&mut self, state: &mut State, now: Timestamp) {
@@ -165,7 +177,7 @@ impl Driver {
                 state.core.suspend(now);
                 state.role = state.role.min(Role::Follower);
             }
-            if state.role == Role::Follower && self.requests.is_none() {
+            if state.role == Role::Follower && self.requests.is_none() && Instant::now() >= self.next_acquire_time {
                 match ownership.try_acquire() {
                     Ok(None) => {
                         state.lock_error = None;

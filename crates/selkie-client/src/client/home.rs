@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use selkie_protocol::Network;
+use selkie_protocol::{Network, NetworkError};
 
 use super::fork_safe_file::ForkSafeFile;
 use crate::proof::read_proving_key;
@@ -51,7 +51,10 @@ pub fn open_lock_file(path: &Path) -> io::Result<ForkSafeFile> {
 pub fn install_network(home: &Path, network_file: &Path) -> Result<Option<Network>> {
     let mut network = Network::load(network_file)?;
     let installed_file = home.join(NETWORK_FILE);
-    let previous = installed_file.exists().then(|| Network::load(&installed_file)).transpose()?;
+    let previous = match installed_file.exists().then(|| Network::load(&installed_file)) {
+        Some(Err(NetworkError::Content { .. })) => None,
+        result => result.transpose()?,
+    };
     // A restored database has no network file beside it, or a wrong one.
     let network_id = Store::read_network_id(&home.join(DATABASE_FILE))?.or(previous.as_ref().map(|file| file.id));
     if network_id.is_some_and(|network_id| network_id != network.id) {
@@ -85,6 +88,7 @@ pub fn write_backup(store: &Store, path: &Path) -> Result<()> {
             "a backup must be outside any home directory",
         )));
     }
+    path.parent().map(create_directory).transpose()?;
     let file = tempfile::NamedTempFile::new_in(&directory).map_err(to_error)?;
     store.copy_database(file.path())?;
     file.as_file().sync_all().map_err(to_error)?;
@@ -140,17 +144,21 @@ fn replace_file(path: &Path, content: &[u8]) -> Result<()> {
 mod tests {
     use super::*;
 
+    fn write_network(directory: &Path, restore_time_ms: Option<u64>) -> PathBuf {
+        let mut file = selkie_protocol::testing::TestNetwork::new(5).network.file.clone();
+        file.proof.proving_key_hash = selkie_protocol::hash_bytes(b"key").map(|byte| format!("{byte:02x}")).concat();
+        std::fs::write(directory.join(&file.proof.proving_key_file), b"key").unwrap();
+        file.restore_time_ms = restore_time_ms;
+        let path = directory.join(NETWORK_FILE);
+        std::fs::write(&path, Network::new(file.clone()).unwrap().to_toml()).unwrap();
+        path
+    }
+
     #[test]
     fn network_file_from_before_a_restore_replaces_no_later_one() {
         let [source, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let mut file = selkie_protocol::testing::TestNetwork::new(5).network.file.clone();
-        file.proof.proving_key_hash = selkie_protocol::hash_bytes(b"key").map(|byte| format!("{byte:02x}")).concat();
-        std::fs::write(source.path().join(&file.proof.proving_key_file), b"key").unwrap();
         for (restore_time_ms, expected) in [(Some(5), 5), (None, 5), (Some(6), 6)] {
-            file.restore_time_ms = restore_time_ms;
-            let path = source.path().join(NETWORK_FILE);
-            std::fs::write(&path, Network::new(file.clone()).unwrap().to_toml()).unwrap();
-            install_network(home.path(), &path).unwrap();
+            install_network(home.path(), &write_network(source.path(), restore_time_ms)).unwrap();
             assert_eq!(Network::load(&home.path().join(NETWORK_FILE)).unwrap().file.restore_time_ms, Some(expected));
         }
     }
@@ -162,5 +170,13 @@ mod tests {
         _ = std::os::unix::fs::chown(home.path(), Some(1234), Some(1234));
         let file = open_lock_file(&home.path().join("inbox.lock")).unwrap();
         assert_eq!(file.metadata().unwrap().uid(), home.path().metadata().unwrap().uid());
+    }
+
+    #[test]
+    fn invalid_network_file_in_the_home_is_replaced() {
+        let [source, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        std::fs::write(home.path().join(NETWORK_FILE), "typo").unwrap();
+        install_network(home.path(), &write_network(source.path(), None)).unwrap();
+        assert!(Network::load(&home.path().join(NETWORK_FILE)).is_ok());
     }
 }

@@ -85,6 +85,11 @@ struct State {
 }
 
 impl State {
+    /// Returns why the driver has stopped.
+    fn get_stop_error(&self) -> Error {
+        self.core.store().check_path().err().unwrap_or(Error::DriverStopped)
+    }
+
     fn resume(&mut self, now: Timestamp) {
         self.role = self.role.max(Role::Follower);
         self.core.reload(now);
@@ -205,6 +210,7 @@ impl Client {
         if !network_file.exists() {
             return Err(Error::NoHome(home.into()));
         }
+        let network_file = std::path::absolute(network_file).map_err(|error| Error::from_io(home, error))?;
         let watcher = NetworkFileWatcher::new(network_file.clone());
         let client = Self::open_with(Some(home), Environment::load(&network_file)?)?;
         client.shared.lock_state().network_file = Some(watcher);
@@ -377,7 +383,7 @@ impl Client {
     pub fn get_status(&self) -> Result<Status> {
         let state = self.shared.lock_state();
         if state.is_driver_stopped {
-            return Err(Error::DriverStopped);
+            return Err(state.get_stop_error());
         }
         let Connectivity { is_connected, is_subscribed, .. } = state.connectivity;
         Ok(Status { is_connected, is_subscribed, ..state.core.get_status(self.shared.get_time())? })
@@ -512,7 +518,7 @@ impl Client {
             {
                 let mut state = self.shared.lock_state();
                 if state.is_driver_stopped {
-                    return check(&mut state)?.ok_or(Error::DriverStopped);
+                    return check(&mut state)?.ok_or_else(|| state.get_stop_error());
                 }
                 let revision = Some(state.core.get_revision());
                 // The suspension itself must not open the database again: the process may be frozen next.

@@ -112,6 +112,8 @@ impl RequestReceiver {
 
 struct LockFile {
     file: ForkSafeFile,
+    /// Of the directory in which `file` was opened.
+    directory_inode: u64,
     is_held: bool,
     /// Set by a release, after which the client opens the database by its path again.
     needs_path_check: bool,
@@ -126,6 +128,7 @@ impl LockFile {
         let file = open_lock_file(path)?;
         Ok(Self {
             file,
+            directory_inode: path.with_file_name(".").metadata()?.ino(),
             is_held: false,
             needs_path_check: false,
             ping_time: Instant::now(),
@@ -134,8 +137,14 @@ impl LockFile {
         })
     }
 
-    fn is_deleted(&self) -> bool {
-        self.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0)
+    /// Whether the file was deleted from its directory. It can have other hard links, as after `cp -al`.
+    fn is_deleted(&self, path: &Path) -> bool {
+        match path.with_file_name(".").metadata() {
+            Ok(directory) if directory.ino() == self.directory_inode => {
+                is_lock_file_replaced(&self.file, path).unwrap_or(false)
+            }
+            _ => self.file.metadata().is_ok_and(|metadata| metadata.nlink() == 0),
+        }
     }
 
     fn write_bytes(&self, bytes: &[u8], offset: u64) {
@@ -176,7 +185,9 @@ impl Ownership {
         bind_socket: fn() -> io::Result<RequestReceiver>,
     ) -> io::Result<Option<RequestReceiver>> {
         let mut lock = self.lock_handle();
-        if lock.is_deleted() || (lock.needs_path_check && is_lock_file_replaced(&lock.file, &self.lock_path)?) {
+        if lock.is_deleted(&self.lock_path)
+            || (lock.needs_path_check && is_lock_file_replaced(&lock.file, &self.lock_path)?)
+        {
             *lock = LockFile::open(&self.lock_path)?;
         }
         lock.needs_path_check = false;
@@ -193,7 +204,7 @@ impl Ownership {
     /// Whether this process has taken the lock, and has neither released it nor been displaced.
     pub fn is_held(&self) -> bool {
         let lock = self.lock_handle();
-        lock.is_held && !lock.is_deleted()
+        lock.is_held && !lock.is_deleted(&self.lock_path)
     }
 
     /// Releases the lock if this process has taken it.
@@ -215,7 +226,7 @@ impl Ownership {
         if std::mem::replace(&mut lock.last_answer, answer) != answer {
             lock.unanswered_count = 0;
         }
-        if lock.unanswered_count >= MAX_UNANSWERED_PINGS && !lock.is_deleted() {
+        if lock.unanswered_count >= MAX_UNANSWERED_PINGS && !lock.is_deleted(&self.lock_path) {
             tracing::info!("the process that holds the lock file does not answer");
             std::fs::remove_file(&self.lock_path)
                 .unwrap_or_else(|error| tracing::warn!(%error, "cannot delete the lock file"));
@@ -346,5 +357,15 @@ mod tests {
             assert_eq!((owner.is_held(), follower.try_acquire().unwrap().is_none()), (is_answering, is_answering));
         }
         assert!(owner.try_acquire().unwrap().is_none());
+    }
+
+    #[tokio::test]
+    async fn owner_is_displaced_although_its_lock_file_has_a_hard_link() {
+        let home = tempfile::tempdir().unwrap();
+        let [owner, follower] = [(); 2].map(|()| Ownership::open(home.path()).unwrap());
+        owner.try_acquire().unwrap().unwrap();
+        std::fs::hard_link(&owner.lock_path, home.path().join("link")).unwrap();
+        std::fs::remove_file(&owner.lock_path).unwrap();
+        assert!(follower.try_acquire().unwrap().is_some() && !owner.is_held());
     }
 }

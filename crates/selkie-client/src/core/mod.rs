@@ -238,6 +238,11 @@ impl ClientCore {
         self.registry_task.filter(|_| !self.is_suspended)
     }
 
+    /// Whether the core pauses after a failure of its store or prover.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
     /// Returns how the driver carries out an [`Action::Connect`] at a flooded relay.
     pub(crate) fn get_redial_policy(&self) -> RedialPolicy {
         self.online.as_ref().map_or(RedialPolicy::NONE, |online| online.proxies.get_redial_policy(self.context.now))
@@ -253,10 +258,6 @@ impl ClientCore {
     /// Reconnects and catches up after [`Self::suspend`].
     pub fn resume(&mut self, now: Timestamp) {
         self.is_suspended = false;
-        // The clock may have been set back.
-        if let Some((_, retry_time)) = &mut self.failure {
-            *retry_time = (now + FAILURE_PAUSE).min(*retry_time);
-        }
         self.reload(now);
     }
 
@@ -322,6 +323,10 @@ impl ClientCore {
     fn set_time(&mut self, now: Timestamp) {
         self.context.now = now;
         self.needs_pass = true;
+        // The clock may have been set back.
+        if let Some((_, retry_time)) = &mut self.failure {
+            *retry_time = (now + FAILURE_PAUSE).min(*retry_time);
+        }
     }
 
     fn run_pass(&mut self) -> Result<()> {

@@ -165,20 +165,32 @@ impl Store {
 
     /// Joins a channel at its exported read position. Without one, it reads all that the network retains.
     ///
-    /// A local channel with the same secret takes the exported name, and another that has this name gets a suffix.
+    /// A local channel with the same secret takes the exported name. Of two channels with one name, the one with the
+    /// older invite gets a suffix, because the other may have replaced it to exclude someone. In a tie that is the local one.
     pub(crate) fn import_channel(&self, exported: &ExportedChannel, now: Timestamp) -> Result<()> {
         let secret = exported.secret.as_slice().try_into().map_err(|_| CodeError::Malformed)?;
         let invite_epoch = exported.invite_epoch.map_or(now.epoch(), Epoch);
         let date = InviteDate { first_epoch: Epoch(exported.first_epoch), invite_epoch };
-        let sql = "SELECT id FROM channels WHERE name = ? AND secret != ?";
-        if let Some(id) = self.query_optional(sql, (&exported.name, secret), |row| row.get::<_, i64>(0))? {
-            self.execute("UPDATE channels SET name = ? WHERE id = ?", (self.find_unused_name(&exported.name)?, id))?;
-        }
+        let sql = "SELECT id, invite_epoch FROM channels WHERE name = ? AND secret != ?";
+        let name = match self.query_optional(sql, (&exported.name, secret), |row| <(i64, u64)>::try_from(row))? {
+            Some((_, local_epoch)) if Some(local_epoch) > exported.invite_epoch => {
+                let sql = "SELECT name FROM channels WHERE secret = ?";
+                let local_name = self.query_optional(sql, [secret], |row| row.get(0))?;
+                local_name.map_or_else(|| self.find_unused_name(&exported.name), Ok)?
+            }
+            Some((id, _)) => {
+                self.execute(
+                    "UPDATE channels SET name = ? WHERE id = ?",
+                    (self.find_unused_name(&exported.name)?, id),
+                )?;
+                exported.name.clone()
+            }
+            None => exported.name.clone(),
+        };
         // The migration of an old home can have left two rows with one secret.
-        let sql = "UPDATE OR IGNORE channels SET name = ? WHERE secret = ?";
-        self.execute(sql, (&exported.name, secret))?;
-        self.add_channel(&exported.name, &Invite::from_bytes(secret).with_date(date), now)?;
-        let mut channel = self.find_channel(&exported.name)?;
+        self.execute("UPDATE OR IGNORE channels SET name = ? WHERE secret = ?", (&name, secret))?;
+        self.add_channel(&name, &Invite::from_bytes(secret).with_date(date), now)?;
+        let mut channel = self.find_channel(&name)?;
         channel.complete_epochs.extend(decode_epochs(&exported.read_epochs));
         self.save_cursor(&channel)
     }
@@ -253,4 +265,33 @@ fn decode_epochs(encoded: &[u8]) -> RangeSet<u64> {
     let (bounds, _) = encoded.as_chunks();
     let ranges = bounds.as_chunks().0.iter().map(|&[start, end]| u64::from_le_bytes(start)..u64::from_le_bytes(end));
     ranges.filter(|range| !range.is_empty()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use selkie_protocol::NetworkId;
+
+    use super::*;
+
+    #[test]
+    fn import_leaves_a_conflicting_name_to_the_newer_channel() {
+        for importer_index in 0..2 {
+            let stores = [10, 20].map(|epoch| {
+                let store = Store::open_in_memory(&NetworkId([0; 32])).unwrap();
+                store
+                    .add_channel("friends", &Invite::from_bytes([epoch; 32]), Epoch(epoch.into()).start_time())
+                    .unwrap();
+                store
+            });
+            let (importer, exported) = (&stores[importer_index], stores[1 - importer_index].export_channels().unwrap());
+            for _ in 0..2 {
+                importer.import_channel(&exported[0], Epoch(30).start_time()).unwrap();
+                let get_secret = |name| importer.find_channel(name).unwrap().invite.expose_secret()[0];
+                assert_eq!(
+                    (["friends", "friends-2"].map(get_secret), importer.count_channels().unwrap()),
+                    ([20, 10], 2)
+                );
+            }
+        }
+    }
 }

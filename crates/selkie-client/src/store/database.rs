@@ -4,7 +4,7 @@ use std::cell::{Cell, OnceCell};
 use std::fs::{self, OpenOptions, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
@@ -39,6 +39,9 @@ pub struct Database {
     /// `None` for a database in memory, which is never closed.
     path: Option<PathBuf>,
     connection: OnceCell<Connection>,
+    /// Of the file that `connection` has open.
+    inode: Cell<u64>,
+    is_replaced: Cell<bool>,
     is_exclusive: Cell<bool>,
     close_count: u16,
 }
@@ -53,7 +56,14 @@ impl Database {
         }
         let path = std::path::absolute(path).map_err(|error| Error::from_io(path, error))?;
         let database = Self { path: Some(path), ..Self::default() };
-        database.execute_batch("PRAGMA journal_mode = WAL")?;
+        // The statement upgrades a read lock, for which SQLite does not call the busy handler.
+        let deadline = Instant::now() + BUSY_TIMEOUT;
+        while let Err(error) = database.connect()?.execute_batch("PRAGMA journal_mode = WAL") {
+            if error.sqlite_error_code() != Some(ErrorCode::DatabaseBusy) || Instant::now() >= deadline {
+                return Err(error.into());
+            }
+            std::thread::sleep(CHECKPOINT_RETRY_INTERVAL);
+        }
         Ok(database)
     }
 
@@ -87,6 +97,9 @@ impl Database {
 
     /// Returns the connection, and first opens it if it is closed.
     pub fn connect(&self) -> Result<&Connection> {
+        if self.is_replaced.get() {
+            return Err(Error::HomeReplaced);
+        }
         if let Some(connection) = self.connection.get() {
             return Ok(connection);
         }
@@ -102,7 +115,20 @@ impl Database {
             result => result?,
         };
         let connection = configure_connection(connection)?;
+        self.inode.set(path.metadata().map_err(|error| Error::from_io(path, error))?.ino());
         Ok(self.connection.get_or_init(|| connection))
+    }
+
+    /// Fails if the open file was deleted from its directory, or another has its path. Every later use then fails too,
+    /// because the new file can be incomplete, or another member's. A directory that was only renamed is no failure.
+    pub fn check_path(&self) -> Result<()> {
+        if let Some(path) = self.path.as_ref().filter(|_| self.connection.get().is_some() && !self.is_replaced.get()) {
+            self.is_replaced.set(match path.metadata() {
+                Ok(metadata) => metadata.ino() != self.inode.get(),
+                Err(error) => error.kind() == ErrorKind::NotFound && path.with_file_name(".").exists(),
+            });
+        }
+        if self.is_replaced.get() { Err(Error::HomeReplaced) } else { Ok(()) }
     }
 
     #[cfg(test)]
@@ -146,6 +172,7 @@ impl Database {
             return body();
         }
         let transaction = begin_transaction(connection)?;
+        self.check_path()?;
         let Some(path) = &self.path else { return body().and_then(|value| Ok(transaction.commit().map(|()| value)?)) };
         let committed_bytes = query_size(connection)?;
         let value = body()?;
@@ -271,7 +298,7 @@ fn append_suffix(database_path: &Path, suffix: &str) -> PathBuf {
 fn restrict_permissions(database_path: &Path) {
     for suffix in ["", "-wal", "-shm"] {
         let path = append_suffix(database_path, suffix);
-        if fs::metadata(&path).is_ok_and(|metadata| metadata.permissions().mode() & 0o077 != 0)
+        if fs::metadata(&path).is_ok_and(|metadata| metadata.permissions().mode() & 0o777 != OWNER_ONLY)
             && let Err(error) = fs::set_permissions(&path, Permissions::from_mode(OWNER_ONLY))
         {
             tracing::warn!(%error, ?path, "cannot make the file owner-only");

@@ -180,6 +180,11 @@ impl Store {
         self.connection.close();
     }
 
+    /// See [`Database::check_path`].
+    pub(crate) fn check_path(&self) -> Result<()> {
+        self.connection.check_path()
+    }
+
     /// Whether the database excludes other processes until [`Self::close`].
     pub(crate) fn is_exclusive(&self) -> bool {
         self.connection.is_exclusive()

@@ -24,7 +24,8 @@ impl StampFile {
     /// Opens or creates the stamp file of the database at `database_path`.
     pub fn open(database_path: &Path) -> Result<Self> {
         let get_uptime = || clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default();
-        let stamp = Self { path: database_path.with_added_extension("stamp"), get_uptime };
+        let path = std::path::absolute(database_path).map_err(|error| Error::from_io(database_path, error))?;
+        let stamp = Self { path: path.with_added_extension("stamp"), get_uptime };
         stamp.read_stamp().map(|_| stamp)
     }
 
