@@ -43,6 +43,24 @@ sed -i.bak -e '/^class ClientProtocol(/,/^"""/{/^"""/r /dev/stdin' -e '}' target
             raise
 
 END
+# uniffi frees a cancelled call without dropping the object that it has returned, so a cancelled `create` would leave
+# its client running. Completing a call first yields that object, or an error status if there is none.
+sed -i.bak '/async def create(/,/^        )/s/_UniffiLib.ffi_selkie_ffi_rust_future_free_u64/_free_create_call/' \
+    target/bindings/python/selkie.py
+sed -i.bak '/suspend fun .create.(/,/^    )/s/UniffiLib.ffi_selkie_ffi_rust_future_free_u64/freeCreateCall/' \
+    target/bindings/kotlin/selkie/selkie.kt
+cat >>target/bindings/kotlin/selkie/selkie.kt <<'END'
+
+private fun freeCreateCall(future: Long) {
+    runCatching {
+        uniffiRustCallWithError(SelkieException) { UniffiLib.ffi_selkie_ffi_rust_future_complete_u64(future, it) }
+    }.onSuccess { FfiConverterTypeClient.lift(it).close() }
+    UniffiLib.ffi_selkie_ffi_rust_future_free_u64(future)
+}
+END
+# uniffi accepts any bytes-like object, but can copy only `bytes`.
+sed -i.bak '/^class _UniffiFfiConverterBytes(/,/buf.write(value)/s/buf.write_i32(/value = bytes(value); &/' \
+    target/bindings/python/selkie.py
 # See continuation_queue.rs in crates/selkie-ffi/src.
 sed -i.bak 's/^        eventloop = _uniffi_get_event_loop()$/&; _start_dispatcher()/' target/bindings/python/selkie.py
 cat >>target/bindings/python/selkie.py <<'END'
@@ -65,6 +83,13 @@ async def _run_to_completion(start_call):
     task.result()
     if cancellation is not None:
         raise cancellation
+
+
+def _free_create_call(future):
+    with contextlib.suppress(Exception):
+        complete_call = _UniffiLib.ffi_selkie_ffi_rust_future_complete_u64
+        _UniffiFfiConverterTypeClient.lift(_uniffi_rust_call_with_error(_UniffiFfiConverterTypeSelkieError, complete_call, future))
+    _UniffiLib.ffi_selkie_ffi_rust_future_free_u64(future)
 
 
 class _Continuation(ctypes.Structure):

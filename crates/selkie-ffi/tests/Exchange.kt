@@ -74,6 +74,25 @@ suspend fun checkCancelledReceives(
     }
 }
 
+/** Cancels `create` after increasing delays, and expects no client to remain. */
+suspend fun checkCancelledCreates(
+    home: String,
+    networkFile: String,
+) = coroutineScope {
+    Client.create(home, networkFile).close()
+    for (delayMicroseconds in 0..15_000 step 25) {
+        val job = launch(Dispatchers.Default) { Client.create(home, networkFile).close() }
+        val cancelTime = System.nanoTime() + delayMicroseconds * 1000L
+        while (System.nanoTime() < cancelTime) Thread.onSpinWait()
+        job.cancelAndJoin()
+    }
+    val result =
+        withTimeoutOrNull(20_000) {
+            do delay(200) while (ProcessBuilder("flock", "-n", "$home/owner.lock", "true").start().waitFor() != 0)
+        }
+    check(result != null) { "a cancelled create has left a client running" }
+}
+
 /** Two members exchange a message on a live network. Arguments: a network file and a scratch directory. */
 fun main(arguments: Array<String>) =
     runBlocking {
@@ -93,6 +112,7 @@ fun main(arguments: Array<String>) =
         check(runCatching { receiver.receive("friends") { error("the handler fails") } }.isFailure)
         receiver.receive("friends") { check(it.id.contentEquals(id) && it.payload.decodeToString() == "grüß dich") }
         checkCancelledReceives(sender, receiver)
+        checkCancelledCreates("$directory/cancelled", networkFile)
 
         val error = runCatching { sender.send("unknown", ByteArray(0)) }.exceptionOrNull()
         check(error is SelkieException.Invalid) { "expected SelkieException.Invalid, got $error" }

@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import fcntl
+import gc
 import itertools
 import os
 import sys
 import time
 from collections.abc import Callable
+from typing import cast
 
 from selkie import Client, Membership, Message, SelkieError, SendState
 
@@ -180,6 +183,35 @@ async def check_event_loop_stays_free(sender: Client, receiver: Client, database
     assert (await task).payload == b"locked"
 
 
+def is_locked(home: str) -> bool:
+    """Return whether any client owns home."""
+    with open(f"{home}/owner.lock") as lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False
+
+
+async def check_cancelled_creates(home: str, network_file: str) -> None:
+    """Cancel `create` after each number of event loop iterations, and expect no client to remain."""
+    for iteration_count in range(1, 10):
+        task = asyncio.create_task(Client.create(home, network_file))
+        for _ in range(iteration_count):
+            asyncio.get_running_loop().call_soon(time.sleep, 0.05)
+            await asyncio.sleep(0)
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            (await task).go_offline()
+    (await Client.create(home, network_file)).go_offline()
+    gc.collect()
+    for _ in range(100):
+        await asyncio.sleep(0.2)
+        if not is_locked(home):
+            return
+    raise AssertionError("a cancelled create has left a client running")
+
+
 async def exchange_messages(network_file: str, directory: str) -> None:
     """Deliver one message live and one to a phone that was offline."""
     sender = await Client.create(f"{directory}/sender", network_file)
@@ -212,8 +244,11 @@ async def exchange_messages(network_file: str, directory: str) -> None:
     await check_program_exit(sender, receiver, f"{directory}/receiver", network_file)
     await check_forked_child_keeps_no_claim(sender, receiver, f"{directory}/receiver", network_file)
     await check_second_import(f"{directory}/reimported", network_file)
+    await check_cancelled_creates(f"{directory}/cancelled", network_file)
 
     expect_invalid(lambda: sender.send("friends", bytes(65537)), "payload_too_large")
+    wide_view = cast(bytes, memoryview(bytearray(65540)).cast("I"))
+    expect_invalid(lambda: sender.send("friends", wide_view), "payload_too_large")
     expect_invalid(lambda: sender.join_channel("other", "selkie-invite1-abc"), "checksum")
 
 
