@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use selkie_client::{Client, Environment, Error, Invite, MemberPath, Membership, MessageUid, SendState, Session};
 use selkie_devnet::Devnet;
-use selkie_protocol::{Epoch, MESSAGE_LIMIT, RejectionCode, RetryClass};
+use selkie_protocol::{MESSAGE_LIMIT, RejectionCode, RetryClass, wire};
 use selkie_rln::IdentitySecret;
 
 use crate::output::{print_line, start_spinner};
@@ -133,8 +133,8 @@ struct Spammer {
     session: Session,
     secret: IdentitySecret,
     path: MemberPath,
-    invite: Invite,
-    epoch: Epoch,
+    /// The quota of one epoch, and then one that reuses `message_id` 0.
+    messages: Vec<(MessageUid, wire::Publish)>,
 }
 
 impl Spammer {
@@ -144,21 +144,32 @@ impl Spammer {
         let session = Session::connect_any(&environment).await?;
         let path = session.fetch_path(leaf_index, None).await?;
         session.admit(&identity.secret, &path, 1).await?;
-        let epoch = (session.get_time() + MIN_EPOCH_REMAINDER).epoch();
-        tokio::time::sleep((epoch.open_time() + POLL_INTERVAL).duration_since(session.get_time())).await;
-        Ok(Self { environment, session, secret: identity.secret.clone(), path, invite, epoch })
+        // The proofs come first and are repeated if necessary, because on a slow machine they can outlast the epoch.
+        loop {
+            let (epoch, mut messages) = ((session.get_time() + MIN_EPOCH_REMAINDER).epoch(), Vec::new());
+            tokio::time::sleep((epoch.open_time() + POLL_INTERVAL).duration_since(session.get_time())).await;
+            for message_id in (0..MESSAGE_LIMIT).chain([0]) {
+                let id = MessageUid(rand::random());
+                let (tag, payload) = (invite.derive_tag(epoch), invite.encrypt(epoch, id, b"Buy now!")?);
+                messages
+                    .push((id, session.build_publish(&identity.secret, &path, epoch, message_id, tag, payload).await?));
+            }
+            if (session.get_time() + MIN_EPOCH_REMAINDER / 2).epoch() <= epoch {
+                return Ok(Self { environment, session, secret: identity.secret.clone(), path, messages });
+            }
+        }
     }
 
     async fn use_quota(&self) -> Result<BTreeSet<MessageUid>> {
         let mut ids = BTreeSet::new();
-        for message_id in 0..MESSAGE_LIMIT {
-            ids.insert(self.send_message(message_id).await?);
+        for index in 0..MESSAGE_LIMIT {
+            ids.insert(self.send_message(index).await?);
         }
         Ok(ids)
     }
 
     async fn exceed_quota(&self) -> Result<RejectionCode> {
-        expect_refusal(self.send_message(0).await, &[RejectionCode::NullifierUsed, RejectionCode::Slashed])
+        expect_refusal(self.send_message(MESSAGE_LIMIT).await, &[RejectionCode::NullifierUsed, RejectionCode::Slashed])
     }
 
     async fn reconnect(&self) -> Result<RejectionCode> {
@@ -166,14 +177,12 @@ impl Spammer {
         expect_refusal(session.admit(&self.secret, &self.path, 1).await, &[RejectionCode::Slashed])
     }
 
-    async fn send_message(&self, message_id: u16) -> Result<MessageUid, Error> {
-        let (id, epoch) = (MessageUid(rand::random()), self.epoch);
-        let (tag, payload) = (self.invite.derive_tag(epoch), self.invite.encrypt(epoch, id, b"Buy now!")?);
-        let publish = self.session.build_publish(&self.secret, &self.path, epoch, message_id, tag, payload).await?;
+    async fn send_message(&self, index: u16) -> Result<MessageUid, Error> {
+        let (id, publish) = &self.messages[usize::from(index)];
         loop {
-            match self.session.publish(&publish, None).await {
+            match self.session.publish(publish, None).await {
                 Err(Error::Refused(rejection)) if rejection.code.retry_class() == RetryClass::Same => {}
-                result => return result.map(|()| id),
+                result => return result.map(|()| *id),
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
