@@ -37,9 +37,15 @@ impl Home {
     }
 
     fn open_guarded(&self, open: impl FnOnce(&Path) -> selkie_client::Result<Client>) -> Result<Client> {
-        let (directory, guard) = (self.get_directory()?, SignalGuard::install()?);
-        let client = guard.open_client(|| open(directory))?;
-        assert!(self.signal_guard.set(guard).is_ok(), "a command opens its home once");
-        Ok(client)
+        let directory = self.get_directory()?;
+        Ok(self.install_signal_guard()?.open_client(|| open(directory))?)
+    }
+
+    /// Returns the guard, and installs it at the first call.
+    pub fn install_signal_guard(&self) -> Result<&SignalGuard> {
+        match self.signal_guard.get() {
+            Some(guard) => Ok(guard),
+            None => SignalGuard::install().map(|guard| self.signal_guard.get_or_init(|| guard)),
+        }
     }
 }

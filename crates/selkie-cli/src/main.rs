@@ -9,6 +9,7 @@ mod home;
 mod output;
 mod shutdown;
 mod signals;
+mod terminal;
 mod timeout;
 
 use std::io::{self, IsTerminal};
@@ -103,7 +104,11 @@ fn main() -> ExitCode {
 
 /// `send CHANNEL -h` is a usage error, because the exit status 0 of the help would say that the text `-h` was accepted.
 fn parse_arguments() -> Cli {
-    Cli::try_parse().unwrap_or_else(|error| {
+    let result = Cli::try_parse().and_then(|cli| match &cli.command {
+        Command::Send(arguments) => arguments.check_text().map(|()| cli),
+        _ => Ok(cli),
+    });
+    result.unwrap_or_else(|error| {
         let has_channel = || {
             let command = Cli::command().ignore_errors(true).disable_help_flag(true);
             command.try_get_matches().is_ok_and(|matches| {

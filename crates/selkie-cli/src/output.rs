@@ -3,12 +3,12 @@
 use std::borrow::Cow;
 use std::fmt::Display;
 use std::io::{self, Write};
-use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressFinish};
+use nix::fcntl::{FcntlArg, OFlag, fcntl};
 use selkie_protocol::{Epoch, Timestamp};
 
 const SPINNER_INTERVAL: Duration = Duration::from_millis(100);
@@ -22,7 +22,10 @@ static IS_STDOUT_CLOSED: AtomicBool = AtomicBool::new(false);
 #[cfg_attr(not(target_vendor = "apple"), unsafe(link_section = ".init_array"))]
 static DETECT_CLOSED_STDOUT: extern "C" fn() = {
     extern "C" fn detect_closed_stdout() {
-        IS_STDOUT_CLOSED.store(io::stdout().as_fd().try_clone_to_owned().is_err(), Ordering::Relaxed);
+        // A descriptor that is open only for reading counts as closed, because `Stdout` takes EBADF for success.
+        let flags = fcntl(io::stdout(), FcntlArg::F_GETFL).map(OFlag::from_bits_retain);
+        let is_writable = flags.is_ok_and(|flags| flags.intersects(OFlag::O_WRONLY | OFlag::O_RDWR));
+        IS_STDOUT_CLOSED.store(!is_writable, Ordering::Relaxed);
     }
     detect_closed_stdout
 };
@@ -88,10 +91,11 @@ pub fn render_table<const N: usize>(header: [&str; N], rows: impl IntoIterator<I
 
 /// Escapes the characters of untrusted `text` that would move a terminal's cursor or reorder a line.
 pub fn escape_controls(text: &str) -> String {
-    let is_bidi_control = |character| matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    // The bidirectional controls, and the line and paragraph separators.
+    let is_layout_control = |character| matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
-        if character.is_control() || is_bidi_control(character) {
+        if character.is_control() || is_layout_control(character) {
             escaped.extend(character.escape_default());
         } else {
             escaped.push(character);
@@ -107,6 +111,7 @@ mod tests {
     #[test]
     fn control_characters_are_escaped_and_other_text_is_unchanged() {
         assert_eq!(escape_controls("a\x1b[2J\r\nb\u{9b}\u{202e}"), r"a\u{1b}[2J\r\nb\u{9b}\u{202e}");
+        assert_eq!(escape_controls("\u{2028}\u{200f}\u{61c}"), r"\u{2028}\u{200f}\u{61c}");
         assert_eq!(escape_controls("héllo \"世界\" \\ 🦭"), "héllo \"世界\" \\ 🦭");
     }
 }

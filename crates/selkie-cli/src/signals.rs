@@ -3,7 +3,7 @@
 //! A stopped process would keep the home's locks, and an ended one could leave the database file incomplete.
 
 use std::os::fd::AsFd;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
@@ -11,7 +11,12 @@ use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use selkie_client::Client;
 
+use crate::terminal::run_in_original_mode;
+
 const DEFERRED_SIGNALS: [Signal; 4] = [Signal::SIGHUP, Signal::SIGINT, Signal::SIGTERM, Signal::SIGTSTP];
+
+/// It is never read. A signal stays pending until its delivery, so that SIGCONT can still discard SIGTSTP.
+static PENDING_SIGNALS: OnceLock<SignalFd> = OnceLock::new();
 
 /// Suspends its client around each of the [`DEFERRED_SIGNALS`]. The signal keeps its disposition, so `nohup` and
 /// [`watch_signals`](crate::shutdown::watch_signals) still work.
@@ -22,17 +27,13 @@ impl SignalGuard {
     pub fn install() -> anyhow::Result<Self> {
         let signals = SigSet::from_iter(DEFERRED_SIGNALS);
         signals.thread_block()?;
-        // It is never read. A signal stays pending until its delivery, so that SIGCONT can still discard SIGTSTP.
-        let pending_signals = SignalFd::with_flags(&signals, SfdFlags::SFD_CLOEXEC)?;
+        PENDING_SIGNALS.set(SignalFd::with_flags(&signals, SfdFlags::SFD_CLOEXEC)?).expect("a process has one guard");
         selkie_client::set_lock_wait_hook(deliver_signals);
         let guard = Self(Arc::default());
         let client = guard.0.clone();
         std::thread::Builder::new().name("Signals".into()).spawn(move || {
             loop {
-                match poll(&mut [PollFd::new(pending_signals.as_fd(), PollFlags::POLLIN)], PollTimeout::NONE) {
-                    Err(Errno::EINTR) => continue,
-                    result => result.expect("the descriptor is valid"),
-                };
+                poll_signals(PollTimeout::NONE);
                 match &*client.lock().expect("a panic ends the process") {
                     Some(client) => client.run_suspended(deliver_signals),
                     None => deliver_signals(),
@@ -45,6 +46,7 @@ impl SignalGuard {
     /// Defers the signals while `open` runs, and then guards the client that it returns.
     pub fn open_client(&self, open: impl FnOnce() -> selkie_client::Result<Client>) -> selkie_client::Result<Client> {
         let mut client = self.0.lock().expect("a panic ends the process");
+        assert!(client.is_none(), "a command opens its home once");
         Ok(client.insert(open()?).clone())
     }
 }
@@ -60,6 +62,21 @@ impl Drop for SignalGuard {
 
 /// Lets the pending signals take effect on this thread. After a stop, it returns once the process has continued.
 fn deliver_signals() {
-    let signals = SigSet::from_iter(DEFERRED_SIGNALS);
-    signals.thread_unblock().and_then(|()| signals.thread_block()).expect("the signals are valid");
+    if poll_signals(PollTimeout::ZERO) {
+        let signals = SigSet::from_iter(DEFERRED_SIGNALS);
+        // After `bg`, enabling the terminal's mode stops the process again. The signals must still take effect then.
+        run_in_original_mode(|| signals.thread_unblock().expect("the signals are valid"));
+        signals.thread_block().expect("the signals are valid");
+    }
+}
+
+/// Returns whether a signal is pending within `timeout`.
+fn poll_signals(timeout: PollTimeout) -> bool {
+    let descriptor = PENDING_SIGNALS.get().expect("the guard is installed").as_fd();
+    loop {
+        match poll(&mut [PollFd::new(descriptor, PollFlags::POLLIN)], timeout) {
+            Err(Errno::EINTR) => {}
+            result => return result.expect("the descriptor is valid") > 0,
+        }
+    }
 }

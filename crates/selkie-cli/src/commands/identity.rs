@@ -1,16 +1,18 @@
 //! `selkie identity`: backup and transfer of a member's keys.
 
-use std::io;
+use std::io::{self, IsTerminal, Read};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use nix::sys::termios::{LocalFlags, SetArg, SpecialCharacterIndices, tcgetattr, tcsetattr};
 use selkie_client::{Client, Error};
 use serde_json::json;
 
 use super::member::{count_queued_messages, explain_membership, warn_of_queued_messages};
 use crate::home::Home;
 use crate::output::{Output, print_notice, start_spinner};
+use crate::terminal::TerminalGuard;
 
 /// After this long, `import` or `refund` leaves the takeover to the next command.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,10 +50,15 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
             output.print_result(&code, json!({ "identity": code }))?;
         }
         Command::Import { network } => {
-            let code = io::read_to_string(io::stdin()).context("cannot read the identity code from standard input")?;
+            home.install_signal_guard()?;
+            let code = read_code().context("cannot read the identity code from standard input")?;
             let client = home.create_client(&network)?;
+            let previous_channels = client.list_channels()?;
             client.import_identity(&code)?;
             let channels = client.list_channels()?;
+            if !previous_channels.is_empty() {
+                report_channel_changes(&previous_channels, &channels);
+            }
             let spinner = start_spinner("Taking over");
             let json = json!({ "channels": channels, "is_taken_over": finish_takeover(&client).await });
             drop(spinner);
@@ -65,6 +72,45 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
         }
     }
     Ok(())
+}
+
+/// Reads standard input to its end. A terminal in canonical mode would truncate the code, on Linux to 4,095 bytes.
+fn read_code() -> io::Result<String> {
+    use SpecialCharacterIndices::{VEOF, VERASE, VKILL, VMIN};
+    if !io::stdin().is_terminal() {
+        return io::read_to_string(io::stdin());
+    }
+    let original = tcgetattr(io::stdin())?;
+    let [end_key, erase_key, kill_key] = [VEOF, VERASE, VKILL].map(|index| original.control_chars[index as usize]);
+    let mut unbuffered = original.clone();
+    unbuffered.local_flags.remove(LocalFlags::ICANON | LocalFlags::ECHO);
+    unbuffered.control_chars[VMIN as usize] = 1;
+    let _guard = TerminalGuard::enable_mode(move |is_enabled| {
+        Ok(tcsetattr(io::stdin(), SetArg::TCSANOW, if is_enabled { &unbuffered } else { &original })?)
+    })?;
+    print_notice("Paste the identity code, which is not displayed, and press Ctrl-D");
+    let mut code = Vec::new();
+    for byte in io::stdin().lock().bytes() {
+        match byte? {
+            // Linux has stored an `end_key` from before the change of mode as 0.
+            byte if byte == end_key || byte == 0 => break,
+            byte if byte == erase_key => _ = code.pop(),
+            byte if byte == kill_key => code.clear(),
+            byte => code.push(byte),
+        }
+    }
+    Ok(String::from_utf8_lossy(&code).into())
+}
+
+/// Compares the channel names from before and after an import, which keeps their order and removes none.
+fn report_channel_changes(previous_names: &[String], names: &[String]) {
+    for (index, name) in names.iter().enumerate() {
+        match previous_names.get(index) {
+            Some(previous) if previous == name => {}
+            Some(previous) => print_notice(format_args!("This home's channel {previous:?} is now named {name:?}")),
+            None => print_notice(format_args!("The code has added a channel under the name {name:?}")),
+        }
+    }
 }
 
 /// Returns the identity code and the number of queued messages.

@@ -43,6 +43,22 @@ pub struct SendArguments {
     timeout: Option<Duration>,
 }
 
+impl SendArguments {
+    /// Fails if `text` has the form of a long option, unless `--` precedes it.
+    pub fn check_text(&self) -> Result<(), clap::Error> {
+        let text = self.text.as_deref().unwrap_or_default();
+        let is_option = text.strip_prefix("--").is_some_and(|name| {
+            name.starts_with(|first: char| first.is_ascii_alphabetic()) && !name.contains(char::is_whitespace)
+        });
+        if is_option && !std::env::args_os().any(|argument| argument == "--") {
+            let message =
+                format!("nothing was sent: {text:?} is not an option; put `--` before it to send it as text\n");
+            return Err(clap::Error::raw(clap::error::ErrorKind::UnknownArgument, message));
+        }
+        Ok(())
+    }
+}
+
 pub async fn send_message(arguments: SendArguments, home: &Home, output: Output) -> Result<()> {
     let client = home.open_client()?;
     let payload = arguments.text.map_or_else(read_standard_input, |text| Ok(text.into_bytes()))?;
@@ -76,7 +92,12 @@ pub async fn send_message(arguments: SendArguments, home: &Home, output: Output)
         () = &mut interruption => Err(anyhow!("interrupted")),
     };
     drop(spinner);
-    let result = report_outcome(&client, id, state.context(MayBeDelivered::Queued(id))?, output);
+    let state = state.map_err(|error| match error.downcast_ref() {
+        Some(Error::UnknownMessage) => anyhow!("its channel was left").context(MayBeDelivered::Unconfirmed(id)),
+        Some(Error::HomeReplaced) => error.context(MayBeDelivered::Unconfirmed(id)),
+        _ => error.context(MayBeDelivered::Queued(id)),
+    });
+    let result = report_outcome(&client, id, state?, output);
     tokio::select! {
         () = flush_outbox(&client, Some(id), get_remaining_time()) => {}
         () = interruption => {}

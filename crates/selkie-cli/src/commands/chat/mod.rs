@@ -1,22 +1,26 @@
 //! `selkie chat`: one channel in the terminal.
 
 mod screen;
+mod terminal_io;
+mod wrap;
 
 use std::io::{self, IsTerminal};
+use std::mem::ManuallyDrop;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use crossterm::event::{DisableBracketedPaste, EnableBracketedPaste, Event, EventStream, KeyCode, KeyModifiers};
-use futures_util::StreamExt;
-use ratatui::backend::Backend;
+use crossterm::event::{Event, KeyCode, KeyModifiers};
+use ratatui::backend::{Backend, CrosstermBackend};
 use ratatui::{DefaultTerminal, Terminal};
 use selkie_client::Client;
 use tui_input::InputRequest;
 use tui_input::backend::crossterm::EventHandler;
 
 use self::screen::Screen;
+use self::terminal_io::{set_full_screen_mode, spawn_event_reader};
 use super::outbox::flush_outbox;
 use crate::home::Home;
+use crate::terminal::TerminalGuard;
 
 /// How many more messages are loaded when the view reaches the oldest loaded one.
 const PAGE_MESSAGES: usize = 500;
@@ -35,30 +39,31 @@ pub async fn run_chat(arguments: Arguments, home: &Home) -> Result<()> {
     let history = client.list_history(&arguments.name, PAGE_MESSAGES)?;
     let screen = Screen::new(arguments.name, history, client.get_status()?);
     ensure!(io::stdin().is_terminal() && io::stdout().is_terminal(), "chat needs a terminal; use `send` and `listen`");
-    let mut terminal = ratatui::try_init()?;
-    // Otherwise each line of a paste would be sent as a message.
-    crossterm::execute!(io::stdout(), EnableBracketedPaste)?;
+    let guard = TerminalGuard::enable_mode(set_full_screen_mode)?;
+    // Its drop would panic on a closed terminal. The guard shows the cursor instead.
+    let mut terminal = ManuallyDrop::new(Terminal::new(CrosstermBackend::new(io::stdout()))?);
     let result = run_event_loop(&client, &mut terminal, screen).await;
-    ratatui::restore();
-    crossterm::execute!(io::stdout(), DisableBracketedPaste)?;
+    drop(guard);
     flush_outbox(&client, None, None).await;
     result
 }
 
 async fn run_event_loop(client: &Client, terminal: &mut DefaultTerminal, mut screen: Screen) -> Result<()> {
-    let (mut events, mut changes) = (EventStream::new(), client.watch_changes());
+    let (mut events, mut changes) = (spawn_event_reader()?, client.watch_changes());
     loop {
         draw_screen(client, terminal, &mut screen)?;
         tokio::select! {
-            event = events.next() => match event.transpose()? {
-                Some(event) if !is_quit(&event) => handle_input(client, &mut screen, &event),
-                _ => return Ok(()),
-            },
-            Ok(()) = changes.changed() => {
-                screen.history = client.list_history(&screen.channel, screen.history.len().max(PAGE_MESSAGES))?;
-            }
-            () = tokio::time::sleep(REFRESH_INTERVAL) => {}
-        }
+                   event = events.recv() => match event.transpose()? {
+        // This clears the screen even if the size is unchanged, so that the next frame is drawn in full.
+        Some(Event::Resize(..)) => { let size = terminal.size()?; terminal.resize(size.into())?; }
+                       Some(event) if !is_quit(&event) => handle_input(client, &mut screen, &event),
+                       _ => return Ok(()),
+                   },
+                   Ok(()) = changes.changed() => {
+                       screen.history = client.list_history(&screen.channel, screen.history.len().max(PAGE_MESSAGES))?;
+                   }
+                   () = tokio::time::sleep(REFRESH_INTERVAL) => {}
+               }
     }
 }
 
@@ -119,6 +124,7 @@ fn handle_input(client: &Client, screen: &mut Screen, event: &Event) {
 mod tests {
     use std::collections::HashSet;
 
+    use rand::prelude::*;
     use ratatui::backend::TestBackend;
 
     use super::*;
@@ -147,5 +153,28 @@ mod tests {
             handle_input(&client, &mut screen, &Event::Key(KeyCode::PageUp.into()));
         }
         assert_eq!(shown_texts.len(), MESSAGE_COUNT);
+    }
+
+    #[tokio::test]
+    async fn message_is_read_only_if_all_its_characters_were_shown() {
+        const FRAGMENTS: [&str; 14] =
+            ["❤️", "1️⃣", "👨‍👩‍👧", "ﾊﾟ", "🇩🇪", "世", "e\u{301}", "لا", "क्षि", "ᄀᄀᄀ", "NOT", "a", " ", "\n"];
+        let (home, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
+        let client = create_client(home.path());
+        let remove_blanks = |text: &str| text.replace([' ', '\n', '│'], "");
+        for column_count in (18..=80).rev() {
+            let fragments = &FRAGMENTS[..FRAGMENTS.len() - usize::from(column_count % 3)];
+            let text: String = (0..100).map(|_| *fragments.choose(&mut rng).unwrap()).collect();
+            insert_messages(home.path(), 1, [text.clone()]);
+            let status = client.get_status().unwrap();
+            let unread_count = status.unread_count;
+            let mut screen = Screen::new("chat".into(), client.list_history("chat", 1).unwrap(), status);
+            let mut terminal = Terminal::new(TestBackend::new(column_count, 400)).unwrap();
+            draw_screen(&client, &mut terminal, &mut screen).unwrap();
+            let cells: String = terminal.backend().buffer().content.iter().map(|cell| cell.symbol()).collect();
+            let is_shown = remove_blanks(&cells).contains(&remove_blanks(&text));
+            let is_read = client.get_status().unwrap().unread_count < unread_count;
+            assert_eq!([is_shown, is_read], [column_count >= 23; 2], "{column_count} columns: {text}");
+        }
     }
 }

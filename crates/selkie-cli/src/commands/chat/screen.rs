@@ -10,6 +10,7 @@ use ratatui::widgets::{Block, Padding, Paragraph};
 use selkie_client::{HistoryEntry, Membership, SendState, Status};
 use tui_input::Input;
 
+use super::wrap::{MIN_LINE_WIDTH, wrap_text};
 use crate::output::{escape_controls, format_time};
 
 /// The time and the state. Text starts to the right of it on every line, so it cannot imitate either.
@@ -66,7 +67,7 @@ impl Screen {
         let lines: Vec<_> = newest_first.take(self.scroll_lines + height).collect();
         (self.scroll_lines, self.visible_lines) = (lines.len().saturating_sub(height), height);
         let (entry_indices, lines): (Vec<_>, Vec<Line<'_>>) = lines.into_iter().rev().take(height).unzip();
-        let mut entry_indices = entry_indices.into_iter().flatten();
+        let mut entry_indices = entry_indices.into_iter().flatten().filter(|_| width >= GUTTER_WIDTH + MIN_LINE_WIDTH);
         self.shown_indices = entry_indices.next().map_or(0..0, |first| first..first + 1 + entry_indices.count());
         frame.render_widget(Paragraph::new(lines).block(block), area);
     }
@@ -115,14 +116,15 @@ fn format_entry(entry: &HistoryEntry, width: usize) -> Vec<Line<'static>> {
         Some(SendState::Rejected { code, .. }) => ("rejected".red(), Some(format!("({})", code.name()))),
     };
     let text = String::from_utf8_lossy(&entry.payload);
-    let paragraphs = text.split('\n').map(escape_controls).chain(reason).collect::<Vec<_>>().join("\n");
+    let paragraphs = text.split('\n').map(escape_controls).chain(reason);
     // Characters 11 to 15 of an RFC 3339 time are the hour and minute.
     let mut gutter = Some([format!("{} ", &format_time(entry.time).to_string()[11..16]).dim(), state]);
-    let format_line = |text: std::borrow::Cow<'_, str>| {
+    let format_line = |text: String| {
         let [time, state] = gutter.take().unwrap_or_else(|| ["      ".into(), "        ".into()]);
-        Line::from(vec![time, state, " │ ".dim(), text.into_owned().into()])
+        Line::from(vec![time, state, " │ ".dim(), text.into()])
     };
-    textwrap::wrap(&paragraphs, width.saturating_sub(GUTTER_WIDTH).max(1)).into_iter().map(format_line).collect()
+    let text_width = width.saturating_sub(GUTTER_WIDTH).max(MIN_LINE_WIDTH);
+    paragraphs.flat_map(|paragraph| wrap_text(&paragraph, text_width)).map(format_line).collect()
 }
 
 #[cfg(test)]

@@ -1,5 +1,7 @@
 //! Copies, kills, stops and failed output of the processes on a home.
 
+mod terminal;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::ExitStatusExt;
@@ -414,4 +416,41 @@ async fn help_option_in_place_of_the_text_is_not_reported_as_sent() {
         workspace.expect_failure(&format!("send chat -- {text}"), 1, "register first").await;
         assert!(workspace.run(&format!("send {text}")).await.contains("Usage"));
     }
+}
+
+#[tokio::test]
+async fn mistyped_option_and_read_only_output_consume_no_message() {
+    let fixture = Fixture::start().await;
+    fixture.workspace.run("--home bob send chat -- --text").await;
+    let listen_status = fixture.get_exit_status("listen chat --count 1 1</dev/null").await;
+    assert_eq!((listen_status, fixture.get_exit_status("send chat --stdn").await), (Some(141), Some(2)));
+    assert_eq!(fixture.workspace.run_json("--home alice listen chat --count 1").await["text"], "--text");
+    fixture.stop().await;
+}
+
+#[tokio::test]
+async fn send_does_not_report_the_message_of_a_left_channel_as_queued() {
+    let Fixture { workspace, devnet, _machine } = Fixture::start().await;
+    devnet.stop(Signal::TERM).await;
+    let client = Client::open(&workspace.join("alice")).unwrap();
+    client.suspend();
+    let leave_channel = async {
+        poll_until(async || (client.count_pending(None).unwrap() == 1).then_some(())).await;
+        client.leave_channel("chat").unwrap();
+    };
+    tokio::join!(workspace.expect_failure("--home alice send chat text", 6, "its channel was left"), leave_channel);
+}
+
+#[tokio::test]
+async fn app_sends_once_its_proving_key_is_readable_again() {
+    let fixture = Fixture::start().await;
+    let [key_path, moved_path] = ["alice/proving.key", "moved.key"].map(|name| fixture.workspace.join(name));
+    let client = Client::open(&fixture.workspace.join("alice")).unwrap();
+    fs::rename(&key_path, &moved_path).unwrap();
+    let id = client.send("chat", b"text").unwrap();
+    assert!(matches!(finish(client.wait_until_settled(id)).await, Err(selkie_client::Error::ProvingKey { .. })));
+    fs::rename(&moved_path, &key_path).unwrap();
+    let state = poll_until(async || client.wait_until_settled(id).await.ok()).await;
+    assert!(matches!(state, selkie_client::SendState::Accepted { .. }), "{state:?}");
+    fixture.stop().await;
 }
