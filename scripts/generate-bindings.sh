@@ -45,7 +45,7 @@ sed -i.bak -e '/^class ClientProtocol(/,/^"""/{/^"""/r /dev/stdin' -e '}' target
 END
 # uniffi frees a cancelled call without dropping the object that it has returned, so a cancelled `create` would leave
 # its client running. Completing a call first yields that object, or an error status if there is none.
-sed -i.bak '/async def create(/,/^        )/s/_UniffiLib.ffi_selkie_ffi_rust_future_free_u64/_free_create_call/' \
+sed -i.bak '/async def create(/,/_free_u64/s/_UniffiLib.ffi_selkie_ffi_rust_future_free_u64/_free_create_call/' \
     target/bindings/python/selkie.py
 sed -i.bak '/suspend fun .create.(/,/^    )/s/UniffiLib.ffi_selkie_ffi_rust_future_free_u64/freeCreateCall/' \
     target/bindings/kotlin/selkie/selkie.kt
