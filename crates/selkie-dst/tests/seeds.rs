@@ -68,11 +68,12 @@ fn zone_cut_seeds_that_once_failed_pass() {
     });
 }
 
-/// The message is sent 11 ms after the cut, and its proxies' views take nearly 2 s to show all of the other side.
+/// The message is sent just after the cut, and its proxies' views take nearly 2 s to show all of the other side.
 #[test]
 #[should_panic(expected = "known issue: a message")]
 fn known_issue_message_at_the_start_of_a_zone_cut_takes_over_two_seconds() {
-    let violations = run_scenario(&Scenario::generate_zone_cut(157), false).violations;
+    let list_violations = |seed| run_scenario(&Scenario::generate_zone_cut(seed), false).violations;
+    let violations: Vec<_> = [157, 209, 409, 411].into_par_iter().flat_map(list_violations).collect();
     assert!(violations.iter().all(|violation| violation.starts_with("deliveries in a cut")), "{violations:?}");
     assert!(violations.is_empty(), "known issue: a message waits until the views show the cut: {violations:?}");
 }
