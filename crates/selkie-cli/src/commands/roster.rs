@@ -352,10 +352,19 @@ fn describe_local_relay(keys: &RelayKeys, mut address: SocketAddr) -> RelayInfo 
 
 /// Returns the relay whose name or id is `label`.
 fn resolve_label<'a>(directory: &'a Directory, label: &str) -> Result<&'a RelayInfo> {
-    let mut matches = directory.relays().filter(|relay| relay.name == label || relay.id.to_string() == label);
-    let relay = matches.next().with_context(|| format!("no relay has the name or id {label:?}"))?;
-    if let Some(other) = matches.next() {
-        bail!("{label:?} names several relays, such as {} and {}: give an id", relay.id, other.id);
+    let matches = directory.relays().filter(|relay| relay.name == label || relay.id.to_string() == label);
+    let relay = matches.clone().next().with_context(|| format!("no relay has the name or id {label:?}"))?;
+    if matches.clone().count() > 1 {
+        let lines = String::from_iter(matches.map(|relay| {
+            let state = if relay.end_epoch.is_some() { ", removed" } else { "" };
+            format!(
+                "\n  {} at {}, in the roster from {}{state}",
+                relay.id,
+                relay.address,
+                describe_epoch(relay.first_epoch)
+            )
+        }));
+        bail!("{label:?} names several relays, so give one of their ids:{lines}");
     }
     Ok(relay)
 }
@@ -368,7 +377,27 @@ fn have_resumed(replicas: &[wire::ReplicaStatus], relay_ids: &[RelayId]) -> bool
 
 #[cfg(test)]
 mod tests {
+    use prost::Message;
+    use selkie_protocol::Epoch;
+    use selkie_protocol::testing::TestNetwork;
+
     use super::*;
+
+    #[test]
+    fn error_for_a_reused_name_distinguishes_the_relays() {
+        let network = TestNetwork::new(6).network;
+        let mut relays = Vec::from_iter(network.genesis.relays().map(|relay| relay.to_wire()));
+        let (name, first_epoch) = (relays[0].name.clone(), Epoch(network.file.first_epoch + 10));
+        (relays[1].name, relays[1].first_epoch) = (name.clone(), first_epoch.0);
+        let encoded = wire::Directory { relays, ..Default::default() }.encode_to_vec();
+        let directory = Directory::decode(&network, encoded.into()).unwrap();
+        let error = resolve_label(&directory, &name).unwrap_err().to_string();
+        for relay in directory.relays().filter(|relay| relay.name == name) {
+            let line = error.lines().find(|line| line.contains(&relay.id.to_string())).unwrap();
+            assert!(line.contains(&describe_epoch(relay.first_epoch)), "{error}");
+            assert_eq!(resolve_label(&directory, &relay.id.to_string()).unwrap().id, relay.id);
+        }
+    }
 
     #[test]
     fn forced_recovery_waits_for_no_replica_that_has_been_replaced() {
