@@ -10,7 +10,7 @@ groups:
         annotations:
           summary: The relay does not answer on its metrics address.
       - alert: SelkieRelayNotReady
-        expr: selkie_ready == 0 unless selkie_joining == 1
+        expr: selkie_ready == 0 unless selkie_joining == 1 unless selkie_departed == 1
         for: 5m
         labels: { severity: critical }
         annotations:

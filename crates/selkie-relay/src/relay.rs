@@ -165,6 +165,11 @@ impl Relay {
         &self.context.counters
     }
 
+    /// Counts a phone's request that the driver has refused with `code`.
+    pub(crate) fn count_rejection(&mut self, code: wire::RejectionCode) {
+        self.context.counters.count_rejection(code);
+    }
+
     /// The uptime at which [`Relay::flush`] has work to do, even if no event comes before.
     pub fn poll_timeout(&self) -> Duration {
         self.context.timers.find_next_expiry(self.context.uptime, self.context.now)

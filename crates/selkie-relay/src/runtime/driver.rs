@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::{ClientFrame, PeerFrame, client_frame, peer_frame, registry_message};
-use selkie_protocol::{Rate, RelayId};
+use selkie_protocol::{Rate, RejectionCode, RelayId};
 use selkie_storage::Storage;
 use tokio::time::sleep;
 
@@ -157,6 +157,7 @@ impl Driver {
             && self.bandwidth_budget.is_refused(self.shared.get_uptime(), forward.kind())
         {
             self.shared.metrics.shed_requests.inc();
+            self.relay.count_rejection(RejectionCode::Overloaded);
             let refusal = create_overload_refusal(frame.request_id, "the relay is over its bandwidth budget");
             return self.perform_action(Action::Client(ClientAction::Send(id, refusal)));
         }
@@ -270,14 +271,16 @@ impl Driver {
     fn update_metrics(&self) {
         let (metrics, now) = (&self.shared.metrics, self.relay.get_time());
         let (member_count, unauthenticated_count) = self.phones.count_phones();
-        let roster = self.relay.get_directory().relays().filter(|relay| relay.is_active(now.epoch()));
         let clock_offset_ms = self.shared.environment.get_wall_time().0 as f64 - now.0 as f64;
         metrics.record_counters(self.relay.get_counters());
         metrics.member_connections.set(member_count as u64);
         metrics.unauthenticated_connections.set(unauthenticated_count as u64);
-        metrics.roster_relays.set(roster.count() as u64);
-        let own_entry = self.relay.get_directory().get_relay(self.shared.relay_id);
-        metrics.joining.set(own_entry.is_some_and(|relay| now.epoch() < relay.first_epoch).into());
+        metrics.record_roster(
+            self.relay.get_directory(),
+            now.epoch(),
+            self.shared.relay_id,
+            self.mesh.list_linked_relays(),
+        );
         metrics.repair_backlog_epochs.set(self.relay.get_repair_backlog());
         metrics.lost_epochs.set(self.relay.get_custody().unrecoverable_epochs);
         metrics.disk_used_bytes.set(self.storage.get_used_bytes());

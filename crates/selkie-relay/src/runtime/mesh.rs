@@ -67,7 +67,11 @@ impl Mesh {
     }
 
     pub(super) fn count_links(&self) -> usize {
-        self.peers.values().filter(|peer| peer.link.is_some()).count()
+        self.list_linked_relays().count()
+    }
+
+    pub(super) fn list_linked_relays(&self) -> impl Iterator<Item = RelayId> {
+        self.peers.iter().filter(|(_, peer)| peer.link.is_some()).map(|(&relay_id, _)| relay_id)
     }
 
     /// Returns the frame's size, or 0 if it was dropped. A full send queue closes the link.

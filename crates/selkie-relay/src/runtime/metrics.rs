@@ -14,6 +14,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge;
 use prometheus_client::registry::Registry;
+use selkie_protocol::{Directory, Epoch, RelayId};
 use tokio::net::TcpListener;
 
 use super::{RelayStatus, Shared};
@@ -47,10 +48,11 @@ macro_rules! define_metrics {
 define_metrics! {
     ready: Gauge = "1 if the relay has a checkpoint, votes and stores",
     joining: Gauge = "1 if the relay is admitted, and waits for the first epoch of its roster",
+    departed: Gauge = "1 if the relay has left the roster",
     registry_leader: Gauge = "1 if the relay is the registry's leader",
     chain_height: Gauge = "Height of the newest checkpoint",
     roster_relays: Gauge = "Relays in the current epoch's roster",
-    linked_peers: Gauge = "Relays to which there is a link",
+    linked_peers: Gauge = "Relays of the current epoch's roster to which there is a link",
     member_connections: Gauge = "Admitted phone connections",
     unauthenticated_connections: Gauge = "Phone connections that are not admitted",
     repair_backlog_epochs: Gauge = "Epochs for which the store lacks messages, or cannot tell yet",
@@ -80,8 +82,22 @@ impl Metrics {
         self.ready.set(status.is_ready.into());
         self.registry_leader.set(status.is_registry_leader.into());
         self.chain_height.set(status.chain_height);
-        self.linked_peers.set(status.linked_peer_count as u64);
         set_total(&self.sent_bytes, status.sent_bytes);
+    }
+
+    pub(super) fn record_roster(
+        &self,
+        directory: &Directory,
+        epoch: Epoch,
+        own_id: RelayId,
+        linked_ids: impl Iterator<Item = RelayId>,
+    ) {
+        let linked_relays = linked_ids.filter_map(|relay_id| directory.get_relay(relay_id));
+        self.linked_peers.set(linked_relays.filter(|relay| relay.is_active(epoch)).count() as u64);
+        self.roster_relays.set(directory.relays().filter(|relay| relay.is_active(epoch)).count() as u64);
+        let own_entry = directory.get_relay(own_id);
+        self.joining.set(own_entry.is_some_and(|relay| epoch < relay.first_epoch).into());
+        self.departed.set(own_entry.is_some_and(|relay| relay.has_departed(epoch)).into());
     }
 
     pub(super) fn record_counters(&self, counters: &Counters) {
@@ -119,5 +135,30 @@ async fn get_readiness(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
     match shared.metrics.ready.get() {
         0 => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
         _ => (StatusCode::OK, "ready\n"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use selkie_protocol::testing::TestNetwork;
+    use selkie_protocol::wire;
+
+    use super::*;
+
+    #[test]
+    fn relays_outside_the_roster_say_so_and_are_no_linked_peers() {
+        let network = TestNetwork::new(8).network;
+        let mut relays = Vec::from_iter(network.genesis.relays().map(|relay| relay.to_wire()));
+        let ids = Vec::from_iter(network.genesis.relays().map(|relay| relay.id));
+        let epoch = Epoch(network.file.first_epoch + 10);
+        (relays[0].end_epoch, relays[1].first_epoch) = (Some(epoch.0), epoch.0 + 1);
+        let encoded = wire::Directory { relays, ..Default::default() }.encode_to_vec();
+        let (directory, metrics) = (Directory::decode(&network, encoded.into()).unwrap(), Metrics::new());
+        let values = [ids[0], ids[1], ids[2]].map(|own_id| {
+            metrics.record_roster(&directory, epoch, own_id, ids.iter().copied().filter(|&id| id != own_id));
+            [&metrics.departed, &metrics.joining, &metrics.linked_peers, &metrics.roster_relays].map(Gauge::get)
+        });
+        assert_eq!(values, [[1, 0, 6, 6], [0, 1, 6, 6], [0, 0, 5, 6]]);
     }
 }

@@ -15,7 +15,8 @@ use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use selkie_protocol::wire::{
-    ChainMessage, ClientFrame, Forward, PeerFrame, chain_message, client_frame, peer_frame, proxy_frame,
+    ChainMessage, ClientFrame, Forward, Heartbeat, PeerFrame, ProxyFrame, RequestKind, chain_message, client_frame,
+    peer_frame, proxy_frame,
 };
 use selkie_relay::Config;
 use selkie_transport::{Connection, Endpoint, FrameLimits};
@@ -163,4 +164,58 @@ async fn relay_refuses_the_data_directory_of_another_relay() {
     let config = selkie_relay::Config { data_directory, ..cluster.configs[1].clone() };
     let error = RunningRelay::start(&config).stop().unwrap_err();
     assert!(error.to_string().contains("another network_file or key_file"), "{error}");
+}
+
+#[tokio::test]
+async fn read_over_the_bandwidth_budget_counts_as_a_rejection() {
+    const BATCH_PING_COUNT: usize = 500;
+    const BURST_BYTES: u64 = 1_250_000;
+    let mut cluster = Cluster::create(Ipv4Addr::new(127, 77, 7, 2));
+    cluster.configs[0].bandwidth_budget_mbit_s = NonZeroU32::MIN;
+    let mut relay = RunningRelay::start(&cluster.configs[0]);
+    relay.wait_until_listening().await;
+    let (keys, socket) = (&cluster.network.relay_keys, cluster.connect_socket(Ipv4Addr::LOCALHOST).await);
+    let stream = Endpoint::new(keys[1].expose_seed()).connect(socket, keys[0].public_key().as_bytes()).await.unwrap();
+    let mut link = Connection::new(stream, FrameLimits::PEER);
+    link.sender().send_frame(&PeerFrame::default()).unwrap();
+    let ping = PeerFrame { body: Some(peer_frame::Body::Ping(Heartbeat { sequence: u64::MAX, ..Default::default() })) };
+    let read = Forward { kind: RequestKind::Read.into(), ..Forward::default() };
+    let read = ClientFrame { request_id: 1, body: Some(client_frame::Body::Forward(read)) };
+    // Pongs use up the budget. Until then, the core refuses the read for lack of an admission.
+    let mut refusal_count = 0;
+    finish_in_time(async {
+        loop {
+            let end_bytes = link.received_bytes() + BURST_BYTES / 2;
+            while link.received_bytes() < end_bytes {
+                (0..BATCH_PING_COUNT).for_each(|_| _ = link.sender().send_frame(&ping).unwrap());
+                for _ in 0..BATCH_PING_COUNT {
+                    let frame = link.receive_frame::<PeerFrame>().await.unwrap().unwrap();
+                    if let Some(peer_frame::Body::Ping(heartbeat)) = frame.body {
+                        link.sender().send_frame(&PeerFrame { body: Some(peer_frame::Body::Pong(heartbeat)) }).unwrap();
+                    }
+                }
+            }
+            let mut phone = cluster.connect_phone(PHONE_ADDRESS).await.unwrap();
+            phone.sender().send_frame(&read).unwrap();
+            let answer = phone.receive_frame::<ProxyFrame>().await.unwrap().unwrap();
+            let Some(proxy_frame::Body::Refusal(refusal)) = answer.body else { panic!("the read was not refused") };
+            refusal_count += 1;
+            if refusal.detail.contains("bandwidth budget") {
+                break;
+            }
+        }
+    })
+    .await;
+    let count_rejections = async || {
+        let metrics = fetch_path(cluster.configs[0].metrics_address, "/metrics").await;
+        let lines = metrics.lines().filter(|line| line.starts_with("selkie_rejections_total"));
+        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum::<u64>()
+    };
+    finish_in_time(async {
+        while count_rejections().await != refusal_count {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    })
+    .await;
+    relay.stop().unwrap();
 }
