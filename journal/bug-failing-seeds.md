@@ -109,4 +109,4 @@ Those [privacy fixes](bug-coordinator-sees-proxy.md) made half of all seeds miss
 | Crash 24, 25 and 27 | The fault-free p99 leaves 110 ms, and a request in flight to a crashed coordinator loses about 200. | Any of four seeds |
 | Pause 11 | All proxies of one phone pause, and it notices at its next request or probe. Traced on a build that just met the limit. | A small region pauses |
 | `--zone-cut` 157, 2.09 s | One proxy needs 1.55 s to lose the other side, and the phone believes the view that reaches the most. | That seed |
-| The queue at 1 Mbit/s | Not traced | The first miss among 300 seeds |
+| The queue at 1 Mbit/s | Not traced | None: after later changes of timing, and no fix, seeds 1 to 300 stay below 1 s |

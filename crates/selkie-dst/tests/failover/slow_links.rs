@@ -48,16 +48,6 @@ fn measure_large_message_bytes(relay_count: usize, seed: u64) -> [usize; 2] {
     })
 }
 
-/// About one seed in fifty misses, and which ones changes with the timing. The search ends at the first.
-#[test]
-#[should_panic(expected = "known issue: a frame")]
-fn known_issue_large_message_queues_a_frame_for_over_a_second_at_1_mbit_s() {
-    for seed in 1..=300 {
-        let delay = deliver_large_messages(9, seed, 1).max_delay;
-        assert!(delay < SECOND, "known issue: a frame of seed {seed} waits for {delay:?}");
-    }
-}
-
 #[test]
 fn large_messages_cost_about_as_much_at_1_as_at_100_mbit_s() {
     let [fast_bytes, slow_bytes] = measure_large_message_bytes(9, crate::get_seed());
