@@ -67,7 +67,6 @@ pub fn run_script(input: &[u8]) {
                 clock: Arc::new(move || FIRST_EPOCH.end_time() + start.elapsed()),
                 bulk_load_file: first_disk.is_none().then(|| member_file.path().into()),
                 is_first_start: true,
-                has_restore_file: false,
             };
             let sender = sender.clone();
             Replica::start(config, Arc::new(move |receiver, frame| _ = sender.send((index, receiver, frame))))
