@@ -17,16 +17,23 @@ fn open_store(home: &TempDir) -> Result<Store> {
 
 /// Copies a closed database, which queues its second message once `page_count` pages are copied.
 fn copy_during_send(page_count: usize) -> TempDir {
+    copy_during_write(page_count, |store, byte| {
+        store.enqueue_message(MessageUid([byte; 16]), &Invite::from_bytes([2; 32]), b"text", TIME).unwrap();
+    })
+}
+
+/// Calls `write` with 1 before the copy, and with 2 once `page_count` pages are copied.
+fn copy_during_write(page_count: usize, write: fn(&Store, u8)) -> TempDir {
     let [home, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let mut store = open_store(&home).unwrap();
-    let mut send_message = |byte| {
-        store.enqueue_message(MessageUid([byte; 16]), &Invite::from_bytes([2; 32]), b"text", TIME).unwrap();
+    let mut run_write = |byte| {
+        write(&store, byte);
         store.close();
     };
-    send_message(1);
+    run_write(1);
     let (source, mut content) = (File::open(home.path().join("client.sqlite")).unwrap(), Vec::new());
     (&source).take((page_count * PAGE_BYTES) as u64).read_to_end(&mut content).unwrap();
-    send_message(2);
+    run_write(2);
     (&source).read_to_end(&mut content).unwrap();
     fs::write(copy.path().join("client.sqlite"), content).unwrap();
     copy
@@ -60,4 +67,22 @@ fn known_issue_copy_that_overlaps_a_write_is_usable() {
         (0..40).all(|page_count| open_store(&copy_during_send(page_count)).is_ok()),
         "known issue: the copy is corrupt"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a copy with half of a transaction opens")]
+fn known_issue_torn_copy_with_an_intact_structure_is_refused() {
+    let is_torn_copy_accepted = |page_count| {
+        let copy = copy_during_write(page_count, |store, byte| {
+            let sql = format!(
+                "BEGIN; UPDATE device SET binding_count = {byte}; INSERT INTO bindings VALUES (1, {byte}, x''); COMMIT"
+            );
+            store.connection.connect().unwrap().execute_batch(&sql).unwrap();
+        });
+        let sql = "SELECT binding_count != (SELECT count(*) FROM bindings) FROM device";
+        let connection = rusqlite::Connection::open(copy.path().join("client.sqlite")).unwrap();
+        connection.query_row(sql, [], |row| row.get(0)).unwrap() && open_store(&copy).is_ok()
+    };
+    assert!(!is_torn_copy_accepted(0));
+    assert!(!(1..40).any(is_torn_copy_accepted), "known issue: a copy with half of a transaction opens");
 }

@@ -107,3 +107,9 @@ fn imported_home_notices_its_displacement_after_the_upgrade_unless_it_had_yet_to
         assert_eq!(store.load_registered_member().unwrap().membership, expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: two homes have one leaf")]
+fn known_issue_copy_without_an_older_channel_shares_its_leaf_after_the_upgrade() {
+    assert_ne!(upgrade_homes_on_one_leaf(""), [true, true], "known issue: two homes have one leaf");
+}

@@ -153,6 +153,8 @@ fn each_epoch_has_a_new_fanout_at_a_new_moment_with_padded_tags() {
         assert_eq!(seen.content.tags.len(), 4 * Tag::BYTES);
     }
     let fanouts = subscribes.iter().map(|seen| world.relays.test.network.genesis.get_relay(seen.target).unwrap());
+    let nearby_count = fanouts.clone().filter(|relay| relay.region == "region-0").count();
+    assert!(3 * nearby_count < 2 * subscribes.len(), "{nearby_count} fanouts are in the phone's region");
     assert_eq!(BTreeSet::from_iter(fanouts.map(|relay| &relay.region)).len(), 3);
     let get_lead = |seen: &Seen<wire::Subscribe>| Epoch(seen.content.epoch).start_time().duration_since(seen.time);
     let leads: BTreeSet<_> = subscribes[2..].iter().map(get_lead).collect();
@@ -286,6 +288,8 @@ fn coordinator_gets_a_message_from_its_proxy_only_by_chance() {
                 };
                 let candidates = Vec::from_iter(world.relays.test.list_relay_ids().filter(is_alike));
                 assert!(candidates.contains(&sender), "the second hop is a validator or store");
+                let hop_count = world.relays.publishes.iter().filter(|seen| seen.sender == sender).count();
+                assert!(hop_count < 20, "one second hop has carried {hop_count} of 40 messages");
                 direct_count += f64::from(sender == proxy);
                 expected_count += f64::from(candidates.contains(&proxy)) / candidates.len() as f64;
             }
@@ -315,11 +319,25 @@ fn known_issue_second_hop_can_be_a_fanout_of_its_message() {
 
 #[test]
 fn fanouts_are_drawn_from_every_region() {
-    check_fanout_regions(World::restart_phone);
-    check_fanout_regions(|world| world.core.handle_network_change(world.get_phone_time()));
+    assert_eq!(count_fanout_regions(World::restart_phone), 4);
+    assert_eq!(count_fanout_regions(|world| world.core.handle_network_change(world.get_phone_time())), 4);
 }
 
-fn check_fanout_regions(reconnect_phone: fn(&mut World)) {
+#[test]
+#[should_panic(expected = "known issue: the replacements' regions depend on the phone's")]
+fn known_issue_replacement_fanouts_are_drawn_from_every_region() {
+    let region_count = count_fanout_regions(|world| {
+        let subscribe_count = world.relays.subscribes.len();
+        world.restart_phone();
+        world.run_for(Duration::from_secs(1));
+        world.relays.subscribes.truncate(subscribe_count);
+        world.relays.refuse_subscriptions();
+    });
+    assert_eq!(region_count, 4, "known issue: the replacements' regions depend on the phone's");
+}
+
+/// Returns how many of four regions have at least 5% of the current epoch's fanouts after calls of `reconnect_phone`.
+fn count_fanout_regions(reconnect_phone: fn(&mut World)) -> usize {
     let mut world = World::with_edit(40, 3, 0, |file| {
         let regions = ["region-0", "region-1", "region-2", "far-0"].into_iter().cycle();
         file.relays.iter_mut().zip(regions).for_each(|(relay, region)| relay.region = region.into());
@@ -331,6 +349,7 @@ fn check_fanout_regions(reconnect_phone: fn(&mut World)) {
     let directory = &world.relays.test.network.genesis;
     let fanouts = world.relays.subscribes.iter().filter(|seen| seen.content.epoch == seen.time.epoch().0);
     let fanouts = fanouts.map(|seen| directory.get_relay(seen.target).unwrap());
-    let regions: BTreeSet<_> = fanouts.map(|relay| &relay.region).collect();
-    assert!(regions.len() == 4, "the fanouts' regions depend on the phone's");
+    let mut regions = Vec::from_iter(fanouts.map(|relay| &relay.region));
+    regions.sort();
+    regions.chunk_by(PartialEq::eq).filter(|chunk| 20 * chunk.len() >= regions.len()).count()
 }

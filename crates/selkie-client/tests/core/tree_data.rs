@@ -122,8 +122,8 @@ fn arriving_phone_uses_different_roots_on_both_sides_of_an_epoch_start() {
     assert_eq!(second.content.1, world.relays.chain.get_epoch_root(second.content.0.epoch()));
 }
 
-#[test]
-fn member_that_the_epoch_root_lacks_sends_although_the_next_checkpoint_is_late() {
+/// Returns a suspended phone whose member has just got a new leaf, 5 s before an epoch's end.
+fn relocate_before_epoch_end() -> World {
     let mut world = World::new(9, 7, 0);
     world.core.suspend(world.time);
     world.run_for(EPOCH_DURATION - Duration::from_secs(5));
@@ -132,10 +132,31 @@ fn member_that_the_epoch_root_lacks_sends_although_the_next_checkpoint_is_late()
     let RegistryAnswer::Located { leaf_index, height } = world.relays.chain.locate_member() else { unreachable!() };
     world.execute_sql(&format!("UPDATE member SET leaf_index = {leaf_index}, included_height = {height}"));
     world.relays.chain.cut_time = Some(world.time + Duration::from_secs(3));
+    world
+}
+
+#[test]
+fn member_that_the_epoch_root_lacks_sends_although_the_next_checkpoint_is_late() {
+    let mut world = relocate_before_epoch_end();
     world.run_for(Duration::from_secs(5));
     world.restart_phone();
     let id = world.send("hello");
     world.run_for(Duration::from_secs(2));
     assert_eq!(world.list_accepted(&[id]).len(), 1);
     assert_eq!(world.relays.tree_requests.iter().filter(|seen| seen.content.epoch.is_some()).count(), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: two epochs share a root")]
+fn known_issue_member_that_the_epoch_root_lacks_uses_one_root_in_two_epochs() {
+    let mut world = relocate_before_epoch_end();
+    world.run_for(Duration::from_secs(3));
+    world.restart_phone();
+    for _ in 0..2 {
+        world.send("hello");
+        world.run_for(Duration::from_millis(2_500));
+    }
+    let [first, second] = &world.relays.publishes[..] else { panic!("expected two requests") };
+    assert_eq!(first.content.0.epoch().next(), second.content.0.epoch());
+    assert_ne!(first.content.1, second.content.1, "known issue: two epochs share a root");
 }

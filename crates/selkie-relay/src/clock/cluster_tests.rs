@@ -129,3 +129,14 @@ fn majority_with_slow_clocks_and_old_disks_keeps_the_network_time() {
     let time = cluster.get_relay(cluster.list_relays()[0]).get_time();
     assert!(time >= stop_time, "the network time is back at {time:?} from {stop_time:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the network time is back")]
+fn known_issue_one_current_disk_keeps_the_network_time() {
+    let [with_two_disks, with_one_disk] = [4, 5].map(|wiped_count| {
+        let (cluster, stop_time) = restart_with_slow_clocks(wiped_count);
+        cluster.get_relay(cluster.list_relays()[0]).get_time() >= stop_time
+    });
+    assert!(with_two_disks);
+    assert!(with_one_disk, "known issue: the network time is back");
+}

@@ -337,24 +337,32 @@ fn shares_that_two_full_disks_have_refused_meet_at_the_heal() {
     assert!(evidence_count.get() > 0);
 }
 
+/// Isolates the holder of an offender's uncertified share until `leaver_count` voters of the other share have departed.
+/// Returns the voters, leavers first, and the holder.
+fn depart_during_offense(leaver_count: usize) -> (Cluster, Vec<RelayId>, RelayId) {
+    let end_epoch = Epoch(EPOCH.0 + 3);
+    let departures = (0..leaver_count).map(|index| (index, end_epoch)).collect();
+    let plan = ClusterPlan { relay_count: 12, departures, has_cells: false, ..ClusterPlan::default() };
+    let mut cluster = Cluster::start_with(plan);
+    let stores = cluster.list_stores();
+    let has_all_stores = |message_id: &u16| {
+        let validators = list_validators(&cluster, &make_message(&cluster, EPOCH, *message_id, b"a"));
+        validators[1..] == stores
+    };
+    let message_id = (0..1000).find(has_all_stores).unwrap();
+    let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, message_id, text));
+    let holder = list_validators(&cluster, &first)[0];
+    cluster.set_partition(&[holder]);
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(publish_all(&mut cluster, &[(&first, 0), (&second, 7)]), [Err(RejectionCode::NoQuorum), Ok(())]);
+    cluster.run_until(end_epoch.start_time() + Duration::from_secs(240));
+    (cluster, stores, holder)
+}
+
 #[test]
 fn last_voters_of_a_share_wait_for_the_handoff_of_an_absent_validator() {
     for leaver_count in [1, 7] {
-        let end_epoch = Epoch(EPOCH.0 + 3);
-        let departures = (0..leaver_count).map(|index| (index, end_epoch)).collect();
-        let plan = ClusterPlan { relay_count: 12, departures, has_cells: false, ..ClusterPlan::default() };
-        let mut cluster = Cluster::start_with(plan);
-        let stores = cluster.list_stores();
-        let has_all_stores = |message_id: &u16| {
-            let validators = list_validators(&cluster, &make_message(&cluster, EPOCH, *message_id, b"a"));
-            validators[1..] == stores
-        };
-        let message_id = (0..1000).find(has_all_stores).unwrap();
-        let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, message_id, text));
-        cluster.set_partition(&list_validators(&cluster, &first)[..1]);
-        cluster.run_for(Duration::from_secs(2));
-        assert_eq!(publish_all(&mut cluster, &[(&first, 0), (&second, 7)]), [Err(RejectionCode::NoQuorum), Ok(())]);
-        cluster.run_until(end_epoch.start_time() + Duration::from_secs(240));
+        let (mut cluster, stores, _) = depart_during_offense(leaver_count);
         let list_finished = |cluster: &Cluster| {
             Vec::from_iter(stores[..leaver_count].iter().filter(|&&leaver| cluster.get_repair_backlog(leaver) == 0))
         };
@@ -366,4 +374,47 @@ fn last_voters_of_a_share_wait_for_the_handoff_of_an_absent_validator() {
         assert!(evidence_count.get() > 0);
         assert_eq!(list_finished(&cluster).len(), leaver_count);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the offender is not exposed")]
+fn known_issue_last_voters_of_a_share_wait_for_a_validator_with_a_read_error() {
+    let [without_error, with_error] = [false, true].map(|has_read_error| {
+        let (mut cluster, mut leavers, holder) = depart_during_offense(7);
+        if has_read_error {
+            mark_bad_sectors(&cluster, &[holder], "");
+        }
+        let evidence_count = count_frames(&mut cluster, is_evidence);
+        cluster.set_partition(&[]);
+        cluster.run_for(Duration::from_secs(30));
+        leavers.retain(|&leaver| cluster.get_repair_backlog(leaver) == 0);
+        leavers.into_iter().for_each(|leaver| cluster.kill_relay(leaver));
+        cluster.disks[&holder].clear_bad_sectors();
+        cluster.run_for(Duration::from_secs(120));
+        evidence_count.get() > 0
+    });
+    assert!(without_error);
+    assert!(with_error, "known issue: the offender is not exposed");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the handover is unfinished")]
+fn known_issue_leaver_finishes_although_its_own_shares_are_unreadable() {
+    let [without_error, with_error] = [false, true].map(|has_read_error| {
+        let end_epoch = Epoch(EPOCH.0 + 5);
+        let departures = vec![(0, end_epoch)];
+        let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 8, departures, ..ClusterPlan::default() });
+        let (leaver, message) = (cluster.list_stores()[0], make_message(&cluster, EPOCH, 0, b"a"));
+        let index = list_validators(&cluster, &message).iter().position(|&relay_id| relay_id == leaver).unwrap();
+        assert_eq!(publish(&mut cluster, &message, index), Ok(()));
+        cluster.kill_relay(leaver);
+        if has_read_error {
+            mark_bad_sectors(&cluster, &[leaver], "shares-v1");
+        }
+        cluster.start_relay(leaver);
+        cluster.run_until(end_epoch.start_time() + Duration::from_secs(600));
+        cluster.get_repair_backlog(leaver) == 0
+    });
+    assert!(without_error);
+    assert!(with_error, "known issue: the handover is unfinished");
 }
