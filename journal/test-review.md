@@ -105,3 +105,37 @@ A model that wrote none of these changes read them and ran what is stated. It fo
 **Reverted fixes.** The six ordinary tests of f085a6c fail without its fixes. So do both cases of the test of missing indexes, and
 both of the test of a deleted epoch. The registry's three cases were not run separately. The expected failures of f085a6c and
 595bf85 fail with their stated messages, with and without those fixes.
+
+## Changed from 5d33589 to 4f134d2, and in 5f3a7f2 and 725f229
+
+A model read them and ran what is stated. It found none that hides a regression. No fixture or workload changed, no test became
+ignored, and no seed was removed from an ordinary test.
+
+| Change | Verdict |
+|---|---|
+| The pitfall test of the fanouts expects three regions, not the phone's own | The old assertion demanded the leak that the pitfall forbids. But one distant fanout per region passed the new one. **Tightened:** under two thirds may be nearby, and `fanouts_are_drawn_from_every_region` needs 5% in each. |
+| The pitfall test of the idle budget | Loosened in 4884f32, and restored by the revert. |
+| The test of the own region and hub now samples replacements | As strict for those. Their leak is now an expected failure. |
+| `coordinator_gets_a_message_from_its_proxy_only_by_chance` | Stricter. **Tightened:** no hop may carry half of a phone's messages. |
+| The audit follows a message through its second hop | As strict on one machine. **Weaker in a split run,** where it takes a remote hop for the proxy. It reports matches by the hop, but fails for none. |
+| `known_issue_copy_without_an_older_channel_…` was deleted | The homes still share a leaf, and the README says so. **Restored.** |
+| `known_issue_snapshot_of_the_whole_machine_reuses_an_id` was deleted | The store still binds that id. The guard is now the reservation, and `snapshots.rs` tests it. |
+| The liar beside three dead stores gives `Unconfirmed` | **Weaker, by design:** the call still returns without the message, [and says so](bug-caught-up-early.md). It may take 30 s instead of 10, has four cases, and must deliver after the heal. |
+| Two restore tests force the recovery or start two more relays; a third leaves the revoked replicas running | **Weaker in availability, by design:** [the file waives no relay](bug-repeated-restore-file-forks.md). Their assertions stay. |
+| The handover beside an absent store reports the epoch as handed over | By design. Stricter for the result, which must be complete without the leavers and after a restart. |
+| The second hop refuses a subscription instead of a publish; the unknown database version is 7 | As strict. |
+| The core tests' relays answer reservations, and accept a later known tree | As strict. Every share still passes the check for a second one. |
+| Other expected failures that became ordinary tests; reserved ports; SIGHUP under `nohup`; shared setups | As strict, or stricter. |
+
+**The simulation's seeds.** Every seed that left an expected failure must now pass the unchanged limit: pause 27, isolation 10, crash 22,
+liar 11 and bytes 3. The last two pass [without a fix](bug-failing-seeds.md).
+
+| Change | Verdict at 4f134d2 |
+|---|---|
+| Crash seeds 3, 4 and 14 joined 24 | They hide no rise: of seeds 1 to 30 exactly those three miss, with at most 620 ms. Three missed before them, and one before the privacy fixes. |
+| Zone-cut seeds 209, 409 and 411 joined 157 | One message is late in all four together. |
+| The search of 300 seeds for a queue of over 1 s was deleted | No fix was made, so a change of timing can bring it back. The limit is no promise, and three ordinary tests still assert it. |
+
+**Added.** Seven open cases had neither a README line nor an expected failure: one current disk after clocks were set back, a torn
+copy with an intact structure, a new member's root, a leaver's unreadable shares, a read error while the last voters leave, a
+replacement fanout's region, and a replica with another first checkpoint.
