@@ -134,8 +134,9 @@ liar 11 and bytes 3. The last two pass [without a fix](bug-failing-seeds.md).
 |---|---|
 | Crash seeds 3, 4 and 14 joined 24 | They hide no rise: of seeds 1 to 30 exactly those three miss, with at most 620 ms. Three missed before them, and one before the privacy fixes. |
 | Zone-cut seeds 209, 409 and 411 joined 157 | One message is late in all four together. |
+| The expected failures of a pause and an isolation of a tenth are gone | Isolation meets the goal with seeds 1 to 30. **Pause 5 and 22 miss it,** with 1,590 ms in the pause's third second. They were not traced, and have no expected failure. |
 | The search of 300 seeds for a queue of over 1 s was deleted | No fix was made, so a change of timing can bring it back. The limit is no promise, and three ordinary tests still assert it. |
 
-**Added.** Seven open cases had neither a README line nor an expected failure: one current disk after clocks were set back, a torn
-copy with an intact structure, a new member's root, a leaver's unreadable shares, a read error while the last voters leave, a
+**Added.** Nine open cases had neither a README line nor an expected failure: one current disk after clocks were set back, a torn
+copy with an intact structure, a new member's root, a leaver's unreadable shares, three ways to lose a share's last voters, a
 replacement fanout's region, and a replica with another first checkpoint.

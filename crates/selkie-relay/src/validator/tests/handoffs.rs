@@ -338,8 +338,8 @@ fn shares_that_two_full_disks_have_refused_meet_at_the_heal() {
 }
 
 /// Isolates the holder of an offender's uncertified share until `leaver_count` voters of the other share have departed.
-/// Returns the voters, leavers first, and the holder.
-fn depart_during_offense(leaver_count: usize) -> (Cluster, Vec<RelayId>, RelayId) {
+/// Returns the voters, leavers first, and the holder. It stays if `holder_index` is 0, and is the first leaver if that is 1.
+fn depart_during_offense(leaver_count: usize, holder_index: usize) -> (Cluster, Vec<RelayId>, RelayId) {
     let end_epoch = Epoch(EPOCH.0 + 3);
     let departures = (0..leaver_count).map(|index| (index, end_epoch)).collect();
     let plan = ClusterPlan { relay_count: 12, departures, has_cells: false, ..ClusterPlan::default() };
@@ -351,10 +351,17 @@ fn depart_during_offense(leaver_count: usize) -> (Cluster, Vec<RelayId>, RelayId
     };
     let message_id = (0..1000).find(has_all_stores).unwrap();
     let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, message_id, text));
-    let holder = list_validators(&cluster, &first)[0];
-    cluster.set_partition(&[holder]);
+    let validators = list_validators(&cluster, &first);
+    let holder = validators[holder_index];
+    if holder_index > 0 {
+        cluster.disconnect_link(validators[0], holder);
+    }
+    cluster.set_partition(&validators[..=holder_index]);
     cluster.run_for(Duration::from_secs(2));
-    assert_eq!(publish_all(&mut cluster, &[(&first, 0), (&second, 7)]), [Err(RejectionCode::NoQuorum), Ok(())]);
+    let results = publish_all(&mut cluster, &[(&first, holder_index), (&second, 7)]);
+    assert_eq!(results, [Err(RejectionCode::NoQuorum), Ok(())]);
+    cluster.run_until(end_epoch.start_time());
+    cluster.set_partition(&[holder]);
     cluster.run_until(end_epoch.start_time() + Duration::from_secs(240));
     (cluster, stores, holder)
 }
@@ -362,7 +369,7 @@ fn depart_during_offense(leaver_count: usize) -> (Cluster, Vec<RelayId>, RelayId
 #[test]
 fn last_voters_of_a_share_wait_for_the_handoff_of_an_absent_validator() {
     for leaver_count in [1, 7] {
-        let (mut cluster, stores, _) = depart_during_offense(leaver_count);
+        let (mut cluster, stores, _) = depart_during_offense(leaver_count, 0);
         let list_finished = |cluster: &Cluster| {
             Vec::from_iter(stores[..leaver_count].iter().filter(|&&leaver| cluster.get_repair_backlog(leaver) == 0))
         };
@@ -380,7 +387,7 @@ fn last_voters_of_a_share_wait_for_the_handoff_of_an_absent_validator() {
 #[should_panic(expected = "known issue: the offender is not exposed")]
 fn known_issue_last_voters_of_a_share_wait_for_a_validator_with_a_read_error() {
     let [without_error, with_error] = [false, true].map(|has_read_error| {
-        let (mut cluster, mut leavers, holder) = depart_during_offense(7);
+        let (mut cluster, mut leavers, holder) = depart_during_offense(7, 0);
         if has_read_error {
             mark_bad_sectors(&cluster, &[holder], "");
         }
@@ -417,4 +424,39 @@ fn known_issue_leaver_finishes_although_its_own_shares_are_unreadable() {
     });
     assert!(without_error);
     assert!(with_error, "known issue: the handover is unfinished");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the offender is not exposed")]
+fn known_issue_last_voters_of_a_share_wait_for_an_absent_leaver() {
+    let [with_voters, without_voters] = [false, true].map(|are_voters_stopped| {
+        let (mut cluster, mut leavers, holder) = depart_during_offense(7, 1);
+        leavers.retain(|&leaver| are_voters_stopped && leaver != holder && cluster.get_repair_backlog(leaver) == 0);
+        leavers.into_iter().for_each(|leaver| cluster.kill_relay(leaver));
+        has_evidence_after_heal(&mut cluster)
+    });
+    assert!(with_voters);
+    assert!(without_voters, "known issue: the offender is not exposed");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the offender is not exposed")]
+fn known_issue_share_outlasts_wipes_of_its_voters_one_at_a_time() {
+    let [with_one_voter, without_voters] = [6, 7].map(|wiped_count| {
+        let (mut cluster, voters, _) = depart_during_offense(0, 0);
+        for &voter in &voters[..wiped_count] {
+            cluster.replace_disk(voter, selkie_storage::MemoryDisk::new());
+            cluster.run_for(Duration::from_secs(120));
+        }
+        has_evidence_after_heal(&mut cluster)
+    });
+    assert!(with_one_voter);
+    assert!(without_voters, "known issue: the offender is not exposed");
+}
+
+fn has_evidence_after_heal(cluster: &mut Cluster) -> bool {
+    let evidence_count = count_frames(cluster, is_evidence);
+    cluster.set_partition(&[]);
+    cluster.run_for(Duration::from_secs(30));
+    evidence_count.get() > 0
 }
