@@ -31,7 +31,7 @@ pub async fn force_recovery(cluster: &Cluster, index: usize) {
 }
 
 /// Restarts the replicas on `disks`, where they and their relays hear nothing of the published chain.
-async fn restart_cut_off(cluster: &Cluster, disks: Vec<MemoryDisk>) {
+pub async fn restart_cut_off(cluster: &Cluster, disks: Vec<MemoryDisk>) {
     cluster.isolate_relays(0..5);
     disks.into_iter().enumerate().for_each(|(index, disk)| cluster.replace_disk(index, disk));
     (0..5).for_each(|index| cluster.start_relay(index));

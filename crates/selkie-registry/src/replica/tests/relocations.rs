@@ -8,6 +8,7 @@ use selkie_voucher::Statement;
 use tokio::time::sleep;
 
 use super::cluster::Cluster;
+use super::forks::{force_recovery, restart_cut_off};
 use crate::state::{Outcome, Preview};
 use crate::testing::{TestMember, make_request};
 
@@ -25,8 +26,7 @@ fn make_location(cluster: &Cluster, member: &TestMember, vacated_leaf_index: Opt
     }))
 }
 
-/// Asks the replica at `index` to move `member` from the leaf that it has there, and returns whether it has.
-async fn relocate_member(cluster: &Cluster, index: usize, member: &TestMember) -> bool {
+fn get_leaf_index(cluster: &Cluster, index: usize, member: &TestMember) -> u32 {
     let node = cluster.get_node(index);
     let query = node.machine.verifier.verify_blocking(&make_location(cluster, member, None)).unwrap();
     let Preview::Settled(Ok(Outcome::Registered { leaf_index })) =
@@ -34,6 +34,12 @@ async fn relocate_member(cluster: &Cluster, index: usize, member: &TestMember) -
     else {
         panic!("the member is not registered");
     };
+    leaf_index
+}
+
+/// Asks the replica at `index` to move `member` from the leaf that it has there, and returns whether it has.
+async fn relocate_member(cluster: &Cluster, index: usize, member: &TestMember) -> bool {
+    let leaf_index = get_leaf_index(cluster, index, member);
     let response = cluster.call_replica(index, &make_location(cluster, member, Some(leaf_index))).await;
     matches!(response, Ok(registry_response::Body::Location(location)) if location.is_relocated)
 }
@@ -79,4 +85,23 @@ async fn every_replica_tells_a_repeated_registration_of_a_relocation() {
     assert!(relocate_member(&cluster, cluster.find_leader().await.0, &member).await);
     sleep(Duration::from_secs(1)).await;
     check_replicas(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: two takeovers")]
+async fn known_issue_takeover_draws_the_leaf_of_one_that_a_forced_recovery_has_lost() {
+    let (cluster, member) = (Cluster::start().await, TestMember::new(1));
+    cluster.register_member(&member).await;
+    sleep(Duration::from_secs(5)).await;
+    let old_disks = (0..5).map(|index| cluster.copy_disk(index)).collect();
+    assert!(relocate_member(&cluster, 0, &member).await);
+    sleep(Duration::from_secs(5)).await;
+    let lost_index = get_leaf_index(&cluster, 0, &member);
+    restart_cut_off(&cluster, old_disks).await;
+    force_recovery(&cluster, 0).await;
+    sleep(Duration::from_secs(30)).await;
+    assert_ne!(get_leaf_index(&cluster, 0, &member), lost_index);
+    assert!(relocate_member(&cluster, 0, &member).await);
+    sleep(Duration::from_secs(5)).await;
+    assert_ne!(get_leaf_index(&cluster, 0, &member), lost_index, "known issue: two takeovers have one leaf");
 }
