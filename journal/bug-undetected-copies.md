@@ -22,9 +22,26 @@ displaces the oldest ones of its coordinator, and refuses none.
 | Something unique for each takeover | It does nothing for snapshots, or for homes that 0.2.0 has left on one leaf. |
 
 **Cost.** One more sealed request and 14 frames within the cell for each message of such an epoch, so for every `selkie send`.
-The round trip overlaps the proof, unless that was
-prepared. Such a message binds its id when its proof starts. Clients in memory have no home to copy, and make no reservations. The simulators'
-phones are such clients, so their latencies and loads leave this cost out.
+The round trip overlaps the proof, unless that was prepared. Such a message binds its id when its proof starts. In the failover
+simulation of 80 relays and 100 phones, with prepared proofs:
+
+| Case | Delivery p50, ms | p99, ms | Bytes per message |
+|---|---|---|---|
+| No reservations | 350 | 510 | 26,725 |
+| Every message reserves | 593 | 910 | 28,190 |
+| A tenth of the relays crash, and the homes that have lost a proxy reserve | 340 | 790 | |
+
+The last misses the goal of 600 ms: `known_issue_homes_that_lose_a_proxy_raise_the_p99_of_a_crash_above_600_ms`. A home could trust its
+remaining connection instead. But a standby is silent for up to ten minutes, so it can outlive a restore.
+
+**Exemptions.** At first, clients in memory reserved nothing, nor did an identity in the epoch of its `adopt_identity`. That hid the cost, and kept
+reservations out of both simulators. A model-run review tried three rules:
+
+| Rule | Result |
+|---|---|
+| No exemption | 210 fault seeds, the smoke run and the privacy audit passed. Five core tests and eleven failover tests missed their limits of time or load, because they measure a phone's first epoch. One requires a single round trip there. |
+| Only adoption is exempt | The tests of a crash had a p99 of 740 and 760 ms, against their limit of 600. |
+| The same, but a client in memory counts only the loss of its last connection | All passed. This one was chosen. `known_issue_phone_in_memory_reserves_nothing_while_one_connection_remains` shows its gap. |
 
 **Open.** A copy that has noticed no interruption in the epoch reserves nothing. That is a clone that stays connected, or a snapshot of
 a running process that sends through a standby before its clock jumps or its other connection fails:
@@ -33,5 +50,7 @@ a running process that sends through a standby before its clock jumps or its oth
 The phone believes its coordinator that a quorum has answered. Signed answers would double the signatures of each message, and
 were not tried: `known_issue_lying_coordinator_gets_an_undetected_copy_slashed`. Relays and homes of 0.2.0 make no reservations.
 Validators keep them in memory, so a restart of most of a cell or a flood can lose one whose share no validator has recorded yet.
+`snapshots.rs` has expected failures for the old relays and the restart.
 
-**Tests.** `snapshots.rs` among the client's core tests, and `validator::tests::reservations`.
+**Tests.** `snapshots.rs` among the client's core tests, `validator::tests::reservations`, `reservations.rs` among the failover tests, and
+`every_promise_holds_while_phones_reserve_their_nullifiers`.

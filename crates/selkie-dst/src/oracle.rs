@@ -218,6 +218,9 @@ impl World<'_> {
                 let message_id = Ballot::from_wire(cast.ballot.as_ref()).map(|ballot| ballot.compute_message_id());
                 self.observe_votes(message_id.expect("an honest vote names its message"), cast.vote.as_slice(), false);
             }
+            Body::Validation(wire::ValidationMessage { body: Some(Validation::ReservationAnswer(_)) }) => {
+                self.oracle.totals.add("reservation answers", 1);
+            }
             Body::Write(wire::Write { message: Some(message), .. }) => self.observe_message(message.clone()),
             // A coordinator that is the only store on its side sends no write.
             Body::Fanout(wire::FanoutMessage { body: Some(wire::fanout_message::Body::Push(push)) }) => {

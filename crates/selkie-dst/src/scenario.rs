@@ -87,6 +87,10 @@ pub enum Step {
         phone: usize,
         channel: usize,
     },
+    /// The phone notices a jump of its clock, so it reserves its nullifiers in the open epochs.
+    Wake {
+        phone: usize,
+    },
     Attack(Attack),
     Zone(ZoneStep),
     StartFault(usize),
@@ -133,6 +137,17 @@ impl Scenario {
     /// Draws a scenario that always has a liar, which tampers with any frame.
     pub fn generate_with_tampering(seed: u64) -> Self {
         Self::draw_scenario(seed, LieMode::General)
+    }
+
+    /// Wakes each phone just before each of its sends, so that the messages need reservations.
+    pub fn require_reservations(mut self) -> Self {
+        for (time, step) in std::mem::take(&mut self.steps) {
+            if let Step::Send { phone, .. } | Step::Zone(ZoneStep::Send { phone, .. }) = step {
+                self.steps.push((time, Step::Wake { phone }));
+            }
+            self.steps.push((time, step));
+        }
+        self
     }
 
     fn draw_scenario(seed: u64, lie_mode: LieMode) -> Self {

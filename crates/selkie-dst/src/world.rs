@@ -219,6 +219,7 @@ impl<'a> World<'a> {
         self.trace(format_args!("{step:?}"));
         match *step {
             Step::Send { phone, channel } => _ = self.send_message(phone, channel),
+            Step::Wake { phone } => self.phones[phone].handle_event(&mut self.harness, selkie_client::Event::Woken),
             Step::Attack(ref attack) => self.run_attack(attack),
             Step::Zone(step) => self.take_zone_step(step),
             Step::StartFault(index) => self.start_fault(index),

@@ -5,6 +5,7 @@ use selkie_dst::{Outcome, Scenario, Totals, run_replicas, run_scenario};
 
 const QUICK_SEED_COUNT: u64 = 64;
 const TAMPERING_SEED_COUNT: u64 = 32;
+const RESERVATION_SEED_COUNT: u64 = 16;
 const ZONE_CUT_SEED_COUNT: u64 = 2;
 const REPLICA_SEED_COUNT: u64 = 15;
 
@@ -25,6 +26,18 @@ fn every_promise_holds() {
     {
         assert!(totals.0[kind] >= QUICK_SEED_COUNT, "too few cases of {kind}: {totals}");
     }
+}
+
+#[test]
+fn every_promise_holds_while_phones_reserve_their_nullifiers() {
+    let check_seeds = |seed_count, generate_scenario: fn(u64) -> Scenario| {
+        let totals = run_seeds(seed_count, |seed| run_scenario(&generate_scenario(seed).require_reservations(), false));
+        // A seed has at least 20 messages, and each needs three answers besides the coordinator's own.
+        assert!(totals.0.get("reservation answers") >= Some(&(60 * seed_count)), "too few reservations: {totals}");
+    };
+    check_seeds(2 * RESERVATION_SEED_COUNT, Scenario::generate);
+    check_seeds(RESERVATION_SEED_COUNT, Scenario::generate_with_tampering);
+    check_seeds(ZONE_CUT_SEED_COUNT, Scenario::generate_zone_cut);
 }
 
 /// In both, a store restarts between a failed fsync and a repeated write.

@@ -97,6 +97,7 @@ pub struct Relays {
     pub reservation_answer: Option<reply::Body>,
     pub stale_root: Option<MerkleRoot>,
     pub publishes: Vec<Seen<(Envelope, MerkleRoot)>>,
+    pub reservations: Vec<Seen<wire::Reservation>>,
     pub subscribes: Vec<Seen<wire::Subscribe>>,
     pub witness_requests: Vec<Seen<wire::Subscribe>>,
     pub reads: Vec<Seen<wire::Read>>,
@@ -148,6 +149,7 @@ impl Relays {
             reservation_answer: None,
             stale_root: None,
             publishes,
+            reservations: Vec::new(),
             subscribes,
             witness_requests: Vec::new(),
             reads,
@@ -350,7 +352,8 @@ impl Relays {
 
     fn filter_publish(&mut self, route: &Seen<()>, open: &mut wire::StreamOpen) {
         let Seen { time, proxy, sender, target, content: mut publish } = self.open_stream::<wire::Publish>(route, open);
-        if publish.reservation.is_some() {
+        if let Some(content) = publish.reservation.clone() {
+            self.reservations.push(Seen { time, proxy, sender, target, content });
             return match self.reservation_answer.clone() {
                 Some(answer) => self.send_reply(open.stream_id, answer),
                 None => _ = self.reseal_request(open, &publish),

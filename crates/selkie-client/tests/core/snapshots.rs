@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use selkie_client::Membership;
+use selkie_client::{Event, Membership};
 use selkie_protocol::wire::{self, reply};
-use selkie_protocol::{EPOCH_DURATION, Rejection, ShareDigest};
+use selkie_protocol::{EPOCH_DURATION, Rejection, RejectionCode, ShareDigest};
 use selkie_rln::{Share, ShareValue, Signal};
 use tempfile::TempDir;
 
@@ -38,8 +38,12 @@ fn send_from_both_homes(mut world: World, fault: impl FnOnce(&mut World)) {
     assert_eq!(world.core.get_status(world.time).unwrap().membership, Membership::Moved);
 }
 
-fn restart_all_relays(world: &mut World) {
+fn stop_all_relays(world: &mut World) {
     world.relays.test.list_relay_ids().collect::<Vec<_>>().into_iter().for_each(|id| world.kill_relay(id));
+}
+
+fn restart_all_relays(world: &mut World) {
+    stop_all_relays(world);
     world.run_for(Duration::from_secs(1));
     world.relays.dead.clear();
 }
@@ -75,6 +79,64 @@ fn forged_conflict_or_coordinator_without_reservations_holds_up_no_message() {
     }
 }
 
+#[test]
+fn running_process_reserves_after_each_kind_of_interruption() {
+    let interruptions: [fn(&mut World); 3] = [
+        |world| world.core.handle_event(world.get_phone_time(), Event::Woken),
+        |world| world.core.handle_network_change(world.get_phone_time()),
+        |world| world.kill_relay(world.get_first_proxy()),
+    ];
+    for interrupt_phone in interruptions {
+        let mut world = World::connect(9, 1);
+        let refusal = Rejection::new(RejectionCode::NoQuorum, "scripted");
+        world.relays.reservation_answer = Some(reply::Body::Refusal(refusal.into()));
+        world.core.prepare(world.time);
+        world.run_for(Duration::from_secs(1));
+        interrupt_phone(&mut world);
+        world.run_for(Duration::from_secs(1));
+        let ids = world.send_many(2);
+        world.run_for(Duration::from_secs(5));
+        assert!(world.relays.publishes.is_empty());
+        world.relays.reservation_answer = None;
+        world.run_for(Duration::from_secs(10));
+        assert_eq!(world.list_accepted(&ids).len(), 2);
+    }
+}
+
+#[test]
+fn home_reserves_after_an_outage_that_preceded_its_admission() {
+    let mut world = World::new(9, 1, 0);
+    world.run_for(Duration::from_millis(5));
+    world.restart_phone();
+    while world.relays.tree_requests.is_empty() {
+        world.run_for(Duration::from_millis(5));
+    }
+    assert!(!world.core.get_connectivity().is_connected);
+    stop_all_relays(&mut world);
+    world.run_for(EPOCH_DURATION);
+    world.relays.dead.clear();
+    let id = world.send("hello");
+    world.run_for(Duration::from_secs(45));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+    assert!(!world.relays.reservations.is_empty());
+}
+
+/// Each second hop learns the proxy, and the coordinator can match its request by the nullifier.
+#[test]
+fn share_takes_the_path_of_its_reservation() {
+    let mut world = World::connect(40, 1);
+    world.restart_phone();
+    world.run_for(Duration::from_secs(5));
+    for _ in 0..8 {
+        let id = world.send("hello");
+        world.run_for(Duration::from_secs(4));
+        assert_eq!(world.list_accepted(&[id]).len(), 1);
+    }
+    let reservations = world.relays.reservations.iter().map(|seen| [seen.proxy, seen.sender, seen.target]);
+    let publishes = world.relays.publishes.iter().map(|seen| [seen.proxy, seen.sender, seen.target]);
+    assert_eq!(Vec::from_iter(reservations), Vec::from_iter(publishes));
+}
+
 /// Returns whether a message after `roll_back` reuses a nullifier of the 20 before it.
 fn is_nullifier_reused(mut world: World, mut roll_back: impl FnMut(&mut World)) -> bool {
     let nullifiers = [20, 1].map(|message_count| {
@@ -93,7 +155,7 @@ fn known_issue_copy_that_stays_connected_reserves_nothing() {
     let mut world = World::connect(9, 1);
     let mut other_home = clone_home(&mut world);
     world.swap_home(&mut other_home);
-    let refusal = Rejection::new(selkie_protocol::RejectionCode::NoQuorum, "scripted");
+    let refusal = Rejection::new(RejectionCode::NoQuorum, "scripted");
     world.relays.reservation_answer = Some(reply::Body::Refusal(refusal.into()));
     world.run_for(EPOCH_DURATION);
     world.send("unreserved");
@@ -109,4 +171,30 @@ fn known_issue_lying_coordinator_gets_an_undetected_copy_slashed() {
     let mut other_home = clone_home(&mut world);
     let is_reused = is_nullifier_reused(world, |world| world.swap_home(&mut other_home));
     assert!(!is_reused, "known issue: a lying coordinator hides the first copy's reservation");
+}
+
+#[test]
+#[should_panic(expected = "known issue: relays of 0.2.0")]
+fn known_issue_copy_gets_slashed_under_relays_without_reservations() {
+    let mut world = World::connect(9, 1);
+    world.relays.reservation_answer = Some(reply::Body::Refusal(Rejection::malformed("envelope is missing").into()));
+    let mut other_home = clone_home(&mut world);
+    let is_reused = is_nullifier_reused(world, |world| world.swap_home(&mut other_home));
+    assert!(!is_reused, "known issue: relays of 0.2.0 report no other share");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restart of the cell")]
+fn known_issue_restart_loses_the_reservations_of_shares_in_transit() {
+    let mut world = World::connect(9, 1);
+    world.relays.default_verdict = Verdict::SignAlone;
+    let mut clone = Some(clone_home(&mut world));
+    let is_reused = is_nullifier_reused(world, |world| {
+        let Some(mut other_home) = clone.take() else { return };
+        world.core.suspend(world.get_phone_time());
+        restart_all_relays(world);
+        world.swap_home(&mut other_home);
+        world.run_for(Duration::from_secs(20));
+    });
+    assert!(!is_reused, "known issue: a restart of the cell loses its reservations");
 }

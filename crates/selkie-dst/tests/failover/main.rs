@@ -2,6 +2,7 @@
 
 mod bottlenecks;
 mod network;
+mod reservations;
 mod slow_links;
 
 use rand::seq::index::sample;

@@ -19,6 +19,7 @@ use selkie_rln::IdentitySecret;
 use selkie_sim::relay::{Liar, LieMode};
 use selkie_sim::world::{RegionIndex, apportion_regions, get_regions, plan_cells};
 use selkie_storage::{MemoryDisk, Storage};
+use tempfile::TempDir;
 
 use crate::bottlenecks::Bottlenecks;
 
@@ -85,6 +86,8 @@ pub struct Network {
     registry: Registry,
     disks: Vec<Arc<MemoryDisk>>,
     phones: Vec<Phone>,
+    /// Holds the phones' databases, unless they are in memory.
+    home_directory: Option<TempDir>,
     invites: Vec<Invite>,
     /// Each message's send time, and its latencies so far.
     messages: BTreeMap<MessageUid, (Duration, Vec<Duration>)>,
@@ -196,6 +199,16 @@ impl Model for Network {
 impl Network {
     /// Returns the network once its phones are connected.
     pub fn start(relay_count: usize, phone_count: usize, seed: u64) -> Self {
+        Self::start_with_homes(relay_count, phone_count, seed, None)
+    }
+
+    /// The same, with the phones' databases in `home_directory`.
+    pub fn start_with_homes(
+        relay_count: usize,
+        phone_count: usize,
+        seed: u64,
+        home_directory: Option<TempDir>,
+    ) -> Self {
         let (mut rng, regions) = (ChaCha8Rng::seed_from_u64(seed), apportion_regions(relay_count.max(phone_count)));
         let test = TestNetwork::with_edit(relay_count, |file| {
             for (relay, &region) in file.relays.iter_mut().zip(&regions) {
@@ -228,6 +241,7 @@ impl Network {
             busy_durations: vec![Duration::ZERO; relay_count],
             idle_times: vec![Duration::ZERO; relay_count],
             phones: Vec::new(),
+            home_directory,
             messages: BTreeMap::new(),
         };
         (0..relay_count).for_each(|relay| network.start_relay(relay));
@@ -255,7 +269,10 @@ impl Network {
         let region = Some(get_regions()[self.regions[index]].name.into());
         let environment =
             Environment { proofs: Arc::new(HashProver), region, ..Environment::new(self.test.network.clone()) };
-        let store = Store::open_in_memory(&self.test.network.id).unwrap();
+        let store = match &self.home_directory {
+            Some(directory) => Store::open(&directory.path().join(index.to_string()), &self.test.network.id).unwrap(),
+            None => Store::open_in_memory(&self.test.network.id).unwrap(),
+        };
         let mut core = ClientCore::new(store, environment, self.rng.random(), now).unwrap();
         core.adopt_identity(now, Identity { secret, ..Identity::generate(&mut self.rng) }, index as u32).unwrap();
         core.join_channel(now, "channel", &self.invites[index / CHANNEL_SIZE]).unwrap();

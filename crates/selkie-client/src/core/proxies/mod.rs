@@ -87,7 +87,7 @@ pub struct Proxies {
     standby_time: Timestamp,
     /// When the phone went online, or last changed its network.
     pub arrival_time: Timestamp,
-    /// Since when the phone has been awake and online, and has lost no admitted connection.
+    /// Since when the phone has been awake and admitted, and a home has lost no admitted connection.
     pub connected_time: Option<Timestamp>,
     upload_backoff: delays::UploadBackoff,
     /// Whether the proxies are to alert the phone when an unreachable relay returns.
@@ -185,10 +185,9 @@ impl Proxies {
         &self.directory
     }
 
-    /// Whether the home can be a snapshot that was restored after `epoch` opened. That would have cost it its connections.
+    /// Whether the client can be a snapshot that was restored after `epoch` opened. That would have cost it its connections.
     pub fn needs_reservation(&self, context: &Context, epoch: Epoch) -> bool {
-        context.store.is_persistent()
-            && self.connected_time.is_none_or(|time| time >= context.clock_offset.to_local_time(epoch.open_time()))
+        self.connected_time.is_none_or(|time| time >= context.clock_offset.to_local_time(epoch.open_time()))
     }
 
     pub fn is_admitted(&self) -> bool {
@@ -539,7 +538,8 @@ impl Proxies {
             return context.actions.push_back(Action::Close(connection_id));
         }
         let Some(relay_id) = self.find_proxy(connection_id).map(|proxy| proxy.relay.id) else { return };
-        if self.find_proxy(connection_id).is_some_and(Proxy::is_admitted) {
+        // An idle standby can outlive the restore of a snapshot. A client in memory counts only the loss of its last proxy.
+        if context.store.is_persistent() && self.find_proxy(connection_id).is_some_and(Proxy::is_admitted) {
             self.connected_time = None;
         }
         self.avoid_relay(context.now, relay_id);
@@ -552,6 +552,10 @@ impl Proxies {
         let was_admitted = self.find_proxy(connection_id).is_some_and(Proxy::is_admitted);
         self.is_spread_stale |= was_admitted || self.failed_dial_count < MAX_SPREAD_FAILURES;
         self.proxies.retain(|proxy| proxy.connection_id != connection_id);
+        if !self.is_admitted() {
+            // An identity that was just adopted keeps its time of zero through its first dials.
+            self.connected_time.take_if(|time| was_admitted || *time > Timestamp(0));
+        }
         context.actions.push_back(Action::Close(connection_id));
         for (request_id, request) in self.requests.extract_if(.., |_, request| request.connection_id == connection_id) {
             let body = Err(Rejection::new(RejectionCode::Unreachable, "the connection to the proxy has ended"));

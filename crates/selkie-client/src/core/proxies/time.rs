@@ -49,6 +49,15 @@ impl Proxies {
         signed_time.max(self.confirmed_offset.map(|offset| offset.to_network_time(now))) >= Some(epoch.open_time())
     }
 
+    /// Asks the proxies that have not given the time since a wake. In a partition, polls can have used up the quota of views.
+    pub fn request_missing_times(&mut self, context: &mut Context) {
+        for proxy in self.proxies.iter_mut().filter(|proxy| proxy.view.is_some() && proxy.clock_offset.is_none()) {
+            if proxy.probe.is_none() && context.is_due(proxy.view_request_time + super::VIEW_INTERVAL) {
+                proxy.send_probe(context, Some(self.directory.clone()));
+            }
+        }
+    }
+
     /// Keeps the connections after the phone's clock has jumped ahead. Their silence meanwhile does not count, and the
     /// network time is measured again, because a sleep and a change of the clock look the same.
     pub fn handle_wake(&mut self, context: &mut Context) {

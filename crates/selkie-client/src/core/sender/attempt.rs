@@ -102,6 +102,8 @@ pub struct Attempt {
     coordinator_index: usize,
     /// The number of requests through each second hop.
     second_hop_counts: BTreeMap<RelayId, u32>,
+    /// The second hop of the granted reservation, until the share follows it. Another would also learn the message's proxy.
+    reservation_hop: Option<RelayId>,
     pub next_send_time: Timestamp,
     failure_count: u32,
     /// The failures that [`MAX_PROMPT_REROUTES`] covers.
@@ -127,6 +129,7 @@ impl Attempt {
             request_count: 0,
             coordinator_index: 0,
             second_hop_counts: BTreeMap::new(),
+            reservation_hop: None,
             next_send_time: Timestamp(0),
             failure_count: 0,
             reroute_count: 0,
@@ -256,13 +259,14 @@ impl Attempt {
         view: &NetworkView,
         coordinator: &RelayInfo,
     ) -> Option<Arc<RelayInfo>> {
+        let reservation_hop = self.reservation_hop.take();
         let (Groups { validators, stores, .. }, now) =
             (Some(self.get_groups()).filter(|groups| groups.is_strict)?, context.now);
         let second_hop = draw_relay(proxies.directory(), self.envelope.epoch(), &mut context.rng, |relay| {
             let is_outside_cell_regions = validators.members().all(|member| member.region != relay.region);
             let distance = (relay.region != coordinator.region, is_outside_cell_regions);
             let health = (proxies.is_avoided(now, relay.id), self.second_hop_counts.get(&relay.id));
-            let rank = (health, distance, self.roster.is_coordinator(relay.id));
+            let rank = (reservation_hop != Some(relay.id), health, distance, self.roster.is_coordinator(relay.id));
             (view.is_reachable(relay.id) && !validators.contains(relay.id) && !stores.contains(relay.id))
                 .then_some(rank)
         })?;
@@ -351,6 +355,7 @@ impl Attempt {
         match self.disclosure.decide_reservation(&self.envelope, &reply) {
             Some(true) => {
                 self.restart_requests(context, proxies, reply.target);
+                self.reservation_hop = second_hop;
                 backlog.record_reservation(turn);
                 return Outcome::Undecided;
             }

@@ -99,7 +99,9 @@ impl Sender {
         self.load_outbox(context)?;
         self.prepare_expiry_times.retain(|&time| context.now < time);
         let Some(view) = proxies.get_view() else { return Ok(()) };
-        proxies.connected_time.get_or_insert(context.now);
+        if proxies.is_admitted() {
+            proxies.connected_time.get_or_insert(context.now);
+        }
         if !self.queue.is_empty() || !self.prepare_expiry_times.is_empty() {
             self.rotate_tables(context)?;
             let has_attempt = self.has_attempt();

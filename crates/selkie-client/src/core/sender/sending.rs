@@ -193,6 +193,7 @@ impl Sending {
             table.reserve_slot(pass.context, pass.roots, pass.secret, index)?;
         }
         if !pass.proxies.has_opened(pass.context.now, table.epoch) {
+            pass.proxies.request_missing_times(pass.context);
             pass.wait_for_view(&self.outgoing);
         } else if pass.proxies.is_admitted() {
             let validators = roster.get_validators(&table.slots[index].nullifier);
