@@ -59,6 +59,8 @@ pub(crate) struct Context {
     pub has_pending_handoffs: bool,
     /// The height of a signed checkpoint that this relay's chain cannot have, as of the last flush.
     pub conflict_height: Option<u64>,
+    /// Whether an unreadable file can hold a later checkpoint than the heartbeat's `chain_height`.
+    pub may_lack_chain_head: bool,
     /// Whether an error or a conflict has stopped the relay's registry replica.
     pub has_replica_failed: bool,
     /// Monotonic time, for timeouts.
@@ -95,6 +97,7 @@ impl Context {
             blocked_epochs: 0,
             has_pending_handoffs: false,
             conflict_height: None,
+            may_lack_chain_head: false,
             has_replica_failed: false,
             uptime: now.uptime,
             rng: ChaCha12Rng::from_seed(random_seed),

@@ -363,6 +363,7 @@ impl Relay {
     }
 
     fn update_heartbeat(&mut self) {
+        self.context.may_lack_chain_head = self.chain.may_lack_head();
         self.context.peers.own_heartbeat = wire::Heartbeat {
             is_clock_checked: self.clock.is_checked(),
             chain_height: self.chain.get_height(),

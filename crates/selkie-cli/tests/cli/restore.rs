@@ -402,3 +402,22 @@ async fn recovery_is_forced_on_five_new_replicas_without_a_relay_of_the_roster()
     deployment.workspace.run(&format!("roster force-recovery {OPERATOR}")).await;
     deployment.workspace.run(&format!("roster admit new/entry.toml {OPERATOR}")).await;
 }
+
+#[tokio::test]
+async fn relay_with_an_unreadable_chain_confirms_no_restore() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment::create_stopped(&mut ports, &[]).await;
+    // Each read of a segment with format version 65535 fails.
+    fs::write(deployment.workspace.join("e/data/chain-unreadable-0.seg"), b"selkie\xff\xff").unwrap();
+    fs::create_dir(deployment.workspace.join("chain")).unwrap();
+    fs::copy(deployment.workspace.join("e/data/chain-0.seg"), deployment.workspace.join("chain/chain-0.seg")).unwrap();
+    deployment.start_relays(&["e"]);
+    let restore = format!("{RESTORE} --backup d/data --chain chain {REPLICAS}");
+    let get_error_text = async || {
+        let output = deployment.workspace.run_with_input(restore.split(' '), b"").await;
+        String::from_utf8(output.stderr).ok().filter(|text| !text.contains("no relay answers"))
+    };
+    let error_text = poll_until(get_error_text).await;
+    assert!(error_text.contains("relay e cannot read part of its chain"), "stderr: {error_text}");
+    deployment.workspace.run(&format!("{restore} --allow-unconfirmed-chain")).await;
+}

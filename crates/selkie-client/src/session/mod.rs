@@ -72,10 +72,10 @@ impl Session {
         Ok(Link::start(connection, downloads))
     }
 
-    /// Returns the unauthenticated height of the chain of `relay`. Unlike a view, it needs no network time there.
-    pub async fn fetch_chain_height(environment: &Environment, relay: &RelayInfo) -> Result<u64> {
+    /// Returns the unsigned statistics of `relay`. Unlike a view, they need no network time there.
+    pub async fn fetch_relay_statistics(environment: &Environment, relay: &RelayInfo) -> Result<wire::Statistics> {
         let (link, _reader) = Self::open_link(environment, relay, Downloads::default()).await?;
-        Ok(Self::request_statistics(&link).await?.chain_height)
+        Self::request_statistics(&link).await
     }
 
     /// Connects to a relay of the network file.

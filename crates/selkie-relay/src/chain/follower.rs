@@ -469,9 +469,16 @@ impl Follower {
         }
     }
 
+    /// Whether an unread backup can hold a later checkpoint than any that this relay knows.
+    pub fn may_lack_head(&self) -> bool {
+        !self.has_seen_fresh_update && self.writer.has_unread_backups()
+    }
+
     /// A recovering registry concludes that the chain has gone no further, which a relay with a read error cannot know.
     fn confirm_height(&self, context: &mut Context, replica: RelayId) {
-        if self.has_seen_fresh_update || !self.writer.may_lack_last_records() {
+        let is_merge_unwritten =
+            !self.has_seen_fresh_update && self.writer.has_merged_backups() && self.durable_height != self.get_height();
+        if !self.may_lack_head() && !is_merge_unwritten {
             send_registry_message(context, replica, registry_message::Body::ConfirmedHeight(self.durable_height));
         }
     }

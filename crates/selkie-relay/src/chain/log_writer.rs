@@ -43,8 +43,6 @@ pub struct LogWriter<M> {
     /// The uptime of their next read; [`Duration::MAX`] while one runs.
     read_time: Duration,
     merged_backups: Vec<SegmentId>,
-    /// Whether the segment was damaged or empty at the start.
-    was_incomplete: bool,
 }
 
 fn read_backup<M: Message + Default>(storage: &Storage, backup: SegmentId) -> BackupRecords<M> {
@@ -57,9 +55,7 @@ impl<M: Message + Default + 'static> LogWriter<M> {
     /// Returns the writer, and the intact records of the segment and then of each of its backups.
     pub fn open(storage: &Storage, preserved: PreservedSegment) -> Result<(Self, Vec<Vec<M>>), StorageError> {
         let segment = preserved.segment;
-        let result = storage.scan(segment);
-        let was_incomplete = !result.as_ref().is_ok_and(|records| !records.is_empty());
-        let records = match result {
+        let records = match storage.scan(segment) {
             Err(StorageError::Corrupt { .. }) => preserved.discard_damage(storage).and_then(|()| storage.scan(segment)),
             result => result,
         };
@@ -75,15 +71,19 @@ impl<M: Message + Default + 'static> LogWriter<M> {
             unread_backups: backups.iter().map(|&backup| (backup, 0)).collect(),
             read_time: Duration::ZERO,
             merged_backups: Vec::new(),
-            was_incomplete,
         };
         let backup_records = backups.into_iter().map(|backup| read_backup(storage, backup).records);
         Ok((writer, [records].into_iter().chain(backup_records).collect()))
     }
 
-    /// Whether the newest records from before the start can be in a backup that is still unreadable.
-    pub fn may_lack_last_records(&self) -> bool {
-        self.was_incomplete && !self.unread_backups.is_empty()
+    /// Whether a backup may have records that the owner has not merged.
+    pub fn has_unread_backups(&self) -> bool {
+        !self.unread_backups.is_empty()
+    }
+
+    /// Whether the owner has merged a whole backup since the start.
+    pub fn has_merged_backups(&self) -> bool {
+        !self.merged_backups.is_empty()
     }
 
     /// Starts to read the backups if that is due.

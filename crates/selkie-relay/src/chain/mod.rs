@@ -107,6 +107,11 @@ impl Chain {
         self.follower.get_height()
     }
 
+    /// See [`Follower::may_lack_head`].
+    pub fn may_lack_head(&self) -> bool {
+        self.follower.may_lack_head()
+    }
+
     /// The time of the newest checkpoint, or 0.
     pub fn get_head_time(&self) -> Timestamp {
         self.follower.ledger().map(|ledger| ledger.checkpoint().time).unwrap_or_default()

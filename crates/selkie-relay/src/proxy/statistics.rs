@@ -38,6 +38,7 @@ impl EpochTotals {
             is_ready: context.is_ready(),
             chain_height: heartbeat.chain_height,
             repair_backlog_epochs: context.repair_backlog_epochs.saturating_sub(context.blocked_epochs),
+            may_lack_chain_head: context.may_lack_chain_head,
             custody: Some(context.custody.clone()),
             conflict_height: context.conflict_height,
             accepted_messages: current.accepted_messages - previous.accepted_messages,

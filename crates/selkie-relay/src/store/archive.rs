@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use selkie_protocol::wire::Coverage;
-use selkie_protocol::{Directory, Epoch, MessageId, RelayId, RelayInfo, Roster, STORE_GROUP_SIZE};
+use selkie_protocol::{Directory, Epoch, MessageId, RelayId, RelayInfo, Roster, STORE_GROUP_SIZE, hash_parts};
 use selkie_storage::{SegmentId, Storage, StorageError};
 
 use super::entry::Entry;
@@ -48,6 +48,8 @@ pub(crate) struct RepairPlan {
     /// By ring position.
     pub(super) groups: BTreeMap<u32, IncompleteGroup>,
     pub(super) stored_ids: HashSet<MessageId>,
+    /// Whether the epoch needs another plan even if it has no incomplete group.
+    pub(super) has_unread_backup: bool,
 }
 
 pub(super) struct IncompleteGroup {
@@ -95,10 +97,40 @@ impl FrozenEpoch {
             )
     }
 
+    /// Adds the complete groups of `header` to [`Marker::COMPLETED`], which outlasts the index.
+    fn record_complete_groups(&self, storage: &Storage, header: &IndexHeader) -> Result<(), StorageError> {
+        let mut fingerprints = Marker::COMPLETED.read_values(storage, self.epoch);
+        let complete_groups = header.groups.iter().filter(|(_, group)| group.coverage() == Coverage::Complete);
+        fingerprints.extend(complete_groups.map(|(&position, group)| compute_fingerprint(position, &group.digest)));
+        let records = fingerprints.into_iter().map(u64::to_le_bytes);
+        storage.replace(Marker::COMPLETED.get_segment(self.epoch), records).map(drop)
+    }
+
+    /// Completes each group that has exactly the messages with which it was complete, and removes it from `positions`.
+    fn reinstate_complete_groups(
+        &self,
+        storage: &Storage,
+        header: &IndexHeader,
+        positions: &mut Vec<u32>,
+    ) -> Result<(), StorageError> {
+        let fingerprints = Marker::COMPLETED.read_values(storage, self.epoch);
+        let mut new_coverages = Vec::new();
+        for (&position, group) in header.groups.iter().filter(|(_, group)| group.coverage() != Coverage::Complete) {
+            if fingerprints.contains(&compute_fingerprint(position, &group.digest)) {
+                new_coverages.push((position, Coverage::Complete));
+                positions.retain(|&other| other != position);
+            }
+        }
+        if new_coverages.is_empty() { Ok(()) } else { self.record_progress(storage, &new_coverages) }
+    }
+
     /// Removes the index and the log's damage, and returns the history of the remaining log.
     fn discard_damage(&self, storage: &Storage) -> Result<LogHistory, StorageError> {
-        let was_complete = match read_index(storage, self.epoch, |index| Ok(list_coverages(&index.header))) {
-            Ok(Some(coverages)) => coverages.values().all(|&coverage| coverage != Coverage::Lost),
+        let was_complete = match read_index(storage, self.epoch, |index| Ok(index.header.clone())) {
+            Ok(Some(header)) => {
+                self.record_complete_groups(storage, &header)?;
+                header.groups.values().all(|group| group.coverage() != Coverage::Lost)
+            }
             Err(StorageError::Corrupt { segment, .. }) if segment.kind == LOG_KIND => false,
             _ => !self.has_lost_log && !Marker::DAMAGED.is_set(storage, self.epoch),
         };
@@ -139,35 +171,45 @@ impl FrozenEpoch {
             let own_groups = self.roster.list_groups_of(self.store_id, STORE_GROUP_SIZE);
             coverages.extend(own_groups.map(|group| (group.position() as u32, coverage)));
         }
-        let incomplete_positions: Vec<u32> = (0..self.roster.relays().len() as u32)
+        let mut incomplete_positions: Vec<u32> = (0..self.roster.relays().len() as u32)
             .filter(|position| coverages.get(position) != Some(&Coverage::Complete))
             .filter(|&position| self.needs_group(position))
             .collect();
-        if incomplete_positions.is_empty() && (header.is_some() || coverages.is_empty()) {
+        if log::find_backup(storage, self.epoch).is_some() {
+            // A departed relay needs no group, but still hands over what it restores.
+            let is_held = |&position: &u32| self.list_holders(position).iter().any(|relay| relay.id == self.store_id);
+            for position in (0..self.roster.relays().len() as u32).filter(is_held) {
+                coverages.entry(position).or_insert(Coverage::Unknown);
+            }
+        } else if incomplete_positions.is_empty() && (header.is_some() || coverages.is_empty()) {
             return Ok(RepairPlan::default());
         }
         for &position in &incomplete_positions {
             coverages.entry(position).or_insert(Coverage::Unknown);
         }
 
-        let is_backup_restored = log::restore_records(storage, self.epoch).unwrap_or_else(|error| {
+        let restored_backup = log::restore_records(storage, self.epoch).unwrap_or_else(|error| {
             tracing::warn!(epoch = %self.epoch, %error, "cannot restore unreadable records; the next merge tries again");
-            false
+            None
         });
-        let is_log_restored = is_backup_restored && !self.has_lost_disk;
+        let is_log_restored = restored_backup.as_ref().is_some_and(|backup| backup.is_full) && !self.has_lost_disk;
         for coverage in coverages.values_mut().filter(|coverage| is_log_restored && **coverage == Coverage::Lost) {
             *coverage = Coverage::Unknown;
         }
         let unrecoverable_positions = Marker::UNRECOVERABLE.read_values(storage, self.epoch);
         let merged_positions = Marker::MERGED.read_values(storage, self.epoch);
         let mut stored_ids = HashSet::new();
-        let header = self.update_index(storage, &coverages, |entry| stored_ids.extend([entry.id]))?;
+        // The backup may have used up the budget, and only this index lets it be removed.
+        let index_storage = restored_backup.as_ref().map(|_| storage.clone().with_budget(u64::MAX));
+        let index_storage = index_storage.as_ref().unwrap_or(storage);
+        let header = self.update_index(index_storage, &coverages, |entry| stored_ids.extend([entry.id]))?;
         if is_log_restored {
             storage.remove(Marker::DAMAGED.get_segment(self.epoch))?;
         }
-        if is_backup_restored {
-            storage.remove(log::get_full_backup_segment(self.epoch))?;
+        if let Some(backup) = restored_backup {
+            storage.remove(backup.segment)?;
         }
+        self.reinstate_complete_groups(storage, &header, &mut incomplete_positions)?;
         let describe_group = |position: u32| IncompleteGroup {
             members: self.roster.get_group(position as usize, STORE_GROUP_SIZE).ids().collect(),
             custodians: self.list_custodians(position),
@@ -179,7 +221,7 @@ impl FrozenEpoch {
             has_leaver: self.list_holders(position).iter().any(|relay| relay.end_epoch.is_some()),
         };
         let groups = incomplete_positions.into_iter().map(|position| (position, describe_group(position))).collect();
-        Ok(RepairPlan { groups, stored_ids })
+        Ok(RepairPlan { groups, stored_ids, has_unread_backup: log::find_backup(storage, self.epoch).is_some() })
     }
 
     /// Indexes the copied messages, and gives groups their `new_coverages`, by ring position.
@@ -231,6 +273,12 @@ pub(super) fn build_index(
     Ok(builder)
 }
 
+/// Identifies the group at `position` with the messages of `digest`.
+fn compute_fingerprint(position: u32, digest: &[u8]) -> u64 {
+    let hash = hash_parts("selkie complete group v1", &[&position.to_le_bytes(), digest]);
+    u64::from_le_bytes(*hash.first_chunk().expect("a hash has more than 8 bytes"))
+}
+
 fn list_coverages(header: &IndexHeader) -> BTreeMap<u32, Coverage> {
     header.groups.iter().map(|(&position, group)| (position, group.coverage())).collect()
 }
@@ -246,6 +294,7 @@ pub(super) fn remove_expired(storage: &Storage, first_retained_epoch: Epoch) -> 
         FULL_BACKUP_KIND,
         Marker::UNRECOVERABLE.0,
         Marker::MERGED.0,
+        Marker::COMPLETED.0,
         Marker::DAMAGED.0,
         Marker::LOST.0,
     ];

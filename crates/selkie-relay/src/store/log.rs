@@ -75,10 +75,6 @@ pub(super) fn append_records<'a>(
     limit_to_message_budget(storage).append(get_log_segment(epoch), records)
 }
 
-pub(super) fn get_full_backup_segment(epoch: Epoch) -> SegmentId {
-    SegmentId { kind: FULL_BACKUP_KIND, number: epoch.0 }
-}
-
 /// An epoch has at most one backup. The store signs for no message after making it, so later records are peers' copies.
 pub(super) fn find_backup(storage: &Storage, epoch: Epoch) -> Option<SegmentId> {
     let backups = [FULL_BACKUP_KIND, BACKUP_KIND].map(|kind| SegmentId { kind, number: epoch.0 });
@@ -109,11 +105,17 @@ pub(super) fn finalize_log(storage: &Storage, epoch: Epoch) -> Result<(), Storag
     find_backup(storage, epoch).map_or(Ok(()), |backup| storage.remove(backup))
 }
 
+pub(super) struct RestoredBackup {
+    pub segment: SegmentId,
+    /// Whether the log now has all records of a full backup.
+    pub is_full: bool,
+}
+
 /// Appends the discarded records that have become readable to the log of the frozen `epoch`.
 ///
-/// Returns whether the log now has all records of a full backup, which the caller removes once it has recorded that.
-pub(super) fn restore_records(storage: &Storage, epoch: Epoch) -> Result<bool, StorageError> {
-    let Some(backup) = find_backup(storage, epoch) else { return Ok(false) };
+/// Returns the backup if another read would find no more. The caller removes it once it has indexed the records.
+pub(super) fn restore_records(storage: &Storage, epoch: Epoch) -> Result<Option<RestoredBackup>, StorageError> {
+    let Some(backup) = find_backup(storage, epoch) else { return Ok(None) };
     let (mut stored_ids, mut records) = (HashSet::new(), Vec::new());
     scan_log(storage, epoch, |entry, _| stored_ids.extend([entry.id]))?;
     let integrity = storage.inspect_segment(backup, |location, record| {
@@ -125,11 +127,8 @@ pub(super) fn restore_records(storage: &Storage, epoch: Epoch) -> Result<bool, S
         storage.clone().with_budget(u64::MAX).append(get_log_segment(epoch), &records)?;
         tracing::info!(%epoch, record_count = records.len(), "restored records that were unreadable");
     }
-    match integrity {
-        Integrity::Intact if backup.kind == FULL_BACKUP_KIND => Ok(true),
-        Integrity::Intact | Integrity::Damaged => storage.remove(backup).map(|()| false),
-        Integrity::Unreadable => Ok(false),
-    }
+    let is_full = integrity == Integrity::Intact && backup.kind == FULL_BACKUP_KIND;
+    Ok((integrity < Integrity::Unreadable).then_some(RestoredBackup { segment: backup, is_full }))
 }
 
 /// Calls `visit` with each record of the log.
@@ -213,7 +212,7 @@ mod tests {
         disk.mark_bad_sector(&get_log_segment(epoch).to_string(), 100);
         discard_damage(&storage, epoch, false).unwrap();
         disk.clear_bad_sectors();
-        restore_records(&storage, epoch).unwrap();
+        storage.remove(restore_records(&storage, epoch).unwrap().unwrap().segment).unwrap();
         assert_eq!(storage.scan(get_log_segment(epoch)).unwrap().len(), 1);
         assert!(storage.get_used_bytes() < 1500);
     }

@@ -205,11 +205,16 @@ impl Operation {
         let refuse = |code, problem| Self::Respond(make_refusal(code, format!("epoch {epoch} {problem}")));
         match self {
             Self::ListGroup { position, first, digest } => {
+                // A backup is removed after its records are indexed, so this check precedes the read.
+                let has_unread_backup = log::find_backup(storage, epoch).is_some();
                 let page = read_index(storage, epoch, |index| list_group(index, position, first, digest, max_bytes));
                 match page
                     .map(|page| page.unwrap_or_else(|| list_unindexed_group(view, epoch, position, first, max_bytes)))
                 {
-                    Ok(Some(page)) => (Self::Respond(store_response::Body::GroupPage(page)), None),
+                    Ok(Some(page)) => {
+                        let page = wire::GroupPage { has_unread_backup, ..page };
+                        (Self::Respond(store_response::Body::GroupPage(page)), None)
+                    }
                     Ok(None) => (refuse(RejectionCode::NotReady, "is not frozen"), None),
                     Err(error) => (refuse(RejectionCode::DiskFailure, "is unreadable"), Some(error)),
                 }
@@ -292,5 +297,10 @@ fn list_unindexed_group(
 fn make_group_page(coverage: wire::Coverage, entries: &[Entry], max_count: usize) -> wire::GroupPage {
     let (page, rest) = entries.split_at(entries.len().min(max_count));
     let next_entry = Entry::encode_list(rest.first());
-    wire::GroupPage { coverage: coverage.into(), entries: Entry::encode_list(page), next_entry }
+    wire::GroupPage {
+        coverage: coverage.into(),
+        entries: Entry::encode_list(page),
+        next_entry,
+        has_unread_backup: false,
+    }
 }

@@ -113,9 +113,14 @@ fn poll_merge(
     let mut tally = Tally { was_merged: group.was_merged, ..Tally::default() };
     let (mut failed_sources, mut is_running) = (Vec::new(), false);
     for id in holders {
-        let own_state = (*id == context.id).then_some(TransferState::Finished(group.coverage));
+        let own_state = (*id == context.id)
+            .then_some(TransferState::Finished { coverage: group.coverage, has_unread_backup: false });
         match own_state.unwrap_or_else(|| fetcher.poll_transfer(context, *id, listing)) {
-            TransferState::Finished(coverage) => {
+            TransferState::Finished { coverage, has_unread_backup } => {
+                // A departed relay must not stop while an incomplete group can still get messages from it.
+                if has_unread_backup && !custodians.contains(id) {
+                    failed_sources.push(*id);
+                }
                 tally.add_store(coverage, members.contains(id), custodians.contains(id))
             }
             TransferState::Failed => failed_sources.push(*id),
@@ -295,7 +300,7 @@ impl Reconciler {
         }
         match self.jobs.get_mut(&epoch) {
             Some(job) if !plan.groups.is_empty() => job.plan = Some(plan),
-            _ => self.finish_job(context, epoch, true),
+            _ => self.finish_job(context, epoch, !plan.has_unread_backup),
         }
     }
 

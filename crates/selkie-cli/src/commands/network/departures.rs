@@ -99,7 +99,7 @@ pub(super) fn render_departures(departures: &[Departure]) -> String {
     let render_row = |departure: &Departure| {
         let handover = match departure.handover {
             Handover::Pending => "pending: keep it running",
-            Handover::Missing => "missing: start it, a lost epoch needs its copy",
+            Handover::Missing => "missing: start it or keep it running, a lost epoch needs its copy",
             Handover::PendingShares => "pending_shares: keep it running, its shares may expose an offender",
             Handover::Unreachable => "unreachable: its messages are copied; if it runs, keep it until it answers",
             Handover::Done => "done: it may stop",

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use data_encoding::HEXLOWER;
 use fs_err::File;
 use futures_util::future::join_all;
-use selkie_client::{Environment, Error, Session};
+use selkie_client::{Environment, Session};
 use selkie_protocol::{Directory, Epoch, Network, NetworkFile, RelayInfo, RelaySection};
 use selkie_registry::{PublishedChain, RestoreOrder, Restored};
 use selkie_relay::read_key_file;
@@ -32,7 +32,7 @@ pub struct Arguments {
     /// The newest copy of a stopped replica's data directory, or of its registry-* files
     #[arg(long, value_name = "DIR")]
     backup: PathBuf,
-    /// The current data directory of any relay, or a directory with a copy of its chain-0.seg
+    /// The current data directory of any relay, or a directory with a copy of its chain-* files
     #[arg(long, value_name = "DIR")]
     chain: PathBuf,
     /// The entry.toml files of the five relays that take over the registry: former replicas, other relays or new ones
@@ -102,7 +102,8 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
          ahead.\nRestored {member_count} member(s). The changes of {unknown_checkpoint_count} checkpoint(s) are unknown.\n\
          Copy {output_directory}/restore-*.seg into the data/ of the five replicas, owned by the relay's user, and restart \
          them in any order. If all five are new, do the same on one admitted relay. The registry waits for all five, and \
-         for half of the relays that were no replicas. Delete every copy of the file once it runs.\n\
+         for half of the other active relays, replaced replicas included. If those are wiped or will not return, run \
+         `selkie roster force-recovery`. Delete every copy of the file once the registry runs.\n\
          Then publish {output_directory}/network.toml, and restart the issuer with it: it revokes the former \
          replicas' keys."
     );
@@ -175,29 +176,38 @@ fn has_later_checkpoint(backup_directory: &Path, parent_directory: &Path, chain:
     Ok(checkpoints.iter().any(|checkpoint| checkpoint.previous_hash == chain.head.hash))
 }
 
-/// Fails if a relay holds a later checkpoint, which the restore would discard. Returns how many relays are at the height
-/// of `chain`. A relay without network time sends no signed checkpoint, so `allow_unconfirmed_chain` overrides its claim.
+/// Fails if a relay holds or may hold a later checkpoint, which the restore would discard. Returns how many relays
+/// confirm the height of `chain`. A relay without network time sends no signed checkpoint, so
+/// `allow_unconfirmed_chain` overrides its claim.
 async fn check_head(environment: &Environment, chain: &PublishedChain, allow_unconfirmed_chain: bool) -> Result<usize> {
     let queries = chain.directory.relays().map(async |relay| {
-        match apply_timeout(CONNECT_TIMEOUT, Session::connect(environment, relay.clone())).await.ok()? {
-            Ok(session) => Some((session.get_view().checkpoint.height, true, &relay.name)),
-            Err(Error::Refused(_)) => {
-                let height = apply_timeout(CONNECT_TIMEOUT, Session::fetch_chain_height(environment, relay)).await;
-                Some((height.ok()?.ok()?, false, &relay.name))
-            }
-            Err(_) => None,
-        }
+        // The statistics go first, so the view includes each backup that they report as read.
+        let statistics = apply_timeout(CONNECT_TIMEOUT, Session::fetch_relay_statistics(environment, relay)).await;
+        let statistics = statistics.ok()?.ok()?;
+        let (height, is_signed) =
+            match apply_timeout(CONNECT_TIMEOUT, Session::connect(environment, relay.clone())).await {
+                Ok(Ok(session)) => (session.get_view().checkpoint.height, true),
+                _ => (statistics.chain_height, false),
+            };
+        Some((height, is_signed, &relay.name, statistics.may_lack_chain_head))
     });
-    let answers: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
-    match answers.iter().filter(|(_, is_signed, _)| *is_signed || !allow_unconfirmed_chain).max() {
-        Some((height, is_signed, name)) if *height > chain.head.height => {
-            let alternative =
-                if *is_signed { "" } else { ", or pass --allow-unconfirmed-chain if that chain is wrong" };
-            bail!(
-                "--chain ends at height {}, but relay {name} holds height {height}: copy its chain{alternative}",
-                chain.head.height
-            )
-        }
-        _ => Ok(answers.iter().filter(|(height, ..)| *height == chain.head.height).count()),
+    let mut answers: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
+    let highest = answers.iter().filter(|(_, is_signed, ..)| *is_signed || !allow_unconfirmed_chain).max();
+    if let Some((height, is_signed, name, _)) = highest.filter(|(height, ..)| *height > chain.head.height) {
+        let alternative = if *is_signed { "" } else { ", or pass --allow-unconfirmed-chain if that chain is wrong" };
+        bail!(
+            "--chain ends at height {}, but relay {name} holds height {height}: copy its chain{alternative}",
+            chain.head.height
+        )
     }
+    if !allow_unconfirmed_chain && let Some((_, _, name, _)) = answers.iter().find(|(.., may_lack_head)| *may_lack_head)
+    {
+        bail!(
+            "relay {name} cannot read part of its chain, which may go beyond height {}. Restart it once its \
+             data/chain-unreadable-* files are readable, and copy its chain again, or pass --allow-unconfirmed-chain",
+            chain.head.height
+        )
+    }
+    answers.retain(|&(height, .., may_lack_head)| height == chain.head.height && !may_lack_head);
+    Ok(answers.len())
 }

@@ -185,3 +185,16 @@ fn relay_with_an_unreadable_chain_confirms_no_height_until_it_reads_it_or_gets_a
         assert_eq!(cluster.confirmed_heights.get(&6), Some(&height));
     }
 }
+
+#[test]
+fn relay_with_an_unreadable_chain_confirms_no_height_after_a_second_start() {
+    let mut cluster = Cluster::start(7);
+    cluster.run_for(10 * SECOND);
+    cluster.disks[6].mark_bad_sector("chain-0.seg", 0);
+    for _ in 0..2 {
+        cluster.restart_node(6);
+        cluster.confirmed_heights.clear();
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.confirmed_heights.get(&6), None);
+    }
+}

@@ -40,8 +40,12 @@ pub(crate) enum TransferState {
     Running,
     /// The source has refused, lied or stalled, or is unreachable. The transfer keeps trying.
     Failed,
-    /// The destination has every listed message. The coverage is the lowest that any page has reported.
-    Finished(Coverage),
+    /// The destination has every listed message. `coverage` is the lowest that any page has reported, and
+    /// `has_unread_backup` says that the source may list more once it can read a log.
+    Finished {
+        coverage: Coverage,
+        has_unread_backup: bool,
+    },
 }
 
 #[derive(Default)]
@@ -49,6 +53,7 @@ pub(super) struct Transfer {
     /// Where the listing continues.
     cursor: Bytes,
     coverage: Option<Coverage>,
+    has_unread_backup: bool,
     /// Whether the next page is expected to have content, and that content to include missing messages.
     expects_content: bool,
     needs_entries: bool,
@@ -74,7 +79,7 @@ impl Transfer {
         let is_waiting = self.request_id.is_some();
         let is_stalled = uptime >= self.progress_time + PROGRESS_TIMEOUT;
         match self.get_final_coverage() {
-            Some(coverage) => TransferState::Finished(coverage),
+            Some(coverage) => TransferState::Finished { coverage, has_unread_backup: self.has_unread_backup },
             None if is_waiting && !self.missing.is_empty() => TransferState::Running,
             // A source looks unreachable while its pongs queue behind a response.
             None if self.has_failed || is_stalled || !(is_reachable || is_waiting) => TransferState::Failed,
@@ -121,6 +126,7 @@ impl Transfer {
             (store_response::Body::GroupPage(page), Some(_)) => {
                 self.set_missing(listing, &page.entries, destination)?;
                 self.coverage = Some(page.coverage().min(self.coverage.unwrap_or(Coverage::Complete)));
+                self.has_unread_backup |= page.has_unread_backup;
                 self.expects_content = true;
                 page.next_entry
             }

@@ -257,3 +257,59 @@ fn leaver_with_a_full_disk_and_no_share_has_no_backlog() {
     cluster.run_until(END_EPOCH.start_time() + 120 * SECOND);
     assert_eq!(cluster.get_repair_backlog(leaver), 0);
 }
+
+#[test]
+fn departed_relays_are_missing_until_their_unreadable_logs_are_restored_and_copied() {
+    let (mut cluster, stores, successors) = start_cluster();
+    let id = cluster.store_message(&stores[..4]);
+    stores.iter().for_each(|&store| cluster.kill_relay(store));
+    cluster.run_until(END_EPOCH.start_time() + 10 * SECOND);
+    for &store in &stores {
+        if !cluster.list_durable_ids(store).is_empty() {
+            cluster.disks[&store].mark_bad_sector(&format!("messages-{EPOCH}.seg"), 100);
+        }
+        cluster.start_relay(store);
+    }
+    cluster.run_for(120 * SECOND);
+    cluster.disks.values().for_each(|disk| disk.clear_bad_sectors());
+    for _ in 0..300 {
+        let is_missing = cluster.get_relay(successors[0]).get_custody().missing_relay_ids.contains(&stores[0].0);
+        assert!(is_missing || cluster.list_durable_ids(successors[0]) == [id], "the handover has ended early");
+        cluster.run_for(SECOND);
+    }
+    cluster.assert_complete(&successors, EPOCH, &[id]);
+}
+
+#[test]
+fn epoch_is_complete_after_a_transient_read_error_on_every_successor() {
+    let (mut cluster, stores, successors) = start_cluster();
+    let id = cluster.store_message(&stores[..4]);
+    cluster.run_until(END_EPOCH.start_time() + 60 * SECOND);
+    stores.iter().for_each(|&store| cluster.kill_relay(store));
+    fail_reads_temporarily(&mut cluster, &successors);
+    cluster.assert_complete(&successors, EPOCH, &[id]);
+}
+
+#[test]
+fn epoch_is_complete_after_repaired_wipes_and_a_transient_read_error_on_every_store() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    let id = cluster.store_message(&stores);
+    cluster.run_past_freeze(EPOCH);
+    for &store in &stores[..4] {
+        cluster.replace_disk(store, MemoryDisk::new());
+        cluster.run_for(120 * SECOND);
+    }
+    fail_reads_temporarily(&mut cluster, &stores);
+    cluster.assert_complete(&stores, EPOCH, &[id]);
+}
+
+/// Makes the log of [`EPOCH`] unreadable on `stores` for a minute, and waits for the retries that follow.
+fn fail_reads_temporarily(cluster: &mut Cluster, stores: &[RelayId]) {
+    stores.iter().for_each(|store| cluster.disks[store].mark_bad_sector(&format!("messages-{EPOCH}.seg"), 100));
+    stores.iter().for_each(|&store| drop(cluster.read_tag(store, EPOCH)));
+    cluster.run_for(60 * SECOND);
+    assert!(stores.iter().all(|&store| !cluster.read_tag(store, EPOCH).is_complete));
+    cluster.disks.values().for_each(|disk| disk.clear_bad_sectors());
+    cluster.run_for(300 * SECOND);
+}

@@ -1,0 +1,19 @@
+# A relay with an unreadable chain confirmed an old height
+
+Found by a model-run test of [the fix for read errors](bug-read-error-discards-chain.md), on real processes.
+
+**Symptoms.** Both lost saved registrations.
+
+- After a second start during the error, the relay confirmed rolled-back replicas, which signed a second chain.
+- `network restore` took the readable part of the relay's chain for its end, and the relay confirmed that.
+
+**Cause.** Only the process that had set the file aside withheld its confirmation, and only from replicas.
+
+**Fix.** One condition, `Follower::may_lack_head`: a backup is unread, and no newly signed checkpoint has arrived since the start.
+Such a relay confirms no height, and says so in its statistics. `network restore` then refuses without `--allow-unconfirmed-chain`.
+After the relay has read the backup, it also confirms nothing until the merged chain is written, because it would report the former height.
+
+**Cost.** With a permanently unreadable backup, each start withholds confirmations until the next checkpoint or the file's deletion.
+If half of the other relays have one while the replicas restart, the registry waits for the operator.
+
+**Tests.** `relay_with_an_unreadable_chain_confirms_no_height_after_a_second_start` and `relay_with_an_unreadable_chain_confirms_no_restore`.
