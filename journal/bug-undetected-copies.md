@@ -39,7 +39,7 @@ reservations out of both simulators. A model-run review tried three rules:
 
 | Rule | Result |
 |---|---|
-| No exemption | 210 fault seeds, the smoke run and the privacy audit passed. Five core tests and eleven failover tests missed their limits of time or load, because they measure a phone's first epoch. One requires a single round trip there. |
+| No exemption | 210 fault seeds, the smoke run and the privacy audit passed. Five core tests and eleven failover tests missed their limits of time or load, because they measure a phone's first epoch. One requires a single round trip there. In 1 of 24 zone cuts, an accepted message took over 10 s after the heal; that cause is unknown. |
 | Only adoption is exempt | The tests of a crash had a p99 of 740 and 760 ms, against their limit of 600. |
 | The same, but a client in memory counts only the loss of its last connection | All passed. This one was chosen. `known_issue_phone_in_memory_reserves_nothing_while_one_connection_remains` shows its gap. |
 
