@@ -1,7 +1,7 @@
 //! The SQLite connection, which can be closed between calls, and the checkpoints of its write-ahead log.
 
 use std::cell::{Cell, OnceCell};
-use std::fs::{self, OpenOptions, Permissions};
+use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
@@ -12,6 +12,8 @@ use std::time::{Duration, Instant};
 use rusqlite::backup::Backup;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, MAIN_DB, OpenFlags, Transaction, TransactionBehavior, ffi};
+use rustix::fs::{AtFlags, statat};
+use rustix::io::Errno;
 
 use super::OWNER_ONLY;
 use crate::{Error, Result};
@@ -41,6 +43,8 @@ pub struct Database {
     connection: OnceCell<Connection>,
     /// Of the file that `connection` has open.
     inode: Cell<u64>,
+    /// Contains that file, also after a rename of the directory.
+    directory: OnceCell<File>,
     is_replaced: Cell<bool>,
     is_exclusive: Cell<bool>,
     close_count: u16,
@@ -77,7 +81,7 @@ impl Database {
     /// Copies the database at `path` into memory. It needs no write access.
     pub fn load_snapshot(path: &Path) -> Result<Self> {
         // SQLite would create the files of a missing log, and needs space for the index of an empty one.
-        let is_immutable = !append_suffix(path, "-wal").metadata().is_ok_and(|log| log.len() > 0);
+        let is_immutable = !has_log_frames(path);
         // In exclusive mode SQLite builds a missing index in memory. A read-only file cannot take that mode's lock.
         let lacks_index = !is_immutable && !append_suffix(path, "-shm").exists();
         let vfs = if lacks_index { "unix-none" } else { "unix" };
@@ -116,16 +120,22 @@ impl Database {
         };
         let connection = configure_connection(connection)?;
         self.inode.set(path.metadata().map_err(|error| Error::from_io(path, error))?.ino());
+        let directory = File::open(path.with_file_name(".")).map_err(|error| Error::from_io(path, error))?;
+        self.directory.get_or_init(|| directory);
         Ok(self.connection.get_or_init(|| connection))
     }
 
     /// Fails if the open file was deleted from its directory, or another has its path. Every later use then fails too,
     /// because the new file can be incomplete, or another member's. A directory that was only renamed is no failure.
     pub fn check_path(&self) -> Result<()> {
-        if let Some(path) = self.path.as_ref().filter(|_| self.connection.get().is_some() && !self.is_replaced.get()) {
+        if let (Some(path), Some(directory), false) = (&self.path, self.directory.get(), self.is_replaced.get()) {
+            let file_name = path.file_name().unwrap_or_default();
+            let is_deleted = || matches!(statat(directory, file_name, AtFlags::empty()), Err(Errno::NOENT));
             self.is_replaced.set(match path.metadata() {
                 Ok(metadata) => metadata.ino() != self.inode.get(),
-                Err(error) => error.kind() == ErrorKind::NotFound && path.with_file_name(".").exists(),
+                Err(error) => {
+                    error.kind() == ErrorKind::NotFound && (path.with_file_name(".").exists() || is_deleted())
+                }
             });
         }
         if self.is_replaced.get() { Err(Error::HomeReplaced) } else { Ok(()) }
@@ -141,6 +151,7 @@ impl Database {
     /// any other descriptor of the same file, as it does after copying that file.
     pub fn close(&mut self) {
         if self.path.is_some() && self.connection.take().is_some() {
+            self.directory.take();
             self.is_exclusive.set(false);
             self.close_count = self.close_count.wrapping_add(1);
         }
@@ -189,10 +200,25 @@ impl Database {
     /// Copies the committed pages into the database file, so that this file alone is complete. A failure loses nothing.
     fn flush_log(&self) {
         match self.run_checkpoint("PRAGMA wal_checkpoint(PASSIVE)", FLUSH_TIMEOUT) {
-            Ok(true) => {}
+            Ok(true) => {
+                self.clear_log().unwrap_or_else(|error| tracing::warn!(%error, "cannot empty the write-ahead log"))
+            }
             Ok(false) => tracing::debug!("another connection delays the checkpoint of the write-ahead log"),
             Err(error) => tracing::warn!(%error, "cannot move the write-ahead log into the database file"),
         }
+    }
+
+    /// Empties a flushed log unless another connection uses it. SQLite would apply its pages to a restored database file.
+    fn clear_log(&self) -> Result<()> {
+        // Other connections take the truncation of an empty log for a change too.
+        if self.path.as_deref().is_some_and(has_log_frames) {
+            let connection = self.connect()?;
+            connection.busy_timeout(Duration::ZERO)?;
+            let result = self.run_checkpoint("PRAGMA wal_checkpoint(TRUNCATE)", Duration::ZERO);
+            connection.busy_timeout(BUSY_TIMEOUT)?;
+            result?;
+        }
+        Ok(())
     }
 
     /// Moves the log into the database file and empties it. Returns `false` if a reader has prevented that.
@@ -288,6 +314,10 @@ fn allocate_file(connection: &Connection, size_bytes: u64) -> Result<()> {
     Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), Some(detail)).into())
 }
 
+fn has_log_frames(database_path: &Path) -> bool {
+    append_suffix(database_path, "-wal").metadata().is_ok_and(|log| log.len() > 0)
+}
+
 fn append_suffix(database_path: &Path, suffix: &str) -> PathBuf {
     let mut path = database_path.as_os_str().to_owned();
     path.push(suffix);
@@ -303,5 +333,40 @@ fn restrict_permissions(database_path: &Path) {
         {
             tracing::warn!(%error, ?path, "cannot make the file owner-only");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::tempdir;
+
+    use super::*;
+
+    fn set_version(database: &Database, version: u32) -> Result<()> {
+        database.run_transaction(|| database.execute_batch(&format!("PRAGMA user_version = {version}")))
+    }
+
+    #[test]
+    fn log_of_a_killed_process_changes_no_backup_that_replaces_its_database() {
+        let (home, killed_home) = (tempdir().unwrap(), tempdir().unwrap());
+        let copy_file = |name| fs::copy(home.path().join(name), killed_home.path().join(name)).unwrap();
+        let database = Database::open(&home.path().join("db")).unwrap();
+        set_version(&database, 1).unwrap();
+        copy_file("db");
+        set_version(&database, 2).unwrap();
+        copy_file("db-wal");
+        let restored = Database::open(&killed_home.path().join("db")).unwrap();
+        let version: u32 = restored.connect().unwrap().query_row("PRAGMA user_version", [], |row| row.get(0)).unwrap();
+        assert_eq!(version, 1);
+    }
+
+    #[test]
+    fn writes_succeed_in_a_renamed_directory_and_fail_in_a_deleted_one() {
+        let (home, scratch) = (tempdir().unwrap(), tempdir().unwrap());
+        let database = Database::open(&home.path().join("db")).unwrap();
+        fs::rename(&home, scratch.path().join("home")).unwrap();
+        set_version(&database, 1).unwrap();
+        fs::remove_dir_all(scratch.path().join("home")).unwrap();
+        assert!(matches!(set_version(&database, 2), Err(Error::HomeReplaced)));
     }
 }

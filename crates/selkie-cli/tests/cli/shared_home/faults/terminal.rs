@@ -19,6 +19,11 @@ struct TerminalProcess {
 impl TerminalProcess {
     /// Starts `selkie` with the words of `line`, without a controlling terminal.
     fn spawn(fixture: &Fixture, line: &str) -> Self {
+        Self::spawn_with(fixture, &[], line)
+    }
+
+    /// Passes `setsid_arguments` before the path of `selkie`.
+    fn spawn_with(fixture: &Fixture, setsid_arguments: &[&str], line: &str) -> Self {
         let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
         let master = File::from(openpt(flags).unwrap());
         unlockpt(&master).unwrap();
@@ -26,7 +31,7 @@ impl TerminalProcess {
         tcsetwinsize(&master, Winsize { ws_row: 24, ws_col: 80, ws_xpixel: 0, ws_ypixel: 0 }).unwrap();
         let open_peer = || ioctl_tiocgptpeer(&master, flags).unwrap();
         let mut command = Command::new("setsid");
-        command.arg(env!("CARGO_BIN_EXE_selkie")).args(line.split(' ')).kill_on_drop(true);
+        command.args(setsid_arguments).arg(env!("CARGO_BIN_EXE_selkie")).args(line.split(' ')).kill_on_drop(true);
         command.current_dir(fixture.workspace.join("")).env("HOME", fixture.workspace.join(""));
         let child = command.stdin(open_peer()).stdout(open_peer()).stderr(open_peer()).spawn().unwrap();
         Self { child, master }
@@ -72,6 +77,16 @@ async fn chat_restores_its_terminal_at_a_signal() {
         finish(chat.child.wait()).await.unwrap();
         assert!(chat.is_canonical());
         chat.wait_for_output("\x1b[?1049l").await;
+    }
+    fixture.stop().await;
+}
+
+#[tokio::test]
+async fn command_in_a_background_process_group_ends_at_sigterm() {
+    let fixture = Fixture::start().await;
+    let shell = ["--ctty", "sh", "-c", "timeout 2 \"$@\"; echo \"status $?\"", "sh"];
+    for line in ["--home alice chat chat", "--home new identity import --network net/network.toml"] {
+        TerminalProcess::spawn_with(&fixture, &shell, line).wait_for_output("status 124").await;
     }
     fixture.stop().await;
 }
