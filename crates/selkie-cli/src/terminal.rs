@@ -33,6 +33,13 @@ impl Drop for TerminalGuard {
     }
 }
 
+/// Stops the process while it is in the background of its terminal. Call it before a
+/// [`SignalGuard`](crate::signals::SignalGuard) defers signals, which could not end the stopped process.
+pub fn wait_until_foreground() {
+    // It fails if standard input is no terminal, which has no background.
+    _ = nix::sys::termios::tcdrain(io::stdin());
+}
+
 /// Disables any active mode for the duration of `body`.
 pub fn run_in_original_mode(body: impl FnOnce()) {
     let mode = lock_mode();

@@ -12,7 +12,7 @@ use serde_json::json;
 use super::member::{count_queued_messages, explain_membership, warn_of_queued_messages};
 use crate::home::Home;
 use crate::output::{Output, print_notice, start_spinner};
-use crate::terminal::TerminalGuard;
+use crate::terminal::{TerminalGuard, wait_until_foreground};
 
 /// After this long, `import` or `refund` leaves the takeover to the next command.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -50,6 +50,7 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
             output.print_result(&code, json!({ "identity": code }))?;
         }
         Command::Import { network } => {
+            wait_until_foreground();
             home.install_signal_guard()?;
             let code = read_code().context("cannot read the identity code from standard input")?;
             let client = home.create_client(&network)?;

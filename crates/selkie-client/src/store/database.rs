@@ -364,9 +364,10 @@ mod tests {
     fn writes_succeed_in_a_renamed_directory_and_fail_in_a_deleted_one() {
         let (home, scratch) = (tempdir().unwrap(), tempdir().unwrap());
         let database = Database::open(&home.path().join("db")).unwrap();
-        fs::rename(&home, scratch.path().join("home")).unwrap();
         set_version(&database, 1).unwrap();
+        fs::rename(&home, scratch.path().join("home")).unwrap();
+        set_version(&database, 2).unwrap();
         fs::remove_dir_all(scratch.path().join("home")).unwrap();
-        assert!(matches!(set_version(&database, 2), Err(Error::HomeReplaced)));
+        assert!(matches!(set_version(&database, 3), Err(Error::HomeReplaced)));
     }
 }
