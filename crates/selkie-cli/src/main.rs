@@ -152,7 +152,10 @@ async fn run_command(cli: Cli) -> Result<()> {
         Command::Channel(command) => channel::run_command(command, home, output),
         Command::Send(arguments) => message::send_message(arguments, home, output).await,
         Command::Listen(arguments) => listen::print_messages(arguments, home, output).await,
-        Command::Chat(arguments) => chat::run_chat(arguments, home).await,
+        Command::Chat(arguments) => {
+            terminal::wait_until_foreground();
+            chat::run_chat(arguments, home).await
+        }
         Command::Status => member::print_status(home, output).await,
         Command::Withdraw(arguments) => member::withdraw_member(arguments, home, output).await,
         Command::Refund => member::claim_refund(home, output).await,
