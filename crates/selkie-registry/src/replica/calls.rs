@@ -218,14 +218,18 @@ impl Node {
         Ok(wire::MemberCertificate { owner_key, handovers, signatures }.encode_to_vec().into())
     }
 
-    /// Returns the leader if it runs and a majority is reachable.
+    /// Returns the leader if it runs, a majority is reachable, and the leader reports that a majority follows it.
     pub fn get_reported_leader_id(&self) -> Option<RelayId> {
         // The relay then asks the other replicas, so one whose state may be stale names no leader.
         let is_current = self.has_recovered()
             && self.get_newest_directory().replicas().contains(self.host.id)
             && self.read_registry(Registry::get_height) >= self.host.get_chain_height().max(1);
         let leader_id = self.get_leader_id().filter(|&id| self.peers.has_run_within(id, SILENCE_TIMEOUT));
-        leader_id.filter(|_| is_current && self.get_majority_time().is_some())
+        // A replica whose disk has failed still sends heartbeats, but follows no leader.
+        let has_followers = |id: RelayId| {
+            self.peers.list_reachable().get(&id).is_some_and(|heartbeat| heartbeat.connected_leader_id == Some(id.0))
+        };
+        leader_id.filter(|&id| is_current && has_followers(id) && self.get_majority_time().is_some())
     }
 
     fn get_status(&self) -> wire::RegistryStatus {

@@ -110,3 +110,21 @@ async fn leader_without_a_quorum_is_not_reported() {
         assert_eq!(cluster.get_replica(leader).unwrap().is_reported_leader(), expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn leader_is_not_reported_while_the_disks_of_three_followers_fail() {
+    let cluster = Cluster::start().await;
+    let (_, followers) = cluster.find_leader().await;
+    for (failed_count, expected) in [(2, true), (3, false), (0, true)] {
+        for (position, &follower) in followers.iter().enumerate() {
+            cluster.get_disk(follower).set_fault((position < failed_count).then_some(DiskFault::Full));
+        }
+        // A replica notices the fault at its next write.
+        let request = TestMember::new(failed_count.try_into().unwrap()).make_registration(&cluster.network);
+        _ = cluster.call_replica(followers[3], &request).await;
+        sleep(20 * SECOND).await;
+        let has_leader = (0..5).any(|index| cluster.get_replica(index).unwrap().is_reported_leader());
+        let names_leader = cluster.get_status(followers[3]).await.leader_id.is_some();
+        assert_eq!((has_leader, names_leader), (expected, expected), "failed_count = {failed_count}");
+    }
+}
