@@ -22,6 +22,11 @@ index that contradicted its table, and all opened. A copy now gets SQLite's `int
 the cause. `identity export` still reads it. That costs one pass over a restored database. Pages have no checksums, so a mixture with
 an intact structure passes. Test: `copy_that_overlaps_a_write_is_consistent_or_refused`.
 
+**A suspended client used such a copy unchecked.** A model's reading of that fix found that the check ran only at `open` and `resume`, so a
+`send` after a restore succeeded in a database that `resume` then refused. The store now checks before its first statement after each
+close. An intact copy therefore costs one pass per call until `resume`. A file that is restored into its own home is no copy unless that
+home has sent since, and is not checked. Test: `corrupt_copy_that_replaces_a_closed_database_is_neither_read_nor_written`.
+
 **Open: such a copy is not usable,** although the documents of 0.2.0 allowed it. See `known_issue_copy_that_overlaps_a_write_is_usable`.
 
 **Failed attempt.** A suspended client left its commits in the log. Every overlapping copy was then usable, but a copy made after a

@@ -369,7 +369,6 @@ impl ClientCore {
 
     fn load_state(&mut self) -> Result<()> {
         if self.needs_copy_check {
-            self.context.store.verify_copy()?;
             self.context.store.check_copies()?;
             self.needs_copy_check = false;
         }

@@ -61,6 +61,24 @@ fn copy_that_overlaps_a_write_is_consistent_or_refused() {
 }
 
 #[test]
+fn corrupt_copy_that_replaces_a_closed_database_is_neither_read_nor_written() {
+    let copy = (0..40).map(copy_during_send).find(|copy| open_store(copy).is_err()).unwrap();
+    let home = tempfile::tempdir().unwrap();
+    let (mut store, path) = (open_store(&home).unwrap(), home.path().join("client.sqlite"));
+    store.close();
+    let intact_content = fs::read(&path).unwrap();
+    fs::copy(copy.path().join("client.sqlite"), &path).unwrap();
+    let send_message =
+        |store: &Store| store.enqueue_message(MessageUid([3; 16]), &Invite::from_bytes([2; 32]), b"text", TIME);
+    for error in [send_message(&store).unwrap_err(), store.count_pending().unwrap_err()] {
+        assert!(error.to_string().contains("copied during a write"), "{error}");
+    }
+    store.close();
+    fs::write(&path, intact_content).unwrap();
+    send_message(&store).unwrap();
+}
+
+#[test]
 #[should_panic(expected = "known issue: the copy is corrupt")]
 fn known_issue_copy_that_overlaps_a_write_is_usable() {
     assert!(

@@ -24,9 +24,10 @@ mod tests;
 #[cfg(test)]
 mod upgrade_tests;
 
+use std::cell::Cell;
 use std::path::Path;
 
-use rusqlite::{OptionalExtension, Params, Row, ffi};
+use rusqlite::{Connection, OptionalExtension, Params, Row, ffi};
 use selkie_protocol::{NetworkId, Timestamp};
 
 pub(crate) use cache::CacheKey;
@@ -65,27 +66,33 @@ pub struct Store {
     connection: Database,
     /// `None` for a database in memory.
     stamp: Option<StampFile>,
+    /// Set by [`Self::close`], after which a copy can replace the file.
+    needs_verification: Cell<bool>,
 }
 
 impl Store {
+    fn new(connection: Database, stamp: Option<StampFile>) -> Self {
+        Self { connection, stamp, needs_verification: Cell::new(false) }
+    }
+
     /// Opens the database at `path`, creates it if it is missing, and makes it owner-only.
     ///
     /// A database that was copied or restored does not match the stamp file beside it, and its owner then skips the
     /// epochs in which the original might have sent.
     pub fn open(path: &Path, network_id: &NetworkId) -> Result<Self> {
         let connection = Database::open(path)?;
-        Self { connection, stamp: Some(StampFile::open(path)?) }.initialize(network_id)
+        Self::new(connection, Some(StampFile::open(path)?)).initialize(network_id)
     }
 
     /// Creates a database that lasts as long as this value.
     pub fn open_in_memory(network_id: &NetworkId) -> Result<Self> {
         let connection = Database::open_in_memory()?;
-        Self { connection, stamp: None }.initialize(network_id)
+        Self::new(connection, None).initialize(network_id)
     }
 
     /// Copies the database at `path` into memory, and migrates only the copy.
     pub(crate) fn load_snapshot(path: &Path, network_id: &NetworkId) -> Result<Self> {
-        Self { connection: Database::load_snapshot(path)?, stamp: None }.initialize(network_id)
+        Self::new(Database::load_snapshot(path)?, None).initialize(network_id)
     }
 
     /// Returns the network of the database at `path`, or `None` if that is missing or empty.
@@ -129,7 +136,7 @@ impl Store {
     }
 
     /// Fails if the database is a copy, and corrupt. It reads all of a copy, until [`Self::check_copies`] has recorded it.
-    pub(crate) fn verify_copy(&self) -> Result<()> {
+    fn verify_copy(&self) -> Result<()> {
         let Some(stamp) = &self.stamp else { return Ok(()) };
         if !self.connection.connect()?.column_exists(None, "device", "file_id")?
             || self.query_value("SELECT file_id = ? FROM device", [stamp.read_stamp()?])?
@@ -178,6 +185,15 @@ impl Store {
     /// Closes the database's files until the next use.
     pub(crate) fn close(&mut self) {
         self.connection.close();
+        self.needs_verification.set(true);
+    }
+
+    /// Returns the connection. After [`Self::close`], it fails for as long as [`Self::verify_copy`] does.
+    fn open_connection(&self) -> Result<&Connection> {
+        if self.needs_verification.take() {
+            self.verify_copy().inspect_err(|_| self.needs_verification.set(true))?;
+        }
+        self.connection.connect()
     }
 
     /// See [`Database::check_path`].
@@ -193,7 +209,7 @@ impl Store {
     /// Copies the database into the empty file `path`.
     pub(crate) fn copy_database(&self, path: &Path) -> Result<()> {
         let sql = "VACUUM INTO CAST(? AS TEXT)";
-        self.connection.connect()?.execute(sql, [path.as_os_str().as_encoded_bytes()])?;
+        self.open_connection()?.execute(sql, [path.as_os_str().as_encoded_bytes()])?;
         Ok(())
     }
 
@@ -220,16 +236,17 @@ impl Store {
 
     /// See [`Database::run_transaction`].
     pub(crate) fn run_transaction<T>(&self, body: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.open_connection()?;
         self.connection.run_transaction(body)
     }
 
     fn execute(&self, sql: &str, parameters: impl Params) -> Result<usize> {
-        let execute = || Ok(self.connection.connect()?.prepare_cached(sql)?.execute(parameters)?);
+        let execute = || Ok(self.open_connection()?.prepare_cached(sql)?.execute(parameters)?);
         if self.connection.is_file_autocommit()? { self.run_transaction(execute) } else { execute() }
     }
 
     fn query_value<T: rusqlite::types::FromSql>(&self, sql: &str, parameters: impl Params) -> Result<T> {
-        Ok(self.connection.connect()?.prepare_cached(sql)?.query_row(parameters, |row| row.get(0))?)
+        Ok(self.open_connection()?.prepare_cached(sql)?.query_row(parameters, |row| row.get(0))?)
     }
 
     fn query_optional<T>(
@@ -238,7 +255,7 @@ impl Store {
         parameters: impl Params,
         read_row: impl FnOnce(&Row) -> rusqlite::Result<T>,
     ) -> Result<Option<T>> {
-        Ok(self.connection.connect()?.prepare_cached(sql)?.query_row(parameters, read_row).optional()?)
+        Ok(self.open_connection()?.prepare_cached(sql)?.query_row(parameters, read_row).optional()?)
     }
 
     fn query_rows<T>(
@@ -247,11 +264,6 @@ impl Store {
         parameters: impl Params,
         read_row: impl FnMut(&Row) -> rusqlite::Result<T>,
     ) -> Result<Vec<T>> {
-        Ok(self
-            .connection
-            .connect()?
-            .prepare_cached(sql)?
-            .query_map(parameters, read_row)?
-            .collect::<Result<_, _>>()?)
+        Ok(self.open_connection()?.prepare_cached(sql)?.query_map(parameters, read_row)?.collect::<Result<_, _>>()?)
     }
 }
