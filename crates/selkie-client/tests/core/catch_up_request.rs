@@ -243,3 +243,26 @@ fn request_does_not_wait_for_an_epoch_that_was_reported_as_lost() {
     wait_until_caught_up(&mut world, 5 * SECOND);
     assert_eq!(world.core.get_status(world.time).unwrap().lost_epoch_count, lost_epoch_count);
 }
+
+/// Returns the bytes that a catch-up on six large messages transfers, in units of their padded size.
+fn measure_transfer_factor(queue_delay: Duration) -> usize {
+    const MESSAGE_COUNT: usize = 6;
+    let mut world = World::connect(8, 1);
+    for _ in 0..MESSAGE_COUNT {
+        let message = world.certify_text(&world.invite.clone(), world.time.epoch(), &"x".repeat(60_000));
+        world.relays.store_message(message, false);
+    }
+    world.run_for(SECOND);
+    (world.queue_delay, world.costs) = (queue_delay, Default::default());
+    wait_until_caught_up(&mut world, 30 * SECOND);
+    assert_eq!(world.take_texts().len(), MESSAGE_COUNT);
+    world.costs.frame_bytes / (MESSAGE_COUNT << 16)
+}
+
+#[test]
+#[should_panic(expected = "known issue: several stores send the same messages")]
+fn known_issue_request_downloads_each_message_at_most_twice_although_the_first_answer_is_late() {
+    assert!(measure_transfer_factor(Duration::ZERO) <= 2);
+    let factor = measure_transfer_factor(3 * SECOND / 2);
+    assert!(factor <= 2, "known issue: several stores send the same messages, {factor} times in all");
+}
