@@ -94,6 +94,9 @@ pub enum CatchUpResult {
     /// No message is missing unless one store has lied, because for some channel and epoch only the minimum has answered,
     /// which is four of seven stores. Such a message arrives once another of its stores is reachable.
     Unconfirmed,
+    /// Messages may be missing, however many stores have answered: a channel has a [lost](crate::Client::list_lost)
+    /// period, or an [expired](crate::Client::list_expired) one. No result covers an expired period that was dismissed.
+    Incomplete,
 }
 
 /// How many more messages the member can send in the current epoch.

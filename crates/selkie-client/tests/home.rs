@@ -10,7 +10,8 @@ use std::{fs, io};
 
 use rustix::fs::{FlockOperation, flock};
 use selkie_client::{
-    BoxedStream, Client, Clock, DialFuture, Dialer, Environment, Error, Identity, Membership, SystemClock,
+    BoxedStream, CatchUpResult, Client, Clock, DialFuture, Dialer, Environment, Error, Identity, Membership,
+    SystemClock,
 };
 use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::{RelayId, Timestamp};
@@ -134,6 +135,35 @@ async fn network_change_in_another_process_closes_the_connections_of_the_owner()
 #[tokio::test]
 async fn owner_that_caught_up_before_the_call_does_not_end_the_wait_of_another_process() {
     let (home, client) = create_member();
+    assert_eq!(catch_up_through_mock_owner(&home, &client).await, CatchUpResult::Unconfirmed);
+}
+
+#[tokio::test]
+async fn catch_up_is_incomplete_with_a_lost_period_or_an_undismissed_expired_one() {
+    for (is_lost, is_dismissed) in [(true, false), (false, false), (false, true)] {
+        let (home, client) = create_member();
+        client.create_channel("friends").unwrap();
+        client.suspend();
+        let database = rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap();
+        let epoch: i64 = database.query_row("SELECT invite_epoch FROM channels", [], |row| row.get(0)).unwrap();
+        if is_lost {
+            let lost_epochs = [epoch, epoch + 1].map(i64::to_le_bytes).concat();
+            database.execute("UPDATE channels SET lost_epochs = ?", [lost_epochs]).unwrap();
+        } else {
+            database.execute("UPDATE device SET verified_time_ms = (? + 8 * 1440) * 60000", [epoch]).unwrap();
+        }
+        drop(database);
+        if is_dismissed {
+            client.dismiss_expired(&client.list_expired(None).unwrap()[0]).unwrap();
+        }
+        client.resume();
+        let expected = if is_dismissed { CatchUpResult::Unconfirmed } else { CatchUpResult::Incomplete };
+        assert_eq!(catch_up_through_mock_owner(&home, &client).await, expected, "is_lost = {is_lost}");
+    }
+}
+
+/// Takes the lock file of `home`, checks that `client` waits for an answer, and then answers with `Unconfirmed`.
+async fn catch_up_through_mock_owner(home: &TempDir, client: &Client) -> CatchUpResult {
     let owner_lock = fs::OpenOptions::new().write(true).open(home.path().join("owner.lock")).unwrap();
     let owner_socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let [port_low, port_high] = owner_socket.local_addr().unwrap().port().to_le_bytes();
@@ -152,7 +182,7 @@ async fn owner_that_caught_up_before_the_call_does_not_end_the_wait_of_another_p
         }
     };
     tokio::select! {
-        result = wait => assert_eq!(result.unwrap(), selkie_client::CatchUpResult::Unconfirmed),
+        result = wait => result.unwrap(),
         _ = tokio::time::timeout(Duration::from_secs(60), answer_requests) => panic!("the answer was ignored"),
     }
 }

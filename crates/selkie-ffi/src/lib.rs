@@ -200,7 +200,7 @@ impl Client {
 
     /// Waits until the inbox has every message that was accepted before the call, as far as its stores answer. A
     /// background task calls it between `go_online` and `go_offline`. It keeps waiting while the phone is offline.
-    /// The result says whether enough stores have answered to rule out a lie.
+    /// The result says whether enough stores have answered to rule out a lie, or that a period is lost or has expired.
     pub async fn wait_until_caught_up(&self) -> Result<CatchUpResult> {
         self.run_in_background(async move |client| client.wait_until_caught_up().await).await
     }

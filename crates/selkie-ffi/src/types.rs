@@ -80,13 +80,15 @@ pub struct HistoryCursor {
     pub sequence: i64,
 }
 
-/// `Unconfirmed` means that so few stores have answered that a lying one can have hidden a message.
+/// `Unconfirmed` means that so few stores have answered that a lying one can have hidden a message. `Incomplete` means
+/// that a channel has a lost period, or an expired one that is not dismissed.
 pub type CatchUpResult = client::CatchUpResult;
 
 #[uniffi::remote(Enum)]
 pub enum CatchUpResult {
     Confirmed,
     Unconfirmed,
+    Incomplete,
 }
 
 /// How far a sent message has come.

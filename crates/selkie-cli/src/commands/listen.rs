@@ -120,11 +120,14 @@ async fn wait_for_timeout(client: &Client, timeout: Option<Duration>) -> (Durati
     (timeout, wait_for_network(client, Duration::ZERO, run_catch_up(client)).await)
 }
 
-/// Waits until the client has caught up, and reports an unconfirmed result on standard error.
+/// Waits until the client has caught up, and reports any result but `Confirmed` on standard error.
 async fn run_catch_up(client: &Client) -> selkie_client::Result<()> {
-    if client.wait_until_caught_up().await? == CatchUpResult::Unconfirmed {
-        print_notice(format_args!("Too few stores have answered to rule out that one of them hides a message"));
-    }
+    let notice = match client.wait_until_caught_up().await? {
+        CatchUpResult::Confirmed => return Ok(()),
+        CatchUpResult::Unconfirmed => "Too few stores have answered to rule out that one of them hides a message",
+        CatchUpResult::Incomplete => "Messages may be missing: a channel of this home has a lost or expired period",
+    };
+    print_notice(format_args!("{notice}"));
     Ok(())
 }
 

@@ -412,8 +412,16 @@ impl Client {
 
     /// Waits until every channel is subscribed, and the inbox has every message that was accepted before the call. It keeps
     /// waiting while too few stores answer to tell. The result says whether enough have answered to rule out a
-    /// lie. Each call reads the open epochs from the stores, so do not poll with it.
+    /// lie, or that a period is lost or has expired. Each call reads the open epochs from the stores, so do not poll with it.
     pub async fn wait_until_caught_up(&self) -> Result<CatchUpResult> {
+        let result = self.wait_for_store_answers().await?;
+        let core = &self.shared.lock_state().core;
+        let is_incomplete = core.store().has_unreadable_epochs(&core.environment().network, self.shared.get_time())?;
+        Ok(if is_incomplete { CatchUpResult::Incomplete } else { result })
+    }
+
+    /// Has the home's owner catch up. The result is never [`CatchUpResult::Incomplete`], which only the database shows.
+    async fn wait_for_store_answers(&self) -> Result<CatchUpResult> {
         self.update_state(|state, now| state.core.request_catch_up(now));
         let own_catch_up = self.wait_for_connectivity(|state| state.core.get_catch_up_result());
         let Some(ownership) = &self.shared.ownership else { return own_catch_up.await };

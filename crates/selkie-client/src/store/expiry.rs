@@ -34,7 +34,17 @@ impl Store {
 
     /// Returns the periods that are not dismissed, of `channel` or of all channels.
     pub(crate) fn list_expired(&self, network: &Network, channel: Option<&str>) -> Result<Vec<ExpiredPeriod>> {
-        self.find_expired(network, &self.select_channels(channel)?, |channel| channel.dismissed_end_epoch)
+        let (channels, end_epoch) = (self.select_channels(channel)?, self.get_expiry_end(network)?);
+        Ok(Self::find_expired(network, &channels, end_epoch, |channel| channel.dismissed_end_epoch))
+    }
+
+    /// Whether a catch-up at the phone's time `now` has skipped a lost epoch, or an expired one that is not dismissed.
+    /// A catch-up skips by the network time, which can be an epoch ahead of the verified time of [`Self::list_expired`].
+    pub(crate) fn has_unreadable_epochs(&self, network: &Network, now: Timestamp) -> Result<bool> {
+        let channels = self.load_channels()?;
+        let end_epoch = get_oldest_retained_epoch(network, self.estimate_network_time(now)?);
+        let expired = Self::find_expired(network, &channels, end_epoch, |channel| channel.dismissed_end_epoch);
+        Ok(!expired.is_empty() || self.count_lost(network, &channels)? > 0)
     }
 
     /// Returns the retained periods of `channels` that the stores cannot recover.
@@ -60,7 +70,7 @@ impl Store {
 
     /// Counts the expired epochs of `channels`, dismissed or not.
     pub(crate) fn count_expired(&self, network: &Network, channels: &[Channel]) -> Result<u64> {
-        Ok(count_epochs(&self.find_expired(network, channels, |_| Epoch(0))?))
+        Ok(count_epochs(&Self::find_expired(network, channels, self.get_expiry_end(network)?, |_| Epoch(0))))
     }
 
     pub(crate) fn dismiss_expired(&self, period: &ExpiredPeriod) -> Result<()> {
@@ -78,17 +88,16 @@ impl Store {
     }
 
     fn find_expired(
-        &self,
         network: &Network,
         channels: &[Channel],
+        end_epoch: Epoch,
         get_min_epoch: impl Fn(&Channel) -> Epoch,
-    ) -> Result<Vec<ExpiredPeriod>> {
-        let end_epoch = self.get_expiry_end(network)?;
+    ) -> Vec<ExpiredPeriod> {
         let periods = channels.iter().flat_map(|channel| {
             let start_epoch = get_min_epoch(channel).max(channel.invite_epoch).max(Epoch(network.file.first_epoch));
             (channel.list_gaps(start_epoch..end_epoch).into_iter())
                 .map(|gap| ExpiredPeriod { channel: channel.name.clone(), epochs: Epoch(gap.start)..Epoch(gap.end) })
         });
-        Ok(periods.collect())
+        periods.collect()
     }
 }
