@@ -24,14 +24,14 @@ three causes. The uplink's queue holds up to 25 s of data, so each retransmissio
 | Cause | Fix | Test |
 |---|---|---|
 | The upper bound ended an upload that was making progress | A report renews it, up to twice its length | `upload_that_packet_loss_slows_below_the_minimum_rate_is_sent_once` |
-| The leading probe or its answer was lost, and the phone closed the connection | If no other probe or dial has a prompt answer in 2.5 s, the upload counts as under way | `slow_upload_keeps_its_connection_although_the_answer_to_its_leading_probe_is_late` |
-| The acceptance waited for a retransmission, and the phone hedged | An answer may take as long as its upload did | `slow_upload_is_hedged_only_once_its_answer_has_taken_as_long_as_the_upload` |
+| The leading probe or its answer was lost, and the phone closed the connection | Undone: if no other probe or dial had a prompt answer in 2.5 s, the upload counted as under way | `known_issue_slow_upload_loses_its_connection_if_the_answer_to_its_leading_probe_is_late` |
+| The acceptance waited for a retransmission, and the phone hedged | Undone: an answer could take as long as its upload did | `known_issue_slow_upload_is_hedged_before_its_answer_has_taken_as_long_as_the_upload` |
 
 The first fix alone, which was the guess before any trace, left 19 of 144 repeated. With all three, 2 of 96 were. In both, TCP lost a
-retransmission too and delivered nothing for 33 s, which the phone cannot tell from a dead connection.
+retransmission too and delivered nothing for 33 s, which the phone cannot tell from a dead connection. Only the first fix remains, because the
+other two [delayed failovers](bug-upload-delays-failover.md).
 
-**Cost.** On a slow link, an upload that stalls after a report can take 66 s to move. The phone's timeouts wait after an upload for as
-long as it took, at most 33 s. They also wait that long if all proxies and dials are silent when an upload starts.
+**Cost.** On a slow link, an upload that stalls after a report can take 66 s to move.
 
 **Open.** An upload that arrives after its epoch has closed is refused, and sent again for the next epoch:
 `known_issue_slow_upload_that_outlasts_its_epoch_is_sent_again`. The phone does not know the rate before its first upload. Delaying

@@ -26,8 +26,6 @@ const REPORT_TIMEOUT: Duration = Duration::from_millis((UPLOAD_REPORT_BYTES / MI
 const REPORT_TIMEOUT_FACTOR: u32 = 4;
 /// This long before that timeout, probes to the other proxies check whether the uplink has a queue.
 const QUEUE_PROBE_LEAD_TIME: Duration = Duration::from_secs(1);
-/// If neither a leading probe nor any later probe or dial has a prompt answer for this long, the link is at fault.
-const LINK_SILENCE_TIME: Duration = Duration::from_millis(2500);
 /// Further reads wait while those under way take the uplink this long, because messages and probes queue behind them.
 const READ_WINDOW_TIME: Duration = Duration::from_secs(1);
 /// The window of reads until an upload has shown the rate.
@@ -71,11 +69,6 @@ struct Upload {
     sent_time: Timestamp,
     /// Its own bytes, and those that were ahead of it at `sent_time`.
     queued_bytes: usize,
-}
-
-/// Returns the time that `byte_count` bytes take at [`MIN_UPLINK_BYTES_PER_MS`].
-fn compute_upload_time(byte_count: usize) -> Duration {
-    Duration::from_millis((byte_count / MIN_UPLINK_BYTES_PER_MS) as u64)
 }
 
 impl Transfers {
@@ -128,9 +121,6 @@ impl Proxy {
             let window_bytes =
                 upload.queued_bytes as u128 * (READ_WINDOW_TIME + self.round_trip.get_mean()).as_millis() / duration_ms;
             transfers.read_window = Some((now, window_bytes as usize));
-            // The upload's queue has raised the proxy's retransmission timeout to about the upload's duration.
-            let duration = now.duration_since(transfers.upload_start_time);
-            transfers.expect_answers(now + duration.min(compute_upload_time(upload.byte_count)));
         }
         let upload_start_time = upload.map(|_| std::mem::replace(&mut transfers.upload_start_time, now));
         if let Some(start_time) = upload_start_time.or(transfers.download_times.take().map(|times| times.start)) {
@@ -144,22 +134,10 @@ impl Proxy {
     }
 
     /// `upload_deadline` is when the uploads have stalled, once the proxy has answered their leading probe.
-    /// `empty_queue_time` is the latest of all proxies.
-    fn update_busy_end_time(
-        &mut self,
-        context: &mut Context,
-        upload_deadline: Timestamp,
-        empty_queue_time: Timestamp,
-    ) -> Timestamp {
+    fn update_busy_end_time(&mut self, context: &mut Context, upload_deadline: Timestamp) -> Timestamp {
         let transfers = &mut self.transfers;
         transfers.is_stalled |= !transfers.uploads.is_empty() && context.is_due(upload_deadline);
-        let awaits_probe = self.probe.as_ref().map(|probe| probe.request_id) == transfers.leading_probe_id;
-        // A lost answer is sent again only once the acknowledgements have passed the upload's queue.
-        let is_link_silent = awaits_probe
-            && !transfers.uploads.is_empty()
-            && empty_queue_time <= transfers.upload_start_time
-            && context.is_due(transfers.upload_start_time + LINK_SILENCE_TIME);
-        let upload_end = match awaits_probe && !is_link_silent {
+        let upload_end = match self.probe.as_ref().map(|probe| probe.request_id) == transfers.leading_probe_id {
             true => transfers.upload_start_time + self.round_trip.get_mean() + PACKET_TIME,
             false => upload_deadline,
         };
@@ -224,7 +202,7 @@ impl Proxies {
         // The connections share the link, so an upload can wait for those of the others.
         let uploading = self.proxies.iter().filter(|proxy| proxy.is_uploading());
         let upload_bytes: usize = uploading.clone().map(Proxy::count_upload_bytes).sum();
-        let upload_time = compute_upload_time(upload_bytes);
+        let upload_time = Duration::from_millis((upload_bytes / MIN_UPLINK_BYTES_PER_MS) as u64);
         let progress_time = self.proxies.iter().map(|proxy| proxy.transfers.progress_time).max().unwrap_or_default();
         let has_reports = uploading.clone().all(|proxy| proxy.transfers.has_reports);
         let longest_duration = uploading.clone().map(|proxy| proxy.transfers.longest_upload_duration).max();
@@ -233,14 +211,12 @@ impl Proxies {
             + REPORT_TIMEOUT_FACTOR * longest_duration.unwrap_or_default();
         let has_report_timeout =
             has_reports && upload_bytes > 0 && self.confirm_empty_queue(context, report_time - QUEUE_PROBE_LEAD_TIME);
-        let empty_queue_time =
-            self.proxies.iter().map(|proxy| proxy.transfers.empty_queue_time).max().unwrap_or_default();
         let end_times = self.proxies.iter_mut().map(|proxy| {
             // Progress renews the time only up to twice its length, because a proxy can report falsely.
             let Transfers { upload_start_time, progress_time, .. } = proxy.transfers;
             let end_time = progress_time.min(upload_start_time + upload_time) + upload_time;
             let upload_deadline = if has_report_timeout { report_time.min(end_time) } else { end_time };
-            proxy.update_busy_end_time(context, upload_deadline, empty_queue_time)
+            proxy.update_busy_end_time(context, upload_deadline)
         });
         let end_time = end_times.max();
         context.busy_period = BusyPeriod(end_time.unwrap_or_default());
