@@ -52,6 +52,9 @@ pub(crate) struct ExportedChannel {
     /// The complete epochs without an unread message, encoded as in the database.
     #[prost(bytes, tag = "5")]
     read_epochs: Vec<u8>,
+    /// When the exporting home joined, by its clock.
+    #[prost(uint64, optional, tag = "6")]
+    joined_local_ms: Option<u64>,
 }
 
 impl Channel {
@@ -152,12 +155,14 @@ impl Store {
             for epoch in self.query_rows(sql, [channel.id.0], |row| row.get::<_, u64>(0))? {
                 channel.complete_epochs.remove(epoch..epoch + 1);
             }
+            let sql = "SELECT joined_local_ms FROM channels WHERE id = ?";
             Ok(ExportedChannel {
                 name: channel.name,
                 secret: channel.invite.expose_secret().to_vec(),
                 first_epoch: channel.first_epoch.0,
                 invite_epoch: Some(channel.invite_epoch.0),
                 read_epochs: encode_epochs(&channel.complete_epochs),
+                joined_local_ms: self.query_optional(sql, [channel.id.0], |row| row.get(0))?,
             })
         };
         self.load_channels()?.into_iter().map(export_channel).collect()
@@ -166,19 +171,22 @@ impl Store {
     /// Joins a channel at its exported read position. Without one, it reads all that the network retains.
     ///
     /// A local channel with the same secret takes the exported name. Of two channels with one name, the one with the
-    /// older invite gets a suffix, because the other may have replaced it to exclude someone. In a tie that is the local one.
+    /// older invite gets a suffix, because the other may have replaced it to exclude someone. Within one epoch, that is the
+    /// one that was joined earlier, or the imported one if its code has no `joined_local_ms`.
     pub(crate) fn import_channel(&self, exported: &ExportedChannel, now: Timestamp) -> Result<()> {
         let secret = exported.secret.as_slice().try_into().map_err(|_| CodeError::Malformed)?;
         let invite_epoch = exported.invite_epoch.map_or(now.epoch(), Epoch);
         let date = InviteDate { first_epoch: Epoch(exported.first_epoch), invite_epoch };
-        let sql = "SELECT id, invite_epoch FROM channels WHERE name = ? AND secret != ?";
-        let name = match self.query_optional(sql, (&exported.name, secret), |row| <(i64, u64)>::try_from(row))? {
-            Some((_, local_epoch)) if Some(local_epoch) > exported.invite_epoch => {
+        let sql = "SELECT id, invite_epoch, joined_local_ms FROM channels WHERE name = ? AND secret != ?";
+        let name = match self
+            .query_optional(sql, (&exported.name, secret), |row| <(i64, Option<u64>, Option<u64>)>::try_from(row))?
+        {
+            Some((_, epoch, joined_ms)) if (epoch, joined_ms) > (exported.invite_epoch, exported.joined_local_ms) => {
                 let sql = "SELECT name FROM channels WHERE secret = ?";
                 let local_name = self.query_optional(sql, [secret], |row| row.get(0))?;
                 local_name.map_or_else(|| self.find_unused_name(&exported.name), Ok)?
             }
-            Some((id, _)) => {
+            Some((id, ..)) => {
                 self.execute(
                     "UPDATE channels SET name = ? WHERE id = ?",
                     (self.find_unused_name(&exported.name)?, id),
@@ -275,12 +283,19 @@ mod tests {
 
     #[test]
     fn import_leaves_a_conflicting_name_to_the_newer_channel() {
+        check_conflicting_import(|index| Epoch(index).start_time());
+    }
+
+    #[test]
+    fn import_leaves_a_conflicting_name_to_the_later_channel_of_one_epoch() {
+        check_conflicting_import(|index| Timestamp(Epoch(10).start_time().0 + index));
+    }
+
+    fn check_conflicting_import(get_join_time: fn(u64) -> Timestamp) {
         for importer_index in 0..2 {
-            let stores = [10, 20].map(|epoch| {
+            let stores = [10, 20].map(|index| {
                 let store = Store::open_in_memory(&NetworkId([0; 32])).unwrap();
-                store
-                    .add_channel("friends", &Invite::from_bytes([epoch; 32]), Epoch(epoch.into()).start_time())
-                    .unwrap();
+                store.add_channel("friends", &Invite::from_bytes([index; 32]), get_join_time(index.into())).unwrap();
                 store
             });
             let (importer, exported) = (&stores[importer_index], stores[1 - importer_index].export_channels().unwrap());
