@@ -53,17 +53,20 @@ async fn run_event_loop(client: &Client, terminal: &mut DefaultTerminal, mut scr
     loop {
         draw_screen(client, terminal, &mut screen)?;
         tokio::select! {
-                   event = events.recv() => match event.transpose()? {
-        // This clears the screen even if the size is unchanged, so that the next frame is drawn in full.
-        Some(Event::Resize(..)) => { let size = terminal.size()?; terminal.resize(size.into())?; }
-                       Some(event) if !is_quit(&event) => handle_input(client, &mut screen, &event),
-                       _ => return Ok(()),
-                   },
-                   Ok(()) = changes.changed() => {
-                       screen.history = client.list_history(&screen.channel, screen.history.len().max(PAGE_MESSAGES))?;
-                   }
-                   () = tokio::time::sleep(REFRESH_INTERVAL) => {}
-               }
+            event = events.recv() => match event.transpose()? {
+                // This clears the screen even if the size is unchanged, so that the next frame is drawn in full.
+                Some(Event::Resize(..)) => {
+                    let size = terminal.size()?;
+                    terminal.resize(size.into())?;
+                }
+                Some(event) if !is_quit(&event) => handle_input(client, &mut screen, &event),
+                _ => return Ok(()),
+            },
+            Ok(()) = changes.changed() => {
+                screen.history = client.list_history(&screen.channel, screen.history.len().max(PAGE_MESSAGES))?;
+            }
+            () = tokio::time::sleep(REFRESH_INTERVAL) => {}
+        }
     }
 }
 
@@ -82,8 +85,9 @@ fn draw_screen(
     screen.status = client.get_status()?;
     terminal.draw(|frame| screen.render(frame))?;
     if screen.status.unread_count > 0 {
+        let entries = Vec::from_iter(screen.shown_indices.iter().map(|&index| screen.history[index].clone()));
         // After a failure they stay unread, and the next frame tries again.
-        _ = client.mark_entries_read(&screen.channel, &screen.history[screen.shown_indices.clone()]);
+        _ = client.mark_entries_read(&screen.channel, &entries);
     }
     Ok(())
 }
@@ -175,6 +179,24 @@ mod tests {
             let is_shown = remove_blanks(&cells).contains(&remove_blanks(&text));
             let is_read = client.get_status().unwrap().unread_count < unread_count;
             assert_eq!([is_shown, is_read], [column_count >= 23; 2], "{column_count} columns: {text}");
+        }
+    }
+
+    #[tokio::test]
+    async fn long_message_stays_unread_until_each_line_was_shown() {
+        let home = tempfile::tempdir().unwrap();
+        let client = create_client(home.path());
+        insert_messages(home.path(), 1, [Vec::from_iter((0..50).map(|index| format!("line-{index}"))).join("\n")]);
+        let mut screen =
+            Screen::new("chat".into(), client.list_history("chat", 1).unwrap(), client.get_status().unwrap());
+        // The view was scrolled up when the message arrived.
+        screen.scroll_lines = 50;
+        let (mut terminal, mut is_end_shown) = (Terminal::new(TestBackend::new(60, 24)).unwrap(), false);
+        while !is_end_shown {
+            draw_screen(&client, &mut terminal, &mut screen).unwrap();
+            is_end_shown = terminal.backend().to_string().contains("line-49");
+            assert_eq!(client.get_status().unwrap().unread_count == 0, is_end_shown);
+            handle_input(&client, &mut screen, &Event::Key(KeyCode::PageDown.into()));
         }
     }
 }

@@ -1,13 +1,13 @@
 //! What the chat shows.
 
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ratatui::Frame;
 use ratatui::layout::{Constraint, Layout, Rect};
 use ratatui::style::Stylize;
 use ratatui::text::{Line, Span};
 use ratatui::widgets::{Block, Padding, Paragraph};
-use selkie_client::{HistoryEntry, Membership, SendState, Status};
+use selkie_client::{HistoryCursor, HistoryEntry, Membership, SendState, Status};
 use tui_input::Input;
 
 use super::wrap::{MIN_LINE_WIDTH, wrap_text};
@@ -25,8 +25,10 @@ pub struct Screen {
     pub scroll_lines: usize,
     /// The height of the history area in the last frame.
     pub visible_lines: usize,
-    /// The entries of `history` whose first line the last frame has shown.
-    pub shown_indices: Range<usize>,
+    /// The entries of `history` in the last frame whose lines have all been shown, in that frame or an earlier one.
+    pub shown_indices: BTreeSet<usize>,
+    /// The indices of the lines that have been shown, by entry and width.
+    shown_lines: BTreeMap<(HistoryCursor, usize), BTreeSet<usize>>,
     /// Why the last message was not queued. Its text stays in `input`.
     pub error: Option<String>,
 }
@@ -40,7 +42,8 @@ impl Screen {
             input: Input::default(),
             scroll_lines: 0,
             visible_lines: 0,
-            shown_indices: 0..0,
+            shown_indices: BTreeSet::new(),
+            shown_lines: BTreeMap::new(),
             error: None,
         }
     }
@@ -62,13 +65,22 @@ impl Screen {
         let (width, height) = (usize::from(block.inner(area).width), usize::from(block.inner(area).height));
         let newest_first = self.history.iter().enumerate().rev().flat_map(|(entry_index, entry)| {
             let lines = format_entry(entry, width).into_iter().enumerate().rev();
-            lines.map(move |(line_index, line)| ((line_index == 0).then_some(entry_index), line))
+            let line_count = lines.len();
+            lines.map(move |(line_index, line)| ((entry_index, line_index, line_count), line))
         });
         let lines: Vec<_> = newest_first.take(self.scroll_lines + height).collect();
         (self.scroll_lines, self.visible_lines) = (lines.len().saturating_sub(height), height);
-        let (entry_indices, lines): (Vec<_>, Vec<Line<'_>>) = lines.into_iter().rev().take(height).unzip();
-        let mut entry_indices = entry_indices.into_iter().flatten().filter(|_| width >= GUTTER_WIDTH + MIN_LINE_WIDTH);
-        self.shown_indices = entry_indices.next().map_or(0..0, |first| first..first + 1 + entry_indices.count());
+        let (positions, lines): (Vec<_>, Vec<Line<'_>>) = lines.into_iter().rev().take(height).unzip();
+        self.shown_indices.clear();
+        for (entry_index, line_index, line_count) in
+            positions.into_iter().filter(|_| width >= GUTTER_WIDTH + MIN_LINE_WIDTH)
+        {
+            let shown_lines = self.shown_lines.entry((self.history[entry_index].cursor, width)).or_default();
+            shown_lines.insert(line_index);
+            if shown_lines.len() >= line_count {
+                self.shown_indices.insert(entry_index);
+            }
+        }
         frame.render_widget(Paragraph::new(lines).block(block), area);
     }
 
