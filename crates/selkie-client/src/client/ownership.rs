@@ -217,7 +217,7 @@ impl Ownership {
     /// Pings the owner if that is due, and displaces one that does not answer. It counts pings instead of time, because
     /// this process may have been stopped too.
     pub fn check_owner(&self) {
-        let lock = &mut *self.lock_handle();
+        let mut lock = self.lock_handle();
         if lock.ping_time.elapsed() < REQUEST_INTERVAL {
             return;
         }
@@ -232,6 +232,7 @@ impl Ownership {
                 .unwrap_or_else(|error| tracing::warn!(%error, "cannot delete the lock file"));
         }
         (lock.ping_time, lock.unanswered_count) = (Instant::now(), lock.unanswered_count + 1);
+        drop(lock);
         self.send_request(Request::Ping);
     }
 
@@ -273,12 +274,19 @@ impl Ownership {
     /// Returns the owner's socket address and the datagram for it, or `None` without an owner.
     fn build_datagram(&self, request: Request, id: [u8; 8]) -> io::Result<Option<(SocketAddr, Vec<u8>)>> {
         let mut address = Address::default();
-        let file = match File::open(&self.lock_path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            result => result?,
+        let mut read_address =
+            |file: &File| io::Result::Ok(file.read_at(&mut address, ADDRESS_OFFSET)? == address.len());
+        let has_owner = match File::open(&self.lock_path) {
+            Ok(file) => {
+                flock(&file, FlockOperation::NonBlockingLockShared) == Err(Errno::WOULDBLOCK) && read_address(&file)?
+            }
+            // The home may have been renamed. The open file then has an owner while this process competes for it.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                let lock = self.lock_handle();
+                !lock.needs_path_check && !lock.is_deleted(&self.lock_path) && read_address(&lock.file)?
+            }
+            Err(error) => return Err(error),
         };
-        let has_owner = flock(&file, FlockOperation::NonBlockingLockShared) == Err(Errno::WOULDBLOCK)
-            && file.read_at(&mut address, ADDRESS_OFFSET)? == address.len();
         let target = (Ipv4Addr::LOCALHOST, u16::from_le_bytes([address[0], address[1]])).into();
         Ok(has_owner.then(|| (target, [&address[..], &[request as u8], &id].concat())))
     }
@@ -367,5 +375,18 @@ mod tests {
         std::fs::hard_link(&owner.lock_path, home.path().join("link")).unwrap();
         std::fs::remove_file(&owner.lock_path).unwrap();
         assert!(follower.try_acquire().unwrap().is_some() && !owner.is_held());
+    }
+
+    #[tokio::test]
+    async fn follower_reaches_the_owner_of_a_renamed_home() {
+        let directory = tempfile::tempdir().unwrap();
+        let home = directory.path().join("home");
+        std::fs::create_dir(&home).unwrap();
+        let [owner, follower] = [(); 2].map(|()| Ownership::open(&home).unwrap());
+        let mut receiver = owner.try_acquire().unwrap().unwrap();
+        std::fs::rename(&home, home.with_extension("old")).unwrap();
+        follower.send_request(Request::Ping);
+        let result = tokio::time::timeout(Duration::from_secs(10), receiver.receive_request()).await;
+        assert!(matches!(result, Ok(Ok(Request::Ping))));
     }
 }
