@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use selkie_client::{ConnectionId, Event, Invite, MessageUid};
-use selkie_protocol::{EPOCH_DURATION, Timestamp};
+use selkie_protocol::{EPOCH_DURATION, Timestamp, wire};
 
 use crate::world::{ONE_WAY_DELAY, World};
 
@@ -346,4 +346,65 @@ fn text_leaves_paused_proxies_as_quickly_after_a_slow_upload() {
     let id = world.send("text");
     world.run_for(Duration::from_secs(5));
     assert_eq!(world.list_accepted(&[id]).len(), 1);
+}
+
+/// For `duration_s` seconds, the proxy of the latest message reports it as delayed.
+fn report_delays(world: &mut World, duration_s: u32) {
+    for _ in 0..duration_s {
+        world.run_for(Duration::from_secs(1));
+        let proxy_id = world.relays.publishes.last().map(|publish| publish.proxy);
+        if let Some((&connection_id, _)) = world.relays.proxies.iter().find(|&(_, &id)| Some(id) == proxy_id) {
+            let body = Some(wire::proxy_frame::Body::Delayed(wire::Delayed {}));
+            world
+                .relays
+                .output
+                .push((connection_id, Some(wire::ProxyFrame { request_id: world.last_publish_id, body })));
+        }
+    }
+}
+
+#[test]
+fn large_messages_leave_a_proxy_that_keeps_reporting_a_delay() {
+    for relay_count in [9, 20] {
+        let mut world = World::connect(relay_count, 1);
+        world.relays.verdicts.push(crate::relays::Verdict::StoreWithoutAnswer);
+        let invite = Invite::generate(&mut world.rng);
+        let first_id = world.core.send_to(world.time, &invite, &[0; LARGE_TEXT_BYTES]).unwrap();
+        report_delays(&mut world, 4);
+        let ids = [first_id, world.send(&"x".repeat(LARGE_TEXT_BYTES))];
+        report_delays(&mut world, 7);
+        world.run_for(Duration::from_secs(2));
+        assert_eq!(world.list_accepted(&ids).len(), ids.len(), "{relay_count} relays");
+    }
+}
+
+#[test]
+fn delay_at_every_proxy_replaces_only_one() {
+    let mut world = World::connect(9, 1);
+    world.relays.default_verdict = crate::relays::Verdict::StoreWithoutAnswer;
+    let invite = Invite::generate(&mut world.rng);
+    world.core.send_to(world.time, &invite, &[0; LARGE_TEXT_BYTES]).unwrap();
+    let mut all_proxies = world.relays.proxies.clone();
+    for _ in 0..35 {
+        report_delays(&mut world, 1);
+        all_proxies.extend(&world.relays.proxies);
+    }
+    assert_eq!(all_proxies.len(), world.relays.proxies.len() + 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the message waits for its hedge")]
+fn known_issue_slow_second_hop_delays_a_large_message_by_seconds() {
+    let mut world = World::connect(20, 1);
+    let invite = Invite::generate(&mut world.rng);
+    let id = world.core.send_to(world.time, &invite, &[0; LARGE_TEXT_BYTES]).unwrap();
+    while world.relays.publishes.is_empty() {
+        world.run_for(Duration::from_millis(1));
+    }
+    world.relays.withholding_hop = Some((world.relays.publishes[0].sender, None));
+    world.run_for(Duration::from_secs(4));
+    let early_count = world.list_accepted(&[id]).len();
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.list_accepted(&[id]).len(), 1);
+    assert_eq!(early_count, 1, "known issue: the message waits for its hedge");
 }

@@ -78,6 +78,8 @@ pub struct World {
     pub link: Link,
     /// While set, the proxies report nothing, as if they were waiting for a lost packet.
     pub drops_upload_reports: bool,
+    /// The `request_id` of the phone's latest message.
+    pub last_publish_id: u64,
     pub clock_skew_ms: i64,
     environment: Environment,
     home: TempDir,
@@ -123,6 +125,7 @@ impl World {
             queue_delay: Duration::ZERO,
             link: Link::default(),
             drops_upload_reports: false,
+            last_publish_id: 0,
             clock_skew_ms,
             environment,
             home,
@@ -359,6 +362,11 @@ impl World {
                 self.schedule(4 * self.link.one_way_delay, Task::Phone(Event::Connected(id)));
             }
             Action::Send(id, frame) => {
+                if let Some(wire::client_frame::Body::Forward(forward)) = &frame.body
+                    && forward.kind() == selkie_protocol::RequestKind::Publish
+                {
+                    self.last_publish_id = frame.request_id;
+                }
                 self.costs.frame_bytes += frame.encoded_len();
                 let delays = self.link.queue_frame(self.time, true, id, frame.encoded_len());
                 for delay in self.link.list_part_delays(delays.clone(), UPLOAD_REPORT_BYTES) {

@@ -63,7 +63,7 @@ impl Proxies {
                 }
                 self.is_spread_stale = true;
             }
-            proxy_frame::Body::Delayed(_) => self.handle_delay(context.now, connection_id, request_id),
+            proxy_frame::Body::Delayed(_) => self.handle_delay(context, connection_id, request_id),
             proxy_frame::Body::Alert(_) => {
                 proxy.has_alerted = true;
                 self.invalidate_view();
