@@ -19,3 +19,6 @@ replicas set the time without the operator would give it to a minority after any
 `recovery_is_forced_on_five_new_replicas_without_a_relay_of_the_roster`, on real processes, fail without the fix.
 
 **Cost.** A new command, and `RegistryStatus.time_ms`. The operator's network file must list three running replicas.
+
+**`network status` had the same gateway,** as a model's reading of the fix found. It showed no leader and no replica's phase while only
+the new replicas ran. It now shares the fallback to the proxy, and the second test waits for its leader.

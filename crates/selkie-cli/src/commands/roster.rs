@@ -284,14 +284,8 @@ impl CommandSigner {
     }
 
     async fn call_registry(&self, request: &wire::RegistryRequest) -> Result<wire::RegistryResponse, Error> {
-        self.query_network(async |session| match session.call_registry(request.clone()).await {
-            // A session's gateway is in the roster, of which no relay may run after a restore on new replicas.
-            Err(Error::Refused(rejection)) if rejection.code == RejectionCode::Unreachable => {
-                Session::call_registry_at(&self.environment, session.proxy(), request).await
-            }
-            result => result,
-        })
-        .await
+        self.query_network(async |session| call_registry_with_fallback(&self.environment, &session, request).await)
+            .await
     }
 
     /// Every other attempt prefers `local_relay`, if that reaches the registry.
@@ -321,6 +315,26 @@ impl CommandSigner {
             }
         }
     }
+}
+
+/// Uses the proxy of `session` if its gateway is unreachable. A gateway is in the roster, of which no relay may run after
+/// a restore on new replicas.
+async fn call_registry_with_fallback(
+    environment: &Environment,
+    session: &Session,
+    request: &wire::RegistryRequest,
+) -> Result<wire::RegistryResponse, Error> {
+    match session.call_registry(request.clone()).await {
+        Err(Error::Refused(rejection)) if rejection.code == RejectionCode::Unreachable => {
+            Session::call_registry_at(environment, session.proxy(), request).await
+        }
+        result => result,
+    }
+}
+
+/// Returns the registry's unverified status, or `None` if the request fails.
+pub async fn query_registry_status(environment: &Environment, session: &Session) -> Option<wire::RegistryStatus> {
+    extract_status(call_registry_with_fallback(environment, session, &build_status_request()).await.ok()?)
 }
 
 fn build_status_request() -> wire::RegistryRequest {

@@ -401,6 +401,7 @@ async fn recovery_is_forced_on_five_new_replicas_without_a_relay_of_the_roster()
     deployment.install_files(&next_replicas);
     deployment.workspace.run(&format!("roster force-recovery {OPERATOR}")).await;
     deployment.workspace.run(&format!("roster admit new/entry.toml {OPERATOR}")).await;
+    deployment.wait_for_member_count(0).await;
 }
 
 #[tokio::test]

@@ -16,6 +16,7 @@ use super::check::{CheckInput, check_network};
 use super::departures::{Departure, Handover, list_departures, render_departures};
 use super::registry_check::list_registry_problems;
 use crate::commands::cells::CellsReport;
+use crate::commands::roster::query_registry_status;
 use crate::output::{Output, format_time, render_table, start_spinner};
 use crate::timeout::apply_timeout;
 
@@ -142,7 +143,7 @@ async fn build_report(environment: &Environment, redial_deadline: Instant) -> Re
     let session = connect_to_network(environment).await?;
     let (NetworkView { checkpoint, directory, .. }, epoch) = (session.get_view(), session.get_time().epoch());
     let view_time = session.get_time();
-    let registry = apply_timeout(QUERY_TIMEOUT, session.fetch_registry_status()).await.ok().and_then(Result::ok);
+    let registry = apply_timeout(QUERY_TIMEOUT, query_registry_status(environment, &session)).await.ok().flatten();
     let mut entries: Vec<_> = directory.relays().filter(|relay| !relay.has_departed(epoch)).collect();
     entries.sort_by_key(|relay| (&relay.region, relay.name.len(), &relay.name));
     let queries = entries.into_iter().map(async |relay| {
