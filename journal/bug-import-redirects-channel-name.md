@@ -5,13 +5,15 @@ import of an older code, `send friends` reached that member again, without a not
 
 **Cause.** The imported channel always took the name.
 
-**Fix.** The channel with the later invite keeps the name, and `identity import` reports each channel that it renames or adds in a
+**Fix.** The channel that was joined last keeps the name, and `identity import` reports each channel that it renames or adds in a
 home that had some. Always keeping the local name would cause the same bug when a newer code is imported into an older home.
 
-**Ties.** Invites are dated in epochs, and within one epoch the older import still took the name. An identity code now says when its
-home joined each channel, and the later join wins a tie. Against a code without that time, the local channel does.
+An identity code has each join's time, and an import preserves it. For an older code, the invite's epoch stands in.
 
-**Limit.** Join times come from the phones' clocks, and an import counts as a join. The library reports no renaming, so an app compares
-`list_channels`.
+**Failed attempt.** Comparing the invites' epochs gave the name to the replaced channel within one epoch, and whenever the replacement had the
+older invite. A model-run test of that fix found the latter.
 
-**Tests:** `import_leaves_a_conflicting_name_to_the_newer_channel`, `import_leaves_a_conflicting_name_to_the_later_channel_of_one_epoch`.
+**Limit.** Join times come from the phones' clocks, and earlier builds recorded an import as a join. The library reports no renaming, so an
+app compares `list_channels`.
+
+**Tests:** the three `import_leaves_a_conflicting_name_to_*`.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use rangemap::RangeSet;
 use rusqlite::Error::SqliteFailure;
 use rusqlite::{Row, ffi};
-use selkie_protocol::{Epoch, Timestamp};
+use selkie_protocol::{EPOCH_DURATION, Epoch, Timestamp};
 use zeroize::Zeroize;
 
 use super::Store;
@@ -52,7 +52,7 @@ pub(crate) struct ExportedChannel {
     /// The complete epochs without an unread message, encoded as in the database.
     #[prost(bytes, tag = "5")]
     read_epochs: Vec<u8>,
-    /// When the exporting home joined, by its clock.
+    /// When the member joined, by the clock of the home that did.
     #[prost(uint64, optional, tag = "6")]
     joined_local_ms: Option<u64>,
 }
@@ -170,18 +170,20 @@ impl Store {
 
     /// Joins a channel at its exported read position. Without one, it reads all that the network retains.
     ///
-    /// A local channel with the same secret takes the exported name. Of two channels with one name, the one with the
-    /// older invite gets a suffix, because the other may have replaced it to exclude someone. Within one epoch, that is the
-    /// one that was joined earlier, or the imported one if its code has no `joined_local_ms`.
+    /// A local channel with the same secret takes the exported name. Of two channels with one name, the one that was
+    /// joined first gets a suffix, because the other may have replaced it to exclude someone. An import is no join.
     pub(crate) fn import_channel(&self, exported: &ExportedChannel, now: Timestamp) -> Result<()> {
         let secret = exported.secret.as_slice().try_into().map_err(|_| CodeError::Malformed)?;
         let invite_epoch = exported.invite_epoch.map_or(now.epoch(), Epoch);
         let date = InviteDate { first_epoch: Epoch(exported.first_epoch), invite_epoch };
-        let sql = "SELECT id, invite_epoch, joined_local_ms FROM channels WHERE name = ? AND secret != ?";
-        let name = match self
-            .query_optional(sql, (&exported.name, secret), |row| <(i64, Option<u64>, Option<u64>)>::try_from(row))?
-        {
-            Some((_, epoch, joined_ms)) if (epoch, joined_ms) > (exported.invite_epoch, exported.joined_local_ms) => {
+        // The time of the invite stands in for a missing `joined_local_ms`.
+        let invite_ms = exported.invite_epoch.unwrap_or(0).saturating_mul(EPOCH_DURATION.as_millis() as u64);
+        let joined_ms = exported.joined_local_ms.unwrap_or(invite_ms).min(now.0);
+        let sql = "SELECT joined_local_ms FROM channels WHERE secret = ?";
+        let previous_joined_ms: Option<u64> = self.query_optional(sql, [secret], |row| row.get(0))?;
+        let sql = "SELECT id, joined_local_ms FROM channels WHERE name = ? AND secret != ?";
+        let name = match self.query_optional(sql, (&exported.name, secret), |row| <(i64, u64)>::try_from(row))? {
+            Some((_, local_ms)) if local_ms > joined_ms => {
                 let sql = "SELECT name FROM channels WHERE secret = ?";
                 let local_name = self.query_optional(sql, [secret], |row| row.get(0))?;
                 local_name.map_or_else(|| self.find_unused_name(&exported.name), Ok)?
@@ -199,6 +201,8 @@ impl Store {
         self.execute("UPDATE OR IGNORE channels SET name = ? WHERE secret = ?", (&name, secret))?;
         self.add_channel(&name, &Invite::from_bytes(secret).with_date(date), now)?;
         let mut channel = self.find_channel(&name)?;
+        let sql = "UPDATE channels SET joined_local_ms = ? WHERE id = ?";
+        self.execute(sql, (previous_joined_ms.max(Some(joined_ms)), channel.id.0))?;
         channel.complete_epochs.extend(decode_epochs(&exported.read_epochs));
         self.save_cursor(&channel)
     }
@@ -307,6 +311,22 @@ mod tests {
                     ([20, 10], 2)
                 );
             }
+        }
+    }
+
+    #[test]
+    fn import_leaves_a_conflicting_name_to_the_later_join_of_an_older_invite() {
+        let [first, second] = [(); 2].map(|()| Store::open_in_memory(&NetworkId([0; 32])).unwrap());
+        first.add_channel("friends", &Invite::from_bytes([1; 32]), Epoch(10).start_time()).unwrap();
+        let former = first.export_channels().unwrap().remove(0);
+        first.remove_channel("friends").unwrap();
+        let invite =
+            Invite::from_bytes([2; 32]).with_date(InviteDate { first_epoch: Epoch(5), invite_epoch: Epoch(5) });
+        first.add_channel("friends", &invite, Epoch(20).start_time()).unwrap();
+        let current = first.export_channels().unwrap().remove(0);
+        for (exported, expected) in [(&former, 1), (&current, 2), (&former, 2)] {
+            second.import_channel(exported, Epoch(30).start_time()).unwrap();
+            assert_eq!(second.find_channel("friends").unwrap().invite.expose_secret()[0], expected);
         }
     }
 }
