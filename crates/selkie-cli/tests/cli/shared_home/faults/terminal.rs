@@ -105,3 +105,14 @@ async fn identity_code_longer_than_a_canonical_line_can_be_pasted() {
     assert!(finish(import.child.wait()).await.unwrap().success() && import.is_canonical());
     fixture.stop().await;
 }
+
+#[tokio::test]
+async fn chat_reads_a_burst_of_keys_to_its_end() {
+    let fixture = Fixture::start().await;
+    let mut chat = TerminalProcess::spawn(&fixture, "--home alice chat chat");
+    chat.wait_for_output("quits").await;
+    chat.master.write_all(&[&[b'x'; 3500][..], b"\x03"].concat()).unwrap();
+    chat.wait_for_output("\x1b[?1049l").await;
+    assert!(finish(chat.child.wait()).await.unwrap().success());
+    fixture.stop().await;
+}
