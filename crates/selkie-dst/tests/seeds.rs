@@ -88,6 +88,7 @@ fn known_issue_message_at_the_start_of_a_zone_cut_takes_over_two_seconds() {
     let list_violations = |seed| run_scenario(&Scenario::generate_zone_cut(seed), false).violations;
     let violations: Vec<_> = [157, 209, 409, 411].into_par_iter().flat_map(list_violations).collect();
     assert!(violations.iter().all(|violation| violation.starts_with("deliveries in a cut")), "{violations:?}");
+    assert!(violations.len() <= 4, "more late messages than seeds: {violations:?}");
     assert!(violations.is_empty(), "known issue: a message waits until the views show the cut: {violations:?}");
 }
 

@@ -98,6 +98,7 @@ fn known_issue_pause_of_all_proxies_of_a_phone_exceeds_the_latency_goal() {
         }
     });
     let p99 = seconds.iter().map(|latencies| compute_p99(latencies)).max().unwrap();
+    assert!(p99 <= 5000, "p99 = {p99} exceeds the probe interval and one failover");
     assert!(p99 <= MAX_P99_MS, "known issue: a message takes {p99} ms");
 }
 
