@@ -17,6 +17,7 @@ send or its queued message displaces the other home, as a copy's does.
 
 **Open.** Homes that show neither mark: a copy without an older channel, or on a file system without birth times, an import by 0.1.0,
 and an original home that was displaced under 0.2.0 and whose leaf a later takeover draws.
-`bug-undetected-copies.md` has since removed the slashing from these.
+`bug-undetected-copies.md` has since narrowed the slashing of these to its open cases.
+See `known_issue_copy_without_an_older_channel_shares_its_leaf_after_the_upgrade`.
 
 **Test:** `home_that_was_imported_or_copied_before_the_upgrade_takes_over_before_it_sends`.

@@ -22,7 +22,7 @@ and now counts 10. Each takeover halves the quota for one lease. Nothing is sent
 **Left.** A snapshot that includes the machine's memory restores everything that a program can read. A rollback without a
 restart is also missed if the counter is gone, as in a new container. A takeover can still draw the leaf of a home that it has
 never heard of; the registry would have to store each member's earlier leaves, which was not tried. `bug-undetected-copies.md` has since
-removed the slashing from both.
+narrowed the slashing of both to its open cases.
 
 **Test:** `home_that_never_exported_and_its_copy_use_different_ids_across_a_cut`,
 `takeover_does_not_end_on_the_leaf_of_an_earlier_home`, `relocation_skips_the_avoided_leaves` and `store::rollback_tests`.

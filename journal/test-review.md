@@ -133,10 +133,19 @@ liar 11 and bytes 3. The last two pass [without a fix](bug-failing-seeds.md).
 | Change | Verdict at 4f134d2 |
 |---|---|
 | Crash seeds 3, 4 and 14 joined 24 | They hide no rise: of seeds 1 to 30 exactly those three miss, with at most 620 ms. Three missed before them, and one before the privacy fixes. |
-| Zone-cut seeds 209, 409 and 411 joined 157 | One message is late in all four together. |
-| The expected failures of a pause and an isolation of a tenth are gone | Isolation meets the goal with seeds 1 to 30. **Pause 5 and 22 miss it,** with 1,590 ms in the pause's third second. They were not traced, and have no expected failure. |
+| Zone-cut seeds 209, 409 and 411 joined 157 | One message is late in all four together. Any number was accepted, and **now at most four.** |
+| The expected failures of a pause and an isolation of a tenth are gone | Isolation meets the goal with seeds 1 to 30. **Pause 5 and 22 miss it,** with 1,590 ms. In each, single deliveries wait until 4.7 to 5 s after the pause, which fits the expected failure of a phone's paused proxies. That now has a **limit of 5 s.** |
 | The search of 300 seeds for a queue of over 1 s was deleted | No fix was made, so a change of timing can bring it back. The limit is no promise, and three ordinary tests still assert it. |
 
 **Added.** Nine open cases had neither a README line nor an expected failure: one current disk after clocks were set back, a torn
 copy with an intact structure, a new member's root, a leaver's unreadable shares, three ways to lose a share's last voters, a
 replacement fanout's region, and a replica with another first checkpoint.
+
+## Changed from 4f134d2 to ad4e7f5
+
+| Change | Verdict |
+|---|---|
+| Two tests of slow uploads became expected failures | Their fixes were [undone](bug-upload-delays-failover.md). The steps and limits stay, and the README has the case. |
+| The unit test of a restored log removes the backup itself | The store now does that later. **Restored** as an assertion on whole relays. |
+| Simulated phones that wake or have homes; recorded reservations | Additions. The existing scenarios keep their steps and seeds. |
+| The mock owner's result, the terminal's arguments, the conflicting import, the status after a forced recovery | As strict, or stricter. |

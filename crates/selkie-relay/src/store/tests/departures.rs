@@ -312,4 +312,6 @@ fn fail_reads_temporarily(cluster: &mut Cluster, stores: &[RelayId]) {
     assert!(stores.iter().all(|&store| !cluster.read_tag(store, EPOCH).is_complete));
     cluster.disks.values().for_each(|disk| disk.clear_bad_sectors());
     cluster.run_for(300 * SECOND);
+    let mut files = stores.iter().flat_map(|store| cluster.disks[store].list_files().unwrap());
+    assert!(!files.any(|(name, _)| name.starts_with("unreadable")), "a restored backup remains");
 }
