@@ -117,6 +117,8 @@ impl Session {
             }
             let hedge_delay = MAX_CONNECT_HEDGE_DELAY.min(CONNECT_HEDGE_DELAY * attempts.len() as u32);
             match downloads.apply_timeout(hedge_delay, attempts.join_next()).await {
+                // The runtime is shutting down, and is about to drop this task too.
+                Ok(Some(Err(error))) if error.is_cancelled() => std::future::pending().await,
                 Ok(Some(attempt)) => match attempt.expect("a connection attempt does not panic") {
                     Ok(session) if !session.get_view().can_reach_registry() => {
                         if !session.get_view().is_isolated() {
@@ -402,6 +404,18 @@ mod tests {
         let environment = ViewDialer { test: test.clone(), views: vec![(relay_id, Vec::new())] }.create_environment();
         Session::connect_among(&environment, &test.network.genesis, &Downloads::default(), &[relay_id]).await.unwrap();
         assert!(start_time.elapsed() < Duration::from_secs(7), "{:?}", start_time.elapsed());
+    }
+
+    /// A worker can still be polling a task when its runtime starts to cancel every new one.
+    #[test]
+    fn shutdown_of_the_runtime_during_connect_any_causes_no_panic() {
+        let environment = Environment::new(TestNetwork::new(5).network);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let handle = runtime.handle().clone();
+        drop(runtime);
+        let _context = handle.enter();
+        let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+        assert!(std::pin::pin!(Session::connect_any(&environment)).poll(&mut context).is_pending());
     }
 
     #[tokio::test]
