@@ -9,3 +9,4 @@ be polling their parent. Without descriptors each attempt fails at once, so pare
 **Fix.** After a cancelled attempt, the call waits until its own task is dropped.
 
 **Test.** `shutdown_of_the_runtime_during_connect_any_causes_no_panic` fails without the fix.
+With it, all 36 runs exit with 2.

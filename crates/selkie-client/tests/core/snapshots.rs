@@ -9,7 +9,7 @@ use selkie_rln::{Share, ShareValue, Signal};
 use tempfile::TempDir;
 
 use crate::relays::Verdict;
-use crate::world::World;
+use crate::world::{ONE_WAY_DELAY, World};
 
 /// Returns a second home with the right to bind the same ids: a snapshot with the machine's memory, a clone on another
 /// machine, or a home that was left on the same leaf.
@@ -135,6 +135,32 @@ fn share_takes_the_path_of_its_reservation() {
     let reservations = world.relays.reservations.iter().map(|seen| [seen.proxy, seen.sender, seen.target]);
     let publishes = world.relays.publishes.iter().map(|seen| [seen.proxy, seen.sender, seen.target]);
     assert_eq!(Vec::from_iter(reservations), Vec::from_iter(publishes));
+}
+
+/// Returns the time between a reservation and its share at their coordinator.
+fn measure_share_delay(is_prepared: bool, one_way_delay: Duration) -> Duration {
+    let mut world = World::connect(40, 1);
+    world.link.one_way_delay = one_way_delay;
+    world.restart_phone();
+    if is_prepared {
+        world.core.prepare(world.time);
+    }
+    world.run_for(Duration::from_secs(5));
+    world.send("hello");
+    world.run_for(Duration::from_secs(5));
+    world.relays.publishes[0].time.duration_since(world.relays.reservations[0].time)
+}
+
+#[test]
+fn delay_of_a_reserved_share_hides_the_proving_time() {
+    assert_eq!(measure_share_delay(false, ONE_WAY_DELAY), measure_share_delay(true, ONE_WAY_DELAY));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the share's delay shows")]
+fn known_issue_delay_of_a_reserved_share_shows_the_latency_of_the_phone() {
+    let [fast, slow] = [1, 5].map(|factor| measure_share_delay(true, factor * ONE_WAY_DELAY));
+    assert!(slow < fast + 4 * ONE_WAY_DELAY, "known issue: the share's delay shows the link: {slow:?} or {fast:?}");
 }
 
 /// Returns whether a message after `roll_back` reuses a nullifier of the 20 before it.

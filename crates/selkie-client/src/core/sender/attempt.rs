@@ -186,8 +186,7 @@ impl Attempt {
             (None, Some(_)) => Turn::Hedge,
             (None, None) => Turn::Retry,
         };
-        let is_due = !self.disclosure.awaits_proof()
-            && proxies.is_request_due(context, open_id, self.next_send_time)
+        let is_due = proxies.is_request_due(context, open_id, self.next_send_time)
             && proxies.has_upload_capacity(context.now, self.envelope.payload().len());
         (is_due && (turn != Turn::Paced || backlog.is_send_due(context))).then_some(turn)
     }

@@ -1,7 +1,8 @@
 //! When a share may leave the phone.
 //!
 //! The store's bindings cannot show what a snapshot, a clone or another home on the same leaf has sent. After an
-//! interruption, an attempt therefore first reserves its nullifier with the validators, while its proof is being prepared.
+//! interruption, an attempt therefore first reserves its nullifier with the validators. Its proof is prepared before that,
+//! or the time between the two requests would show the phone's proving time.
 //! `journal/bug-undetected-copies.md` has the alternatives.
 
 use selkie_protocol::wire::{self, reply};
@@ -14,8 +15,8 @@ use crate::proof::Claim;
 
 pub struct Disclosure {
     pub claim: Claim,
-    /// Until `proof` is finished.
-    pub job: Option<ProofJob>,
+    /// The prepared proof, until `proof` is finished.
+    job: Option<ProofJob>,
     needs_reservation: bool,
     is_reserved: bool,
     proof: Option<wire::MembershipProof>,
@@ -35,11 +36,6 @@ impl Disclosure {
     /// Whether a request has carried the share.
     pub fn has_sent_share(&self) -> bool {
         self.proof.is_some()
-    }
-
-    /// Whether the next request waits for the prover.
-    pub fn awaits_proof(&self) -> bool {
-        !self.needs_reservation && self.job.as_ref().is_some_and(|job| job.prepared.is_none())
     }
 
     /// Returns the reservation of `envelope`, or once that is granted the message itself.

@@ -90,9 +90,7 @@ impl Sender {
 
     pub fn list_proof_jobs(&mut self) -> impl Iterator<Item = &mut ProofJob> {
         let tables = self.current.iter_mut().chain(&mut self.previous);
-        let attempts = self.queue.iter_mut().filter_map(|sending| sending.attempt.as_mut());
-        let slot_jobs = tables.flat_map(|table| &mut table.slots).map(|slot| &mut slot.job);
-        slot_jobs.chain(attempts.map(|attempt| &mut attempt.disclosure.job)).flatten()
+        tables.flat_map(|table| &mut table.slots).filter_map(|slot| slot.job.as_mut())
     }
 
     pub fn advance(&mut self, context: &mut Context, proxies: &mut Proxies, roots: &mut Roots) -> Result<()> {
@@ -104,7 +102,6 @@ impl Sender {
         }
         if !self.queue.is_empty() || !self.prepare_expiry_times.is_empty() {
             self.rotate_tables(context)?;
-            let has_attempt = self.has_attempt();
             let current = self.current.as_mut().expect("rotate_tables has loaded the table");
             current.own_ids = roots.require_ids(context, proxies, &view.checkpoint, current.epoch);
             let (repeats, others): (Vec<_>, Vec<_>) =
@@ -122,7 +119,6 @@ impl Sender {
                 spare_id_count,
                 repeat_id_count: 0,
                 full_class_index: usize::MAX,
-                has_attempt,
             };
             for sending in others {
                 sending.renew_attempt(pass, current, self.previous.as_mut())?;

@@ -70,8 +70,6 @@ pub struct Pass<'a> {
     /// The smallest class of which an earlier message lacks room. Later messages of that size or more take no id, so
     /// that the quota remains for smaller ones.
     pub full_class_index: usize,
-    /// Whether an attempt was under way before this pass. Its answer can spare the ids of the messages that are being proved.
-    pub has_attempt: bool,
 }
 
 impl Sending {
@@ -306,7 +304,7 @@ impl Pass<'_> {
         has_quorum.then_some((is_abandoned, slot.binding.is_none(), slot.rank_proof()))
     }
 
-    /// Starts an attempt once it has a request to send. The binding is on disk before the share exists.
+    /// Starts an attempt once its proof is prepared. The binding is on disk before the share exists.
     fn bind_slot(
         &mut self,
         slot: &mut Slot,
@@ -315,8 +313,7 @@ impl Pass<'_> {
         sending: &Sending,
     ) -> Result<Option<Attempt>> {
         let needs_reservation = self.proxies.needs_reservation(self.context, draft.epoch);
-        let binds_early = needs_reservation && !self.has_attempt;
-        let Some(job) = slot.job.take_if(|job| binds_early || job.prepared.is_some()) else { return Ok(None) };
+        let Some(job) = slot.job.take_if(|job| job.prepared.is_some()) else { return Ok(None) };
         if !self.context.store.bind_message_id(draft.epoch, slot.message_id, draft.x, sending.outgoing.uid)? {
             // No signal is zero, so the slot is out of use.
             slot.binding = Some([0; 32]);
