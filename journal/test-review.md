@@ -149,3 +149,15 @@ replacement fanout's region, and a replica with another first checkpoint.
 | The unit test of a restored log removes the backup itself | The store now does that later. **Restored** as an assertion on whole relays. |
 | Simulated phones that wake or have homes; recorded reservations | Additions. The existing scenarios keep their steps and seeds. |
 | The mock owner's result, the terminal's arguments, the conflicting import, the status after a forced recovery | As strict, or stricter. |
+
+## Changed from 5c1c19f to 5df91c8
+
+A model that wrote none of them read them, and ran the client's tests. No fixture, workload or seed changed, and no test was deleted or ignored.
+
+| Change | Verdict |
+|---|---|
+| Two tests of slow uploads under packet loss became expected failures | **Weaker, because [their fixes were undone](bug-upload-delays-failover.md).** Their setups and limits stay, 5d33589 had neither, and the README names the case. Two new tests guard the failover. |
+| The expected failures of a pause of all proxies and of a zone cut gained upper bounds | Stricter. |
+| The forced recovery also waits for the member count; restored backups must be deleted | Stricter. |
+| Helpers moved out of the tests of the mock owner, the terminal, snapshots and relocations | As strict. |
+| The core tests record reservations and request ids; the simulators gained wakes and home directories | As strict. Only new tests use them. |
