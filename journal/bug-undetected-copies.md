@@ -22,7 +22,7 @@ displaces the oldest ones of its coordinator, and refuses none.
 | Something unique for each takeover | It does nothing for snapshots, or for homes that 0.2.0 has left on one leaf. |
 
 **Cost.** One more sealed request and 14 frames within the cell for each message of such an epoch, so for every `selkie send`.
-The round trip overlaps the proof, unless that was prepared. Such a message binds its id when its proof starts. In the failover
+The round trip overlapped the proof, until that [showed the proving time](bug-reservation-shows-timing.md). In the failover
 simulation of 80 relays and 100 phones, with prepared proofs:
 
 | Case | Delivery p50, ms | p99, ms | Bytes per message |
