@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use selkie_protocol::{Epoch, Hash, Rejection, RejectionCode};
+use selkie_protocol::{Epoch, Hash, Rejection, RejectionCode, Timestamp};
 use selkie_storage::{Storage, StorageError};
 
 use super::Completion;
@@ -82,10 +82,21 @@ impl Lifecycle {
         })
     }
 
+    fn get_start_time(&self, context: &Context) -> Timestamp {
+        context.now - (context.uptime - self.start_uptime)
+    }
+
+    /// The last epoch that an earlier process can have written to.
+    fn get_start_epoch(&self, context: &Context) -> Epoch {
+        *(self.get_start_time(context) + CLOCK_SLACK).open_epochs().end()
+    }
+
     /// Notes a loss of the disk once peers have shown it, on the disk too, so that a restart does not hide it.
+    /// The loss precedes the start, however late they show it.
     pub fn record_loss(&mut self, context: &mut Context) {
         if context.has_lost_disk && context.is_clock_checked && !std::mem::replace(&mut self.has_recorded_loss, true) {
-            let epoch = *self.last_lost_epoch.insert(*(context.now + CLOCK_SLACK).open_epochs().end());
+            let epoch = self.get_start_epoch(context).max(self.last_lost_epoch.unwrap_or_default());
+            self.last_lost_epoch = Some(epoch);
             context.spawn(Lane::Archive, move |services| {
                 Completion::LossRecorded(Marker::LOST.set_epoch(&services.storage, epoch))
             });
@@ -125,7 +136,7 @@ impl Lifecycle {
     /// Whether an earlier process can have written to the epoch's log, and whether that log may be lost if it has no
     /// index. `None` while the store cannot tell whether its disk was wiped or rolled back.
     pub fn get_log_history(&self, context: &Context, epoch: Epoch) -> Option<LogHistory> {
-        let start_time = context.now - (context.uptime - self.start_uptime);
+        let start_time = self.get_start_time(context);
         if self.damaged_epochs.contains(&epoch) {
             // A full backup can still turn out to be rolled back.
             (self.get_full_backup_length(epoch).is_none() || self.has_heard_peers(context)).then_some(LogHistory::Lost)
@@ -176,8 +187,7 @@ impl Lifecycle {
 
     /// Returns the epoch after the last one whose log is lost, or may still turn out to be.
     pub fn get_lost_end_epoch(&self, context: &Context) -> Epoch {
-        let start_time = context.now - (context.uptime - self.start_uptime);
-        let start_epoch = *(start_time + CLOCK_SLACK).open_epochs().end();
+        let start_epoch = self.get_start_epoch(context);
         let is_undecided = self.last_lost_epoch < Some(start_epoch) && !self.can_tell_loss(context);
         let undecided_epoch = is_undecided.then_some(start_epoch);
         self.last_lost_epoch.max(undecided_epoch).map_or(Epoch(0), Epoch::next)
