@@ -21,6 +21,11 @@ name them. What two relays of the roster name is a floor for all, so one liar mo
 That costs one small file per epoch. Two liars could move a restarted relay's time ahead, so a floor counts only within one lease of the time at which the relay's clock was checked.
 Until two relays with the later epochs run, the others cannot tell them from a liar, and keep the earlier time.
 
+**Relays that kept running.** A model-run test of that fix restarted three of five relays with clocks 200 s behind. The other two named only the epochs
+of their own start, followed the three back, and accepted nothing for 250 s. A relay that sees a clock over 3 s behind its own now names the epoch that it has
+opened last. The others jump to that opening, and to the exact time at the next one. Naming the last frozen epoch too was dropped on paper: it would move them
+up to 60 s ahead. `two_running_relays_keep_the_time_of_a_majority_that_restarts_with_slow_clocks` fails without this.
+
 **Tests.** `network_that_restarts_with_slow_clocks_resumes_after_its_last_frozen_epoch`, `relay_that_has_frozen_future_epochs_follows_a_running_majority`,
 `restart_with_clocks_set_back_by_seconds_stays_in_the_epoch`, `majority_with_slow_clocks_and_old_disks_keeps_the_network_time` and
 `floor_moves_the_time_only_with_two_relays_and_within_a_lease`.

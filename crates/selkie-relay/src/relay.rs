@@ -309,6 +309,7 @@ impl Relay {
         // The head is verified, and a majority of restored replicas has three signatures.
         let is_signed_by_operator = self.chain.get_signed_head().is_some_and(|head| head.signatures.len() == 1);
         let head = ChainHead { height, time, is_signed_by_operator, directory, roster_epoch };
+        self.clock.opened_epoch = self.store.get_epoch_floor().opened_epoch;
         self.clock.handle_timeout(self.local_time, &head, self.context.peers.list_clock_samples());
         self.set_time(self.local_time);
         let (_, next_second) = find_slot(self.context.uptime, self.context.now, Duration::from_secs(1));

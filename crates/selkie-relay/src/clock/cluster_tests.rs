@@ -131,6 +131,30 @@ fn majority_with_slow_clocks_and_old_disks_keeps_the_network_time() {
 }
 
 #[test]
+fn two_running_relays_keep_the_time_of_a_majority_that_restarts_with_slow_clocks() {
+    let mut cluster = Cluster::start();
+    let (relays, skew) = (cluster.list_relays(), Duration::from_secs(200));
+    let (running, restarted) = relays.split_at(2);
+    kill_relays(&mut cluster, &relays);
+    cluster.clock_skews.extend(relays.iter().map(|&relay_id| (relay_id, skew)));
+    start_relays(&mut cluster, &relays);
+    kill_relays(&mut cluster, restarted);
+    cluster.run_for(skew);
+
+    // The majority's wall clocks have stood still, and it elects a time before it reaches the running relays.
+    cluster.clock_skews.retain(|relay_id, _| running.contains(relay_id));
+    cluster.set_partition(running);
+    start_relays(&mut cluster, restarted);
+    cluster.set_partition(&[]);
+    cluster.run_for(Duration::from_secs(80));
+    for relay_id in relays {
+        // The slow wall clocks steer the network time by 0.1 s per second.
+        let error_ms = cluster.get_relay(relay_id).get_time().0.abs_diff((cluster.get_time() + skew).0);
+        assert!(error_ms < 10_000 && cluster.is_storing(relay_id), "relay {relay_id} has error_ms {error_ms}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: the network time is back")]
 fn known_issue_one_current_disk_keeps_the_network_time() {
     let [with_two_disks, with_one_disk] = [4, 5].map(|wiped_count| {

@@ -42,7 +42,7 @@ const MIN_VOTER_COUNT: usize = 3;
 /// Replicas sign no checkpoint that is this far ahead of the network time.
 const MAX_CHECKPOINT_LEAD: Duration = Duration::from_secs(15);
 
-/// The newest epochs that a relay's disk showed at its start. 0 stands for none.
+/// The newest epochs that a relay has frozen before its start, and that it has opened. 0 stands for none.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct EpochFloor {
     pub frozen_epoch: Epoch,
@@ -102,6 +102,8 @@ pub(crate) struct NetworkClock {
     /// The newest epoch that the store had frozen at the start, unless a checked majority has been behind it.
     frozen_epoch: Option<Epoch>,
     floor: EpochFloor,
+    /// The newest epoch that the store has opened. It enters `floor` once a peer's clock is behind this relay's.
+    pub opened_epoch: Epoch,
     /// Whether a reported time was below `floor` at the last update.
     is_floor_needed: bool,
     lease: Duration,
@@ -122,6 +124,7 @@ impl NetworkClock {
             backward_step_time: None,
             frozen_epoch: Some(floor.frozen_epoch).filter(|&epoch| epoch > Epoch(0)),
             floor,
+            opened_epoch: floor.opened_epoch,
             is_floor_needed: floor.raise_time(now.wall_time) > now.wall_time,
             lease,
             max_floor_epoch: None,
@@ -177,6 +180,10 @@ impl NetworkClock {
         };
         let mut samples: Vec<_> = peer_samples.chain([own_sample]).collect();
         samples.sort_unstable_by_key(|sample| sample.offset_ms);
+        if own_sample.offset_ms.abs_diff(samples[0].offset_ms) > MAX_DISAGREEMENT_MS {
+            // A newer `frozen_epoch` would move that peer ahead of this relay.
+            self.floor.opened_epoch = self.opened_epoch;
+        }
         let earliest_time = add_offset(now.uptime, samples[0].offset_ms);
         self.is_floor_needed = self.floor.raise_time(earliest_time) > earliest_time;
         let checked_samples: Vec<_> = samples.iter().copied().filter(|sample| sample.is_checked).collect();
