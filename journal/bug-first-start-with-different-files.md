@@ -12,4 +12,10 @@ the same. The others wait for that majority's first snapshot. Without any majori
 
 **Test.** `registry_starts_from_the_network_file_of_a_majority`, on real processes, fails without the fix.
 
+**A partial restart.** A model-run test of the fix gave three replicas wrong ports. The other two reached everyone and started Raft. The three
+restarted with a corrected file and were a second majority, whose log the two applied to the first file. A majority now waits while a replica without
+state runs Raft on another file. Such a replica compares the files every 5 s, and returns to its recovery once a majority differs. The first attempt then
+elected nobody: the three adopted the votes of the two, and Raft initializes no log that has a vote. Those votes are now dropped.
+The first start can take 5 s longer. `running_replicas_follow_a_majority_that_restarts_with_a_corrected_file` covers it.
+
 **Limit.** The fix does not repair replicas that have forked already.

@@ -26,7 +26,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
-use selkie_protocol::{RelayId, Timestamp};
+use selkie_protocol::{Hash, RelayId, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use super::messages::{PeerRequest, PeerResponse, Report};
@@ -37,6 +37,8 @@ use crate::raft::{LogId, Membership, Vote, select_higher_vote};
 
 /// After this long, peers that are themselves recovering count if their disks are not empty.
 const FALLBACK_DELAY: Duration = Duration::from_secs(3);
+/// How often a replica that runs Raft before the first election compares its network file again.
+const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time that a replica whose log is longer than all others' gets to win an election. Its claim may be a lie.
 const UNCONFIRMED_LOG_TIMEOUT: Duration = Duration::from_secs(10);
@@ -127,6 +129,16 @@ impl Round {
         self.reports.values().map(|report| report.vote).fold(None, select_higher_vote)
     }
 
+    /// Before the first election, drops the votes of replicas that have stopped Raft on a file without `genesis_hash`.
+    /// They no longer campaign, and Raft does not initialize the log of a replica that has adopted a vote.
+    fn discard_abandoned_votes(&mut self, genesis_hash: &Hash) {
+        if !self.reports.values().any(has_state) {
+            for report in self.reports.values_mut().filter(|it| !it.is_running && it.genesis_hash != *genesis_hash) {
+                report.vote = None;
+            }
+        }
+    }
+
     /// Returns the reports from the most up-to-date log down.
     fn rank_reports(&self) -> Vec<&Report> {
         let mut reports = Vec::from_iter(self.reports.values());
@@ -154,6 +166,11 @@ impl Round {
             && reports().filter(|report| self.has_kept_entries(report.last_log_id)).count() >= required_count;
         reports().count() == other_ids.clone().count() || has_running_quorum || has_fallback_quorum
     }
+}
+
+/// Returns whether the reported log has an entry of a leader or a restore.
+fn has_state(report: &Report) -> bool {
+    report.last_log_id.is_some_and(|id| id.leader_id.term > 0)
 }
 
 impl Node {
@@ -201,8 +218,9 @@ impl Node {
         let published_height = self.host.get_chain_height();
         let reports = self.collect_reports(REPORT_TIMEOUT).await;
         let restore_time = self.get_newest_directory().replicas().restore_time();
-        let round = Round { own_id: self.host.id, elapsed, reports, restore_time };
+        let mut round = Round { own_id: self.host.id, elapsed, reports, restore_time };
         self.check_answers(&round)?;
+        round.discard_abandoned_votes(self.machine.network.genesis.hash());
 
         // The log starts from the network file as it was then, and perhaps a bulk load. A snapshot has both.
         let needs_snapshot = snapshot_end.is_none() && !self.can_start_from_file(&round);
@@ -213,7 +231,7 @@ impl Node {
             self.recovery.allow_single_source();
             return Err(io::Error::other(match round.reports.values().all(|report| report.snapshots.is_empty()) {
                 true => {
-                    "the [[relays]] of this relay's network file differ from a majority's; give all replicas one file"
+                    "the [[relays]] of this relay's network file differ from other replicas'; give all replicas one file"
                 }
                 false => "no second replica confirms the registry's snapshot",
             }));
@@ -262,13 +280,32 @@ impl Node {
     }
 
     /// Returns whether this replica has already started its log from its network file, or a majority has the same
-    /// directory in theirs. The network id omits addresses, but the first checkpoint covers them.
+    /// directory in theirs. The network id omits addresses, but the first checkpoint covers them. A replica that runs
+    /// Raft on another file would apply the majority's log to that, so it must return to its recovery first.
     fn can_start_from_file(&self, round: &Round) -> bool {
         let own_report = self.make_report();
-        let has_same_file =
-            |id| round.reports.get(&id).is_some_and(|report| report.genesis_hash == own_report.genesis_hash);
-        own_report.last_log_id.is_some_and(|id| id.leader_id.term > 0)
-            || self.is_majority(|id| id == round.own_id || has_same_file(id))
+        let has_same_file = |report: &Report| report.genesis_hash == own_report.genesis_hash;
+        let runs_on_other_file = |report: &Report| report.is_running && !has_state(report) && !has_same_file(report);
+        has_state(&own_report)
+            || self.is_majority(|id| id == round.own_id || round.reports.get(&id).is_some_and(has_same_file))
+                && !round.reports.values().any(runs_on_other_file)
+    }
+
+    /// Returns once a majority has restarted with other network files while this replica runs Raft without any state.
+    pub async fn wait_for_file_mismatch(&self) {
+        while !has_state(&self.make_report()) {
+            sleep(FILE_CHECK_INTERVAL).await;
+            let own_report = self.make_report();
+            if !own_report.is_running || has_state(&own_report) {
+                continue;
+            }
+            let reports = self.collect_reports(REPORT_TIMEOUT).await;
+            let has_other_file = |id| reports.get(&id).is_some_and(|it| it.genesis_hash != own_report.genesis_hash);
+            if self.is_majority(has_other_file) && !has_state(&self.make_report()) {
+                return;
+            }
+        }
+        std::future::pending().await
     }
 
     /// Fails if this replica, whose log ends at `last_log_id`, could start a second chain after `height`.
