@@ -14,7 +14,7 @@ Waiting for every absent member in all cases was rejected: one failed relay woul
 **Cost.** Such a handover takes 15 s longer. With a member absent, it lasts until that one returns or leaves the roster, or for a day.
 A lying member can prolong it as far, as it could already by withholding acknowledgements.
 
-**Limits.** The 15 s are a timeout and no confirmation, so a member that cannot read its backlog just then counts as having none. Nobody waits for a relay
-that has left the roster, because it looks like one that was stopped. Wiping all five voters loses the share too; the promises cover two lost disks.
+**Limits.** The 15 s are a timeout and no confirmation, so a member that cannot read its backlog just then counts as having none. Waiting for a relay
+that has left the roster [came later](bug-removed-holder-lets-offender-escape.md). Wiping all five voters loses the share too; the promises cover two lost disks.
 
 **Test.** `last_voters_of_a_share_wait_for_the_handoff_of_an_absent_validator` failed without the fix.

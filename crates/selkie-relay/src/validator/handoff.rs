@@ -151,7 +151,7 @@ pub struct Handoff {
     write_retry_time: Duration,
     page_count: u64,
     keeping_quotas: BTreeMap<RelayId, TokenBucket>,
-    /// After this relay's departure: the uptime since which each peer has been reachable and has sent no handoff.
+    /// After its own or this relay's departure: the uptime since which a peer has been reachable and has sent no handoff.
     idle_start_times: BTreeMap<RelayId, Duration>,
 }
 
@@ -194,6 +194,7 @@ impl Handoff {
     /// Whether this relay has left the roster, and a relay that has not may lack one of its shares, or have one that only
     /// leavers can match.
     pub fn is_pending_after_departure(&mut self, context: &Context, chain: &Chain) -> bool {
+        self.update_idle_times(context, chain);
         let has_departed_by =
             |relay_id, epoch| chain.get_directory().get_relay(relay_id).is_some_and(|relay| relay.has_departed(epoch));
         let has_departed = |&relay_id: &RelayId| has_departed_by(relay_id, context.now.epoch());
@@ -212,19 +213,28 @@ impl Handoff {
         has_departed(&context.id) && !has_finished()
     }
 
-    /// Whether each of [`list_dependent_validators`] has been idle for [`HANDOFF_IDLE_TIMEOUT`]. This relay's epochs must
-    /// have closed, so that a peer which fails after that has no further share of them.
-    fn has_received_handoffs(&mut self, context: &Context, chain: &Chain) -> bool {
+    /// Times a peer once its own epochs or this relay's have closed, because it then gets no further share of a common
+    /// epoch. A relay that stays does so too: the peer can stop long before this relay leaves.
+    fn update_idle_times(&mut self, context: &Context, chain: &Chain) {
         let can_hand_off = |peer| {
             let heartbeat = context.peers.get_heartbeat(peer);
             heartbeat.is_some_and(|heartbeat| heartbeat.is_clock_checked && heartbeat.chain_height > 0)
         };
-        let has_elapsed = |start_time: &Duration| context.uptime >= *start_time + HANDOFF_IDLE_TIMEOUT;
-        self.idle_start_times.retain(|&peer, start_time| has_elapsed(start_time) || can_hand_off(peer));
-        let peers = list_dependent_validators(context, chain);
-        for &peer in peers.iter().filter(|&&peer| can_hand_off(peer)) {
-            self.idle_start_times.entry(peer).or_insert(context.uptime);
+        self.idle_start_times
+            .retain(|&peer, time| context.uptime >= *time + HANDOFF_IDLE_TIMEOUT || can_hand_off(peer));
+        let (directory, first_open_epoch) = (chain.get_directory(), *context.now.open_epochs().start());
+        let has_departed = directory.get_relay(context.id).is_some_and(|relay| relay.has_departed(first_open_epoch));
+        for peer in directory.relays() {
+            if (has_departed || peer.has_departed(first_open_epoch)) && can_hand_off(peer.id) {
+                self.idle_start_times.entry(peer.id).or_insert(context.uptime);
+            }
         }
+    }
+
+    /// Whether each of [`list_dependent_validators`] has been idle for [`HANDOFF_IDLE_TIMEOUT`].
+    fn has_received_handoffs(&self, context: &Context, chain: &Chain) -> bool {
+        let has_elapsed = |start_time: &Duration| context.uptime >= *start_time + HANDOFF_IDLE_TIMEOUT;
+        let peers = list_dependent_validators(context, chain);
         peers.iter().all(|peer| self.idle_start_times.get(peer).is_some_and(has_elapsed))
     }
 
@@ -425,7 +435,7 @@ impl Handoff {
     }
 }
 
-/// The validators that stay, of those of this relay's groups in which a certificate can have fewer than
+/// The members, departed ones included, of those of this relay's groups in which a certificate can have fewer than
 /// [`MIN_REMAINING_VOTERS`] left. A certified share is never handed off, so theirs must come to this relay.
 fn list_dependent_validators(context: &Context, chain: &Chain) -> BTreeSet<RelayId> {
     let current_epoch = context.now.epoch();
@@ -435,10 +445,9 @@ fn list_dependent_validators(context: &Context, chain: &Chain) -> BTreeSet<Relay
     rosters.dedup_by(|left, right| Arc::ptr_eq(left, right));
     let mut validators = BTreeSet::new();
     for group in rosters.into_iter().flat_map(|roster| roster.list_cells_of(context.id)) {
-        let remaining = group.members().filter(|relay| !relay.has_departed(current_epoch));
-        let leaver_count = group.size() - remaining.clone().count();
+        let leaver_count = group.members().filter(|relay| relay.has_departed(current_epoch)).count();
         if leaver_count + MIN_REMAINING_VOTERS > group.vote_quorum() {
-            validators.extend(remaining.map(|relay| relay.id));
+            validators.extend(group.ids());
         }
     }
     validators

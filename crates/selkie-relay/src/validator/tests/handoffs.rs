@@ -427,8 +427,7 @@ fn known_issue_leaver_finishes_although_its_own_shares_are_unreadable() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the offender is not exposed")]
-fn known_issue_last_voters_of_a_share_wait_for_an_absent_leaver() {
+fn last_voters_of_a_share_wait_for_an_absent_leaver() {
     let [with_voters, without_voters] = [false, true].map(|are_voters_stopped| {
         let (mut cluster, mut leavers, holder) = depart_during_offense(7, 1);
         leavers.retain(|&leaver| are_voters_stopped && leaver != holder && cluster.get_repair_backlog(leaver) == 0);
@@ -436,7 +435,33 @@ fn known_issue_last_voters_of_a_share_wait_for_an_absent_leaver() {
         has_evidence_after_heal(&mut cluster)
     });
     assert!(with_voters);
-    assert!(without_voters, "known issue: the offender is not exposed");
+    assert!(without_voters, "the offender is not exposed");
+}
+
+#[test]
+fn leavers_finish_after_the_handoff_of_an_absent_leaver() {
+    let (mut cluster, leavers, holder) = depart_during_offense(7, 1);
+    for relay_id in cluster.list_relays().into_iter().filter(|relay_id| !leavers.contains(relay_id)) {
+        cluster.disconnect_link(relay_id, holder);
+        cluster.connect_link(relay_id, holder);
+    }
+    assert!(leavers.iter().all(|&leaver| cluster.get_repair_backlog(leaver) > 0));
+    assert!(has_evidence_after_heal(&mut cluster));
+    assert!(leavers.iter().all(|&leaver| cluster.get_repair_backlog(leaver) == 0));
+}
+
+#[test]
+fn leavers_do_not_wait_for_one_that_has_finished_and_stopped() {
+    let [early_epoch, late_epoch] = [3, 6].map(|offset| Epoch(EPOCH.0 + offset));
+    let departures = (0..7).map(|index| (index, if index == 0 { early_epoch } else { late_epoch })).collect();
+    let plan = ClusterPlan { relay_count: 12, departures, has_cells: false, ..ClusterPlan::default() };
+    let mut cluster = Cluster::start_with(plan);
+    let leavers = cluster.list_stores();
+    cluster.run_until(early_epoch.start_time() + Duration::from_secs(35));
+    assert_eq!(cluster.get_repair_backlog(leavers[0]), 0);
+    cluster.kill_relay(leavers[0]);
+    cluster.run_until(late_epoch.start_time() + Duration::from_secs(60));
+    assert!(leavers[1..].iter().all(|&leaver| cluster.get_repair_backlog(leaver) == 0));
 }
 
 #[test]
