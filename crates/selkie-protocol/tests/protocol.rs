@@ -283,7 +283,7 @@ fn a_sealed_request_opens_only_at_its_target_and_its_replies_only_in_order() {
 
     let (opened, mut sealer) = open(0, RequestKind::Tree, &sealed).unwrap();
     assert!(opened == request);
-    let body = || wire::reply::Body::Subscribed(wire::Subscribed {});
+    let body = || wire::reply::Body::Subscribed(wire::Subscribed::default());
     let replies = [(); 3].map(|()| sealer.seal_reply(body()));
     let (_, mut replayed_sealer) = open(0, RequestKind::Tree, &sealed).unwrap();
     assert_ne!(replayed_sealer.seal_reply(body())[16..], replies[0][16..]);

@@ -134,7 +134,10 @@ impl Responder {
 
     fn send_reply(&mut self, context: &mut Context, body: reply::Body, is_last: bool) {
         context.counters.deliveries += u64::from(matches!(body, reply::Body::Delivery(_)));
-        let is_deferrable = matches!(body, reply::Body::Subscribed(_) | reply::Body::EpochComplete(_));
+        let is_deferrable = matches!(
+            body,
+            reply::Body::Subscribed(wire::Subscribed { lacks_stores: false }) | reply::Body::EpochComplete(_)
+        );
         let is_from_registry = matches!(body, reply::Body::Registry(_));
         // These are their streams' only replies, and a new member must not wait for them behind large messages.
         let is_urgent = is_from_registry || matches!(body, reply::Body::Tree(_));

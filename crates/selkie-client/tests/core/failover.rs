@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use selkie_client::SendState;
-use selkie_protocol::RejectionCode;
+use selkie_protocol::{RejectionCode, wire};
 
 use crate::relays::Verdict;
 use crate::world::World;
@@ -176,6 +176,27 @@ fn each_of_many_failing_fanouts_is_replaced_within_two_seconds() {
         world.run_for(Duration::from_secs(2));
         assert_eq!(world.take_texts(), ["hello"], "fanout {index}");
         world.relays.dead.clear();
+    }
+}
+
+#[test]
+fn fanout_that_lacks_stores_is_replaced_unless_the_proxies_lack_them_too() {
+    for are_stores_dead in [false, true] {
+        let mut world = World::connect(30, 1);
+        let epoch = world.time.epoch();
+        if are_stores_dead {
+            let stores = world.relays.test.roster().get_stores(world.invite.derive_tag(epoch).prefix());
+            Vec::from_iter(stores.ids().take(4)).into_iter().for_each(|store| world.kill_relay(store));
+            world.restart_phone();
+        }
+        world.run_for(Duration::from_secs(3));
+        let count_requests =
+            |world: &World| world.relays.subscribes.iter().filter(|seen| seen.content.epoch == epoch.0).count();
+        let request_count = count_requests(&world);
+        world.relays.send_fanout_replies(wire::reply::Body::Subscribed(wire::Subscribed { lacks_stores: true }));
+        world.run_for(Duration::from_secs(2));
+        assert_eq!(count_requests(&world) - request_count, usize::from(!are_stores_dead));
+        assert!(world.core.get_connectivity().is_subscribed);
     }
 }
 

@@ -19,7 +19,10 @@ impl StreamFrame {
         body: reply::Body,
     ) -> Self {
         let is_last = !matches!(body, reply::Body::Subscribed(_) | reply::Body::Delivery(_));
-        let is_deferrable = matches!(body, reply::Body::Subscribed(_) | reply::Body::EpochComplete(_));
+        let is_deferrable = matches!(
+            body,
+            reply::Body::Subscribed(wire::Subscribed { lacks_stores: false }) | reply::Body::EpochComplete(_)
+        );
         let sealed = wire::SealedReply { ciphertext: sealer.seal_reply(body), is_last, is_deferrable };
         let reply =
             wire::StreamReply { stream_id, body: Some(stream_reply::Body::Reply(sealed)), ..Default::default() };

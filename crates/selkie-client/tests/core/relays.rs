@@ -447,18 +447,20 @@ impl Relays {
 
     /// Has every fanout end its subscriptions.
     pub fn refuse_subscriptions(&mut self) {
+        self.send_fanout_replies(reply::Body::Refusal(Rejection::new(RejectionCode::NotReady, "scripted").into()));
+    }
+
+    pub fn send_fanout_replies(&mut self, body: reply::Body) {
         let fanouts = self.streams.iter().filter(|(_, stream)| stream.is_fanout);
         for stream_id in Vec::from_iter(fanouts.map(|(&stream_id, _)| stream_id)) {
-            self.send_reply(
-                stream_id,
-                reply::Body::Refusal(Rejection::new(RejectionCode::NotReady, "scripted").into()),
-            );
+            self.send_reply(stream_id, body.clone());
         }
     }
 
     /// Answers in the name of the target.
     fn send_reply(&mut self, stream_id: u64, body: reply::Body) {
-        let (stream, is_last) = (self.streams.get_mut(&stream_id).unwrap(), !matches!(body, reply::Body::Delivery(_)));
+        let is_last = !matches!(body, reply::Body::Delivery(_) | reply::Body::Subscribed(_));
+        let stream = self.streams.get_mut(&stream_id).unwrap();
         let frame = StreamFrame::seal_reply([stream.target, stream.sender], stream_id, &mut stream.sealer, body);
         self.send_input(Input::Stream(frame));
         if is_last {

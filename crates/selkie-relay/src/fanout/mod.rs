@@ -97,7 +97,7 @@ impl Fanout {
             Ok(validated) => validated,
             Err(rejection) => return responder.refuse(context, rejection),
         };
-        responder.send(context, reply::Body::Subscribed(wire::Subscribed {}));
+        responder.send(context, reply::Body::Subscribed(wire::Subscribed::default()));
         subscriptions.insert(responder, reservation, known_ids, |prefix, is_new| {
             // Registering again makes the stores replay what the earlier subscribers have received.
             if is_new || now >= epoch.open_time() - CLOCK_SLACK {

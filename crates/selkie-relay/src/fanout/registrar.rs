@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, store_message};
-use selkie_protocol::{Epoch, RelayId, TagPrefix, Timestamp};
+use selkie_protocol::{Epoch, RelayId, TagPrefix, Timestamp, WRITE_QUORUM};
 
 use super::epochs::Epochs;
 use crate::chain::Chain;
@@ -77,17 +77,18 @@ impl Registrar {
     }
 
     /// Registers the prefixes again whose messages can be written through unreachable stores alone, which replays them.
-    /// The reachable stores take turns, because one can lack a message. A relay's own store announces what it backfills.
-    pub fn poll_stores(&mut self, context: &Context, chain: &Chain, epochs: &mut Epochs) {
+    /// The reachable stores take turns, because one can lack a message. While it is storing, a relay's own store announces
+    /// what it backfills. If a whole write quorum is unreachable, the subscribers are told.
+    pub fn poll_stores(&mut self, context: &mut Context, chain: &Chain, epochs: &mut Epochs) {
         let poll_index = (context.uptime.as_secs() / POLL_INTERVAL.as_secs()) as usize;
         if std::mem::replace(&mut self.poll_index, poll_index) == poll_index {
             return;
         }
         let previous_epochs = std::mem::take(&mut self.degraded_epochs);
-        let is_reachable = |relay_id: &RelayId| context.peers.is_reachable(*relay_id);
         for (epoch, subscriptions) in epochs.list_subscriptions() {
             let Ok(roster) = chain.get_roster(epoch) else { continue };
-            if roster.relays().iter().filter(|relay| !is_reachable(&relay.id)).count() < NOTIFYING_STORE_COUNT {
+            let unreachable_relays = roster.relays().iter().filter(|relay| !context.peers.is_reachable(relay.id));
+            if unreachable_relays.count() < NOTIFYING_STORE_COUNT {
                 continue;
             }
             self.degraded_epochs.insert(epoch);
@@ -95,13 +96,14 @@ impl Registrar {
             if !previous_epochs.contains(&epoch) || !(epoch.open_time()..epoch.freeze_time()).contains(&context.now) {
                 continue;
             }
-            for (prefix, _) in subscriptions.list_channels() {
+            for prefix in Vec::from_iter(subscriptions.list_channels().map(|(prefix, _)| prefix)) {
                 let group = roster.get_stores(prefix);
-                let stores = Vec::from_iter(group.ids().filter(is_reachable));
-                if !group.contains(context.id)
-                    && !stores.is_empty()
-                    && stores.len() + NOTIFYING_STORE_COUNT <= group.size()
-                {
+                let stores = Vec::from_iter(group.ids().filter(|&store| context.peers.is_reachable(store)));
+                if stores.len() + WRITE_QUORUM <= group.size() {
+                    subscriptions.report_missing_stores(context, prefix);
+                }
+                let is_backfilling = group.contains(context.id) && context.peers.is_storing(context.id);
+                if !is_backfilling && !stores.is_empty() && stores.len() + NOTIFYING_STORE_COUNT <= group.size() {
                     self.queue_prefix(context, epoch, stores[poll_index % stores.len()], prefix);
                 }
             }

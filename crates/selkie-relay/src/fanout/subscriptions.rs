@@ -38,6 +38,8 @@ struct Subscription {
     incomplete_count: usize,
     /// What is left of [`REPLAY_ALLOWANCE`].
     replay_allowance: usize,
+    /// Whether the phone has got `Subscribed.lacks_stores`.
+    has_reported_missing_stores: bool,
 }
 
 struct Delivery {
@@ -191,6 +193,7 @@ impl Subscriptions {
             id_count,
             incomplete_count,
             replay_allowance: REPLAY_ALLOWANCE,
+            has_reported_missing_stores: false,
         };
         self.by_number.insert(self.last_number, subscription);
     }
@@ -227,6 +230,17 @@ impl Subscriptions {
     pub fn refuse_all(mut self, context: &mut Context, rejection: &Rejection) {
         for subscription in self.by_stream.values().filter_map(|number| self.by_number.remove(number)) {
             subscription.responder.refuse(context, rejection.clone());
+        }
+    }
+
+    /// Tells each subscriber of `prefix` once that this fanout can miss messages.
+    pub fn report_missing_stores(&mut self, context: &mut Context, prefix: TagPrefix) {
+        for number in self.by_prefix.get(&prefix).into_iter().flat_map(|channel| &channel.subscribers) {
+            if let Some(subscription) = self.by_number.get_mut(number)
+                && !std::mem::replace(&mut subscription.has_reported_missing_stores, true)
+            {
+                subscription.responder.send(context, reply::Body::Subscribed(wire::Subscribed { lacks_stores: true }));
+            }
         }
     }
 

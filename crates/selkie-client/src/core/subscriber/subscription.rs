@@ -300,6 +300,14 @@ impl Subscription {
                 Ok(())
             }
             Ok(_) if reply.is_last || role == Role::Witness => Err(reject_unexpected_reply()),
+            // If the proxy lacks stores too, as in a partition, a replacement would only add load.
+            Ok(reply::Body::Subscribed(wire::Subscribed { lacks_stores: true }))
+                if proxies.get_view().is_some_and(|view| !self.lacks_stores(&view)) =>
+            {
+                // Revokes the confirmation, so that the epoch does not count as served.
+                self.confirmation_deadline = Some(context.now);
+                Err(Rejection::new(RejectionCode::NoQuorum, "the fanout reaches too few stores of a tag"))
+            }
             Ok(reply::Body::Subscribed(_)) => {
                 (self.confirmation_deadline, self.held_deadline, self.timeout_count) = (None, None, 0);
                 Ok(())

@@ -388,3 +388,31 @@ fn fanout_that_reaches_neither_the_entry_store_nor_the_attester_polls_another_st
     cluster.run_for(10 * SECOND);
     assert_eq!(senders.borrow().len(), 1);
 }
+
+#[test]
+fn fanout_whose_own_store_has_a_full_disk_polls_another_store() {
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    let fanout = stores[6];
+    cluster.disks[&fanout].set_fault(Some(DiskFault::Full));
+    let refused_message = cluster.make_message();
+    assert_eq!(cluster.write_message(&refused_message, &[fanout]), [Err(RejectionCode::DiskFailure)]);
+    let (mut stream, message) = (cluster.subscribe(fanout, EPOCH), cluster.make_message());
+    stores[..2].iter().for_each(|&store| cluster.disconnect_link(fanout, store));
+    cluster.run_for(10 * SECOND);
+    cluster.enter_message(message.to_wire(), stores[0], stores[1]);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(stream.poll_replies(&cluster).delivered_ids, [message.envelope().id()]);
+}
+
+#[test]
+fn fanout_reports_once_that_a_write_quorum_is_unreachable() {
+    let mut cluster = Cluster::start();
+    let (fanout, stores) = cluster.select_fanout();
+    let mut stream = cluster.subscribe(fanout, EPOCH);
+    for (indices, expected_count) in [(0..3, 0), (3..4, 1)] {
+        stores[indices].iter().for_each(|&store| cluster.disconnect_link(fanout, store));
+        cluster.run_for(10 * SECOND);
+        assert_eq!(stream.poll_replies(&cluster).missing_store_report_count, expected_count);
+    }
+}

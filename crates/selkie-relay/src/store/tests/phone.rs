@@ -23,6 +23,8 @@ pub struct Stream {
     pub invalid_count: Option<usize>,
     pub last_reply_time: Timestamp,
     pub is_complete: bool,
+    /// The replies with `Subscribed.lacks_stores` that the proxy may not hold back.
+    pub missing_store_report_count: usize,
     pub digest: Vec<u8>,
     pub listing: Option<wire::Listing>,
     pub refusal: Option<RejectionCode>,
@@ -51,6 +53,7 @@ impl Stream {
             invalid_count: None,
             last_reply_time: Timestamp(0),
             is_complete: false,
+            missing_store_report_count: 0,
             digest: Vec::new(),
             listing: None,
             refusal: None,
@@ -66,6 +69,7 @@ impl Stream {
         let checker = SignatureChecker::default();
         for (_, time, body) in &cluster.received[self.received_count..] {
             let Body::StreamReply(wire::StreamReply { stream_id, body: Some(body), .. }) = body else { continue };
+            let is_deferrable = matches!(body, stream_reply::Body::Reply(reply) if reply.is_deferrable);
             let body = match body {
                 _ if *stream_id != self.stream_id => continue,
                 stream_reply::Body::Reply(reply) => self.opener.open_reply(&reply.ciphertext).unwrap(),
@@ -80,6 +84,9 @@ impl Stream {
                     }
                 }
                 reply::Body::EpochComplete(reply) => (self.is_complete, self.digest) = (true, reply.digest.into()),
+                reply::Body::Subscribed(reply) if reply.lacks_stores && !is_deferrable => {
+                    self.missing_store_report_count += 1
+                }
                 reply::Body::Listing(listing) => self.listing = Some(listing),
                 reply::Body::Refusal(refusal) => self.refusal = Some(refusal.code()),
                 _ => {}
