@@ -10,13 +10,15 @@ tests:
       - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
         eval_time: 40m
         exp_samples: [{ labels: '{alertname="SelkieRelayNotReady"}', value: 1 }]
-  - name: a departed relay that runs for its handover
+  - name: a departed relay that still runs
     interval: 1m
     input_series:
       - { series: 'selkie_ready', values: 1x9 0x30 }
       - { series: 'selkie_departed', values: 0x9 1x30 }
     promql_expr_test:
-      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 35m, exp_samples: [] }
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 35m
+        exp_samples: [{ labels: '{alertname="SelkieRelayDeparted"}', value: 1 }]
   - name: a relay whose requests time out
     interval: 1m
     input_series:

@@ -15,6 +15,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The relay has no checkpoint, or refuses to vote or to store.
+      - alert: SelkieRelayDeparted
+        expr: selkie_departed == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The relay has left the roster or was dropped. Stop it once its handover is done, or apply again.
       - alert: SelkiePeersMissing
         expr: selkie_linked_peers < 0.75 * (selkie_roster_relays - 1)
         for: 5m

@@ -9,6 +9,7 @@ A departed relay, which must run until its handover is done, had `selkie_ready` 
 
 **Fix.** Only links to the current roster count. The new gauge `selkie_departed` exempts a relay from the alert.
 
-**Cost.** A relay that the registry has dropped, and that then returns, fires no alert either. `selkie_departed` shows it.
+**Regression.** A model-run test of this fix found that a dropped relay which returned then fired no alert at all. The warning
+`SelkieRelayDeparted` now covers it.
 
 **Tests.** `relays_outside_the_roster_say_so_and_are_no_linked_peers`, and a case in `deploy/alerts.test.yml` that fails with the former rules.
