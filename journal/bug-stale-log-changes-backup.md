@@ -6,11 +6,15 @@
 **Cause.** A checkpoint left the last transaction in `client.sqlite-wal`. SQLite empties that file at the last close, but not after
 a kill or once the database has moved. The next open applied its pages, here a newer cursor, to the backup.
 
-**Fix.** Each checkpoint after a commit also empties the log. Comparing inodes was rejected, because `cp` keeps the inode.
+**Fix.** After each checkpoint, a write that is rolled back gives the log a new salt, which invalidates its frames. Comparing inodes
+was rejected, because `cp` keeps the inode.
 
-**Cost.** A truncation per commit, and the next commit needs the log's blocks again, also on a full disk. It was not timed.
+**Failed attempt.** The first fix truncated the log, so every commit needed new blocks. A model-run test of it filled the disk for 3 s. A
+binding then failed after its stamp was renewed, and the home took itself for a copy.
 
-**Limit.** A kill between the commit and the truncation, or another process's read just then, still leaves pages. The documented
+**Cost.** One more sync and a reload of the schema per commit. It was not timed.
+
+**Limit.** A kill between the commit and that write, or another process's read just then, still leaves pages. The documented
 restore into an empty directory has no log.
 
 **Test:** `log_of_a_killed_process_changes_no_backup_that_replaces_its_database`.

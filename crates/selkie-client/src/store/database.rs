@@ -81,7 +81,7 @@ impl Database {
     /// Copies the database at `path` into memory. It needs no write access.
     pub fn load_snapshot(path: &Path) -> Result<Self> {
         // SQLite would create the files of a missing log, and needs space for the index of an empty one.
-        let is_immutable = !has_log_frames(path);
+        let is_immutable = !append_suffix(path, "-wal").metadata().is_ok_and(|log| log.len() > 0);
         // In exclusive mode SQLite builds a missing index in memory. A read-only file cannot take that mode's lock.
         let lacks_index = !is_immutable && !append_suffix(path, "-shm").exists();
         let vfs = if lacks_index { "unix-none" } else { "unix" };
@@ -200,42 +200,41 @@ impl Database {
     /// Copies the committed pages into the database file, so that this file alone is complete. A failure loses nothing.
     fn flush_log(&self) {
         match self.run_checkpoint("PRAGMA wal_checkpoint(PASSIVE)", FLUSH_TIMEOUT) {
-            Ok(true) => {
-                self.clear_log().unwrap_or_else(|error| tracing::warn!(%error, "cannot empty the write-ahead log"))
+            Ok(Some(0)) => {}
+            Ok(Some(_)) => {
+                self.restart_log().unwrap_or_else(|error| tracing::debug!(%error, "cannot restart the write-ahead log"))
             }
-            Ok(false) => tracing::debug!("another connection delays the checkpoint of the write-ahead log"),
+            Ok(None) => tracing::debug!("another connection delays the checkpoint of the write-ahead log"),
             Err(error) => tracing::warn!(%error, "cannot move the write-ahead log into the database file"),
         }
     }
 
-    /// Empties a flushed log unless another connection uses it. SQLite would apply its pages to a restored database file.
-    fn clear_log(&self) -> Result<()> {
-        // Other connections take the truncation of an empty log for a change too.
-        if self.path.as_deref().is_some_and(has_log_frames) {
-            let connection = self.connect()?;
-            connection.busy_timeout(Duration::ZERO)?;
-            let result = self.run_checkpoint("PRAGMA wal_checkpoint(TRUNCATE)", Duration::ZERO);
-            connection.busy_timeout(BUSY_TIMEOUT)?;
-            result?;
-        }
-        Ok(())
+    /// Invalidates the frames of a flushed log, which SQLite would apply to a restored database file. The first write
+    /// after a checkpoint does that, even if it is rolled back. A truncation would free blocks that a full disk needs.
+    fn restart_log(&self) -> Result<()> {
+        let connection = self.connect()?;
+        let transaction = try_begin_transaction(connection, Duration::ZERO)?;
+        // The table's root page is the write. A flush skips the first page, which is all that a pragma changes.
+        connection.execute_batch("CREATE TABLE log_restart (unused)")?;
+        connection.cache_flush()?;
+        Ok(transaction.rollback()?)
     }
 
     /// Moves the log into the database file and empties it. Returns `false` if a reader has prevented that.
     pub fn truncate_log(&self) -> Result<bool> {
-        self.run_checkpoint("PRAGMA wal_checkpoint(TRUNCATE)", BUSY_TIMEOUT)
+        Ok(self.run_checkpoint("PRAGMA wal_checkpoint(TRUNCATE)", BUSY_TIMEOUT)?.is_some())
     }
 
-    /// Repeats `sql` until it has covered the whole log, and returns `false` after `timeout`. SQLite's busy handler does
-    /// not wait for the checkpoint of another connection.
-    fn run_checkpoint(&self, sql: &str, timeout: Duration) -> Result<bool> {
+    /// Repeats `sql` until it has covered the whole log, and returns its frame count, or `None` after `timeout`. SQLite's
+    /// busy handler does not wait for the checkpoint of another connection.
+    fn run_checkpoint(&self, sql: &str, timeout: Duration) -> Result<Option<i64>> {
         let (connection, deadline) = (self.connect()?, Instant::now() + timeout);
         loop {
             let (is_busy, frame_count, copied_count): (bool, i64, i64) =
                 connection.query_row(sql, [], |row| row.try_into())?;
             let is_complete = !is_busy && copied_count == frame_count;
             if is_complete || Instant::now() >= deadline {
-                return Ok(is_complete);
+                return Ok(is_complete.then_some(frame_count));
             }
             std::thread::sleep(CHECKPOINT_RETRY_INTERVAL);
         }
@@ -255,9 +254,7 @@ fn open_connection(path: &Path, locking_mode: &str, busy_timeout: Duration) -> r
 fn begin_transaction(connection: &Connection) -> rusqlite::Result<Transaction<'_>> {
     let deadline = Instant::now() + BUSY_TIMEOUT;
     loop {
-        connection.busy_timeout(LOCK_WAIT_HOOK_INTERVAL)?;
-        let result = Transaction::new_unchecked(connection, TransactionBehavior::Immediate);
-        connection.busy_timeout(BUSY_TIMEOUT)?;
+        let result = try_begin_transaction(connection, LOCK_WAIT_HOOK_INTERVAL);
         let is_busy = result.as_ref().is_err_and(|error| error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy));
         if !is_busy || Instant::now() >= deadline {
             return result;
@@ -266,6 +263,13 @@ fn begin_transaction(connection: &Connection) -> rusqlite::Result<Transaction<'_
             hook();
         }
     }
+}
+
+fn try_begin_transaction(connection: &Connection, timeout: Duration) -> rusqlite::Result<Transaction<'_>> {
+    connection.busy_timeout(timeout)?;
+    let result = Transaction::new_unchecked(connection, TransactionBehavior::Immediate);
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    result
 }
 
 fn configure_connection(connection: Connection) -> Result<Connection> {
@@ -314,10 +318,6 @@ fn allocate_file(connection: &Connection, size_bytes: u64) -> Result<()> {
     Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), Some(detail)).into())
 }
 
-fn has_log_frames(database_path: &Path) -> bool {
-    append_suffix(database_path, "-wal").metadata().is_ok_and(|log| log.len() > 0)
-}
-
 fn append_suffix(database_path: &Path, suffix: &str) -> PathBuf {
     let mut path = database_path.as_os_str().to_owned();
     path.push(suffix);
@@ -354,7 +354,7 @@ mod tests {
         set_version(&database, 1).unwrap();
         copy_file("db");
         set_version(&database, 2).unwrap();
-        copy_file("db-wal");
+        assert!(copy_file("db-wal") > 0, "the log keeps its blocks for a write to a full disk");
         let restored = Database::open(&killed_home.path().join("db")).unwrap();
         let version: u32 = restored.connect().unwrap().query_row("PRAGMA user_version", [], |row| row.get(0)).unwrap();
         assert_eq!(version, 1);
