@@ -150,9 +150,9 @@ replacement fanout's region, and a replica with another first checkpoint.
 | Simulated phones that wake or have homes; recorded reservations | Additions. The existing scenarios keep their steps and seeds. |
 | The mock owner's result, the terminal's arguments, the conflicting import, the status after a forced recovery | As strict, or stricter. |
 
-## Changed from 5c1c19f to 5df91c8
+## Changed from 5c1c19f to 18beffc
 
-A model that wrote none of them read them, and ran the client's tests. No fixture, workload or seed changed, and no test was deleted or ignored.
+A model that wrote none of them read them, and ran the client's tests as of d2df476. No fixture, workload or seed changed, and no test was deleted or ignored.
 
 | Change | Verdict |
 |---|---|
@@ -161,3 +161,5 @@ A model that wrote none of them read them, and ran the client's tests. No fixtur
 | The forced recovery also waits for the member count; restored backups must be deleted | Stricter. |
 | Helpers moved out of the tests of the mock owner, the terminal, snapshots and relocations | As strict. |
 | The core tests record reservations and request ids; the simulators gained wakes and home directories | As strict. Only new tests use them. |
+| `last_voters_of_a_share_wait_for_an_absent_leaver` became an ordinary test | Stricter: its body is unchanged. |
+| The first start's test shares its setup; the scripted relays and phones handle `lacks_stores` | As strict. |
