@@ -10,7 +10,8 @@ would refuse, and phones would retry without end.
 
 **Cost.** One new field. A partition wakes an idle phone once per subscription. The replacement is drawn nearby, like that of any failed fanout.
 
-**Limits.** Phones of 0.2.0 ignore the field. So does a phone whose proxies lack three stores of any of its tags when the reply arrives.
+**Limits.** Phones of 0.2.0 ignore the field. So does a phone whose proxies lack three stores of any of its tags when the reply arrives:
+`known_issue_fanout_that_lacks_stores_is_kept_while_three_are_down`.
 
 **Tests.** `fanout_reports_once_that_a_write_quorum_is_unreachable` and `fanout_that_lacks_stores_is_replaced_unless_the_proxies_lack_them_too`
 failed without the fix. On real relays no delivery took over 20 s, in four runs.

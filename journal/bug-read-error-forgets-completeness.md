@@ -13,3 +13,7 @@ has exactly those ids again is complete. That holds whatever has happened to the
 **Cost.** One small file per damaged epoch. If the index is unreadable at the same time, there is no fingerprint, and the earlier rule applies.
 
 **Tests.** `epoch_is_complete_after_repaired_wipes_and_a_transient_read_error_on_every_store` and `epoch_is_complete_after_a_transient_read_error_on_every_successor`.
+
+**Open.** A model-run test of this fix made the index unreadable too, and the epoch stayed lost, because `discard_damage` then deletes the only
+record of its completeness. Left to try is to write the marker when a merge completes a group:
+`known_issue_repaired_epoch_is_complete_after_a_transient_read_error_on_every_log_and_index`.

@@ -14,7 +14,12 @@ binding then failed after its stamp was renewed, and the home took itself for a 
 
 **Cost.** One more sync and a reload of the schema per commit. It was not timed.
 
-**Limit.** A kill between the commit and that write, or another process's read just then, still leaves pages. The documented
-restore into an empty directory has no log.
+**Open.** A kill between the commit and that write, or another process's read just then, still leaves frames. After kills of a busy `listen`, six
+of eight restores in place were corrupt. The documented restore into an empty directory has no log. Left to try is a commit counter in the
+database, by which an open could refuse a log that does not continue its file:
+`known_issue_log_of_a_process_killed_before_its_checkpoint_changes_a_backup`.
+
+Any other failed commit of a binding still looks like a copy. Left to try is to record the failed commit's stamp beside the counter:
+`known_issue_failed_binding_looks_like_a_copy`.
 
 **Test:** `log_of_a_killed_process_changes_no_backup_that_replaces_its_database`.

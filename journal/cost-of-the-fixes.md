@@ -44,3 +44,15 @@ The same command on the same kind of machine. The host took CPU time from the th
 
 Every run kept `send_resolved` and `delivered_to_all`, so the backlog drains. The second run of `0cb6927`
 [failed `no_personal_root`](bug-epoch-root-from-lagging-relays.md).
+
+## With reservations, the second hop and fanouts from every region
+
+The first command again. [The performance page](../docs/performance.md#reservations) has the deliveries and the relays' CPU time. The
+run does not separate the three changes, and it overstates the share of reserved messages, because every phone has just connected.
+
+| Three runs each | `0cb6927` | `314593f` |
+|---|---|---|
+| CPU time of the whole run, phones included, s | 462, 463, 451 | 520, 510, 524 |
+| Acceptance p99, ms | 935, 906, 914 | 1,640, 1,660, 1,588 |
+| Catch-up p50, ms | 688, 682, 681 | 712, 701, 708 |
+| Registration p50, ms | 1,340, 1,323, 1,419 | 1,307, 1,335, 1,343 |

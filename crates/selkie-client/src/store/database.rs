@@ -346,18 +346,29 @@ mod tests {
         database.run_transaction(|| database.execute_batch(&format!("PRAGMA user_version = {version}")))
     }
 
-    #[test]
-    fn log_of_a_killed_process_changes_no_backup_that_replaces_its_database() {
+    /// Returns the version of a backup of version 1, opened beside the log that a kill after `write` leaves.
+    fn restore_after_kill(write: impl FnOnce(&Database) -> Result<()>) -> u32 {
         let (home, killed_home) = (tempdir().unwrap(), tempdir().unwrap());
         let copy_file = |name| fs::copy(home.path().join(name), killed_home.path().join(name)).unwrap();
         let database = Database::open(&home.path().join("db")).unwrap();
         set_version(&database, 1).unwrap();
         copy_file("db");
-        set_version(&database, 2).unwrap();
+        write(&database).unwrap();
         assert!(copy_file("db-wal") > 0, "the log keeps its blocks for a write to a full disk");
         let restored = Database::open(&killed_home.path().join("db")).unwrap();
-        let version: u32 = restored.connect().unwrap().query_row("PRAGMA user_version", [], |row| row.get(0)).unwrap();
-        assert_eq!(version, 1);
+        restored.connect().unwrap().query_row("PRAGMA user_version", [], |row| row.get(0)).unwrap()
+    }
+
+    #[test]
+    fn log_of_a_killed_process_changes_no_backup_that_replaces_its_database() {
+        assert_eq!(restore_after_kill(|database| set_version(database, 2)), 1);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the log has changed the backup")]
+    fn known_issue_log_of_a_process_killed_before_its_checkpoint_changes_a_backup() {
+        let version = restore_after_kill(|database| database.execute_batch("PRAGMA user_version = 2"));
+        assert_eq!(version, 1, "known issue: the log has changed the backup");
     }
 
     #[test]

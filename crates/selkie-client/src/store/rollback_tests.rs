@@ -36,6 +36,19 @@ fn rollback_that_keeps_the_stamp_valid_is_detected() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the home takes itself for a copy")]
+fn known_issue_failed_binding_looks_like_a_copy() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || Store::open(&directory.path().join("client.sqlite"), &NETWORK_ID).unwrap();
+    let store = open_store();
+    let trigger = "CREATE TEMP TRIGGER fail_write BEFORE UPDATE ON device BEGIN SELECT RAISE(ABORT, 'full'); END";
+    store.execute(trigger, []).unwrap();
+    store.bind_message_id(EPOCH, 7, Signal::derive("test", &[b"a"]), MessageUid([1; 16])).unwrap_err();
+    drop(store);
+    assert!(!open_store().needs_takeover().unwrap(), "known issue: the home takes itself for a copy");
+}
+
+#[test]
 fn epoch_that_was_open_before_the_machine_started_has_no_quota() {
     let directory = tempfile::tempdir().unwrap();
     let mut store = Store::open(&directory.path().join("client.sqlite"), &NETWORK_ID).unwrap();

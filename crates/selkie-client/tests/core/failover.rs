@@ -179,25 +179,34 @@ fn each_of_many_failing_fanouts_is_replaced_within_two_seconds() {
     }
 }
 
+/// Kills `dead_store_count` of the tag's stores, and counts the subscriptions that follow the fanout's `lacks_stores`.
+fn count_fanout_replacements(dead_store_count: usize) -> usize {
+    let mut world = World::connect(30, 1);
+    let epoch = world.time.epoch();
+    if dead_store_count > 0 {
+        let stores = world.relays.test.roster().get_stores(world.invite.derive_tag(epoch).prefix());
+        Vec::from_iter(stores.ids().take(dead_store_count)).into_iter().for_each(|store| world.kill_relay(store));
+        world.restart_phone();
+    }
+    world.run_for(Duration::from_secs(3));
+    let count_requests =
+        |world: &World| world.relays.subscribes.iter().filter(|seen| seen.content.epoch == epoch.0).count();
+    let request_count = count_requests(&world);
+    world.relays.send_fanout_replies(wire::reply::Body::Subscribed(wire::Subscribed { lacks_stores: true }));
+    world.run_for(Duration::from_secs(2));
+    assert!(world.core.get_connectivity().is_subscribed);
+    count_requests(&world) - request_count
+}
+
 #[test]
 fn fanout_that_lacks_stores_is_replaced_unless_the_proxies_lack_them_too() {
-    for are_stores_dead in [false, true] {
-        let mut world = World::connect(30, 1);
-        let epoch = world.time.epoch();
-        if are_stores_dead {
-            let stores = world.relays.test.roster().get_stores(world.invite.derive_tag(epoch).prefix());
-            Vec::from_iter(stores.ids().take(4)).into_iter().for_each(|store| world.kill_relay(store));
-            world.restart_phone();
-        }
-        world.run_for(Duration::from_secs(3));
-        let count_requests =
-            |world: &World| world.relays.subscribes.iter().filter(|seen| seen.content.epoch == epoch.0).count();
-        let request_count = count_requests(&world);
-        world.relays.send_fanout_replies(wire::reply::Body::Subscribed(wire::Subscribed { lacks_stores: true }));
-        world.run_for(Duration::from_secs(2));
-        assert_eq!(count_requests(&world) - request_count, usize::from(!are_stores_dead));
-        assert!(world.core.get_connectivity().is_subscribed);
-    }
+    assert_eq!([0, 4].map(count_fanout_replacements), [1, 0]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the phone keeps its fanout")]
+fn known_issue_fanout_that_lacks_stores_is_kept_while_three_are_down() {
+    assert_eq!(count_fanout_replacements(3), 1, "known issue: the phone keeps its fanout");
 }
 
 #[test]

@@ -290,8 +290,8 @@ fn epoch_is_complete_after_a_transient_read_error_on_every_successor() {
     cluster.assert_complete(&successors, EPOCH, &[id]);
 }
 
-#[test]
-fn epoch_is_complete_after_repaired_wipes_and_a_transient_read_error_on_every_store() {
+/// Stores a message in [`EPOCH`], and then wipes and repairs four of its stores in turn.
+fn create_repaired_cluster() -> (Cluster, Vec<RelayId>, MessageId) {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
     let id = cluster.store_message(&stores);
@@ -300,8 +300,29 @@ fn epoch_is_complete_after_repaired_wipes_and_a_transient_read_error_on_every_st
         cluster.replace_disk(store, MemoryDisk::new());
         cluster.run_for(120 * SECOND);
     }
+    (cluster, stores, id)
+}
+
+#[test]
+fn epoch_is_complete_after_repaired_wipes_and_a_transient_read_error_on_every_store() {
+    let (mut cluster, stores, id) = create_repaired_cluster();
     fail_reads_temporarily(&mut cluster, &stores);
     cluster.assert_complete(&stores, EPOCH, &[id]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the restored epoch is incomplete")]
+fn known_issue_repaired_epoch_is_complete_after_a_transient_read_error_on_every_log_and_index() {
+    let (mut cluster, stores, _) = create_repaired_cluster();
+    for &store in &stores {
+        cluster.disks[&store].mark_bad_sector(&format!("index-{EPOCH}.seg"), 0);
+        cluster.disks[&store].mark_bad_sector(&format!("messages-{EPOCH}.seg"), 100);
+        cluster.kill_relay(store);
+        cluster.start_relay(store);
+    }
+    fail_reads_temporarily(&mut cluster, &stores);
+    let is_complete = stores.iter().all(|&store| cluster.read_tag(store, EPOCH).is_complete);
+    assert!(is_complete, "known issue: the restored epoch is incomplete");
 }
 
 /// Makes the log of [`EPOCH`] unreadable on `stores` for a minute, and waits for the retries that follow.
