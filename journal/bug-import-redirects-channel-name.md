@@ -17,3 +17,7 @@ older invite. A model-run test of that fix found the latter.
 app compares `list_channels`.
 
 **Tests:** the three `import_leaves_a_conflicting_name_to_*`.
+
+**Open.** A model-run test showed both limits on real processes, and a message reached the excluded member. Left to try is not to guess:
+if both channels get a suffix, a send to the ambiguous name fails.
+`known_issue_import_leaves_a_name_to_the_left_channel_after_a_join_with_a_slow_clock` shows it.

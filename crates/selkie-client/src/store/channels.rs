@@ -329,4 +329,18 @@ mod tests {
             assert_eq!(second.find_channel("friends").unwrap().invite.expose_secret()[0], expected);
         }
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: the left channel keeps the name")]
+    fn known_issue_import_leaves_a_name_to_the_left_channel_after_a_join_with_a_slow_clock() {
+        let [first, second] = [(); 2].map(|()| Store::open_in_memory(&NetworkId([0; 32])).unwrap());
+        for (secret_byte, join_epoch) in [(1, Epoch(20)), (2, Epoch(10))] {
+            first.add_channel("friends", &Invite::from_bytes([secret_byte; 32]), join_epoch.start_time()).unwrap();
+            second.import_channel(&first.export_channels().unwrap()[0], Epoch(30).start_time()).unwrap();
+            first.remove_channel("friends").unwrap();
+        }
+        let is_left_channel =
+            second.find_channel("friends").is_ok_and(|channel| channel.invite.expose_secret()[0] == 1);
+        assert!(!is_left_channel, "known issue: the left channel keeps the name");
+    }
 }

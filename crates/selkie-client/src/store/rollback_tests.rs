@@ -79,3 +79,13 @@ fn open_clone_of_a_snapshot_binds_nothing_after_another_clone_has() {
     assert!(!can_bind(&stores[1], b"b"));
     assert_eq!(stores.map(|store| store.needs_takeover().unwrap()), [false, true]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the stamp file is opened by its former path")]
+fn known_issue_binding_fails_after_the_open_home_is_renamed() {
+    let (home, scratch) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let store = Store::open(&home.path().join("client.sqlite"), &NETWORK_ID).unwrap();
+    std::fs::rename(&home, scratch.path().join("home")).unwrap();
+    let result = store.bind_message_id(EPOCH, 7, Signal::derive("test", &[b"a"]), MessageUid([1; 16]));
+    result.expect("known issue: the stamp file is opened by its former path");
+}
