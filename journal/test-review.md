@@ -163,3 +163,6 @@ A model that wrote none of them read them, and ran the client's tests as of d2df
 | The core tests record reservations and request ids; the simulators gained wakes and home directories | As strict. Only new tests use them. |
 | `last_voters_of_a_share_wait_for_an_absent_leaver` became an ordinary test | Stricter: its body is unchanged. |
 | The first start's test shares its setup; the scripted relays and phones handle `lacks_stores` | As strict. |
+
+An independent reading of the later changes, up to `3d77f21`, found each as strict or stricter. The alert test of a departed relay now expects
+exactly `SelkieRelayDeparted`, and `log_of_a_killed_process_changes_no_backup_that_replaces_its_database` also requires the log's blocks.
