@@ -1,23 +1,25 @@
-# An older identity code gave a name back to a replaced channel
+# An import gave a reused name to the channel that was left
 
 **Found by** a model-run test of apps and the terminal commands. A group had replaced `friends` to exclude a member. After the
 import of an older code, `send friends` reached that member again, without a notice.
 
-**Cause.** The imported channel always took the name.
+**Cause.** An import chose one of two channels for their common name, although a home cannot know which replaced the other.
 
-**Fix.** The channel that was joined last keeps the name, and `identity import` reports each channel that it renames or adds in a
-home that had some. Always keeping the local name would cause the same bug when a newer code is imported into an older home.
+**Failed attempts.** Model-run tests on real processes broke each order:
 
-An identity code has each join's time, and an import preserves it. For an older code, the invite's epoch stands in.
+| The name went to | Wrong if |
+|---|---|
+| The imported channel | The code is older than the home |
+| The newer invite | The replacement is an older channel, or both are of one epoch |
+| The later join | A clock was slow, or 0.2.0 recorded an import as a join |
 
-**Failed attempt.** Comparing the invites' epochs gave the name to the replaced channel within one epoch, and whenever the replacement had the
-older invite. A model-run test of that fix found the latter.
+**Fix.** Both channels get a numeric suffix, so a send to the bare name fails with `UnknownChannel`. `identity import` reports both names.
+The suffixes are also the record of the conflict: if only one of the home and the code has a `friends-N`, an import leaves the other's `friends` to no
+channel. So no repeated import renames one back, even after the user has left the other or has moved to a third home.
 
-**Limit.** Join times come from the phones' clocks, and earlier builds recorded an import as a join. The library reports no renaming, so an
-app compares `list_channels`.
+**Cost.** The user must find the intended channel by its history or invite, and use its new name. A `room` that a code adds to a home with an
+unrelated `room-2` gets a suffix too. The library reports no renaming, so an app compares `list_channels`.
 
-**Tests:** the three `import_leaves_a_conflicting_name_to_*`.
+**Limit.** An old code that is imported into an empty home has its old channels. That home knows of no replacement.
 
-**Open.** A model-run test showed both limits on real processes, and a message reached the excluded member. Left to try is not to guess:
-if both channels get a suffix, a send to the ambiguous name fails.
-`known_issue_import_leaves_a_name_to_the_left_channel_after_a_join_with_a_slow_clock` shows it.
+**Tests:** `import_leaves_a_reused_name_to_neither_channel_whichever_was_joined_first` and the four after it.

@@ -128,7 +128,7 @@ impl Client {
             }
             foreign_leaves.iter().chain([&leaf_index]).try_for_each(|&index| store.add_foreign_leaf(index))?;
             store.request_takeover()?;
-            channels.iter().try_for_each(|channel| store.import_channel(channel, self.shared.get_time()))
+            store.import_channels(&channels, self.shared.get_time())
         })?;
         Ok(())
     }

@@ -1,11 +1,12 @@
 //! Joined channels and their cursors.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rangemap::RangeSet;
 use rusqlite::Error::SqliteFailure;
 use rusqlite::{Row, ffi};
-use selkie_protocol::{EPOCH_DURATION, Epoch, Timestamp};
+use selkie_protocol::{Epoch, Timestamp};
 use zeroize::Zeroize;
 
 use super::Store;
@@ -17,6 +18,8 @@ use crate::{CodeError, Error, Invite, Result};
 pub const MAX_CHANNELS: usize = 4096;
 /// The longest name of a channel.
 pub const MAX_CHANNEL_NAME_BYTES: usize = 256;
+/// The lowest number that an import appends to an ambiguous name.
+const FIRST_SUFFIX: u32 = 2;
 const SELECT_CHANNELS: &str = "SELECT id, name, secret, first_epoch, complete_epochs, invite_epoch, dismissed_end_epoch, lost_epochs FROM channels";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,9 +55,7 @@ pub(crate) struct ExportedChannel {
     /// The complete epochs without an unread message, encoded as in the database.
     #[prost(bytes, tag = "5")]
     read_epochs: Vec<u8>,
-    /// When the member joined, by the clock of the home that did.
-    #[prost(uint64, optional, tag = "6")]
-    joined_local_ms: Option<u64>,
+    // Tag 6 is reserved: unreleased builds wrote a join time.
 }
 
 impl Channel {
@@ -155,70 +156,59 @@ impl Store {
             for epoch in self.query_rows(sql, [channel.id.0], |row| row.get::<_, u64>(0))? {
                 channel.complete_epochs.remove(epoch..epoch + 1);
             }
-            let sql = "SELECT joined_local_ms FROM channels WHERE id = ?";
             Ok(ExportedChannel {
                 name: channel.name,
                 secret: channel.invite.expose_secret().to_vec(),
                 first_epoch: channel.first_epoch.0,
                 invite_epoch: Some(channel.invite_epoch.0),
                 read_epochs: encode_epochs(&channel.complete_epochs),
-                joined_local_ms: self.query_optional(sql, [channel.id.0], |row| row.get(0))?,
             })
         };
         self.load_channels()?.into_iter().map(export_channel).collect()
     }
 
-    /// Joins a channel at its exported read position. Without one, it reads all that the network retains.
+    /// Joins the channels of an identity code. A local channel with the same secret takes the exported name.
     ///
-    /// A local channel with the same secret takes the exported name. Of two channels with one name, the one that was
-    /// joined first gets a suffix, because the other may have replaced it to exclude someone. An import is no join.
-    pub(crate) fn import_channel(&self, exported: &ExportedChannel, now: Timestamp) -> Result<()> {
+    /// A name that has meant two channels goes to neither, and both get a numeric suffix. One may have replaced the other
+    /// to exclude someone, and the home cannot know which.
+    pub(crate) fn import_channels(&self, channels: &[ExportedChannel], now: Timestamp) -> Result<()> {
+        let local_channels = self.load_channels()?;
+        let local: SecretsByName =
+            local_channels.iter().map(|channel| (&*channel.name, &channel.invite.expose_secret()[..])).collect();
+        let exported: SecretsByName = channels.iter().map(|channel| (&*channel.name, &*channel.secret)).collect();
+        let mut used_names: BTreeSet<String> = local.keys().chain(exported.keys()).map(|&name| name.into()).collect();
+        let mut allocate_name = |name| {
+            let mut candidates = (FIRST_SUFFIX..).map(|number| append_suffix(name, number));
+            candidates.find(|candidate| used_names.insert(candidate.clone())).expect("the range is unbounded")
+        };
+        for &name in local.keys().filter(|name| is_name_ambiguous(name, &local, &exported)) {
+            self.execute("UPDATE channels SET name = ? WHERE name = ?", (allocate_name(name), name))?;
+        }
+        let mut names = Vec::new();
+        for ExportedChannel { name, secret, .. } in channels {
+            if !is_name_ambiguous(name, &exported, &local) {
+                names.push(name.clone());
+                continue;
+            }
+            let previous = local.iter().find(|&(local_name, local_secret)| {
+                local_secret == secret && has_suffix(local_name, name) && !exported.contains_key(local_name)
+            });
+            names.push(previous.map_or_else(|| allocate_name(name), |(&local_name, _)| local_name.into()));
+        }
+        channels.iter().zip(names).try_for_each(|(channel, name)| self.import_channel(channel, &name, now))
+    }
+
+    /// Joins a channel as `name` at its exported read position. Without one, it reads all that the network retains.
+    fn import_channel(&self, exported: &ExportedChannel, name: &str, now: Timestamp) -> Result<()> {
         let secret = exported.secret.as_slice().try_into().map_err(|_| CodeError::Malformed)?;
         let invite_epoch = exported.invite_epoch.map_or(now.epoch(), Epoch);
         let date = InviteDate { first_epoch: Epoch(exported.first_epoch), invite_epoch };
-        // The time of the invite stands in for a missing `joined_local_ms`.
-        let invite_ms = exported.invite_epoch.unwrap_or(0).saturating_mul(EPOCH_DURATION.as_millis() as u64);
-        let joined_ms = exported.joined_local_ms.unwrap_or(invite_ms).min(now.0);
-        let sql = "SELECT joined_local_ms FROM channels WHERE secret = ?";
-        let previous_joined_ms: Option<u64> = self.query_optional(sql, [secret], |row| row.get(0))?;
-        let sql = "SELECT id, joined_local_ms FROM channels WHERE name = ? AND secret != ?";
-        let name = match self.query_optional(sql, (&exported.name, secret), |row| <(i64, u64)>::try_from(row))? {
-            Some((_, local_ms)) if local_ms > joined_ms => {
-                let sql = "SELECT name FROM channels WHERE secret = ?";
-                let local_name = self.query_optional(sql, [secret], |row| row.get(0))?;
-                local_name.map_or_else(|| self.find_unused_name(&exported.name), Ok)?
-            }
-            Some((id, ..)) => {
-                self.execute(
-                    "UPDATE channels SET name = ? WHERE id = ?",
-                    (self.find_unused_name(&exported.name)?, id),
-                )?;
-                exported.name.clone()
-            }
-            None => exported.name.clone(),
-        };
         // The migration of an old home can have left two rows with one secret.
-        self.execute("UPDATE OR IGNORE channels SET name = ? WHERE secret = ?", (&name, secret))?;
-        self.add_channel(&name, &Invite::from_bytes(secret).with_date(date), now)?;
-        let mut channel = self.find_channel(&name)?;
-        let sql = "UPDATE channels SET joined_local_ms = ? WHERE id = ?";
-        self.execute(sql, (previous_joined_ms.max(Some(joined_ms)), channel.id.0))?;
+        self.execute("UPDATE OR IGNORE channels SET name = ? WHERE secret = ?", (name, secret))?;
+        self.add_channel(name, &Invite::from_bytes(secret).with_date(date), now)?;
+        let mut channel = self.find_channel(name)?;
         channel.complete_epochs.extend(decode_epochs(&exported.read_epochs));
         self.save_cursor(&channel)
-    }
-
-    /// Returns `name` with the lowest numeric suffix that no channel has, shortened to fit.
-    fn find_unused_name(&self, name: &str) -> Result<String> {
-        let mut number = 2;
-        loop {
-            let suffix = format!("-{number}");
-            let prefix = &name[..name.floor_char_boundary(MAX_CHANNEL_NAME_BYTES - suffix.len())];
-            let candidate = format!("{prefix}{suffix}");
-            if !self.query_value("SELECT EXISTS (SELECT 1 FROM channels WHERE name = ?)", [&candidate])? {
-                return Ok(candidate);
-            }
-            number += 1;
-        }
     }
 
     /// Returns the date of `invite`. One that has none counts as made at `now`, by the phone's clock.
@@ -255,6 +245,28 @@ impl Store {
     }
 }
 
+type SecretsByName<'a> = BTreeMap<&'a str, &'a [u8]>;
+
+/// Whether `name` of `home` may mean another channel in `other_home`. A name with a suffix can result from an earlier
+/// import, so it counts unless both homes have it.
+fn is_name_ambiguous(name: &str, home: &SecretsByName, other_home: &SecretsByName) -> bool {
+    let has_other_secret = |name: &str| home.get(name) != other_home.get(name);
+    has_other_secret(name)
+        && other_home.keys().any(|&other| (other == name || has_suffix(other, name)) && has_other_secret(other))
+}
+
+/// Returns `name` with the suffix `number`, shortened to [`MAX_CHANNEL_NAME_BYTES`].
+fn append_suffix(name: &str, number: u32) -> String {
+    let suffix = format!("-{number}");
+    format!("{}{suffix}", &name[..name.floor_char_boundary(MAX_CHANNEL_NAME_BYTES - suffix.len())])
+}
+
+/// Whether `name` is `base_name` with a suffix that an import could have appended.
+fn has_suffix(name: &str, base_name: &str) -> bool {
+    let number = name.rsplit_once('-').and_then(|(_, digits)| digits.parse().ok());
+    number.is_some_and(|number| number >= FIRST_SUFFIX && name == append_suffix(base_name, number))
+}
+
 fn read_channel(row: &Row) -> rusqlite::Result<Channel> {
     let (first_epoch, invite_epoch) = (Epoch(row.get(3)?), Epoch(row.get(5)?));
     Ok(Channel {
@@ -285,62 +297,67 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn import_leaves_a_conflicting_name_to_the_newer_channel() {
-        check_conflicting_import(|index| Epoch(index).start_time());
+    /// Returns a store with one channel for each name and byte of a secret.
+    fn create_store(channels: &[(&str, u8)]) -> Store {
+        let store = Store::open_in_memory(&NetworkId([0; 32])).unwrap();
+        for &(name, byte) in channels {
+            store.add_channel(name, &Invite::from_bytes([byte; 32]), Epoch(byte.into()).start_time()).unwrap();
+        }
+        store
     }
 
-    #[test]
-    fn import_leaves_a_conflicting_name_to_the_later_channel_of_one_epoch() {
-        check_conflicting_import(|index| Timestamp(Epoch(10).start_time().0 + index));
-    }
-
-    fn check_conflicting_import(get_join_time: fn(u64) -> Timestamp) {
-        for importer_index in 0..2 {
-            let stores = [10, 20].map(|index| {
-                let store = Store::open_in_memory(&NetworkId([0; 32])).unwrap();
-                store.add_channel("friends", &Invite::from_bytes([index; 32]), get_join_time(index.into())).unwrap();
-                store
-            });
-            let (importer, exported) = (&stores[importer_index], stores[1 - importer_index].export_channels().unwrap());
-            for _ in 0..2 {
-                importer.import_channel(&exported[0], Epoch(30).start_time()).unwrap();
-                let get_secret = |name| importer.find_channel(name).unwrap().invite.expose_secret()[0];
-                assert_eq!(
-                    (["friends", "friends-2"].map(get_secret), importer.count_channels().unwrap()),
-                    ([20, 10], 2)
-                );
-            }
+    #[track_caller]
+    fn check_import(store: &Store, code: &[(&str, u8)], expected: &[(&str, u8)]) {
+        let exported = create_store(code).export_channels().unwrap();
+        for _ in 0..2 {
+            store.import_channels(&exported, Epoch(300).start_time()).unwrap();
+            let channels = store.load_channels().unwrap();
+            let actual = channels.iter().map(|channel| (&*channel.name, channel.invite.expose_secret()[0]));
+            assert_eq!(Vec::from_iter(actual), expected);
         }
     }
 
     #[test]
-    fn import_leaves_a_conflicting_name_to_the_later_join_of_an_older_invite() {
-        let [first, second] = [(); 2].map(|()| Store::open_in_memory(&NetworkId([0; 32])).unwrap());
-        first.add_channel("friends", &Invite::from_bytes([1; 32]), Epoch(10).start_time()).unwrap();
-        let former = first.export_channels().unwrap().remove(0);
-        first.remove_channel("friends").unwrap();
-        let invite =
-            Invite::from_bytes([2; 32]).with_date(InviteDate { first_epoch: Epoch(5), invite_epoch: Epoch(5) });
-        first.add_channel("friends", &invite, Epoch(20).start_time()).unwrap();
-        let current = first.export_channels().unwrap().remove(0);
-        for (exported, expected) in [(&former, 1), (&current, 2), (&former, 2)] {
-            second.import_channel(exported, Epoch(30).start_time()).unwrap();
-            assert_eq!(second.find_channel("friends").unwrap().invite.expose_secret()[0], expected);
+    fn import_leaves_a_reused_name_to_neither_channel_whichever_was_joined_first() {
+        for (local, imported) in [(1, 2), (2, 1)] {
+            let (store, expected) =
+                (create_store(&[("friends", local)]), [("friends-2", local), ("friends-3", imported)]);
+            check_import(&store, &[("friends", imported)], &expected);
+            check_import(&store, &[("friends", local)], &expected);
         }
     }
 
     #[test]
-    #[should_panic(expected = "known issue: the left channel keeps the name")]
-    fn known_issue_import_leaves_a_name_to_the_left_channel_after_a_join_with_a_slow_clock() {
-        let [first, second] = [(); 2].map(|()| Store::open_in_memory(&NetworkId([0; 32])).unwrap());
-        for (secret_byte, join_epoch) in [(1, Epoch(20)), (2, Epoch(10))] {
-            first.add_channel("friends", &Invite::from_bytes([secret_byte; 32]), join_epoch.start_time()).unwrap();
-            second.import_channel(&first.export_channels().unwrap()[0], Epoch(30).start_time()).unwrap();
-            first.remove_channel("friends").unwrap();
+    fn older_code_returns_no_reused_name_after_a_leave_or_in_a_later_home() {
+        let store = create_store(&[("friends", 1)]);
+        check_import(&store, &[("friends", 2)], &[("friends-2", 1), ("friends-3", 2)]);
+        store.remove_channel("friends-2").unwrap();
+        for store in [store, create_store(&[])] {
+            check_import(&store, &[("friends-3", 2)], &[("friends-3", 2)]);
+            check_import(&store, &[("friends", 1)], &[("friends-3", 2), ("friends-2", 1)]);
         }
-        let is_left_channel =
-            second.find_channel("friends").is_ok_and(|channel| channel.invite.expose_secret()[0] == 1);
-        assert!(!is_left_channel, "known issue: the left channel keeps the name");
+        check_import(&create_store(&[("friends", 1)]), &[("friends-3", 2)], &[("friends-2", 1), ("friends-3", 2)]);
+    }
+
+    #[test]
+    fn import_moves_no_name_between_channels_that_both_homes_have() {
+        let local = [("a", 1), ("b", 2)];
+        check_import(&create_store(&local), &[("old", 1), ("a", 2)], &[("old", 1), ("a-3", 2)]);
+        check_import(&create_store(&local), &[("b", 1), ("a", 2)], &[("b-3", 1), ("a-3", 2)]);
+    }
+
+    #[test]
+    fn import_keeps_the_suffixes_that_the_user_has_chosen() {
+        let code = [("room-2", 1), ("room", 2)];
+        check_import(&create_store(&[]), &code, &code);
+        check_import(&create_store(&code[..1]), &code, &code);
+        check_import(&create_store(&[("room", 3)]), &code, &[("room-3", 3), ("room-2", 1), ("room-4", 2)]);
+    }
+
+    #[test]
+    fn reused_name_of_the_maximum_length_is_shortened_for_its_suffixes() {
+        let name = "é".repeat(MAX_CHANNEL_NAME_BYTES / 2);
+        let [first, second] = [2, 3].map(|number| format!("{}-{number}", &name[2..]));
+        check_import(&create_store(&[(&name, 1)]), &[(&name, 2)], &[(&first, 1), (&second, 2)]);
     }
 }

@@ -85,7 +85,7 @@ fn import_reads_every_epoch_that_the_exporting_app_has_not_read() {
     store.mark_read(&store.peek_unread(None).unwrap().unwrap(), true).unwrap();
     let list_imported_gaps = |exported: &ExportedChannel| {
         let importer = Store::open_in_memory(&NETWORK_ID).unwrap();
-        importer.import_channel(exported, TIME + 100 * EPOCH_DURATION).unwrap();
+        importer.import_channels(std::slice::from_ref(exported), TIME + 100 * EPOCH_DURATION).unwrap();
         importer.find_channel("friends").unwrap().list_gaps(ALL_EPOCHS)
     };
     let exported = store.export_channels().unwrap();

@@ -278,9 +278,9 @@ async fn import_renames_local_channels_that_conflict() {
     second.join_channel("office", &renamed).unwrap();
     for _ in 0..2 {
         first.import_identity(&second.export_identity().unwrap()).unwrap();
-        assert_eq!(first.list_channels().unwrap(), ["friends-3", "office", "friends-2", "friends"]);
+        assert_eq!(first.list_channels().unwrap(), ["friends-3", "office", "friends-2", "friends-4"]);
     }
-    for (name, expected) in [("friends", replacement), ("friends-3", replaced), ("office", renamed)] {
+    for (name, expected) in [("friends-4", replacement), ("friends-3", replaced), ("office", renamed)] {
         assert_eq!(first.get_invite(name).unwrap().to_code(), expected.to_code(), "{name}");
     }
 }
