@@ -19,13 +19,13 @@ message must leave, and the table in `docs/client.md` lacked it. Waiting for a c
 
 **A corrupt copy opened without an error.** On real processes, 6 of 15 mixtures of the pages from before and after one `send` had an
 index that contradicted its table, and all opened. A copy now gets SQLite's `integrity_check` before its first use, and is refused with
-the cause. `identity export` still reads it. That costs one pass over a restored database. Pages have no checksums, so a mixture with
-an intact structure passes. Test: `copy_that_overlaps_a_write_is_consistent_or_refused`.
+the cause. `identity export` still reads it. That costs one pass over a restored database. A mixture with an intact structure
+fails [the checksum](bug-stale-log-changes-backup.md). Test: `copy_that_overlaps_a_write_is_consistent_or_refused`.
 
 **A suspended client used such a copy unchecked.** A model's reading of that fix found that the check ran only at `open` and `resume`, so a
 `send` after a restore succeeded in a database that `resume` then refused. The store now checks before its first statement after each
-close. An intact copy therefore costs one pass per call until `resume`. A file that is restored into its own home is no copy unless that
-home has sent since, and is not checked. Test: `corrupt_copy_that_replaces_a_closed_database_is_neither_read_nor_written`.
+close. An intact copy therefore costs one pass per call until `resume`.
+Test: `corrupt_copy_that_replaces_a_closed_database_is_neither_read_nor_written`.
 
 **Open: such a copy is not usable,** although the documents of 0.2.0 allowed it. See `known_issue_copy_that_overlaps_a_write_is_usable`.
 

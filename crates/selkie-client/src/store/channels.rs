@@ -122,7 +122,7 @@ impl Store {
         if removal_id == 0 {
             return Ok(());
         }
-        self.connection.execute_batch("VACUUM")?;
+        self.connection.run_vacuum()?;
         if !self.connection.truncate_log()? {
             let detail = "a reader keeps a deleted channel in the log; the next start erases it";
             return Err(SqliteFailure(ffi::Error::new(ffi::SQLITE_BUSY), Some(detail.into())).into());

@@ -1,4 +1,4 @@
-//! Tests of plain copies of the database that overlap a write.
+//! Tests of copies of the database that overlap a write, or that replace a home's file.
 
 use std::fs::{self, File};
 use std::io::Read;
@@ -87,20 +87,170 @@ fn known_issue_copy_that_overlaps_a_write_is_usable() {
     );
 }
 
-#[test]
-#[should_panic(expected = "known issue: a copy with half of a transaction opens")]
-fn known_issue_torn_copy_with_an_intact_structure_is_refused() {
-    let is_torn_copy_accepted = |page_count| {
-        let copy = copy_during_write(page_count, |store, byte| {
-            let sql = format!(
-                "BEGIN; UPDATE device SET binding_count = {byte}; INSERT INTO bindings VALUES (1, {byte}, x''); COMMIT"
-            );
-            store.connection.connect().unwrap().execute_batch(&sql).unwrap();
-        });
-        let sql = "SELECT binding_count != (SELECT count(*) FROM bindings) FROM device";
-        let connection = rusqlite::Connection::open(copy.path().join("client.sqlite")).unwrap();
-        connection.query_row(sql, [], |row| row.get(0)).unwrap() && open_store(&copy).is_ok()
+/// Returns a copy that has half of a transaction, and passes SQLite's integrity check.
+fn create_torn_copy() -> TempDir {
+    let create_copy = |page_count| {
+        copy_during_write(page_count, |store, byte| {
+            let write = || {
+                store.execute("UPDATE device SET binding_count = ?", [byte])?;
+                store.execute("INSERT INTO bindings VALUES (1, ?, x'')", [byte])
+            };
+            store.run_transaction(write).unwrap();
+        })
     };
-    assert!(!is_torn_copy_accepted(0));
-    assert!(!(1..40).any(is_torn_copy_accepted), "known issue: a copy with half of a transaction opens");
+    let is_torn = |copy: &TempDir| {
+        let sql = "SELECT binding_count != (SELECT count(*) FROM bindings) AND integrity_check = 'ok'
+                   FROM device, pragma_integrity_check";
+        let connection = Connection::open(copy.path().join("client.sqlite")).unwrap();
+        connection.query_row(sql, [], |row| row.get(0)).unwrap()
+    };
+    (0..40).map(create_copy).find(is_torn).unwrap()
+}
+
+#[track_caller]
+fn assert_refused(home: &TempDir) {
+    for _ in 0..2 {
+        let error = open_store(home).err().expect("a copy with half of a transaction opens");
+        assert!(error.to_string().contains("copied during a write"), "{error}");
+    }
+}
+
+#[test]
+fn torn_copy_with_an_intact_structure_is_refused() {
+    assert_refused(&create_torn_copy());
+}
+
+#[test]
+fn torn_copy_is_refused_in_its_own_home() {
+    let home = tempfile::tempdir().unwrap();
+    let path = home.path().join("client.sqlite");
+    let [old, new] = [1, 2].map(|byte| {
+        queue_message(&open_store(&home).unwrap(), byte);
+        fs::read(&path).unwrap()
+    });
+    let last_page = old.chunks(PAGE_BYTES).zip(new.chunks(PAGE_BYTES)).rposition(|(old, new)| old != new).unwrap();
+    // File times advance once per tick of the kernel, at least every 10 ms.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    fs::write(&path, [&old[..last_page * PAGE_BYTES], &new[last_page * PAGE_BYTES..]].concat()).unwrap();
+    assert_refused(&home);
+    fs::remove_file(home.path().join("client.sqlite-wal")).unwrap();
+    assert_refused(&home);
+}
+
+fn queue_message(store: &Store, byte: u8) {
+    store.enqueue_message(MessageUid([byte; 16]), &Invite::from_bytes([2; 32]), b"text", TIME).unwrap();
+}
+
+/// Returns a home whose process has queued two messages, and was killed between a commit and its checkpoint. That commit
+/// has set `binding_count` to 7. `write_backup` gets the store and its file after the first message.
+fn kill_before_checkpoint(write_backup: impl FnOnce(&Store, &Path)) -> TempDir {
+    let [home, killed_home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (store, path) = (open_store(&home).unwrap(), home.path().join("client.sqlite"));
+    queue_message(&store, 1);
+    write_backup(&store, &path);
+    queue_message(&store, 2);
+    let reader = Connection::open(&path).unwrap();
+    reader.execute_batch("BEGIN").unwrap();
+    reader.query_row("SELECT 1 FROM device", [], |_| Ok(())).unwrap();
+    store.execute("UPDATE device SET binding_count = 7", []).unwrap();
+    for name in ["client.sqlite", "client.sqlite-wal", "client.sqlite-shm"] {
+        fs::copy(home.path().join(name), killed_home.path().join(name)).unwrap();
+    }
+    killed_home
+}
+
+/// Returns the number of pending messages and `binding_count`, on which a snapshot and the opened home must agree.
+fn read_counts(home: &TempDir) -> (u64, u64) {
+    let read_counts = |store: Store| {
+        (store.count_pending().unwrap(), store.query_value("SELECT binding_count FROM device", []).unwrap())
+    };
+    let counts = read_counts(Store::load_snapshot(&home.path().join("client.sqlite"), &NETWORK_ID).unwrap());
+    assert_eq!(read_counts(open_store(home).unwrap()), counts);
+    counts
+}
+
+#[test]
+fn log_of_a_process_killed_before_its_checkpoint_completes_its_own_file() {
+    assert_eq!(read_counts(&kill_before_checkpoint(|_, _| ())), (2, 7));
+}
+
+fn write_version_2_backup(path: &Path) {
+    Connection::open(path).unwrap().execute_batch(include_str!("../../tests/fixtures/store-v2.sql")).unwrap();
+}
+
+#[test]
+fn log_of_a_process_killed_before_its_checkpoint_changes_no_backup() {
+    let backup_writers: [fn(&Store, &Path, &Path); 3] = [
+        |_, path, backup| _ = fs::copy(path, backup).unwrap(),
+        |store, _, backup| store.copy_database(backup).unwrap(),
+        |_, _, backup| write_version_2_backup(backup),
+    ];
+    for (index, write_backup) in backup_writers.into_iter().enumerate() {
+        let backup = tempfile::NamedTempFile::new().unwrap();
+        let home = kill_before_checkpoint(|store, path| write_backup(store, path, backup.path()));
+        fs::copy(&backup, home.path().join("client.sqlite")).unwrap();
+        assert_eq!(read_counts(&home), (1, 0), "index = {index}");
+    }
+}
+
+#[test]
+fn copy_opens_after_a_write_by_another_program() {
+    for is_reopened in [false, true] {
+        let [home, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let path = home.path().join("client.sqlite");
+        queue_message(&open_store(&home).unwrap(), 1);
+        Connection::open(&path).unwrap().execute("UPDATE device SET binding_count = 7", []).unwrap();
+        if is_reopened {
+            open_store(&home).unwrap();
+        }
+        fs::copy(path, copy.path().join("client.sqlite")).unwrap();
+        assert_eq!(read_counts(&copy), (1, 7));
+    }
+}
+
+#[test]
+fn snapshot_is_consistent_while_a_suspended_client_writes() {
+    let home = tempfile::tempdir().unwrap();
+    let mut store = open_store(&home).unwrap();
+    // The two rows are 4 MB apart, so that a commit fits between their reads.
+    store.execute("INSERT INTO cache VALUES ('padding', zeroblob(4000000))", []).unwrap();
+    store.execute("CREATE TABLE mirror AS SELECT 0 AS mirrored_count", []).unwrap();
+    let writer = std::thread::spawn(move || {
+        for count in 0..100 {
+            let write = || {
+                store.execute("UPDATE device SET binding_count = ?", [count])?;
+                store.execute("UPDATE mirror SET mirrored_count = ?", [count])
+            };
+            store.run_transaction(write).unwrap();
+            store.close();
+        }
+    });
+    while !writer.is_finished() {
+        let snapshot = Store::load_snapshot(&home.path().join("client.sqlite"), &NETWORK_ID).unwrap();
+        let sql = "SELECT binding_count - mirrored_count FROM device, mirror";
+        assert_eq!(snapshot.query_value::<i64>(sql, []).unwrap(), 0);
+    }
+    writer.join().unwrap();
+}
+
+#[test]
+fn older_backup_that_replaces_a_closed_database_is_migrated() {
+    let (home, backup) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let mut store = open_store(&home).unwrap();
+    store.close();
+    write_version_2_backup(backup.path());
+    fs::copy(&backup, home.path().join("client.sqlite")).unwrap();
+    assert_eq!(store.find_channel("friends").unwrap().name, "friends");
+    assert!(store.needs_takeover().unwrap());
+    assert_eq!(store.query_value::<String>("PRAGMA journal_mode", []).unwrap(), "wal");
+}
+
+#[test]
+fn backup_of_another_network_that_replaces_a_closed_database_is_refused() {
+    let [home, other_home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut store = open_store(&home).unwrap();
+    store.close();
+    Store::open(&other_home.path().join("client.sqlite"), &NetworkId([8; 32])).unwrap();
+    fs::copy(other_home.path().join("client.sqlite"), home.path().join("client.sqlite")).unwrap();
+    assert!(matches!(store.count_pending(), Err(Error::WrongNetwork)));
 }

@@ -3,26 +3,24 @@
 use std::cell::{Cell, OnceCell};
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::ErrorKind;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use rusqlite::backup::Backup;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, MAIN_DB, OpenFlags, Transaction, TransactionBehavior, ffi};
 use rustix::fs::{AtFlags, statat};
 use rustix::io::Errno;
 
-use super::OWNER_ONLY;
+use super::{OWNER_ONLY, checksum, recovery};
 use crate::{Error, Result};
 
 /// How long a statement waits for another process's write.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the checkpoint after a commit waits for other processes' reads. The next checkpoint includes what it leaves.
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(250);
-const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_millis(1);
+pub const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// A longer log is truncated to this size when it restarts.
 const MAX_IDLE_LOG_BYTES: i64 = 4 << 20;
 const STATEMENT_CACHE_CAPACITY: usize = 48;
@@ -30,7 +28,7 @@ const LOCK_WAIT_HOOK_INTERVAL: Duration = Duration::from_millis(50);
 
 static LOCK_WAIT_HOOK: OnceLock<fn()> = OnceLock::new();
 
-/// Has each thread that waits for another process's write to a home call `hook` every 50 ms. That thread's
+/// Has each thread that waits for another process's write to a home call `hook` at least every 50 ms. That thread's
 /// client has no transaction open then, so `hook` may stop or end the process. Only the first call takes effect.
 pub fn set_lock_wait_hook(hook: fn()) {
     LOCK_WAIT_HOOK.get_or_init(|| hook);
@@ -60,15 +58,15 @@ impl Database {
         }
         let path = std::path::absolute(path).map_err(|error| Error::from_io(path, error))?;
         let database = Self { path: Some(path), ..Self::default() };
-        // The statement upgrades a read lock, for which SQLite does not call the busy handler.
-        let deadline = Instant::now() + BUSY_TIMEOUT;
-        while let Err(error) = database.connect()?.execute_batch("PRAGMA journal_mode = WAL") {
-            if error.sqlite_error_code() != Some(ErrorCode::DatabaseBusy) || Instant::now() >= deadline {
-                return Err(error.into());
-            }
-            std::thread::sleep(CHECKPOINT_RETRY_INTERVAL);
-        }
+        database.enable_log()?;
         Ok(database)
+    }
+
+    /// Switches a new or restored file to a write-ahead log.
+    pub fn enable_log(&self) -> Result<()> {
+        let connection = self.connect()?;
+        // The statement upgrades a read lock, for which SQLite does not call the busy handler.
+        Ok(retry_while_busy(|| connection.execute_batch("PRAGMA main.journal_mode = WAL"))?)
     }
 
     pub fn open_in_memory() -> Result<Self> {
@@ -80,23 +78,7 @@ impl Database {
 
     /// Copies the database at `path` into memory. It needs no write access.
     pub fn load_snapshot(path: &Path) -> Result<Self> {
-        // SQLite would create the files of a missing log, and needs space for the index of an empty one.
-        let is_immutable = !append_suffix(path, "-wal").metadata().is_ok_and(|log| log.len() > 0);
-        // In exclusive mode SQLite builds a missing index in memory. A read-only file cannot take that mode's lock.
-        let lacks_index = !is_immutable && !append_suffix(path, "-shm").exists();
-        let vfs = if lacks_index { "unix-none" } else { "unix" };
-        let escaped_path: String = path.as_os_str().as_bytes().iter().map(|byte| format!("%{byte:02X}")).collect();
-        let source = Connection::open_with_flags(
-            format!("file:{escaped_path}?immutable={is_immutable}&vfs={vfs}"),
-            OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI,
-        )?;
-        source.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
-        if lacks_index {
-            source.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
-        }
-        let mut connection = Connection::open_in_memory()?;
-        Backup::new(&source, &mut connection)?.run_to_completion(i32::MAX, CHECKPOINT_RETRY_INTERVAL, None)?;
-        Ok(Self { connection: configure_connection(connection)?.into(), ..Self::default() })
+        Ok(Self { connection: configure_connection(recovery::load_snapshot(path)?)?.into(), ..Self::default() })
     }
 
     /// Returns the connection, and first opens it if it is closed.
@@ -108,6 +90,7 @@ impl Database {
             return Ok(connection);
         }
         let path = self.path.as_ref().expect("a database in memory is never closed");
+        recovery::recover_database(path)?;
         let connection = match open_connection(path, "NORMAL", BUSY_TIMEOUT) {
             // Exclusive mode needs no `-shm` file. Two processes that both waited for that mode's lock would deadlock.
             Err(rusqlite::Error::SqliteFailure(code, _)) if code.extended_code.get() == ffi::SQLITE_IOERR_SHMSIZE => {
@@ -171,6 +154,12 @@ impl Database {
         Ok(self.connect()?.execute_batch(sql)?)
     }
 
+    /// Rewrites the database without its free pages. The temporary copy is a file, because it can exceed the memory.
+    pub fn run_vacuum(&self) -> Result<()> {
+        let result = self.execute_batch("PRAGMA temp_store = DEFAULT; VACUUM");
+        self.execute_batch("PRAGMA temp_store = MEMORY").and(result)
+    }
+
     /// Whether a statement would now commit to a file by itself.
     pub fn is_file_autocommit(&self) -> Result<bool> {
         Ok(self.path.is_some() && self.connect()?.is_autocommit())
@@ -186,7 +175,7 @@ impl Database {
         self.check_path()?;
         let Some(path) = &self.path else { return body().and_then(|value| Ok(transaction.commit().map(|()| value)?)) };
         let committed_bytes = query_size(connection)?;
-        let value = body()?;
+        let value = checksum::track_changes(connection, body)?;
         let new_bytes = query_size(connection)?;
         // In a shorter file, another process's checkpoint could be writing the pages that the allocation zeroes.
         if new_bytes > committed_bytes && fs::metadata(path).is_ok_and(|file| file.len() >= committed_bytes) {
@@ -214,8 +203,8 @@ impl Database {
     fn restart_log(&self) -> Result<()> {
         let connection = self.connect()?;
         let transaction = try_begin_transaction(connection, Duration::ZERO)?;
-        // The table's root page is the write. A flush skips the first page, which is all that a pragma changes.
-        connection.execute_batch("CREATE TABLE log_restart (unused)")?;
+        // A flush skips the first page, which is all that a pragma changes.
+        connection.execute_batch("DELETE FROM checksum")?;
         connection.cache_flush()?;
         Ok(transaction.rollback()?)
     }
@@ -247,14 +236,22 @@ fn open_connection(path: &Path, locking_mode: &str, busy_timeout: Duration) -> r
     connection.pragma_update(None, "locking_mode", locking_mode)?;
     keep_log_files(&connection)?;
     connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON")?;
+    // The checksum's triggers and their statement journals must not depend on a temporary directory.
+    connection.pragma_update(None, "temp_store", "MEMORY")?;
+    checksum::register_function(&connection)?;
     Ok(connection)
 }
 
-/// Waits up to [`BUSY_TIMEOUT`] for the write lock, and calls [`LOCK_WAIT_HOOK`] meanwhile.
+/// Waits up to [`BUSY_TIMEOUT`] for the write lock.
 fn begin_transaction(connection: &Connection) -> rusqlite::Result<Transaction<'_>> {
+    retry_while_busy(|| try_begin_transaction(connection, LOCK_WAIT_HOOK_INTERVAL))
+}
+
+/// Repeats `attempt` for up to [`BUSY_TIMEOUT`] while it fails with `SQLITE_BUSY`, and calls [`LOCK_WAIT_HOOK`] meanwhile.
+pub fn retry_while_busy<T>(attempt: impl Fn() -> rusqlite::Result<T>) -> rusqlite::Result<T> {
     let deadline = Instant::now() + BUSY_TIMEOUT;
     loop {
-        let result = try_begin_transaction(connection, LOCK_WAIT_HOOK_INTERVAL);
+        let result = attempt();
         let is_busy = result.as_ref().is_err_and(|error| error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy));
         if !is_busy || Instant::now() >= deadline {
             return result;
@@ -262,6 +259,7 @@ fn begin_transaction(connection: &Connection) -> rusqlite::Result<Transaction<'_
         if let Some(hook) = LOCK_WAIT_HOOK.get() {
             hook();
         }
+        std::thread::sleep(CHECKPOINT_RETRY_INTERVAL);
     }
 }
 
@@ -318,7 +316,7 @@ fn allocate_file(connection: &Connection, size_bytes: u64) -> Result<()> {
     Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), Some(detail)).into())
 }
 
-fn append_suffix(database_path: &Path, suffix: &str) -> PathBuf {
+pub fn append_suffix(database_path: &Path, suffix: &str) -> PathBuf {
     let mut path = database_path.as_os_str().to_owned();
     path.push(suffix);
     path.into()
@@ -362,13 +360,6 @@ mod tests {
     #[test]
     fn log_of_a_killed_process_changes_no_backup_that_replaces_its_database() {
         assert_eq!(restore_after_kill(|database| set_version(database, 2)), 1);
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: the log has changed the backup")]
-    fn known_issue_log_of_a_process_killed_before_its_checkpoint_changes_a_backup() {
-        let version = restore_after_kill(|database| database.execute_batch("PRAGMA user_version = 2"));
-        assert_eq!(version, 1, "known issue: the log has changed the backup");
     }
 
     #[test]

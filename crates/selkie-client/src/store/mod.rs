@@ -3,6 +3,7 @@
 mod bindings;
 mod cache;
 mod channels;
+mod checksum;
 #[cfg(test)]
 mod copy_tests;
 mod counter;
@@ -14,6 +15,7 @@ mod inbox;
 mod inbox_tests;
 mod member;
 mod outbox;
+mod recovery;
 mod registry;
 #[cfg(test)]
 mod rollback_tests;
@@ -27,7 +29,7 @@ mod upgrade_tests;
 use std::cell::Cell;
 use std::path::Path;
 
-use rusqlite::{Connection, OptionalExtension, Params, Row, ffi};
+use rusqlite::{Connection, OptionalExtension, Params, Row};
 use selkie_protocol::{NetworkId, Timestamp};
 
 pub(crate) use cache::CacheKey;
@@ -66,13 +68,15 @@ pub struct Store {
     connection: Database,
     /// `None` for a database in memory.
     stamp: Option<StampFile>,
+    network_id: NetworkId,
     /// Set by [`Self::close`], after which a copy can replace the file.
     needs_verification: Cell<bool>,
 }
 
 impl Store {
-    fn new(connection: Database, stamp: Option<StampFile>) -> Self {
-        Self { connection, stamp, needs_verification: Cell::new(false) }
+    fn new(connection: Database, stamp: Option<StampFile>, network_id: &NetworkId) -> Result<Self> {
+        let store = Self { connection, stamp, network_id: *network_id, needs_verification: Cell::new(false) };
+        store.initialize().map(|()| store)
     }
 
     /// Opens the database at `path`, creates it if it is missing, and makes it owner-only.
@@ -81,18 +85,18 @@ impl Store {
     /// epochs in which the original might have sent.
     pub fn open(path: &Path, network_id: &NetworkId) -> Result<Self> {
         let connection = Database::open(path)?;
-        Self::new(connection, Some(StampFile::open(path)?)).initialize(network_id)
+        Self::new(connection, Some(StampFile::open(path)?), network_id)
     }
 
     /// Creates a database that lasts as long as this value.
     pub fn open_in_memory(network_id: &NetworkId) -> Result<Self> {
         let connection = Database::open_in_memory()?;
-        Self::new(connection, None).initialize(network_id)
+        Self::new(connection, None, network_id)
     }
 
     /// Copies the database at `path` into memory, and migrates only the copy.
     pub(crate) fn load_snapshot(path: &Path, network_id: &NetworkId) -> Result<Self> {
-        Self::new(Database::load_snapshot(path)?, None).initialize(network_id)
+        Self::new(Database::load_snapshot(path)?, None, network_id)
     }
 
     /// Returns the network of the database at `path`, or `None` if that is missing or empty.
@@ -106,13 +110,13 @@ impl Store {
         Ok(connection.table_exists(None, "device")?.then(read_id).transpose()?)
     }
 
-    fn initialize(self, network_id: &NetworkId) -> Result<Self> {
+    fn initialize(&self) -> Result<()> {
         self.run_transaction(|| {
             self.verify_copy()?;
             // Another process changes the stamp only under the write lock, which this transaction holds.
             let file_id = &self.stamp.as_ref().map(StampFile::read_stamp).transpose()?.unwrap_or_default();
             match self.query_value("PRAGMA user_version", [])? {
-                0 => self.create_schema(network_id, file_id)?,
+                0 => self.create_schema(&self.network_id, file_id)?,
                 SCHEMA_VERSION => {}
                 version @ ..SCHEMA_VERSION => {
                     self.migrate_schema(version)?;
@@ -124,15 +128,26 @@ impl Store {
                 }
                 version => return Err(Error::UnsupportedStoreVersion { version, supported: SCHEMA_VERSION }),
             }
-            if self.query_value::<[u8; 32]>("SELECT network_id FROM device", [])? != network_id.0 {
-                return Err(Error::WrongNetwork);
-            }
+            self.check_network()?;
             self.check_copies()
         })?;
         if let Err(error) = self.erase_deleted() {
             tracing::warn!(%error, "the files still hold a channel that was left");
         }
-        Ok(self)
+        Ok(())
+    }
+
+    fn check_network(&self) -> Result<()> {
+        let is_same_network = self.query_value("SELECT network_id = ? FROM device", [self.network_id.0])?;
+        if is_same_network { Ok(()) } else { Err(Error::WrongNetwork) }
+    }
+
+    /// Checks and migrates a backup that has replaced the closed file. It writes nothing to an unchanged one.
+    fn prepare_reopened_file(&self) -> Result<()> {
+        self.verify_copy()?;
+        self.check_network()?;
+        self.connection.enable_log()?;
+        if self.query_value::<u32>("PRAGMA user_version", [])? == SCHEMA_VERSION { Ok(()) } else { self.initialize() }
     }
 
     /// Fails if the database is a copy, and corrupt. It reads all of a copy, until [`Self::check_copies`] has recorded it.
@@ -143,15 +158,7 @@ impl Store {
         {
             return Ok(());
         }
-        let report: String = self.query_value("PRAGMA integrity_check(1)", [])?;
-        if report == "ok" {
-            return Ok(());
-        }
-        let report = report.lines().last().unwrap_or_default();
-        let detail = format!(
-            "the file is corrupt ({report}); it may have been copied during a write, so restore another backup"
-        );
-        Err(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_CORRUPT), Some(detail)).into())
+        Ok(checksum::verify_database(self.connection.connect()?)?)
     }
 
     /// Of two homes that version 4 has left on one leaf, one was imported or copied. Such a home takes over before it
@@ -185,13 +192,13 @@ impl Store {
     /// Closes the database's files until the next use.
     pub(crate) fn close(&mut self) {
         self.connection.close();
-        self.needs_verification.set(true);
+        self.needs_verification.set(self.is_persistent());
     }
 
-    /// Returns the connection. After [`Self::close`], it fails for as long as [`Self::verify_copy`] does.
+    /// Returns the connection. After [`Self::close`], it fails for as long as [`Self::prepare_reopened_file`] does.
     fn open_connection(&self) -> Result<&Connection> {
         if self.needs_verification.take() {
-            self.verify_copy().inspect_err(|_| self.needs_verification.set(true))?;
+            self.prepare_reopened_file().inspect_err(|_| self.needs_verification.set(true))?;
         }
         self.connection.connect()
     }
