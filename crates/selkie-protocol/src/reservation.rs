@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use selkie_rln::{ExternalNullifier, IdentitySecret, Nullifier, Share, Signal};
 
-use crate::{Epoch, Rejection, hash_parts, split_chunks, to_array, wire};
+use crate::ed25519::SignedDigest;
+use crate::{Epoch, Hash, Rejection, Roster, SignatureChecker, hash_parts, split_chunks, to_array, wire};
 
 const SIGNAL_BYTES: usize = 32;
 const DIGEST_BYTES: usize = 48;
@@ -57,8 +58,8 @@ pub struct Reservation {
 }
 
 impl Reservation {
-    /// The most digests that a validator reports: one for each coordinator of the cell, and two recorded shares.
-    pub const MAX_OTHER_DIGESTS: usize = crate::VALIDATOR_GROUP_SIZE + 2;
+    /// The most digests that a validator reports: one for each coordinator of the cell, two merged shares and two proven ones.
+    pub const MAX_OTHER_DIGESTS: usize = crate::VALIDATOR_GROUP_SIZE + 4;
 
     /// Validates a wire message.
     pub fn from_wire(reservation: &wire::Reservation) -> Result<Self, Rejection> {
@@ -67,6 +68,33 @@ impl Reservation {
             nullifier: Nullifier::from_bytes(&reservation.nullifier)?,
             digest: ShareDigest(to_array("share_digest", &reservation.share_digest)?),
         })
+    }
+
+    /// The statement that a validator signs once the reservation is on its disk. `roster` is that of the epoch.
+    pub fn hash_grant(&self, roster: &Roster, other_digests: &[u8]) -> Hash {
+        let epoch = self.epoch.0.to_le_bytes();
+        let parts = [&roster.hash()[..], &epoch, self.nullifier.as_bytes(), &self.digest.0, other_digests];
+        hash_parts("selkie reservation grant v1", &parts)
+    }
+
+    /// Whether `grants` are those of different validators for this reservation.
+    pub fn are_grants_valid(
+        &self,
+        grants: &[wire::ReservationGrant],
+        roster: &Roster,
+        checker: &SignatureChecker,
+    ) -> bool {
+        let validators = roster.get_validators(&self.nullifier);
+        let claims = Vec::from_iter((0..).zip(validators.members()).filter_map(|(index, validator)| {
+            let grant = grants.iter().find(|grant| grant.signer_index == index)?;
+            let digest = self.hash_grant(roster, &grant.other_digests);
+            Some(SignedDigest {
+                signer: &validator.public_key,
+                digest,
+                signature: grant.signature[..].try_into().ok()?,
+            })
+        }));
+        claims.len() == grants.len() && checker.are_valid(claims)
     }
 
     /// Encodes the reservation.

@@ -95,6 +95,8 @@ pub struct Relays {
     pub default_verdict: Verdict,
     /// Replaces the answer to every reservation.
     pub reservation_answer: Option<reply::Body>,
+    /// Changes the real answer to a reservation, given its coordinator.
+    pub tamper_reservation: Box<dyn Fn(RelayId, wire::Reserved) -> reply::Body>,
     pub stale_root: Option<MerkleRoot>,
     pub publishes: Vec<Seen<(Envelope, MerkleRoot)>>,
     pub reservations: Vec<Seen<wire::Reservation>>,
@@ -147,6 +149,7 @@ impl Relays {
             verdicts,
             default_verdict: Verdict::Accept,
             reservation_answer: None,
+            tamper_reservation: Box::new(|_, reserved| reply::Body::Reserved(reserved)),
             stale_root: None,
             publishes,
             reservations: Vec::new(),
@@ -422,6 +425,7 @@ impl Relays {
             reply::Body::Delivery(message) if message.envelope == self.other_side_envelope => {
                 return None;
             }
+            reply::Body::Reserved(reserved) => body = (self.tamper_reservation)(stream.target, reserved.clone()),
             reply::Body::EpochComplete(_) if self.is_completion_blocked => return None,
             reply::Body::EpochComplete(complete) if is_hiding && !stream.is_fanout => {
                 complete.digest =

@@ -1,5 +1,6 @@
 //! Copies that no home can detect. The scripted relays fail the test if two envelopes have one nullifier.
 
+use std::cell::OnceCell;
 use std::time::Duration;
 
 use selkie_client::{Event, Membership};
@@ -69,10 +70,15 @@ fn reservations_stop_a_copy_while_the_shares_are_in_transit() {
 #[test]
 fn forged_conflict_or_coordinator_without_reservations_holds_up_no_message() {
     let share = Share { x: Signal::derive("test", &[]), y: ShareValue::from_bytes(&[1; 32]).unwrap() };
-    let forged = wire::Reserved { other_digests: ShareDigest::encode_list([ShareDigest::new(share)]) };
-    for answer in [reply::Body::Reserved(forged), reply::Body::Refusal(Rejection::malformed("scripted").into())] {
+    for is_forged in [true, false] {
         let mut world = World::connect(9, 1);
-        world.relays.reservation_answer = Some(answer);
+        world.restart_phone();
+        world.relays.tamper_reservation = Box::new(move |_, reserved| {
+            let other_digests = ShareDigest::encode_list([ShareDigest::new(share)]);
+            reply::Body::Reserved(wire::Reserved { other_digests, ..reserved })
+        });
+        world.relays.reservation_answer =
+            (!is_forged).then(|| reply::Body::Refusal(Rejection::malformed("scripted").into()));
         let ids = world.send_many(20);
         world.run_for(Duration::from_secs(5));
         assert_eq!(world.list_accepted(&ids).len(), 20);
@@ -190,13 +196,53 @@ fn known_issue_copy_that_stays_connected_reserves_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a lying coordinator hides")]
-fn known_issue_lying_coordinator_gets_an_undetected_copy_slashed() {
-    let mut world = World::connect(9, 1);
-    world.relays.reservation_answer = Some(reply::Body::Reserved(wire::Reserved::default()));
-    let mut other_home = clone_home(&mut world);
-    let is_reused = is_nullifier_reused(world, |world| world.swap_home(&mut other_home));
-    assert!(!is_reused, "known issue: a lying coordinator hides the first copy's reservation");
+fn lying_coordinator_gets_no_undetected_copy_slashed() {
+    let lies: [fn(wire::Reserved) -> reply::Body; 3] = [
+        |_| reply::Body::Reserved(wire::Reserved::default()),
+        |_| reply::Body::Refusal(Rejection::malformed("envelope is missing").into()),
+        |_| {
+            let forge_grant = |signer_index| wire::ReservationGrant {
+                signer_index,
+                signature: vec![1; 64].into(),
+                ..Default::default()
+            };
+            reply::Body::Reserved(wire::Reserved { grants: (0..5).map(forge_grant).collect(), ..Default::default() })
+        },
+    ];
+    for tell_lie in lies {
+        let mut world = World::connect(9, 1);
+        let mut other_home = clone_home(&mut world);
+        world.send_many(20);
+        world.run_for(Duration::from_secs(5));
+        let liar = OnceCell::new();
+        world.relays.tamper_reservation = Box::new(move |coordinator, reserved| {
+            if *liar.get_or_init(|| coordinator) == coordinator {
+                tell_lie(reserved)
+            } else {
+                reply::Body::Reserved(reserved)
+            }
+        });
+        world.swap_home(&mut other_home);
+        let id = world.send("second");
+        world.run_for(2 * EPOCH_DURATION);
+        assert_eq!(world.list_accepted(&[id]).len(), 1);
+    }
+}
+
+#[test]
+fn coordinator_cannot_remove_a_digest_from_the_grants() {
+    for are_grants_changed in [false, true] {
+        let mut world = World::connect(9, 1);
+        let mut other_home = clone_home(&mut world);
+        // The first home reserves nothing, so that the second gets grants.
+        world.run_for(EPOCH_DURATION);
+        world.relays.tamper_reservation = Box::new(move |_, mut reserved| {
+            reserved.other_digests.clear();
+            reserved.grants.iter_mut().filter(|_| are_grants_changed).for_each(|grant| grant.other_digests.clear());
+            reply::Body::Reserved(reserved)
+        });
+        assert!(!is_nullifier_reused(world, |world| world.swap_home(&mut other_home)));
+    }
 }
 
 #[test]
@@ -210,8 +256,7 @@ fn known_issue_copy_gets_slashed_under_relays_without_reservations() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restart of the cell")]
-fn known_issue_restart_loses_the_reservations_of_shares_in_transit() {
+fn restart_keeps_the_reservations_of_shares_in_transit() {
     let mut world = World::connect(9, 1);
     world.relays.default_verdict = Verdict::SignAlone;
     let mut clone = Some(clone_home(&mut world));
@@ -222,5 +267,5 @@ fn known_issue_restart_loses_the_reservations_of_shares_in_transit() {
         world.swap_home(&mut other_home);
         world.run_for(Duration::from_secs(20));
     });
-    assert!(!is_reused, "known issue: a restart of the cell loses its reservations");
+    assert!(!is_reused, "a restart of the cell has lost its reservations");
 }

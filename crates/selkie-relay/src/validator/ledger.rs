@@ -13,6 +13,7 @@ use super::incarnations::Incarnations;
 use super::intake::VerifiedRequest;
 use super::records::{Record, RecordLog};
 use super::recovery::Answer;
+use super::reservations::{ReservationRequest, Reservations};
 use super::{Completion, log_failure};
 use crate::Lane;
 use crate::context::Context;
@@ -26,6 +27,7 @@ const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// What a starting validator reads from its disk.
 pub struct StoredState {
     epochs: BTreeMap<Epoch, EpochRecords>,
+    reservations: Reservations,
     /// The last records before the stop, which may not have been handed off.
     pub undecided: Vec<(Epoch, Record)>,
     /// The segments with unfinished handoffs.
@@ -61,7 +63,8 @@ impl StoredState {
         for log in [RecordLog::UNCERTIFIED, RecordLog::KEPT, RecordLog::REREAD] {
             backlog_ids.extend(log.list_epochs(storage)?.into_iter().map(|epoch| (epoch, log)));
         }
-        Ok(Self { epochs, undecided, backlog_ids })
+        let reservations = Reservations::load(storage, get_first_kept_epoch(now))?;
+        Ok(Self { epochs, reservations, undecided, backlog_ids })
     }
 }
 
@@ -91,12 +94,14 @@ impl<T> Deref for Durable<T> {
 #[derive(Default)]
 pub struct Waiters {
     pub votes: Vec<VerifiedRequest>,
+    pub reservations: Vec<ReservationRequest>,
     pub page_requests: Vec<(RelayId, wire::MergeRequest)>,
     pub merge_answers: Vec<Answer>,
 }
 
 pub struct Ledger {
     pub epochs: BTreeMap<Epoch, EpochRecords>,
+    pub reservations: Reservations,
     /// Earlier epochs have left memory. They stay closed even if the clock goes back.
     first_epoch: Epoch,
     /// They wait until all the records and incarnations known now are on disk.
@@ -110,6 +115,7 @@ impl Ledger {
         let first_epoch = get_first_kept_epoch(load_time);
         Self {
             epochs: stored.epochs,
+            reservations: stored.reservations,
             first_epoch,
             waiters: Waiters::default(),
             group_commit: GroupCommit::new(VOTE_SLOT, WRITE_RETRY_INTERVAL),
@@ -137,9 +143,11 @@ impl Ledger {
         if first_epoch > self.first_epoch {
             self.first_epoch = first_epoch;
             self.epochs = self.epochs.split_off(&first_epoch);
+            self.reservations.remove_before(first_epoch);
             let first_stored = (first_epoch.start_time() - context.network.parameters().evidence_retention()).epoch();
             context.spawn(Lane::Records, move |services| {
-                Completion::Maintained(RecordLog::ALL.remove_before(&services.storage, first_stored))
+                let result = Reservations::remove_segments_before(&services.storage, first_epoch);
+                Completion::Maintained(RecordLog::ALL.remove_before(&services.storage, first_stored).and(result))
             });
         }
     }
@@ -147,8 +155,8 @@ impl Ledger {
     pub fn start_commit(&mut self, context: &mut Context, incarnations: &mut Incarnations) {
         incarnations.schedule_rewrite(context.uptime);
         let has_unwritten = |records: &EpochRecords| records.written_count < records.as_slice().len();
-        let Waiters { votes, page_requests, merge_answers } = &self.waiters;
-        let has_waiters = votes.len() + page_requests.len() + merge_answers.len() > 0;
+        let Waiters { votes, reservations, page_requests, merge_answers } = &self.waiters;
+        let has_waiters = votes.len() + reservations.len() + page_requests.len() + merge_answers.len() > 0;
         let has_work = has_waiters || incarnations.is_dirty || self.epochs.values().any(has_unwritten);
         if !self.group_commit.try_start(context, has_work && !self.is_disk_failing()) {
             return;
@@ -168,7 +176,10 @@ impl Ledger {
         context.spawn(Lane::Records, move |services| {
             let storage = &services.storage;
             let result = claims.map_or(Ok(()), |claims| Incarnations::store(storage, &claims)).and_then(|()| {
-                unwritten.iter().try_for_each(|(epoch, records)| RecordLog::ALL.append(storage, *epoch, time, records))
+                unwritten
+                    .iter()
+                    .try_for_each(|(epoch, records)| RecordLog::ALL.append(storage, *epoch, time, records))?;
+                Reservations::store_requests(storage, &commit.waiters.reservations)
             });
             Completion::Committed(commit, result)
         });

@@ -32,7 +32,6 @@ use self::matching::{MatchedHandoff, Matching};
 use self::records::Record;
 use self::recovery::Recovery;
 pub(crate) use self::request::{VoteRequest, find_shared_group, send_validation};
-use self::reservations::Reservations;
 use crate::Lane;
 use crate::chain::Chain;
 use crate::context::Context;
@@ -81,7 +80,6 @@ pub(crate) struct Validator {
     /// The chain height and epoch for which `neighbors` was computed.
     neighbors_version: (u64, Epoch),
     matching: Matching,
-    reservations: Reservations,
     events: Vec<ValidatorEvent>,
 }
 
@@ -109,7 +107,6 @@ impl Validator {
             neighbors: Vec::new(),
             neighbors_version: Default::default(),
             matching: Matching::default(),
-            reservations: Reservations::default(),
             events: Vec::new(),
         })
     }
@@ -265,9 +262,15 @@ impl Validator {
                     self.recovery.count_answer(context.id, chain, answer.clone());
                 }
                 self.cast_votes(context, chain, &waiters);
+                waiters.reservations.iter().for_each(|request| self.grant_reservation(context, chain, request));
             }
             // A merge asks again.
-            Err(waiters) => waiters.votes.iter().for_each(|request| request.refuse(context, reject_disk_failure())),
+            Err(waiters) => {
+                waiters.votes.iter().for_each(|request| request.refuse(context, reject_disk_failure()));
+                for request in &waiters.reservations {
+                    self.refuse_reservation(context, request, reject_disk_failure());
+                }
+            }
         }
     }
 
@@ -306,7 +309,6 @@ impl Role for Validator {
     fn handle_timeout(&mut self, context: &mut Context, chain: &Chain) {
         self.update_neighbors(context, chain);
         self.intake.handle_timeout(context, chain);
-        self.reservations.remove_before(*context.now.open_epochs().start());
         if let Some(ledger) = &mut self.ledger {
             ledger.expire_epochs(context);
             self.handoff.handle_timeout(context, chain, &ledger.epochs);

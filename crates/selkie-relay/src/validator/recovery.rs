@@ -78,10 +78,14 @@ impl Recovery {
         self.last_merge_epoch = Some(*(context.now + CLOCK_MARGIN).open_epochs().end());
     }
 
+    /// Whether an earlier start can have voted in `epoch`.
+    pub fn was_open_at_start(&self, epoch: Epoch) -> bool {
+        self.last_merge_epoch.is_none_or(|last_merge_epoch| epoch <= last_merge_epoch)
+    }
+
     /// Whether the records of `group` need no further merge.
     pub fn is_recovered(&self, epoch: Epoch, group: Group<'_>) -> bool {
-        self.last_merge_epoch.is_some_and(|last_merge_epoch| epoch > last_merge_epoch)
-            || self.recovered.contains(&(epoch, group.position()))
+        !self.was_open_at_start(epoch) || self.recovered.contains(&(epoch, group.position()))
     }
 
     /// Even in an epoch that needs no merge, enough peers must know this incarnation that the next start's merge quorum

@@ -1,58 +1,121 @@
 //! The shares that phones have announced. They only inform a member's other copies, and affect no vote.
+//!
+//! A share can be in transit for as long as its epoch is open. So a validator never drops a granted reservation before
+//! that, and grants none in an epoch of which it may have lost one.
 
-use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use prost::Message;
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Epoch, Rejection, RelayId, Reservation, ShareDigest, require_field, wire};
+use selkie_protocol::{Epoch, Rejection, RejectionCode, RelayId, Reservation, ShareDigest, require_field, wire};
 use selkie_rln::Nullifier;
+use selkie_storage::{SegmentId, Storage, StorageError};
 
 use super::request::find_shared_group;
-use super::{Validator, send_validation};
+use super::{Validator, log_failure, reject_disk_failure, reject_not_ready, send_validation};
 use crate::chain::Chain;
 use crate::context::Context;
 
-/// For each coordinator. A reservation needs no proof, so a flood displaces the oldest instead of blocking new ones. The
-/// share has normally been recorded long before.
-const MAX_RESERVATIONS: usize = 16_384;
+/// For each coordinator and epoch: four times a whole cell's peak. A reservation needs no proof.
+const MAX_RESERVATIONS: usize = 100_000;
+/// One segment for each epoch. A record is the coordinator's id, as 4 little-endian bytes, and a `wire::Reservation`.
+const SEGMENT_KIND: &str = "reservations-v1";
 
-/// The first digest that one coordinator has sent for each nullifier. No coordinator can displace another's.
+/// A reservation that has no answer yet.
+#[derive(Clone, Copy)]
+pub struct ReservationRequest {
+    coordinator: RelayId,
+    request_id: u64,
+    reservation: Reservation,
+}
+
+/// Nullifiers that share it only add digests that their phones find not to be authentic.
+type NullifierPrefix = [u8; 8];
+
+fn get_prefix(nullifier: &Nullifier) -> NullifierPrefix {
+    std::array::from_fn(|index| nullifier.as_bytes()[index])
+}
+
+/// The first digest that one coordinator has sent for each nullifier. No coordinator can use up another's capacity.
 #[derive(Default)]
 struct CoordinatorTable {
-    digests: HashMap<(Epoch, Nullifier), ShareDigest>,
-    /// The keys of `digests`, oldest first.
-    keys: VecDeque<(Epoch, Nullifier)>,
+    digests: HashMap<NullifierPrefix, ShareDigest>,
+    /// Repeated requests count too, because each is written.
+    request_count: usize,
 }
 
 #[derive(Default)]
-pub struct Reservations(BTreeMap<RelayId, CoordinatorTable>);
+pub struct Reservations {
+    tables: BTreeMap<Epoch, BTreeMap<RelayId, CoordinatorTable>>,
+    /// The epochs whose segments were damaged or unreadable at the start.
+    incomplete_epochs: BTreeSet<Epoch>,
+}
 
 impl Reservations {
-    fn insert(&mut self, coordinator: RelayId, Reservation { epoch, nullifier, digest }: Reservation) {
-        let table = self.0.entry(coordinator).or_default();
-        if let Entry::Vacant(entry) = table.digests.entry((epoch, nullifier)) {
-            entry.insert(digest);
-            table.keys.push_back((epoch, nullifier));
+    pub fn load(storage: &Storage, first_epoch: Epoch) -> Result<Self, StorageError> {
+        let mut reservations = Self::default();
+        for number in storage.list(SEGMENT_KIND)?.into_iter().filter(|&number| number >= first_epoch.0) {
+            let result = storage.scan_with(SegmentId { kind: SEGMENT_KIND, number }, |_, bytes| {
+                if let Some((coordinator, encoded)) = bytes.split_first_chunk()
+                    && let Ok(reservation) = wire::Reservation::decode(encoded)
+                    && let Ok(reservation) = Reservation::from_wire(&reservation)
+                {
+                    _ = reservations.insert(RelayId(u32::from_le_bytes(*coordinator)), reservation);
+                }
+            });
+            reservations.incomplete_epochs.extend(log_failure(result).is_none().then_some(Epoch(number)));
         }
-        if table.keys.len() > MAX_RESERVATIONS
-            && let Some(key) = table.keys.pop_front()
-        {
-            table.digests.remove(&key);
+        Ok(reservations)
+    }
+
+    pub fn store_requests(storage: &Storage, requests: &[ReservationRequest]) -> Result<(), StorageError> {
+        let mut records = BTreeMap::<u64, Vec<_>>::new();
+        for ReservationRequest { coordinator, reservation, .. } in requests {
+            let record = [&coordinator.0.to_le_bytes()[..], &reservation.to_wire().encode_to_vec()].concat();
+            records.entry(reservation.epoch.0).or_default().push(record);
         }
+        let append_records =
+            |(number, records)| storage.append(SegmentId { kind: SEGMENT_KIND, number }, records).map(drop);
+        records.into_iter().try_for_each(append_records)
+    }
+
+    pub fn remove_segments_before(storage: &Storage, first_epoch: Epoch) -> Result<(), StorageError> {
+        let mut numbers = storage.list(SEGMENT_KIND)?.into_iter().filter(|&number| number < first_epoch.0);
+        numbers.try_for_each(|number| storage.remove(SegmentId { kind: SEGMENT_KIND, number }))
+    }
+
+    fn insert(
+        &mut self,
+        coordinator: RelayId,
+        Reservation { epoch, nullifier, digest }: Reservation,
+    ) -> Result<(), Rejection> {
+        if self.incomplete_epochs.contains(&epoch) {
+            return Err(reject_lost_reservations());
+        }
+        let table = self.tables.entry(epoch).or_default().entry(coordinator).or_default();
+        if table.request_count >= MAX_RESERVATIONS {
+            let detail = format!("the coordinator has its {MAX_RESERVATIONS} reservations of epoch {epoch}");
+            return Err(Rejection::new(RejectionCode::Overloaded, detail));
+        }
+        if *table.digests.entry(get_prefix(&nullifier)).or_insert(digest) != digest {
+            return Err(Rejection::new(RejectionCode::Conflict, "the coordinator has reserved another share_digest"));
+        }
+        table.request_count += 1;
+        Ok(())
     }
 
     fn list_digests(&self, epoch: Epoch, nullifier: Nullifier) -> impl Iterator<Item = ShareDigest> {
-        self.0.values().filter_map(move |table| table.digests.get(&(epoch, nullifier)).copied())
+        let tables = self.tables.get(&epoch).into_iter().flat_map(BTreeMap::values);
+        tables.filter_map(move |table| table.digests.get(&get_prefix(&nullifier)).copied())
     }
 
     pub fn remove_before(&mut self, first_epoch: Epoch) {
-        self.0.retain(|_, table| {
-            while let Some(key) = table.keys.pop_front_if(|(epoch, _)| *epoch < first_epoch) {
-                table.digests.remove(&key);
-            }
-            !table.keys.is_empty()
-        });
+        self.tables = self.tables.split_off(&first_epoch);
     }
+}
+
+fn reject_lost_reservations() -> Rejection {
+    reject_not_ready("the validator may have lost reservations of the epoch")
 }
 
 impl Validator {
@@ -64,31 +127,71 @@ impl Validator {
         request: wire::ReservationRequest,
     ) -> Result<(), Rejection> {
         let reservation = Reservation::from_wire(&require_field("reservation", request.reservation)?)?;
-        let mut answer = wire::ReservationAnswer { request_id: request.request_id, ..Default::default() };
-        match self.reserve_nullifier(context, chain, coordinator, reservation) {
-            Ok(digests) => answer.other_digests = ShareDigest::encode_list(digests),
-            Err(rejection) => answer.refusal = Some(rejection.into()),
+        let request = ReservationRequest { coordinator, request_id: request.request_id, reservation };
+        if let Err(rejection) = self.queue_reservation(context, chain, request) {
+            self.refuse_reservation(context, &request, rejection);
         }
-        send_validation(context, coordinator, Validation::ReservationAnswer(answer));
         Ok(())
     }
 
-    /// Returns the digests of the nullifier's other shares.
-    fn reserve_nullifier(
+    /// Has the next group commit write the reservation.
+    fn queue_reservation(
         &mut self,
         context: &Context,
         chain: &Chain,
-        coordinator: RelayId,
-        reservation @ Reservation { epoch, nullifier, digest }: Reservation,
-    ) -> Result<BTreeSet<ShareDigest>, Rejection> {
+        request: ReservationRequest,
+    ) -> Result<(), Rejection> {
+        self.check_reservation(context, chain, &request)?;
+        let ledger = self.ledger.as_mut().ok_or_else(reject_disk_failure)?;
+        ledger.reservations.insert(request.coordinator, request.reservation)?;
+        ledger.waiters.reservations.push(request);
+        Ok(())
+    }
+
+    fn check_reservation(
+        &self,
+        context: &Context,
+        chain: &Chain,
+        request: &ReservationRequest,
+    ) -> Result<(), Rejection> {
+        let Reservation { epoch, ref nullifier, .. } = request.reservation;
         epoch.check_within(&context.now.open_epochs())?;
-        find_shared_group(context, chain, coordinator, epoch, &nullifier)?;
-        self.check_ready(chain, epoch, &nullifier)?;
-        self.reservations.insert(coordinator, reservation);
-        let records = self.ledger.as_ref().and_then(|ledger| ledger.epochs.get(&epoch));
-        let recorded = records.into_iter().flat_map(|records| records.list_shares(&nullifier)).map(ShareDigest::new);
-        let digests = recorded.chain(self.reservations.list_digests(epoch, nullifier));
-        Ok(digests.filter(|&other| other != digest).take(Reservation::MAX_OTHER_DIGESTS).collect())
+        find_shared_group(context, chain, request.coordinator, epoch, nullifier)?;
+        self.check_ready(chain, epoch, nullifier)?;
+        // A merge brings back no reservations, and neither does a clock that goes back.
+        let is_lost = (context.has_lost_disk && self.recovery.was_open_at_start(epoch))
+            || self.ledger.as_ref().is_some_and(|ledger| ledger.has_closed(epoch));
+        if is_lost { Err(reject_lost_reservations()) } else { Ok(()) }
+    }
+
+    /// Answers a request whose reservation is on disk.
+    pub(super) fn grant_reservation(&self, context: &mut Context, chain: &Chain, request: &ReservationRequest) {
+        let checked = self.check_reservation(context, chain, request);
+        let roster = match checked.and_then(|()| chain.get_roster(request.reservation.epoch)) {
+            Ok(roster) => roster,
+            Err(rejection) => return self.refuse_reservation(context, request, rejection),
+        };
+        let mut answer = self.build_reservation_answer(request);
+        answer.signature = context.keys.sign_digest(&request.reservation.hash_grant(roster, &answer.other_digests));
+        send_validation(context, request.coordinator, Validation::ReservationAnswer(answer));
+    }
+
+    pub(super) fn refuse_reservation(&self, context: &mut Context, request: &ReservationRequest, rejection: Rejection) {
+        let answer =
+            wire::ReservationAnswer { refusal: Some(rejection.into()), ..self.build_reservation_answer(request) };
+        send_validation(context, request.coordinator, Validation::ReservationAnswer(answer));
+    }
+
+    /// Returns an answer with only the digests of the nullifier's other shares.
+    fn build_reservation_answer(&self, request: &ReservationRequest) -> wire::ReservationAnswer {
+        let Reservation { epoch, nullifier, digest } = request.reservation;
+        let mut digests = BTreeSet::from_iter(self.ledger.iter().flat_map(|ledger| {
+            let recorded = ledger.epochs.get(&epoch).into_iter().flat_map(|records| records.list_shares(&nullifier));
+            ledger.reservations.list_digests(epoch, nullifier).chain(recorded.map(ShareDigest::new))
+        }));
+        digests.remove(&digest);
+        let other_digests = ShareDigest::encode_list(digests);
+        wire::ReservationAnswer { request_id: request.request_id, other_digests, ..Default::default() }
     }
 }
 
@@ -104,16 +207,16 @@ mod tests {
     }
 
     #[test]
-    fn flood_displaces_only_the_oldest_reservations_of_its_coordinator() {
+    fn flood_displaces_no_reservation_and_blocks_only_its_coordinator() {
         let mut reservations = Reservations::default();
-        reservations.insert(RelayId(1), create_reservation(0));
-        (0..=MAX_RESERVATIONS).for_each(|index| reservations.insert(RelayId(2), create_reservation(index)));
+        let results = (0..=MAX_RESERVATIONS).map(|index| reservations.insert(RelayId(2), create_reservation(index)));
+        assert_eq!(results.filter(Result::is_ok).count(), MAX_RESERVATIONS);
+        assert!(reservations.insert(RelayId(1), create_reservation(1)).is_ok());
         let count_digests = |index| reservations.list_digests(Epoch(1), create_reservation(index).nullifier).count();
-        assert_eq!([0, 1, MAX_RESERVATIONS].map(count_digests), [1, 1, 1]);
-        assert_eq!(reservations.0[&RelayId(2)].digests.len(), MAX_RESERVATIONS);
+        assert_eq!([0, 1, MAX_RESERVATIONS].map(count_digests), [1, 2, 0]);
         reservations.remove_before(Epoch(1));
-        assert_eq!(reservations.0.len(), 2);
+        assert_eq!(reservations.tables.len(), 1);
         reservations.remove_before(Epoch(2));
-        assert!(reservations.0.is_empty());
+        assert!(reservations.tables.is_empty());
     }
 }

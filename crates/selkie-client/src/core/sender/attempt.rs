@@ -13,7 +13,7 @@ use selkie_protocol::{
 use selkie_rln::MerkleRoot;
 
 use super::backlog::{Backlog, Turn};
-use super::disclosure::Disclosure;
+use super::disclosure::{Disclosure, ReservationOutcome};
 use super::sending::BLOCKED_VIEW_INTERVAL;
 use crate::core::RequestId;
 use crate::core::context::{Context, SLOW_ANSWER_TIMEOUT};
@@ -348,17 +348,27 @@ impl Attempt {
         proxies: &mut Proxies,
         backlog: &mut Backlog,
         Request { sent_time, turn, second_hop, .. }: Request,
-        reply: Reply,
+        mut reply: Reply,
     ) -> Outcome {
         self.unanswered.take_if(|_| reply.forwarder.is_none());
-        match self.disclosure.decide_reservation(&self.envelope, &reply) {
-            Some(true) => {
+        let checker = &context.environment.cache.signatures;
+        match self.disclosure.decide_reservation(&self.envelope, &self.roster, checker, &reply) {
+            Some(ReservationOutcome::Granted) => {
                 self.restart_requests(context, proxies, reply.target);
                 self.reservation_hop = second_hop;
                 backlog.record_reservation(turn);
                 return Outcome::Undecided;
             }
-            Some(false) => return Outcome::Conflict,
+            Some(ReservationOutcome::Conflict) => return Outcome::Conflict,
+            Some(ReservationOutcome::Unsupported) => {
+                self.next_send_time = context.get_retry_time(self.request_count - 1, RETRY_DELAYS);
+                self.planned_turn = Some(Turn::Replacement);
+                backlog.record_reservation(turn);
+                return Outcome::Undecided;
+            }
+            Some(ReservationOutcome::NoQuorum) => {
+                reply.body = Err(Rejection::new(RejectionCode::NoQuorum, "the reservation lacks a quorum of grants"));
+            }
             None => {}
         }
         let rejection = match reply.body {

@@ -5,13 +5,30 @@
 //! or the time between the two requests would show the phone's proving time.
 //! `journal/bug-undetected-copies.md` has the alternatives.
 
+use std::collections::BTreeSet;
+
 use selkie_protocol::wire::{self, reply};
-use selkie_protocol::{Ballot, Envelope, Rejection, RejectionCode, Reservation, ShareDigest, VALIDATOR_GROUP_SIZE};
+use selkie_protocol::{
+    Ballot, Envelope, Rejection, RejectionCode, RelayId, Reservation, Roster, ShareDigest, SignatureChecker,
+    VALIDATOR_GROUP_SIZE,
+};
 use selkie_rln::IdentitySecret;
 
 use crate::core::context::ProofJob;
 use crate::core::proxies::Reply;
 use crate::proof::Claim;
+
+/// What a reply means for a reservation.
+pub enum ReservationOutcome {
+    /// The share may leave.
+    Granted,
+    /// Another copy of the identity has reserved or used the nullifier.
+    Conflict,
+    /// One coordinator claims to run an earlier release, and may lie.
+    Unsupported,
+    /// The reply lacks the grants of a vote quorum.
+    NoQuorum,
+}
 
 pub struct Disclosure {
     pub claim: Claim,
@@ -19,13 +36,23 @@ pub struct Disclosure {
     job: Option<ProofJob>,
     needs_reservation: bool,
     is_reserved: bool,
+    /// The first coordinator that has claimed to know no grants.
+    legacy_coordinator: Option<RelayId>,
     proof: Option<wire::MembershipProof>,
     secret: IdentitySecret,
 }
 
 impl Disclosure {
     pub fn new(secret: IdentitySecret, job: ProofJob, needs_reservation: bool) -> Self {
-        Self { claim: job.claim, job: Some(job), needs_reservation, is_reserved: false, proof: None, secret }
+        Self {
+            claim: job.claim,
+            job: Some(job),
+            needs_reservation,
+            is_reserved: false,
+            legacy_coordinator: None,
+            proof: None,
+            secret,
+        }
     }
 
     /// Makes the next request a reservation, unless one was granted.
@@ -40,36 +67,78 @@ impl Disclosure {
 
     /// Returns the reservation of `envelope`, or once that is granted the message itself.
     pub fn build_request(&mut self, envelope: &Envelope) -> wire::Publish {
-        let Ballot { epoch, nullifier, x } = *envelope.ballot();
         if self.needs_reservation {
-            let digest = ShareDigest::compute(&self.secret, &self.claim.external_nullifier, self.claim.message_id, x);
-            let reservation = Some(Reservation { epoch, nullifier, digest }.to_wire());
+            let reservation = Some(self.build_reservation(envelope).to_wire());
             return wire::Publish { reservation, ..Default::default() };
         }
         if let Some((claim, prepared)) = ProofJob::take_prepared(&mut self.job) {
-            self.proof = Some(claim.finish_proof(&self.secret, prepared, x).1);
+            self.proof = Some(claim.finish_proof(&self.secret, prepared, envelope.ballot().x).1);
         }
         wire::Publish { envelope: Some(envelope.to_wire()), proof: self.proof.clone(), reservation: None }
     }
 
-    /// Returns whether the nullifier is free of other copies' shares, if `reply` decides that.
-    pub fn decide_reservation(&mut self, envelope: &Envelope, reply: &Reply) -> Option<bool> {
-        let other_digests = match &reply.body {
+    fn build_reservation(&self, envelope: &Envelope) -> Reservation {
+        let Ballot { epoch, nullifier, x } = *envelope.ballot();
+        let digest = ShareDigest::compute(&self.secret, &self.claim.external_nullifier, self.claim.message_id, x);
+        Reservation { epoch, nullifier, digest }
+    }
+
+    /// Returns `None` unless `reply` answers a reservation that is still needed.
+    pub fn decide_reservation(
+        &mut self,
+        envelope: &Envelope,
+        roster: &Roster,
+        checker: &SignatureChecker,
+        reply: &Reply,
+    ) -> Option<ReservationOutcome> {
+        let outcome = match &reply.body {
             _ if !self.needs_reservation => return None,
-            Ok(reply::Body::Reserved(reserved)) => {
-                let max_count = VALIDATOR_GROUP_SIZE * Reservation::MAX_OTHER_DIGESTS;
-                ShareDigest::decode_list(&reserved.other_digests, max_count).ok()?
-            }
             // A coordinator of 0.2.0 knows no reservations, and misses the envelope.
-            Err(Rejection { code: RejectionCode::Malformed, .. }) if reply.forwarder.is_none() => Vec::new(),
+            Err(Rejection { code: RejectionCode::Malformed, .. }) if reply.forwarder.is_none() => {
+                self.record_legacy_coordinator(reply.target)
+            }
+            // The first builds of 0.3.0 sign no grants.
+            Ok(reply::Body::Reserved(reserved)) if *reserved == wire::Reserved::default() => {
+                self.record_legacy_coordinator(reply.target)
+            }
+            Ok(reply::Body::Reserved(reserved)) => {
+                self.check_grants(self.build_reservation(envelope), roster, checker, reserved)?
+            }
             _ => return None,
         };
+        if matches!(outcome, ReservationOutcome::Granted) {
+            (self.needs_reservation, self.is_reserved) = (false, true);
+        }
+        Some(outcome)
+    }
+
+    fn record_legacy_coordinator(&mut self, coordinator: RelayId) -> ReservationOutcome {
+        let is_first = *self.legacy_coordinator.get_or_insert(coordinator) == coordinator;
+        if is_first { ReservationOutcome::Unsupported } else { ReservationOutcome::Granted }
+    }
+
+    /// Returns `None` if a list of digests is malformed.
+    fn check_grants(
+        &self,
+        reservation: Reservation,
+        roster: &Roster,
+        checker: &SignatureChecker,
+        wire::Reserved { other_digests, grants }: &wire::Reserved,
+    ) -> Option<ReservationOutcome> {
+        let max_count = VALIDATOR_GROUP_SIZE * Reservation::MAX_OTHER_DIGESTS;
+        let mut digests = BTreeSet::from_iter(ShareDigest::decode_list(other_digests, max_count).ok()?);
+        for grant in grants.iter().take(VALIDATOR_GROUP_SIZE) {
+            digests.extend(ShareDigest::decode_list(&grant.other_digests, Reservation::MAX_OTHER_DIGESTS).ok()?);
+        }
+        digests.remove(&reservation.digest);
         let Claim { external_nullifier: ref scope, message_id, .. } = self.claim;
-        let own_digest = ShareDigest::compute(&self.secret, scope, message_id, envelope.ballot().x);
-        self.needs_reservation = other_digests
-            .iter()
-            .any(|other| *other != own_digest && other.is_authentic(&self.secret, scope, message_id));
-        self.is_reserved = !self.needs_reservation;
-        Some(self.is_reserved)
+        let quorum = roster.get_validators(&reservation.nullifier).vote_quorum();
+        Some(if digests.iter().any(|other| other.is_authentic(&self.secret, scope, message_id)) {
+            ReservationOutcome::Conflict
+        } else if grants.len() >= quorum && reservation.are_grants_valid(grants, roster, checker) {
+            ReservationOutcome::Granted
+        } else {
+            ReservationOutcome::NoQuorum
+        })
     }
 }

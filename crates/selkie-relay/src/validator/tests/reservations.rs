@@ -1,6 +1,7 @@
 //! Reservations on whole relays.
 
 use selkie_protocol::{Reservation, ShareDigest};
+use selkie_storage::Disk as _;
 
 use super::*;
 
@@ -52,4 +53,46 @@ fn reservation_needs_a_vote_quorum() {
         cluster.kill_relay(validators[index]);
         assert_eq!(reserve_all(&mut cluster, &[(&message, 0)]), [expected], "{index} validators");
     }
+}
+
+#[test]
+fn validators_that_have_lost_reservations_grant_none_in_that_epoch() {
+    for is_wiped in [false, true] {
+        let mut cluster = Cluster::start();
+        let [first, second] = [b"a", b"b"].map(|text| make_message(&cluster, EPOCH, 0, text));
+        let validators = list_validators(&cluster, &first);
+        cluster.set_partition(&validators[5..]);
+        cluster.run_for(Duration::from_secs(2));
+        assert_eq!(reserve_all(&mut cluster, &[(&first, 0)]), [Ok(0)]);
+        cluster.set_partition(&[]);
+        // The two quorums have only these in common.
+        for &relay_id in &validators[3..5] {
+            if is_wiped {
+                cluster.replace_disk(relay_id, selkie_storage::MemoryDisk::new());
+            } else {
+                cluster.kill_relay(relay_id);
+                cluster.disks[&relay_id].mark_bad_sector(&format!("reservations-v1-{EPOCH}.seg"), 0);
+                cluster.start_relay(relay_id);
+            }
+        }
+        cluster.run_for(Duration::from_secs(5));
+        cluster.set_partition(&validators[..3]);
+        cluster.run_for(Duration::from_secs(2));
+        assert_eq!(reserve_all(&mut cluster, &[(&second, 7)]), [Err(RejectionCode::NoQuorum)], "is_wiped = {is_wiped}");
+        assert_eq!(publish(&mut cluster, &second, 7), Ok(()));
+    }
+}
+
+#[test]
+fn reservations_are_deleted_after_their_epoch() {
+    let mut cluster = Cluster::start();
+    let message = make_message(&cluster, EPOCH, 0, b"a");
+    assert_eq!(reserve_all(&mut cluster, &[(&message, 0)]), [Ok(0)]);
+    let count_files = |cluster: &Cluster| {
+        let files = cluster.disks.values().flat_map(|disk| disk.list_files().unwrap());
+        files.filter(|(name, _)| name.starts_with("reservations")).count()
+    };
+    assert!(count_files(&cluster) >= 5);
+    cluster.run_until(EPOCH.close_time() + Duration::from_secs(10));
+    assert_eq!(count_files(&cluster), 0);
 }
