@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use selkie_protocol::wire::validation_message::Body as Validation;
-use selkie_protocol::{Epoch, Evidence, Rate, RelayId, TokenBucket, wire};
+use selkie_protocol::{Epoch, Evidence, Group, Rate, RelayId, TokenBucket, wire};
 use selkie_storage::compute_reread_delay;
 
 use super::Completion;
@@ -153,6 +153,10 @@ pub struct Handoff {
     keeping_quotas: BTreeMap<RelayId, TokenBucket>,
     /// After its own or this relay's departure: the uptime since which a peer has been reachable and has sent no handoff.
     idle_start_times: BTreeMap<RelayId, Duration>,
+    /// The handoffs that a peer has to repeat, because this relay could not read its own shares of their epoch.
+    unmatched_handoffs: BTreeSet<(RelayId, Epoch)>,
+    /// The uptime of the next call of [`Self::announce_unreadable_backlogs`] that sends anything.
+    announcement_time: Duration,
 }
 
 impl Handoff {
@@ -182,12 +186,34 @@ impl Handoff {
         }
         self.windows.retain(|_, window| !window.pages.is_empty() && !context.is_due(window.deadline + slack));
         self.send_pages(context, chain);
+        self.announce_unreadable_backlogs(context, chain);
         self.manage_backlogs(context);
         if let Some((&backlog_id, records)) = self.unwritten_records.first_key_value()
             && context.is_due(self.write_retry_time)
         {
             self.write_retry_time = Duration::MAX;
             start_write(context, BacklogWrite { backlog_id, records: records.clone(), is_retry: true });
+        }
+    }
+
+    /// Sends empty pages to the peers that would otherwise count this relay as idle while it cannot read a backlog.
+    fn announce_unreadable_backlogs(&mut self, context: &mut Context, chain: &Chain) {
+        if context.uptime < self.announcement_time {
+            return;
+        }
+        self.announcement_time = context.uptime + ACKNOWLEDGEMENT_TIMEOUT;
+        let has_departed =
+            |id| chain.get_directory().get_relay(id).is_some_and(|relay| relay.has_departed(context.now.epoch()));
+        let mut peer_epochs = BTreeMap::new();
+        for (&(epoch, _), _) in self.backlogs.iter().filter(|(_, backlog)| backlog.is_incomplete) {
+            let Ok(roster) = chain.get_roster(epoch) else { continue };
+            let peers = roster.list_cells_of(context.id).flat_map(Group::ids);
+            peer_epochs
+                .extend(peers.filter(|&peer| has_departed(peer) || has_departed(context.id)).map(|peer| (peer, epoch)));
+        }
+        peer_epochs.retain(|&peer, _| peer != context.id && context.peers.is_reachable(peer));
+        for (peer, epoch) in peer_epochs {
+            send_validation(context, peer, Validation::Handoff(wire::Handoff { epoch: epoch.0, ..Default::default() }));
         }
     }
 
@@ -231,11 +257,12 @@ impl Handoff {
         }
     }
 
-    /// Whether each of [`list_dependent_validators`] has been idle for [`HANDOFF_IDLE_TIMEOUT`].
+    /// Whether each of [`list_dependent_validators`] has been idle for [`HANDOFF_IDLE_TIMEOUT`], and has nothing to repeat.
     fn has_received_handoffs(&self, context: &Context, chain: &Chain) -> bool {
         let has_elapsed = |start_time: &Duration| context.uptime >= *start_time + HANDOFF_IDLE_TIMEOUT;
         let peers = list_dependent_validators(context, chain);
         peers.iter().all(|peer| self.idle_start_times.get(peer).is_some_and(has_elapsed))
+            && !self.unmatched_handoffs.iter().any(|(peer, _)| peers.contains(peer))
     }
 
     /// Returns the evidence that `records` give with the shares of `epoch` that the disk has refused.
@@ -262,6 +289,11 @@ impl Handoff {
         }
     }
 
+    /// Notes that `peer` may have more to hand off.
+    pub fn record_activity(&mut self, peer: RelayId) {
+        self.idle_start_times.remove(&peer);
+    }
+
     /// Takes those of `records` into the backlog that an unreachable member lacks, or all if their match `is_incomplete`.
     /// `peer` has handed them off.
     pub fn keep_records(
@@ -273,7 +305,9 @@ impl Handoff {
         mut records: Vec<Record>,
         is_incomplete: bool,
     ) {
-        self.idle_start_times.remove(&peer);
+        self.record_activity(peer);
+        self.unmatched_handoffs.remove(&(peer, epoch));
+        self.unmatched_handoffs.extend(is_incomplete.then_some((peer, epoch)));
         let Ok(roster) = chain.get_roster(epoch) else { return };
         let quota = self.keeping_quotas.entry(peer).or_insert_with(|| TokenBucket::new(KEPT_SHARE_RATE));
         records.retain(|record| {
@@ -311,6 +345,7 @@ impl Handoff {
     fn manage_backlogs(&mut self, context: &mut Context) {
         let first_resident = Epoch(context.now.epoch().0.saturating_sub(RESIDENT_EPOCHS));
         let first_kept = (context.now - context.network.parameters().evidence_retention()).epoch();
+        self.unmatched_handoffs.retain(|&(_, epoch)| epoch >= first_kept);
         let is_loading = |backlog: &&UncertifiedShares| matches!(backlog.records, Records::Loading);
         let mut loading_count = self.backlogs.values().filter(is_loading).count();
         self.backlogs.retain(|&backlog_id @ (epoch, log), backlog| {

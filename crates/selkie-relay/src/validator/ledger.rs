@@ -13,6 +13,7 @@ use super::incarnations::Incarnations;
 use super::intake::VerifiedRequest;
 use super::records::{Record, RecordLog};
 use super::recovery::Answer;
+use super::repair::Repair;
 use super::reservations::{ReservationRequest, Reservations};
 use super::{Completion, log_failure};
 use crate::Lane;
@@ -32,6 +33,7 @@ pub struct StoredState {
     pub undecided: Vec<(Epoch, Record)>,
     /// The segments with unfinished handoffs.
     pub backlog_ids: Vec<BacklogId>,
+    pub has_unfinished_repair: bool,
 }
 
 impl StoredState {
@@ -64,7 +66,13 @@ impl StoredState {
             backlog_ids.extend(log.list_epochs(storage)?.into_iter().map(|epoch| (epoch, log)));
         }
         let reservations = Reservations::load(storage, get_first_kept_epoch(now))?;
-        Ok(Self { epochs, reservations, undecided, backlog_ids })
+        Ok(Self {
+            epochs,
+            reservations,
+            undecided,
+            backlog_ids,
+            has_unfinished_repair: Repair::is_unfinished(storage)?,
+        })
     }
 }
 

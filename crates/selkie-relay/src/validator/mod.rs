@@ -9,6 +9,7 @@ mod matching;
 mod peer_messages;
 mod records;
 mod recovery;
+mod repair;
 mod request;
 mod reservations;
 #[cfg(test)]
@@ -31,6 +32,7 @@ use self::ledger::{Commit, Durable, Ledger, StoredState, Waiters};
 use self::matching::{MatchedHandoff, Matching};
 use self::records::Record;
 use self::recovery::Recovery;
+use self::repair::Repair;
 pub(crate) use self::request::{VoteRequest, find_shared_group, send_validation};
 use crate::Lane;
 use crate::chain::Chain;
@@ -47,7 +49,9 @@ pub(crate) enum Completion {
     UncertifiedWritten(BacklogWrite, Result<(), StorageError>),
     /// A peer's handoff has been matched against a closed epoch's segment.
     Matched(RelayId, Result<MatchedHandoff, StorageError>),
-    /// A deletion that nothing waits for.
+    RepairPageRead(RelayId, Result<wire::ShareRepairPage, StorageError>),
+    Repaired(Epoch, Result<(), StorageError>),
+    /// A deletion or marker that nothing waits for.
     Maintained(Result<(), StorageError>),
 }
 
@@ -80,6 +84,7 @@ pub(crate) struct Validator {
     /// The chain height and epoch for which `neighbors` was computed.
     neighbors_version: (u64, Epoch),
     matching: Matching,
+    repair: Repair,
     events: Vec<ValidatorEvent>,
 }
 
@@ -107,6 +112,7 @@ impl Validator {
             neighbors: Vec::new(),
             neighbors_version: Default::default(),
             matching: Matching::default(),
+            repair: Repair::default(),
             events: Vec::new(),
         })
     }
@@ -205,12 +211,18 @@ impl Validator {
                     self.finish_handoff(context, chain, peer, matched);
                 }
             }
+            Completion::RepairPageRead(peer, page) => self.repair.send_page(context, peer, log_failure(page)),
+            Completion::Repaired(epoch, result) => {
+                self.repair.finish_epoch(context, epoch, log_failure(result).is_some());
+                context.trigger_timer(Timer::Validator);
+            }
             Completion::Maintained(result) => drop(log_failure(result)),
         }
     }
 
     fn start(&mut self, context: &Context, mut stored: StoredState, load_time: Timestamp) {
         self.recovery.start(context);
+        self.repair.is_resumed = stored.has_unfinished_repair;
         self.handoff.resume(std::mem::take(&mut stored.backlog_ids));
         for (epoch, record) in stored.undecided.drain(..) {
             self.handoff.track_record(context, epoch, record);
@@ -313,6 +325,7 @@ impl Role for Validator {
             ledger.expire_epochs(context);
             self.handoff.handle_timeout(context, chain, &ledger.epochs);
             context.has_pending_handoffs = self.handoff.is_pending_after_departure(context, chain);
+            self.repair.handle_timeout(context, chain, ledger);
             self.recovery.send_requests(context, chain, &self.neighbors);
         } else if context.is_clock_checked
             && chain.get_roster(context.now.epoch()).is_ok()

@@ -70,6 +70,13 @@ impl Validator {
             Validation::MergePage(page) => self.handle_merge_page(context, chain, peer, &page)?,
             Validation::ReservationRequest(request) => self.handle_reservation(context, chain, peer, request)?,
             Validation::ReservationAnswer(answer) => context.reservation_answers.push((peer, answer)),
+            Validation::RepairRequest(request) => self.repair.handle_request(context, chain, peer, request),
+            Validation::RepairPage(page) => {
+                let request = require_field("request", page.request)?;
+                let records = decode_shared_records(context, chain, peer, Epoch(request.epoch), &page.records)?;
+                self.repair.handle_page(peer, request, records, page.is_last);
+                context.trigger_timer(Timer::Validator);
+            }
             Validation::Vote(_) | Validation::VoteRefusal(_) => {}
         }
         Ok(())
@@ -89,7 +96,14 @@ impl Validator {
         let (epoch, handoff_id) = (Epoch(handoff.epoch), handoff.handoff_id);
         let records = decode_shared_records(context, chain, peer, epoch, &handoff.records)?;
         let handoff = ReceivedHandoff { handoff_id, epoch, records, is_forwarded: handoff.is_forwarded };
-        if let Some(records) = self.get_records(context, epoch) {
+        if handoff.records.is_empty() {
+            self.handoff.record_activity(peer);
+            send_validation(
+                context,
+                peer,
+                Validation::HandoffAck(wire::HandoffAck { handoff_id, is_incomplete: false }),
+            );
+        } else if let Some(records) = self.get_records(context, epoch) {
             let matched = handoff.match_records(peer, records);
             self.finish_handoff(context, chain, peer, matched);
         } else if self.ledger.as_ref().is_some_and(|ledger| ledger.has_closed(epoch)) {

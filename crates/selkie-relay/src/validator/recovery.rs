@@ -20,7 +20,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// An earlier start may have voted by a clock that was this far ahead.
 const CLOCK_MARGIN: Duration = Duration::from_secs(5);
 /// Bounds the records that one peer can make this validator hold for one epoch. It is above what a core can vote on.
-const MAX_MERGE_PAGES: usize = 256;
+pub const MAX_MERGE_PAGES: usize = 256;
 /// Bounds the work for one page, which leaves out the records of the cells that the requester is not in.
 const MAX_SCANNED_RECORDS: usize = 4 * MAX_PAGE_RECORDS;
 /// The most pages that answer one request. A cell has twelve in an epoch at the peak.

@@ -384,24 +384,31 @@ fn last_voters_of_a_share_wait_for_the_handoff_of_an_absent_validator() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the offender is not exposed")]
-fn known_issue_last_voters_of_a_share_wait_for_a_validator_with_a_read_error() {
-    let [without_error, with_error] = [false, true].map(|has_read_error| {
+fn last_voters_of_a_share_wait_for_the_end_of_a_read_error() {
+    for is_error_at_holder in [true, false] {
         let (mut cluster, mut leavers, holder) = depart_during_offense(7, 0);
-        if has_read_error {
-            mark_bad_sectors(&cluster, &[holder], "");
+        let has_voted = |leaver: &RelayId| {
+            cluster.disks[leaver].list_files().unwrap().iter().any(|(name, _)| name.starts_with("shares-v1"))
+        };
+        leavers.retain(has_voted);
+        assert_eq!(leavers.len(), 5);
+        match is_error_at_holder {
+            true => mark_bad_sectors(&cluster, &[holder], ""),
+            false => mark_bad_sectors(&cluster, &leavers, "shares-v1"),
         }
+        let count_finished =
+            |cluster: &Cluster| leavers.iter().filter(|&&leaver| cluster.get_repair_backlog(leaver) == 0).count();
         let evidence_count = count_frames(&mut cluster, is_evidence);
         cluster.set_partition(&[]);
-        cluster.run_for(Duration::from_secs(30));
-        leavers.retain(|&leaver| cluster.get_repair_backlog(leaver) == 0);
-        leavers.into_iter().for_each(|leaver| cluster.kill_relay(leaver));
-        cluster.disks[&holder].clear_bad_sectors();
+        for _ in 0..45 {
+            cluster.run_for(Duration::from_secs(1));
+            assert_eq!(count_finished(&cluster), 0, "is_error_at_holder = {is_error_at_holder}");
+        }
+        cluster.disks.values().for_each(|disk| disk.clear_bad_sectors());
         cluster.run_for(Duration::from_secs(120));
-        evidence_count.get() > 0
-    });
-    assert!(without_error);
-    assert!(with_error, "known issue: the offender is not exposed");
+        assert!(evidence_count.get() > 0);
+        assert_eq!(count_finished(&cluster), leavers.len());
+    }
 }
 
 #[test]
@@ -465,18 +472,47 @@ fn leavers_do_not_wait_for_one_that_has_finished_and_stopped() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the offender is not exposed")]
-fn known_issue_share_outlasts_wipes_of_its_voters_one_at_a_time() {
-    let [with_one_voter, without_voters] = [6, 7].map(|wiped_count| {
+fn share_outlasts_wipes_of_its_voters_one_at_a_time() {
+    for is_repair_interrupted in [false, true] {
         let (mut cluster, voters, _) = depart_during_offense(0, 0);
-        for &voter in &voters[..wiped_count] {
+        for voter in voters {
             cluster.replace_disk(voter, selkie_storage::MemoryDisk::new());
+            if is_repair_interrupted {
+                cluster.run_for(Duration::from_secs(4));
+                cluster.kill_relay(voter);
+                cluster.start_relay(voter);
+            }
             cluster.run_for(Duration::from_secs(120));
+            assert!(
+                cluster.disks[&voter].list_files().unwrap().iter().all(|(name, _)| !name.starts_with("share-repair"))
+            );
         }
-        has_evidence_after_heal(&mut cluster)
+        assert!(has_evidence_after_heal(&mut cluster), "is_repair_interrupted = {is_repair_interrupted}");
+    }
+}
+
+#[test]
+fn peer_that_makes_up_shares_and_never_finishes_affects_no_repair() {
+    let (mut cluster, voters, _) = depart_during_offense(0, 0);
+    let [wiped, liar, ..] = voters[..] else { unreachable!() };
+    cluster.kill_relay(voters[6]);
+    let expected = RecordLog::ALL.read_records(&cluster.open_storage(voters[6]), EPOCH).unwrap();
+    cluster.start_relay(voters[6]);
+    cluster.filter = Box::new(move |_, to, body| {
+        to != liar
+            || !matches!(body, Body::Validation(message) if matches!(message.body, Some(Validation::RepairRequest(_))))
     });
-    assert!(with_one_voter);
-    assert!(without_voters, "known issue: the offender is not exposed");
+    cluster.replace_disk(wiped, selkie_storage::MemoryDisk::new());
+    let forged =
+        Record { nullifier: expected[0].nullifier, ..forge_record(&make_message(&cluster, EPOCH, 0, b"a"), 0) };
+    let request = Some(wire::ShareRepairRequest { epoch: EPOCH.0, page_index: 0 });
+    let page = wire::ShareRepairPage { request, records: Record::encode_list([&forged; 2]), is_last: false };
+    for _ in 0..100 {
+        cluster.run_for(Duration::from_millis(300));
+        send_validation(&mut cluster, liar, wiped, Validation::RepairPage(page.clone()));
+    }
+    cluster.kill_relay(wiped);
+    assert!(RecordLog::ALL.read_records(&cluster.open_storage(wiped), EPOCH).unwrap() == expected);
 }
 
 fn has_evidence_after_heal(cluster: &mut Cluster) -> bool {
