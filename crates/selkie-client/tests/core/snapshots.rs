@@ -195,6 +195,21 @@ fn known_issue_copy_that_stays_connected_reserves_nothing() {
     assert!(world.relays.publishes.is_empty(), "known issue: a share leaves without a reservation");
 }
 
+/// Another home can have the same leaf, from a takeover that the registry has lost.
+#[test]
+fn home_that_has_taken_over_reserves_although_it_stays_connected() {
+    let mut world = World::connect(9, 1);
+    let mut imported_home = world.import_into_new_home();
+    world.swap_home(&mut imported_home);
+    world.run_until((world.time + 4 * EPOCH_DURATION).epoch().start_time());
+    let ids = world.send_many(10);
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.list_accepted(&ids).len(), 10);
+    let is_reserved =
+        |nullifier: &[u8]| world.relays.reservations.iter().any(|seen| seen.content.nullifier == nullifier);
+    assert!(world.relays.publishes.iter().all(|seen| is_reserved(seen.content.0.ballot().nullifier.as_bytes())));
+}
+
 #[test]
 fn lying_coordinator_gets_no_undetected_copy_slashed() {
     let lies: [fn(wire::Reserved) -> reply::Body; 3] = [

@@ -50,12 +50,14 @@ pub enum Command {
     AttestedCut(AttestedCut),
     /// Raises the checkpoints to version 2.
     AttestedCutV2(AttestedCut),
+    /// The same after an earlier version. Later relocations take no leaf that can have been in use before it.
+    UpgradeCut(AttestedCut),
 }
 
 impl Command {
     /// Returns whether the command appends a checkpoint.
     pub fn is_cut(&self) -> bool {
-        matches!(self, Self::Cut(_) | Self::AttestedCut(_) | Self::AttestedCutV2(_))
+        matches!(self, Self::Cut(_) | Self::AttestedCut(_) | Self::AttestedCutV2(_) | Self::UpgradeCut(_))
     }
 }
 
@@ -64,7 +66,7 @@ impl fmt::Display for Command {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::Request(_) => "Request",
-            Self::Cut(_) | Self::AttestedCut(_) | Self::AttestedCutV2(_) => "Cut",
+            Self::Cut(_) | Self::AttestedCut(_) | Self::AttestedCutV2(_) | Self::UpgradeCut(_) => "Cut",
             Self::Handover(_) => "Handover",
             Self::DropRelay { .. } => "DropRelay",
         })

@@ -48,7 +48,9 @@ impl Node {
             let is_slashing_due = elapsed >= URGENT_CHECKPOINT_INTERVAL && self.has_unapplied_slashing();
             if (is_slashing_due || self.is_cut_due(elapsed, start_time < takeover_end_time))
                 && let Some(cut) = self.plan_cut()
-                && raft.client_write(Command::AttestedCutV2(cut)).await.is_ok()
+                && let needs_upgrade = self.read_registry(|registry| registry.needs_upgrade())
+                && let command = if needs_upgrade { Command::UpgradeCut(cut) } else { Command::AttestedCutV2(cut) }
+                && raft.client_write(command).await.is_ok()
             {
                 last_cut_time = Some(start_time);
             }

@@ -92,6 +92,19 @@ impl Registry {
         self.append_checkpoint(&order, 0, None)
     }
 
+    /// Returns whether the last checkpoint is from a release that has recorded no vacated leaves.
+    pub fn needs_upgrade(&self) -> bool {
+        !self.cuts.is_empty() && !self.publishes_registrations()
+    }
+
+    /// Applies the first cut of version 2. A displaced home can still hold any leaf that was in use before it.
+    pub fn apply_upgrade_cut(&mut self, cut: &AttestedCut) -> io::Result<()> {
+        if self.needs_upgrade() {
+            self.ledger.leaves.exclude_opened_leaves();
+        }
+        self.apply_attested_cut(cut, 2)
+    }
+
     /// Returns whether the entries of a version 1 log have ended.
     pub fn requires_attestation(&self) -> bool {
         self.get_checkpoint_version() > 0

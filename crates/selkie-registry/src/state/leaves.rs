@@ -18,8 +18,8 @@ pub struct LeafAllocator {
     /// The unused leaves below `opened_count`, in the order of allocation.
     free_leaves: VecDeque<u32>,
     opened_count: u32,
-    /// A restore can lack the former holders of the leaves below this index, so no relocation takes one. It is 0 before the
-    /// first checkpoint of version 2, from which on a snapshot ends with it.
+    /// A restore or upgrade can lack the former holders of the leaves below this index, so no relocation takes one. It is 0
+    /// before the first checkpoint of version 2, from which on a snapshot ends with it.
     #[serde(skip)]
     pub min_relocation_index: u32,
 }
@@ -33,6 +33,11 @@ impl LeafAllocator {
     /// Counts the first `used_count` leaves as used, and all others as unopened.
     pub fn reset_leaves(&mut self, used_count: u32) {
         (self.free_leaves, self.opened_count) = (VecDeque::new(), used_count);
+    }
+
+    /// Keeps relocations from every leaf that can have been in use, as far as the tree has others.
+    pub fn exclude_opened_leaves(&mut self) {
+        self.min_relocation_index = self.opened_count.min(LEAF_COUNT - MAX_OPEN_BUCKET_COUNT * BUCKET_LEAF_COUNT);
     }
 
     /// Returns whether every leaf is in use.

@@ -229,7 +229,7 @@ impl Pass<'_> {
     pub fn advance_attempt(&mut self, sending: &mut Sending, usual_latency: Duration) -> Result<()> {
         let is_in_backlog = sending.is_in_backlog(self.context.now);
         let Some(attempt) = &mut sending.attempt else { return Ok(()) };
-        if self.proxies.needs_reservation(self.context, attempt.envelope.epoch()) {
+        if self.needs_reservation(attempt.envelope.epoch()) {
             attempt.disclosure.require_reservation();
         }
         let Some(turn) = attempt.get_due_turn(self.context, self.proxies, self.backlog, is_in_backlog) else {
@@ -242,6 +242,12 @@ impl Pass<'_> {
             self.backlog.record_paced_request(self.context);
         }
         Ok(())
+    }
+
+    /// A home that has taken over always reserves. If the registry loses that takeover, a later one can draw the same leaf.
+    fn needs_reservation(&self, epoch: Epoch) -> bool {
+        let has_taken_over = self.roots.first_exclusive_epoch > Epoch(0);
+        has_taken_over || self.proxies.needs_reservation(self.context, epoch)
     }
 
     fn wait_for_view(&mut self, outgoing: &Outgoing) {
@@ -312,7 +318,7 @@ impl Pass<'_> {
         roster: &Arc<Roster>,
         sending: &Sending,
     ) -> Result<Option<Attempt>> {
-        let needs_reservation = self.proxies.needs_reservation(self.context, draft.epoch);
+        let needs_reservation = self.needs_reservation(draft.epoch);
         let Some(job) = slot.job.take_if(|job| job.prepared.is_some()) else { return Ok(None) };
         if !self.context.store.bind_message_id(draft.epoch, slot.message_id, draft.x, sending.outgoing.uid)? {
             // No signal is zero, so the slot is out of use.

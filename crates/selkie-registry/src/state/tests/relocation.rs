@@ -8,7 +8,7 @@ use selkie_rln::TreeNode;
 use selkie_voucher::Statement;
 
 use super::Fixture;
-use crate::state::Outcome;
+use crate::state::{AttestedCut, Outcome};
 use crate::testing::{TestMember, make_request};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -149,15 +149,23 @@ fn is_vacated_leaf_reused(version: u32) -> bool {
     let order = fixture.registry.make_cut_order(fixture.now, 0, 0);
     fixture.registry.cut_checkpoint(&order, version).unwrap();
     assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Relocated { leaf_index: 1 }));
-    fixture.cut_after(SECOND);
+    fixture.registry.apply_upgrade_cut(&AttestedCut { order, observations: Vec::new() }).unwrap();
+    fixture.reload_snapshot();
     // The vacated leaf becomes the first free one.
     fixture.registry.rebuild_allocator();
     locate_member(&mut fixture, 0, Some(1)).unwrap() == Outcome::Relocated { leaf_index: 0 }
 }
 
 #[test]
-#[should_panic(expected = "known issue: two homes have one leaf")]
-fn known_issue_takeover_can_draw_a_leaf_that_was_vacated_before_the_upgrade() {
-    assert!(!is_vacated_leaf_reused(2));
-    assert!(!is_vacated_leaf_reused(1), "known issue: two homes have one leaf");
+fn takeover_draws_no_leaf_that_was_vacated_before_the_upgrade() {
+    assert_eq!([1, 2].map(is_vacated_leaf_reused), [false; 2]);
+}
+
+#[test]
+fn relocation_after_an_upgrade_without_an_upgrade_cut_replays_to_the_first_free_leaf() {
+    let mut fixture = create_fixture(3);
+    let order = fixture.registry.make_cut_order(fixture.now, 0, 0);
+    fixture.registry.cut_checkpoint(&order, 1).unwrap();
+    fixture.registry.apply_attested_cut(&AttestedCut { order, observations: Vec::new() }, 2).unwrap();
+    assert!(locate_member(&mut fixture, 0, Some(0)) == Ok(Outcome::Relocated { leaf_index: 3 }));
 }
