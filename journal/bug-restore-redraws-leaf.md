@@ -20,7 +20,7 @@ the restore time. Takeovers never get a lower leaf, and registrations only once 
 `known_issue_takeover_after_a_restore_can_draw_a_lost_leaf_above_the_skipped_ones`. The registry cannot know such leaves.
 
 A forced recovery skips no leaves, so the next takeover draws the leaf of a lost one:
-`known_issue_takeover_draws_the_leaf_of_one_that_a_forced_recovery_has_lost`. Skipping needs a new kind of log entry, and was not tried.
+`known_issue_takeover_draws_the_leaf_of_one_that_a_forced_recovery_has_lost`. Neither case [costs the stake any more](bug-takeover-draws-held-leaf.md).
 
 **Not tried.** Every home could take over again after a restore. That needs the restore time in each claim, and sends all members to
 a registry that has just recovered.

@@ -11,8 +11,7 @@ its coordinator a reservation: the nullifier, the signal and a hash of the share
 it, and reports the nullifier's other reservations and recorded shares in the same form. The share leaves only after a vote quorum has
 answered. Two quorums share an honest validator, so at least one of two copies learns of the other, even if they ask at once. That one takes over.
 
-Only the member can compute a share's hash, so no relay can forge a conflict. Reservations need no proof and affect no vote. A flood
-displaces the oldest ones of its coordinator, and refuses none.
+Only the member can compute a share's hash, so no relay can forge a conflict. Reservations need no proof and affect no vote.
 
 | Option | Objection |
 |---|---|
@@ -47,10 +46,8 @@ reservations out of both simulators. A model-run review tried three rules:
 a running process that sends through a standby before its clock jumps or its other connection fails:
 `known_issue_copy_that_stays_connected_reserves_nothing`.
 
-The phone believes its coordinator that a quorum has answered. Signed answers would double the signatures of each message, and
-were not tried: `known_issue_lying_coordinator_gets_an_undetected_copy_slashed`. Relays and homes of 0.2.0 make no reservations.
-Validators keep them in memory, so a restart of most of a cell or a flood can lose one whose share no validator has recorded yet.
-`snapshots.rs` has expected failures for the old relays and the restart.
+Relays and homes of 0.2.0 make no reservations: `known_issue_copy_gets_slashed_under_relays_without_reservations`. A
+[lying coordinator](bug-unsigned-reservations.md) and a [restart or flood](bug-lost-reservations.md) were fixed later.
 
 **Tests.** `snapshots.rs` among the client's core tests, `validator::tests::reservations`, `reservations.rs` among the failover tests, and
 `every_promise_holds_while_phones_reserve_their_nullifiers`.

@@ -1,0 +1,26 @@
+# A takeover could draw the leaf of another home, and get the member slashed
+
+**Found by** model-run readings of `bug-takeover-draws-former-leaf.md` and `bug-restore-redraws-leaf.md`, each shown in a test of the registry.
+
+**Cause.** A home recognizes its claim by the leaf index. The registry avoids a member's former leaves, but knows neither those that were vacated under 0.2.0 nor
+those of a history that a forced recovery or restore has lost.
+
+**Fix for the upgrade.** The first cut of version 2 is a new log entry, `UpgradeCut`. After it, no relocation takes a leaf of a bucket that was open before. Logs
+without that entry replay as they did, so a registry that an earlier build of 0.3.0 has upgraded lacks this guard.
+
+**Fix for a lost history.** No allocator can avoid such a leaf. Its state is the same whichever leaf the lost takeover drew, and enough lost changes can have led to any.
+A home that has taken over therefore reserves every nullifier. Of two on one leaf, one learns of the other before it reveals a second share, and takes over.
+The home that registered needs no such rule, because identity codes and copies carry its leaf among the last 16 to avoid.
+
+| Option, not built | Objection |
+|---|---|
+| A leaf that depends on the request's nonce | The chance only falls to one in the number of free leaves. |
+| The home compares a number that is unique to its takeover with the registry | No event tells it of a forced recovery. It would ask before each epoch's first send, and name the member. |
+| That number in a second leaf of the bucket | It would also displace the earlier home at once. But each takeover needs two leaves, and restores and withdrawals need leaves without a member. |
+
+**Cost.** Each message of a home that has taken over takes one more round trip: a p50 of 590 ms against 350 in the simulation. After an upgrade, takeovers start in an empty bucket.
+
+**Open.** Both homes stay `active` until they pick one id, and the earlier one can then displace the later. The registry's two expected failures remain for that.
+
+**Tests.** `takeover_draws_no_leaf_that_was_vacated_before_the_upgrade` was an expected failure. `home_that_has_taken_over_reserves_although_it_stays_connected`,
+`relocation_after_an_upgrade_without_an_upgrade_cut_replays_to_the_first_free_leaf`.
