@@ -3,6 +3,7 @@
 //! A root must not set its user apart. A phone proves against the epoch's root, as all others do. Until an epoch root
 //! postdates its arrival it takes the newest root, as every new member must, and keeps that for one short period.
 //! If the newest root is still one of the previous epoch, it takes the epoch's root at once, provided that holds the member.
+//! Otherwise it keeps the newest root, unless it has used that in the previous epoch. It then waits for the next checkpoint.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -70,6 +71,8 @@ pub struct Roots {
     first_settled_epoch: Option<Epoch>,
     /// The epoch whose root was last tried in place of a newest root of the previous epoch.
     early_epoch: Option<Epoch>,
+    /// See [`CacheKey::LateRootTime`].
+    late_root_time: Timestamp,
     /// The first path that this pass asked for and did not get.
     missing: Option<Target>,
     fetch: Option<Fetch>,
@@ -109,6 +112,7 @@ impl Roots {
             unchecked_epoch: None,
             first_settled_epoch: None,
             early_epoch: None,
+            late_root_time: Timestamp(context.store.load_cached(CacheKey::LateRootTime)?.unwrap_or_default()),
             missing: None,
             fetch: None,
             failure_count: 0,
@@ -165,14 +169,38 @@ impl Roots {
             return path.filter(|_| self.unchecked_epoch != Some(epoch));
         }
         let newest = self.latest.as_ref().filter(|_| self.newest_period == Some(get_period(context)));
-        let is_of_previous_epoch = newest.is_some_and(|(path, _)| {
-            path.checkpoint.time < epoch.start_time() && !path.checkpoint.precedes_epoch(epoch)
-        });
+        let is_of_previous_epoch = newest.is_some_and(|(path, _)| is_late_root(&path.checkpoint, epoch));
         if is_of_previous_epoch && self.early_epoch.replace(epoch) != Some(epoch) {
             self.first_settled_epoch = Some(epoch);
             return self.require_message_path(context, epoch);
         }
-        self.require(None, newest.map(|(path, _)| path.clone()))
+        let path = self.require(None, newest.map(|(path, _)| path.clone()));
+        path.filter(|path| !self.links_epochs(&path.checkpoint, epoch))
+    }
+
+    /// Notes that a proof of `epoch` is about to use `checkpoint`.
+    pub fn record_use(&mut self, context: &Context, epoch: Epoch, checkpoint: &Checkpoint) -> Result<()> {
+        if is_late_root(checkpoint, epoch.next()) && checkpoint.time != self.late_root_time {
+            context.store.save_cached(CacheKey::LateRootTime, &checkpoint.time.0)?;
+            self.late_root_time = checkpoint.time;
+        }
+        Ok(())
+    }
+
+    /// Whether a proof of the epoch before `epoch` can have used `checkpoint`, which hardly any other phone uses in `epoch`.
+    fn links_epochs(&self, checkpoint: &Checkpoint, epoch: Epoch) -> bool {
+        is_late_root(checkpoint, epoch) && checkpoint.time <= self.late_root_time
+    }
+
+    /// Polls the view while the newest root would link two epochs, and discards that root once `head` would not.
+    fn check_late_root(&mut self, context: &mut Context, proxies: &mut Proxies, head: &Checkpoint, epoch: Epoch) {
+        let is_linking = self.latest.as_ref().is_some_and(|(path, _)| self.links_epochs(&path.checkpoint, epoch));
+        if is_linking && !self.is_settled(epoch) {
+            match head.time > self.late_root_time {
+                true => self.newest_period = None,
+                false => proxies.poll_view(context, CONFIRMATION_VIEW_INTERVAL),
+            }
+        }
     }
 
     /// Returns the ids of `epoch` that this home may bind, and fetches any checkpoint that would allow more.
@@ -184,6 +212,7 @@ impl Roots {
         epoch: Epoch,
     ) -> Range<u16> {
         self.check_provisional_root(context, proxies, head, epoch);
+        self.check_late_root(context, proxies, head, epoch);
         if self.confirmation.as_ref().is_some_and(|held| held.root == head.root) {
             self.record_confirmation(head);
         }
@@ -409,6 +438,11 @@ impl Roots {
             self.first_settled_epoch = Some(epoch.next());
         }
     }
+}
+
+/// Whether `checkpoint` lies between the root of `epoch` and its start.
+fn is_late_root(checkpoint: &Checkpoint, epoch: Epoch) -> bool {
+    checkpoint.time < epoch.start_time() && !checkpoint.precedes_epoch(epoch)
 }
 
 fn get_period(context: &Context) -> u64 {

@@ -14,6 +14,8 @@ pub(crate) enum CacheKey {
     Tree,
     /// The number of the period in which `Tree` counts as the newest root.
     NewestRootPeriod,
+    /// The time of the last checkpoint that a proof has used and that is newer than the next epoch's root.
+    LateRootTime,
     /// The signature of the member's voucher, with which it registers again after a restore of the registry.
     VoucherSignature,
     /// The same for the member's successor, from the refund until that is registered.
@@ -30,6 +32,7 @@ impl CacheKey {
             Self::View => "view",
             Self::Tree => "tree",
             Self::NewestRootPeriod => "newest_root_period",
+            Self::LateRootTime => "late_root_time",
             Self::VoucherSignature => "voucher_signature",
             Self::RefundVoucherSignature => "refund_voucher_signature",
             Self::RestoreTime => "restore_time",

@@ -147,16 +147,30 @@ fn member_that_the_epoch_root_lacks_sends_although_the_next_checkpoint_is_late()
 }
 
 #[test]
-#[should_panic(expected = "known issue: two epochs share a root")]
-fn known_issue_member_that_the_epoch_root_lacks_uses_one_root_in_two_epochs() {
-    let mut world = relocate_before_epoch_end();
-    world.run_for(Duration::from_secs(3));
-    world.restart_phone();
-    for _ in 0..2 {
-        world.send("hello");
-        world.run_for(Duration::from_millis(2_500));
+fn member_that_the_epoch_root_lacks_takes_no_root_into_the_next_epoch() {
+    // The registry returns within the next epoch, or never.
+    for (is_restarting, is_healed) in [(false, true), (true, true), (false, false)] {
+        let mut world = relocate_before_epoch_end();
+        world.run_for(Duration::from_secs(3));
+        for index in 0..2 {
+            if index == 0 || is_restarting {
+                world.restart_phone();
+            }
+            world.send("hello");
+            world.run_for(Duration::from_millis(2_500));
+        }
+        world.relays.chain.cut_time.take_if(|_| is_healed);
+        world.relays.tree_requests.clear();
+        world.run_for(if is_healed { Duration::from_secs(2) } else { EPOCH_DURATION + Duration::from_secs(2) });
+        assert!(world.relays.tree_requests.len() <= 2);
+        let [first, second] = &world.relays.publishes[..] else { panic!("expected two requests") };
+        let (epoch, root) = (second.content.0.epoch(), second.content.1);
+        if is_healed {
+            assert_eq!(first.content.0.epoch().next(), epoch);
+            assert_ne!(first.content.1, root);
+        } else {
+            // Every phone without a later checkpoint uses that root then.
+            assert_eq!(first.content.0.epoch().next().next(), epoch);
+        }
     }
-    let [first, second] = &world.relays.publishes[..] else { panic!("expected two requests") };
-    assert_eq!(first.content.0.epoch().next(), second.content.0.epoch());
-    assert_ne!(first.content.1, second.content.1, "known issue: two epochs share a root");
 }

@@ -89,6 +89,7 @@ impl SlotTable {
         {
             let (external_nullifier, message_id) = (self.external_nullifier, slot.message_id);
             let claim = Claim { root: path.root, external_nullifier, message_id, limit: MESSAGE_LIMIT };
+            roots.record_use(context, self.epoch, &path.checkpoint)?;
             slot.job = context.start_proof(claim, secret, &path)?;
         }
         Ok(())
