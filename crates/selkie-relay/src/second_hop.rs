@@ -3,7 +3,8 @@
 //! Phones send messages and read open epochs this way. The target then sees no proxy beside a tag, and this relay no tag.
 //!
 //! A target's queues are fair by sender, and cannot tell one proxy behind many second hops from many proxies. The second
-//! hops therefore limit each proxy: its reads always, and its messages while their coordinator refuses them as overload.
+//! hops therefore limit each proxy: the rate of its reads, the number of its unanswered messages, and their rate while
+//! their coordinator refuses them as overload.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,6 +28,10 @@ const MAX_OPEN_WEIGHT: usize = 4096;
 const NETWORK_READ_RATE: Rate = Rate { per_second: 1000.0, burst: 16_000.0 };
 /// The small messages of a throttled [`FlowKey`] through all second hops together.
 const NETWORK_THROTTLED_RATE: Rate = Rate { per_second: 200.0, burst: 400.0 };
+/// The unanswered messages of a [`FlowKey`] through all second hops together: the length of a coordinator's queue.
+const NETWORK_OPEN_MESSAGES: usize = 1024;
+/// The least share of one hop. In a large network, an honest proxy would exceed a smaller one by chance.
+const MIN_OPEN_MESSAGES: usize = 4;
 /// A throttle lasts this long after the coordinator's last refusal.
 const THROTTLE_DURATION: Duration = Duration::from_secs(5);
 
@@ -153,7 +158,8 @@ impl SecondHop {
             ));
         }
         check_backlog(context, target, kind, request.sealed.len())?;
-        let has_capacity = self.has_capacity(kind, proxy, target);
+        let has_capacity = self.has_capacity(kind, proxy, target)
+            && (kind == RequestKind::Read || self.has_flow_capacity(context, (proxy, target, priority)));
         let quota = match kind {
             RequestKind::Read => {
                 Some(self.read_quotas.entry(proxy).or_insert_with(|| TokenBucket::new(NETWORK_READ_RATE)))
@@ -179,6 +185,13 @@ impl SecondHop {
         }
         // A proxy's weight counts twice, so that it cannot use up a target's share alone.
         total_weight + target_weight.max(2 * proxy_weight) < MAX_OPEN_WEIGHT
+    }
+
+    fn has_flow_capacity(&self, context: &Context, flow_key: FlowKey) -> bool {
+        let messages = self.streams.iter().filter(|(key, stream)| {
+            stream.kind == RequestKind::Publish && (key.proxy, stream.target, stream.priority) == flow_key
+        });
+        messages.count() < (NETWORK_OPEN_MESSAGES / context.peers.count_reachable().max(1)).max(MIN_OPEN_MESSAGES)
     }
 
     fn remove_stream(&mut self, key: StreamKey) -> Option<Stream> {
@@ -276,15 +289,28 @@ mod tests {
             (0..1000).for_each(|stream_id| send_request(&mut hop, context, proxy, stream_id, RequestKind::Publish));
             hop.streams.keys().filter(|key| key.proxy == proxy).count()
         });
-        assert_eq!(counts, [NETWORK_THROTTLED_RATE.burst as usize / PEER_COUNT as usize + 1, 1000]);
+        let throttled_count = NETWORK_THROTTLED_RATE.burst as usize / PEER_COUNT as usize + 1;
+        assert_eq!(counts, [throttled_count, NETWORK_OPEN_MESSAGES / PEER_COUNT as usize]);
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a proxy")]
-    fn known_issue_burst_of_a_proxy_passes_before_the_throttle() {
+    fn burst_of_a_proxy_is_limited_until_its_coordinator_answers() {
         let (mut hop, context) = (SecondHop::default(), &mut create_context());
-        (0..1000).for_each(|stream_id| send_request(&mut hop, context, RelayId(2), stream_id, RequestKind::Publish));
-        assert!(hop.streams.len() < 1000, "known issue: a proxy gets 1,000 messages through one hop at once");
+        let mut stream_ids = 0..;
+        let mut send_burst = |hop: &mut SecondHop, context: &mut Context| {
+            let previous_count = hop.streams.len();
+            for stream_id in stream_ids.by_ref().take(1000) {
+                send_request(hop, context, RelayId(2), stream_id, RequestKind::Publish);
+                hop.handle_cancel(context, StreamKey { proxy: RelayId(2), stream_id });
+            }
+            hop.streams.len() - previous_count
+        };
+        // That many through each relay fit into the coordinator's queue.
+        assert_eq!(send_burst(&mut hop, context), 10);
+        let &(_, stream_id) = hop.proxy_keys.keys().next().unwrap();
+        let body = Some(stream_reply::Body::Reply(wire::SealedReply { is_last: true, ..Default::default() }));
+        hop.handle_reply(context, STORE, wire::StreamReply { stream_id, body, is_from_registry: false });
+        assert_eq!(send_burst(&mut hop, context), 1);
     }
 
     #[test]
