@@ -260,9 +260,9 @@ fn measure_transfer_factor(queue_delay: Duration) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known issue: several stores send the same messages")]
-fn known_issue_request_downloads_each_message_at_most_twice_although_the_first_answer_is_late() {
-    assert!(measure_transfer_factor(Duration::ZERO) <= 2);
-    let factor = measure_transfer_factor(3 * SECOND / 2);
-    assert!(factor <= 2, "known issue: several stores send the same messages, {factor} times in all");
+fn request_downloads_each_message_at_most_twice_although_the_first_answer_is_late() {
+    for queue_delay in [Duration::ZERO, 3 * SECOND / 2, 5 * SECOND / 2] {
+        let factor = measure_transfer_factor(queue_delay);
+        assert!(factor <= 2, "the stores send each message {factor} times with queue_delay = {queue_delay:?}");
+    }
 }

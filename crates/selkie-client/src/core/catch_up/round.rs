@@ -4,7 +4,8 @@
 //! once. A hole that two stores reported complete is closed. The last wave asks all other stores for the rest.
 //!
 //! A wave that starts while an earlier read is merely slow downloads the same bodies again, which slows both. So a read
-//! that has delivered a duplicate pauses after its page, until the others have ended or stalled.
+//! that has delivered a duplicate pauses after its page, until the others have ended or stalled. While two reads of a hole
+//! are open, further ones ask for ids alone, and then take turns to download what is still missing.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -46,6 +47,8 @@ const MAX_BATCH_PREFIXES: usize = 4096;
 const MAX_OPEN_READS: usize = 64;
 /// Waves that ask one store per hole, before the one that asks all.
 const NARROW_WAVE_COUNT: u32 = 3;
+/// The open reads of one hole beyond which a store is first asked for ids alone.
+const MAX_HOLE_DOWNLOADS: usize = 2;
 /// Added to the round trips before a wave stops waiting for a store that makes no progress.
 const WAVE_MARGIN: Duration = Duration::from_millis(700);
 /// A read that makes no progress for this long is cancelled.
@@ -74,6 +77,8 @@ pub struct Round {
     queued: VecDeque<Batch>,
     open: BTreeMap<RequestId, Batch>,
     paused: VecDeque<Batch>,
+    /// Each has listed a missing message, which the open read with that id may be delivering.
+    deferred: Vec<(RequestId, Batch)>,
     /// These wait for an admitted proxy other than their store.
     unrouted: Vec<Batch>,
     /// The epoch as of which the round's custodians are chosen, so that no store answers twice.
@@ -92,6 +97,8 @@ struct Batch {
     /// Whether the open request asks for ids alone.
     is_ids_only: bool,
     preview: Option<Preview>,
+    /// Whether the last request has listed the id of a missing message, without delivering it.
+    has_missing_ids: bool,
     progress_time: Timestamp,
     request_time: Timestamp,
     refusal_count: u32,
@@ -193,6 +200,7 @@ impl Round {
             queued: VecDeque::new(),
             open: BTreeMap::new(),
             paused: VecDeque::new(),
+            deferred: Vec::new(),
             unrouted: Vec::new(),
             custody_epoch: context.get_network_time().epoch(),
             resume_time: now,
@@ -219,6 +227,7 @@ impl Round {
         self.unrouted
             .retain(|batch| batch.is_needed(&self.holes) && !context.is_timed_out(batch.progress_time + READ_TIMEOUT));
         self.queued.extend(self.unrouted.extract_if(.., |batch| batch.choose_proxy(context.now, proxies).is_some()));
+        self.resume_deferred(context, view);
         while self.queued.is_empty() && self.has_further_reads() {
             if let Some(&late_id) = self.open.keys().next() {
                 if !context.is_timed_out(self.wave_deadline + 2 * view.get_longest_round_trip()) {
@@ -238,11 +247,16 @@ impl Round {
             && context.is_due(self.resume_time)
         {
             let batch = self.queued.pop_front().expect("the queue is not empty");
-            self.send_batch(context, proxies, mailbox, batch);
+            let download_ids = if batch.has_missing_ids { self.list_downloads(&batch) } else { Vec::new() };
+            match download_ids.into_iter().find(|request_id| !self.open[request_id].is_stalled(context, view)) {
+                Some(request_id) => self.deferred.push((request_id, batch)),
+                None => self.send_batch(context, proxies, mailbox, batch),
+            }
             context.wake_at(self.wave_deadline);
         }
         let is_needed = |batch: &Batch| batch.is_needed(&self.holes);
-        let is_waiting = self.open.values().chain(&self.unrouted).any(is_needed);
+        let deferred = self.deferred.iter().map(|(_, batch)| batch);
+        let is_waiting = self.open.values().chain(&self.unrouted).chain(deferred).any(is_needed);
         if self.queued.is_empty() && !self.has_further_reads() && !is_waiting {
             for &request_id in self.open.keys() {
                 proxies.cancel_request(context, request_id);
@@ -250,6 +264,34 @@ impl Round {
             return false;
         }
         true
+    }
+
+    /// Queues the batches that wait for a download which has ended or stalled. Their previews are outdated by then.
+    fn resume_deferred(&mut self, context: &mut Context, view: &NetworkView) {
+        let now = context.now;
+        let resumed = self.deferred.extract_if(.., |(request_id, _)| {
+            self.open.get(request_id).is_none_or(|download| download.is_stalled(context, view))
+        });
+        for (_, batch) in resumed.filter(|(_, batch)| batch.is_needed(&self.holes)) {
+            self.queued.push_back(Batch { preview: None, progress_time: now, ..batch });
+        }
+    }
+
+    /// Returns the open reads that ask for the messages of a hole of `batch`.
+    fn list_downloads(&self, batch: &Batch) -> Vec<RequestId> {
+        let mut is_in_batch = vec![false; self.holes.len()];
+        batch.list_hole_indices().for_each(|index| is_in_batch[index] = true);
+        let is_download =
+            |other: &Batch| !other.is_ids_only && other.list_hole_indices().any(|index| is_in_batch[index]);
+        self.open.iter().filter(|(_, other)| is_download(other)).map(|(&request_id, _)| request_id).collect()
+    }
+
+    /// Whether a hole of `batch` has [`MAX_HOLE_DOWNLOADS`].
+    fn has_max_downloads(&self, batch: &Batch) -> bool {
+        let mut counts = vec![0u8; self.holes.len()];
+        let downloads = self.open.values().filter(|other| !other.is_ids_only);
+        downloads.flat_map(Batch::list_hole_indices).for_each(|index| counts[index] += 1);
+        batch.list_hole_indices().any(|index| usize::from(counts[index]) >= MAX_HOLE_DOWNLOADS)
     }
 
     /// Once no other store is left to ask, a silent second hop would make the round fail, and only after [`READ_TIMEOUT`].
@@ -261,11 +303,7 @@ impl Round {
         let is_silent = |_: &RequestId, batch: &mut Batch| {
             (1..MAX_SECOND_HOPS).contains(&batch.second_hop_ids.len())
                 && batch.progress_time <= batch.request_time
-                && batch
-                    .entries
-                    .iter()
-                    .filter_map(|entry| entry.hole_index)
-                    .any(|index| self.holes[index].lacks_answers())
+                && batch.list_hole_indices().any(|index| self.holes[index].lacks_answers())
                 && context.is_timed_out(deadline)
         };
         for (request_id, batch) in Vec::from_iter(self.open.extract_if(.., is_silent)) {
@@ -398,7 +436,7 @@ impl Round {
             prefixes: TagPrefix::encode_list(entries.iter().map(|entry| entry.prefix)),
         });
         let known_ids = self.select_known_ids(mailbox, &batch);
-        (batch.is_ids_only, batch.request_time) = (known_ids.is_none(), context.now);
+        (batch.is_ids_only, batch.has_missing_ids, batch.request_time) = (known_ids.is_none(), false, context.now);
         let request = wire::Read {
             queries: queries.collect(),
             ids_only: batch.is_ids_only,
@@ -439,12 +477,15 @@ impl Round {
         Some(Schedule::Via(second_hop.id))
     }
 
-    /// Returns the ids that the next request of `batch` names, or `None` if they are too many and it needs a [`Preview`].
+    /// Returns the ids that the next request of `batch` names, or `None` if it needs a [`Preview`].
     fn select_known_ids(&self, mailbox: &Mailbox, batch: &Batch) -> Option<Vec<MessageId>> {
         if let Some(preview) = &batch.preview {
             return Some(preview.known_ids().to_vec());
         }
-        let holes = batch.entries.iter().filter_map(|entry| entry.hole_index).map(|index| &self.holes[index]);
+        if self.has_max_downloads(batch) {
+            return None;
+        }
+        let holes = batch.list_hole_indices().map(|index| &self.holes[index]);
         let known_ids = mailbox.list_known_ids(holes.map(|hole| (hole.epoch, hole.channel_id)));
         Some(Vec::from_iter(known_ids.take(MAX_IDS_PER_REQUEST + 1))).filter(|ids| ids.len() <= MAX_IDS_PER_REQUEST)
     }
@@ -492,7 +533,8 @@ impl Round {
     fn handle_listing(&mut self, context: &Context, mailbox: &mut Mailbox, mut batch: Batch, listing: &wire::Listing) {
         self.update_preview(mailbox, &mut batch, listing);
         if batch.is_ids_only && batch.preview.is_some() {
-            return self.queued.push_front(batch);
+            // Its second hop has answered, so the next request has all its tries.
+            return self.queued.push_front(Batch { has_missing_ids: true, second_hop_ids: Vec::new(), ..batch });
         }
         let final_count = if listing.truncated {
             batch.entries.len().min(listing.next_prefix_index as usize)
@@ -528,8 +570,16 @@ impl Batch {
         proxies.choose_proxy(now, |proxy| (proxy.is_admitted() && proxy.relay.id != self.store.id).then_some(()))
     }
 
+    fn list_hole_indices(&self) -> impl Iterator<Item = usize> {
+        self.entries.iter().filter_map(|entry| entry.hole_index)
+    }
+
+    fn is_stalled(&self, context: &mut Context, view: &NetworkView) -> bool {
+        context.is_timed_out(self.progress_time + WAVE_MARGIN + 2 * view.get_longest_round_trip())
+    }
+
     fn is_needed(&self, holes: &[Hole]) -> bool {
-        self.entries.iter().filter_map(|entry| entry.hole_index).any(|index| !holes[index].is_closed)
+        self.list_hole_indices().any(|index| !holes[index].is_closed)
     }
 
     /// Pads `entries` with random prefixes of the same store and epochs, to a number with three significant bits.
@@ -551,6 +601,7 @@ impl Batch {
             cursor: Bytes::new(),
             is_ids_only: false,
             preview: None,
+            has_missing_ids: false,
             progress_time: context.now,
             request_time: context.now,
             refusal_count: 0,
