@@ -244,6 +244,11 @@ impl<'a> Group<'a> {
         self.size() - self.vote_quorum().saturating_sub(UNRELIABLE_SIGNER_COUNT).max(1)
     }
 
+    /// Whether any `store_count` members include one of every write quorum.
+    pub fn intersects_write_quorums(&self, store_count: usize) -> bool {
+        store_count + WRITE_QUORUM > self.size()
+    }
+
     /// Frozen stores that hold an honest copy of every accepted message between them.
     pub fn completeness_quorum(&self) -> usize {
         self.size() - 2

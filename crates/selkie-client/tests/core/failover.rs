@@ -204,9 +204,8 @@ fn fanout_that_lacks_stores_is_replaced_unless_the_proxies_lack_them_too() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the phone keeps its fanout")]
-fn known_issue_fanout_that_lacks_stores_is_kept_while_three_are_down() {
-    assert_eq!(count_fanout_replacements(3), 1, "known issue: the phone keeps its fanout");
+fn fanout_that_lacks_stores_is_replaced_while_three_are_down() {
+    assert_eq!(count_fanout_replacements(3), 1);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use selkie_protocol::wire::{self, store_message};
-use selkie_protocol::{Epoch, RelayId, TagPrefix, Timestamp, WRITE_QUORUM};
+use selkie_protocol::{Epoch, RelayId, TagPrefix, Timestamp};
 
 use super::epochs::Epochs;
 use crate::chain::Chain;
@@ -99,7 +99,7 @@ impl Registrar {
             for prefix in Vec::from_iter(subscriptions.list_channels().map(|(prefix, _)| prefix)) {
                 let group = roster.get_stores(prefix);
                 let stores = Vec::from_iter(group.ids().filter(|&store| context.peers.is_reachable(store)));
-                if stores.len() + WRITE_QUORUM <= group.size() {
+                if !group.intersects_write_quorums(stores.len()) {
                     subscriptions.report_missing_stores(context, prefix);
                 }
                 let is_backfilling = group.contains(context.id) && context.peers.is_storing(context.id);

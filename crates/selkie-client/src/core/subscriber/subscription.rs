@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::RngExt;
 use selkie_protocol::wire::{self, reply};
 use selkie_protocol::{
-    Epoch, Rejection, RejectionCode, RelayId, RequestKind, Tag, TagPrefix, Timestamp, compute_epoch_digest,
+    Epoch, Group, Rejection, RejectionCode, RelayId, RequestKind, Tag, TagPrefix, Timestamp, compute_epoch_digest,
     hash_message_ids,
 };
 
@@ -209,11 +209,19 @@ impl Subscription {
         }
     }
 
+    fn list_store_groups<'a>(&self, view: &'a NetworkView) -> impl Iterator<Item = Group<'a>> {
+        let roster = view.directory.get_roster(self.epoch);
+        self.padded_tags.iter().filter_map(move |tag| Some(roster?.get_stores(tag.prefix())))
+    }
+
     /// Whether too few stores of a tag are reachable to complete the epoch.
     fn lacks_stores(&self, view: &NetworkView) -> bool {
-        let roster = view.directory.get_roster(self.epoch);
-        let mut groups = self.padded_tags.iter().filter_map(|tag| Some(roster?.get_stores(tag.prefix())));
-        groups.any(|stores| view.count_reachable(stores) < stores.completeness_quorum())
+        self.list_store_groups(view).any(|stores| view.count_reachable(stores) < stores.completeness_quorum())
+    }
+
+    /// Whether a fanout with `view` would find every accepted message.
+    fn reaches_write_quorums(&self, view: &NetworkView) -> bool {
+        self.list_store_groups(view).all(|stores| stores.intersects_write_quorums(view.count_reachable(stores)))
     }
 
     /// Returns the local time at which the epoch is left to catch-up.
@@ -302,7 +310,7 @@ impl Subscription {
             Ok(_) if reply.is_last || role == Role::Witness => Err(reject_unexpected_reply()),
             // If the proxy lacks stores too, as in a partition, a replacement would only add load.
             Ok(reply::Body::Subscribed(wire::Subscribed { lacks_stores: true }))
-                if proxies.get_view().is_some_and(|view| !self.lacks_stores(&view)) =>
+                if proxies.get_view().is_some_and(|view| self.reaches_write_quorums(&view)) =>
             {
                 // Revokes the confirmation, so that the epoch does not count as served.
                 self.confirmation_deadline = Some(context.now);
