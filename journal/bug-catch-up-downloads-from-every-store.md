@@ -1,4 +1,4 @@
-# Open: a catch-up on a slow link can download each message from every store
+# A catch-up on a slow link downloaded each message from every store
 
 **Finder.** A model-run test of the client on real processes.
 
@@ -8,7 +8,9 @@ of 15 s and twice. Its result was right.
 **Cause.** If a read's first answer is later than the wave's deadline, the next waves ask the other stores with the same `known_ids`, and
 each sends every message. A read pauses after a duplicate only at the end of its page. A test with 1.5 s of queueing delay shows this.
 
-**No fix was built.** Later waves could ask for ids alone while a read of their holes is open. That adds a round trip to each
-catch-up with a silent store, and the stores that list a missing id would also have to take turns.
+**Fix.** While two reads of a hole are open, a further store is asked for ids alone. If it lists a missing one, it is asked for the messages once
+the other downloads of its holes have ended or stalled. Allowing only one open read would add a round trip to each catch-up with a silent store.
 
-**Test.** `known_issue_request_downloads_each_message_at_most_twice_although_the_first_answer_is_late`.
+**Cost.** A message that only such a further store has takes one more round trip, and waits for a silent read for up to one wave.
+
+**Test.** `request_downloads_each_message_at_most_twice_although_the_first_answer_is_late` measured four copies without the fix.

@@ -52,11 +52,11 @@ first three refusals as unreachable add no backoff.
 `workloads/privacy.toml` on real processes gave 50% right two-way guesses by the link, and 1 right match in 172. It kept every promise that it
 tested, at 31.9 KB per message. A phone of 0.2.0 chatted with a new one over 20 real relays, also with two of them paused.
 
-Three gaps remain, and no fix was tried:
+Three gaps remained:
 
 - A hop that is also a fanout of the tag can match the request with the delivery by time, as a proxy can. The sender does not know the
   fanouts, so it cannot avoid them.
-- A hop throttles only after a refusal, so a lying proxy gets an unthrottled burst through each hop every 5 s.
+- A hop throttled only after a refusal, so a lying proxy got [a burst](bug-burst-through-second-hops.md) through each hop every 5 s. That is fixed.
 - In a split run the audit knows a message's proxy only if its hop and coordinator share a machine.
 
 ## The fanouts' regions

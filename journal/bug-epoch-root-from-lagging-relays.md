@@ -28,3 +28,18 @@ previous epoch's last 10 s, it now takes the epoch's root, as settled phones do.
 reveals nothing of that. It costs one more tree request. A member who registered in those 10 s is in no other root, and keeps the newest.
 Tests: `arriving_phone_uses_different_roots_on_both_sides_of_an_epoch_start` and
 `member_that_the_epoch_root_lacks_sends_although_the_next_checkpoint_is_late`. Neither case ran on real processes.
+
+## A member that the epoch root lacks
+
+A member who got its leaf in an epoch's last 10 s still used the newest root before and after the next epoch's start, until a later checkpoint
+came. After the start only such members use that root, so it linked their messages.
+
+**Fix.** Before a proof uses such a root, the home stores its checkpoint's time. In the next epoch it then waits for a later checkpoint. If the
+registry is idle, that has the same root, but every arriving phone uses it too. Not sending in those 10 s would need no state, but would delay
+the first message of one new member in six.
+
+**Cost.** Such a message waits for the epoch's first checkpoint, and up to 1 s for the next view. If the registry becomes unreachable
+in those 10 s, it waits for the epoch after, in which all phones use that root.
+
+**Test.** `member_that_the_epoch_root_lacks_takes_no_root_into_the_next_epoch` failed without the fix. The known issue's test expected a
+second root while the registry stayed cut off, so this one ends the cut or waits an epoch. The case did not run on real processes.

@@ -5,13 +5,16 @@ Found by a model-run test of the relay's fixes. Three of 16 real relays lost the
 **Cause.** [Polling](bug-fanout-with-broken-links.md) needs a reachable store with the message. The fanout told its phones nothing, so they waited until after the freeze.
 
 **Fix.** A fanout that cannot reach four stores of a prefix, a write quorum, sends each subscriber one `Subscribed` with `lacks_stores`. The proxy does
-not hold it back. The phone replaces the fanout if its own view has five stores of each tag. A refusal was rejected: in a partition every fanout
+not hold it back. The phone replaces the fanout if its own view has four stores of each tag. A refusal was rejected: in a partition every fanout
 would refuse, and phones would retry without end.
 
 **Cost.** One new field. A partition wakes an idle phone once per subscription. The replacement is drawn nearby, like that of any failed fanout.
 
-**Limits.** Phones of 0.2.0 ignore the field. So does a phone whose proxies lack three stores of any of its tags when the reply arrives:
-`known_issue_fanout_that_lacks_stores_is_kept_while_three_are_down`.
+**Three stores down.** The phone at first required five stores in its own view, the number that completes an epoch. With three down it kept the
+fanout. Four include a copy of every accepted message, so phone and fanout now use that one rule.
+`fanout_that_lacks_stores_is_replaced_while_three_are_down` failed before.
+
+**Limits.** Phones of 0.2.0 ignore the field, and need the upgrade.
 
 **Tests.** `fanout_reports_once_that_a_write_quorum_is_unreachable` and `fanout_that_lacks_stores_is_replaced_unless_the_proxies_lack_them_too`
 failed without the fix. On real relays no delivery took over 20 s, in four runs.

@@ -21,3 +21,17 @@ then came after 8 s instead of over 90 s. It cost 150 wake-ups and 37 KB per hou
 
 It was reverted. It exceeded the pitfall test's idle budget tenfold, on every idle phone and all day, and apps plan their battery use
 by that budget. The bug needs two relays to fall silent together, loses nothing, and stays within the documented five minutes.
+
+## No fix by the relays alone
+
+Take two runs that are equal until the phone's last wake-up. In one the channel is quiet. In the other, every relay to which the phone is connected
+freezes, and a message is sent. The phone gets no packet in either, so it acts at the same time in both. To deliver within `t` in the second, it
+must wake every `t` in the first. A live relay therefore needs a path to the phone that it does not have:
+
+| Path | Why not |
+|---|---|
+| The fanout dials the phone | It would need the address beside the tags, which the privacy promise excludes. A phone behind a NAT takes no connection. |
+| A further idle connection | Its relay can pause too, as it does in the test. It also needs a third proof each hour, which is the failed attempt above. |
+| The same without a proof | Relays close unadmitted connections after 2 minutes, or a botnet could hold them all. |
+| The platform's push service | It is outside the network, and its token is a lasting identifier of the phone. |
+| A watchdog closes a paused relay's sockets | It helps only if the host and its link still work. |
