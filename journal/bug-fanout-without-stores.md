@@ -8,7 +8,7 @@ Found by a model-run test of the relay's fixes. Three of 16 real relays lost the
 not hold it back. The phone replaces the fanout if its own view has four stores of each tag. A refusal was rejected: in a partition every fanout
 would refuse, and phones would retry without end.
 
-**Cost.** One new field. A partition wakes an idle phone once per subscription. The replacement is drawn nearby, like that of any failed fanout.
+**Cost.** One new field. A partition wakes an idle phone once per subscription.
 
 **Three stores down.** The phone at first required five stores in its own view, the number that completes an epoch. With three down it kept the
 fanout. Four include a copy of every accepted message, so phone and fanout now use that one rule.

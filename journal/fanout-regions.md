@@ -70,8 +70,8 @@ failover tests' 1,500 ms by themselves.
 Guessing by the channel's size alone gives 0.78%, so every region does remove the leak. Traces showed that a proxy
 took up to 1.15 s to notice a distant fanout's silence, and the replacement then crossed continents again for up to 0.7 s.
 
-**Every region is now the rule.** Only a replacement within the current epoch is drawn from the own region and hub, which shows the region in that
-epoch. A change of the phone's network does not count as a failure. A lying proxy can provoke such replacements. On real processes,
+**Every region is now the rule.** Only a replacement within the current epoch was drawn from the own region and hub, and now comes from
+[all three hubs](bug-replacement-fanout-shows-region.md). A change of the phone's network does not count as a failure. On real processes,
 `privacy.toml` gave 0.49% singled out and 46% right two-way guesses. The simulation's fault-free p99 rose from about 390 to 490 ms. Two fanouts at
 once were not built. The capacity at the peak was not measured again.
 

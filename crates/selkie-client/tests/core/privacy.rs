@@ -162,7 +162,7 @@ fn each_epoch_has_a_new_fanout_at_a_new_moment_with_padded_tags() {
 }
 
 #[test]
-fn replacement_fanouts_are_drawn_from_the_own_region_and_the_nearest_hub_and_spare_coordinators() {
+fn replacement_fanouts_are_drawn_from_all_hubs_alike_and_spare_coordinators() {
     let create_zone = |region: &str| ZoneSection { weight: 1, regions: vec![region.into()] };
     // Without zones, the largest regions have the most coordinators.
     for zones in [["region-1", "far-0", "far-1"].map(create_zone).into(), Vec::new()] {
@@ -182,16 +182,21 @@ fn replacement_fanouts_are_drawn_from_the_own_region_and_the_nearest_hub_and_spa
             subscribes.extend(world.relays.subscribes.drain(..).find(|seen| seen.content.epoch == seen.time.epoch().0));
         }
         let directory = &world.relays.test.network.genesis;
-        let [own_count, hub_count] = ["region-0", "region-1"].map(|region| {
-            subscribes.iter().filter(|seen| directory.get_relay(seen.target).unwrap().region == region).count()
+        // The phone is in `region-0`, and `region-1` is its nearest hub.
+        let hubs = [("region-1", 45), ("far-0", 70), ("far-1", 60)];
+        let counts = hubs.map(|(hub, size)| {
+            let count =
+                subscribes.iter().filter(|seen| directory.get_relay(seen.target).unwrap().region == hub).count();
+            assert!(count.abs_diff(100 * size / 175) <= 15, "{count} of 100 fanouts are in {hub}");
+            count
         });
-        assert!(own_count + hub_count == 100 && (50..90).contains(&hub_count), "{own_count} and {hub_count} fanouts");
+        assert_eq!(counts.iter().sum::<usize>(), 100);
 
         let seats = world.relays.test.roster().list_cells().flat_map(|cell| cell.members().take(COORDINATOR_SEATS));
-        let pooled = seats.filter(|relay| ["region-0", "region-1"].contains(&&*relay.region));
+        let pooled = seats.filter(|relay| hubs.iter().any(|&(hub, _)| hub == relay.region));
         let coordinators: BTreeSet<_> = pooled.map(|relay| relay.id).collect();
         let coordinator_count = subscribes.iter().filter(|seen| coordinators.contains(&seen.target)).count();
-        let uniform_count = 100 * coordinators.len() / 60;
+        let uniform_count = 100 * coordinators.len() / 175;
         assert!((1..uniform_count * 2 / 3).contains(&coordinator_count), "{coordinator_count} of {uniform_count}");
     }
 }
@@ -321,19 +326,6 @@ fn known_issue_second_hop_can_be_a_fanout_of_its_message() {
 fn fanouts_are_drawn_from_every_region() {
     assert_eq!(count_fanout_regions(World::restart_phone), 4);
     assert_eq!(count_fanout_regions(|world| world.core.handle_network_change(world.get_phone_time())), 4);
-}
-
-#[test]
-#[should_panic(expected = "known issue: the replacements' regions depend on the phone's")]
-fn known_issue_replacement_fanouts_are_drawn_from_every_region() {
-    let region_count = count_fanout_regions(|world| {
-        let subscribe_count = world.relays.subscribes.len();
-        world.restart_phone();
-        world.run_for(Duration::from_secs(1));
-        world.relays.subscribes.truncate(subscribe_count);
-        world.relays.refuse_subscriptions();
-    });
-    assert_eq!(region_count, 4, "known issue: the replacements' regions depend on the phone's");
 }
 
 /// Returns how many of four regions have at least 5% of the current epoch's fanouts after calls of `reconnect_phone`.
