@@ -11,6 +11,9 @@ each sends every message. A read pauses after a duplicate only at the end of its
 **Fix.** While two reads of a hole are open, a further store is asked for ids alone. If it lists a missing one, it is asked for the messages once
 the other downloads of its holes have ended or stalled. Allowing only one open read would add a round trip to each catch-up with a silent store.
 
+A first version still gave three copies, because it took slow downloads for stalled and their second hops for silent. Both timeouts now include how long
+the round's answered requests took.
+
 **Cost.** A message that only such a further store has takes one more round trip, and waits for a silent read for up to one wave.
 
 **Test.** `request_downloads_each_message_at_most_twice_although_the_first_answer_is_late` measured four copies without the fix.

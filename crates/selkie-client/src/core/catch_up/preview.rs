@@ -1,4 +1,5 @@
-//! Reads a page of a store's messages of which the phone has more than a request can name.
+//! Reads a page of a store's messages of which the phone has more than a request can name, or which other reads
+//! may be delivering.
 //!
 //! The phone then asks for the page's ids alone. If it has them all, the page is done. If not, it asks for the page
 //! again and names those that it has, so no message is downloaded twice.
@@ -27,6 +28,11 @@ impl Preview {
 
     pub fn known_ids(&self) -> &[MessageId] {
         &self.known_ids[..self.known_ids.len().min(MAX_IDS_PER_REQUEST)]
+    }
+
+    /// Whether `known_ids`, which are distinct, include every missing id.
+    pub fn is_covered_by(&self, known_ids: impl Iterator<Item = MessageId>) -> bool {
+        known_ids.filter(|id| self.missing_ids.contains(id)).count() >= self.missing_ids.len()
     }
 
     /// Drops the ids that a reply with messages has listed. Returns `None` if no missing one is left.

@@ -86,6 +86,8 @@ pub struct Round {
     resume_time: Timestamp,
     /// When the last new message arrived.
     delivery_time: Timestamp,
+    /// What the fastest request has taken. On a link with a long queue, no other is faster.
+    min_request_duration: Option<Duration>,
 }
 
 /// The prefixes that one request asks of one store.
@@ -97,8 +99,10 @@ struct Batch {
     /// Whether the open request asks for ids alone.
     is_ids_only: bool,
     preview: Option<Preview>,
-    /// Whether the last request has listed the id of a missing message, without delivering it.
-    has_missing_ids: bool,
+    /// How long the last request took, if it has listed the id of a missing message without delivering it.
+    listing_duration: Option<Duration>,
+    /// When it first asked for the messages of a preview. Later ones do not count, because a store can list false ids.
+    first_preview_read_time: Option<Timestamp>,
     progress_time: Timestamp,
     request_time: Timestamp,
     refusal_count: u32,
@@ -205,6 +209,7 @@ impl Round {
             custody_epoch: context.get_network_time().epoch(),
             resume_time: now,
             delivery_time: now,
+            min_request_duration: None,
         }
     }
 
@@ -227,7 +232,7 @@ impl Round {
         self.unrouted
             .retain(|batch| batch.is_needed(&self.holes) && !context.is_timed_out(batch.progress_time + READ_TIMEOUT));
         self.queued.extend(self.unrouted.extract_if(.., |batch| batch.choose_proxy(context.now, proxies).is_some()));
-        self.resume_deferred(context, view);
+        self.resume_deferred(context, mailbox, view);
         while self.queued.is_empty() && self.has_further_reads() {
             if let Some(&late_id) = self.open.keys().next() {
                 if !context.is_timed_out(self.wave_deadline + 2 * view.get_longest_round_trip()) {
@@ -247,8 +252,7 @@ impl Round {
             && context.is_due(self.resume_time)
         {
             let batch = self.queued.pop_front().expect("the queue is not empty");
-            let download_ids = if batch.has_missing_ids { self.list_downloads(&batch) } else { Vec::new() };
-            match download_ids.into_iter().find(|request_id| !self.open[request_id].is_stalled(context, view)) {
+            match self.find_active_download(context, view, &batch) {
                 Some(request_id) => self.deferred.push((request_id, batch)),
                 None => self.send_batch(context, proxies, mailbox, batch),
             }
@@ -266,24 +270,32 @@ impl Round {
         true
     }
 
-    /// Queues the batches that wait for a download which has ended or stalled. Their previews are outdated by then.
-    fn resume_deferred(&mut self, context: &mut Context, view: &NetworkView) {
+    /// Queues the batches that wait for a download which has ended or stalled.
+    fn resume_deferred(&mut self, context: &mut Context, mailbox: &Mailbox, view: &NetworkView) {
         let now = context.now;
-        let resumed = self.deferred.extract_if(.., |(request_id, _)| {
-            self.open.get(request_id).is_none_or(|download| download.is_stalled(context, view))
+        let resumed = self.deferred.extract_if(.., |(request_id, batch)| {
+            self.open.get(request_id).is_none_or(|download| !batch.should_wait_for(context, view, download))
         });
-        for (_, batch) in resumed.filter(|(_, batch)| batch.is_needed(&self.holes)) {
-            self.queued.push_back(Batch { preview: None, progress_time: now, ..batch });
+        for (_, mut batch) in resumed.filter(|(_, batch)| batch.is_needed(&self.holes)) {
+            let known_ids = batch.list_known_ids(&self.holes, mailbox);
+            if batch.preview.as_ref().is_some_and(|preview| preview.is_covered_by(known_ids)) {
+                (batch.preview, batch.listing_duration) = (None, None);
+            }
+            self.queued.push_back(Batch { progress_time: now, ..batch });
         }
     }
 
-    /// Returns the open reads that ask for the messages of a hole of `batch`.
-    fn list_downloads(&self, batch: &Batch) -> Vec<RequestId> {
+    /// Returns an open read that may be delivering the missing messages that `batch` has listed.
+    fn find_active_download(&self, context: &mut Context, view: &NetworkView, batch: &Batch) -> Option<RequestId> {
+        batch.listing_duration?;
         let mut is_in_batch = vec![false; self.holes.len()];
         batch.list_hole_indices().for_each(|index| is_in_batch[index] = true);
-        let is_download =
-            |other: &Batch| !other.is_ids_only && other.list_hole_indices().any(|index| is_in_batch[index]);
-        self.open.iter().filter(|(_, other)| is_download(other)).map(|(&request_id, _)| request_id).collect()
+        let download = self.open.iter().find(|(_, other)| {
+            !other.is_ids_only
+                && other.list_hole_indices().any(|index| is_in_batch[index])
+                && batch.should_wait_for(context, view, other)
+        });
+        download.map(|(&request_id, _)| request_id)
     }
 
     /// Whether a hole of `batch` has [`MAX_HOLE_DOWNLOADS`].
@@ -299,7 +311,8 @@ impl Round {
         if self.has_further_reads() {
             return;
         }
-        let deadline = self.wave_deadline + 2 * view.get_longest_round_trip();
+        let deadline =
+            self.wave_deadline + (2 * view.get_longest_round_trip()).max(self.min_request_duration.unwrap_or_default());
         let is_silent = |_: &RequestId, batch: &mut Batch| {
             (1..MAX_SECOND_HOPS).contains(&batch.second_hop_ids.len())
                 && batch.progress_time <= batch.request_time
@@ -436,7 +449,10 @@ impl Round {
             prefixes: TagPrefix::encode_list(entries.iter().map(|entry| entry.prefix)),
         });
         let known_ids = self.select_known_ids(mailbox, &batch);
-        (batch.is_ids_only, batch.has_missing_ids, batch.request_time) = (known_ids.is_none(), false, context.now);
+        (batch.is_ids_only, batch.listing_duration, batch.request_time) = (known_ids.is_none(), None, context.now);
+        if batch.preview.is_some() {
+            batch.first_preview_read_time.get_or_insert(context.now);
+        }
         let request = wire::Read {
             queries: queries.collect(),
             ids_only: batch.is_ids_only,
@@ -479,15 +495,14 @@ impl Round {
 
     /// Returns the ids that the next request of `batch` names, or `None` if it needs a [`Preview`].
     fn select_known_ids(&self, mailbox: &Mailbox, batch: &Batch) -> Option<Vec<MessageId>> {
-        if let Some(preview) = &batch.preview {
-            return Some(preview.known_ids().to_vec());
-        }
-        if self.has_max_downloads(batch) {
+        if batch.preview.is_none() && self.has_max_downloads(batch) {
             return None;
         }
-        let holes = batch.list_hole_indices().map(|index| &self.holes[index]);
-        let known_ids = mailbox.list_known_ids(holes.map(|hole| (hole.epoch, hole.channel_id)));
-        Some(Vec::from_iter(known_ids.take(MAX_IDS_PER_REQUEST + 1))).filter(|ids| ids.len() <= MAX_IDS_PER_REQUEST)
+        let known_ids = Vec::from_iter(batch.list_known_ids(&self.holes, mailbox).take(MAX_IDS_PER_REQUEST + 1));
+        match known_ids.len() <= MAX_IDS_PER_REQUEST {
+            true => Some(known_ids),
+            false => batch.preview.as_ref().map(|preview| preview.known_ids().to_vec()),
+        }
     }
 
     /// Compares the ids of `listing` with what the phone has. Those under a padding prefix are ignored.
@@ -531,10 +546,14 @@ impl Round {
     /// Unless it was asked for ids alone, a store delivers every message that it lists and the request did not name. One
     /// that lies can as well list nothing, so those ids need no check: the second store's answer is the guard.
     fn handle_listing(&mut self, context: &Context, mailbox: &mut Mailbox, mut batch: Batch, listing: &wire::Listing) {
+        let duration = context.now.duration_since(batch.request_time);
+        self.min_request_duration = Some(self.min_request_duration.map_or(duration, |other| other.min(duration)));
         self.update_preview(mailbox, &mut batch, listing);
         if batch.is_ids_only && batch.preview.is_some() {
+            batch.listing_duration = Some(duration);
             // Its second hop has answered, so the next request has all its tries.
-            return self.queued.push_front(Batch { has_missing_ids: true, second_hop_ids: Vec::new(), ..batch });
+            batch.second_hop_ids.clear();
+            return self.queued.push_front(batch);
         }
         let final_count = if listing.truncated {
             batch.entries.len().min(listing.next_prefix_index as usize)
@@ -574,8 +593,15 @@ impl Batch {
         self.entries.iter().filter_map(|entry| entry.hole_index)
     }
 
-    fn is_stalled(&self, context: &mut Context, view: &NetworkView) -> bool {
-        context.is_timed_out(self.progress_time + WAVE_MARGIN + 2 * view.get_longest_round_trip())
+    fn list_known_ids(&self, holes: &[Hole], mailbox: &Mailbox) -> impl Iterator<Item = MessageId> {
+        mailbox.list_known_ids(self.list_hole_indices().map(|index| (holes[index].epoch, holes[index].channel_id)))
+    }
+
+    /// Whether `download` has not stalled, given that its replies can take as long as this batch's listing.
+    fn should_wait_for(&self, context: &mut Context, view: &NetworkView, download: &Batch) -> bool {
+        let start_time = download.progress_time.max(download.first_preview_read_time.unwrap_or_default());
+        let timeout = WAVE_MARGIN + 2 * view.get_longest_round_trip() + self.listing_duration.unwrap_or_default();
+        !context.is_timed_out(start_time + timeout)
     }
 
     fn is_needed(&self, holes: &[Hole]) -> bool {
@@ -601,7 +627,8 @@ impl Batch {
             cursor: Bytes::new(),
             is_ids_only: false,
             preview: None,
-            has_missing_ids: false,
+            listing_duration: None,
+            first_preview_read_time: None,
             progress_time: context.now,
             request_time: context.now,
             refusal_count: 0,
