@@ -23,6 +23,7 @@ const DUPLICATE_WINDOW: Duration = Duration::from_secs(2);
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(100);
 /// A relay that restarts dials by itself, so this delay matters only after a partition.
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(2);
+/// The same for a relay that stays and dials a departed one. If that still runs, it dials every relay at the usual rate.
 const DEPARTED_REDIAL_DELAY: Duration = Duration::from_secs(60);
 /// Dials started per maintenance, so that handshakes with hundreds of relays do not stall the relay.
 const MAX_DIALS_PER_MAINTENANCE: usize = 32;
@@ -123,8 +124,10 @@ impl Mesh {
     /// The task that dialed `relay_id` has failed, or its link has closed.
     pub(super) fn handle_dial_ended(&mut self, relay_id: RelayId, uptime: Duration, epoch: Epoch) {
         let Some(peer) = self.peers.get_mut(&relay_id) else { return };
-        let has_departed = peer.info.end_epoch.is_some_and(|end_epoch| end_epoch.next() < epoch);
-        let max_delay = if has_departed { DEPARTED_REDIAL_DELAY } else { MAX_REDIAL_DELAY };
+        let has_departed = |relay: &Arc<RelayInfo>| relay.end_epoch.is_some_and(|end_epoch| end_epoch.next() < epoch);
+        let own_entry = self.directory.as_ref().and_then(|directory| directory.get_relay(self.shared.relay_id));
+        let is_slow = has_departed(&peer.info) && !own_entry.is_some_and(has_departed);
+        let max_delay = if is_slow { DEPARTED_REDIAL_DELAY } else { MAX_REDIAL_DELAY };
         let delay = compute_backoff(peer.dial_count, MIN_REDIAL_DELAY..max_delay);
         peer.next_dial_time = Some(uptime + delay.mul_f64(rand::random_range(0.5..1.0)));
         peer.dial_count += 1;
@@ -187,15 +190,21 @@ mod tests {
 
     use super::super::{SystemEnvironment, inbox::create_inboxes};
     use super::*;
+    use crate::test_cluster::{Cluster, ClusterPlan, EPOCH};
+
+    async fn create_mesh(network: &TestNetwork, relay_id: RelayId) -> Mesh {
+        let (keys, bandwidth) = (network.get_keys(relay_id), Rate { per_second: 1e6, burst: 1e6 });
+        let shared = Shared::new(keys, Arc::new(SystemEnvironment), create_inboxes().0, bandwidth);
+        // The mesh then dials nothing.
+        shared.stop_tasks().await;
+        Mesh::new(Arc::new(shared), network.network.genesis.clone())
+    }
 
     #[tokio::test]
     async fn silent_link_closes_only_while_a_ping_is_unanswered() {
-        let (network, bandwidth) = (TestNetwork::new(5), Rate { per_second: 1e6, burst: 1e6 });
-        let shared = Shared::new(&network.relay_keys[0], Arc::new(SystemEnvironment), create_inboxes().0, bandwidth);
-        // The mesh then dials nothing.
-        shared.stop_tasks().await;
+        let network = TestNetwork::new(5);
         let (directory, peer_id) = (&network.network.genesis, network.relay_keys[1].relay_id());
-        let mut mesh = Mesh::new(Arc::new(shared), directory.clone());
+        let mut mesh = create_mesh(&network, network.relay_keys[0].relay_id()).await;
         let count_links_after_timeout = |mesh: &mut Mesh| {
             for _ in 0..=SILENCE_TIMEOUT.as_millis() / MAINTENANCE_INTERVAL.as_millis() {
                 mesh.maintain_links(directory, Duration::ZERO);
@@ -212,6 +221,20 @@ mod tests {
             mesh.send_frame(peer_id, &ping);
             mesh.record_frame(peer_id, 0, answer);
             assert_eq!(count_links_after_timeout(&mut mesh), expected_count);
+        }
+    }
+
+    #[tokio::test]
+    async fn only_a_relay_that_stays_redials_a_departed_one_slowly() {
+        let end_epoch = Epoch(EPOCH.0 + 2);
+        let departures = vec![(0, end_epoch), (1, end_epoch)];
+        let cluster = Cluster::start_with(ClusterPlan { departures, ..ClusterPlan::default() });
+        let (stores, directory) = (cluster.list_stores(), Arc::new(cluster.directory));
+        for (relay_id, is_slow) in [(stores[1], false), (stores[2], true)] {
+            let mut mesh = create_mesh(&cluster.network, relay_id).await;
+            mesh.maintain_links(&directory, Duration::ZERO);
+            (0..20).for_each(|_| mesh.handle_dial_ended(stores[0], Duration::ZERO, Epoch(end_epoch.0 + 2)));
+            assert_eq!(mesh.peers[&stores[0]].next_dial_time > Some(MAX_REDIAL_DELAY), is_slow);
         }
     }
 }
