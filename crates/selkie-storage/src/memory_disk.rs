@@ -31,6 +31,7 @@ pub struct MemoryDisk {
 struct DiskState {
     files: BTreeMap<String, MemoryFile>,
     fault: Option<DiskFault>,
+    capacity_bytes: Option<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -66,6 +67,11 @@ impl MemoryDisk {
     /// Starts or clears a failure.
     pub fn set_fault(&self, fault: Option<DiskFault>) {
         self.state.lock().fault = fault;
+    }
+
+    /// Sets the size from which the free space is computed. Only a [`DiskFault`] makes writes fail.
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.state.lock().capacity_bytes = Some(capacity_bytes);
     }
 
     /// Inverts one bit of the file `name`, as a failing medium would. Panics if the file has no such bit.
@@ -104,6 +110,12 @@ impl Clone for MemoryDisk {
 impl Disk for MemoryDisk {
     fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
         Ok(self.state.lock().files.iter().map(|(name, file)| (name.clone(), file.data.len() as u64)).collect())
+    }
+
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        let state = self.state.lock();
+        let Some(capacity_bytes) = state.capacity_bytes else { return Ok(u64::MAX) };
+        Ok(capacity_bytes.saturating_sub(state.files.values().map(|file| file.data.len() as u64).sum()))
     }
 
     fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {

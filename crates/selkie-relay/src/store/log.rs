@@ -23,9 +23,9 @@ pub(super) fn get_log_segment(epoch: Epoch) -> SegmentId {
     SegmentId { kind: LOG_KIND, number: epoch.0 }
 }
 
-/// `storage` with the part of the disk budget that messages may fill.
+/// `storage` with the part of the disk budget that messages may fill, or of the file system if that is smaller.
 pub(super) fn limit_to_message_budget(storage: &Storage) -> Storage {
-    let budget_bytes = storage.get_budget_bytes();
+    let budget_bytes = storage.measure_capacity().unwrap_or(storage.get_budget_bytes());
     storage.clone().with_budget(budget_bytes - budget_bytes / RESERVED_BUDGET_DIVISOR)
 }
 

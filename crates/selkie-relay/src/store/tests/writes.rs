@@ -171,3 +171,21 @@ fn disk_use_levels_off_at_the_retention_and_nothing_younger_is_lost() {
     assert_eq!(used_bytes[9], used_bytes[6]);
     assert_eq!(cluster.read_tag(stores[0], EPOCH).ids, []);
 }
+
+#[test]
+fn messages_leave_room_for_the_registry_on_a_file_system_that_is_smaller_than_the_budget() {
+    const CAPACITY_BYTES: u64 = 2_000_000;
+    let mut cluster = Cluster::start();
+    let stores = cluster.list_stores();
+    cluster.disks[&stores[6]].set_capacity(CAPACITY_BYTES);
+    for _ in 0..40 {
+        let message = cluster.make_message_with(EPOCH, TAG.into(), 60_000);
+        assert_eq!(cluster.write_message(&message, &stores[..4]), [Ok(()); 4]);
+    }
+    cluster.run_past_freeze(EPOCH);
+    let free_bytes = cluster.disks[&stores[6]].get_free_bytes().unwrap();
+    assert!((CAPACITY_BYTES / 20..CAPACITY_BYTES / 2).contains(&free_bytes), "{free_bytes} bytes are free");
+    cluster.disks[&stores[6]].set_capacity(100 * CAPACITY_BYTES);
+    cluster.run_for(Duration::from_secs(60));
+    assert_eq!(cluster.list_durable_ids(stores[6]).len(), 40);
+}
