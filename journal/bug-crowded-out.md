@@ -34,7 +34,8 @@ sheds them first. A queue for each member at the proxy would hide that bit, but 
 ## Texts on many tags
 
 No fix is possible within the brief. Each member may send 20 messages in an epoch, and nothing may link them, so a relay sees the same from 1,000 hostile members
-with a tag for each message as from 20,000 honest ones with one message each. Any rule refuses both alike. Proving a lower
+with a tag for each message as from 20,000 honest ones with one message each. Any rule refuses both alike. A proxy can count the messages of
+a connection, but the member can send each through another proxy. Proving a lower
 `message_id` under pressure would favor light senders, but needs another circuit and ceremony, and lowers everyone's quota. The refusals
 are explicit, and nothing accepted is lost. The operator's remedy is a larger disk or a shorter retention.
 `known_issue_texts_that_are_spread_over_many_tags_get_no_other_text_refused` shows it.

@@ -18,6 +18,10 @@ Concretely, the five signers can be the two absent members, a liar and two valid
 validator that runs then has a trace of the certificate, and all see what they would see without it. Any rule that lets them vote gives a second
 certificate in that run. A mark of a clean stop does not help, because an old disk has one too.
 
+A second review looked for evidence outside the disk. Peers could hold a signed count of a validator's records from its clean stop, but a crash leaves
+none, and the three honest validators may have been cut off while the five voted. For a clean stop it would also take proof that no later start has voted.
+That was not built: restarts one at a time already merge five peers with two members down.
+
 **Cost.** The old rule also survived a third lost disk in a cell that restarts as a whole, which was never promised.
 
 **Tests.** `restarted_cell_votes_with_one_member_down`, and `known_issue_restarted_cell_votes_with_two_members_down`, which is
