@@ -10,10 +10,13 @@ counted as lost. The same happened on the successors of departed stores.
 **Fix.** Before it deletes an index, a store writes a fingerprint of each complete group's message ids to `completed-v1-EPOCH`. A group that
 has exactly those ids again is complete. That holds whatever has happened to the disk since, so the marker cannot become stale.
 
-**Cost.** One small file per damaged epoch. If the index is unreadable at the same time, there is no fingerprint, and the earlier rule applies.
+**Cost.** One small file per damaged epoch.
 
 **Tests.** `epoch_is_complete_after_repaired_wipes_and_a_transient_read_error_on_every_store` and `epoch_is_complete_after_a_transient_read_error_on_every_successor`.
 
-**Open.** A model-run test of this fix made the index unreadable too, and the epoch stayed lost, because `discard_damage` then deletes the only
-record of its completeness. Left to try is to write the marker when a merge completes a group:
-`known_issue_repaired_epoch_is_complete_after_a_transient_read_error_on_every_log_and_index`.
+**With an unreadable index.** A model-run test of this fix made the index unreadable too, and the epoch stayed lost, because there was nothing
+to take the fingerprints from. A repaired store or a successor now writes them as soon as a group is complete, or at its next start if they are missing.
+Members with their own logs need none, because those complete the epoch again. Reading the marker also erased it after a read error, and no longer does.
+
+That costs one more file and fsync for each repaired or inherited epoch. `repaired_epoch_is_complete_after_a_transient_read_error_on_every_log_and_index` and
+`epoch_is_complete_after_a_transient_read_error_on_the_log_and_index_of_every_successor` fail without it.

@@ -19,8 +19,10 @@ because a proxy would learn which stores its phones write to. `rollback_of_the_l
 If every relay that has heard of the write is down or rolled back too, all running relays have the same disks, memory and clocks in both, and so give the same answer.
 
 - With every relay rolled back, they would have to report each outage as a loss (`known_issue_rollback_of_every_relay_at_once_is_not_detected`).
-- After a write in a partition whose other stores are down, a restarted store would have to count as lost whenever three of its group are down. That would block `wait_until_caught_up`
-  after every such plain restart (`known_issue_rollback_of_a_write_in_a_partition_is_detected_without_its_side`). The message arrives when one of the three returns.
+- After a write in a partition whose other stores are down, a rollback looks like a restart (`known_issue_rollback_of_a_write_in_a_partition_is_detected_without_its_side`).
+  Counting a restarted store as lost while three of its group are down would pass that test and gain nothing, because a catch-up needs five answers anyway.
+  The wrong answer takes two signers that are rolled back and two that are down. To exclude it, two plain restarts with two stores down would have to block
+  `wait_until_caught_up` until one returns. The message arrives then, and [the epoch is reopened](bug-late-progress-mark.md) if it rested on those logs.
 
 Both take faults on four of a group's stores.
 

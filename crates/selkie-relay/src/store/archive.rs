@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use selkie_protocol::wire::Coverage;
-use selkie_protocol::{Directory, Epoch, MessageId, RelayId, RelayInfo, Roster, STORE_GROUP_SIZE, hash_parts};
+use selkie_protocol::wire::{Coverage, LogSource};
+use selkie_protocol::{Directory, Epoch, Group, MessageId, RelayId, RelayInfo, Roster, STORE_GROUP_SIZE};
 use selkie_storage::{SegmentId, Storage, StorageError};
 
 use super::entry::Entry;
+use super::fingerprints;
 use super::index::{INDEX_KIND, IndexBuilder, IndexHeader, get_index_segment, read_index};
 use super::log::{self, BACKUP_KIND, FULL_BACKUP_KIND, LOG_KIND};
 use super::markers::Marker;
+use super::provenance::{Provenance, RollbackNotices};
 
 /// Earlier releases kept a list of entries for absent stores in these segments. Nothing reads them.
 const OBSOLETE_KIND: &str = "backfill";
@@ -28,6 +30,9 @@ pub(super) struct FrozenEpoch {
     pub has_lost_log: bool,
     /// Whether a loss of the disk includes the epoch.
     pub has_lost_disk: bool,
+    /// Names the store's log, if this start takes it for a surviving one.
+    pub own_source: LogSource,
+    pub notices: RollbackNotices,
 }
 
 /// What the store knows about an epoch's log before it reads the index.
@@ -53,29 +58,47 @@ pub(crate) struct RepairPlan {
 }
 
 pub(super) struct IncompleteGroup {
-    pub members: Vec<RelayId>,
     pub custodians: Vec<RelayId>,
     /// All relays that may hold messages of the group, departed ones included.
     pub holders: Vec<RelayId>,
-    pub coverage: Coverage,
+    /// Without its void sources.
+    pub provenance: Provenance,
     pub digest: Bytes,
     /// Whether the disk has the group as unrecoverable.
     pub was_unrecoverable: bool,
-    /// Whether [`Marker::MERGED`] has the group.
+    /// Whether [`Marker::MERGED`] has the group, and no notice has voided that merge.
     pub was_merged: bool,
     /// Whether the departure of one of `holders` is published.
     pub has_leaver: bool,
 }
 
 impl FrozenEpoch {
+    pub fn get_group(&self, position: u32) -> Group<'_> {
+        self.roster.get_group(position as usize, STORE_GROUP_SIZE)
+    }
+
+    /// Returns what remains of the store's own `provenance` of the group at `position`.
+    fn apply_notices(&self, position: u32, provenance: &Provenance) -> Provenance {
+        self.notices.remove_void_sources(self.epoch, self.get_group(position), self.store_id, provenance.clone())
+    }
+
+    fn is_complete(&self, position: u32, provenance: &Provenance) -> bool {
+        self.apply_notices(position, provenance).coverage == Coverage::Complete
+    }
+
+    /// The provenance of a log that an earlier start can have written to, and that is not known to have lost records.
+    pub fn describe_surviving_log(&self) -> Provenance {
+        Provenance { coverage: Coverage::Unknown, sources: vec![self.own_source] }
+    }
+
     fn list_custodians(&self, position: u32) -> Vec<RelayId> {
-        let group = self.roster.get_group(position as usize, STORE_GROUP_SIZE);
+        let group = self.get_group(position);
         let custodians = self.directory.get_group_custodians(self.epoch, group, self.current_epoch);
         custodians.into_iter().map(|relay| relay.id).collect()
     }
 
     fn list_holders(&self, position: u32) -> Vec<&Arc<RelayInfo>> {
-        self.directory.list_group_holders(self.epoch, self.roster.get_group(position as usize, STORE_GROUP_SIZE))
+        self.directory.list_group_holders(self.epoch, self.get_group(position))
     }
 
     /// Whether the store is a custodian of the group at `position`, or becomes one with a published departure.
@@ -97,13 +120,15 @@ impl FrozenEpoch {
             )
     }
 
-    /// Adds the complete groups of `header` to [`Marker::COMPLETED`], which outlasts the index.
-    fn record_complete_groups(&self, storage: &Storage, header: &IndexHeader) -> Result<(), StorageError> {
-        let mut fingerprints = Marker::COMPLETED.read_values(storage, self.epoch);
-        let complete_groups = header.groups.iter().filter(|(_, group)| group.coverage() == Coverage::Complete);
-        fingerprints.extend(complete_groups.map(|(&position, group)| compute_fingerprint(position, &group.digest)));
-        let records = fingerprints.into_iter().map(u64::to_le_bytes);
-        storage.replace(Marker::COMPLETED.get_segment(self.epoch), records).map(drop)
+    /// Records the complete groups of `header` apart from the index, unless the log is the store's own surviving one in
+    /// each group. Such logs complete the epoch again after a loss of all indexes, whereas copies prove nothing.
+    fn record_copied_groups(&self, storage: &Storage, header: &IndexHeader) {
+        let has_copies = self.has_lost_log
+            || Marker::DAMAGED.is_set(storage, self.epoch)
+            || header.groups.keys().any(|&position| !self.get_group(position).contains(self.store_id));
+        if has_copies && let Err(error) = fingerprints::record_complete_groups(storage, self.epoch, header) {
+            tracing::debug!(epoch = %self.epoch, %error, "cannot record the complete groups; the next start tries again");
+        }
     }
 
     /// Completes each group that has exactly the messages with which it was complete, and removes it from `positions`.
@@ -113,11 +138,12 @@ impl FrozenEpoch {
         header: &IndexHeader,
         positions: &mut Vec<u32>,
     ) -> Result<(), StorageError> {
-        let fingerprints = Marker::COMPLETED.read_values(storage, self.epoch);
         let mut new_coverages = Vec::new();
-        for (&position, group) in header.groups.iter().filter(|(_, group)| group.coverage() != Coverage::Complete) {
-            if fingerprints.contains(&compute_fingerprint(position, &group.digest)) {
-                new_coverages.push((position, Coverage::Complete));
+        for (position, provenance) in fingerprints::list_matches(storage, self.epoch, header) {
+            if !self.is_complete(position, &header.groups[&position].get_provenance())
+                && self.is_complete(position, &provenance)
+            {
+                new_coverages.push((position, provenance));
                 positions.retain(|&other| other != position);
             }
         }
@@ -128,8 +154,10 @@ impl FrozenEpoch {
     fn discard_damage(&self, storage: &Storage) -> Result<LogHistory, StorageError> {
         let was_complete = match read_index(storage, self.epoch, |index| Ok(index.header.clone())) {
             Ok(Some(header)) => {
-                self.record_complete_groups(storage, &header)?;
-                header.groups.values().all(|group| group.coverage() != Coverage::Lost)
+                fingerprints::record_complete_groups(storage, self.epoch, &header)?;
+                list_coverages(&header)
+                    .iter()
+                    .all(|(&position, own)| self.apply_notices(position, own).coverage != Coverage::Lost)
             }
             Err(StorageError::Corrupt { segment, .. }) if segment.kind == LOG_KIND => false,
             _ => !self.has_lost_log && !Marker::DAMAGED.is_set(storage, self.epoch),
@@ -163,29 +191,33 @@ impl FrozenEpoch {
                 // Otherwise only the index would record that the epoch's files were deleted.
                 Marker::DAMAGED.set_epoch(storage, self.epoch)?;
             }
-            let coverage = match history {
-                LogHistory::Uninterrupted => Coverage::Intact,
-                LogHistory::Unknown => Coverage::Unknown,
-                LogHistory::Lost | LogHistory::Damaged => Coverage::Lost,
+            let provenance = match history {
+                LogHistory::Uninterrupted => Provenance::new(Coverage::Intact),
+                LogHistory::Unknown => self.describe_surviving_log(),
+                LogHistory::Lost | LogHistory::Damaged => Provenance::new(Coverage::Lost),
             };
             let own_groups = self.roster.list_groups_of(self.store_id, STORE_GROUP_SIZE);
-            coverages.extend(own_groups.map(|group| (group.position() as u32, coverage)));
+            coverages.extend(own_groups.map(|group| (group.position() as u32, provenance.clone())));
+        }
+        if let Some(header) = header.as_ref().filter(|_| !Marker::COMPLETED.is_set(storage, self.epoch)) {
+            // A crash, a full disk or an earlier release can have left the index without the marker.
+            self.record_copied_groups(storage, header);
         }
         let mut incomplete_positions: Vec<u32> = (0..self.roster.relays().len() as u32)
-            .filter(|position| coverages.get(position) != Some(&Coverage::Complete))
+            .filter(|&position| !coverages.get(&position).is_some_and(|own| self.is_complete(position, own)))
             .filter(|&position| self.needs_group(position))
             .collect();
         if log::find_backup(storage, self.epoch).is_some() {
             // A departed relay needs no group, but still hands over what it restores.
             let is_held = |&position: &u32| self.list_holders(position).iter().any(|relay| relay.id == self.store_id);
             for position in (0..self.roster.relays().len() as u32).filter(is_held) {
-                coverages.entry(position).or_insert(Coverage::Unknown);
+                coverages.entry(position).or_default();
             }
         } else if incomplete_positions.is_empty() && (header.is_some() || coverages.is_empty()) {
             return Ok(RepairPlan::default());
         }
         for &position in &incomplete_positions {
-            coverages.entry(position).or_insert(Coverage::Unknown);
+            coverages.entry(position).or_default();
         }
 
         let restored_backup = log::restore_records(storage, self.epoch).unwrap_or_else(|error| {
@@ -193,8 +225,10 @@ impl FrozenEpoch {
             None
         });
         let is_log_restored = restored_backup.as_ref().is_some_and(|backup| backup.is_full) && !self.has_lost_disk;
-        for coverage in coverages.values_mut().filter(|coverage| is_log_restored && **coverage == Coverage::Lost) {
-            *coverage = Coverage::Unknown;
+        for own in coverages.values_mut().filter(|own| is_log_restored && own.coverage == Coverage::Lost) {
+            own.coverage = Coverage::Unknown;
+            own.sources.retain(|source| source.relay_id != self.store_id.0);
+            own.sources.push(self.own_source);
         }
         let unrecoverable_positions = Marker::UNRECOVERABLE.read_values(storage, self.epoch);
         let merged_positions = Marker::MERGED.read_values(storage, self.epoch);
@@ -210,14 +244,17 @@ impl FrozenEpoch {
             storage.remove(backup.segment)?;
         }
         self.reinstate_complete_groups(storage, &header, &mut incomplete_positions)?;
+        let is_merge_void = |position: u32| {
+            let remaining = self.apply_notices(position, &coverages[&position]);
+            remaining != coverages[&position] && !remaining.intersects_write_quorums(self.get_group(position))
+        };
         let describe_group = |position: u32| IncompleteGroup {
-            members: self.roster.get_group(position as usize, STORE_GROUP_SIZE).ids().collect(),
             custodians: self.list_custodians(position),
             holders: self.list_holders(position).into_iter().map(|relay| relay.id).collect(),
-            coverage: coverages[&position],
+            provenance: self.apply_notices(position, &coverages[&position]),
             digest: header.groups[&position].digest.clone(),
             was_unrecoverable: unrecoverable_positions.contains(&position.into()),
-            was_merged: merged_positions.contains(&position.into()),
+            was_merged: merged_positions.contains(&position.into()) && !is_merge_void(position),
             has_leaver: self.list_holders(position).iter().any(|relay| relay.end_epoch.is_some()),
         };
         let groups = incomplete_positions.into_iter().map(|position| (position, describe_group(position))).collect();
@@ -225,22 +262,22 @@ impl FrozenEpoch {
     }
 
     /// Indexes the copied messages, and gives groups their `new_coverages`, by ring position.
-    pub fn record_progress(&self, storage: &Storage, new_coverages: &[(u32, Coverage)]) -> Result<(), StorageError> {
+    pub fn record_progress(&self, storage: &Storage, new_coverages: &[(u32, Provenance)]) -> Result<(), StorageError> {
         let Some(mut coverages) = read_index(storage, self.epoch, |index| Ok(list_coverages(&index.header)))? else {
             return Ok(());
         };
-        coverages.extend(new_coverages.iter().copied());
-        if coverages.values().all(|&coverage| coverage == Coverage::Complete) {
+        coverages.extend(new_coverages.iter().cloned());
+        if coverages.iter().all(|(&position, own)| self.is_complete(position, own)) {
             log::finalize_log(storage, self.epoch)?;
         }
-        self.update_index(storage, &coverages, |_| {}).map(drop)
+        self.update_index(storage, &coverages, |_| {}).map(|header| self.record_copied_groups(storage, &header))
     }
 
     /// Writes the result of [`build_index`], unless the disk has it already.
     fn update_index(
         &self,
         storage: &Storage,
-        coverages: &BTreeMap<u32, Coverage>,
+        coverages: &BTreeMap<u32, Provenance>,
         visit: impl FnMut(&Entry),
     ) -> Result<IndexHeader, StorageError> {
         let builder = build_index(storage, &self.roster, self.epoch, coverages, visit)?;
@@ -258,7 +295,7 @@ pub(super) fn build_index(
     storage: &Storage,
     roster: &Roster,
     epoch: Epoch,
-    coverages: &BTreeMap<u32, Coverage>,
+    coverages: &BTreeMap<u32, Provenance>,
     mut visit: impl FnMut(&Entry),
 ) -> Result<IndexBuilder, StorageError> {
     let mut entries = BTreeMap::<u32, Vec<Entry>>::new();
@@ -267,20 +304,14 @@ pub(super) fn build_index(
         entries.entry(roster.get_stores(entry.prefix).position() as u32).or_default().push(entry);
     })?;
     let mut builder = IndexBuilder::new(storage.get_length(log::get_log_segment(epoch)));
-    for (&position, &coverage) in coverages {
-        builder.add_group(position, coverage, entries.remove(&position).unwrap_or_default());
+    for (&position, provenance) in coverages {
+        builder.add_group(position, provenance.clone(), entries.remove(&position).unwrap_or_default());
     }
     Ok(builder)
 }
 
-/// Identifies the group at `position` with the messages of `digest`.
-fn compute_fingerprint(position: u32, digest: &[u8]) -> u64 {
-    let hash = hash_parts("selkie complete group v1", &[&position.to_le_bytes(), digest]);
-    u64::from_le_bytes(*hash.first_chunk().expect("a hash has more than 8 bytes"))
-}
-
-fn list_coverages(header: &IndexHeader) -> BTreeMap<u32, Coverage> {
-    header.groups.iter().map(|(&position, group)| (position, group.coverage())).collect()
+fn list_coverages(header: &IndexHeader) -> BTreeMap<u32, Provenance> {
+    header.groups.iter().map(|(&position, group)| (position, group.get_provenance())).collect()
 }
 
 /// Removes obsolete segments, and every epoch before `first_retained_epoch`. An index goes before its log, so that it

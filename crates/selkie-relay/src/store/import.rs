@@ -6,6 +6,7 @@ use selkie_storage::{Storage, StorageError};
 
 use super::archive::build_index;
 use super::log::{Record, append_records};
+use super::provenance::Provenance;
 
 /// Writes `epoch` to the `storage` of the stopped relay `store_id`, as frozen and complete. `messages` must be all
 /// accepted messages of the epoch; the store keeps those of its groups.
@@ -22,6 +23,6 @@ pub fn import_complete_epoch(
         append_records(storage, epoch, &records)?;
     }
     let groups = roster.list_groups_of(store_id, STORE_GROUP_SIZE);
-    let coverages = groups.map(|group| (group.position() as u32, Coverage::Complete)).collect();
+    let coverages = groups.map(|group| (group.position() as u32, Provenance::new(Coverage::Complete))).collect();
     build_index(storage, roster, epoch, &coverages, |_| {})?.write(storage, epoch)
 }

@@ -6,12 +6,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use prost::Message;
-use selkie_protocol::wire::Coverage;
+use selkie_protocol::wire::{Coverage, LogSource};
 use selkie_protocol::{Epoch, MessageId, hash_bytes};
 use selkie_storage::{Location, SegmentId, SegmentReader, Storage, StorageError};
 
 use super::entry::Entry;
 use super::log::get_log_segment;
+use super::provenance::Provenance;
 
 pub(super) const INDEX_KIND: &str = "index";
 const INDEX_VERSION: u32 = 1;
@@ -51,12 +52,14 @@ pub(super) struct GroupHeader {
     /// The key of each page's first entry.
     #[prost(bytes = "bytes", tag = 4)]
     page_keys: Bytes,
+    #[prost(message, repeated, tag = 5)]
+    sources: Vec<LogSource>,
 }
 
-impl IndexHeader {
-    /// The coverage of the group at `position`, if the index has it.
-    pub fn get_coverage(&self, position: u32) -> Option<Coverage> {
-        self.groups.get(&position).map(GroupHeader::coverage)
+impl GroupHeader {
+    /// The coverage as it was written, which a rollback notice may have voided since.
+    pub fn get_provenance(&self) -> Provenance {
+        Provenance { coverage: self.coverage(), sources: self.sources.clone() }
     }
 }
 
@@ -74,7 +77,7 @@ impl IndexBuilder {
     }
 
     /// Adds a group. A message that the log holds twice is indexed at its first location.
-    pub fn add_group(&mut self, position: u32, coverage: Coverage, mut entries: Vec<Entry>) {
+    pub fn add_group(&mut self, position: u32, Provenance { coverage, sources }: Provenance, mut entries: Vec<Entry>) {
         entries.sort_unstable_by_key(|entry| (entry.id, entry.location));
         entries.dedup_by_key(|entry| entry.id);
         let digest = hash_bytes(&MessageId::encode_list(entries.iter().map(|entry| entry.id)));
@@ -88,7 +91,8 @@ impl IndexBuilder {
             self.pages.push(page);
         }
         let digest = Bytes::copy_from_slice(&digest);
-        let group = GroupHeader { coverage: coverage.into(), digest, page_offset, page_keys: page_keys.into() };
+        let group =
+            GroupHeader { coverage: coverage.into(), digest, page_offset, page_keys: page_keys.into(), sources };
         self.header.groups.insert(position, group);
     }
 

@@ -87,7 +87,7 @@ impl Lifecycle {
     }
 
     /// The last epoch that an earlier process can have written to.
-    fn get_start_epoch(&self, context: &Context) -> Epoch {
+    pub fn get_start_epoch(&self, context: &Context) -> Epoch {
         *(self.get_start_time(context) + CLOCK_SLACK).open_epochs().end()
     }
 
@@ -95,12 +95,17 @@ impl Lifecycle {
     /// The loss precedes the start, however late they show it.
     pub fn record_loss(&mut self, context: &mut Context) {
         if context.has_lost_disk && context.is_clock_checked && !std::mem::replace(&mut self.has_recorded_loss, true) {
-            let epoch = self.get_start_epoch(context).max(self.last_lost_epoch.unwrap_or_default());
-            self.last_lost_epoch = Some(epoch);
-            context.spawn(Lane::Archive, move |services| {
-                Completion::LossRecorded(Marker::LOST.set_epoch(&services.storage, epoch))
-            });
+            self.record_lost_epochs(context, self.get_start_epoch(context));
         }
+    }
+
+    /// Notes that a loss of the disk includes the epochs up to `last_epoch`.
+    pub fn record_lost_epochs(&mut self, context: &mut Context, last_epoch: Epoch) {
+        let epoch = last_epoch.max(self.last_lost_epoch.unwrap_or_default());
+        self.last_lost_epoch = Some(epoch);
+        context.spawn(Lane::Archive, move |services| {
+            Completion::LossRecorded(Marker::LOST.set_epoch(&services.storage, epoch))
+        });
     }
 
     /// Records each leased epoch that opens, so that a restart with slow clocks does not resume before it.
@@ -164,8 +169,13 @@ impl Lifecycle {
     }
 
     /// The file length of the full backup that the start found for the unindexed `epoch`.
-    pub fn get_full_backup_length(&self, epoch: Epoch) -> Option<u64> {
+    fn get_full_backup_length(&self, epoch: Epoch) -> Option<u64> {
         *self.backup_lengths.get(&epoch)?
+    }
+
+    /// Lists the unindexed epochs for which the start found a full backup, each with its file length.
+    pub fn list_full_backups(&self) -> impl Iterator<Item = (Epoch, u64)> {
+        self.backup_lengths.iter().filter_map(|(&epoch, &length)| Some((epoch, length?)))
     }
 
     /// Refuses a receipt for an epoch whose log has a backup, which must have every message that the store has signed for.

@@ -16,6 +16,7 @@ use super::index::read_index;
 use super::log::read_message;
 use super::markers::Marker;
 use super::open_index::OpenIndexes;
+use super::provenance::RollbackNotices;
 use super::reconciler::{UnindexedEpochs, UnrecoverableEpochs};
 
 /// The index headers and prefixes that one slice looks up.
@@ -46,6 +47,7 @@ pub(crate) struct StoreView {
     pub unrecoverable_epochs: UnrecoverableEpochs,
     pub lost_end_epoch: Epoch,
     pub store_id: RelayId,
+    pub notices: RollbackNotices,
     /// The store has indexed its epochs before this one.
     pub indexed_end_epoch: Epoch,
     /// The epochs whose logs have lost records. An index on disk overrides this with its coverage.
@@ -163,9 +165,12 @@ impl Lookup {
         let mut is_lost = false;
         let result = read_index(storage, epoch, |index| {
             self.search_prefixes(storage, end_index, |first, max_count| {
-                let position = roster.get_stores(first.prefix).position() as u32;
+                let group = roster.get_stores(first.prefix);
+                let position = group.position() as u32;
                 let entries = index.list_entries(position, first, max_count, |entry| entry.prefix == first.prefix)?;
-                let coverage = index.header.get_coverage(position);
+                let coverage = index.header.groups.get(&position).map(|header| {
+                    view.notices.remove_void_sources(epoch, group, view.store_id, header.get_provenance()).coverage
+                });
                 is_lost |= coverage == Some(Coverage::Lost);
                 let completeness = if coverage == Some(Coverage::Complete) {
                     Completeness::Complete

@@ -26,7 +26,7 @@ impl Marker {
     pub const UNRECOVERABLE: Self = Self("unrecoverable-v1");
     /// In the groups at these ring positions, the store has merged a member of every write quorum, so leavers may stop.
     pub const MERGED: Self = Self("merged-v1");
-    /// The fingerprints of the groups that were complete when the epoch's log was found damaged.
+    /// The groups that were complete after a repair or before damage. [`super::fingerprints`] has its longer records.
     pub const COMPLETED: Self = Self("completed-v1");
 
     pub fn get_segment(self, epoch: Epoch) -> SegmentId {

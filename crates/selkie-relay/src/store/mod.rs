@@ -20,6 +20,7 @@ mod capacity;
 mod completeness;
 mod entry;
 mod fetcher;
+mod fingerprints;
 mod holdings;
 #[cfg(any(test, feature = "testing"))]
 mod import;
@@ -33,10 +34,13 @@ mod open_index;
 mod peer_reads;
 mod phone_reads;
 mod progress;
+mod provenance;
 mod receipts;
 mod reconciler;
+mod rollbacks;
 mod schedule;
 mod scrubber;
+mod start_state;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -73,7 +77,9 @@ use self::phone_reads::PhoneReads;
 use self::progress::ProgressMarks;
 use self::receipts::Receipts;
 use self::reconciler::Reconciler;
+use self::rollbacks::{RollbackRecord, Rollbacks};
 use self::scrubber::Scrubber;
+use self::start_state::StartState;
 use self::writer::{BatchResult, Writer};
 use self::writes::Replica;
 use crate::Lane;
@@ -106,6 +112,8 @@ pub(crate) enum Completion {
     MarkerWritten(Result<(), StorageError>),
     MarksWritten { is_written: bool },
     MarkBackupRead(Vec<BackupRecords<wire::ProgressMark>>),
+    RollbacksWritten { is_written: bool },
+    RollbackBackupRead(Vec<BackupRecords<RollbackRecord>>),
     Fetched(Fetched),
     EpochScrubbed { epoch: Epoch, log_bytes: u64, error: Option<StorageError> },
     LengthsChecked(Result<Vec<SegmentId>, StorageError>),
@@ -125,6 +133,7 @@ pub(crate) struct Store {
     fetcher: Fetcher,
     scrubber: Scrubber,
     progress_marks: ProgressMarks,
+    rollbacks: Rollbacks,
     generation: LogGeneration,
     /// The earliest uptime of the next custody report.
     report_time: Duration,
@@ -147,15 +156,16 @@ impl Store {
         let generation = LogGeneration(context.rng.random());
         let writer = Writer::load(storage, open_epochs.iter().copied())?;
         let lifecycle = Lifecycle::load(context, storage, newest_indexed_epoch, damaged_epochs, open_epochs)?;
-        // A rollback takes the marker back too, unlike a deletion of indexes.
-        let start_epoch = newest_indexed_epoch.max(lifecycle.indexed_end_epoch.0.checked_sub(1).map(Epoch));
+        let start = StartState::new(
+            context,
+            u64::from_le_bytes(generation.0),
+            newest_indexed_epoch,
+            &lifecycle,
+            &writer.indexes,
+        );
         Ok(Self {
-            progress_marks: ProgressMarks::load(
-                storage,
-                u64::from_le_bytes(generation.0),
-                start_epoch,
-                &writer.indexes,
-            )?,
+            progress_marks: ProgressMarks::load(storage, &start)?,
+            rollbacks: Rollbacks::load(storage, &lifecycle, start)?,
             capacity: Capacity::load(context, storage)?,
             lifecycle,
             writer,
@@ -212,7 +222,10 @@ impl Store {
                 return self.receipts.handle_answer(context, peer, statement, None);
             }
             Some(store_message::Body::ProgressMark(mark)) => {
-                return self.progress_marks.handle_mark(context, &self.lifecycle, peer, mark);
+                return self.progress_marks.handle_mark(context, &mut self.lifecycle, &mut self.rollbacks, peer, mark);
+            }
+            Some(store_message::Body::RollbackNotice(notice)) => {
+                return self.rollbacks.handle_notice(context, chain, notice);
             }
             None => return,
         };
@@ -251,6 +264,7 @@ impl Store {
             completion,
             Completion::BatchWritten(..)
                 | Completion::MarksWritten { .. }
+                | Completion::RollbacksWritten { .. }
                 | Completion::PhoneSliceRead(_, None)
                 | Completion::PeerSliceRead(_, None)
         );
@@ -267,6 +281,8 @@ impl Store {
             }
             Completion::MarksWritten { is_written } => self.progress_marks.finish_write(context, is_written),
             Completion::MarkBackupRead(results) => self.progress_marks.finish_backup_read(context, results),
+            Completion::RollbacksWritten { is_written } => self.rollbacks.finish_write(context, is_written),
+            Completion::RollbackBackupRead(results) => self.rollbacks.finish_backup_read(context, results),
             Completion::Fetched(fetched) => self.store_fetched(context, fetched),
             Completion::EpochScrubbed { epoch, log_bytes, error } => {
                 self.scrubber.finish_check(context.uptime, log_bytes);
@@ -378,7 +394,17 @@ impl Store {
     }
 
     fn reconcile_epochs(&mut self, context: &mut Context, chain: &Chain) {
-        self.reconciler.start_jobs(context, chain, &self.lifecycle, |epoch| self.writer.is_writing(epoch));
+        self.reconciler
+            .start_jobs(context, chain, &self.lifecycle, &mut self.rollbacks, |epoch| self.writer.is_writing(epoch));
+    }
+
+    /// Has the retained epochs of new rollback notices examined again.
+    fn reopen_affected_epochs(&mut self) {
+        let retained = self.lifecycle.get_retained_epochs();
+        for epochs in self.rollbacks.affected_epochs.drain(..) {
+            let retained_epochs = (retained.start.0..retained.end.0).map(Epoch);
+            self.reconciler.add_epochs(retained_epochs.filter(|epoch| epochs.contains(epoch)));
+        }
     }
 
     fn apply_lifecycle_step(&mut self, context: &mut Context, step: LifecycleStep) {
@@ -406,9 +432,11 @@ fn can_register(context: &Context, epoch: Epoch) -> bool {
 
 impl Role for Store {
     fn handle_timeout(&mut self, context: &mut Context, chain: &Chain) {
-        self.lifecycle.record_loss(context);
+        self.rollbacks.handle_timeout(context, &mut self.lifecycle);
+        self.reopen_affected_epochs();
         self.lifecycle.record_opening(context, chain);
         if let Some(step) = self.lifecycle.advance(context, chain) {
+            self.rollbacks.remove_expired(chain, step.first_retained_epoch);
             self.apply_lifecycle_step(context, step);
         }
         self.capacity.handle_timeout(context);
@@ -443,12 +471,14 @@ impl Role for Store {
         self.notifier.send_pushes(context);
         self.writer.start_batch(context);
         self.progress_marks.start_write(context, chain);
+        self.rollbacks.start_write(context);
         let holdings = Holdings { store_id: context.id, chain, writer: &self.writer, reconciler: &self.reconciler };
         self.fetcher.send_requests(context, &holdings);
         let (store_id, lost_end_epoch) = (context.id, self.lifecycle.get_lost_end_epoch(context));
         let get_view = || StoreView {
             lost_end_epoch,
             store_id,
+            notices: self.rollbacks.notices.clone(),
             indexed_end_epoch: self.lifecycle.indexed_end_epoch,
             damaged_epochs: &self.lifecycle.damaged_epochs | &self.reconciler.damaged_epochs,
             directory: chain.get_directory().clone(),
@@ -462,6 +492,7 @@ impl Role for Store {
 
     fn handle_link_up(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {
         self.progress_marks.handle_link_up(context, peer);
+        self.rollbacks.handle_link_up(context, peer);
     }
 
     fn handle_link_down(&mut self, context: &mut Context, _chain: &Chain, peer: RelayId) {

@@ -11,6 +11,7 @@ use super::entry::{Entry, MAX_FETCH_ENTRIES, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES};
 use super::index::{IndexReader, read_index};
 use super::lookup::{LogGeneration, Lookup, StoreView};
 use super::notifier::wrap_fanout_message;
+use super::provenance::Provenance;
 use super::{Completion, log, wrap_store_message};
 use crate::Lane;
 use crate::chain::Chain;
@@ -208,11 +209,14 @@ impl Operation {
                 // A backup is removed after its records are indexed, so this check precedes the read.
                 let has_unread_backup = log::find_backup(storage, epoch).is_some();
                 let page = read_index(storage, epoch, |index| list_group(index, position, first, digest, max_bytes));
-                match page
-                    .map(|page| page.unwrap_or_else(|| list_unindexed_group(view, epoch, position, first, max_bytes)))
-                {
-                    Ok(Some(page)) => {
-                        let page = wire::GroupPage { has_unread_backup, ..page };
+                let page = page
+                    .map(|page| page.unwrap_or_else(|| list_unindexed_group(view, epoch, position, first, max_bytes)));
+                match page.map(|page| page.zip(view.directory.get_roster(epoch))) {
+                    Ok(Some(((provenance, page), roster))) => {
+                        let group = roster.get_group(position as usize, STORE_GROUP_SIZE);
+                        let Provenance { coverage, sources } =
+                            view.notices.remove_void_sources(epoch, group, view.store_id, provenance);
+                        let page = wire::GroupPage { coverage: coverage.into(), sources, has_unread_backup, ..page };
                         (Self::Respond(store_response::Body::GroupPage(page)), None)
                     }
                     Ok(None) => (refuse(RejectionCode::NotReady, "is not frozen"), None),
@@ -268,15 +272,15 @@ fn list_group(
     first: Entry,
     digest: Option<Hash>,
     max_bytes: usize,
-) -> Result<Option<wire::GroupPage>, StorageError> {
+) -> Result<Option<(Provenance, wire::GroupPage)>, StorageError> {
     let Some(group) = index.header.groups.get(&position) else { return Ok(None) };
-    let (coverage, max_count) = (group.coverage(), max_bytes / Entry::BYTES);
+    let (provenance, max_count) = (group.get_provenance(), max_bytes / Entry::BYTES);
     let entries = if digest.is_some_and(|digest| group.digest == digest[..]) {
         Vec::new()
     } else {
         index.list_entries(position, first, max_count + 1, |_| true)?
     };
-    Ok(Some(make_group_page(coverage, &entries, max_count)))
+    Ok(Some((provenance, make_group_page(&entries, max_count))))
 }
 
 /// Returns `None` unless the epoch is frozen and the disk has refused its index.
@@ -286,21 +290,16 @@ fn list_unindexed_group(
     position: u32,
     first: Entry,
     max_bytes: usize,
-) -> Option<wire::GroupPage> {
-    let (&coverage, roster) = (view.unindexed_epochs.get(&epoch)?, view.directory.get_roster(epoch)?);
+) -> Option<(Provenance, wire::GroupPage)> {
+    let (provenance, roster) = (view.unindexed_epochs.get(&epoch)?, view.directory.get_roster(epoch)?);
     let is_included =
         |entry: &Entry| *entry >= first && roster.get_stores(entry.prefix).position() == position as usize;
     let entries = view.open_indexes.get(&epoch).map_or_else(Vec::new, |index| index.list_sorted(is_included));
-    Some(make_group_page(coverage, &entries, max_bytes / Entry::BYTES))
+    Some((provenance.clone(), make_group_page(&entries, max_bytes / Entry::BYTES)))
 }
 
-fn make_group_page(coverage: wire::Coverage, entries: &[Entry], max_count: usize) -> wire::GroupPage {
+fn make_group_page(entries: &[Entry], max_count: usize) -> wire::GroupPage {
     let (page, rest) = entries.split_at(entries.len().min(max_count));
     let next_entry = Entry::encode_list(rest.first());
-    wire::GroupPage {
-        coverage: coverage.into(),
-        entries: Entry::encode_list(page),
-        next_entry,
-        has_unread_backup: false,
-    }
+    wire::GroupPage { entries: Entry::encode_list(page), next_entry, ..Default::default() }
 }

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use selkie_protocol::wire::{self, store_message};
 use selkie_protocol::{Epoch, Hash, RelayId, STORE_GROUP_SIZE, hash_parts};
-use selkie_storage::{Location, PreservedSegment, SegmentId, Storage, StorageError};
+use selkie_storage::{PreservedSegment, SegmentId, Storage, StorageError};
 
 use super::entry::Entry;
 use super::lifecycle::Lifecycle;
-use super::open_index::OpenIndexes;
+use super::rollbacks::Rollbacks;
+use super::start_state::StartState;
 use super::{Completion, send_to_store};
 use crate::chain::{BackupRecords, Chain, LogWriter};
 use crate::context::Context;
@@ -25,15 +26,11 @@ const SEGMENT: PreservedSegment = PreservedSegment {
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 const MARKS_PER_WRITE_INTERVAL: usize = 40;
 const SIGNATURE_BYTES: usize = 64;
-/// Less than any record of a log, and more than the file header and end marker that a location does not count.
-const MIN_RECORD_BYTES: u64 = 64;
 
 pub(super) struct ProgressMarks {
     boot_nonce: u64,
     /// The newest epoch with an index on disk at the start, or 0.
     start_epoch: Epoch,
-    /// The last record of each log that had no index at the start.
-    start_locations: BTreeMap<Epoch, Location>,
     /// This store's newest mark, and the last one from each peer. Only its signer checks a mark.
     marks: BTreeMap<RelayId, wire::ProgressMark>,
     writer: LogWriter<wire::ProgressMark>,
@@ -50,19 +47,11 @@ fn hash_mark(context: &Context, mark: &wire::ProgressMark) -> Hash {
 }
 
 impl ProgressMarks {
-    pub fn load(
-        storage: &Storage,
-        boot_nonce: u64,
-        newest_indexed_epoch: Option<Epoch>,
-        open_indexes: &OpenIndexes,
-    ) -> Result<Self, StorageError> {
+    pub fn load(storage: &Storage, start: &StartState) -> Result<Self, StorageError> {
         let (writer, mark_lists) = LogWriter::open(storage, SEGMENT)?;
-        let start_locations =
-            open_indexes.iter().filter_map(|(&epoch, index)| Some((epoch, index.get_last_location()?))).collect();
         let mut loaded = Self {
-            boot_nonce,
-            start_epoch: newest_indexed_epoch.unwrap_or_default(),
-            start_locations,
+            boot_nonce: start.boot_nonce,
+            start_epoch: Epoch(start.indexed_epoch),
             marks: BTreeMap::new(),
             writer,
             has_unwritten_marks: false,
@@ -152,19 +141,6 @@ impl ProgressMarks {
         }
     }
 
-    /// Whether the disk lacked something at the start that `mark` names, and that is not known to be lost.
-    fn is_ahead_of_disk(&self, lifecycle: &Lifecycle, mark: &wire::ProgressMark) -> bool {
-        let log_epoch = Epoch(mark.log_epoch);
-        let lacks_record = match self.start_locations.get(&log_epoch) {
-            Some(location) => location.0 < mark.location,
-            None => log_epoch > self.start_epoch,
-        };
-        let backup_length = lifecycle.get_full_backup_length(log_epoch).filter(|_| !lifecycle.has_lost_disk(log_epoch));
-        let is_beyond_backup =
-            backup_length.is_some_and(|length| mark.location > length.saturating_sub(MIN_RECORD_BYTES));
-        Epoch(mark.epoch) > self.start_epoch || is_beyond_backup || (lacks_record && !lifecycle.has_lost_log(log_epoch))
-    }
-
     /// Either end may have restarted, so `peer` gets its own mark and this store's.
     pub fn handle_link_up(&self, context: &mut Context, peer: RelayId) {
         self.send_mark(context, peer, peer);
@@ -174,7 +150,8 @@ impl ProgressMarks {
     pub fn handle_mark(
         &mut self,
         context: &mut Context,
-        lifecycle: &Lifecycle,
+        lifecycle: &mut Lifecycle,
+        rollbacks: &mut Rollbacks,
         peer: RelayId,
         mark: wire::ProgressMark,
     ) {
@@ -182,16 +159,10 @@ impl ProgressMarks {
             self.has_unwritten_marks = true;
             // The copy frees the receive buffer that the signature points into.
             self.marks.insert(peer, wire::ProgressMark { signature: mark.signature.to_vec().into(), ..mark });
-        } else if !context.has_lost_disk
-            && mark.boot_nonce != self.boot_nonce
-            && self.is_ahead_of_disk(lifecycle, &mark)
-            && context.keys.public_key().has_signed(&hash_mark(context, &mark), &mark.signature)
-        {
-            tracing::warn!(
-                epoch = mark.epoch.max(mark.log_epoch),
-                "data_directory lacks an index or a message that this relay has stored"
-            );
-            context.has_lost_disk = true;
+        } else {
+            let is_signed =
+                |context: &Context| context.keys.public_key().has_signed(&hash_mark(context, &mark), &mark.signature);
+            rollbacks.compare_mark(context, lifecycle, &mark, is_signed);
         }
     }
 }

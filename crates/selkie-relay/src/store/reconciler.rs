@@ -17,6 +17,8 @@ use super::fetcher::{Fetcher, Listing, TransferState};
 use super::lifecycle::Lifecycle;
 use super::log::{self, Record};
 use super::markers::Marker;
+use super::provenance::{MergedSources, Provenance};
+use super::rollbacks::Rollbacks;
 use super::schedule::Schedule;
 use crate::Lane;
 use crate::chain::Chain;
@@ -44,7 +46,7 @@ pub(crate) struct UnrecoverableGroups {
 pub(crate) type UnrecoverableEpochs = Arc<BTreeMap<Epoch, UnrecoverableGroups>>;
 
 /// The frozen epochs whose index the disk has refused, and the coverage of their entries in memory.
-pub(crate) type UnindexedEpochs = Arc<BTreeMap<Epoch, Coverage>>;
+pub(crate) type UnindexedEpochs = Arc<BTreeMap<Epoch, Provenance>>;
 
 /// One attempt to complete an epoch.
 struct Job {
@@ -52,7 +54,7 @@ struct Job {
     /// The groups that are being merged. `None` while the index is being written, before and after that.
     plan: Option<RepairPlan>,
     /// By ring position.
-    new_coverages: Vec<(u32, Coverage)>,
+    new_coverages: Vec<(u32, Provenance)>,
     /// Whether a group keeps [`Coverage::Lost`].
     has_lost_group: bool,
     /// The groups that [`Marker::MERGED`] lacks.
@@ -106,43 +108,48 @@ pub(super) struct Reconciler {
 fn poll_merge(
     context: &Context,
     fetcher: &mut Fetcher,
-    listing: Listing,
+    frozen: &FrozenEpoch,
+    position: u32,
     group: &IncompleteGroup,
-) -> Option<(MergeResult, Tally)> {
-    let IncompleteGroup { members, custodians, holders, .. } = group;
+) -> Option<(MergeResult, Tally, MergedSources)> {
+    let IncompleteGroup { custodians, holders, .. } = group;
+    let (members, listing) = (frozen.get_group(position), Listing { epoch: frozen.epoch, position: Some(position) });
+    let mut merged_sources = MergedSources::default();
     let mut tally = Tally { was_merged: group.was_merged, ..Tally::default() };
     let (mut failed_sources, mut is_running) = (Vec::new(), false);
     for id in holders {
         let own_state = (*id == context.id)
-            .then_some(TransferState::Finished { coverage: group.coverage, has_unread_backup: false });
+            .then(|| TransferState::Finished { provenance: group.provenance.clone(), has_unread_backup: false });
         match own_state.unwrap_or_else(|| fetcher.poll_transfer(context, *id, listing)) {
-            TransferState::Finished { coverage, has_unread_backup } => {
+            TransferState::Finished { provenance, has_unread_backup } => {
                 // A departed relay must not stop while an incomplete group can still get messages from it.
                 if has_unread_backup && !custodians.contains(id) {
                     failed_sources.push(*id);
                 }
-                tally.add_store(coverage, members.contains(id), custodians.contains(id))
+                let provenance = frozen.notices.remove_void_sources(frozen.epoch, members, *id, provenance);
+                tally.add_store(provenance.coverage, members.contains(*id), custodians.contains(id));
+                merged_sources.add_copy(members, *id, provenance);
             }
             TransferState::Failed => failed_sources.push(*id),
             TransferState::Running => is_running = true,
         }
     }
-    let result = if tally.has_quorum(members.len()) {
+    let result = if tally.has_quorum(members.size()) {
         Some(MergeResult::Complete)
     } else if is_running {
         // A departed member that still answers is merged before the custodians alone decide.
         None
-    } else if tally.is_complete(members.len(), custodians.len()) {
+    } else if tally.is_complete(members.size(), custodians.len()) {
         Some(MergeResult::Complete)
     } else if tally.custodian_count == custodians.len() || group.was_unrecoverable {
         Some(MergeResult::Unrecoverable(failed_sources))
-    } else if group.has_leaver && tally.intersects_write_quorums(members.len()) {
+    } else if group.has_leaver && tally.intersects_write_quorums(members.size()) {
         failed_sources.retain(|id| custodians.contains(id));
         Some(MergeResult::Merged(failed_sources))
     } else {
         Some(MergeResult::Failed(failed_sources))
     };
-    Some((result?, tally))
+    Some((result?, tally, merged_sources))
 }
 
 impl Reconciler {
@@ -230,6 +237,7 @@ impl Reconciler {
         context: &mut Context,
         chain: &Chain,
         lifecycle: &Lifecycle,
+        rollbacks: &mut Rollbacks,
         is_writing: impl Fn(Epoch) -> bool,
     ) {
         loop {
@@ -258,6 +266,8 @@ impl Reconciler {
                 current_epoch: context.now.epoch(),
                 has_lost_log: lifecycle.has_lost_log(epoch),
                 has_lost_disk: lifecycle.has_lost_disk(epoch),
+                own_source: rollbacks.report_log(context, lifecycle, epoch),
+                notices: rollbacks.notices.clone(),
             };
             let job = Job {
                 frozen: frozen.clone(),
@@ -306,13 +316,14 @@ impl Reconciler {
 
     /// Lets other stores merge the frozen `epoch` from memory, so that a full disk can still hand its messages over.
     pub fn handle_failed_plan(&mut self, context: &Context, lifecycle: &Lifecycle, epoch: Epoch) {
-        let coverage = match self.get_log_history(context, lifecycle, epoch) {
+        let Some(job) = self.jobs.get(&epoch) else { return };
+        let provenance = match self.get_log_history(context, lifecycle, epoch) {
             // Only an index makes the freeze durable, so the log does not count as intact.
-            Some(LogHistory::Uninterrupted | LogHistory::Unknown) => Coverage::Unknown,
-            Some(LogHistory::Lost) => Coverage::Lost,
+            Some(LogHistory::Uninterrupted | LogHistory::Unknown) => job.frozen.describe_surviving_log(),
+            Some(LogHistory::Lost) => Provenance::new(Coverage::Lost),
             Some(LogHistory::Damaged) | None => return,
         };
-        Arc::make_mut(&mut self.unindexed_epochs).insert(epoch, coverage);
+        Arc::make_mut(&mut self.unindexed_epochs).insert(epoch, provenance);
     }
 
     /// Collects the merges that have ended, and records the result of the jobs that have none left.
@@ -419,7 +430,7 @@ impl Reconciler {
 impl Job {
     /// Returns true once, when all merges and appends have ended.
     fn poll_merges(&mut self, context: &Context, fetcher: &mut Fetcher) -> bool {
-        let (Some(plan), epoch) = (&mut self.plan, self.frozen.epoch) else { return false };
+        let Some(plan) = &mut self.plan else { return false };
         if self.has_disk_failed {
             // The merges have counted the messages of the failed append as stored.
             plan.groups.clear();
@@ -427,21 +438,23 @@ impl Job {
             self.merged_positions.clear();
         }
         plan.groups.retain(|&position, group| {
-            let Some((result, tally)) =
-                poll_merge(context, fetcher, Listing { epoch, position: Some(position) }, group)
+            let Some((result, tally, merged_sources)) = poll_merge(context, fetcher, &self.frozen, position, group)
             else {
                 return true;
             };
             self.holders.extend(&group.holders);
-            if group.coverage == Coverage::Lost && !matches!(result, MergeResult::Complete) {
-                if tally.replaces_lost_log(group.members.len()) {
-                    self.new_coverages.push((position, Coverage::Unknown));
-                } else {
-                    self.has_lost_group = true;
-                }
+            let members = self.frozen.get_group(position);
+            let coverage = match (&result, group.provenance.coverage) {
+                (MergeResult::Complete, _) => Coverage::Complete,
+                (_, Coverage::Lost) if tally.replaces_lost_log(members.size()) => Coverage::Unknown,
+                (_, coverage) => coverage,
+            };
+            self.has_lost_group |= coverage == Coverage::Lost;
+            if coverage != group.provenance.coverage || matches!(result, MergeResult::Merged(_)) && !group.was_merged {
+                self.new_coverages.push((position, merged_sources.make_provenance(members, coverage)));
             }
             match result {
-                MergeResult::Complete => self.new_coverages.push((position, Coverage::Complete)),
+                MergeResult::Complete => {}
                 MergeResult::Merged(sources) => {
                     self.merged_positions.extend((!group.was_merged).then_some(position));
                     self.failed_sources.extend(sources);

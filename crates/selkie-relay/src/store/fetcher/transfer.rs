@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use selkie_protocol::Epoch;
-use selkie_protocol::wire::{self, Coverage, store_request, store_response};
+use selkie_protocol::wire::{self, store_request, store_response};
+use selkie_protocol::{Epoch, STORE_GROUP_SIZE};
 
 use super::PROGRESS_TIMEOUT;
 use crate::store::entry::{Entry, MAX_PAGE_BYTES, MAX_PAGE_ENTRIES};
+use crate::store::provenance::Provenance;
 
 /// The delay before a listing that has failed, or has reached the end of a log, is repeated.
 const LIST_INTERVAL: Duration = Duration::from_secs(2);
@@ -35,15 +36,15 @@ pub(crate) trait Destination {
     fn can_take(&self, listing: Listing, entry: &Entry) -> bool;
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq)]
 pub(crate) enum TransferState {
     Running,
     /// The source has refused, lied or stalled, or is unreachable. The transfer keeps trying.
     Failed,
-    /// The destination has every listed message. `coverage` is the lowest that any page has reported, and
+    /// The destination has every listed message. `provenance` is that of the first page with the lowest coverage, and
     /// `has_unread_backup` says that the source may list more once it can read a log.
     Finished {
-        coverage: Coverage,
+        provenance: Provenance,
         has_unread_backup: bool,
     },
 }
@@ -52,7 +53,7 @@ pub(crate) enum TransferState {
 pub(super) struct Transfer {
     /// Where the listing continues.
     cursor: Bytes,
-    coverage: Option<Coverage>,
+    provenance: Option<Provenance>,
     has_unread_backup: bool,
     /// Whether the next page is expected to have content, and that content to include missing messages.
     expects_content: bool,
@@ -78,8 +79,8 @@ impl Transfer {
     pub fn get_state(&self, uptime: Duration, is_reachable: bool) -> TransferState {
         let is_waiting = self.request_id.is_some();
         let is_stalled = uptime >= self.progress_time + PROGRESS_TIMEOUT;
-        match self.get_final_coverage() {
-            Some(coverage) => TransferState::Finished { coverage, has_unread_backup: self.has_unread_backup },
+        match self.get_final_provenance().cloned() {
+            Some(provenance) => TransferState::Finished { provenance, has_unread_backup: self.has_unread_backup },
             None if is_waiting && !self.missing.is_empty() => TransferState::Running,
             // A source looks unreachable while its pongs queue behind a response.
             None if self.has_failed || is_stalled || !(is_reachable || is_waiting) => TransferState::Failed,
@@ -91,13 +92,13 @@ impl Transfer {
         self.has_next_page || !self.missing.is_empty()
     }
 
-    fn get_final_coverage(&self) -> Option<Coverage> {
-        self.coverage.filter(|_| self.cursor.is_empty() && self.missing.is_empty())
+    fn get_final_provenance(&self) -> Option<&Provenance> {
+        self.provenance.as_ref().filter(|_| self.cursor.is_empty() && self.missing.is_empty())
     }
 
     /// Returns the size of the next response if the window had no limit, or `None` if the transfer has finished.
     pub fn get_desired_bytes(&self, message_bytes: usize) -> Option<usize> {
-        self.get_final_coverage().is_none().then_some(match self.missing.len() {
+        self.get_final_provenance().is_none().then_some(match self.missing.len() {
             0 if self.expects_content => MAX_PAGE_BYTES,
             0 => PROBE_BYTES,
             missing_count => missing_count.saturating_mul(message_bytes),
@@ -125,7 +126,10 @@ impl Transfer {
         let cursor = match (response, listing.position) {
             (store_response::Body::GroupPage(page), Some(_)) => {
                 self.set_missing(listing, &page.entries, destination)?;
-                self.coverage = Some(page.coverage().min(self.coverage.unwrap_or(Coverage::Complete)));
+                if self.provenance.as_ref().is_none_or(|known| page.coverage() < known.coverage) {
+                    let sources = page.sources.iter().copied().take(STORE_GROUP_SIZE).collect();
+                    self.provenance = Some(Provenance { coverage: page.coverage(), sources });
+                }
                 self.has_unread_backup |= page.has_unread_backup;
                 self.expects_content = true;
                 page.next_entry

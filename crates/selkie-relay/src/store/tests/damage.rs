@@ -193,7 +193,7 @@ fn start_whose_incarnation_was_not_stored_does_not_make_the_next_one_count_as_a_
 }
 
 /// Whether `store` lists [`EPOCH`] as one that it may have lost messages of.
-fn is_listed_as_lost(cluster: &mut Cluster, store: RelayId) -> bool {
+pub(super) fn is_listed_as_lost(cluster: &mut Cluster, store: RelayId) -> bool {
     cluster.send_read(store, &make_read(EPOCH, [Tag::from(TAG).prefix()])).listing.unwrap().lost_end_epoch > EPOCH.0
 }
 
@@ -321,71 +321,6 @@ fn rollback_of_the_last_two_seconds_is_detected() {
 #[test]
 fn rollback_is_detected_after_all_peers_have_restarted() {
     assert!(is_rollback_detected(3 * SECOND, true));
-}
-
-/// Rolls seven of a group's stores back by a message of [`EPOCH`] that only they hold. The other relays return with
-/// their marks three epochs later, but for the eighth store if there are more relays. Also returns the seven.
-fn deliver_late_marks(relay_count: usize) -> (Cluster, Vec<RelayId>) {
-    let mut cluster = Cluster::start_with(ClusterPlan { relay_count, ..ClusterPlan::default() });
-    let (mut stores, mut late_relays) = (cluster.list_stores(), cluster.list_relays());
-    let eighth_store = stores.pop().unwrap();
-    late_relays.retain(|relay_id| !stores.contains(relay_id));
-    cluster.filter = Box::new(move |_, to, body| match body {
-        Body::Store(message) if to == eighth_store => {
-            matches!(message.body, Some(store_message::Body::ProgressMark(_)))
-        }
-        _ => true,
-    });
-    cluster.store_message(&stores);
-    let copies: Vec<_> = stores.iter().map(|store| MemoryDisk::clone(&cluster.disks[store])).collect();
-    let id = cluster.store_message(&stores);
-    cluster.run_past_freeze(EPOCH);
-    cluster.run_for(3 * SECOND);
-    cluster.list_relays().into_iter().for_each(|relay_id| cluster.kill_relay(relay_id));
-    cluster.filter = Box::new(|_, _, _| true);
-    stores.iter().zip(copies).for_each(|(&store, copy)| cluster.replace_disk(store, copy));
-    if late_relays.len() > 1 {
-        late_relays.retain(|&relay_id| relay_id != eighth_store);
-        cluster.replace_disk(eighth_store, MemoryDisk::new());
-    }
-    cluster.run_past_freeze(Epoch(EPOCH.0 + 3));
-    assert!(!is_listed_as_lost(&mut cluster, stores[0]));
-    assert_eq!(cluster.read_tag(stores[0], EPOCH).is_complete, !late_relays.contains(&eighth_store));
-    late_relays.into_iter().for_each(|relay_id| cluster.start_relay(relay_id));
-    cluster.run_for(8 * SECOND);
-    for store in &stores {
-        assert!(cluster.disks[store].list_files().unwrap().iter().any(|(name, _)| name.starts_with("lost-")));
-    }
-    assert_eq!(cluster.count_copies(id), 0);
-    (cluster, stores)
-}
-
-#[test]
-fn late_progress_mark_loses_no_epoch_that_opened_after_the_start() {
-    let (mut cluster, stores) = deliver_late_marks(8);
-    let (epoch, id) = (cluster.get_time().epoch(), cluster.store_message(&stores));
-    stores.iter().for_each(|&store| cluster.kill_relay(store));
-    stores.iter().for_each(|&store| cluster.start_relay(store));
-    cluster.run_past_freeze(epoch.next());
-    cluster.assert_complete(&stores, epoch, &[id]);
-}
-
-fn is_complete_after_late_marks(relay_count: usize) -> bool {
-    let (mut cluster, stores) = deliver_late_marks(relay_count);
-    cluster.run_for(60 * SECOND);
-    stores.iter().any(|&store| cluster.read_tag(store, EPOCH).is_complete)
-}
-
-#[test]
-#[should_panic(expected = "known issue: a late progress mark")]
-fn known_issue_late_progress_mark_keeps_the_rolled_back_epoch_incomplete() {
-    assert!(!is_complete_after_late_marks(8), "known issue: a late progress mark lets the epoch become complete");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a late progress mark")]
-fn known_issue_late_progress_mark_reopens_a_complete_epoch() {
-    assert!(!is_complete_after_late_marks(9), "known issue: a late progress mark leaves a complete epoch complete");
 }
 
 #[test]

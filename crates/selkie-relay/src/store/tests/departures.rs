@@ -291,7 +291,7 @@ fn epoch_is_complete_after_a_transient_read_error_on_every_successor() {
 }
 
 /// Stores a message in [`EPOCH`], and then wipes and repairs four of its stores in turn.
-fn create_repaired_cluster() -> (Cluster, Vec<RelayId>, MessageId) {
+pub(super) fn create_repaired_cluster() -> (Cluster, Vec<RelayId>, MessageId) {
     let mut cluster = Cluster::start();
     let stores = cluster.list_stores();
     let id = cluster.store_message(&stores);
@@ -311,22 +311,43 @@ fn epoch_is_complete_after_repaired_wipes_and_a_transient_read_error_on_every_st
 }
 
 #[test]
-#[should_panic(expected = "known issue: the restored epoch is incomplete")]
-fn known_issue_repaired_epoch_is_complete_after_a_transient_read_error_on_every_log_and_index() {
-    let (mut cluster, stores, _) = create_repaired_cluster();
-    for &store in &stores {
-        cluster.disks[&store].mark_bad_sector(&format!("index-{EPOCH}.seg"), 0);
-        cluster.disks[&store].mark_bad_sector(&format!("messages-{EPOCH}.seg"), 100);
+fn repaired_epoch_is_complete_after_a_transient_read_error_on_every_log_and_index() {
+    for kinds in [&["index"][..], &["index", "completed-v1"]] {
+        let (mut cluster, stores, id) = create_repaired_cluster();
+        restart_with_read_errors(&mut cluster, &stores, kinds);
+        fail_reads_temporarily(&mut cluster, &stores);
+        cluster.assert_complete(&stores, EPOCH, &[id]);
+    }
+}
+
+#[test]
+fn epoch_is_complete_after_a_transient_read_error_on_the_log_and_index_of_every_successor() {
+    let (mut cluster, stores, successors) = start_cluster();
+    let id = cluster.store_message(&stores[..4]);
+    cluster.run_until(END_EPOCH.start_time() + 60 * SECOND);
+    stores.iter().for_each(|&store| cluster.kill_relay(store));
+    restart_with_read_errors(&mut cluster, &successors, &["index"]);
+    fail_reads_temporarily(&mut cluster, &successors);
+    cluster.assert_complete(&successors, EPOCH, &[id]);
+}
+
+/// Restarts `stores` with a bad sector in the log of [`EPOCH`], and in its segments of `kinds` that exist.
+fn restart_with_read_errors(cluster: &mut Cluster, stores: &[RelayId], kinds: &[&str]) {
+    for &store in stores {
+        let disk = &cluster.disks[&store];
+        for (name, _) in disk.list_files().unwrap() {
+            if kinds.iter().any(|kind| name == format!("{kind}-{EPOCH}.seg")) {
+                disk.mark_bad_sector(&name, 0);
+            }
+        }
+        disk.mark_bad_sector(&format!("messages-{EPOCH}.seg"), 100);
         cluster.kill_relay(store);
         cluster.start_relay(store);
     }
-    fail_reads_temporarily(&mut cluster, &stores);
-    let is_complete = stores.iter().all(|&store| cluster.read_tag(store, EPOCH).is_complete);
-    assert!(is_complete, "known issue: the restored epoch is incomplete");
 }
 
 /// Makes the log of [`EPOCH`] unreadable on `stores` for a minute, and waits for the retries that follow.
-fn fail_reads_temporarily(cluster: &mut Cluster, stores: &[RelayId]) {
+pub(super) fn fail_reads_temporarily(cluster: &mut Cluster, stores: &[RelayId]) {
     stores.iter().for_each(|store| cluster.disks[store].mark_bad_sector(&format!("messages-{EPOCH}.seg"), 100));
     stores.iter().for_each(|&store| drop(cluster.read_tag(store, EPOCH)));
     cluster.run_for(60 * SECOND);

@@ -16,6 +16,7 @@ use crate::Config;
 use crate::store::entry::Entry;
 use crate::store::index::{IndexBuilder, read_index};
 use crate::store::log::{RECORD_HEADER_BYTES, get_log_segment};
+use crate::store::provenance::Provenance;
 use crate::test_cluster::{Cluster, ClusterPlan, EPOCH};
 
 const FIXTURES: [(&str, &[u8]); 2] = [
@@ -90,7 +91,11 @@ fn index_finds_the_same_entries_as_a_sorted_set() {
     let groups: Vec<BTreeSet<Entry>> = [127, 0, 40_000, 128].map(|count| (0..count).map(make_entry).collect()).into();
     let (storage, mut builder) = (Storage::new(Arc::new(MemoryDisk::new())).unwrap(), IndexBuilder::new(0));
     for (position, entries) in (0..).zip(&groups) {
-        builder.add_group(position, Coverage::Intact, entries.iter().chain(entries.first()).copied().collect());
+        builder.add_group(
+            position,
+            Provenance::new(Coverage::Intact),
+            entries.iter().chain(entries.first()).copied().collect(),
+        );
     }
     builder.write(&storage, Epoch(1)).unwrap();
 

@@ -17,6 +17,7 @@ use crate::store::entry::Entry;
 use crate::store::index::IndexBuilder;
 use crate::store::log::{Record, append_records};
 use crate::store::lookup::{LogGeneration, Lookup, StoreView};
+use crate::store::provenance::Provenance;
 
 /// One store's share of 20,000 messages/s on 400 relays.
 const PEAK_EPOCH_MESSAGES: usize = 20_000 * 60 * STORE_GROUP_SIZE / 400;
@@ -41,7 +42,7 @@ fn measure_lookup_of_a_day_of_50_channels() {
             let is_in_group = |entry: &Entry| network.roster().get_stores(entry.prefix).position() == position;
             builder.add_group(
                 position as u32,
-                Coverage::Complete,
+                Provenance::new(Coverage::Complete),
                 entries.iter().copied().filter(is_in_group).collect(),
             );
         }
@@ -52,6 +53,7 @@ fn measure_lookup_of_a_day_of_50_channels() {
     }
 
     let view = StoreView {
+        notices: Default::default(),
         store_id: Default::default(),
         indexed_end_epoch: Epoch(0),
         lost_end_epoch: Epoch(0),
@@ -88,6 +90,8 @@ fn measure_writing_freezing_and_checking_a_peak_epoch() {
     };
     let messages: Vec<_> = (0..PEAK_EPOCH_MESSAGES).map(make_message).collect();
     let frozen = FrozenEpoch {
+        notices: Default::default(),
+        own_source: Default::default(),
         has_lost_log: false,
         has_lost_disk: false,
         store_id: network.relay_keys[0].relay_id(),

@@ -1,0 +1,110 @@
+//! Which members' logs a group's coverage rests on, so that a rollback which is detected later voids exactly that.
+//!
+//! Indexes and peers' pages are never trusted as they are: each use applies the known notices. The order in which
+//! stores learn of a rollback therefore does not matter, and a store that has not learned of it completes no other.
+
+use std::sync::Arc;
+
+use selkie_protocol::wire::{Coverage, LogSource, RollbackNotice};
+use selkie_protocol::{Epoch, Group, RelayId};
+
+use super::completeness::Tally;
+
+/// The coverage of one store's copy of a group.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct Provenance {
+    pub coverage: Coverage,
+    /// As `GroupPage.sources`.
+    pub sources: Vec<LogSource>,
+}
+
+fn tally_sources(surviving_count: usize) -> Tally {
+    Tally { surviving_count, ..Tally::default() }
+}
+
+impl Provenance {
+    /// A coverage that no notice changes.
+    pub fn new(coverage: Coverage) -> Self {
+        Self { coverage, sources: Vec::new() }
+    }
+
+    /// Whether every write quorum of `group` has a member among the sources.
+    pub fn intersects_write_quorums(&self, group: Group) -> bool {
+        tally_sources(self.sources.len()).intersects_write_quorums(group.size())
+    }
+}
+
+/// The verified notices that have not expired.
+#[derive(Clone, Default)]
+pub(crate) struct RollbackNotices(pub Arc<Vec<RollbackNotice>>);
+
+impl RollbackNotices {
+    fn is_void(&self, epoch: Epoch, source: &LogSource) -> bool {
+        let names_source = |notice: &RollbackNotice| {
+            notice.relay_id == source.relay_id
+                && (notice.first_epoch..=notice.last_epoch).contains(&epoch.0)
+                && notice.boot_nonces.contains(&source.boot_nonce)
+        };
+        source.boot_nonce != 0 && self.0.iter().any(names_source)
+    }
+
+    /// Removes the void sources from `provenance` of `holder`, and lowers its coverage to what the rest support.
+    pub fn remove_void_sources(
+        &self,
+        epoch: Epoch,
+        group: Group,
+        holder: RelayId,
+        mut provenance: Provenance,
+    ) -> Provenance {
+        if provenance.sources.extract_if(.., |source| self.is_void(epoch, source)).count() == 0
+            || provenance.coverage == Coverage::Complete && provenance.intersects_write_quorums(group)
+        {
+            return provenance;
+        }
+        let has_signed_messages = !group.contains(holder)
+            || provenance.sources.iter().any(|source| source.relay_id == holder.0)
+            || tally_sources(provenance.sources.len()).replaces_lost_log(group.size());
+        let coverage = match provenance.coverage {
+            _ if !has_signed_messages => Coverage::Lost,
+            Coverage::Complete => Coverage::Unknown,
+            coverage => coverage,
+        };
+        Provenance { coverage, ..provenance }
+    }
+}
+
+/// The union of the sources of the copies that one attempt has merged.
+#[derive(Default)]
+pub(super) struct MergedSources {
+    /// At most one for each member.
+    sources: Vec<LogSource>,
+    /// Whether one copy was complete whatever notices follow.
+    has_final_copy: bool,
+}
+
+impl MergedSources {
+    pub fn add_copy(&mut self, group: Group, holder: RelayId, Provenance { coverage, mut sources }: Provenance) {
+        if sources.is_empty() && coverage != Coverage::Lost {
+            self.has_final_copy |= coverage == Coverage::Complete;
+            sources.push(LogSource { relay_id: holder.0, boot_nonce: 0 });
+        }
+        for source in sources.into_iter().filter(|source| group.contains(RelayId(source.relay_id))) {
+            match self.sources.iter_mut().find(|known| known.relay_id == source.relay_id) {
+                Some(known) if source.boot_nonce == 0 => *known = source,
+                Some(_) => {}
+                None => self.sources.push(source),
+            }
+        }
+    }
+
+    /// Returns the provenance of the merged copy, to which the tally has given `coverage`.
+    pub fn make_provenance(&self, group: Group, coverage: Coverage) -> Provenance {
+        let provenance = Provenance { coverage, sources: self.sources.clone() };
+        let final_count = self.sources.iter().filter(|source| source.boot_nonce == 0).count();
+        // Too few sources mean that the tally has relied on a merge by a release that recorded none.
+        let is_final = self.has_final_copy
+            || tally_sources(final_count).intersects_write_quorums(group.size())
+            || !provenance.intersects_write_quorums(group);
+        if coverage == Coverage::Complete && is_final { Provenance::new(coverage) } else { provenance }
+    }
+}
