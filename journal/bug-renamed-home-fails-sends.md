@@ -1,10 +1,13 @@
-# Processes on a renamed home fail at the next send
+# Processes on a renamed home failed at the next send
 
 **Found by** a model-run test of shared homes. After a rename, a `send` from the new path succeeded, but both running `listen`s exited with 1.
-It is open, and nothing is lost.
+Nothing was lost.
 
-**Cause.** The owner opens `client.sqlite.stamp` and `proving.key` by the former path, and so does each follower that takes over.
+**Cause.** They opened the stamp and the proving key by the former path. So did the displacement of an owner, the reload of the network file, and a resumed database.
 
-**Left to try.** Open every file of a home relative to one descriptor of its directory.
+**Fix.** While the original path is missing, every file's path comes from a descriptor of the home's directory. A directory that takes the original path
+still wins, so a suspended client follows a restore. `openat` was rejected, because SQLite opens its files by path.
 
-**Test:** `known_issue_binding_fails_after_the_open_home_is_renamed`.
+**Cost.** Three descriptors per client, and two `stat` calls per use of a path. Linux needs `/proc`. The call for Apple's systems was not compiled.
+
+**Tests:** `renamed_home_binds_ids_and_opens_again_until_another_has_its_path`, `silent_owner_of_a_renamed_home_is_displaced`.

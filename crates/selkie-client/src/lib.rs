@@ -37,6 +37,7 @@ mod session;
 mod shared_ids;
 mod store;
 mod timing;
+mod tracked_path;
 mod tree;
 mod types;
 mod view;

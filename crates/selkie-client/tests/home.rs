@@ -454,19 +454,24 @@ async fn running_client_fails_and_leaves_the_lock_to_a_home_that_has_replaced_it
 
 #[tokio::test(start_paused = true)]
 async fn failing_owner_leaves_the_home_to_another_process() {
-    let ((home, owner), scratch) = (create_member(), tempdir().unwrap());
+    let ((home, member), linked_home) = (create_member(), tempdir().unwrap());
+    drop(member);
+    for name in ["client.sqlite", "client.sqlite.stamp", "owner.lock"] {
+        std::os::unix::fs::symlink(home.path().join(name), linked_home.path().join(name)).unwrap();
+    }
+    let owner = open_client(linked_home.path());
     owner.create_channel("friends").unwrap();
     let (pipe_sender, mut pipes) = mpsc::unbounded_channel();
     let dialer = Arc::new(PipeDialer(pipe_sender));
     let environment = Environment { dialer, ..Environment::new(TestNetwork::new(5).network) };
-    // The owner's next step reads the stamp file by its former path.
+    // The owner's next step reads the stamp file, which only its own path no longer leads to.
     owner.run_suspended(|| ());
     owner.list_channels().unwrap();
-    let renamed_home = scratch.path().join("home");
-    fs::rename(&home, &renamed_home).unwrap();
+    let stamp_link = linked_home.path().join("client.sqlite.stamp");
+    fs::remove_file(&stamp_link).and_then(|()| fs::create_dir(&stamp_link)).unwrap();
     assert!(matches!(owner.wait_until_connected().await, Err(Error::File { .. })));
-    assert!(is_locked(&renamed_home));
-    let _follower = Client::open_with(Some(&renamed_home), environment).unwrap();
+    assert!(is_locked(home.path()));
+    let _follower = Client::open_with(Some(home.path()), environment).unwrap();
     assert!(tokio::time::timeout(Duration::from_secs(20), pipes.recv()).await.is_ok(), "the follower never dials");
 }
 

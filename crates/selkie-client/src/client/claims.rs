@@ -6,7 +6,6 @@
 use std::collections::HashSet;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -14,6 +13,7 @@ use selkie_protocol::{hash_parts, take_prefix};
 
 use super::fork_safe_file::ForkSafeFile;
 use super::home::{is_lock_file_replaced, open_lock_file};
+use crate::tracked_path::{TrackedDirectory, TrackedPath};
 use crate::{Error, Message, Result};
 
 const LOCK_FILE: &str = "inbox.lock";
@@ -40,7 +40,7 @@ struct ClaimTable {
     /// The locks of one file description do not exclude each other.
     keys: HashSet<ClaimKey>,
     /// `None` for a client in memory.
-    lock_file: Option<(PathBuf, ForkSafeFile)>,
+    lock_file: Option<(TrackedPath, ForkSafeFile)>,
 }
 
 /// Holds a message until it is dropped.
@@ -50,10 +50,10 @@ pub struct Claim {
 }
 
 impl Claims {
-    pub fn open(home: Option<&Path>) -> Result<Self> {
-        let open_file = |path: PathBuf| {
-            (std::path::absolute(&path).and_then(|path| open_lock_file(&path).map(|file| (path, file))))
-                .map_err(|error| Error::from_io(&path, error))
+    pub fn open(home: Option<TrackedDirectory>) -> Result<Self> {
+        let open_file = |tracked_path: TrackedPath| {
+            let path = tracked_path.resolve_path();
+            open_lock_file(&path).map(|file| (tracked_path, file)).map_err(|error| Error::from_io(&path, error))
         };
         let lock_file = home.map(|home| open_file(home.join(LOCK_FILE))).transpose()?;
         Ok(Self(Arc::new(Mutex::new(ClaimTable { keys: HashSet::new(), lock_file }))))
@@ -66,6 +66,7 @@ impl Claims {
             return Ok(None);
         }
         if let Some((path, file)) = &mut table.lock_file {
+            let path = &path.resolve_path();
             let mut try_lock = || {
                 // A restore can replace the home's files while the client is suspended.
                 if is_lock_file_replaced(file, path)? {
@@ -105,9 +106,9 @@ impl Drop for Claim {
     fn drop(&mut self) {
         let table = &mut *self.claims.lock_table();
         table.keys.remove(&self.key);
-        if let Some((path, file)) = &table.lock_file {
+        if let Some((_, file)) = &table.lock_file {
             set_lock(file, self.key, libc::F_UNLCK as _)
-                .unwrap_or_else(|error| tracing::warn!(%error, ?path, "cannot release the claim of a message"));
+                .unwrap_or_else(|error| tracing::warn!(%error, "cannot release the claim of a message"));
         }
     }
 }
@@ -132,10 +133,10 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let home = directory.path().join("home");
         std::fs::create_dir(&home).unwrap();
-        let claims = Claims::open(Some(&home)).unwrap();
+        let claims = Claims::open(Some((&home).into())).unwrap();
         std::fs::rename(&home, home.with_extension("old")).unwrap();
         std::fs::create_dir(&home).unwrap();
         let _claim = claims.try_claim(ClaimKey(1)).unwrap().unwrap();
-        assert!(Claims::open(Some(&home)).unwrap().try_claim(ClaimKey(1)).unwrap().is_none());
+        assert!(Claims::open(Some((&home).into())).unwrap().try_claim(ClaimKey(1)).unwrap().is_none());
     }
 }

@@ -3,7 +3,7 @@
 use std::fs::{DirBuilder, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::SystemTime;
 
 use selkie_protocol::{Network, NetworkError};
@@ -11,6 +11,7 @@ use selkie_protocol::{Network, NetworkError};
 use super::fork_safe_file::ForkSafeFile;
 use crate::proof::read_proving_key;
 use crate::store::OWNER_ONLY;
+use crate::tracked_path::TrackedPath;
 use crate::{Error, Result, Store};
 
 pub const DATABASE_FILE: &str = "client.sqlite";
@@ -98,23 +99,24 @@ pub fn write_backup(store: &Store, path: &Path) -> Result<()> {
 
 /// Detects that any process has replaced or edited a home's network file.
 pub struct NetworkFileWatcher {
-    path: PathBuf,
+    path: TrackedPath,
     /// The inode and modification time at the last call.
     version: Option<(u64, SystemTime)>,
 }
 
 impl NetworkFileWatcher {
-    pub fn new(path: PathBuf) -> Self {
-        Self { version: read_version(&path), path }
+    pub fn new(path: TrackedPath) -> Self {
+        Self { version: read_version(&path.resolve_path()), path }
     }
 
     /// Returns the file if it has changed and is valid.
     pub fn poll_change(&mut self) -> Option<Network> {
-        let version = read_version(&self.path);
+        let path = self.path.resolve_path();
+        let version = read_version(&path);
         if version == self.version {
             return None;
         }
-        let result = Network::load(&self.path);
+        let result = Network::load(&path);
         let network = result.inspect_err(|error| tracing::warn!(%error, "cannot reload the network file")).ok()?;
         self.version = version;
         Some(network)
@@ -144,7 +146,7 @@ fn replace_file(path: &Path, content: &[u8]) -> Result<()> {
 mod tests {
     use super::*;
 
-    fn write_network(directory: &Path, restore_time_ms: Option<u64>) -> PathBuf {
+    fn write_network(directory: &Path, restore_time_ms: Option<u64>) -> std::path::PathBuf {
         let mut file = selkie_protocol::testing::TestNetwork::new(5).network.file.clone();
         file.proof.proving_key_hash = selkie_protocol::hash_bytes(b"key").map(|byte| format!("{byte:02x}")).concat();
         std::fs::write(directory.join(&file.proof.proving_key_file), b"key").unwrap();

@@ -211,7 +211,7 @@ impl Client {
             return Err(Error::NoHome(home.into()));
         }
         let network_file = std::path::absolute(network_file).map_err(|error| Error::from_io(home, error))?;
-        let watcher = NetworkFileWatcher::new(network_file.clone());
+        let watcher = NetworkFileWatcher::new((&network_file).into());
         let client = Self::open_with(Some(home), Environment::load(&network_file)?)?;
         client.shared.lock_state().network_file = Some(watcher);
         Ok(client)
@@ -220,14 +220,16 @@ impl Client {
     /// Opens a client that keeps its state in `home`, or in memory, and takes everything else from `environment`.
     pub fn open_with(home: Option<&Path>, environment: Environment) -> Result<Self> {
         let network_id = &environment.network.id;
-        let (store, ownership) = match home {
+        let store = match home {
             Some(home) => {
                 home::create_directory(home)?;
-                (Store::open(&home.join(DATABASE_FILE), network_id)?, Some(Ownership::open(home)?))
+                Store::open(&home.join(DATABASE_FILE), network_id)?
             }
-            None => (Store::open_in_memory(network_id)?, None),
+            None => Store::open_in_memory(network_id)?,
         };
-        let shared = Shared::new(environment, store, ownership, Claims::open(home)?)?;
+        let directory = store.get_directory();
+        let ownership = directory.clone().map(Ownership::open).transpose()?;
+        let shared = Shared::new(environment, store, ownership, Claims::open(directory)?)?;
         let mut driver = JoinSet::new();
         driver.spawn(Driver::run(shared.clone()));
         Ok(Self { _driver: Some(Arc::new(DriverGuard { shared: shared.clone(), _task: driver })), shared })

@@ -14,7 +14,7 @@ use std::fs::File;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -25,6 +25,7 @@ use tokio::time::Instant;
 
 use super::fork_safe_file::ForkSafeFile;
 use super::home::{is_lock_file_replaced, open_lock_file};
+use crate::tracked_path::{TrackedDirectory, TrackedPath};
 use crate::{CatchUpResult, Connectivity, Error, Result};
 
 const LOCK_FILE: &str = "owner.lock";
@@ -163,21 +164,24 @@ impl LockFile {
 
 /// This process's handle on the lock file.
 pub struct Ownership {
-    lock_path: PathBuf,
+    lock_path: TrackedPath,
     lock: Mutex<LockFile>,
 }
 
 impl Ownership {
-    pub fn open(home: &Path) -> Result<Self> {
-        _ = std::fs::remove_file(home.join(OBSOLETE_FIFO_FILE));
-        let lock_path = std::path::absolute(home.join(LOCK_FILE)).map_err(|error| Error::from_io(home, error))?;
-        let lock = LockFile::open(&lock_path).map_err(|error| Error::from_io(&lock_path, error))?;
+    pub fn open(home: impl Into<TrackedDirectory>) -> Result<Self> {
+        let home = home.into();
+        _ = std::fs::remove_file(home.join(OBSOLETE_FIFO_FILE).resolve_path());
+        let lock_path = home.join(LOCK_FILE);
+        let path = lock_path.resolve_path();
+        let lock = LockFile::open(&path).map_err(|error| Error::from_io(&path, error))?;
         Ok(Self { lock: Mutex::new(lock), lock_path })
     }
 
     /// Takes the lock unless another process has it. After an error this process does not hold it.
     pub fn try_acquire(&self) -> Result<Option<RequestReceiver>> {
-        self.try_acquire_with(RequestReceiver::bind_socket).map_err(|error| Error::from_io(&self.lock_path, error))
+        self.try_acquire_with(RequestReceiver::bind_socket)
+            .map_err(|error| Error::from_io(&self.lock_path.resolve_path(), error))
     }
 
     fn try_acquire_with(
@@ -185,10 +189,10 @@ impl Ownership {
         bind_socket: fn() -> io::Result<RequestReceiver>,
     ) -> io::Result<Option<RequestReceiver>> {
         let mut lock = self.lock_handle();
-        if lock.is_deleted(&self.lock_path)
-            || (lock.needs_path_check && is_lock_file_replaced(&lock.file, &self.lock_path)?)
+        if lock.is_deleted(&self.lock_path.resolve_path())
+            || (lock.needs_path_check && is_lock_file_replaced(&lock.file, &self.lock_path.resolve_path())?)
         {
-            *lock = LockFile::open(&self.lock_path)?;
+            *lock = LockFile::open(&self.lock_path.resolve_path())?;
         }
         lock.needs_path_check = false;
         match flock(&*lock.file, FlockOperation::NonBlockingLockExclusive) {
@@ -204,7 +208,7 @@ impl Ownership {
     /// Whether this process has taken the lock, and has neither released it nor been displaced.
     pub fn is_held(&self) -> bool {
         let lock = self.lock_handle();
-        lock.is_held && !lock.is_deleted(&self.lock_path)
+        lock.is_held && !lock.is_deleted(&self.lock_path.resolve_path())
     }
 
     /// Releases the lock if this process has taken it.
@@ -226,9 +230,9 @@ impl Ownership {
         if std::mem::replace(&mut lock.last_answer, answer) != answer {
             lock.unanswered_count = 0;
         }
-        if lock.unanswered_count >= MAX_UNANSWERED_PINGS && !lock.is_deleted(&self.lock_path) {
+        if lock.unanswered_count >= MAX_UNANSWERED_PINGS && !lock.is_deleted(&self.lock_path.resolve_path()) {
             tracing::info!("the process that holds the lock file does not answer");
-            std::fs::remove_file(&self.lock_path)
+            std::fs::remove_file(self.lock_path.resolve_path())
                 .unwrap_or_else(|error| tracing::warn!(%error, "cannot delete the lock file"));
         }
         (lock.ping_time, lock.unanswered_count) = (Instant::now(), lock.unanswered_count + 1);
@@ -268,7 +272,7 @@ impl Ownership {
             let is_confirmed = answer[size_of::<Address>()] == CONFIRMED_ANSWER;
             io::Result::Ok(if is_confirmed { CatchUpResult::Confirmed } else { CatchUpResult::Unconfirmed })
         };
-        exchange.await.map_err(|error| Error::from_io(&self.lock_path, error))
+        exchange.await.map_err(|error| Error::from_io(&self.lock_path.resolve_path(), error))
     }
 
     /// Returns the owner's socket address and the datagram for it, or `None` without an owner.
@@ -276,14 +280,14 @@ impl Ownership {
         let mut address = Address::default();
         let mut read_address =
             |file: &File| io::Result::Ok(file.read_at(&mut address, ADDRESS_OFFSET)? == address.len());
-        let has_owner = match File::open(&self.lock_path) {
+        let has_owner = match File::open(self.lock_path.resolve_path()) {
             Ok(file) => {
                 flock(&file, FlockOperation::NonBlockingLockShared) == Err(Errno::WOULDBLOCK) && read_address(&file)?
             }
             // The home may have been renamed. The open file then has an owner while this process competes for it.
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 let lock = self.lock_handle();
-                !lock.needs_path_check && !lock.is_deleted(&self.lock_path) && read_address(&lock.file)?
+                !lock.needs_path_check && !lock.is_deleted(&self.lock_path.resolve_path()) && read_address(&lock.file)?
             }
             Err(error) => return Err(error),
         };
@@ -372,8 +376,21 @@ mod tests {
         let home = tempfile::tempdir().unwrap();
         let [owner, follower] = [(); 2].map(|()| Ownership::open(home.path()).unwrap());
         owner.try_acquire().unwrap().unwrap();
-        std::fs::hard_link(&owner.lock_path, home.path().join("link")).unwrap();
-        std::fs::remove_file(&owner.lock_path).unwrap();
+        std::fs::hard_link(owner.lock_path.resolve_path(), home.path().join("link")).unwrap();
+        std::fs::remove_file(owner.lock_path.resolve_path()).unwrap();
+        assert!(follower.try_acquire().unwrap().is_some() && !owner.is_held());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silent_owner_of_a_renamed_home_is_displaced() {
+        let (home, scratch) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let [owner, follower] = [(); 2].map(|()| Ownership::open(home.path()).unwrap());
+        let _receiver = owner.try_acquire().unwrap().unwrap();
+        std::fs::rename(&home, scratch.path().join("home")).unwrap();
+        for _ in 0..2 * MAX_UNANSWERED_PINGS {
+            tokio::time::advance(REQUEST_INTERVAL).await;
+            follower.check_owner();
+        }
         assert!(follower.try_acquire().unwrap().is_some() && !owner.is_held());
     }
 

@@ -13,7 +13,8 @@ impl Store {
     /// Durably binds `message_id` to `x` for the outbox message `uid`. Returns whether a share of `x` may now leave the
     /// phone: not if the id is bound to another signal, or if the epoch's bindings may be incomplete.
     pub(crate) fn bind_message_id(&self, epoch: Epoch, message_id: u16, x: Signal, uid: MessageUid) -> Result<bool> {
-        let is_bound = self.run_transaction(|| {
+        let mut renewal = None;
+        let result = self.run_transaction(|| {
             // Another clone of a snapshot may have sent since this one was opened.
             if self.is_persistent() && self.is_behind_counter()? {
                 self.record_copy()?;
@@ -26,12 +27,19 @@ impl Store {
             if is_bound {
                 self.execute("UPDATE outbox SET epoch = ? WHERE uid = ? AND is_pending", (epoch.0, uid.0))?;
                 if let Some(stamp) = &self.stamp {
-                    let sql = "UPDATE device SET file_id = ?, binding_count = binding_count + 1";
-                    self.execute(sql, [stamp.renew_stamp()?])?;
+                    let committed_stamp = self.load_stamp()?;
+                    let was_current = stamp.is_current(&committed_stamp)?;
+                    let renewed_stamp = stamp.renew_stamp(&committed_stamp)?;
+                    renewal = was_current.then(|| (stamp, committed_stamp, renewed_stamp.clone()));
+                    self.execute("UPDATE device SET file_id = ?, binding_count = binding_count + 1", [renewed_stamp])?;
                 }
             }
             Ok(is_bound)
-        })?;
+        });
+        if let (Err(_), Some((stamp, committed_stamp, renewed_stamp))) = (&result, renewal) {
+            stamp.create_marker(&committed_stamp, &renewed_stamp);
+        }
+        let is_bound = result?;
         if is_bound && self.is_persistent() {
             let (counter, binding_count) = self.load_counter()?;
             counter.write_count(binding_count);
@@ -45,13 +53,19 @@ impl Store {
         self.run_transaction(|| {
             self.mark_pending_as_attempted()?;
             // Another process changes the stamp only under the write lock, which this transaction holds.
-            let is_copy =
-                self.execute("UPDATE device SET file_id = ?1 WHERE file_id != ?1", [stamp.read_stamp()?])? > 0;
+            let is_copy = !stamp.is_current(&self.load_stamp()?)?;
+            if is_copy {
+                self.execute("UPDATE device SET file_id = ?", [stamp.read_stamp()?])?;
+            }
             if is_copy || self.is_behind_counter()? {
                 self.record_copy()?;
             }
             Ok(())
         })
+    }
+
+    pub(super) fn load_stamp(&self) -> Result<String> {
+        self.query_value("SELECT file_id FROM device", [])
     }
 
     fn is_behind_counter(&self) -> Result<bool> {

@@ -122,10 +122,16 @@ impl Store {
         if removal_id == 0 {
             return Ok(());
         }
-        self.connection.run_vacuum()?;
-        if !self.connection.truncate_log()? {
-            let detail = "a reader keeps a deleted channel in the log; the next start erases it";
-            return Err(SqliteFailure(ffi::Error::new(ffi::SQLITE_BUSY), Some(detail.into())).into());
+        let failure = match self.connection.run_vacuum().and_then(|()| self.connection.truncate_log()) {
+            Ok(true) => None,
+            Ok(false) => Some("a reader is using the log".into()),
+            Err(Error::Database(cause)) => Some(cause.to_string()),
+            Err(error) => return Err(error),
+        };
+        if let Some(cause) = failure {
+            let detail =
+                format!("the channel was left, but is not erased yet ({cause}); each opening of the home tries again");
+            return Err(SqliteFailure(ffi::Error::new(ffi::SQLITE_ERROR), Some(detail)).into());
         }
         self.execute("UPDATE device SET needs_vacuum = FALSE WHERE needs_vacuum = ?", [removal_id]).map(drop)
     }
@@ -315,6 +321,15 @@ mod tests {
             let actual = channels.iter().map(|channel| (&*channel.name, channel.invite.expose_secret()[0]));
             assert_eq!(Vec::from_iter(actual), expected);
         }
+    }
+
+    #[test]
+    fn failed_erasure_says_that_the_channel_was_left() {
+        let store = create_store(&[("friends", 1)]);
+        store.remove_channel("friends").unwrap();
+        store.connection.execute_batch("PRAGMA query_only = ON").unwrap();
+        let message = store.erase_deleted().unwrap_err().to_string();
+        assert!(message.contains("was left") && message.contains("readonly"), "{message}");
     }
 
     #[test]

@@ -14,6 +14,7 @@ use rustix::fs::{AtFlags, statat};
 use rustix::io::Errno;
 
 use super::{OWNER_ONLY, checksum, recovery};
+use crate::tracked_path::TrackedPath;
 use crate::{Error, Result};
 
 /// How long a statement waits for another process's write.
@@ -37,7 +38,7 @@ pub fn set_lock_wait_hook(hook: fn()) {
 #[derive(Default)]
 pub struct Database {
     /// `None` for a database in memory, which is never closed.
-    path: Option<PathBuf>,
+    path: Option<TrackedPath>,
     connection: OnceCell<Connection>,
     /// Of the file that `connection` has open.
     inode: Cell<u64>,
@@ -56,8 +57,7 @@ impl Database {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(Error::from_io(path, error)),
             _ => restrict_permissions(path),
         }
-        let path = std::path::absolute(path).map_err(|error| Error::from_io(path, error))?;
-        let database = Self { path: Some(path), ..Self::default() };
+        let database = Self { path: Some(TrackedPath::from(path)), ..Self::default() };
         database.enable_log()?;
         Ok(database)
     }
@@ -89,7 +89,7 @@ impl Database {
         if let Some(connection) = self.connection.get() {
             return Ok(connection);
         }
-        let path = self.path.as_ref().expect("a database in memory is never closed");
+        let path = &self.path.as_ref().expect("a database in memory is never closed").resolve_path();
         recovery::recover_database(path)?;
         let connection = match open_connection(path, "NORMAL", BUSY_TIMEOUT) {
             // Exclusive mode needs no `-shm` file. Two processes that both waited for that mode's lock would deadlock.
@@ -112,6 +112,7 @@ impl Database {
     /// because the new file can be incomplete, or another member's. A directory that was only renamed is no failure.
     pub fn check_path(&self) -> Result<()> {
         if let (Some(path), Some(directory), false) = (&self.path, self.directory.get(), self.is_replaced.get()) {
+            let path = path.resolve_path();
             let file_name = path.file_name().unwrap_or_default();
             let is_deleted = || matches!(statat(directory, file_name, AtFlags::empty()), Err(Errno::NOENT));
             self.is_replaced.set(match path.metadata() {
@@ -122,6 +123,10 @@ impl Database {
             });
         }
         if self.is_replaced.get() { Err(Error::HomeReplaced) } else { Ok(()) }
+    }
+
+    pub fn get_path(&self) -> Option<&TrackedPath> {
+        self.path.as_ref()
     }
 
     #[cfg(test)]
@@ -178,7 +183,8 @@ impl Database {
         let value = checksum::track_changes(connection, body)?;
         let new_bytes = query_size(connection)?;
         // In a shorter file, another process's checkpoint could be writing the pages that the allocation zeroes.
-        if new_bytes > committed_bytes && fs::metadata(path).is_ok_and(|file| file.len() >= committed_bytes) {
+        if new_bytes > committed_bytes && path.resolve_path().metadata().is_ok_and(|file| file.len() >= committed_bytes)
+        {
             allocate_file(connection, new_bytes)?;
         }
         transaction.commit()?;

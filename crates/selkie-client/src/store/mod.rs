@@ -46,6 +46,7 @@ pub use {
 use self::database::Database;
 pub use self::database::set_lock_wait_hook;
 use self::stamp::StampFile;
+use crate::tracked_path::TrackedDirectory;
 use crate::view::ClockOffset;
 use crate::{Error, Result};
 
@@ -85,7 +86,8 @@ impl Store {
     /// epochs in which the original might have sent.
     pub fn open(path: &Path, network_id: &NetworkId) -> Result<Self> {
         let connection = Database::open(path)?;
-        Self::new(connection, Some(StampFile::open(path)?), network_id)
+        let stamp = connection.get_path().cloned().map(StampFile::open).transpose()?;
+        Self::new(connection, stamp, network_id)
     }
 
     /// Creates a database that lasts as long as this value.
@@ -154,7 +156,7 @@ impl Store {
     fn verify_copy(&self) -> Result<()> {
         let Some(stamp) = &self.stamp else { return Ok(()) };
         if !self.connection.connect()?.column_exists(None, "device", "file_id")?
-            || self.query_value("SELECT file_id = ? FROM device", [stamp.read_stamp()?])?
+            || stamp.is_current(&self.load_stamp()?)?
         {
             return Ok(());
         }
@@ -201,6 +203,11 @@ impl Store {
             self.prepare_reopened_file().inspect_err(|_| self.needs_verification.set(true))?;
         }
         self.connection.connect()
+    }
+
+    /// Returns the directory of a database that is not in memory.
+    pub(crate) fn get_directory(&self) -> Option<TrackedDirectory> {
+        self.connection.get_path().map(|path| path.directory.clone())
     }
 
     /// See [`Database::check_path`].

@@ -35,17 +35,52 @@ fn rollback_that_keeps_the_stamp_valid_is_detected() {
     assert!(!can_bind_after_rollback());
 }
 
-#[test]
-#[should_panic(expected = "known issue: the home takes itself for a copy")]
-fn known_issue_failed_binding_looks_like_a_copy() {
-    let directory = tempfile::tempdir().unwrap();
-    let open_store = || Store::open(&directory.path().join("client.sqlite"), &NETWORK_ID).unwrap();
-    let store = open_store();
+fn try_bind(store: &Store) -> crate::Result<bool> {
+    store.bind_message_id(EPOCH, 7, Signal::derive("test", &[b"a"]), MessageUid([1; 16]))
+}
+
+/// Has three bindings fail after they have renewed the stamp.
+fn fail_bindings(store: Store) {
     let trigger = "CREATE TEMP TRIGGER fail_write BEFORE UPDATE ON device BEGIN SELECT RAISE(ABORT, 'full'); END";
     store.execute(trigger, []).unwrap();
-    store.bind_message_id(EPOCH, 7, Signal::derive("test", &[b"a"]), MessageUid([1; 16])).unwrap_err();
-    drop(store);
-    assert!(!open_store().needs_takeover().unwrap(), "known issue: the home takes itself for a copy");
+    for _ in 0..3 {
+        try_bind(&store).unwrap_err();
+    }
+}
+
+#[test]
+fn failed_binding_does_not_look_like_a_copy() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || Store::open(&directory.path().join("client.sqlite"), &NETWORK_ID).unwrap();
+    for _ in 0..2 {
+        fail_bindings(open_store());
+        assert!(!open_store().needs_takeover().unwrap());
+    }
+    assert!(try_bind(&open_store()).unwrap());
+    assert!(!open_store().needs_takeover().unwrap());
+    assert_eq!(directory.path().read_dir().unwrap().count(), 4, "the database, its log, its index and its stamp");
+}
+
+#[test]
+fn failed_binding_hides_no_restore() {
+    for is_restored_first in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, backup] = ["client.sqlite", "backup"].map(|name| directory.path().join(name));
+        let open_store = || Store::open(&path, &NETWORK_ID).unwrap();
+        fail_bindings(open_store());
+        std::fs::copy(&path, &backup).unwrap();
+        let mut store = open_store();
+        assert!(try_bind(&store).unwrap());
+        // Only the stamp is left to show the restore.
+        store.load_counter().unwrap().0.write_count(0);
+        store.close();
+        if is_restored_first {
+            std::fs::copy(&backup, &path).unwrap();
+        }
+        fail_bindings(store);
+        std::fs::copy(&backup, &path).unwrap();
+        assert!(open_store().needs_takeover().unwrap(), "is_restored_first = {is_restored_first}");
+    }
 }
 
 #[test]
@@ -81,11 +116,17 @@ fn open_clone_of_a_snapshot_binds_nothing_after_another_clone_has() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the stamp file is opened by its former path")]
-fn known_issue_binding_fails_after_the_open_home_is_renamed() {
+fn renamed_home_binds_ids_and_opens_again_until_another_has_its_path() {
     let (home, scratch) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let store = Store::open(&home.path().join("client.sqlite"), &NETWORK_ID).unwrap();
-    std::fs::rename(&home, scratch.path().join("home")).unwrap();
-    let result = store.bind_message_id(EPOCH, 7, Signal::derive("test", &[b"a"]), MessageUid([1; 16]));
-    result.expect("known issue: the stamp file is opened by its former path");
+    let open_store = |home: &std::path::Path| Store::open(&home.join("client.sqlite"), &NETWORK_ID).unwrap();
+    let (mut store, renamed_home) = (open_store(home.path()), scratch.path().join("home"));
+    std::fs::rename(&home, &renamed_home).unwrap();
+    for _ in 0..2 {
+        assert!(try_bind(&store).unwrap());
+        store.close();
+    }
+    assert!(!open_store(&renamed_home).needs_takeover().unwrap());
+    std::fs::create_dir(&home).unwrap();
+    open_store(home.path());
+    assert_eq!(store.load_bindings(EPOCH).unwrap(), []);
 }
