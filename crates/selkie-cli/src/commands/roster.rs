@@ -203,13 +203,17 @@ impl CommandSigner {
     }
 
     async fn force_recovery(&self) -> Result<Summary> {
-        self.start_network_time().await;
+        let mut relay_ids = self.start_network_time().await;
         let mut replicas = self.fetch_status().await?.replicas;
         replicas.retain(|replica| replica.phase() == ReplicaPhase::Recovering);
-        ensure!(!replicas.is_empty(), "no reachable replica is recovering");
-        let recovery_ids = replicas.iter().map(|replica| replica.recovery_id).collect();
-        self.submit_action(Action::ForceRecovery(wire::ForceRecovery { recovery_ids })).await?;
-        let relay_ids: Vec<_> = replicas.iter().map(|replica| RelayId(replica.relay_id)).collect();
+        relay_ids.extend(replicas.iter().map(|replica| RelayId(replica.relay_id)));
+        ensure!(!relay_ids.is_empty(), "no reachable replica is recovering");
+        // The network time can be all that the replicas were waiting for.
+        if !replicas.is_empty() {
+            let recovery_ids = replicas.iter().map(|replica| replica.recovery_id).collect();
+            self.submit_action(Action::ForceRecovery(wire::ForceRecovery { recovery_ids })).await?;
+        }
+        let relay_ids = Vec::from_iter(relay_ids);
         self.wait_until_running(&relay_ids).await?;
         let labels: Vec<_> = relay_ids.iter().map(RelayId::to_string).collect();
         Ok((format!("Resumed replica(s) {}.", labels.join(", ")), json!({ "resumed_ids": labels })))

@@ -410,6 +410,30 @@ async fn relay_with_an_unreadable_chain_confirms_no_restore() {
     let mut deployment = Deployment::create_stopped(&mut ports, &[]).await;
     // Each read of a segment with format version 65535 fails.
     fs::write(deployment.workspace.join("e/data/chain-unreadable-0.seg"), b"selkie\xff\xff").unwrap();
+    expect_unconfirmed_restore(&mut deployment).await;
+}
+
+#[tokio::test]
+async fn relay_with_wrong_bytes_in_its_last_checkpoint_confirms_no_restore() {
+    // The last 8 bytes are the end marker. Without it, the damage has the shape of a torn write.
+    for intact_bytes in [8, 0] {
+        let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+        let mut deployment = Deployment::create_stopped(&mut ports, &[]).await;
+        deployment.start_relays(&["a", "b", "c", "e"]);
+        deployment.workspace.run(&format!("roster admit new/entry.toml {OPERATOR}")).await;
+        let has_admission = |relay: &Value| relay["name"] != "e" || relay["height"].as_u64() >= Some(2);
+        wait_for_relays(&deployment.workspace, 6, has_admission).await;
+        deployment.stop_relays(&["a", "b", "c", "e"]).await;
+        let path = deployment.workspace.join("e/data/chain-0.seg");
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.iter_mut().rev().skip(intact_bytes).take(20).for_each(|byte| *byte = !*byte);
+        fs::write(path, bytes).unwrap();
+        expect_unconfirmed_restore(&mut deployment).await;
+    }
+}
+
+/// Starts relay e, and expects a restore from its chain to need `--allow-unconfirmed-chain`.
+async fn expect_unconfirmed_restore(deployment: &mut Deployment) {
     fs::create_dir(deployment.workspace.join("chain")).unwrap();
     fs::copy(deployment.workspace.join("e/data/chain-0.seg"), deployment.workspace.join("chain/chain-0.seg")).unwrap();
     deployment.start_relays(&["e"]);
@@ -421,4 +445,22 @@ async fn relay_with_an_unreadable_chain_confirms_no_restore() {
     let error_text = poll_until(get_error_text).await;
     assert!(error_text.contains("relay e cannot read part of its chain"), "stderr: {error_text}");
     deployment.workspace.run(&format!("{restore} --allow-unconfirmed-chain")).await;
+}
+
+#[tokio::test]
+async fn force_recovery_succeeds_if_the_network_time_alone_resumes_the_registry() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let leavers = ["f", "g", "h", "i", "j"];
+    let mut deployment = Deployment::create_stopped(&mut ports, &leavers).await;
+    let names = [&REPLICA_NAMES[..], &leavers].concat();
+    deployment.start_relays(&names);
+    // Until the lease ends, they count for the network time but confirm no recovery.
+    for name in leavers {
+        deployment.workspace.run(&format!("roster remove {name} {OPERATOR}")).await;
+    }
+    deployment.stop_relays(&names).await;
+    deployment.start_relays(&REPLICA_NAMES);
+    let command = format!("roster force-recovery {OPERATOR}");
+    deployment.workspace.run(&command).await;
+    deployment.workspace.expect_failure(&command, 1, "no reachable replica is recovering").await;
 }

@@ -8,15 +8,17 @@ use prost::Message;
 use rand::seq::{IteratorRandom, SliceRandom};
 use selkie_protocol::wire::{chain_message::Body, registry_message};
 use selkie_protocol::{Checkpoint, Directory, Hash, Network, Rejection, RelayId, Timestamp, require_field, wire};
-use selkie_storage::{PreservedSegment, SegmentId, Storage, StorageError};
+use selkie_storage::{Integrity, PreservedSegment, SegmentId, Storage, StorageError};
 
 use super::broadcast::list_recipients;
 use super::conflicts::{Conflicts, make_head};
+use super::damage::ChainDamage;
 use super::ledger::Ledger;
 use super::log_writer::{BackupRecords, LogWriter};
 use super::paging::take_page;
 use super::past_deltas::convert_past_deltas;
 use super::{Completion, send_chain_message, send_registry_message};
+use crate::Lane;
 use crate::context::Context;
 use crate::timers::Timer;
 
@@ -46,6 +48,8 @@ pub struct Follower {
     durable_height: u64,
     /// Whether an update has arrived within [`MAX_FORWARD_AGE`] of its signing, which shows a running registry.
     has_seen_fresh_update: bool,
+    /// Set until a fresh update is on disk.
+    damage: Option<ChainDamage>,
     /// Checkpoints with slashings that [`Follower::take_slashings`] has not returned yet.
     slashings: Vec<Arc<Checkpoint>>,
     /// When each peer was last asked for updates.
@@ -64,6 +68,7 @@ pub struct Follower {
 impl Follower {
     /// Replays the stored chain, with the checks that it passed when it arrived.
     pub fn load(network: &Network, storage: &Storage) -> Result<Self, StorageError> {
+        let damage = ChainDamage::detect_damage(storage);
         let (writer, record_lists) = LogWriter::open(storage, PRESERVED_SEGMENT)?;
         let mut follower = Self {
             ledger: None,
@@ -72,6 +77,7 @@ impl Follower {
             writer,
             durable_height: 0,
             has_seen_fresh_update: false,
+            damage,
             slashings: Vec::new(),
             ask_times: BTreeMap::new(),
             fetch_time: None,
@@ -120,6 +126,14 @@ impl Follower {
     }
 
     pub fn finish_backup_read(&mut self, context: &mut Context, results: Vec<BackupRecords<wire::ChainMessage>>) {
+        if !self.has_seen_fresh_update && results.iter().any(|backup| backup.integrity == Integrity::Damaged) {
+            self.damage = Some(ChainDamage::WrongBytes);
+            // The rewrite that removes the backup follows on this lane.
+            context.spawn(Lane::Chain, |services| {
+                ChainDamage::WrongBytes.write_marker(&services.storage);
+                Completion::MarkerWrite
+            });
+        }
         for records in self.writer.finish_backup_read(context, results) {
             if let Some((other, ledger)) = self.merge_records(&context.network, records).zip(self.ledger.as_ref()) {
                 self.conflicts.check_checkpoint(context, ledger, None, other.signed_checkpoint(), other.directory());
@@ -469,16 +483,17 @@ impl Follower {
         }
     }
 
-    /// Whether an unread backup can hold a later checkpoint than any that this relay knows.
+    /// Whether an unread backup or damaged bytes can have held a later checkpoint than any that this relay knows.
     pub fn may_lack_head(&self) -> bool {
-        !self.has_seen_fresh_update && self.writer.has_unread_backups()
+        !self.has_seen_fresh_update && (self.writer.has_unread_backups() || self.damage.is_some())
     }
 
-    /// A recovering registry concludes that the chain has gone no further, which a relay with a read error cannot know.
+    /// A recovering registry concludes that the chain has gone no further, which a relay with a damaged file cannot know.
+    /// A torn tail does not count, or the registry would need its operator after a power cut.
     fn confirm_height(&self, context: &mut Context, replica: RelayId) {
-        let is_merge_unwritten =
-            !self.has_seen_fresh_update && self.writer.has_merged_backups() && self.durable_height != self.get_height();
-        if !self.may_lack_head() && !is_merge_unwritten {
+        let is_merge_unwritten = self.writer.has_merged_backups() && self.durable_height != self.get_height();
+        let is_damaged = self.writer.has_unread_backups() || self.damage == Some(ChainDamage::WrongBytes);
+        if self.has_seen_fresh_update || !(is_damaged || is_merge_unwritten) {
             send_registry_message(context, replica, registry_message::Body::ConfirmedHeight(self.durable_height));
         }
     }
@@ -504,6 +519,12 @@ impl Follower {
 
     pub fn finish_write(&mut self, context: &mut Context, height: u64, is_written: bool) {
         self.writer.finish_write(context, is_written);
+        if is_written && self.has_seen_fresh_update && height == self.get_height() && self.damage.take().is_some() {
+            context.spawn(Lane::Chain, |services| {
+                ChainDamage::remove_markers(&services.storage);
+                Completion::MarkerWrite
+            });
+        }
         if is_written && height != self.durable_height {
             self.durable_height = height;
             self.report_height(context);

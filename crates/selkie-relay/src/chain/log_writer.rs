@@ -26,8 +26,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(2);
 pub struct BackupRecords<M> {
     backup: SegmentId,
     records: Vec<M>,
-    /// Whether another read would find no more.
-    is_final: bool,
+    pub integrity: Integrity,
 }
 
 pub struct LogWriter<M> {
@@ -48,7 +47,7 @@ pub struct LogWriter<M> {
 fn read_backup<M: Message + Default>(storage: &Storage, backup: SegmentId) -> BackupRecords<M> {
     let mut records = Vec::new();
     let result = storage.inspect_segment(backup, |_, bytes| records.extend(M::decode(bytes).ok()));
-    BackupRecords { backup, records, is_final: result.is_ok_and(|integrity| integrity < Integrity::Unreadable) }
+    BackupRecords { backup, records, integrity: result.unwrap_or(Integrity::Unreadable) }
 }
 
 impl<M: Message + Default + 'static> LogWriter<M> {
@@ -106,7 +105,8 @@ impl<M: Message + Default + 'static> LogWriter<M> {
     pub fn finish_backup_read(&mut self, context: &Context, results: Vec<BackupRecords<M>>) -> Vec<Vec<M>> {
         self.read_time = context.uptime + compute_reread_delay(context.uptime);
         let mut record_lists = Vec::new();
-        for BackupRecords { backup, records, is_final } in results {
+        for BackupRecords { backup, records, integrity } in results {
+            let is_final = integrity < Integrity::Unreadable;
             let is_changed = self.unread_backups.insert(backup, records.len()) != Some(records.len());
             if is_final {
                 tracing::info!(%backup, record_count = records.len(), "restored records that were unreadable");

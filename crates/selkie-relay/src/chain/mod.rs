@@ -5,6 +5,7 @@ mod broadcast;
 mod bucket_cache;
 mod calls;
 mod conflicts;
+mod damage;
 mod evidence_pool;
 mod follower;
 mod gateway;
@@ -63,6 +64,7 @@ pub(crate) enum Completion {
     ChainWrite { height: u64, is_written: bool },
     EvidenceWrite { is_written: bool },
     BucketWrite { is_written: bool },
+    MarkerWrite,
     ChainBackupRead(Vec<BackupRecords<wire::ChainMessage>>),
     EvidenceBackupRead(Vec<BackupRecords<wire::EvidenceReport>>),
     BucketBackupRead(Vec<BackupRecords<wire::Bucket>>),
@@ -258,6 +260,7 @@ impl Chain {
             Completion::ChainWrite { height, is_written } => self.follower.finish_write(context, height, is_written),
             Completion::EvidenceWrite { is_written } => self.evidence.finish_write(context, is_written),
             Completion::BucketWrite { is_written } => self.trees.cache.stored.writer.finish_write(context, is_written),
+            Completion::MarkerWrite => {}
             Completion::ChainBackupRead(results) => {
                 self.update_chain(context, |chain, context| chain.follower.finish_backup_read(context, results));
             }

@@ -204,7 +204,8 @@ async fn check_head(environment: &Environment, chain: &PublishedChain, allow_unc
     {
         bail!(
             "relay {name} cannot read part of its chain, which may go beyond height {}. Restart it once its \
-             data/chain-unreadable-* files are readable, and copy its chain again, or pass --allow-unconfirmed-chain",
+             data/chain-unreadable-* files are readable, and copy its chain again. If it has none, that part is lost: take \
+             the highest chain of all disks, and pass --allow-unconfirmed-chain",
             chain.head.height
         )
     }

@@ -3,12 +3,13 @@
 //! Relays without it serve no view and isolate their replicas. So each replica is asked for its wall clock directly, and
 //! the operator's command confirms those that agree with this machine's clock, provided that a majority's do.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use selkie_client::Session;
 use selkie_protocol::wire::operator_command::Action;
-use selkie_protocol::{RelayInfo, Timestamp, wire};
+use selkie_protocol::{RelayId, RelayInfo, Timestamp, wire};
 use selkie_registry::sign_command;
 use tokio::time::{sleep, timeout};
 
@@ -23,8 +24,10 @@ const STATUS_TIMEOUT_STEP: Duration = Duration::from_secs(5);
 const HEARTBEAT_DELAY: Duration = Duration::from_secs(2);
 
 impl CommandSigner {
-    /// Returns once a replica answers through a session, which needs the network time, or that has failed for good.
-    pub(super) async fn start_network_time(&self) {
+    /// Waits until a replica answers through a session, which needs the network time, or that has failed for good.
+    /// Returns the replicas whose clocks it has confirmed.
+    pub(super) async fn start_network_time(&self) -> BTreeSet<RelayId> {
+        let mut confirmed_ids = BTreeSet::new();
         let network = &self.environment.network;
         let mut status_timeout = STATUS_TIMEOUT_STEP;
         while timeout(status_timeout, self.fetch_status()).await.is_err() {
@@ -35,12 +38,14 @@ impl CommandSigner {
                 let action = Action::ConfirmClocks(wire::ConfirmClocks { recovery_ids });
                 let request = sign_command(network, &self.keys, 0, action);
                 join_all(relays.iter().map(|relay| self.call_relay(relay, &request))).await;
+                confirmed_ids.extend(relays.iter().map(|relay| relay.id));
             } else {
                 let replica_count = relays.len();
                 tracing::warn!(replica_count, "retrying: too few replicas answer with this machine's time");
             }
             sleep(HEARTBEAT_DELAY).await;
         }
+        confirmed_ids
     }
 
     /// Returns the `recovery_id` of the replica on `relay`, if its clock agrees with this machine's.

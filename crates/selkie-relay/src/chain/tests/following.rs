@@ -198,3 +198,29 @@ fn relay_with_an_unreadable_chain_confirms_no_height_after_a_second_start() {
         assert_eq!(cluster.confirmed_heights.get(&6), None);
     }
 }
+
+#[test]
+fn relay_with_wrong_bytes_in_its_chain_confirms_no_height_until_it_gets_a_new_checkpoint() {
+    for has_read_error in [false, true] {
+        let mut cluster = Cluster::start(7);
+        cluster.run_for(10 * SECOND);
+        cluster.disks[6].flip_bit("chain-0.seg", 8 * 100);
+        if has_read_error {
+            cluster.disks[6].mark_bad_sector("chain-0.seg", 0);
+        }
+        for _ in 0..2 {
+            cluster.restart_node(6);
+            cluster.disks[6].clear_bad_sectors();
+            cluster.confirmed_heights.clear();
+            cluster.run_for(30 * SECOND);
+            assert_eq!(cluster.confirmed_heights.get(&6), None, "has_read_error {has_read_error}");
+        }
+        let height = cluster.add_member(1);
+        for _ in 0..2 {
+            cluster.confirmed_heights.clear();
+            cluster.run_for(10 * SECOND);
+            assert_eq!(cluster.confirmed_heights.get(&6), Some(&height));
+            cluster.restart_node(6);
+        }
+    }
+}
