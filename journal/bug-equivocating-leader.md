@@ -18,10 +18,8 @@ No real process can be made to lie like this, so there is no script.
 
 ## What remains
 
-- **Followers that do not hear each other.** A pair that hears only the leader sees exactly what it sees after two crashes, where the
-  brief has a majority go on. No rule can sign in one case and refuse in the other. Four signatures of five would stop the
-  registry at two crashes. Six replicas would close it, because two majorities of four share an honest one. But the five are part of
-  every network's id, and a network may have only five relays. [A signer's crash alone](bug-fork-after-signer-crash.md) is fixed.
+- **Followers that do not hear each other.** [No protocol can prevent that fork](#why-the-fork-cannot-be-prevented).
+  [A signer's crash alone](bug-fork-after-signer-crash.md) is fixed.
 - **The registry stops.** Both pairs have applied their entries, and Raft never repairs entries whose ids match. The operator must restore it.
   Messages flow until the lease ends.
 
@@ -68,3 +66,28 @@ to lock an entry on two others before it applies it, and a new leader would have
 replaces Raft's election. None of the rules can help followers that do not hear each other.
 
 The four stops and the fork each have a test that is expected to fail, in `replica/tests/lying_leader.rs`.
+
+## Why the fork cannot be prevented
+
+The brief saves a registration at a majority of the replicas, and has relays accept it within 10 s, through crashes. Take the replicas L, A, B, C and D,
+and put each other relay on the side of A and B or of C and D.
+
+1. The side of C and D has crashed, and nobody lies. L, A and B save member x, so their side must accept a checkpoint with x.
+2. The side of A and B has crashed instead. L, C and D save member y, so their side must accept a checkpoint with y.
+3. Nothing crashes, but frames between the sides take over 10 s. L behaves as in run 1 toward one side, and as in run 2 toward the other.
+
+In run 3 each honest relay receives exactly what it did in run 1 or 2, so it acts alike. Two checkpoints continue one chain, and each lacks the
+other's member. The argument uses nothing of Raft, so it also covers signed appends, further rounds, and any check by relays before they accept. Relays
+as witnesses help only if one side must wait for the other, which breaks run 1 or 2. In general, n replicas that continue after c crashes are safe
+against b liars only if n ≥ 2c + b + 1. A majority of an odd n has n = 2c + 1, which leaves b = 0. What remains is detection: once the sides meet, relays report the
+conflict and the replicas stop.
+
+The argument does not cover the four stops, in which all honest replicas hear each other. Five replicas exceed the 3b + 1 that Byzantine consensus needs.
+They stay open because no rule at the signer can end them. Let A and L have signed X, while B, C and D hold Y from a later term:
+
+- L has lied, by a false commit to A or by its vote. Then Y is safe to sign.
+- L is honest, and committed X with the acknowledgements of A and C. C has lied: it voted for B as if it lacked X, and keeps its signature on X to itself.
+  Then X has three signatures, and signing Y forks the chain.
+
+A lying L can send B and D just what the honest one does, so they must refuse in both. To tell the two apart, a signature would have to wait for a quorum of
+four whenever four answer, and an election would have to adopt what that quorum has locked. That is another commit rule and another election.

@@ -18,4 +18,9 @@ state runs Raft on another file. Such a replica compares the files every 5 s, an
 elected nobody: the three adopted the votes of the two, and Raft initializes no log that has a vote. Those votes are now dropped.
 The first start can take 5 s longer. `running_replicas_follow_a_majority_that_restarts_with_a_corrected_file` covers it.
 
-**Limit.** The fix does not repair replicas that have forked already.
+**Replicas that have forked already** need the operator, who deletes their `registry-*` files. Both cases were forked under 0.2.0, upgraded and repaired on
+real processes. With files split 3:2, the member and the message from before the upgrade were kept. With 2:2:1, no checkpoint had been signed, so there was nothing to lose.
+`replica_with_another_first_checkpoint_rejoins_without_its_registry_files` covers the first case.
+
+No automatic repair was built. A replica sees only that its relay's chain contradicts its state. It sees the same if it holds the last state of the true chain,
+and its relay has copied a second registry's. Discarding the state would then destroy the backup that a restore needs.

@@ -22,3 +22,7 @@ replicas set the time without the operator would give it to a minority after any
 
 **`network status` had the same gateway,** as a model's reading of the fix found. It showed no leader and no replica's phase while only
 the new replicas ran. It now shares the fallback to the proxy, and the second test waits for its leader.
+
+**Exit status 1 after a success.** A model's reading suspected it, and real processes showed it. If the replicas needed no other relay's confirmation,
+the network time alone resumed them, and the command then found none recovering. It now reports the replicas whose clocks it has confirmed.
+`force_recovery_succeeds_if_the_network_time_alone_resumes_the_registry` fails without that.

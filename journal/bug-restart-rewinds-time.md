@@ -19,7 +19,6 @@ Each relay now writes `opened-v1-EPOCH` when an epoch opens. While it sees a clo
 name them. What two relays of the roster name is a floor for all, so one liar moves nothing.
 
 That costs one small file per epoch. Two liars could move a restarted relay's time ahead, so a floor counts only within one lease of the time at which the relay's clock was checked.
-Until two relays with the later epochs run, the others cannot tell them from a liar, and keep the earlier time.
 
 **Relays that kept running.** A model-run test of that fix restarted three of five relays with clocks 200 s behind. The other two named only the epochs
 of their own start, followed the three back, and accepted nothing for 250 s. A relay that sees a clock over 3 s behind its own now names the epoch that it has
@@ -29,3 +28,29 @@ up to 60 s ahead. `two_running_relays_keep_the_time_of_a_majority_that_restarts_
 **Tests.** `network_that_restarts_with_slow_clocks_resumes_after_its_last_frozen_epoch`, `relay_that_has_frozen_future_epochs_follows_a_running_majority`,
 `restart_with_clocks_set_back_by_seconds_stays_in_the_epoch`, `majority_with_slow_clocks_and_old_disks_keeps_the_network_time` and
 `floor_moves_the_time_only_with_two_relays_and_within_a_lease`.
+
+## The margin added up
+
+A model-run test of the fix saw the time nine minutes fast after 18 restarts. The jump to the next freeze froze another epoch, so the next
+start jumped again. Six restarts of five real relays, 15 s apart, gained 240 s.
+
+**Failed attempt.** Resuming at the last recorded freeze or opening gains nothing, but set the time back by 15 s in three tests that forbid that.
+
+**Fix.** While its wall clock is over 3 s behind, a relay writes the network time to `clock-v1-0` every 2 s, and a restart resumes there. Only the
+first restart has the margin. Later ones go back by the 2 s at most, plus the duration of a write. A relay with a correct clock does not make these writes.
+
+**Test.** `repeated_restarts_with_slow_clocks_do_not_move_the_network_time_ahead`.
+
+## One current disk
+
+One relay's floor could be a lie, so four wiped relays with slow clocks took the fifth 1,200 s back.
+
+**Fix.** At each opening, a relay signs the epoch, and its heartbeats carry that for 2 s. Each peer stores the first, and reports it with
+its floor. Holder and signer are two relays, so one is honest. The holder's floor then counts alone, up to the next opening. It does so only for a time
+before the signed opening, or a liar could gain an epoch with each signature.
+
+**Cost.** For each relay and epoch, one signature, 80 more bytes in the heartbeats of 2 s, one verification and one small write. A relay of 0.2.0 signs nothing.
+A first version sent frames of its own. Their timing moved the pinned p99 of a crash of a tenth of the relays to 610 ms, and that of four other seeds below 600.
+
+**Tests.** `one_current_disk_keeps_the_network_time`, `only_the_valid_signature_of_a_second_relay_cosigns_an_epoch` and
+`liar_with_a_signature_moves_only_a_time_that_has_gone_back_and_at_most_to_the_next_opening`.

@@ -5,7 +5,7 @@ use std::path::Path;
 use protox::prost::Message;
 
 /// Messages that hold nothing private. Every other message has no `Debug`, so it cannot be printed.
-const PRINTABLE_MESSAGES: [&str; 5] = ["CellLayout", "Zone", "Refusal", "RelayEntry", "Heartbeat"];
+const PRINTABLE_MESSAGES: [&str; 6] = ["CellLayout", "Zone", "Refusal", "RelayEntry", "Heartbeat", "EpochOpening"];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");

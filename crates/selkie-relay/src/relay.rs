@@ -13,7 +13,7 @@ use selkie_protocol::{
 use selkie_storage::{Storage, StorageError};
 
 use crate::chain::{Chain, Probe};
-use crate::clock::{ChainHead, EpochFloor, NetworkClock};
+use crate::clock::{ChainHead, ClockRecords, ClockSample, EpochFloor, NetworkClock};
 use crate::context::Context;
 use crate::coordinator::{Coordinator, Priority};
 use crate::fanout::Fanout;
@@ -47,6 +47,7 @@ pub struct RelaySetup {
 pub struct Relay {
     context: Context,
     clock: NetworkClock,
+    clock_records: ClockRecords,
     local_time: Now,
     /// As of the last flush.
     conditions: Conditions,
@@ -83,8 +84,16 @@ impl Relay {
         // The validator clears it once it has read its backlogs.
         context.has_pending_handoffs = true;
         let store = Store::load(&mut context, storage)?;
+        let (clock_records, lease) = (ClockRecords::load(context.id, storage), setup.network.parameters().lease());
         Ok(Self {
-            clock: NetworkClock::new(context.id, now, store.get_epoch_floor(), setup.network.parameters().lease()),
+            clock: NetworkClock::new(
+                context.id,
+                now,
+                store.get_epoch_floor(),
+                clock_records.get_recorded_time(),
+                lease,
+            ),
+            clock_records,
             local_time: now,
             conditions: Conditions::default(),
             proxy: Proxy::new(&setup),
@@ -296,10 +305,21 @@ impl Relay {
     }
 
     fn make_heartbeat(&self, sequence: u64) -> wire::Heartbeat {
-        let EpochFloor { frozen_epoch: Epoch(frozen_epoch), opened_epoch: Epoch(opened_epoch) } =
-            self.clock.get_reported_floor();
+        let (
+            EpochFloor { frozen_epoch: Epoch(frozen_epoch), opened_epoch: Epoch(opened_epoch) },
+            Timestamp(recorded_time_ms),
+        ) = self.clock.get_reported_floor();
         let time_ms = self.clock.get_reported_time(self.local_time).0;
-        wire::Heartbeat { sequence, time_ms, frozen_epoch, opened_epoch, ..*self.get_heartbeat() }
+        let opening = self.clock_records.get_reported_opening(self.context.uptime, opened_epoch > 0);
+        wire::Heartbeat {
+            sequence,
+            time_ms,
+            frozen_epoch,
+            opened_epoch,
+            recorded_time_ms,
+            opening,
+            ..*self.get_heartbeat()
+        }
     }
 
     fn update_clock(&mut self) {
@@ -310,8 +330,19 @@ impl Relay {
         let is_signed_by_operator = self.chain.get_signed_head().is_some_and(|head| head.signatures.len() == 1);
         let head = ChainHead { height, time, is_signed_by_operator, directory, roster_epoch };
         self.clock.opened_epoch = self.store.get_epoch_floor().opened_epoch;
-        self.clock.handle_timeout(self.local_time, &head, self.context.peers.list_clock_samples());
+        self.clock.cosigned_epoch = self.clock_records.get_cosigned_epoch(self.context.id);
+        let add_cosigned_epoch = |sample: ClockSample| ClockSample {
+            cosigned_epoch: self.clock_records.get_cosigned_epoch(sample.relay_id),
+            ..sample
+        };
+        self.clock.handle_timeout(
+            self.local_time,
+            &head,
+            self.context.peers.list_clock_samples().map(add_cosigned_epoch),
+        );
         self.set_time(self.local_time);
+        let (opened_epoch, wall_time) = (self.clock.opened_epoch, self.local_time.wall_time);
+        self.clock_records.handle_timeout(&mut self.context, opened_epoch, wall_time);
         let (_, next_second) = find_slot(self.context.uptime, self.context.now, Duration::from_secs(1));
         self.context.set_timer(Timer::Clock, self.clock.poll_timeout().min(next_second));
     }
@@ -377,12 +408,18 @@ impl Relay {
         };
     }
 
-    fn handle_frame(&mut self, peer: RelayId, body: Body) {
+    fn handle_frame(&mut self, peer: RelayId, mut body: Body) {
         let (context, chain) = (&mut self.context, &mut self.chain);
+        if let Body::Ping(heartbeat) | Body::Pong(heartbeat) = &mut body
+            && let Some(opening) = heartbeat.opening.take()
+        {
+            self.clock_records.handle_opening(context, chain.get_directory(), peer, opening);
+        }
         match body {
             Body::Ping(heartbeat) => {
+                let sequence = heartbeat.sequence;
                 context.peers.handle_ping(peer, heartbeat);
-                self.context.send(peer, Body::Pong(self.make_heartbeat(heartbeat.sequence)));
+                self.context.send(peer, Body::Pong(self.make_heartbeat(sequence)));
             }
             Body::FailureReport(report) => {
                 context.peers.handle_report(peer, &report, context.uptime);
@@ -470,6 +507,7 @@ impl Relay {
                     self.proxy.handle_slashed_admission(context, nullifier);
                 }
             }
+            RoleCompletion::Clock(_) => self.clock_records.finish_write(context),
             RoleCompletion::Proxy(completion) => self.proxy.handle_completion(context, chain, completion),
             RoleCompletion::Store(completion) => self.store.handle_completion(context, chain, completion),
             RoleCompletion::Validator(completion) => self.validator.handle_completion(context, chain, completion),

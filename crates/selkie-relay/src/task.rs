@@ -3,7 +3,7 @@
 use selkie_rln::{Proof, PublicInputs, RlnVerifier, VerifyingKey};
 use selkie_storage::Storage;
 
-use crate::{chain, proxy, store, validator};
+use crate::{chain, clock, proxy, store, validator};
 
 /// Decides which proofs are valid.
 pub trait ProofVerifier: Send + Sync {
@@ -99,4 +99,4 @@ macro_rules! define_role_completion {
     };
 }
 
-define_role_completion!(Chain(chain), Proxy(proxy), Store(store), Validator(validator));
+define_role_completion!(Chain(chain), Clock(clock), Proxy(proxy), Store(store), Validator(validator));

@@ -69,12 +69,14 @@ async fn second_registry_stops_and_fails_the_check_once_a_relay_shows_the_first_
     let _volunteer = start_relay(&workspace, "f");
     wait_for_relays(&workspace, 5, |relay| relay["conflict_height"].is_u64() && relay["replica"] == "recovering").await;
     workspace.expect_failure("network status --network net/network.toml --check", 1, "checkpoints conflict").await;
-    let config = selkie_relay::Config::load(&workspace.join("a/relay.toml")).unwrap();
-    let fetch_readiness = async || {
-        let (mut socket, mut response) = (TcpStream::connect(config.metrics_address).await.unwrap(), String::new());
-        socket.write_all(b"GET /ready HTTP/1.0\r\n\r\n").await.unwrap();
-        socket.read_to_string(&mut response).await.unwrap();
-        response
-    };
-    poll_until(async || fetch_readiness().await.starts_with("HTTP/1.0 503").then_some(())).await;
+    poll_until(async || fetch_path(&workspace, "a", "/ready").await.starts_with("HTTP/1.0 503").then_some(())).await;
+}
+
+/// Returns the HTTP response for `path` from the metrics address of the relay `name`.
+pub async fn fetch_path(workspace: &Workspace, name: &str, path: &str) -> String {
+    let config = selkie_relay::Config::load(&workspace.join(name).join("relay.toml")).unwrap();
+    let (mut socket, mut response) = (TcpStream::connect(config.metrics_address).await.unwrap(), String::new());
+    socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
+    socket.read_to_string(&mut response).await.unwrap();
+    response
 }

@@ -8,8 +8,8 @@ use rustix::process::Signal;
 use selkie_devnet::PortReservations;
 use serde_json::Value;
 
-use crate::forks::{REPLICA_NAMES, lose_all_replicas, wait_for_relays};
-use crate::harness::{Process, Workspace, poll_until, reserve_machine};
+use crate::forks::{REPLICA_NAMES, fetch_path, lose_all_replicas, wait_for_relays};
+use crate::harness::{Process, Workspace, finish, poll_until, reserve_machine};
 use crate::operations::{REPLICAS, init_relay, start_relay};
 
 const OPERATOR: &str = "--network net/network.toml --key net/operator.key";
@@ -463,4 +463,63 @@ async fn force_recovery_succeeds_if_the_network_time_alone_resumes_the_registry(
     let command = format!("roster force-recovery {OPERATOR}");
     deployment.workspace.run(&command).await;
     deployment.workspace.expect_failure(&command, 1, "no reachable replica is recovering").await;
+}
+
+#[tokio::test]
+async fn replica_with_another_first_checkpoint_rejoins_without_its_registry_files() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment::create_stopped(&mut ports, &[]).await;
+    let list_registry_files = |workspace: &Workspace, directory: &str| {
+        let entries = fs::read_dir(workspace.join(directory)).unwrap().map(Result::unwrap);
+        Vec::from_iter(entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("registry-")))
+    };
+    for directory in REPLICA_NAMES.map(|name| deployment.workspace.join(name)) {
+        fs::rename(directory.join("data"), directory.join("forked")).unwrap();
+        selkie_relay::create_first_start_file(&directory.join("relay.key")).unwrap();
+    }
+    deployment.start_relays(&REPLICA_NAMES);
+    wait_for_relays(&deployment.workspace, 5, |relay| relay["state"] == "ready").await;
+    for is_forked in [true, false] {
+        deployment.stop_relays(&["e"]).await;
+        for entry in list_registry_files(&deployment.workspace, "e/data") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+        // The first iteration moves all of them.
+        for entry in list_registry_files(&deployment.workspace, "e/forked") {
+            fs::rename(entry.path(), deployment.workspace.join("e/data").join(entry.file_name())).unwrap();
+        }
+        deployment.start_relays(&["e"]);
+        if is_forked {
+            deployment.expect_recovering(5, &["e"]).await;
+        }
+    }
+    let has_rejoined = |relay: &Value| relay["state"] == "ready" && relay["replica"] != "recovering";
+    wait_for_relays(&deployment.workspace, 5, has_rejoined).await;
+    // The next checkpoint needs the signature of e.
+    deployment.stop_relays(&["a", "b"]).await;
+    deployment.workspace.run(&format!("roster admit new/entry.toml {OPERATOR}")).await;
+}
+
+#[tokio::test]
+async fn metric_and_check_show_a_registry_that_has_lost_its_majority() {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment::create_stopped(&mut ports, &[]).await;
+    deployment.start_relays(&REPLICA_NAMES);
+    let is_leader = async |workspace: &Workspace, name: &str| {
+        fetch_path(workspace, name, "/metrics").await.contains("\nselkie_registry_leader 1")
+    };
+    wait_for_relays(&deployment.workspace, 5, |relay| relay["state"] == "ready").await;
+    let mut names = REPLICA_NAMES;
+    let has_leader_first = async {
+        while !is_leader(&deployment.workspace, names[0]).await {
+            names.rotate_left(1);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    finish(has_leader_first).await;
+    deployment.stop_relays(&names[2..]).await;
+    poll_until(async || (!is_leader(&deployment.workspace, names[0]).await).then_some(())).await;
+    let check = "network status --network net/network.toml --check --ignore a --ignore";
+    deployment.workspace.expect_failure(&format!("{check} b"), 1, "it is not safe").await;
+    deployment.workspace.expect_failure(&format!("{check} x --ignore b"), 1, "no relay is named \"x\"").await;
 }

@@ -60,7 +60,10 @@ impl ForkGuard {
     /// Stops the replica.
     pub fn report_conflict(&self, height: u64) {
         if !self.has_conflict.send_replace(true) {
-            tracing::error!(height, "the registry has two chains; this relay's replica signs nothing until a restore");
+            tracing::error!(
+                height,
+                "the registry has two chains; this relay's replica signs nothing. See \"Restore the registry\" in docs/operations.md"
+            );
         }
     }
 }

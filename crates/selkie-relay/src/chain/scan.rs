@@ -4,11 +4,13 @@ use selkie_protocol::wire::chain_message::Body;
 use selkie_protocol::{Checkpoint, wire};
 use selkie_storage::{Storage, StorageError};
 
+use super::damage::ChainDamage;
 use super::follower::PRESERVED_SEGMENT;
 use super::log_writer::LogWriter;
 
 /// Returns the stored checkpoints in no particular order, without verifying their signatures.
 pub fn list_stored_checkpoints(storage: &Storage) -> Result<Vec<Checkpoint>, StorageError> {
+    ChainDamage::detect_damage(storage);
     let (_, records) = LogWriter::<wire::ChainMessage>::open(storage, PRESERVED_SEGMENT)?;
     let list_encoded = |body| match body {
         Body::Snapshot(wire::ChainSnapshot { checkpoint, .. }) | Body::Update(wire::ChainUpdate { checkpoint, .. }) => {

@@ -106,6 +106,21 @@ fn network_that_restarts_with_slow_clocks_resumes_after_its_last_frozen_epoch() 
 }
 
 #[test]
+fn repeated_restarts_with_slow_clocks_do_not_move_the_network_time_ahead() {
+    let (mut cluster, _) = restart_with_slow_clocks(0);
+    let relays = cluster.list_relays();
+    for run_duration_s in [10, 25, 25, 60, 10] {
+        cluster.run_for(Duration::from_secs(run_duration_s));
+        let (stop_time, true_stop_time) = (cluster.get_relay(relays[0]).get_time(), cluster.get_time());
+        kill_relays(&mut cluster, &relays);
+        start_relays(&mut cluster, &relays);
+        let max_time = stop_time + cluster.get_time().duration_since(true_stop_time) + Duration::from_secs(1);
+        let time = cluster.get_relay(relays[0]).get_time();
+        assert!((stop_time..max_time).contains(&time), "{time:?} after {stop_time:?}");
+    }
+}
+
+#[test]
 fn restart_with_clocks_set_back_by_seconds_stays_in_the_epoch() {
     let mut cluster = Cluster::start();
     let relays = cluster.list_relays();
@@ -155,12 +170,11 @@ fn two_running_relays_keep_the_time_of_a_majority_that_restarts_with_slow_clocks
 }
 
 #[test]
-#[should_panic(expected = "known issue: the network time is back")]
-fn known_issue_one_current_disk_keeps_the_network_time() {
+fn one_current_disk_keeps_the_network_time() {
     let [with_two_disks, with_one_disk] = [4, 5].map(|wiped_count| {
         let (cluster, stop_time) = restart_with_slow_clocks(wiped_count);
         cluster.get_relay(cluster.list_relays()[0]).get_time() >= stop_time
     });
     assert!(with_two_disks);
-    assert!(with_one_disk, "known issue: the network time is back");
+    assert!(with_one_disk, "the network time is back");
 }

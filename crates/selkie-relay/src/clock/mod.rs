@@ -7,10 +7,12 @@
 //! The monotonic clock of a paused virtual machine stands still, and its wall clock jumps ahead afterwards. Such a relay
 //! takes its wall clock's time if two checked peers have that time. They wait for this before they follow a majority back.
 //!
-//! A restarted network resumes no earlier than the epochs that the disks of two relays show it to have reached.
+//! A restarted network resumes no earlier than the epochs that two relays show it to have reached, each by its
+//! disk or by its signature on the other's.
 
 #[cfg(test)]
 mod cluster_tests;
+mod records;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +21,7 @@ use std::time::Duration;
 
 use selkie_protocol::{Directory, Epoch, RelayId, Timestamp};
 
+pub(crate) use self::records::{ClockRecords, Completion};
 use crate::Now;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
@@ -29,6 +32,7 @@ const MAX_WALL_CORRECTION_MS: i64 = 50;
 const MAX_STANDSTILL: Duration = Duration::from_secs(5);
 /// Clocks agree if they differ by at most this.
 pub(crate) const MAX_DISAGREEMENT_MS: u64 = 3000;
+const MAX_DISAGREEMENT: Duration = Duration::from_millis(MAX_DISAGREEMENT_MS);
 /// With this many checked peers their median is trusted at once, and with fewer after [`SPARSE_SAMPLE_DELAY`].
 const SUFFICIENT_SAMPLE_COUNT: usize = 4;
 const SPARSE_SAMPLE_DELAY: Duration = Duration::from_secs(2);
@@ -50,8 +54,10 @@ pub(crate) struct EpochFloor {
 }
 
 impl EpochFloor {
-    /// Returns where the network resumes if its clocks show `time`. It stopped before the freeze after `frozen_epoch`.
-    fn raise_time(self, time: Timestamp) -> Timestamp {
+    /// Returns where the network resumes if its clocks show `time`. It stopped at `recorded_time`, unless that would
+    /// reopen `frozen_epoch`, and in any case before the next freeze.
+    fn raise_time(self, time: Timestamp, recorded_time: Timestamp) -> Timestamp {
+        let time = time.max(recorded_time);
         let is_reopened = self.frozen_epoch > Epoch(0) && time < self.frozen_epoch.close_time();
         if is_reopened { self.frozen_epoch.next().freeze_time() } else { time }.max(self.opened_epoch.open_time())
     }
@@ -67,6 +73,9 @@ pub(crate) struct ClockSample {
     pub is_checked: bool,
     pub chain_height: u64,
     pub floor: EpochFloor,
+    pub recorded_time: Timestamp,
+    /// The relay holds another relay's signature on the opening of this epoch.
+    pub cosigned_epoch: Epoch,
 }
 
 /// The newest checkpoint, or the start of the network at height 0.
@@ -102,8 +111,12 @@ pub(crate) struct NetworkClock {
     /// The newest epoch that the store had frozen at the start, unless a checked majority has been behind it.
     frozen_epoch: Option<Epoch>,
     floor: EpochFloor,
+    /// The network time in the [`ClockRecords`] at the start.
+    recorded_time: Timestamp,
     /// The newest epoch that the store has opened. It enters `floor` once a peer's clock is behind this relay's.
     pub opened_epoch: Epoch,
+    /// See [`ClockSample::cosigned_epoch`].
+    pub cosigned_epoch: Epoch,
     /// Whether a reported time was below `floor` at the last update.
     is_floor_needed: bool,
     lease: Duration,
@@ -112,7 +125,7 @@ pub(crate) struct NetworkClock {
 }
 
 impl NetworkClock {
-    pub fn new(own_id: RelayId, now: Now, floor: EpochFloor, lease: Duration) -> Self {
+    pub fn new(own_id: RelayId, now: Now, floor: EpochFloor, recorded_time: Timestamp, lease: Duration) -> Self {
         Self {
             own_id,
             offset_ms: None,
@@ -124,8 +137,10 @@ impl NetworkClock {
             backward_step_time: None,
             frozen_epoch: Some(floor.frozen_epoch).filter(|&epoch| epoch > Epoch(0)),
             floor,
+            recorded_time,
             opened_epoch: floor.opened_epoch,
-            is_floor_needed: floor.raise_time(now.wall_time) > now.wall_time,
+            cosigned_epoch: Epoch(0),
+            is_floor_needed: floor.raise_time(now.wall_time, recorded_time) > now.wall_time,
             lease,
             max_floor_epoch: None,
         }
@@ -155,9 +170,9 @@ impl NetworkClock {
         add_offset(now.uptime, self.get_reported_offset(now))
     }
 
-    /// The floor to put in heartbeats.
-    pub fn get_reported_floor(&self) -> EpochFloor {
-        if self.is_floor_needed { self.floor } else { EpochFloor::default() }
+    /// The floor and the recorded time to put in heartbeats.
+    pub fn get_reported_floor(&self) -> (EpochFloor, Timestamp) {
+        if self.is_floor_needed { (self.floor, self.recorded_time) } else { Default::default() }
     }
 
     /// The uptime of the next update.
@@ -177,6 +192,8 @@ impl NetworkClock {
             is_checked: self.is_checked(),
             chain_height: head.height,
             floor: self.floor,
+            recorded_time: self.recorded_time,
+            cosigned_epoch: self.cosigned_epoch,
         };
         let mut samples: Vec<_> = peer_samples.chain([own_sample]).collect();
         samples.sort_unstable_by_key(|sample| sample.offset_ms);
@@ -185,7 +202,7 @@ impl NetworkClock {
             self.floor.opened_epoch = self.opened_epoch;
         }
         let earliest_time = add_offset(now.uptime, samples[0].offset_ms);
-        self.is_floor_needed = self.floor.raise_time(earliest_time) > earliest_time;
+        self.is_floor_needed = self.floor.raise_time(earliest_time, self.recorded_time) > earliest_time;
         let checked_samples: Vec<_> = samples.iter().copied().filter(|sample| sample.is_checked).collect();
         self.record_wall_clock(now);
         let offset_ms = match self.offset_ms {
@@ -203,28 +220,33 @@ impl NetworkClock {
             let is_behind = add_offset(now.uptime, offset_ms) + MAX_CHECKPOINT_LEAD < head.time;
             let offset_ms = if is_behind { compute_offset(head.time, now.uptime) } else { offset_ms };
             let time = add_offset(now.uptime, offset_ms);
-            compute_offset(self.find_confirmed_floor(time, head, &samples).raise_time(time), now.uptime)
+            compute_offset(self.raise_to_confirmed_floor(time, head, &samples), now.uptime)
         });
     }
 
-    /// Returns the highest floor that [`MIN_CONFIRMING_PEER_COUNT`] relays of the roster have reached.
-    fn find_confirmed_floor(&mut self, time: Timestamp, head: &ChainHead<'_>, samples: &[ClockSample]) -> EpochFloor {
+    /// Raises `time` to the highest floor of [`MIN_CONFIRMING_PEER_COUNT`] relays of the roster. If a signature shows
+    /// that `time` has gone back, the floor of its holder suffices, up to the next opening.
+    fn raise_to_confirmed_floor(
+        &mut self,
+        time: Timestamp,
+        head: &ChainHead<'_>,
+        samples: &[ClockSample],
+    ) -> Timestamp {
         let max_epoch = *self.max_floor_epoch.get_or_insert((time + MAX_CHECKPOINT_LEAD + self.lease).epoch().next());
-        let find_confirmed = |get_epoch: fn(EpochFloor) -> Epoch| {
-            let voters = samples.iter().filter(|sample| head.is_voter(sample.relay_id));
-            let mut epochs =
-                Vec::from_iter(voters.map(|sample| get_epoch(sample.floor)).filter(|&epoch| epoch <= max_epoch));
-            epochs.sort_unstable();
-            epochs.into_iter().nth_back(MIN_CONFIRMING_PEER_COUNT - 1).unwrap_or_default()
-        };
-        EpochFloor {
-            frozen_epoch: find_confirmed(|floor| floor.frozen_epoch),
-            opened_epoch: find_confirmed(|floor| floor.opened_epoch),
-        }
+        let voters = samples.iter().filter(|ClockSample { relay_id, floor, recorded_time, .. }| {
+            let epochs = [floor.frozen_epoch, floor.opened_epoch, recorded_time.epoch()];
+            epochs.iter().all(|&epoch| epoch <= max_epoch) && head.is_voter(*relay_id)
+        });
+        let raise_time = |sample: &ClockSample| sample.floor.raise_time(time, sample.recorded_time);
+        let mut floor_times = Vec::from_iter(voters.clone().map(raise_time));
+        floor_times.sort_unstable();
+        let confirmed_time = floor_times.into_iter().nth_back(MIN_CONFIRMING_PEER_COUNT - 1).unwrap_or(time);
+        (voters.filter(|sample| time + MAX_DISAGREEMENT < sample.cosigned_epoch.open_time()))
+            .map(|sample| raise_time(sample).min(sample.cosigned_epoch.next().open_time()))
+            .fold(confirmed_time, Timestamp::max)
     }
 
     /// Returns `offset_ms`, unless it would reopen `frozen_epoch`, which can be a lease after the newest checkpoint.
-    /// The relay stopped before the next freeze, so the time resumes there, after every accepted message.
     fn skip_frozen_epochs(
         &mut self,
         now: Now,
@@ -239,7 +261,8 @@ impl NetworkClock {
             self.frozen_epoch = None;
             return offset_ms;
         }
-        compute_offset(epoch.next().freeze_time(), now.uptime)
+        let floor = EpochFloor { frozen_epoch: epoch, ..self.floor };
+        compute_offset(floor.raise_time(add_offset(now.uptime, offset_ms), self.recorded_time), now.uptime)
     }
 
     fn agrees_with_wall_clock(&self, offset_ms: i64) -> bool {

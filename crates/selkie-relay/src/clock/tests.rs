@@ -17,6 +17,7 @@ struct Fixture {
     head_time: Timestamp,
     peer_height: u64,
     peer_floors: Vec<EpochFloor>,
+    cosigned_epoch: Epoch,
 }
 
 impl Fixture {
@@ -26,9 +27,19 @@ impl Fixture {
             network.relay_keys[0].relay_id(),
             Now { uptime, wall_time: Timestamp(0) },
             EpochFloor::default(),
+            Timestamp(0),
             Duration::from_hours(1),
         );
-        Self { peer_floors: Vec::new(), network, clock, uptime, wall_error_ms, head_time: Timestamp(0), peer_height: 1 }
+        Self {
+            peer_floors: Vec::new(),
+            cosigned_epoch: Epoch(0),
+            network,
+            clock,
+            uptime,
+            wall_error_ms,
+            head_time: Timestamp(0),
+            peer_height: 1,
+        }
     }
 
     /// Ticks a second later, and returns the error of the network time if the clock is checked.
@@ -43,6 +54,8 @@ impl Fixture {
             is_checked: index < checked_errors_ms.len(),
             chain_height: self.peer_height,
             floor: self.peer_floors.get(index).copied().unwrap_or_default(),
+            recorded_time: Timestamp(0),
+            cosigned_epoch: self.cosigned_epoch,
         });
         let roster_epoch = Epoch(network.file.first_epoch);
         let head = ChainHead {
@@ -175,6 +188,7 @@ fn majority_of_restored_replicas_sets_the_time_until_they_are_all_in_the_roster(
             keys.relay_keys[0].relay_id(),
             make_now(Duration::ZERO),
             EpochFloor::default(),
+            Timestamp(0),
             Duration::from_hours(1),
         );
         let samples = peers.iter().map(|&(index, error_ms): &(usize, i64)| ClockSample {
@@ -183,6 +197,8 @@ fn majority_of_restored_replicas_sets_the_time_until_they_are_all_in_the_roster(
             is_checked: false,
             chain_height: 1,
             floor: EpochFloor::default(),
+            recorded_time: Timestamp(0),
+            cosigned_epoch: Epoch(0),
         });
         let roster_epoch = Epoch(head_epoch);
         let head = ChainHead {
@@ -219,5 +235,17 @@ fn floor_moves_the_time_only_with_two_relays_and_within_a_lease() {
         fixture.peer_floors = vec![EpochFloor { frozen_epoch: epoch, opened_epoch: epoch.next() }; peer_count];
         let error_ms = fixture.measure_error(&[0; 8], &[]).unwrap();
         assert!(if is_moved { error_ms > lead_ms } else { error_ms == 0 }, "{peer_count} peers, error_ms {error_ms}");
+    }
+}
+
+#[test]
+fn liar_with_a_signature_moves_only_a_time_that_has_gone_back_and_at_most_to_the_next_opening() {
+    for lead_ms in [0, HOUR_MS / 4] {
+        let get_epoch = |lead_ms| Timestamp((TRUE_OFFSET_MS + lead_ms) as u64).epoch();
+        let mut fixture = Fixture { cosigned_epoch: get_epoch(lead_ms), ..Fixture::new(0) };
+        fixture.peer_floors = vec![EpochFloor { opened_epoch: get_epoch(HOUR_MS / 2), ..EpochFloor::default() }];
+        let error_ms = fixture.measure_error(&[0; 8], &[]).unwrap();
+        let max_error_ms = if lead_ms == 0 { 0 } else { lead_ms + 60_000 };
+        assert!((lead_ms..=max_error_ms).contains(&error_ms), "lead_ms {lead_ms}, error_ms {error_ms}");
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use selkie_protocol::{DelayEstimator, Epoch, Rate, RelayId, TokenBucket, wire};
+use selkie_protocol::{DelayEstimator, Epoch, Rate, RelayId, Timestamp, TokenBucket, wire};
 
 use crate::clock::{ClockSample, EpochFloor, MAX_DISAGREEMENT_MS};
 use crate::store::{MAX_PRESSURE, find_limited_class};
@@ -172,7 +172,7 @@ impl Peer {
     /// Returns whether the network time has jumped against this relay's monotonic clock, according to the peer.
     pub fn handle_pong(&mut self, relay_id: RelayId, heartbeat: wire::Heartbeat, uptime: Duration) -> bool {
         let Some(ping) = self.ping.take_if(|ping| ping.sequence == heartbeat.sequence) else { return false };
-        (self.is_reachable, self.heartbeat) = (true, heartbeat);
+        (self.is_reachable, self.heartbeat) = (true, heartbeat.clone());
         (self.reporter, self.has_second_reporter) = (None, false);
         let sample = uptime - ping.send_time;
         let aged = self.min_round_trip.map(|(min, time)| min + (uptime - time) / ROUND_TRIP_AGING_DIVISOR);
@@ -199,6 +199,8 @@ impl Peer {
                 frozen_epoch: Epoch(heartbeat.frozen_epoch),
                 opened_epoch: Epoch(heartbeat.opened_epoch),
             },
+            recorded_time: Timestamp(heartbeat.recorded_time_ms),
+            cosigned_epoch: Epoch(0),
         });
         let samples = std::mem::replace(&mut self.clock_sample, clock_sample).zip(clock_sample);
         samples.is_some_and(|(old, new)| old.is_checked && old.offset_ms.abs_diff(new.offset_ms) > MAX_DISAGREEMENT_MS)

@@ -60,7 +60,7 @@ impl Network {
         for (id, peers) in (0..).zip(&mut self.relays) {
             for (peer, sequence) in peers.take_due_pings() {
                 self.ping_count += 1;
-                self.frames.push((id, peer.0, Body::Ping(wire::Heartbeat { sequence, ..peers.own_heartbeat })));
+                self.frames.push((id, peer.0, Body::Ping(wire::Heartbeat { sequence, ..peers.own_heartbeat.clone() })));
             }
             self.frames.extend(peers.take_due_reports().into_iter().map(|(peer, body)| (id, peer.0, body)));
         }
@@ -71,8 +71,12 @@ impl Network {
         peers.record_frame(from, self.uptime);
         match body {
             Body::Ping(ping) => {
-                peers.handle_ping(from, ping);
-                return Some(Body::Pong(wire::Heartbeat { sequence: ping.sequence, time_ms, ..peers.own_heartbeat }));
+                peers.handle_ping(from, ping.clone());
+                return Some(Body::Pong(wire::Heartbeat {
+                    sequence: ping.sequence,
+                    time_ms,
+                    ..peers.own_heartbeat.clone()
+                }));
             }
             Body::StreamOpen(_) => return Some(Body::StreamReply(Default::default())),
             Body::Pong(pong) => peers.handle_pong(from, pong, self.uptime),

@@ -19,11 +19,11 @@ pub(super) struct EpochTotals {
 impl EpochTotals {
     pub(super) fn advance_epoch(&mut self, epoch: Epoch, counters: &Counters, heartbeat: &wire::Heartbeat) {
         if epoch != self.epoch {
-            (self.epoch, self.heartbeat) = (epoch, *heartbeat);
+            (self.epoch, self.heartbeat) = (epoch, heartbeat.clone());
             self.previous = std::mem::replace(&mut self.current, counters.clone());
         } else if !self.heartbeat.is_clock_checked {
             // A relay starts with an empty heartbeat.
-            self.heartbeat = *heartbeat;
+            self.heartbeat = heartbeat.clone();
         }
     }
 

@@ -233,7 +233,7 @@ impl Cluster {
         context.peers.record_frame(peer, self.uptime);
         match body {
             Body::Ping(heartbeat) => {
-                context.peers.handle_ping(peer, heartbeat);
+                context.peers.handle_ping(peer, heartbeat.clone());
                 context.send(peer, Body::Pong(make_heartbeat(context, chain, heartbeat.sequence)));
             }
             Body::FailureReport(report) => context.peers.handle_report(peer, &report, self.uptime),

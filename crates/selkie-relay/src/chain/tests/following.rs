@@ -203,6 +203,7 @@ fn relay_with_an_unreadable_chain_confirms_no_height_after_a_second_start() {
 fn relay_with_wrong_bytes_in_its_chain_confirms_no_height_until_it_gets_a_new_checkpoint() {
     for has_read_error in [false, true] {
         let mut cluster = Cluster::start(7);
+        cluster.add_member(2);
         cluster.run_for(10 * SECOND);
         cluster.disks[6].flip_bit("chain-0.seg", 8 * 100);
         if has_read_error {

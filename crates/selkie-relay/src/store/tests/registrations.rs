@@ -101,7 +101,7 @@ fn repeated_replays_are_ended_before_they_overflow_the_link() {
     cluster.received.clear();
     cluster.connect_link(fanout, TESTER);
     let ping = cluster.received.iter().find_map(|(from, _, body)| match body {
-        Body::Ping(ping) if *from == fanout => Some(*ping),
+        Body::Ping(ping) if *from == fanout => Some(ping.clone()),
         _ => None,
     });
     cluster.send_frame(TESTER, fanout, Body::Pong(ping.unwrap()));
