@@ -1,6 +1,7 @@
 # A takeover could draw the leaf of another home, and get the member slashed
 
 **Found by** model-run readings of `bug-takeover-draws-former-leaf.md` and `bug-restore-redraws-leaf.md`, each shown in a test of the registry.
+On real processes, a rollback of all five relays gave two imports leaf 1. Both stayed connected, and their ninth message got the member slashed. With the fix, the later home took over.
 
 **Cause.** A home recognizes its claim by the leaf index. The registry avoids a member's former leaves, but knows neither those that were vacated under 0.2.0 nor
 those of a history that a forced recovery or restore has lost.

@@ -42,9 +42,17 @@ reservations out of both simulators. A model-run review tried three rules:
 | Only adoption is exempt | The tests of a crash had a p99 of 740 and 760 ms, against their limit of 600. |
 | The same, but a client in memory counts only the loss of its last connection | All passed. This one was chosen. `known_issue_phone_in_memory_reserves_nothing_while_one_connection_remains` shows its gap. |
 
-**Open.** A copy that has noticed no interruption in the epoch reserves nothing. That is a clone that stays connected, or a snapshot of
+**Open.** A copy that has never [taken over](bug-takeover-draws-held-leaf.md), and has noticed no interruption in the epoch, reserves nothing. That is a clone that stays connected, or a snapshot of
 a running process that sends through a standby before its clock jumps or its other connection fails:
-`known_issue_copy_that_stays_connected_reserves_nothing`.
+`known_issue_copy_that_stays_connected_reserves_nothing`. After one conflict, the surviving home has taken over, and reserves for good.
+
+No check of the connection closes this. The original keeps its connection, and gets fresh answers on it as if there were no clone. The clone opens its own, and sees
+what the original would see after a restart. No relay can link the two, except by a nullifier. So the original must ask about each nullifier before its share
+leaves, or the clone must displace it, which makes every start and reconnection a takeover of 20 to 80 s. Separate ids for reserved and unreserved messages fail too,
+once the clone has been connected for an epoch.
+
+A second attempt made every client with a home directory reserve every message. That closed the gap, and six fault tests failed: three of slow links, two of
+overload and one of failover. It was not kept. A reservation during `prepare` was not built. It saves time only for prepared messages, and shows the cell how long the user typed.
 
 Relays and homes of 0.2.0 make no reservations: `known_issue_copy_gets_slashed_under_relays_without_reservations`. A
 [lying coordinator](bug-unsigned-reservations.md) and a [restart or flood](bug-lost-reservations.md) were fixed later.

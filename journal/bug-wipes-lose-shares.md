@@ -7,7 +7,7 @@
 **Fix.** After a detected loss of its disk, a validator fetches the shares of each retained epoch of which a validator is unreachable, newest first. It stores those that two peers
 report, so a liar takes no disk space, and waits 1 s for the last peer. A marker file makes a restart repeat the repair.
 
-**Cost.** By calculation, up to 15 GB of downloads for a day at the peak. A silent peer slows a day's repair to 24 minutes. It waits while the cell has no quorum or two of
-its peers run 0.2.0, and `network status` does not show it.
+**Cost.** By calculation, up to 15 GB of downloads for a day at the peak. A silent peer slows a day's repair to 24 minutes. It waits while the cell has no quorum,
+and `network status` does not show it.
 
 **Tests.** `share_outlasts_wipes_of_its_voters_one_at_a_time` was an expected failure. `peer_that_makes_up_shares_and_never_finishes_affects_no_repair` covers a liar.
