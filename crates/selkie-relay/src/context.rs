@@ -47,6 +47,8 @@ pub(crate) struct Context {
     pub now: Timestamp,
     /// False until `now` rests on a majority of the roster's clocks. Freeze and delete nothing before that.
     pub is_clock_checked: bool,
+    /// The last time to which `now` has jumped without the wall clock, or 0. The network can have stood still there.
+    pub resume_time: Timestamp,
     /// Set once a peer has shown a start of this relay that its disk does not know of.
     pub has_lost_disk: bool,
     /// The store's [`crate::Relay::get_repair_backlog`] at its last timeout.
@@ -91,6 +93,7 @@ impl Context {
             network,
             now: now.wall_time,
             is_clock_checked: false,
+            resume_time: Timestamp(0),
             has_lost_disk: false,
             repair_backlog_epochs: 1,
             custody: wire::CustodyReport::default(),

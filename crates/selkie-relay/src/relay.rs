@@ -13,7 +13,7 @@ use selkie_protocol::{
 use selkie_storage::{Storage, StorageError};
 
 use crate::chain::{Chain, Probe};
-use crate::clock::{ChainHead, ClockRecords, ClockSample, EpochFloor, NetworkClock};
+use crate::clock::{ChainHead, ClockRecords, ClockSample, EpochFloor, MAX_DISAGREEMENT_MS, NetworkClock};
 use crate::context::Context;
 use crate::coordinator::{Coordinator, Priority};
 use crate::fanout::Fanout;
@@ -340,9 +340,12 @@ impl Relay {
             &head,
             self.context.peers.list_clock_samples().map(add_cosigned_epoch),
         );
+        let (previous_time, wall_time) = (self.context.now, self.local_time.wall_time);
         self.set_time(self.local_time);
-        let (opened_epoch, wall_time) = (self.clock.opened_epoch, self.local_time.wall_time);
-        self.clock_records.handle_timeout(&mut self.context, opened_epoch, wall_time);
+        if [previous_time, wall_time].iter().all(|time| time.0.abs_diff(self.context.now.0) > MAX_DISAGREEMENT_MS) {
+            self.context.resume_time = self.context.now;
+        }
+        self.clock_records.handle_timeout(&mut self.context, self.clock.opened_epoch, wall_time);
         let (_, next_second) = find_slot(self.context.uptime, self.context.now, Duration::from_secs(1));
         self.context.set_timer(Timer::Clock, self.clock.poll_timeout().min(next_second));
     }

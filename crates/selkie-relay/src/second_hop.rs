@@ -328,6 +328,18 @@ mod tests {
     }
 
     #[test]
+    fn only_a_message_is_confirmed_to_its_proxy() {
+        for (kind, expected) in [(RequestKind::Publish, true), (RequestKind::Read, false)] {
+            let (mut hop, context) = (SecondHop::default(), &mut create_context());
+            send_request(&mut hop, context, RelayId(2), 7, kind);
+            let confirmation = Some(Body::StreamReply(wire::StreamReply { stream_id: 7, ..Default::default() }));
+            let is_confirmation =
+                |action| matches!(action, crate::Action::Send(RelayId(2), frame) if frame.body == confirmation);
+            assert_eq!(context.actions.drain(..).any(is_confirmation), expected);
+        }
+    }
+
+    #[test]
     fn stream_takes_a_bounded_number_of_replies_and_only_from_its_store() {
         let (mut hop, context) = (SecondHop::default(), &mut create_context());
         send_request(&mut hop, context, RelayId(2), 0, RequestKind::Read);

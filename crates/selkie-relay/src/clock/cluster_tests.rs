@@ -178,3 +178,17 @@ fn one_current_disk_keeps_the_network_time() {
     assert!(with_two_disks);
     assert!(with_one_disk, "the network time is back");
 }
+
+#[test]
+fn wiped_relay_that_waits_for_a_network_with_slow_clocks_counts_the_last_open_epoch_as_lost() {
+    let (mut cluster, _) = restart_with_slow_clocks(0);
+    let relays = cluster.list_relays();
+    let last_epoch = cluster.get_relay(relays[0]).get_time().epoch();
+    kill_relays(&mut cluster, &relays);
+    cluster.disks.insert(relays[0], Arc::default());
+    start_relays(&mut cluster, &relays[..1]);
+    cluster.run_for(Duration::from_mins(3));
+    start_relays(&mut cluster, &relays[1..]);
+    let lost_epoch = cluster.open_storage(relays[0]).list("lost").unwrap().pop();
+    assert!(lost_epoch >= Some(last_epoch.0), "{lost_epoch:?} is before {last_epoch}");
+}

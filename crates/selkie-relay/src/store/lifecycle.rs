@@ -83,7 +83,7 @@ impl Lifecycle {
     }
 
     fn get_start_time(&self, context: &Context) -> Timestamp {
-        context.now - (context.uptime - self.start_uptime)
+        (context.now - (context.uptime - self.start_uptime)).max(context.resume_time)
     }
 
     /// The last epoch that an earlier process can have written to.

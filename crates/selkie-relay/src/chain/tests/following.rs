@@ -225,3 +225,19 @@ fn relay_with_wrong_bytes_in_its_chain_confirms_no_height_until_it_gets_a_new_ch
         }
     }
 }
+
+#[test]
+fn relay_confirms_no_height_until_it_has_written_the_chain_of_its_backup() {
+    let mut cluster = Cluster::start(7);
+    cluster.run_for(10 * SECOND);
+    cluster.disks[6].mark_bad_sector("chain-0.seg", 0);
+    cluster.filter = Box::new(|_, to, body| (to != 6 || !matches!(body, Body::Chain(_))).then_some(body));
+    cluster.restart_node(6);
+    cluster.confirmed_heights.clear();
+    cluster.disks[6].clear_bad_sectors();
+    for (fault, expected) in [(Some(selkie_storage::DiskFault::Full), None), (None, Some(&1))] {
+        cluster.disks[6].set_fault(fault);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.confirmed_heights.get(&6), expected);
+    }
+}
