@@ -54,3 +54,12 @@ A first version sent frames of its own. Their timing moved the pinned p99 of a c
 
 **Tests.** `one_current_disk_keeps_the_network_time`, `only_the_valid_signature_of_a_second_relay_cosigns_an_epoch` and
 `liar_with_a_signature_moves_only_a_time_that_has_gone_back_and_at_most_to_the_next_opening`.
+
+## A wiped relay that waited
+
+Found by a model's reading of these fixes. A store dates its start as the network time minus its uptime, but a network that resumes from its disks has
+stood still. A wiped relay that had waited three minutes for the others counted only the epochs up to 1018 as lost, although its disk had reached 1021.
+
+**Fix.** The start is no earlier than the last jump of the network time that the wall clock did not share. The epochs that are open at such a jump need a merge, as after a restart.
+
+**Test.** `wiped_relay_that_waits_for_a_network_with_slow_clocks_counts_the_last_open_epoch_as_lost`. The case has not run on real processes.
