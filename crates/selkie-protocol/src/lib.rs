@@ -30,6 +30,7 @@ mod sealing;
 mod signature_checker;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod text_file;
 mod time;
 mod token_bucket;
 mod toml_file;
@@ -82,6 +83,7 @@ pub use rejection::{Rejection, RetryClass, require_field};
 pub use reservation::{Reservation, ShareDigest};
 pub use sealing::{EncodedReply, ReplyOpener, ReplySealer, SealingKey, open_request, seal_request};
 pub use signature_checker::SignatureChecker;
+pub use text_file::{decode_text, read_text_file};
 pub use time::{EPOCH_DURATION, Epoch, Timestamp};
 pub use token_bucket::{Rate, TokenBucket};
 pub use toml_file::parse_toml;

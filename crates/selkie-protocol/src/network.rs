@@ -227,7 +227,7 @@ pub struct Network {
 impl Network {
     /// Reads and validates the file at `path`.
     pub fn load(path: &Path) -> Result<Self, NetworkError> {
-        let text = std::fs::read_to_string(path).map_err(|cause| NetworkError::Read { path: path.into(), cause })?;
+        let text = crate::read_text_file(path).map_err(|cause| NetworkError::Read { path: path.into(), cause })?;
         Self::parse(&text).map_err(|cause| NetworkError::Content { path: path.into(), cause: Box::new(cause) })
     }
 

@@ -1,13 +1,13 @@
 //! The relay's configuration file, `relay.toml`.
 
 use std::{
-    fs, io,
+    io,
     net::{Ipv4Addr, SocketAddr},
     num::{NonZeroU32, NonZeroUsize},
     path::{Path, PathBuf},
 };
 
-use selkie_protocol::parse_toml;
+use selkie_protocol::{parse_toml, read_text_file};
 use serde::{Deserialize, Serialize};
 
 const DEFAULT_METRICS_PORT: u16 = 9740;
@@ -85,7 +85,7 @@ impl Config {
 
     /// Reads the file at `path`, and resolves the relative paths in it against its directory.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let text = fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
+        let text = read_text_file(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
         let mut config: Self =
             parse_toml(&text).map_err(|cause| ConfigError::Parse { path: path.into(), cause: Box::new(cause) })?;
         let base_directory = path.parent().unwrap_or(Path::new(""));
@@ -132,7 +132,7 @@ mod tests {
     fn load_text(text: &str) -> (PathBuf, Result<Config, ConfigError>) {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("relay.toml");
-        fs::write(&path, text).unwrap();
+        std::fs::write(&path, text).unwrap();
         (directory.path().into(), Config::load(&path))
     }
 

@@ -1,12 +1,12 @@
 //! The file that holds a relay's or the operator's private keys: a version tag and the seed in hexadecimal.
 
-use std::fs::{self, OpenOptions};
+use std::fs::OpenOptions;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use data_encoding::HEXLOWER;
-use selkie_protocol::RelayKeys;
+use selkie_protocol::{RelayKeys, read_text_file};
 use zeroize::Zeroizing;
 
 const VERSION_TAG: &str = "selkie-key-v1:";
@@ -25,8 +25,11 @@ pub enum KeyFileError {
 
 /// Reads the keys that [`write_key_file`] has stored at `path`.
 pub fn read_key_file(path: &Path) -> Result<RelayKeys, KeyFileError> {
-    let content = Zeroizing::new(fs::read(path).map_err(|cause| KeyFileError::Read { path: path.into(), cause })?);
-    let digits = content.trim_ascii().strip_prefix(VERSION_TAG.as_bytes());
+    let content = Zeroizing::new(read_text_file(path).map_err(|cause| match cause.kind() {
+        io::ErrorKind::InvalidData => KeyFileError::Format { path: path.into() },
+        _ => KeyFileError::Read { path: path.into(), cause },
+    })?);
+    let digits = content.as_bytes().trim_ascii().strip_prefix(VERSION_TAG.as_bytes());
     let seed = Zeroizing::new(digits.and_then(|digits| HEXLOWER.decode(digits).ok()).unwrap_or_default());
     seed.as_slice().try_into().map(RelayKeys::from_seed).map_err(|_| KeyFileError::Format { path: path.into() })
 }
@@ -49,6 +52,7 @@ pub fn create_secret_file(path: &Path, content: &str) -> Result<(), KeyFileError
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;

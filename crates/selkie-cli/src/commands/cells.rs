@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use selkie_protocol::{COORDINATOR_SEATS, CellsSection, Directory, Epoch, Group, parse_toml, wire};
+use selkie_protocol::{COORDINATOR_SEATS, CellsSection, Directory, Epoch, Group, parse_toml, read_text_file, wire};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -17,7 +17,8 @@ struct CellsFile {
 
 /// Reads a TOML file that has a `[cells]` table and nothing else.
 pub fn read_cells_file(path: &Path) -> Result<CellsSection> {
-    let file = parse_toml::<CellsFile>(&fs_err::read_to_string(path)?);
+    let file =
+        parse_toml::<CellsFile>(&read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?);
     Ok(file.with_context(|| format!("{} is not a cells file", path.display()))?.cells)
 }
 

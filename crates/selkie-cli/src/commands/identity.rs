@@ -79,7 +79,9 @@ pub async fn run_command(command: Command, home: &Home, output: Output) -> Resul
 fn read_code() -> io::Result<String> {
     use SpecialCharacterIndices::{VEOF, VERASE, VKILL, VMIN};
     if !io::stdin().is_terminal() {
-        return io::read_to_string(io::stdin());
+        let mut code = Vec::new();
+        io::stdin().read_to_end(&mut code)?;
+        return selkie_protocol::decode_text(&code);
     }
     let original = tcgetattr(io::stdin())?;
     let [end_key, erase_key, kill_key] = [VEOF, VERASE, VKILL].map(|index| original.control_chars[index as usize]);

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use selkie_protocol::Network;
+use selkie_protocol::{Network, read_text_file};
 use selkie_registry::issuer::{InvitationKey, Issuer, LedgerStorage, Policy, Url, repair_ledger};
 use selkie_storage::{Storage, StorageError};
 use selkie_voucher::IssuerSecretKey;
@@ -119,7 +119,8 @@ fn print_invitations(key_file: &Path, count: u32, output: Output) -> Result<()> 
 }
 
 fn read_issuer_key(path: &Path) -> Result<IssuerSecretKey> {
-    IssuerSecretKey::from_pem(&fs_err::read_to_string(path)?).with_context(|| format!("--key {}", path.display()))
+    let describe_error = || format!("--key {}", path.display());
+    IssuerSecretKey::from_pem(&read_text_file(path).with_context(describe_error)?).with_context(describe_error)
 }
 
 #[cfg(test)]

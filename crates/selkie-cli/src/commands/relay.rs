@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use selkie_protocol::{Network, Parameters, RelayInfo, RelayKeys, RelaySection, parse_toml};
+use selkie_protocol::{Network, Parameters, RelayInfo, RelayKeys, RelaySection, parse_toml, read_text_file};
 use selkie_relay::{Config, SystemEnvironment, create_first_start_file, write_key_file};
 use selkie_transport::PublicAddress;
 use serde_json::json;
@@ -158,7 +158,8 @@ fn choose_listen_address(PublicAddress { ip, port }: PublicAddress) -> Result<So
 /// Reads the `entry.toml` that `selkie relay init` has written.
 pub fn read_entry_file(path: &Path) -> Result<RelaySection> {
     let describe_error = || format!("{} is not a relay entry", path.display());
-    let entry: RelaySection = parse_toml(&fs_err::read_to_string(path)?).with_context(describe_error)?;
+    let entry: RelaySection =
+        parse_toml(&read_text_file(path).with_context(describe_error)?).with_context(describe_error)?;
     entry.address.parse::<PublicAddress>().with_context(describe_error)?;
     Ok(entry)
 }

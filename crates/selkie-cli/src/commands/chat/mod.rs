@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use crossterm::event::{Event, KeyCode, KeyModifiers};
+use nix::sys::signal::{Signal, killpg};
+use nix::unistd::getpgrp;
 use ratatui::backend::{Backend, CrosstermBackend};
 use ratatui::{DefaultTerminal, Terminal};
 use selkie_client::Client;
@@ -59,6 +61,8 @@ async fn run_event_loop(client: &Client, terminal: &mut DefaultTerminal, mut scr
                     let size = terminal.size()?;
                     terminal.resize(size.into())?;
                 }
+                // In raw mode the terminal does not signal the process group itself.
+                Some(event) if is_control_key(&event, 'z') => killpg(getpgrp(), Signal::SIGTSTP)?,
                 Some(event) if !is_quit(&event) => handle_input(client, &mut screen, &event),
                 _ => return Ok(()),
             },
@@ -93,9 +97,13 @@ fn draw_screen(
 }
 
 fn is_quit(event: &Event) -> bool {
-    event.as_key_press_event().is_some_and(|key| {
-        key.code == KeyCode::Esc || (key.code == KeyCode::Char('c') && key.modifiers.contains(KeyModifiers::CONTROL))
-    })
+    event.as_key_press_event().is_some_and(|key| key.code == KeyCode::Esc) || is_control_key(event, 'c')
+}
+
+fn is_control_key(event: &Event, letter: char) -> bool {
+    event
+        .as_key_press_event()
+        .is_some_and(|key| key.code == KeyCode::Char(letter) && key.modifiers.contains(KeyModifiers::CONTROL))
 }
 
 fn handle_input(client: &Client, screen: &mut Screen, event: &Event) {
@@ -130,6 +138,7 @@ mod tests {
 
     use rand::prelude::*;
     use ratatui::backend::TestBackend;
+    use ratatui::buffer::CellWidth;
 
     use super::*;
     use crate::commands::test_home::{create_client, insert_messages};
@@ -179,6 +188,23 @@ mod tests {
             let is_shown = remove_blanks(&cells).contains(&remove_blanks(&text));
             let is_read = client.get_status().unwrap().unread_count < unread_count;
             assert_eq!([is_shown, is_read], [column_count >= 23; 2], "{column_count} columns: {text}");
+        }
+    }
+
+    #[tokio::test]
+    async fn vowel_sign_that_takes_a_cell_in_the_terminal_has_one_in_the_frame() {
+        let home = tempfile::tempdir().unwrap();
+        let client = create_client(home.path());
+        insert_messages(home.path(), 1, ["বাংলা".repeat(15)]);
+        let mut screen =
+            Screen::new("chat".into(), client.list_history("chat", 1).unwrap(), client.get_status().unwrap());
+        screen.input = "বাংলা".into();
+        let mut terminal = Terminal::new(TestBackend::new(60, 24)).unwrap();
+        draw_screen(&client, &mut terminal, &mut screen).unwrap();
+        let cells = &terminal.backend().buffer().content;
+        for (grapheme, width) in [("বাং", 3), ("লা", 2)] {
+            let shown = cells.iter().filter(|cell| cell.symbol().ends_with(grapheme) && cell.cell_width() == width);
+            assert_eq!(shown.count(), 16, "{grapheme}");
         }
     }
 

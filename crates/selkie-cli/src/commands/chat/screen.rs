@@ -10,7 +10,7 @@ use ratatui::widgets::{Block, Padding, Paragraph};
 use selkie_client::{HistoryCursor, HistoryEntry, Membership, SendState, Status};
 use tui_input::Input;
 
-use super::wrap::{MIN_LINE_WIDTH, wrap_text};
+use super::wrap::{MIN_LINE_WIDTH, insert_padding, merge_padding, wrap_text};
 use crate::output::{escape_controls, format_time};
 
 /// The time and the state. Text starts to the right of it on every line, so it cannot imitate either.
@@ -54,6 +54,7 @@ impl Screen {
         self.render_history(frame, history_area);
         self.render_input(frame, input_area);
         frame.render_widget(self.describe_status(), status_area);
+        merge_padding(frame.buffer_mut());
     }
 
     fn render_history(&mut self, frame: &mut Frame<'_>, area: Rect) {
@@ -88,9 +89,13 @@ impl Screen {
         let block = Block::bordered().title(Line::from(" Enter sends · PgUp/PgDn scroll · Esc quits ").dim());
         let inner = block.inner(area);
         let before_cursor: String = self.input.value().chars().take(self.input.cursor()).collect();
-        let cursor = u16::try_from(Span::raw(escape_controls(&before_cursor)).width()).unwrap_or(u16::MAX);
+        let cursor =
+            u16::try_from(Span::raw(insert_padding(&escape_controls(&before_cursor))).width()).unwrap_or(u16::MAX);
         let scroll = cursor.saturating_sub(inner.width.saturating_sub(1));
-        frame.render_widget(Paragraph::new(escape_controls(self.input.value())).scroll((0, scroll)).block(block), area);
+        frame.render_widget(
+            Paragraph::new(insert_padding(&escape_controls(self.input.value()))).scroll((0, scroll)).block(block),
+            area,
+        );
         frame.set_cursor_position((inner.x + (cursor - scroll), inner.y));
     }
 
@@ -133,7 +138,7 @@ fn format_entry(entry: &HistoryEntry, width: usize) -> Vec<Line<'static>> {
     let mut gutter = Some([format!("{} ", &format_time(entry.time).to_string()[11..16]).dim(), state]);
     let format_line = |text: String| {
         let [time, state] = gutter.take().unwrap_or_else(|| ["      ".into(), "        ".into()]);
-        Line::from(vec![time, state, " │ ".dim(), text.into()])
+        Line::from(vec![time, state, " │ ".dim(), insert_padding(&text).into()])
     };
     let text_width = width.saturating_sub(GUTTER_WIDTH).max(MIN_LINE_WIDTH);
     paragraphs.flat_map(|paragraph| wrap_text(&paragraph, text_width)).map(format_line).collect()

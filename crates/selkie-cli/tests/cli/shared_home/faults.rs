@@ -454,3 +454,19 @@ async fn app_sends_once_its_proving_key_is_readable_again() {
     assert!(matches!(state, selkie_client::SendState::Accepted { .. }), "{state:?}");
     fixture.stop().await;
 }
+
+#[tokio::test]
+async fn network_file_and_identity_code_can_be_saved_as_utf_16() {
+    let fixture = Fixture::start().await;
+    let workspace = &fixture.workspace;
+    let encode_text =
+        |text: String| Vec::from_iter(format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes));
+    let network_file = encode_text(fs::read_to_string(workspace.join("net/network.toml")).unwrap());
+    fs::write(workspace.join("net/saved.toml"), network_file).unwrap();
+    workspace.run("--home other register --network net/saved.toml").await;
+    let code = encode_text(workspace.run("--home alice identity export").await);
+    let output =
+        workspace.run_with_input("--home new identity import --network net/saved.toml".split(' '), &code).await;
+    assert!(output.status.success(), "{output:?}");
+    fixture.stop().await;
+}

@@ -82,6 +82,20 @@ async fn chat_restores_its_terminal_at_a_signal() {
 }
 
 #[tokio::test]
+async fn chat_stops_at_the_ctrl_z_key_and_continues() {
+    let fixture = Fixture::start().await;
+    let shell = ["--ctty", "sh", "-mc", "\"$@\"; echo \"status $?\"; read line; fg", "sh"];
+    let mut chat = TerminalProcess::spawn_with(&fixture, &shell, "--home alice chat chat");
+    for (expected_text, key) in [("quits", 0x1a), ("status 148", b'\n'), ("quits", 0x03)] {
+        chat.wait_for_output(expected_text).await;
+        assert_eq!(chat.is_canonical(), key == b'\n');
+        chat.master.write_all(&[key]).unwrap();
+    }
+    assert!(finish(chat.child.wait()).await.unwrap().success());
+    fixture.stop().await;
+}
+
+#[tokio::test]
 async fn command_in_a_background_process_group_ends_at_sigterm() {
     let fixture = Fixture::start().await;
     let shell = ["--ctty", "sh", "-c", "timeout 2 \"$@\"; echo \"status $?\"", "sh"];

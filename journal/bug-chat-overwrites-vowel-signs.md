@@ -1,0 +1,13 @@
+# `chat` lost letters of Bengali text
+
+**Found by** a model-run test of the terminal commands. In tmux, Bengali, Tamil, Malayalam and Kannada messages lacked letters and spaces, and were marked as read.
+
+**Cause.** ratatui gives some spacing vowel signs no width, while tmux gives them a cell. The next word overwrote the end of the previous one.
+
+**Fix.** The history and the input line reserve a cell for each such sign.
+
+**Cost.** A terminal that draws the sign without a cell shows a gap.
+
+**Unchanged.** Bidirectional controls, including the right-to-left mark, are escaped on purpose, because they can reorder a line's time and state.
+
+**Test:** `vowel_sign_that_takes_a_cell_in_the_terminal_has_one_in_the_frame`.
