@@ -209,6 +209,24 @@ fn fanout_that_lacks_stores_is_replaced_while_three_are_down() {
 }
 
 #[test]
+fn fanout_that_lacks_stores_is_replaced_although_the_newest_view_lacks_them_too() {
+    let mut world = World::connect(16, 1);
+    let (epoch, proxy) = (world.time.epoch(), world.get_first_proxy());
+    world.run_for(Duration::from_secs(13));
+    let mut view = world.relays.build_view(world.time, proxy);
+    let stores = world.relays.test.roster().get_stores(world.invite.derive_tag(epoch).prefix());
+    view.unreachable_relays = stores.ids().filter(|&store| store != proxy).take(4).map(|store| store.0).collect();
+    world.relays.false_view = Some((proxy, view));
+    // The tree request renews the view of that proxy alone.
+    world.core.prepare(world.time);
+    world.run_for(Duration::from_millis(200));
+    world.relays.subscribes.clear();
+    world.relays.send_fanout_replies(wire::reply::Body::Subscribed(wire::Subscribed { lacks_stores: true }));
+    world.run_for(Duration::from_secs(1));
+    assert!(world.relays.subscribes.iter().any(|seen| seen.content.epoch == epoch.0));
+}
+
+#[test]
 fn message_without_a_quorum_leaves_the_last_id_to_a_later_one() {
     let mut world = World::connect(60, 1);
     world.send_many(18);

@@ -308,9 +308,12 @@ impl Subscription {
                 Ok(())
             }
             Ok(_) if reply.is_last || role == Role::Witness => Err(reject_unexpected_reply()),
-            // If the proxy lacks stores too, as in a partition, a replacement would only add load.
+            // If every proxy lacks stores too, as in a partition, a replacement would only add load.
             Ok(reply::Body::Subscribed(wire::Subscribed { lacks_stores: true }))
-                if proxies.get_view().is_some_and(|view| self.reaches_write_quorums(&view)) =>
+                if proxies
+                    .list_proxies()
+                    .flat_map(|proxy| &proxy.view)
+                    .any(|view| self.reaches_write_quorums(view)) =>
             {
                 // Revokes the confirmation, so that the epoch does not count as served.
                 self.confirmation_deadline = Some(context.now);
