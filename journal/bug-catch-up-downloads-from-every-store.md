@@ -17,3 +17,5 @@ the round's answered requests took.
 **Cost.** A message that only such a further store has takes one more round trip, and waits for a silent read for up to one wave.
 
 **Test.** `request_downloads_each_message_at_most_twice_although_the_first_answer_is_late` measured four copies without the fix.
+On real processes at 400 kbit/s, two of four phones took 44 s and 5.6 times the bytes before. Afterwards twelve took 14 to 22 s and 1.8 to 2.8 times,
+which includes the replay of their subscription.

@@ -14,7 +14,12 @@ would refuse, and phones would retry without end.
 fanout. Four include a copy of every accepted message, so phone and fanout now use that one rule.
 `fanout_that_lacks_stores_is_replaced_while_three_are_down` failed before.
 
-**Limits.** Phones of 0.2.0 ignore the field, and need the upgrade.
+On real relays with three down, two of three runs then still had three late deliveries. The phone decided by its newest view, which can be that of a
+proxy with the same broken links. The view of any proxy now suffices.
+`fanout_that_lacks_stores_is_replaced_although_the_newest_view_lacks_them_too` failed before.
+
+**Limits.** Phones of 0.2.0 ignore the field, and need the upgrade. A phone whose proxies all lack four stores takes that for a partition, and keeps
+its fanout.
 
 **Tests.** `fanout_reports_once_that_a_write_quorum_is_unreachable` and `fanout_that_lacks_stores_is_replaced_unless_the_proxies_lack_them_too`
 failed without the fix. On real relays no delivery took over 20 s, in four runs.
