@@ -12,4 +12,5 @@ so `--allow-unconfirmed-chain` overrides it, and a liar cannot block a restore.
 
 **Test.** `stale_chain_is_refused_although_no_relay_answers`.
 
-**Limit.** If every reachable relay has the same stale chain, they confirm it.
+**Limit.** If every reachable relay has the same stale chain, they confirm it. A relay that returns before the registry starts
+now [blocks that restore](bug-restore-discards-later-chains.md).

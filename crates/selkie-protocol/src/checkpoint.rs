@@ -47,6 +47,8 @@ pub struct Checkpoint {
     pub slashed_secrets: Vec<IdentitySecret>,
     /// The index of the replica set that signs it.
     pub replica_set_version: u32,
+    /// Set if it is the checkpoint of a restore.
+    pub restore_kind: wire::RestoreKind,
 }
 
 impl Checkpoint {
@@ -65,6 +67,7 @@ impl Checkpoint {
             delta_hash: to_array("delta_hash", &checkpoint.delta_hash)?,
             slashed_secrets: secrets.collect::<Result<_, _>>()?,
             replica_set_version: checkpoint.replica_set_version,
+            restore_kind: checkpoint.restore_kind(),
         })
     }
 
@@ -76,6 +79,15 @@ impl Checkpoint {
             1 => lower.hash != higher.previous_hash,
             _ => lower.time >= higher.time,
         }
+    }
+
+    /// Whether this is a conditional restore from a chain that ends before `revoked`, a checkpoint of replicas that it
+    /// revokes. Unlike heights, times are comparable across forks and earlier restores.
+    pub fn is_blocked_by(&self, revoked: &Self) -> bool {
+        // Another restore from the same chain has the same time and version.
+        let is_later = revoked.time > self.time
+            || revoked.time == self.time && revoked.replica_set_version < self.replica_set_version;
+        self.restore_kind == wire::RestoreKind::Conditional && is_later
     }
 
     /// Whether this checkpoint is old enough to give the root of `epoch`. The last such checkpoint does.

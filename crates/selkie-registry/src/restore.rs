@@ -30,7 +30,7 @@ pub struct RestoreOrder {
     pub network: Arc<Network>,
     /// The keys of its `operator_key`.
     pub operator_keys: RelayKeys,
-    /// The next replicas. Those that the directory lacks are admitted from the end of the lease.
+    /// The next replicas. Those that the directory lacks are admitted from the end of the first lease that they sign.
     pub replicas: Vec<wire::RelayEntry>,
     /// The operator's clock, which only orders this restore after earlier ones.
     pub now: Timestamp,
@@ -38,6 +38,8 @@ pub struct RestoreOrder {
     pub allow_old_backup: bool,
     /// Accepts a chain that lacks changes since the backup, although they are then undone.
     pub allow_incomplete_chain: bool,
+    /// Makes relays follow the restore although they hold later checkpoints than the chain.
+    pub discard_later_checkpoints: bool,
 }
 
 /// The result of [`restore_backup`].
@@ -56,7 +58,7 @@ pub struct Restored {
 
 /// Replaces the copy of a backup in `storage` with the state from which `order.replicas` continue `chain`. Blocks.
 pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storage: &Storage) -> io::Result<Restored> {
-    let RestoreOrder { network, operator_keys, replicas, now, allow_old_backup, allow_incomplete_chain } = order;
+    let RestoreOrder { network, operator_keys, replicas, now, allow_old_backup, allow_incomplete_chain, .. } = order;
     if operator_keys.public_key() != network.operator_key {
         return Err(to_invalid_data("the key is not the network's operator_key"));
     }
@@ -82,7 +84,9 @@ pub async fn restore_backup(order: &RestoreOrder, chain: &PublishedChain, storag
 
     let used_number = estimate_used_number(&log.read_log(), &machine, chain, backup_height);
     let restore_time = Timestamp(used_number.max(chain.head.time.max(*now).0) + 1);
-    let cut = registry.continue_chain(chain, operator_keys, replicas, restore_time)?;
+    let restore_kind =
+        if order.discard_later_checkpoints { wire::RestoreKind::Unconditional } else { wire::RestoreKind::Conditional };
+    let cut = registry.continue_chain(chain, operator_keys, replicas, restore_time, restore_kind)?;
     let member_count = registry.get_member_count();
     let meta = make_meta(cut.directory.replicas(), restore_time);
     let (vote, purged) = (Some(Vote::new(restore_time.0, 0)), meta.last_log_id);

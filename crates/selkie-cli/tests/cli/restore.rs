@@ -55,6 +55,28 @@ impl Deployment {
         deployment
     }
 
+    /// Admits `new` while relay f is stopped, stops all relays, and restores from the chain of f with `options`. At least
+    /// the disks of e and g have the admission. The restore file is in `kept/`.
+    async fn restore_stale_chain(ports: &mut PortReservations, options: &str) -> Self {
+        let mut deployment = Self::create_stopped(ports, &["f", "g"]).await;
+        deployment.copy_segments("a/data", "backup");
+        let names = ["a", "b", "c", "d", "e", "g"];
+        deployment.start_relays(&names);
+        deployment.workspace.run(&format!("roster admit new/entry.toml {OPERATOR}")).await;
+        let has_admission = |name| {
+            let bytes = fs::read(deployment.workspace.join(name).join("data/chain-0.seg")).unwrap();
+            // Field 3 of a RelayEntry is its name.
+            bytes.windows(5).any(|window| window == b"\x1a\x03new")
+        };
+        poll_until(async || ["e", "g"].into_iter().all(has_admission).then_some(())).await;
+        deployment.stop_relays(&names).await;
+        let inputs = "--backup backup --chain f/data --allow-unconfirmed-chain";
+        deployment.workspace.run(&format!("{RESTORE} {inputs} {REPLICAS}{options}")).await;
+        deployment.copy_segments("restored", "kept");
+        deployment.install_files(&[]);
+        deployment
+    }
+
     /// Gives the stopped relays `names` the file in `kept/`, on empty disks if `is_wiped`, and starts them.
     fn repeat_installation(&mut self, names: &[&'static str], is_wiped: bool) {
         for name in names {
@@ -287,6 +309,62 @@ async fn stale_chain_is_refused_although_no_relay_answers() {
 }
 
 #[tokio::test]
+async fn relay_with_a_later_chain_blocks_a_restore_until_one_continues_that_chain() {
+    expect_blocked_restore("g").await;
+}
+
+#[tokio::test]
+async fn replica_with_a_later_chain_blocks_a_restore_until_one_continues_that_chain() {
+    expect_blocked_restore("e").await;
+}
+
+/// Of the relays that start after a restore from a stale chain, only `holder_name` has the later checkpoints.
+async fn expect_blocked_restore(holder_name: &'static str) {
+    let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+    let mut deployment = Deployment::restore_stale_chain(&mut ports, "").await;
+    let wiped_names = Vec::from_iter(REPLICA_NAMES.into_iter().filter(|&name| name != holder_name));
+    if REPLICA_NAMES.contains(&holder_name) {
+        deployment.copy_segments("kept", &format!("{holder_name}/data"));
+    }
+    deployment.start_relays(&["f", holder_name]);
+    deployment.repeat_installation(&wiped_names, true);
+    let has_conflict = async || {
+        let arguments = "network status --network net/network.toml --check".split(' ');
+        let output = deployment.workspace.run_with_input(arguments, b"").await;
+        String::from_utf8_lossy(&output.stderr).contains("signed checkpoints conflict").then_some(())
+    };
+    poll_until(has_conflict).await;
+    // Relay f alone would let the registry start after 3 s.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    for name in REPLICA_NAMES {
+        assert!(fetch_path(&deployment.workspace, name, "/metrics").await.contains("\nselkie_registry_leader 0"));
+    }
+
+    deployment.stop_relays(&REPLICA_NAMES).await;
+    let inputs = format!("--backup backup --chain {holder_name}/data --allow-unconfirmed-chain");
+    deployment.workspace.run(&format!("{RESTORE} {inputs} {REPLICAS}")).await;
+    deployment.install_files(&REPLICA_NAMES);
+    deployment.wait_for_member_count(0).await;
+    wait_for_relays(&deployment.workspace, 8, |relay| relay["conflict_height"].is_null()).await;
+}
+
+#[tokio::test]
+async fn relay_leaves_its_later_chain_for_a_restore_that_discards_it_or_has_started() {
+    for options in [" --discard-later-checkpoints", ""] {
+        let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
+        let mut deployment = Deployment::restore_stale_chain(&mut ports, options).await;
+        let (early_names, late_names) = ["f", "g"].split_at(if options.is_empty() { 1 } else { 2 });
+        deployment.start_relays(early_names);
+        deployment.repeat_installation(&REPLICA_NAMES, true);
+        deployment.workspace.run(&format!("roster remove f {OPERATOR}")).await;
+        deployment.start_relays(late_names);
+        // Only a relay on the restored chain can become its replica.
+        deployment.workspace.run(&format!("roster replace-replica a g {OPERATOR}")).await;
+        wait_for_relays(&deployment.workspace, 7, |relay| relay["conflict_height"].is_null()).await;
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "known issue: the revoked registry has answered a registration that the restored one lacks")]
 async fn known_issue_revoked_replicas_that_are_cut_off_answer_registrations() {
     let (_machine, mut ports) = (reserve_machine().await, PortReservations::default());
@@ -305,7 +383,7 @@ async fn known_issue_revoked_replicas_that_are_cut_off_answer_registrations() {
     deployment.stop_relays(&replicas).await;
     let entries = next_replicas.map(|name| format!("{name}/entry.toml")).join(" ");
     let restore = format!("{RESTORE} --backup d/data --chain d/data --replicas {entries}");
-    deployment.workspace.run(&format!("{restore} --allow-unconfirmed-chain")).await;
+    deployment.workspace.run(&format!("{restore} --allow-unconfirmed-chain --discard-later-checkpoints")).await;
 
     // To a, b and c, a restored registry that has not started looks like one behind a partition.
     deployment.start_relays(&replicas);
@@ -402,6 +480,13 @@ async fn recovery_is_forced_on_five_new_replicas_without_a_relay_of_the_roster()
     deployment.workspace.run(&format!("roster force-recovery {OPERATOR}")).await;
     deployment.workspace.run(&format!("roster admit new/entry.toml {OPERATOR}")).await;
     deployment.wait_for_member_count(0).await;
+
+    let (issuer_address, path) = (ports.reserve_any().unwrap(), deployment.workspace.join("net/network.toml"));
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("issuer.invalid", &issuer_address.to_string()))
+        .unwrap();
+    let issuer = "issuer run --network net/network.toml --key net/issuer.pem --data ledger --open";
+    let _issuer = deployment.workspace.spawn(&format!("{issuer} --listen {issuer_address}"));
+    deployment.workspace.register_members(&["alice"]).await;
 }
 
 #[tokio::test]

@@ -303,16 +303,18 @@ impl Session {
         self.gateway_id.unwrap_or_else(|| self.draw_gateway(&[]))
     }
 
-    /// Draws a nearby relay other than the proxy, which knows the phone's address.
+    /// Draws a nearby relay other than the proxy, which knows the phone's address. It is a joining one only if the proxy
+    /// reaches no relay of the roster, as after a restore on new replicas.
     fn draw_gateway(&self, avoided_ids: &[RelayId]) -> RelayId {
         let view = self.get_view();
         let rank = |relay: &RelayInfo| {
-            Some((
-                !view.is_reachable(relay.id),
-                relay.id == self.proxy.id,
-                avoided_ids.contains(&relay.id),
-                view.get_distance(&self.proxy.region, relay),
-            ))
+            view.is_reachable(relay.id).then(|| {
+                (
+                    relay.id == self.proxy.id,
+                    avoided_ids.contains(&relay.id),
+                    view.get_distance(&self.proxy.region, relay),
+                )
+            })
         };
         draw_relay(&view.directory, self.get_time().epoch(), &mut rand::rng(), rank)
             .map_or(self.proxy.id, |relay| relay.id)

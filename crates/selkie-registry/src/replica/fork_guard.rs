@@ -27,6 +27,8 @@ pub struct ForkGuard {
     heights: Mutex<BTreeMap<RelayId, u64>>,
     /// The relays that have confirmed height 0. They may since have copied the chain from a rolled-back replica.
     empty_relay_ids: Mutex<BTreeSet<RelayId>>,
+    /// The last checkpoint that the replica's own relay has reported as blocking a restore.
+    pub blocking_checkpoint: Mutex<Option<Checkpoint>>,
     /// Set once there are two chains, until a restore replaces both.
     pub has_conflict: watch::Sender<bool>,
 }
@@ -83,6 +85,23 @@ impl Node {
             }
         }
         *guard.has_conflict.borrow()
+    }
+
+    /// Fails if this replica would continue a conditional restore that lacks a checkpoint of its own relay or another.
+    pub fn check_restore_unblocked(&self) -> io::Result<()> {
+        let guard = &self.host.fork_guard;
+        let restore_time = self.host.directory.borrow().replicas().restore_time();
+        let last_cut = self.read_registry(|registry| registry.get_cuts().back().cloned());
+        let Some((head, cut)) = guard.get_head().zip(last_cut) else { return Ok(()) };
+        let blocking = if restore_time < cut.directory.replicas().restore_time() {
+            Some(head).filter(|head| cut.checkpoint.is_blocked_by(head))
+        } else {
+            guard.blocking_checkpoint.lock().clone().filter(|revoked| head.is_blocked_by(revoked))
+        };
+        let Some(Checkpoint { height, .. }) = blocking else { return Ok(()) };
+        Err(io::Error::other(format!(
+            "a relay holds a checkpoint at height {height} that the restore lacks; run `selkie network restore` with its chain"
+        )))
     }
 
     /// Fails unless the relays that are no replicas allow a registry without a running majority to resume at `height`.

@@ -261,6 +261,9 @@ impl Host {
                 Err(error) => tracing::error!(%error, "the relay gave its replica an invalid checkpoint"),
             },
             registry_message::Body::ConflictHeight(height) => self.fork_guard.report_conflict(*height),
+            registry_message::Body::BlockingCheckpoint(encoded) => {
+                *self.fork_guard.blocking_checkpoint.lock() = Checkpoint::decode(encoded).ok();
+            }
             _ => {}
         }
     }

@@ -322,6 +322,7 @@ impl Node {
         if self.is_majority(|id| round.reports.get(&id).is_some_and(|report| report.is_running)) {
             return Ok(());
         }
+        self.check_restore_unblocked()?;
         // A restore file waives no relay, because it can be installed again on wiped or rolled-back disks.
         self.check_relay_heights(height, round.elapsed, self.recovery.is_forced())
     }

@@ -79,6 +79,7 @@ async fn restore_storage(
         operator_keys: keys.operator_keys.clone(),
         now: START_EPOCH.start_time(),
         allow_old_backup: false,
+        discard_later_checkpoints: false,
         allow_incomplete_chain,
     };
     restore_backup(&order, chain, storage).await

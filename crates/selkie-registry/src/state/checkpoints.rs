@@ -57,6 +57,7 @@ impl Registry {
         let is_urgent = !pending.slashed_secrets.is_empty() || pending.leaves.len() >= MAX_CHANGES_PER_CHECKPOINT / 2;
         let has_changes = !pending.leaves.is_empty()
             || self.get_checkpoint_version() < CHECKPOINT_VERSION
+            || self.is_restore_pending()
             || self.directory.hash() != last_cut.directory.hash()
             || self.compute_lease_end(now) > last_cut.checkpoint.lease_end_epoch
             || self.ledger.withdrawals.is_advance_due(now, confirmed_height);
@@ -144,6 +145,11 @@ impl Registry {
         let previous = last_cut.as_ref().map(|cut| &cut.checkpoint);
         let time = Timestamp(previous.map_or(0, |previous| previous.time.0 + 1).max(order.time_ms));
         let previous_lease_end = self.get_lease_end_epoch();
+        // An order without a time tells nothing about the leases that a restore lacks.
+        let restore_kind = if order.time_ms == 0 { self.get_restore_kind() } else { wire::RestoreKind::Unspecified };
+        if restore_kind != self.get_restore_kind() {
+            self.directory = self.edit_directory().schedule_changes(self.compute_lease_end(time));
+        }
         let parameters = *self.network.parameters();
         let first_retained_epoch =
             (time - parameters.retention().max(parameters.evidence_retention())).epoch().previous();
@@ -170,6 +176,7 @@ impl Registry {
             slashed_secrets: pending.slashed_secrets,
             replica_set_version: self.directory.replicas().version(),
             version,
+            restore_kind: restore_kind.into(),
         }
         .encode_to_vec();
         let checkpoint = Checkpoint::decode(&encoded).map_err(to_invalid_data)?;

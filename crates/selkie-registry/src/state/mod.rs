@@ -173,11 +173,24 @@ impl Registry {
         Ok(())
     }
 
+    fn get_restore_kind(&self) -> wire::RestoreKind {
+        self.cuts.back().map(|cut| cut.checkpoint.restore_kind).unwrap_or_default()
+    }
+
+    /// Returns whether no cut has had the replicas' time since a restore.
+    fn is_restore_pending(&self) -> bool {
+        self.get_restore_kind() != wire::RestoreKind::Unspecified
+    }
+
     fn edit_directory(&self) -> DirectoryEditor<'_> {
         DirectoryEditor {
             network: &self.network,
             directory: &self.directory,
-            lease_end_epoch: self.get_lease_end_epoch(),
+            lease_end_epoch: if self.is_restore_pending() {
+                roster::UNSCHEDULED_EPOCH
+            } else {
+                self.get_lease_end_epoch()
+            },
         }
     }
 }

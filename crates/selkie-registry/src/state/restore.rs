@@ -101,10 +101,12 @@ impl Registry {
         operator_keys: &RelayKeys,
         replicas: &[wire::RelayEntry],
         restore_time: Timestamp,
+        restore_kind: wire::RestoreKind,
     ) -> io::Result<Arc<Cut>> {
         self.directory = chain.directory.clone();
+        // `restore_kind` leaves the admissions unscheduled, and the successor inherits it.
         let (checkpoint, directory, [encoded, delta]) =
-            (chain.head.clone(), self.directory.clone(), Default::default());
+            (Checkpoint { restore_kind, ..chain.head.clone() }, self.directory.clone(), Default::default());
         self.cuts =
             [Arc::new(Cut { checkpoint, encoded, delta, directory, has_new_directory: false, tree: None })].into();
         for entry in replicas {

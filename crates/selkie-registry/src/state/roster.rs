@@ -13,6 +13,10 @@ const MAX_DIRECTORY_BYTES: usize = 256 * 1024;
 /// A member certificate has every handover, and relays pass on responses of up to 128 KiB. The rest is for restores.
 const MAX_HANDOVER_COUNT: u32 = 300;
 
+/// Stands for the end of the lease between a restore and the first cut with the replicas' time. Checkpoints that the restore
+/// lacks can have leased any epoch up to that cut's lease end.
+pub const UNSCHEDULED_EPOCH: Epoch = Epoch(1 << 31);
+
 /// Derives new directories from the current one.
 pub struct DirectoryEditor<'a> {
     pub network: &'a Network,
@@ -107,6 +111,17 @@ impl DirectoryEditor<'_> {
             self.get_staying_relay(relay_id)?;
         }
         Ok(self.edit_directory(|directory| directory.handovers.push(handover)))
+    }
+
+    /// Moves every change from [`UNSCHEDULED_EPOCH`] to `epoch`.
+    pub fn schedule_changes(&self, epoch: Epoch) -> Arc<Directory> {
+        self.edit_directory(|directory| {
+            let relay_epochs = directory.relays.iter_mut().flat_map(|relay| {
+                relay.coordination_toggle_epochs.iter_mut().chain([&mut relay.first_epoch]).chain(&mut relay.end_epoch)
+            });
+            let epochs = relay_epochs.chain(directory.cell_layouts.iter_mut().map(|layout| &mut layout.first_epoch));
+            epochs.filter(|number| **number == UNSCHEDULED_EPOCH.0).for_each(|number| *number = epoch.0);
+        })
     }
 
     /// Forgets the relays and cell layouts that no roster from `first_retained_epoch` on needs. Returns `None` if there

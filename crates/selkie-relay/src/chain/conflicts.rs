@@ -2,6 +2,8 @@
 //!
 //! Relays exchange their heads when they link, and before they ask for a snapshot. One that has found a conflict keeps
 //! its chain until a restore replaces it, and gives no snapshot to a peer on the other chain.
+//!
+//! A checkpoint that blocks the conditional restore at this relay's head also counts as a conflict, until the head changes.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +22,8 @@ pub struct Conflicts {
     height: Option<u64>,
     /// The peers whose last head was on another chain, with its height.
     peer_heights: BTreeMap<RelayId, u64>,
+    /// The height of a checkpoint that blocks the restore at the head.
+    pub blocking_height: Option<u64>,
 }
 
 /// Returns the head of `ledger` for a peer. It is empty if there is no ledger.
@@ -53,7 +57,7 @@ impl Conflicts {
     /// Returns the height of a conflict that this relay's own chain may be the wrong side of, or that a linked peer has.
     pub fn find_height(&self, context: &Context) -> Option<u64> {
         let linked = self.peer_heights.iter().find(|&(&peer, _)| context.peers.is_linked(peer));
-        self.height.or(linked.map(|(_, &height)| height))
+        self.height.or(self.blocking_height).or(linked.map(|(_, &height)| height))
     }
 
     /// Returns whether a snapshot from the same restore may replace this relay's chain.
@@ -67,12 +71,34 @@ impl Conflicts {
 
     /// Compares the head of `peer`, which is `None` for a relay outside the directory, with the chain of `ledger`.
     pub fn check_head(&mut self, context: &mut Context, ledger: &Ledger, peer: Option<RelayId>, head: wire::ChainHead) {
+        self.check_restore(context, ledger, peer, &head);
         let wire::ChainHead { checkpoint, handovers } = head;
         let Some(signed) = checkpoint.filter(|signed| find_contradiction(ledger, signed).is_some()) else {
             return self.peer_heights.retain(|&diverged, _| Some(diverged) != peer);
         };
         if let Ok(directory) = verify_handovers(&context.network, handovers) {
             self.check_checkpoint(context, ledger, peer, &signed, &directory);
+        }
+    }
+
+    /// Tells this relay's replica if `head` is authentic and blocks the restore at the head of `ledger`.
+    fn check_restore(&mut self, context: &mut Context, ledger: &Ledger, peer: Option<RelayId>, head: &wire::ChainHead) {
+        if self.blocking_height.is_none()
+            && let Some(signed) = &head.checkpoint
+            && let Ok(claimed) = Checkpoint::decode(&signed.checkpoint)
+            && ledger.checkpoint().is_blocked_by(&claimed)
+            && let Ok(directory) = verify_handovers(&context.network, head.handovers.clone())
+            && directory.replicas().restore_time() < ledger.directory().replicas().restore_time()
+            && directory.verify_checkpoint(signed).is_ok()
+        {
+            self.blocking_height = Some(claimed.height);
+            let report = registry_message::Body::BlockingCheckpoint(signed.checkpoint.clone());
+            send_registry_message(context, context.id, report);
+            tracing::error!(
+                peer = peer.map(tracing::field::display),
+                height = claimed.height,
+                "a peer holds checkpoints that the restore lacks; run `selkie network restore` with its chain"
+            );
         }
     }
 

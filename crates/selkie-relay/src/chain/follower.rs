@@ -109,6 +109,11 @@ impl Follower {
             let replicas = ledger.as_ref()?.directory().replicas();
             Some((replicas.restore_time(), replicas.version(), ledger.as_ref()?.checkpoint().height))
         });
+        if let [Some(earlier), Some(later)] = &ledgers
+            && earlier.blocks_restore(later.checkpoint(), later.directory())
+        {
+            ledgers.reverse();
+        }
         let [earlier, later] = ledgers;
         self.ledger = later;
         let earlier = earlier?;
@@ -256,7 +261,8 @@ impl Follower {
         Ok(())
     }
 
-    /// A chain with a later restore replaces this one at any height, and one with an earlier restore never does.
+    /// A chain with a later restore replaces this one at any height unless this one blocks it, and one with an earlier
+    /// restore never does.
     fn needs_snapshot(
         &mut self,
         context: &mut Context,
@@ -270,7 +276,9 @@ impl Follower {
         }
         let (replicas, own_replicas) = (directory.replicas(), self.get_directory().replicas());
         if replicas.restore_time() != own_replicas.restore_time() {
-            return Ok(replicas.restore_time() > own_replicas.restore_time());
+            let restored = Checkpoint::decode(&require_field("checkpoint", snapshot.checkpoint.as_ref())?.checkpoint)?;
+            let is_blocked = self.ledger().is_some_and(|ledger| ledger.blocks_restore(&restored, &directory));
+            return Ok(replicas.restore_time() > own_replicas.restore_time() && !is_blocked);
         }
         let is_old_enough = self.ledger.is_none() || Timestamp(claimed.time_ms) <= context.now - MIN_SNAPSHOT_AGE;
         let is_later = claimed.height > self.get_height() && replicas.version() >= own_replicas.version();
@@ -328,6 +336,7 @@ impl Follower {
             }
             _ => return Err(Rejection::malformed("the record is no snapshot, update or history")),
         };
+        self.conflicts.blocking_height = None;
         if !ledger.checkpoint().slashed_secrets.is_empty() {
             self.slashings.push(ledger.checkpoint().clone());
         }

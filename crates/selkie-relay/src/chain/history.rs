@@ -151,6 +151,7 @@ mod tests {
             root: MerkleRoot::from_bytes(&[height; 32]).unwrap(),
             directory_hash: [0; 32],
             lease_end_epoch: Epoch(0),
+            restore_kind: Default::default(),
             delta_hash: [0; 32],
             slashed_secrets: Vec::new(),
             replica_set_version: 0,

@@ -185,11 +185,19 @@ impl Ledger {
         (snapshot, self.updates.iter().skip(height.saturating_sub(base_height).try_into().unwrap_or(usize::MAX)))
     }
 
-    /// Returns the head if a restore follows the oldest retained state, which therefore replaces no revoked chain.
+    /// Returns whether this chain stays in place of the one whose head is `restored`, which names `directory`.
+    pub fn blocks_restore(&self, restored: &Checkpoint, directory: &Directory) -> bool {
+        self.directory().replicas().restore_time() < directory.replicas().restore_time()
+            && restored.is_blocked_by(self.checkpoint())
+    }
+
+    /// Returns the head if the oldest retained state does not replace every revoked chain: it precedes the last restore,
+    /// or is a conditional one.
     pub fn export_restored_head(&mut self) -> Option<wire::ChainSnapshot> {
         let [base_time, head_time] =
             [&self.base, &self.head].map(|version| version.directory.replicas().restore_time());
-        (base_time < head_time).then(|| self.get_hashed_head().to_snapshot())
+        let is_conditional = self.base.checkpoint.restore_kind == wire::RestoreKind::Conditional;
+        (base_time < head_time || is_conditional).then(|| self.get_hashed_head().to_snapshot())
     }
 
     /// The records that rebuild this ledger: its oldest state, what precedes that, and the updates after it.

@@ -34,21 +34,32 @@ pub async fn restore_registry(
 
 /// Takes from the [`RestoreFile`] in `storage` what the relay `relay_id` lacks, and removes the file.
 ///
-/// A chain or snapshot of the same restore stays: the relay can have got it from its peers, and voted since.
+/// A chain or snapshot of the same restore stays: the relay can have got it from its peers, and voted since. A chain
+/// that blocks the restore stays too, and so does the file.
 pub async fn install_restore(network: &Arc<Network>, relay_id: RelayId, storage: &Storage) -> io::Result<()> {
     let Some(file) = RestoreFile::find_latest(storage)? else { return Ok(()) };
-    let load_directory = |storage: &Storage| {
-        Follower::load(network, storage).map(|follower| follower.get_directory().clone()).map_err(io::Error::other)
-    };
-    let (segment, mut directory) = (file.get_segment(), load_directory(storage)?);
+    let load_follower = |storage: &Storage| Follower::load(network, storage).map_err(io::Error::other);
+    let follower = load_follower(storage)?;
+    let (segment, mut directory) = (file.get_segment(), follower.get_directory().clone());
     let is_new_restore = directory.replicas().restore_time() < file.restore_time;
     if is_new_restore {
         let (records, staging) =
             (file.read_chain()?, Storage::new(Arc::new(MemoryDisk::new())).map_err(io::Error::other)?);
         staging.replace(SEGMENT, &records).map_err(io::Error::other)?;
-        directory = load_directory(&staging)?;
+        let restored = load_follower(&staging)?;
+        directory = restored.get_directory().clone();
         if directory.replicas().restore_time() != file.restore_time {
             return Err(io::Error::other(format!("{segment} belongs to another network, or was renamed; delete it")));
+        }
+        if let Some((ledger, restored)) = follower.ledger().zip(restored.ledger())
+            && ledger.blocks_restore(restored.checkpoint(), &directory)
+        {
+            tracing::error!(
+                %segment,
+                height = ledger.checkpoint().height,
+                "ignored the restore file, which lacks checkpoints of this relay; run `selkie network restore` with this chain"
+            );
+            return Ok(());
         }
         file.storage.replace(SEGMENT, &records).map_err(io::Error::other)?;
     }

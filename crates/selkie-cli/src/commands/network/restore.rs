@@ -47,9 +47,13 @@ pub struct Arguments {
     /// Accept a chain that lacks changes since the backup; those registrations, removals and takeovers are undone
     #[arg(long)]
     allow_incomplete_chain: bool,
-    /// Accept a chain whose end no running relay confirms; any later checkpoints on other disks are undone
+    /// Accept a chain whose end no running relay confirms
     #[arg(long)]
     allow_unconfirmed_chain: bool,
+    /// Start the registry although a relay holds later checkpoints; their changes are undone, and the messages of the epochs
+    /// whose rosters they changed are lost
+    #[arg(long)]
+    discard_later_checkpoints: bool,
 }
 
 pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<()> {
@@ -64,6 +68,7 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
         now: environment.clock.get_time(),
         allow_old_backup: arguments.allow_old_backup,
         allow_incomplete_chain: arguments.allow_incomplete_chain,
+        discard_later_checkpoints: arguments.discard_later_checkpoints,
     };
 
     let spinner = start_spinner("Restoring the registry");
@@ -85,7 +90,7 @@ pub async fn restore_registry(arguments: &Arguments, output: Output) -> Result<(
     );
     ensure!(
         relay_count > 0 || arguments.allow_unconfirmed_chain,
-        "no relay answers to confirm that the chain ends at height {}, and a restore undoes all later changes. Start the \
+        "no relay answers to confirm that the chain ends at height {}, and a restore can undo later changes. Start the \
          remaining relays, or try the chain of each, and pass --allow-unconfirmed-chain with the highest",
         chain.head.height
     );

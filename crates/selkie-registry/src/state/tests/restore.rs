@@ -4,7 +4,7 @@ use prost::Message;
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 use selkie_protocol::wire::operator_command::Action;
-use selkie_protocol::{RejectionCode, wire};
+use selkie_protocol::{RejectionCode, RelayKeys, Timestamp, wire};
 use selkie_rln::TreeNode;
 
 use super::Fixture;
@@ -51,7 +51,10 @@ impl Fixture {
         let replicas: Vec<_> = known.chain([make_new_relay(9).1]).collect();
         self.registry = backup;
         let incomplete_count = self.registry.replay_chain(chain).unwrap();
-        let cut = self.registry.continue_chain(chain, &self.keys.operator_keys, &replicas, self.now).unwrap();
+        let cut = self
+            .registry
+            .continue_chain(chain, &self.keys.operator_keys, &replicas, self.now, wire::RestoreKind::Conditional)
+            .unwrap();
         assert_eq!(cut.checkpoint.previous_hash, chain.head.hash);
         self.reload_snapshot();
         incomplete_count
@@ -122,6 +125,49 @@ fn every_member_gets_the_status_that_the_chain_gave_it() {
 }
 
 #[test]
+fn restore_from_an_old_chain_changes_no_roster_that_later_checkpoints_have_leased() {
+    let mut fixture = Fixture::new(9);
+    let (backup, chain) = (fixture.registry.clone(), fixture.describe_chain());
+    let lost = fixture.cut_after(3 * fixture.network.parameters().lease());
+    fixture.restore_backup(backup, &chain);
+    // Commands and a cut without a majority's time can precede the first lease of the restored registry.
+    let removal = Action::RemoveRelay(encode_public_key(&fixture.keys.relay_keys[8]));
+    for action in [Action::AdmitRelay(make_new_relay(1).1), removal, make_layout(1)] {
+        let sequence = fixture.registry.get_command_sequence() + 1;
+        let command = sign_command(&fixture.network, &fixture.keys.operator_keys, sequence, action);
+        fixture.expect_outcome(&command, Outcome::Done);
+        let order = fixture.registry.make_cut_order(Timestamp(0), 0, 0);
+        fixture.registry.cut_checkpoint(&order, super::CHECKPOINT_VERSION).unwrap();
+    }
+    let is_cut_due = fixture.registry.is_cut_due(chain.head.time, 0, SECOND, false);
+    let restored = fixture.cut_after(Duration::ZERO);
+    let lease_end_epoch = lost.checkpoint.lease_end_epoch;
+    for epoch in START_EPOCH.through(lease_end_epoch.previous()) {
+        let [expected, actual] = [&lost, &restored].map(|cut| *cut.directory.get_roster(epoch).unwrap().hash());
+        assert_eq!(actual, expected, "epoch {epoch}");
+    }
+    let get_relay = |keys: &RelayKeys| restored.directory.get_relay(keys.relay_id()).unwrap();
+    assert_eq!([1, 9].map(|seed| get_relay(&make_new_relay(seed).0).first_epoch), [lease_end_epoch; 2]);
+    assert_eq!(get_relay(&fixture.keys.relay_keys[8]).end_epoch, Some(lease_end_epoch));
+    assert_eq!(restored.directory.get_newest_cell_layout().unwrap().first_epoch, lease_end_epoch.0);
+    assert!(is_cut_due);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the restore has changed a leased roster")]
+fn known_issue_restore_from_a_chain_without_an_admission_changes_its_rosters() {
+    let mut fixture = Fixture::new(9);
+    let (backup, chain) = (fixture.registry.clone(), fixture.describe_chain());
+    let admission = Action::AdmitRelay(make_new_relay(1).1);
+    fixture.expect_outcome(&sign_command(&fixture.network, &fixture.keys.operator_keys, 1, admission), Outcome::Done);
+    let lost = fixture.cut_after(3 * fixture.network.parameters().lease());
+    fixture.restore_backup(backup, &chain);
+    let cuts = [lost, fixture.cut_after(SECOND)];
+    let [expected, actual] = cuts.map(|cut| *cut.directory.get_roster(fixture.now.epoch()).unwrap().hash());
+    assert_eq!(actual, expected, "known issue: the restore has changed a leased roster");
+}
+
+#[test]
 fn restore_keeps_the_leased_rosters_and_no_later_command_can_be_replayed() {
     let mut fixture = Fixture::new(9);
     let backup = fixture.registry.clone();
@@ -134,6 +180,7 @@ fn restore_keeps_the_leased_rosters_and_no_later_command_can_be_replayed() {
     }
     let chain = fixture.describe_chain();
     fixture.restore_backup(backup, &chain);
+    fixture.cut_after(Duration::ZERO);
 
     for epoch in START_EPOCH.through(chain.head.lease_end_epoch) {
         let [old, new] =

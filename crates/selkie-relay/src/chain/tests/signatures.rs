@@ -40,14 +40,21 @@ fn surplus_data_in_an_update_is_neither_kept_nor_passed_on() {
 
 /// Returns the registry's head as the checkpoint of a restore onto relays 4 to 8, which `keys` signs.
 pub fn make_restored_snapshot(cluster: &Cluster, keys: &RelayKeys) -> wire::ChainSnapshot {
+    make_snapshot_with_kind(cluster, keys, wire::RestoreKind::Unconditional)
+}
+
+fn make_snapshot_with_kind(cluster: &Cluster, keys: &RelayKeys, kind: wire::RestoreKind) -> wire::ChainSnapshot {
     let (network, snapshot) = (&cluster.network.network, cluster.registry.make_snapshot());
     let public_keys = cluster.network.relay_keys[4..].iter().map(|keys| keys.public_key().as_bytes().to_vec().into());
     let mut directory = wire::Directory::decode(snapshot.directory).unwrap();
     directory.handovers.push(sign_restore(keys, network.genesis.replicas(), public_keys.collect(), cluster.get_time()));
     let directory = Bytes::from(directory.encode_to_vec());
-    let head = wire::Checkpoint::decode(snapshot.checkpoint.unwrap().checkpoint).unwrap();
+    let mut head = wire::Checkpoint::decode(snapshot.checkpoint.unwrap().checkpoint).unwrap();
+    // The head that a conditional restore continues is 1 ms older, and so does not block it.
+    head.time_ms += u64::from(kind == wire::RestoreKind::Conditional);
     let directory_hash = hash_bytes(&directory).to_vec().into();
-    let checkpoint = wire::Checkpoint { directory_hash, replica_set_version: 1, ..head }.encode_to_vec();
+    let checkpoint =
+        wire::Checkpoint { directory_hash, replica_set_version: 1, restore_kind: kind.into(), ..head }.encode_to_vec();
     let signatures =
         vec![wire::ReplicaSignature { signer_index: 0, signature: sign_checkpoint(keys, &network.id, &checkpoint) }];
     let checkpoint = Some(wire::SignedCheckpoint { checkpoint: checkpoint.into(), signatures });
@@ -118,6 +125,49 @@ fn relays_leave_a_revoked_chain_of_any_height_while_the_restored_registry_signs_
             assert!((0..9).all(|index| count_updates(index) == 2), "a snapshot has replaced a prefix of the chain");
         }
     }
+}
+
+#[test]
+fn only_a_signed_later_checkpoint_blocks_a_conditional_restore() {
+    let mut cluster = Cluster::start(9);
+    cluster.add_member(1);
+    cluster.run_for(SECOND);
+    cluster.partition(|index| index == 8);
+    let restored = make_snapshot_with_kind(&cluster, &cluster.network.operator_keys, wire::RestoreKind::Conditional);
+    cluster.add_member(2);
+    cluster.run_for(SECOND);
+    for index in [7, 8] {
+        cluster.deliver_chain_message(index, index, chain_message::Body::Snapshot(restored.clone()));
+    }
+    assert_eq!([7, 8].map(|index| cluster.nodes[index].chain.get_height()), [3, 2]);
+    for (signature_count, expected) in [(2, None), (3, Some(3))] {
+        let mut signed = cluster.registry.make_snapshot().checkpoint.unwrap();
+        signed.signatures.truncate(signature_count);
+        let head = wire::ChainHead { checkpoint: Some(signed), handovers: Vec::new() };
+        let node = &mut cluster.nodes[8];
+        node.chain.follower.handle_head(&mut node.context, None, head);
+        assert_eq!(node.chain.follower.conflicts.find_height(&node.context), expected);
+    }
+}
+
+#[test]
+fn later_chain_that_was_unreadable_replaces_a_conditional_restore() {
+    let mut cluster = Cluster::start(9);
+    cluster.add_member(1);
+    cluster.run_for(SECOND);
+    let restored = make_snapshot_with_kind(&cluster, &cluster.network.operator_keys, wire::RestoreKind::Conditional);
+    cluster.add_member(2);
+    cluster.run_for(SECOND);
+    cluster.partition(|index| index == 8);
+    cluster.disks[8].mark_bad_sector("chain-0.seg", 0);
+    cluster.restart_node(8);
+    cluster.deliver_chain_message(8, 8, chain_message::Body::Snapshot(restored));
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.nodes[8].chain.get_height(), 2);
+    cluster.disks[8].clear_bad_sectors();
+    cluster.run_for(25 * SECOND);
+    cluster.restart_node(8);
+    assert_eq!(cluster.nodes[8].chain.get_height(), 3);
 }
 
 #[test]
