@@ -17,6 +17,15 @@ pub struct IssueRequest {
     pub blinded_message: Vec<u8>,
     /// An invitation code, or a token for the operator's check. An open issuer needs none.
     pub credential: Option<String>,
+    /// The network that the voucher is for, in hexadecimal. The issuer of any other refuses, and spends nothing.
+    pub network_id: Option<String>,
+}
+
+impl IssueRequest {
+    /// Returns whether the request names a network other than `network_id`.
+    pub fn is_for_other_network(&self, network_id: &crate::NetworkId) -> bool {
+        self.network_id.as_ref().is_some_and(|requested| !requested.eq_ignore_ascii_case(&hex::encode(network_id)))
+    }
 }
 
 /// Exchanges a withdrawn stake for a new voucher. Repeating a request returns the same signature.

@@ -72,8 +72,11 @@ impl IssuerClient {
         credential: Option<&str>,
     ) -> Result<Voucher, IssuerError> {
         let blinded = BlindedVoucher::new(&self.issuer_key, &self.network_id, owner_key)?;
-        let request =
-            IssueRequest { blinded_message: blinded.get_message().to_vec(), credential: credential.map(str::to_owned) };
+        let request = IssueRequest {
+            blinded_message: blinded.get_message().to_vec(),
+            credential: credential.map(str::to_owned),
+            network_id: Some(hex::encode(self.network_id)),
+        };
         self.post_request(VOUCHERS_PATH, &request, &blinded).await
     }
 

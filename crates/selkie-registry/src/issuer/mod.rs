@@ -220,6 +220,11 @@ async fn issue_voucher(
     request: Result<Json<IssueRequest>, JsonRejection>,
 ) -> Result<Json<IssueResponse>, Failure> {
     let (Json(request), _permit) = (request?, issuer.admit_request()?);
+    if request.is_for_other_network(&issuer.network.id.0) {
+        return Err(Failure::forbid(
+            "this issuer serves another network: ask the operator for the current network file",
+        ));
+    }
     let claims = issuer.check_credential(request.credential.as_deref()).await?;
     let issuer = issuer.clone();
     run_blocking(move || issuer.sign_message(claims, &request.blinded_message)).await

@@ -8,7 +8,7 @@ use selkie_protocol::testing::TestNetwork;
 use selkie_protocol::wire;
 use selkie_protocol::{Network, NetworkFile, StatusStatement};
 use selkie_storage::{Disk, DiskFault, MemoryDisk, Storage};
-use selkie_voucher::{IssuerClient, IssuerError, OwnerKey, Voucher};
+use selkie_voucher::{BlindedVoucher, IssuerClient, IssuerError, OwnerKey, Voucher};
 use tokio::net::TcpListener;
 
 use super::{InvitationKey, Issuer, LedgerStorage, OpenError, Policy, repair_ledger};
@@ -85,6 +85,27 @@ async fn invitation_buys_one_voucher_across_a_full_disk_and_a_power_cut() {
     let pasted_code = format!(" {}\n", code.to_lowercase().replace('-', " \r\n"));
     assert_eq!(get_status(client.request_voucher(&make_key(2), Some(&pasted_code)).await), 409);
     assert_eq!(get_status(client.request_voucher(&make_key(1), Some(&pasted_code)).await), 200);
+}
+
+#[tokio::test]
+async fn request_for_another_network_leaves_the_code_unspent() {
+    let (network, (listener, url)) = (make_network(5).network, bind_loopback().await);
+    let storage = open_copies([&Arc::default(), &Arc::default()]);
+    let issuer = Issuer::open(network.clone(), ISSUER_KEY.clone(), storage, Policy::Invitations).unwrap();
+    tokio::spawn(issuer.serve(listener, std::future::pending()));
+    let [other_client, client] =
+        [[9; 32], network.id.0].map(|id| IssuerClient::new(&url, &network.file.issuer.public_key, &id).unwrap());
+    let code = InvitationKey::new(&ISSUER_KEY).generate_code(&mut rand::rng());
+    let result = other_client.request_voucher(&make_key(1), Some(&code)).await;
+    assert!(result.is_err_and(|error| error.is_credential_unspent() && error.to_string().contains("another network")));
+    assert_eq!(get_status(client.request_voucher(&make_key(2), Some(&code)).await), 200);
+
+    // The request of 0.2.0 has no `network_id`.
+    let blinded = BlindedVoucher::new(&ISSUER_KEY.get_public_key(), &network.id.0, &make_key(2)).unwrap();
+    let message: String = blinded.get_message().iter().map(|byte| format!("{byte:02x}")).collect();
+    let body = std::collections::BTreeMap::from([("blinded_message", message), ("credential", code)]);
+    let request = selkie_voucher::configure_http_client().build().unwrap().post(format!("{url}/v1/vouchers"));
+    assert_eq!(request.json(&body).send().await.unwrap().status(), 200);
 }
 
 #[tokio::test]
