@@ -1,11 +1,13 @@
 //! Registration, withdrawal, refund and moving an identity. These need no member connection, so any process runs them.
 
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use bytes::Bytes;
 use selkie_protocol::wire::{self, MemberState, registry_request, registry_response};
 use selkie_protocol::{Directory, EPOCH_DURATION, MAX_CHECKPOINT_LAG, Network, Rejection, RejectionCode, Timestamp};
 use selkie_voucher::{IssuerClient, IssuerError, Statement, Voucher};
+use tokio::sync::Mutex;
 
 use super::Client;
 use super::ownership::Request;
@@ -175,28 +177,28 @@ impl Client {
 
     /// Returns the signature of the voucher of `identity`, and stores it before anything else can fail.
     async fn obtain_voucher(&self, identity: &Identity, credential: Option<&str>) -> Result<Vec<u8>> {
-        let key = CacheKey::VoucherSignature;
+        let (key, issuer) = (CacheKey::VoucherSignature, self.create_issuer_client()?);
         loop {
-            if let Some(signature) = self.read_store(|store| store.load_voucher(identity, key))? {
-                return Ok(signature);
-            }
-            let issuer = self.create_issuer_client()?;
-            let reserved = self.update_store(|store| store.reserve_credential(identity, credential))?;
-            let reserved = reserved.as_deref();
-            let error = match retry_request(|| async {
-                Ok(issuer.request_voucher(&identity.owner_key, reserved).await?)
+            let last_credential = Mutex::new(None);
+            let result = retry_request(|| async {
+                // Before any attempt, another call can have stored the voucher or replaced the credential.
+                let reserved = match self.update_store(|store| match store.load_voucher(identity, key)? {
+                    Some(signature) => Ok(ControlFlow::Break(signature)),
+                    None => store.reserve_credential(identity, credential).map(ControlFlow::Continue),
+                })? {
+                    ControlFlow::Break(signature) => return Ok(signature),
+                    ControlFlow::Continue(reserved) => reserved,
+                };
+                last_credential.lock().await.clone_from(&reserved);
+                let Voucher { signature, .. } =
+                    issuer.request_voucher(&identity.owner_key, reserved.as_deref()).await?;
+                self.update_store(|store| store.save_voucher(identity, key, &signature)).map(|()| signature)
             })
-            .await
-            {
-                Ok(Voucher { signature, .. }) => {
-                    return self
-                        .update_store(|store| store.save_voucher(identity, key, &signature))
-                        .map(|()| signature);
-                }
-                Err(error) => error,
-            };
+            .await;
+            let Err(error) = result else { return result };
+            let reserved = last_credential.into_inner();
             let is_unspent = matches!(&error, Error::Issuer(cause) if cause.is_credential_unspent());
-            let Some(refused) = reserved.filter(|_| is_unspent) else { return Err(error) };
+            let Some(refused) = reserved.as_deref().filter(|_| is_unspent) else { return Err(error) };
             self.update_store(|store| store.release_credential(refused))?;
             if credential.is_none_or(|offered| offered == refused) {
                 return Err(error);

@@ -229,7 +229,7 @@ impl Dialer for Network {
 
 pub struct Home {
     pub client: Client,
-    directory: TempDir,
+    pub directory: TempDir,
 }
 
 impl Home {

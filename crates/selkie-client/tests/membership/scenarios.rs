@@ -1,11 +1,13 @@
 //! One schedule for each way in which a member could lose its stake or get a wrong answer.
 
 use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use selkie_client::{Clock, Error, Membership};
-use selkie_protocol::{EPOCH_DURATION, MESSAGE_LIMIT};
+use selkie_client::{Client, Clock, Environment, Error, Membership};
+use selkie_protocol::{EPOCH_DURATION, MESSAGE_LIMIT, Timestamp};
 use selkie_registry::issuer::Policy;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -128,6 +130,56 @@ async fn repeated_registration_spends_no_second_code_wherever_the_first_ended() 
         home.register(Some(&codes[1])).await.unwrap();
         network.create_home().register(Some(&codes[1])).await.unwrap();
     }
+}
+
+/// Runs a callback at each reading of the time, which precedes each of a client's transactions.
+struct CallbackClock<F>(Network, F);
+
+impl<F: Fn() + Send + Sync + 'static> Clock for CallbackClock<F> {
+    fn get_time(&self) -> Timestamp {
+        self.1();
+        self.0.get_time()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn registration_spends_no_second_code_whenever_another_process_stores_the_voucher() {
+    let network = Network::start(0).await;
+    for call_index in 0..8 {
+        let (home, code) = (network.create_home(), network.create_code());
+        network.cut_off_registry();
+        home.register(Some(&code)).await.unwrap_err();
+        network.heal_cut(false);
+        // The other process has reserved `code`, and awaits the issuer's answer.
+        home.execute_sql(&format!(
+            "UPDATE member SET credential = '{code}'; UPDATE cache SET name = 'in_flight' WHERE name = 'voucher_signature'"
+        ));
+        let (path, call_count) = (home.directory.path().join("client.sqlite"), AtomicU32::new(0));
+        let store_voucher = move || {
+            if call_count.fetch_add(1, Ordering::Relaxed) == call_index {
+                let sql = "UPDATE member SET credential = NULL;
+                           UPDATE OR REPLACE cache SET name = 'voucher_signature' WHERE name = 'in_flight'";
+                rusqlite::Connection::open(&path).unwrap().execute_batch(sql).unwrap();
+            }
+        };
+        let clock = Arc::new(CallbackClock(network.clone(), store_voucher));
+        let client =
+            Client::open_with(Some(home.directory.path()), Environment { clock, ..home.environment().clone() });
+        let second_code = network.create_code();
+        client.unwrap().register(Some(&second_code)).await.unwrap();
+        let result = network.create_home().register(Some(&second_code)).await;
+        assert!(result.is_ok(), "call_index = {call_index}: {result:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn registration_stops_retrying_a_credential_that_another_call_has_replaced() {
+    let network = Network::start_with_policy(0, start_failing_hook().await).await;
+    let home = network.create_home();
+    timeout(Duration::from_secs(1), home.register(Some("failing"))).await.unwrap_err();
+    let retry = sleep(Duration::from_secs(20)).then(|()| home.register(None));
+    let (replacement, retry) = tokio::join!(home.register(Some("right")), retry);
+    replacement.and(retry).unwrap();
 }
 
 #[tokio::test(start_paused = true)]
