@@ -47,8 +47,8 @@ pub fn open_lock_file(path: &Path) -> io::Result<ForkSafeFile> {
     Ok(file)
 }
 
-/// Copies a network file and its proving key into `home`, unless it belongs to another network. Returns the file of the
-/// same network that it has replaced.
+/// Copies a network file and its proving key into `home`, unless it may hold a stake in another network. Returns the file
+/// of the same network that it has replaced.
 pub fn install_network(home: &Path, network_file: &Path) -> Result<Option<Network>> {
     let mut network = Network::load(network_file)?;
     let installed_file = home.join(NETWORK_FILE);
@@ -57,12 +57,16 @@ pub fn install_network(home: &Path, network_file: &Path) -> Result<Option<Networ
         result => result.transpose()?,
     };
     // A restored database has no network file beside it, or a wrong one.
-    let network_id = Store::read_network_id(&home.join(DATABASE_FILE))?.or(previous.as_ref().map(|file| file.id));
-    if network_id.is_some_and(|network_id| network_id != network.id) {
+    let stored_id = Store::read_network_id(&home.join(DATABASE_FILE))?;
+    // Without a database, the file can be an operator's original.
+    if stored_id.is_none() && previous.as_ref().is_some_and(|previous| previous.id != network.id) {
         return Err(Error::WrongNetwork);
     }
     let key_file = network_file.with_file_name("").join(&network.file.proof.proving_key_file);
     let proving_key = read_proving_key(&key_file, &network.proving_key_hash)?;
+    if let Some(stored_id) = stored_id.filter(|&stored_id| stored_id != network.id) {
+        Store::open(&home.join(DATABASE_FILE), &stored_id)?.change_network(&network.id)?;
+    }
     // An application may pass its bundled file at every start, which must not bring revoked replicas back.
     let get_restore_time = |network: &Network| network.get_restore_time(&network.genesis);
     if let Some(newer) = previous.as_ref().filter(|previous| {
@@ -145,6 +149,8 @@ fn replace_file(path: &Path, content: &[u8]) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::store::Member;
+    use crate::{Client, Identity, Membership};
 
     fn write_network(directory: &Path, restore_time_ms: Option<u64>) -> std::path::PathBuf {
         let mut file = selkie_protocol::testing::TestNetwork::new(5).network.file.clone();
@@ -180,5 +186,50 @@ mod tests {
         std::fs::write(home.path().join(NETWORK_FILE), "typo").unwrap();
         install_network(home.path(), &write_network(source.path(), None)).unwrap();
         assert!(Network::load(&home.path().join(NETWORK_FILE)).is_ok());
+    }
+
+    /// Returns the files of two networks.
+    fn write_two_networks(directory: &Path) -> [std::path::PathBuf; 2] {
+        let paths = [write_network(directory, None), directory.join("other.toml")];
+        let mut file = Network::load(&paths[0]).unwrap().file;
+        file.first_epoch += 1;
+        std::fs::write(&paths[1], Network::new(file).unwrap().to_toml()).unwrap();
+        paths
+    }
+
+    #[tokio::test]
+    async fn home_takes_another_network_unless_it_may_hold_a_stake() {
+        use Membership::{Active, Unregistered};
+        for (membership, credential) in
+            [(None, None), (Some(Unregistered), None), (Some(Unregistered), Some("code")), (Some(Active), None)]
+        {
+            let [source, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let paths = write_two_networks(source.path());
+            let (client, identity) =
+                (Client::create(home.path(), &paths[0]).unwrap(), Identity::generate(&mut rand::rng()));
+            client.create_channel("friends").unwrap();
+            if let Some(membership) = membership {
+                client.update_store(|store| store.save_member(&Member::new(identity.clone(), membership, 0))).unwrap();
+                client.update_store(|store| store.reserve_credential(&identity, credential)).unwrap();
+            }
+            let has_stake = membership == Some(Active) || credential.is_some();
+            let is_refused = matches!(Client::create(home.path(), &paths[1]), Err(Error::WrongNetwork));
+            assert_eq!(is_refused, has_stake, "membership = {membership:?}, credential = {credential:?}");
+            let reopened = Client::open(home.path()).unwrap();
+            assert_eq!(reopened.environment().network.id, Network::load(&paths[usize::from(!has_stake)]).unwrap().id);
+            assert_eq!(reopened.list_channels().unwrap(), ["friends"]);
+        }
+    }
+
+    #[tokio::test]
+    async fn client_of_the_former_network_can_neither_store_nor_load_a_member() {
+        let [source, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [former, current] =
+            write_two_networks(source.path()).map(|path| Client::create(home.path(), &path).unwrap());
+        let identity = Identity::generate(&mut rand::rng());
+        assert!(matches!(former.adopt_identity(identity.clone(), 0), Err(Error::WrongNetwork)));
+        assert!(matches!(former.create_channel("friends"), Err(Error::WrongNetwork)));
+        current.adopt_identity(identity, 0).unwrap();
+        assert!(matches!(former.get_identity(), Err(Error::WrongNetwork)));
     }
 }

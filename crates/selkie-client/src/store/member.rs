@@ -2,7 +2,7 @@
 
 use rusqlite::Row;
 use rusqlite::types::FromSqlError;
-use selkie_protocol::Timestamp;
+use selkie_protocol::{NetworkId, Timestamp};
 use selkie_rln::IdentitySecret;
 use selkie_voucher::OwnerKey;
 
@@ -30,7 +30,9 @@ impl Member {
 impl Store {
     pub(crate) fn load_member(&self) -> Result<Option<Member>> {
         let sql = "SELECT secret, owner_seed, state, refund_time_ms, leaf_index, included_height, revision FROM member";
-        self.query_optional(sql, [], read_member)
+        let member = self.query_optional(sql, [], read_member)?;
+        // Another process may have called `change_network`.
+        self.check_network().map(|()| member)
     }
 
     /// Returns the member, unless no registration has completed.
@@ -132,6 +134,26 @@ impl Store {
         self.run_transaction(|| match self.load_member()? {
             Some(member) if member.identity.secret == identity.secret => self.load_cached(key),
             _ => Ok(None),
+        })
+    }
+
+    /// Moves the database to `network_id`, with its keys and channels. Fails if it has used its network, or may hold a
+    /// stake in it. Other open stores of the file can then neither write nor load the member.
+    pub(crate) fn change_network(self, network_id: &NetworkId) -> Result<()> {
+        self.run_transaction(|| {
+            let has_stake = match self.load_member()? {
+                Some(member) => member.membership != Membership::Unregistered || self.may_hold_stake()?,
+                None => false,
+            };
+            // A predecessor of an unregistered member can have left these.
+            let sql = "SELECT EXISTS (SELECT 1 FROM inbox UNION ALL SELECT 1 FROM outbox
+                                      UNION ALL SELECT 1 FROM channels WHERE complete_epochs != x'')";
+            if has_stake || self.query_value(sql, [])? {
+                return Err(Error::WrongNetwork);
+            }
+            self.connection.execute_batch("DELETE FROM cache; DELETE FROM admissions")?;
+            let sql = "UPDATE device SET network_id = ?, clock_offset_ms = 0, verified_time_ms = NULL";
+            self.execute(sql, [network_id.0]).map(drop)
         })
     }
 

@@ -113,7 +113,7 @@ impl Store {
     }
 
     fn initialize(&self) -> Result<()> {
-        self.run_transaction(|| {
+        self.connection.run_transaction(|| {
             self.verify_copy()?;
             // Another process changes the stamp only under the write lock, which this transaction holds.
             let file_id = &self.stamp.as_ref().map(StampFile::read_stamp).transpose()?.unwrap_or_default();
@@ -248,10 +248,12 @@ impl Store {
         })
     }
 
-    /// See [`Database::run_transaction`].
+    /// See [`Database::run_transaction`]. It fails once another process has called [`Self::change_network`].
     pub(crate) fn run_transaction<T>(&self, body: impl FnOnce() -> Result<T>) -> Result<T> {
-        self.open_connection()?;
-        self.connection.run_transaction(body)
+        if !self.open_connection()?.is_autocommit() {
+            return body();
+        }
+        self.connection.run_transaction(|| self.check_network().and_then(|()| body()))
     }
 
     fn execute(&self, sql: &str, parameters: impl Params) -> Result<usize> {
