@@ -45,7 +45,7 @@ impl fmt::Debug for MessageUid {
 pub(crate) struct InviteDate {
     /// Where a subscriber starts to read. It comes from a verified time if possible, so that no clock makes it too late.
     pub first_epoch: Epoch,
-    /// The epoch by the inviter's clock. Earlier ones are never reported as expired.
+    /// The epoch by the inviter's clock. Epochs over half the retention before it are never reported as expired or lost.
     pub invite_epoch: Epoch,
 }
 

@@ -162,6 +162,25 @@ async fn catch_up_is_incomplete_with_a_lost_period_or_an_undismissed_expired_one
     }
 }
 
+#[tokio::test]
+async fn catch_up_lists_the_expired_epoch_that_it_has_skipped_ahead_of_the_verified_time() {
+    let (home, client) = create_member();
+    client.create_channel("friends").unwrap();
+    client.suspend();
+    // The channel's first epoch has expired by the clock, but not by the time of the last checkpoint.
+    let verified_time = SystemClock.get_time().epoch().start_time() - Duration::from_secs(1);
+    let epoch = (verified_time - client.environment().network.parameters().retention()).epoch();
+    let sql = format!(
+        "UPDATE channels SET first_epoch = {epoch}, invite_epoch = {epoch}; UPDATE device SET verified_time_ms = {}",
+        verified_time.0
+    );
+    rusqlite::Connection::open(home.path().join("client.sqlite")).unwrap().execute_batch(&sql).unwrap();
+    client.resume();
+    assert_eq!(client.list_expired(None).unwrap(), []);
+    assert_eq!(catch_up_through_mock_owner(&home, &client).await, CatchUpResult::Incomplete);
+    assert_eq!(client.list_expired(None).unwrap().pop().map(|period| period.epochs), Some(epoch..epoch.next()));
+}
+
 /// Takes the lock file of `home`, checks that `client` waits for an answer, and then answers with `Unconfirmed`.
 async fn catch_up_through_mock_owner(home: &TempDir, client: &Client) -> CatchUpResult {
     let owner_lock = fs::OpenOptions::new().write(true).open(home.path().join("owner.lock")).unwrap();

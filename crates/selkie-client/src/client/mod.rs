@@ -418,7 +418,8 @@ impl Client {
     pub async fn wait_until_caught_up(&self) -> Result<CatchUpResult> {
         let result = self.wait_for_store_answers().await?;
         let core = &self.shared.lock_state().core;
-        let is_incomplete = core.store().has_unreadable_epochs(&core.environment().network, self.shared.get_time())?;
+        let is_incomplete =
+            core.store().record_unreadable_epochs(&core.environment().network, self.shared.get_time())?;
         Ok(if is_incomplete { CatchUpResult::Incomplete } else { result })
     }
 

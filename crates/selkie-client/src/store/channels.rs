@@ -224,6 +224,12 @@ impl Store {
         Ok(match invite.date {
             // The inviter's clock or this phone's is wrong, so the invite can be of any age.
             Some(date) if date.first_epoch > network_time.epoch() => InviteDate { first_epoch: Epoch(0), ..date },
+            // An invite precedes its join, so only its verified time is reliable.
+            Some(date) if date.invite_epoch > network_time.epoch() => {
+                let is_verified = date.first_epoch > Epoch(0);
+                let invite_epoch = if is_verified { date.first_epoch } else { get_first_epoch(network_time) };
+                InviteDate { invite_epoch, ..date }
+            }
             Some(date) => date,
             None => InviteDate {
                 first_epoch: get_first_epoch(verified_time.unwrap_or(network_time)),
@@ -233,9 +239,10 @@ impl Store {
     }
 
     /// Corrects the channels that a fast clock has made start after `current_epoch`. Their true start is unknown, so they
-    /// read all that the network retains.
+    /// read all that the network retains. A date after `current_epoch` falls back to the verified start, if there is one.
     pub(crate) fn correct_future_dates(&self, current_epoch: Epoch) -> Result<()> {
-        let sql = "UPDATE channels SET first_epoch = iif(first_epoch > ?1, 0, first_epoch), invite_epoch = min(invite_epoch, ?1)
+        let sql = "UPDATE channels SET first_epoch = iif(first_epoch > ?1, 0, first_epoch),
+                       invite_epoch = iif(first_epoch BETWEEN 1 AND ?1, first_epoch, min(invite_epoch, ?1))
                    WHERE max(first_epoch, invite_epoch) > ?1";
         self.execute(sql, [current_epoch.0]).map(drop)
     }

@@ -2,12 +2,19 @@
 
 use selkie_protocol::{Epoch, Network, Timestamp};
 
-use super::{Channel, Store};
+use super::{CacheKey, Channel, Store};
 use crate::{ExpiredPeriod, Result};
 
 /// Returns the oldest epoch that the stores hold at `time`.
 pub(crate) fn get_oldest_retained_epoch(network: &Network, time: Timestamp) -> Epoch {
     (time - network.parameters().retention()).epoch().max(Epoch(network.file.first_epoch))
+}
+
+/// Returns the first epoch in which `channel` may have existed. An invite does not show whether its maker was offline
+/// since `first_epoch` or had a fast clock. The tolerance is below the retention, so a new channel has no expired period.
+fn get_first_reported_epoch(network: &Network, channel: &Channel) -> Epoch {
+    let clock_tolerance = network.parameters().retention() / 2;
+    (channel.invite_epoch.start_time() - clock_tolerance).epoch().max(Epoch(network.file.first_epoch))
 }
 
 fn count_epochs(periods: &[ExpiredPeriod]) -> u64 {
@@ -38,12 +45,18 @@ impl Store {
         Ok(Self::find_expired(network, &channels, end_epoch, |channel| channel.dismissed_end_epoch))
     }
 
-    /// Whether a catch-up at the phone's time `now` has skipped a lost epoch, or an expired one that is not dismissed.
-    /// A catch-up skips by the network time, which can be an epoch ahead of the verified time of [`Self::list_expired`].
-    pub(crate) fn has_unreadable_epochs(&self, network: &Network, now: Timestamp) -> Result<bool> {
+    /// Returns whether a catch-up at the phone's time `now` has skipped a lost epoch, or an expired one that is not dismissed.
+    /// A catch-up skips by the network time, which can be an epoch ahead of the verified time. This records such an
+    /// epoch for [`Self::list_expired`].
+    pub(crate) fn record_unreadable_epochs(&self, network: &Network, now: Timestamp) -> Result<bool> {
         let channels = self.load_channels()?;
         let end_epoch = get_oldest_retained_epoch(network, self.estimate_network_time(now)?);
         let expired = Self::find_expired(network, &channels, end_epoch, |channel| channel.dismissed_end_epoch);
+        // The limit keeps a wrong clock or a lying proxy from hiding retained epochs behind a dismissal.
+        let skipped_end_epoch = end_epoch.min(self.get_verified_expiry_end(network)?.next());
+        if !expired.is_empty() && skipped_end_epoch > self.get_expiry_end(network)? {
+            self.save_cached(CacheKey::SkippedEndEpoch, &skipped_end_epoch.0)?;
+        }
         Ok(!expired.is_empty() || self.count_lost(network, &channels)? > 0)
     }
 
@@ -51,7 +64,7 @@ impl Store {
     pub(crate) fn find_lost(&self, network: &Network, channels: &[Channel]) -> Result<Vec<ExpiredPeriod>> {
         let first_retained_epoch = self.get_expiry_end(network)?;
         let periods = channels.iter().flat_map(|channel| {
-            let min_epoch = first_retained_epoch.max(channel.invite_epoch);
+            let min_epoch = first_retained_epoch.max(get_first_reported_epoch(network, channel));
             (channel.lost_epochs.iter())
                 .flat_map(move |lost| channel.list_gaps(Epoch(lost.start).max(min_epoch)..Epoch(lost.end)))
                 .map(|gap| ExpiredPeriod { channel: channel.name.clone(), epochs: Epoch(gap.start)..Epoch(gap.end) })
@@ -84,6 +97,11 @@ impl Store {
     }
 
     fn get_expiry_end(&self, network: &Network) -> Result<Epoch> {
+        let skipped_end_epoch = Epoch(self.load_cached(CacheKey::SkippedEndEpoch)?.unwrap_or(0));
+        Ok(self.get_verified_expiry_end(network)?.max(skipped_end_epoch))
+    }
+
+    fn get_verified_expiry_end(&self, network: &Network) -> Result<Epoch> {
         Ok(get_oldest_retained_epoch(network, self.load_verified_time()?.unwrap_or_default()))
     }
 
@@ -94,7 +112,7 @@ impl Store {
         get_min_epoch: impl Fn(&Channel) -> Epoch,
     ) -> Vec<ExpiredPeriod> {
         let periods = channels.iter().flat_map(|channel| {
-            let start_epoch = get_min_epoch(channel).max(channel.invite_epoch).max(Epoch(network.file.first_epoch));
+            let start_epoch = get_min_epoch(channel).max(get_first_reported_epoch(network, channel));
             (channel.list_gaps(start_epoch..end_epoch).into_iter())
                 .map(|gap| ExpiredPeriod { channel: channel.name.clone(), epochs: Epoch(gap.start)..Epoch(gap.end) })
         });

@@ -98,22 +98,20 @@ fn import_reads_every_epoch_that_the_exporting_app_has_not_read() {
 #[test]
 fn expired_gaps_are_listed_until_dismissed_and_hold_no_cursor_back() {
     let (store, network) = (Store::open_in_memory(&NETWORK_ID).unwrap(), TestNetwork::new(5).network);
-    // The channel reads from this time on, but nothing before its creation counts as expired.
+    // The channel reads from this time on, and a fast clock could have dated its creation.
     store.record_verified_time(TIME - 50 * EPOCH_DURATION).unwrap();
     let mut channel = add_channel(&store, "friends", [2; 32]);
     channel.complete_epochs.insert(EPOCH.0 + 2..EPOCH.0 + 5);
     store.save_cursor(&channel).unwrap();
     store.record_verified_time(TIME + network.parameters().retention() + 9 * EPOCH_DURATION).unwrap();
 
-    let periods = [0..2, 5..9].map(|offsets| ExpiredPeriod {
-        channel: "friends".into(),
-        epochs: Epoch(EPOCH.0 + offsets.start)..Epoch(EPOCH.0 + offsets.end),
-    });
+    let periods = [EPOCH.0 - 50..EPOCH.0 + 2, EPOCH.0 + 5..EPOCH.0 + 9]
+        .map(|epochs| ExpiredPeriod { channel: "friends".into(), epochs: Epoch(epochs.start)..Epoch(epochs.end) });
     assert_eq!(store.list_expired(&network, None).unwrap(), periods);
     assert_eq!(store.find_first_incomplete_epoch(&network).unwrap(), Some(Epoch(EPOCH.0 + 9)));
     store.dismiss_expired(&periods[0]).unwrap();
     assert_eq!(store.list_expired(&network, Some("friends")).unwrap(), periods[1..]);
-    assert_eq!(store.count_expired(&network, &store.load_channels().unwrap()).unwrap(), 6);
+    assert_eq!(store.count_expired(&network, &store.load_channels().unwrap()).unwrap(), 56);
 }
 
 #[test]
@@ -234,4 +232,42 @@ fn sent_messages_stay_in_order_when_the_clock_jumps() {
     let history = store.list_history("friends", None, 10).unwrap();
     assert!(history.iter().map(|entry| entry.payload[0]).eq(0..5));
     assert!(history.iter().all(|entry| entry.time.epoch() == TIME.epoch()));
+}
+
+/// Returns the first expired epoch of a store that has read nothing, once `EPOCH` has expired.
+fn find_first_expired_epoch(store: &Store) -> Option<Epoch> {
+    let network = TestNetwork::new(5).network;
+    store.record_verified_time(TIME + network.parameters().retention() + EPOCH_DURATION).unwrap();
+    store.list_expired(&network, None).unwrap().first().map(|period| period.epochs.start)
+}
+
+#[test]
+fn invite_from_a_fast_clock_hides_no_expired_or_lost_epoch() {
+    let (zero, hour, year) = (0 * EPOCH_DURATION, 60 * EPOCH_DURATION, 365 * 1440 * EPOCH_DURATION);
+    for (clock_error, join_delay) in [(hour, zero), (year, zero), (hour, 2 * hour)] {
+        let [inviter, joiner] = [(); 2].map(|()| Store::open_in_memory(&NETWORK_ID).unwrap());
+        inviter.record_verified_time(TIME).unwrap();
+        inviter.add_channel("friends", &Invite::from_bytes([2; 32]), TIME + clock_error).unwrap();
+        joiner.add_channel("friends", &inviter.find_channel("friends").unwrap().invite, TIME + join_delay).unwrap();
+        assert!(joiner.find_channel("friends").unwrap().invite_epoch <= (TIME + join_delay).epoch());
+        for store in [inviter, joiner] {
+            let context = format!("clock_error = {clock_error:?}, join_delay = {join_delay:?}");
+            store.correct_future_dates((TIME + 100 * hour).epoch()).unwrap();
+            let mut channel = store.find_channel("friends").unwrap();
+            let first_epoch = channel.first_epoch;
+            channel.lost_epochs.insert(EPOCH.0..EPOCH.0 + 1);
+            assert_eq!(store.count_lost(&TestNetwork::new(5).network, &[channel]).unwrap(), 1, "{context}");
+            assert_eq!(find_first_expired_epoch(&store), Some(first_epoch), "{context}");
+        }
+    }
+}
+
+#[test]
+fn new_channel_of_a_home_that_was_long_offline_has_no_expired_period() {
+    let (store, network) = (Store::open_in_memory(&NETWORK_ID).unwrap(), TestNetwork::new(5).network);
+    let now = TIME + 3 * network.parameters().retention();
+    store.record_verified_time(TIME).unwrap();
+    store.add_channel("friends", &Invite::from_bytes([2; 32]), now).unwrap();
+    store.record_verified_time(now + network.parameters().retention() / 2).unwrap();
+    assert_eq!(store.list_expired(&network, None).unwrap(), []);
 }

@@ -1,0 +1,19 @@
+# An invite from a fast clock hid an expired period
+
+Found by a model-run test of the clients. The inviter's clock was set an hour ahead after its last connection. A joiner that first
+connected after the retention got `Confirmed`, and no expired period.
+
+**Cause.** Expired and lost periods were reported only from `invite_epoch`, which is by the inviter's clock. A date in the future was
+lowered only to the joiner's first connection.
+
+**Fix.** A date that lies after the join, or after a connection, falls back to the invite's verified `first_epoch`. That alone misses
+a join that comes later than the clock's error, so reports also start half the retention before the date, but not before `first_epoch`.
+
+**Rejected.** Always reporting from `first_epoch`. An invite does not show whether its maker was offline or had a fast clock, so each
+channel created after a week offline would start with an expired period. A date that is over half the retention ahead, and has passed
+before the phone can compare it with a correct time, therefore still shortens the report.
+
+**Cost.** A reported period can begin before the channel existed, if its maker was offline then.
+
+**Tests.** `invite_from_a_fast_clock_hides_no_expired_or_lost_epoch` fails without the fix.
+`new_channel_of_a_home_that_was_long_offline_has_no_expired_period` bounds the cost.
