@@ -78,12 +78,14 @@ async fn print_until_done(
             changes.changed().await?;
         }
     };
-    let (timeout, is_current) = tokio::select! {
+    let (timeout, catch_up_result) = tokio::select! {
         biased;
         result = watch_expiry => return result,
         result = report_outages(client, print_all) => return result,
         outcome = wait_for_timeout(client, timeout) => outcome,
     };
+    // The end of the catch-up can add a period.
+    report_expired(client, &name)?;
     let status = client.get_status()?;
     // What has arrived in time is still printed. The count keeps later arrivals from prolonging this.
     for remaining_count in (0..=status.unread_count).rev() {
@@ -97,9 +99,12 @@ async fn print_until_done(
             _ => break,
         }
     }
+    if count == Some(printed_count) {
+        return Ok(());
+    }
+    let is_current = catch_up_result?;
     match count {
         None if is_current => Ok(()),
-        Some(count) if printed_count == count => Ok(()),
         None => Err(Error::Timeout(timeout.max(MIN_NETWORK_WAIT))).context(NOT_CURRENT),
         Some(count) => {
             let cause = if is_current { String::new() } else { format!(", and {NOT_CURRENT}") };
@@ -109,12 +114,12 @@ async fn print_until_done(
 }
 
 /// Waits for `timeout`, or for ever without one. Returns it, and whether the client has caught up and is still connected.
-async fn wait_for_timeout(client: &Client, timeout: Option<Duration>) -> (Duration, bool) {
+async fn wait_for_timeout(client: &Client, timeout: Option<Duration>) -> (Duration, selkie_client::Result<bool>) {
     let Some(timeout) = timeout else { return std::future::pending().await };
     let catch_up = wait_for_network(client, timeout, run_catch_up(client));
-    let (has_caught_up, ()) = tokio::join!(catch_up, tokio::time::sleep(timeout));
-    if !has_caught_up || client.get_status().is_ok_and(|status| status.is_connected) {
-        return (timeout, has_caught_up);
+    let (result, ()) = tokio::join!(catch_up, tokio::time::sleep(timeout));
+    if !matches!(result, Ok(true)) || client.get_status().is_ok_and(|status| status.is_connected) {
+        return (timeout, result);
     }
     // The exit of the process that held the connections, or Ctrl-Z, disconnects the client on a healthy network too.
     (timeout, wait_for_network(client, Duration::ZERO, run_catch_up(client)).await)
@@ -196,6 +201,21 @@ mod tests {
             tokio::join!(print_until_done(&client, arguments, Output { is_json: false }), insert_earlier).0.unwrap();
             let unread = client.claim_message(None).await.unwrap();
             assert_eq!(String::from_utf8_lossy(&unread.message().payload), "later", "timeout = {timeout:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn final_error_is_returned_if_the_timeout_passes_while_messages_are_printed() {
+        let home = tempfile::tempdir().unwrap();
+        // Without a member, the catch-up fails at once.
+        let client = create_client(home.path());
+        // The timeout can pass before or after a message is marked as read.
+        for run_index in 0..10 {
+            insert_messages(home.path(), 1, (0..10).map(|index| format!("{run_index}.{index}")));
+            let arguments = Arguments { name: "chat".into(), count: None, timeout: Some(Duration::ZERO) };
+            let error = print_until_done(&client, arguments, Output { is_json: false }).await.unwrap_err();
+            assert!(matches!(error.downcast_ref(), Some(Error::Membership(_))), "{error:#}");
+            assert_eq!(client.get_status().unwrap().unread_count, 0);
         }
     }
 }

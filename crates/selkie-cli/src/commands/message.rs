@@ -122,7 +122,7 @@ async fn refresh_quota(client: &Client, get_remaining_time: impl Fn() -> Option<
     }
     // A connection measures the network time. Without one, the last measurement decides.
     let connect = wait_for_network(client, Duration::ZERO, client.wait_until_connected());
-    let is_connected = apply_timeout(get_remaining_time().map(|time| time / 2), connect).await.unwrap_or(false);
+    let is_connected = matches!(apply_timeout(get_remaining_time().map(|time| time / 2), connect).await, Ok(Ok(true)));
     if is_connected && client.get_quota()?.remaining == 0 {
         // Pending messages reserve the quota of every epoch until they have left.
         flush_outbox(client, None, get_remaining_time()).await;

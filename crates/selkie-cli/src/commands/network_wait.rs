@@ -11,12 +11,12 @@ const MAX_NETWORK_WAIT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns whether `work` succeeds within `timeout`, which is extended to [`MIN_NETWORK_WAIT`], and to
-/// [`MAX_NETWORK_WAIT`] unless dialing fails.
+/// [`MAX_NETWORK_WAIT`] unless dialing fails. Fails with an error of `work` that is not retryable.
 pub async fn wait_for_network(
     client: &Client,
     timeout: Duration,
     work: impl Future<Output = selkie_client::Result<()>>,
-) -> bool {
+) -> selkie_client::Result<bool> {
     let wait_until_offline = async {
         tokio::time::sleep(timeout.max(MIN_NETWORK_WAIT)).await;
         while client.get_dial_error().is_none() || client.get_status().is_ok_and(|status| status.is_connected) {
@@ -25,7 +25,10 @@ pub async fn wait_for_network(
     };
     tokio::select! {
         biased;
-        result = work => result.is_ok(),
-        _ = tokio::time::timeout(timeout.max(MAX_NETWORK_WAIT), wait_until_offline) => false,
+        result = work => match result {
+            Err(error) if !error.is_retryable() => Err(error),
+            result => Ok(result.is_ok()),
+        },
+        _ = tokio::time::timeout(timeout.max(MAX_NETWORK_WAIT), wait_until_offline) => Ok(false),
     }
 }

@@ -25,7 +25,7 @@ pub async fn flush_outbox(client: &Client, end_id: Option<MessageUid>, timeout: 
     let is_taking_over = || client.wait_for_takeover().now_or_never().is_none();
     let max_timeout = if is_taking_over() { TAKEOVER_TIMEOUT } else { FLUSH_TIMEOUT };
     let flush = async {
-        if wait_for_network(client, Duration::ZERO, client.wait_until_connected()).await {
+        if let Ok(true) = wait_for_network(client, Duration::ZERO, client.wait_until_connected()).await {
             // A failure leaves the messages queued, which the notice below reports.
             _ = client.wait_for_takeover().await;
             let mut pending_count = count_pending();
