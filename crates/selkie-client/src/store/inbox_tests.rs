@@ -243,7 +243,7 @@ fn find_first_expired_epoch(store: &Store) -> Option<Epoch> {
 
 #[test]
 fn invite_from_a_fast_clock_hides_no_expired_or_lost_epoch() {
-    let (zero, hour, year) = (0 * EPOCH_DURATION, 60 * EPOCH_DURATION, 365 * 1440 * EPOCH_DURATION);
+    let (zero, hour, year) = (std::time::Duration::ZERO, 60 * EPOCH_DURATION, 365 * 1440 * EPOCH_DURATION);
     for (clock_error, join_delay) in [(hour, zero), (year, zero), (hour, 2 * hour)] {
         let [inviter, joiner] = [(); 2].map(|()| Store::open_in_memory(&NETWORK_ID).unwrap());
         inviter.record_verified_time(TIME).unwrap();
@@ -270,4 +270,15 @@ fn new_channel_of_a_home_that_was_long_offline_has_no_expired_period() {
     store.add_channel("friends", &Invite::from_bytes([2; 32]), now).unwrap();
     store.record_verified_time(now + network.parameters().retention() / 2).unwrap();
     assert_eq!(store.list_expired(&network, None).unwrap(), []);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the date of a late-joined invite hides an expired epoch")]
+fn known_issue_invite_dated_over_half_the_retention_ahead_hides_an_expired_epoch() {
+    let [inviter, joiner] = [(); 2].map(|()| Store::open_in_memory(&NETWORK_ID).unwrap());
+    let invite_time = TIME + TestNetwork::new(5).network.parameters().retention();
+    inviter.record_verified_time(TIME).unwrap();
+    inviter.add_channel("friends", &Invite::from_bytes([2; 32]), invite_time).unwrap();
+    joiner.add_channel("friends", &inviter.find_channel("friends").unwrap().invite, invite_time).unwrap();
+    find_first_expired_epoch(&joiner).expect("known issue: the date of a late-joined invite hides an expired epoch");
 }
