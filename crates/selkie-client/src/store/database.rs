@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, MAIN_DB, OpenFlags, Transaction, TransactionBehavior, ffi};
-use rustix::fs::{AtFlags, statat};
+use rustix::fs::{AtFlags, statat, statfs, statvfs};
 use rustix::io::Errno;
 
 use super::{OWNER_ONLY, checksum, recovery};
@@ -24,6 +24,8 @@ const FLUSH_TIMEOUT: Duration = Duration::from_millis(250);
 pub const CHECKPOINT_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// A longer log is truncated to this size when it restarts.
 const MAX_IDLE_LOG_BYTES: i64 = 4 << 20;
+/// The free space that a copy-on-write file system must have for a commit, its checkpoint and their metadata.
+const MIN_FREE_BYTES: u64 = 8 << 20;
 const STATEMENT_CACHE_CAPACITY: usize = 48;
 const LOCK_WAIT_HOOK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -47,6 +49,9 @@ pub struct Database {
     is_replaced: Cell<bool>,
     is_exclusive: Cell<bool>,
     close_count: u16,
+    /// Replaces the result of [`query_copy_on_write_space`].
+    #[cfg(test)]
+    free_bytes: Option<u64>,
 }
 
 impl Database {
@@ -91,9 +96,11 @@ impl Database {
         }
         let path = &self.path.as_ref().expect("a database in memory is never closed").resolve_path();
         recovery::recover_database(path)?;
-        let connection = match open_connection(path, "NORMAL", BUSY_TIMEOUT) {
+        let connection = match self.check_space(0).and_then(|()| open_connection(path, "NORMAL", BUSY_TIMEOUT)) {
             // Exclusive mode needs no `-shm` file. Two processes that both waited for that mode's lock would deadlock.
-            Err(rusqlite::Error::SqliteFailure(code, _)) if code.extended_code.get() == ffi::SQLITE_IOERR_SHMSIZE => {
+            Err(rusqlite::Error::SqliteFailure(code, _))
+                if matches!(code.extended_code.get(), ffi::SQLITE_IOERR_SHMSIZE | ffi::SQLITE_FULL) =>
+            {
                 let detail = "cannot extend the -shm file; the disk may be full";
                 open_connection(path, "EXCLUSIVE", Duration::ZERO)
                     .inspect(|_| self.is_exclusive.set(true))
@@ -159,10 +166,23 @@ impl Database {
         Ok(self.connect()?.execute_batch(sql)?)
     }
 
-    /// Rewrites the database without its free pages. The temporary copy is a file, because it can exceed the memory.
+    /// Rewrites the database without its free pages.
     pub fn run_vacuum(&self) -> Result<()> {
-        let result = self.execute_batch("PRAGMA temp_store = DEFAULT; VACUUM");
-        self.execute_batch("PRAGMA temp_store = MEMORY").and(result)
+        self.check_space(query_size(self.connect()?)?)?;
+        self.execute_batch("VACUUM")
+    }
+
+    /// Fails if a copy-on-write file system lacks the space to write `size_bytes` to the log and then to the file. Even an
+    /// overwrite needs space there. A checkpoint would stop halfway, and a write to the mapped `-shm` file raise SIGBUS.
+    fn check_space(&self, size_bytes: u64) -> rusqlite::Result<()> {
+        let free_bytes = self.path.as_ref().and_then(|path| query_copy_on_write_space(&path.resolve_path()));
+        #[cfg(test)]
+        let free_bytes = self.free_bytes.or(free_bytes);
+        let required_bytes = MIN_FREE_BYTES + 2 * size_bytes;
+        let Some(free_bytes) = free_bytes.filter(|&free_bytes| free_bytes < required_bytes) else { return Ok(()) };
+        let detail =
+            format!("the disk is nearly full: {free_bytes} bytes are free, and the write needs {required_bytes}");
+        Err(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_FULL), Some(detail)))
     }
 
     /// Whether a statement would now commit to a file by itself.
@@ -179,9 +199,12 @@ impl Database {
         let transaction = begin_transaction(connection)?;
         self.check_path()?;
         let Some(path) = &self.path else { return body().and_then(|value| Ok(transaction.commit().map(|()| value)?)) };
-        let committed_bytes = query_size(connection)?;
+        let (committed_bytes, change_count) = (query_size(connection)?, connection.total_changes());
         let value = checksum::track_changes(connection, body)?;
         let new_bytes = query_size(connection)?;
+        if connection.total_changes() != change_count {
+            self.check_space(new_bytes.saturating_sub(committed_bytes))?;
+        }
         // In a shorter file, another process's checkpoint could be writing the pages that the allocation zeroes.
         if new_bytes > committed_bytes && path.resolve_path().metadata().is_ok_and(|file| file.len() >= committed_bytes)
         {
@@ -242,8 +265,6 @@ fn open_connection(path: &Path, locking_mode: &str, busy_timeout: Duration) -> r
     connection.pragma_update(None, "locking_mode", locking_mode)?;
     keep_log_files(&connection)?;
     connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON")?;
-    // The checksum's triggers and their statement journals must not depend on a temporary directory.
-    connection.pragma_update(None, "temp_store", "MEMORY")?;
     checksum::register_function(&connection)?;
     Ok(connection)
 }
@@ -281,6 +302,8 @@ fn configure_connection(connection: Connection) -> Result<Connection> {
     // Otherwise SQLite compiles a cached statement again whenever a bound value could change its plan.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     connection.execute_batch("PRAGMA foreign_keys = ON")?;
+    // A temporary file would put keys and messages outside the home.
+    connection.pragma_update(None, "temp_store", "MEMORY")?;
     Ok(connection)
 }
 
@@ -301,6 +324,16 @@ fn keep_log_files(connection: &Connection) -> rusqlite::Result<()> {
 fn query_size(connection: &Connection) -> Result<u64> {
     let query = |sql| connection.prepare_cached(sql)?.query_row([], |row| row.get::<_, u64>(0));
     Ok(query("PRAGMA page_count")? * query("PRAGMA page_size")?)
+}
+
+/// Returns the free bytes of the file system at `path`, or `None` if it overwrites blocks in place.
+fn query_copy_on_write_space(path: &Path) -> Option<u64> {
+    /// The `f_type` of Btrfs, ZFS and bcachefs on Linux.
+    const COPY_ON_WRITE_TYPES: [u32; 3] = [0x9123_683e, 0x2fc1_2fc1, 0xca45_1a4e];
+    let is_copy_on_write =
+        cfg!(target_vendor = "apple") || COPY_ON_WRITE_TYPES.contains(&(statfs(path).ok()?.f_type as u32));
+    let status = is_copy_on_write.then(|| statvfs(path))?.ok()?;
+    Some(status.f_bavail.saturating_mul(status.f_frsize))
 }
 
 /// Extends the database file to `size_bytes`. A checkpoint that ran out of space would leave that file corrupt without its
@@ -366,6 +399,41 @@ mod tests {
     #[test]
     fn log_of_a_killed_process_changes_no_backup_that_replaces_its_database() {
         assert_eq!(restore_after_kill(|database| set_version(database, 2)), 1);
+    }
+
+    #[test]
+    fn nearly_full_copy_on_write_disk_refuses_writes_and_is_read_without_a_mapped_file() {
+        let home = tempdir().unwrap();
+        let mut database = Database::open(&home.path().join("db")).unwrap();
+        let write = |database: &Database, sql| database.run_transaction(|| database.execute_batch(sql));
+        write(&database, "CREATE TABLE messages AS SELECT zeroblob(1000000) AS payload").unwrap();
+        database.free_bytes = Some(9 << 20);
+        write(&database, "INSERT INTO messages VALUES (1)").unwrap();
+        assert!(database.run_vacuum().unwrap_err().to_string().contains("nearly full"));
+        database.free_bytes = Some(1 << 20);
+        assert!(write(&database, "DELETE FROM messages").unwrap_err().to_string().contains("nearly full"));
+        database.close();
+        write(&database, "DELETE FROM messages WHERE FALSE").unwrap();
+        assert!(database.is_exclusive());
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn vacuum_opens_no_temporary_file() {
+        let home = tempdir().unwrap();
+        for database in [Database::open(&home.path().join("db")).unwrap(), Database::open_in_memory().unwrap()] {
+            database.execute_batch("CREATE TABLE a AS SELECT zeroblob(30000000)").unwrap();
+            let has_temporary_file = || {
+                let mut files =
+                    fs::read_dir("/proc/self/fd").unwrap().flatten().flat_map(|entry| entry.path().metadata());
+                files.any(|file| file.nlink() == 0 && file.len() > 10_000_000)
+            };
+            let vacuum = std::thread::spawn(move || database.run_vacuum());
+            while !vacuum.is_finished() {
+                assert!(!has_temporary_file());
+            }
+            vacuum.join().unwrap().unwrap();
+        }
     }
 
     #[test]
