@@ -227,6 +227,23 @@ fn fanout_that_lacks_stores_is_replaced_although_the_newest_view_lacks_them_too(
 }
 
 #[test]
+fn messages_leave_although_the_nearest_regions_admit_nobody() {
+    for full_regions in [&["region-0"][..], &["region-0", "region-1"]] {
+        let mut world = World::connect(30, 1);
+        let relays = world.relays.test.network.genesis.relays();
+        world.relays.full =
+            relays.filter(|relay| full_regions.contains(&&*relay.region)).map(|relay| relay.id).collect();
+        world.restart_phone();
+        world.run_for(Duration::from_secs(20));
+        let ids = world.send_many(10);
+        world.run_for(Duration::from_secs(5));
+        assert_eq!(world.list_accepted(&ids).len(), 10, "{full_regions:?}");
+        let proxy_count = world.relays.proxies.values().filter(|proxy| !world.relays.full.contains(proxy)).count();
+        assert!(proxy_count >= 3, "{proxy_count} proxies outside {full_regions:?}");
+    }
+}
+
+#[test]
 fn message_without_a_quorum_leaves_the_last_id_to_a_later_one() {
     let mut world = World::connect(60, 1);
     world.send_many(18);

@@ -70,6 +70,8 @@ pub struct Relays {
     pub paused: BTreeSet<RelayId>,
     /// Relays that claim, as stores, fanouts and witnesses, that every epoch is complete and empty.
     pub hiding: BTreeSet<RelayId>,
+    /// These refuse every admission as overload.
+    pub full: BTreeSet<RelayId>,
     /// Pauses the proxy that gets the next publish, before it forwards that.
     pub pauses_next_carrier: bool,
     /// Relays of 0.2.0 do not.
@@ -136,6 +138,7 @@ impl Relays {
             dead,
             paused,
             hiding,
+            full: BTreeSet::new(),
             pauses_next_carrier: false,
             reports_uploads: true,
             false_view: None,
@@ -266,6 +269,9 @@ impl Relays {
         };
         match (frame.as_mut().and_then(|frame| frame.body.as_mut()), self.withholding_proxy) {
             (Some(proxy_frame::Body::View(view)), _) => *view = self.build_view(now, proxy),
+            (Some(body @ proxy_frame::Body::Admitted(_)), _) if self.full.contains(&proxy) => {
+                *body = proxy_frame::Body::Refusal(Rejection::new(RejectionCode::Overloaded, "scripted").into());
+            }
             (Some(body @ proxy_frame::Body::Reply(_)), Some((liar, code))) if liar == proxy => {
                 let Some(code) = code else { return };
                 *body = proxy_frame::Body::Refusal(Rejection::new(code, "scripted").into());

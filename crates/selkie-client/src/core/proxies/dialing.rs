@@ -67,10 +67,11 @@ impl Proxies {
         let (now, epoch) = (context.now, context.get_network_time().epoch());
         self.proxies.iter().any(|proxy| proxy.is_overdue(now))
             && self.proxies.iter().all(|proxy| proxy.view.is_some() && self.get_distance(&proxy.relay).is_some())
-            && self
-                .directory
-                .relays()
-                .any(|relay| relay.is_active(epoch) && self.rank_relay(now, relay) == (false, None))
+            && self.directory.relays().any(|relay| {
+                relay.is_active(epoch)
+                    && self.rank_relay(now, relay) == (false, None)
+                    && !self.refusals.is_refusal_likely(relay)
+            })
     }
 
     /// Makes sure that a proxy outside `groups`, for which `is_excluded` does not hold, is open or being dialed.
@@ -177,6 +178,7 @@ impl Proxies {
                 let (is_avoided, distance) = self.rank_relay(now, relay);
                 (
                     if ignores_view { self.has_failed(now, relay.id) } else { is_avoided },
+                    self.refusals.rank_relay(relay),
                     skipped_regions.contains(&relay.region.as_str()),
                     distance.map(|distance| distance.max(min_distance)),
                     !admitting_ids.contains(&relay.id),

@@ -8,6 +8,7 @@ mod frames;
 mod minority;
 mod outage;
 mod proxy;
+mod refusals;
 mod rotation;
 mod spread;
 mod time;
@@ -28,6 +29,7 @@ use selkie_rln::IdentitySecret;
 use self::minority::MajoritySearch;
 use self::outage::Outage;
 pub use self::proxy::Proxy;
+use self::refusals::AdmissionRefusals;
 use self::spread::MAX_SPREAD_FAILURES;
 pub use self::spread::MIN_SEPARATING_ROSTER;
 use super::context::{Context, ProofJob};
@@ -71,6 +73,7 @@ pub struct Proxies {
     requests: BTreeMap<RequestId, OpenRequest>,
     replies: VecDeque<Reply>,
     avoided_until: BTreeMap<RelayId, Timestamp>,
+    refusals: AdmissionRefusals,
     is_view_stale: bool,
     /// Set if the last view lacked a checkpoint that was due.
     checkpoint_poll_interval: Option<Duration>,
@@ -160,6 +163,7 @@ impl Proxies {
             requests: BTreeMap::new(),
             replies: VecDeque::new(),
             avoided_until: BTreeMap::new(),
+            refusals: AdmissionRefusals::default(),
             is_view_stale: false,
             checkpoint_poll_interval: None,
             is_spread_stale: false,
@@ -436,6 +440,7 @@ impl Proxies {
         self.home_region.clone_from(&context.environment.region);
         self.home_round_trips.clear();
         self.avoided_until.clear();
+        self.refusals = AdmissionRefusals::default();
         (self.outage, self.standby_time) = (None, context.now);
         (self.failed_dial_count, self.redial_time, self.arrival_time) = (0, context.now, context.now);
     }
@@ -460,6 +465,7 @@ impl Proxies {
         {
             self.poll_view(context, interval);
         }
+        self.refusals.remove_expired(context.now);
         self.advance_watches(context);
         self.request_view(context);
         self.request_alerted_views(context);
@@ -537,7 +543,14 @@ impl Proxies {
         if self.take_majority_dial(connection_id).is_some() {
             return context.actions.push_back(Action::Close(connection_id));
         }
-        let Some(relay_id) = self.find_proxy(connection_id).map(|proxy| proxy.relay.id) else { return };
+        let Some(proxy) = self.find_proxy(connection_id) else { return };
+        let relay_id = proxy.relay.id;
+        // A failed dial counts only if dials keep failing although the phone's link works.
+        let has_refused =
+            proxy.view.is_some() || (self.outage.is_none() && self.failed_dial_count >= MAX_SPREAD_FAILURES);
+        if has_refused && !proxy.is_admitted() {
+            self.refusals.record_refusal(context.now, proxy.relay.clone());
+        }
         // An idle standby can outlive the restore of a snapshot. A client in memory counts only the loss of its last proxy.
         if context.store.is_persistent() && self.find_proxy(connection_id).is_some_and(Proxy::is_admitted) {
             self.connected_time = None;

@@ -18,7 +18,7 @@ const MIN_PAIR_DELAY: Duration = Duration::from_millis(600);
 /// Between the dials that join two unfinished ones. The relays are then more likely busy or starting than silent.
 const CONCURRENT_DIAL_DELAYS: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(4);
 /// A region keeps failing once this many of its relays have just failed.
-const REGION_FAILURE_COUNT: usize = 3;
+pub(super) const REGION_FAILURE_COUNT: usize = 3;
 /// An outage that takes more dials than this is not the fault of the dialed relays.
 const MAX_LOCAL_OUTAGE_DIALS: u32 = 3;
 /// After such an outage standbys wait this long, so that the relays first admit one connection of every phone.

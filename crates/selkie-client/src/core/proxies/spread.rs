@@ -63,7 +63,7 @@ impl Proxies {
         }
         let admitting_ids = context.store.list_admitting_relays(network_time.hour())?;
         let mut candidates: Vec<_> = (roster.relays().iter())
-            .filter(|relay| !self.is_avoided(context.now, relay.id))
+            .filter(|relay| !self.is_avoided(context.now, relay.id) && !self.refusals.is_refusal_likely(relay))
             .map(|relay| Candidate {
                 id: relay.id,
                 needs_proof: !self.is_proxy(relay.id) && !admitting_ids.contains(&relay.id),
