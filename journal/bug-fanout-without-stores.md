@@ -18,8 +18,12 @@ On real relays with three down, two of three runs then still had three late deli
 proxy with the same broken links. The view of any proxy now suffices.
 `fanout_that_lacks_stores_is_replaced_although_the_newest_view_lacks_them_too` failed before.
 
-**Limits.** Phones of 0.2.0 ignore the field, and need the upgrade. A phone whose proxies all lack four stores takes that for a partition, and keeps
-its fanout.
+**Limits.** Phones of 0.2.0 ignore the field, and need the upgrade.
+
+**Open.** A phone whose proxies all lack four stores takes that for a partition, and keeps its fanout:
+`known_issue_fanout_that_shares_the_broken_links_of_every_proxy_is_kept`. With three stores down, one of three further real runs had 4 of 1,098
+deliveries over 200 s late. This is the likely cause, which was not confirmed. A fix left to try is to replace the first two such fanouts of a
+subscription whatever the views show. That would cost two more subscriptions per epoch in a partition.
 
 **Tests.** `fanout_reports_once_that_a_write_quorum_is_unreachable` and `fanout_that_lacks_stores_is_replaced_unless_the_proxies_lack_them_too`
-failed without the fix. On real relays no delivery took over 20 s, in four runs.
+failed without the fix. With all real relays up, no delivery took over 20 s, in four runs.

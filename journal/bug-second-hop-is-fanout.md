@@ -15,7 +15,7 @@ Each variant missed a limit of a fault test, so none was kept. In the last two, 
 |---|---|
 | Every third relay, from 40 relays on | Isolation seed 10 with 1,570 ms of 1,500, a crash with 740 ms of 700, and zone-cut seed 0 with reservations |
 | The same, with that retry | Isolation seed 6 with 1,610 ms. The run was stopped there. |
-| Every second relay, with that retry | Only `zone_cut_seeds_that_once_failed_pass`. Its fault-free p99 was 490 to 530 ms, against 500 to 510. |
+| Every second relay, with that retry | Only `zone_cut_seeds_that_once_failed_pass`, with a late message in seed 95. Its fault-free p99 was 490 to 530 ms, against 500 to 510. |
 
 The last is the one to continue from. It halves the relays that serve an epoch's subscriptions, and its cost in capacity was not measured.
 

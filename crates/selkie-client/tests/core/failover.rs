@@ -209,6 +209,13 @@ fn fanout_that_lacks_stores_is_replaced_while_three_are_down() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the phone keeps its fanout")]
+fn known_issue_fanout_that_shares_the_broken_links_of_every_proxy_is_kept() {
+    // The phone's views are the same whether four stores are down or only its proxies cannot reach them.
+    assert_eq!(count_fanout_replacements(4), 1, "known issue: the phone keeps its fanout");
+}
+
+#[test]
 fn fanout_that_lacks_stores_is_replaced_although_the_newest_view_lacks_them_too() {
     let mut world = World::connect(16, 1);
     let (epoch, proxy) = (world.time.epoch(), world.get_first_proxy());
