@@ -438,9 +438,7 @@ impl Client {
     /// the home meanwhile, and this client's other calls wait. It replaces an existing file only once the copy is complete.
     pub fn write_backup(&self, path: &Path) -> Result<()> {
         let core = &mut self.shared.lock_state().core;
-        home::write_backup(core.store(), path)?;
-        core.record_backup();
-        Ok(())
+        home::write_backup(core, path)
     }
 
     /// Closes all connections and lets another process take over, until [`Self::resume`]. Sends still queue.

@@ -308,7 +308,7 @@ impl ClientCore {
 
     /// Records that a backup may send the pending messages. If that write fails, the copy check of the next step repeats it.
     pub(crate) fn record_backup(&mut self) {
-        if self.context.store.mark_pending_as_attempted().is_err() {
+        if self.context.store.record_backup().is_err() {
             (self.needs_copy_check, self.needs_reload) = (true, true);
         }
     }

@@ -24,6 +24,8 @@ pub(crate) enum CacheKey {
     RestoreTime,
     /// The phone's time at which the home stored an identity that had never sent.
     AdoptionTime,
+    /// The outbox's last `sequence` that a backup may hold as pending.
+    BackupSequence,
     /// The end of the unread epochs that a catch-up has skipped as expired.
     SkippedEndEpoch,
 }
@@ -39,6 +41,7 @@ impl CacheKey {
             Self::RefundVoucherSignature => "refund_voucher_signature",
             Self::RestoreTime => "restore_time",
             Self::AdoptionTime => "adoption_time",
+            Self::BackupSequence => "backup_sequence",
             Self::SkippedEndEpoch => "skipped_end_epoch",
         }
     }

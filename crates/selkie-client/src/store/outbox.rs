@@ -1,17 +1,20 @@
 //! Sent messages, from the call to `send` until they are settled.
 
 use std::ops::RangeInclusive;
+use std::path::Path;
 
-use rusqlite::Row;
+use rusqlite::{Connection, Row};
 use selkie_protocol::{Epoch, Rejection, RejectionCode, Timestamp};
 use zeroize::Zeroizing;
 
-use super::{Delivery, Store};
+use super::{CacheKey, Delivery, Store};
 use crate::identity::derive_uid;
 use crate::{Error, Invite, MessageUid, Result, SendState};
 
 /// The most messages that can wait in the outbox: over three hours of quota.
 pub const MAX_PENDING_MESSAGES: usize = 4096;
+const REJECT_MESSAGE: &str =
+    "UPDATE outbox SET is_pending = FALSE, rejection_code = ?, rejection_detail = ? WHERE uid = ? AND is_pending";
 
 /// A pending message.
 pub(crate) struct Outgoing {
@@ -100,9 +103,7 @@ impl Store {
     }
 
     pub(crate) fn reject_message(&self, uid: MessageUid, rejection: &Rejection) -> Result<()> {
-        let sql = "UPDATE outbox SET is_pending = FALSE, rejection_code = ?, rejection_detail = ?
-                   WHERE uid = ? AND is_pending";
-        self.execute(sql, (rejection.code as i32, &rejection.detail, uid.0))?;
+        self.execute(REJECT_MESSAGE, (rejection.code as i32, &rejection.detail, uid.0))?;
         Ok(())
     }
 
@@ -111,6 +112,42 @@ impl Store {
         // Reading first spares an idle client the write lock.
         if self.query_value("SELECT EXISTS (SELECT 1 FROM outbox WHERE is_pending AND epoch IS NULL)", [])? {
             self.execute("UPDATE outbox SET epoch = 0 WHERE is_pending AND epoch IS NULL", [])?;
+        }
+        Ok(())
+    }
+
+    /// Records that a backup may send the pending messages, including those whose first attempt is in progress.
+    pub(crate) fn record_backup(&self) -> Result<()> {
+        let sql = "SELECT max(sequence) FROM outbox WHERE is_pending";
+        let Some(sequence) = self.query_value::<Option<i64>>(sql, [])? else { return Ok(()) };
+        self.run_transaction(|| {
+            self.mark_pending_as_attempted()?;
+            if self.is_in_backup(sequence)? { Ok(()) } else { self.save_cached(CacheKey::BackupSequence, &sequence) }
+        })
+    }
+
+    /// Returns whether it has rejected the message.
+    pub(crate) fn reject_unless_in_backup(
+        &self,
+        uid: MessageUid,
+        sequence: i64,
+        rejection: &Rejection,
+    ) -> Result<bool> {
+        self.run_transaction(|| {
+            if self.is_in_backup(sequence)? { Ok(false) } else { self.reject_message(uid, rejection).map(|()| true) }
+        })
+    }
+
+    fn is_in_backup(&self, sequence: i64) -> Result<bool> {
+        Ok(Some(sequence) <= self.load_cached(CacheKey::BackupSequence)?)
+    }
+
+    /// Rejects each pending message of the backup at `path` that was rejected here between its copy and [`Self::record_backup`].
+    pub(crate) fn copy_rejections(&self, path: &Path) -> Result<()> {
+        let sql = "SELECT rejection_code, rejection_detail, uid FROM outbox WHERE rejection_code IS NOT NULL";
+        let backup = Connection::open(path)?;
+        for rejection in self.query_rows(sql, [], |row| <(i32, Option<String>, Vec<u8>)>::try_from(row))? {
+            backup.execute(REJECT_MESSAGE, rejection)?;
         }
         Ok(())
     }

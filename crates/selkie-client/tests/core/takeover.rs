@@ -253,3 +253,16 @@ fn quota_of_a_cut_off_phone_stays_halved_until_the_heal() {
     world.run_for(Duration::from_secs(10));
     assert_eq!(world.core.get_quota(world.time).unwrap().limit, 20);
 }
+
+#[test]
+fn message_that_a_backup_can_send_is_not_rejected_at_its_first_refusal() {
+    let (mut world, backup) = (World::connect(9, 4), tempfile::tempdir().unwrap());
+    world.relays.default_verdict = crate::relays::Verdict::Refuse(RejectionCode::BadProof);
+    let id = world.send("refused");
+    while world.relays.publishes.is_empty() {
+        world.run_for(Duration::from_millis(10));
+    }
+    world.use_second_client(|client| client.write_backup(&backup.path().join("client.sqlite")).unwrap());
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(world.core.get_send_state(id).unwrap(), SendState::Pending);
+}

@@ -255,11 +255,16 @@ impl World {
 
     /// Exports the identity, and imports it into the same home.
     pub fn import_own_code(&mut self) {
+        self.use_second_client(|client| client.import_identity(&client.export_identity().unwrap()).unwrap());
+    }
+
+    /// Calls `body` with another client on the phone's home, which uses no network.
+    pub fn use_second_client(&mut self, body: impl FnOnce(&Client)) {
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let environment = Environment { clock: Arc::new(FixedClock(self.time)), ..self.environment.clone() };
         let (_guard, path) = (runtime.enter(), self.home.path());
         let client = Client::open_with(Some(path), environment).unwrap();
-        client.import_identity(&client.export_identity().unwrap()).unwrap();
+        body(&client);
         self.core.reload(self.get_phone_time());
     }
 

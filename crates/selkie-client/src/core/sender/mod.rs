@@ -214,11 +214,11 @@ impl Sender {
                 // A new root shows whether the member was removed.
                 roots.discard_paths();
                 roots.require_admission_path(context);
-                if sending.outgoing.was_attempted {
-                    sending.first_epoch = epoch.next();
-                } else {
-                    context.store.reject_message(sending.outgoing.uid, &rejection)?;
+                let crate::store::Outgoing { uid, sequence, was_attempted, .. } = sending.outgoing;
+                if !was_attempted && context.store.reject_unless_in_backup(uid, sequence, &rejection)? {
                     self.remove_message(context, index);
+                } else {
+                    sending.first_epoch = epoch.next();
                 }
             }
         }

@@ -1,0 +1,14 @@
+# A backup delivered a message that was rejected while it was written
+
+**Found by** a model-run test of shared homes. One process rejected a queued message during another's `write_backup`, and the restored backup sent it.
+
+**Cause.** The pending messages were marked as attempted only after the copy. The sender also ignored that mark for a message whose first attempt was in progress.
+
+**Fix.** The home marks its messages after the copy, and then writes its rejections into the copy before that gets its name. It also stores the last
+pending sequence number, up to which the sender rejects nothing. Holding the write lock during the copy was rejected, because a slow backup disk would fail other processes' writes.
+
+**Cost.** One pass over the outbox per backup. A refused message that a backup holds stays pending.
+
+**Limit.** If the home's disk refuses the mark, the backup is kept, and a process that is already running can still reject the message once space is free.
+
+**Tests:** `backup_does_not_send_a_message_that_another_process_rejects_meanwhile`, `message_that_a_backup_can_send_is_not_rejected_at_its_first_refusal`.
