@@ -57,7 +57,8 @@ pub(super) fn post_body(path: &str, body: &[u8]) -> bool {
 
 pub(super) fn build_voucher_request() -> Vec<u8> {
     let credential = Some(InvitationKey::new(&ISSUER).generate_code(&mut create_rng()));
-    serde_json::to_vec(&IssueRequest { blinded_message: BLINDED.get_message().into(), credential }).unwrap()
+    serde_json::to_vec(&IssueRequest { blinded_message: BLINDED.get_message().into(), credential, network_id: None })
+        .unwrap()
 }
 
 pub(super) fn build_refund_request() -> Vec<u8> {
