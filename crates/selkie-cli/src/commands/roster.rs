@@ -369,7 +369,7 @@ fn describe_local_relay(keys: &RelayKeys, mut address: SocketAddr) -> RelayInfo 
 }
 
 /// Returns the relay whose name or id is `label`.
-fn resolve_label<'a>(directory: &'a Directory, label: &str) -> Result<&'a RelayInfo> {
+pub(super) fn resolve_label<'a>(directory: &'a Directory, label: &str) -> Result<&'a RelayInfo> {
     let matches = directory.relays().filter(|relay| relay.name == label || relay.id.to_string() == label);
     let relay = matches.clone().next().with_context(|| format!("no relay has the name or id {label:?}"))?;
     if matches.clone().count() > 1 {

@@ -7,11 +7,13 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
-use selkie_protocol::{Directory, Epoch, Roster, STORE_GROUP_SIZE, WRITE_QUORUM};
+use anyhow::{Result, anyhow};
+use selkie_protocol::{Directory, Epoch, RelayId, RelayInfo, Roster, STORE_GROUP_SIZE, WRITE_QUORUM};
 
 use super::departures::{Departure, Handover};
+use super::links::find_cut_off_relays;
 use super::status::RelayReport;
+use crate::commands::roster::resolve_label;
 
 /// What the check judges.
 pub(super) struct CheckInput<'a> {
@@ -20,27 +22,41 @@ pub(super) struct CheckInput<'a> {
     pub relays: &'a [RelayReport],
     pub departures: &'a [Departure],
     pub registry_problems: &'a [String],
-    /// These relays count as unreachable.
+    /// The relays with these names or ids count as unreachable.
     pub ignored_names: &'a [String],
     pub allows_lost_epochs: bool,
 }
 
+/// The input, and the relays that do not count although they have answered.
+struct Check<'a> {
+    input: &'a CheckInput<'a>,
+    ignored_ids: BTreeSet<RelayId>,
+    cut_off_ids: BTreeSet<RelayId>,
+}
+
 /// Fails with every reason not to take a relay down.
 pub(super) fn check_network(input: &CheckInput) -> Result<()> {
-    for name in input.ignored_names {
-        let mut names = input
-            .relays
-            .iter()
-            .map(|relay| &relay.name)
-            .chain(input.departures.iter().map(|departure| &departure.name));
-        ensure!(names.any(|other| other == name), "--ignore: no relay is named {name:?}");
-    }
-    let mut reasons = input.list_relay_reasons();
+    let ignored_ids = input.ignored_names.iter().map(|label| input.resolve_ignored(label)).collect::<Result<_>>()?;
+    let mut check = Check { input, ignored_ids, cut_off_ids: BTreeSet::new() };
+    let present_relays = Vec::from_iter(input.relays.iter().filter(|relay| !check.is_unreachable_or_ignored(relay)));
+    let cut_off_relays =
+        find_cut_off_relays(&present_relays, &Vec::from_iter(input.list_rosters().map(|(_, roster)| roster)));
+    check.cut_off_ids.extend(cut_off_relays.keys());
+
+    let mut reasons = check.list_relay_reasons();
     reasons.extend_from_slice(input.registry_problems);
-    reasons.extend(input.find_roster_reason());
-    reasons.extend(input.list_custody_reasons());
-    ensure!(reasons.is_empty(), "it is not safe to take a relay down: {}", reasons.join("; "));
-    Ok(())
+    reasons.extend(check.find_roster_reason());
+    reasons.extend(check.list_custody_reasons());
+    if reasons.is_empty() {
+        return Ok(());
+    }
+    let message = format!("it is not safe to take a relay down: {}", reasons.join("; "));
+    let causes = Vec::from_iter(input.relays.iter().filter_map(|relay| {
+        let peer_ids = cut_off_relays.get(&relay.id)?;
+        let peer_names = input.relays.iter().filter(|peer| peer_ids.contains(&peer.id)).map(|peer| peer.name.as_str());
+        Some(format!("{} has no link to {}", relay.name, Vec::from_iter(peer_names).join(", ")))
+    }));
+    Err(if causes.is_empty() { anyhow!(message) } else { anyhow!(causes.join("; ")).context(message) })
 }
 
 /// Returns how many relays of `roster` may be down while every cell and every group of stores has its quorum.
@@ -50,27 +66,52 @@ fn count_spare_relays(roster: &Roster) -> usize {
 }
 
 impl CheckInput<'_> {
+    /// Finds the relay that `label` names. A departed relay without pending shares does not make a name ambiguous.
+    fn resolve_ignored(&self, label: &str) -> Result<RelayId> {
+        let find_departure = |relay: &RelayInfo| self.departures.iter().find(|departure| departure.id == relay.id);
+        let has_label = |relay: &RelayInfo| {
+            relay.name == label
+                || relay.id.to_string() == label
+                || find_departure(relay).is_some_and(|departure| departure.name == label)
+        };
+        let is_checked = |relay: &RelayInfo| {
+            self.relays.iter().any(|report| report.id == relay.id)
+                || find_departure(relay).is_some_and(|departure| departure.handover == Handover::PendingShares)
+        };
+        let (checked, unchecked): (Vec<_>, Vec<_>) =
+            self.directory.relays().filter(|relay| has_label(relay)).partition(|relay| is_checked(relay));
+        match (&checked[..], &unchecked[..]) {
+            ([], []) => Err(anyhow!("--ignore: no relay is named {label:?}")),
+            ([relay], _) | ([], [relay, ..]) => Ok(relay.id),
+            _ => {
+                resolve_label(self.directory, label).map(|relay| relay.id).map_err(|error| anyhow!("--ignore: {error}"))
+            }
+        }
+    }
+
+    /// Lists the current roster and each published one, with its first epoch.
+    fn list_rosters(&self) -> impl Iterator<Item = (Epoch, &Roster)> {
+        let changes = self.directory.relays().flat_map(|relay| [Some(relay.first_epoch), relay.end_epoch]).flatten();
+        let epochs: BTreeSet<_> = changes.filter(|&epoch| epoch > self.epoch).chain([self.epoch]).collect();
+        epochs.into_iter().filter_map(|epoch| Some((epoch, &**self.directory.get_roster(epoch)?)))
+    }
+}
+
+impl Check<'_> {
     fn is_absent(&self, relay: &RelayReport) -> bool {
-        self.is_unreachable_or_ignored(relay) || self.is_cut_off(relay)
+        self.is_unreachable_or_ignored(relay) || self.cut_off_ids.contains(&relay.id)
     }
 
     fn is_unreachable_or_ignored(&self, relay: &RelayReport) -> bool {
-        ["unreachable", "incompatible"].contains(&relay.state) || self.ignored_names.contains(&relay.name)
-    }
-
-    /// Whether at least half of the relays that have answered cannot reach `relay`. One of them may lie.
-    fn is_cut_off(&self, relay: &RelayReport) -> bool {
-        let answer_count = self.relays.iter().filter(|other| other.repair_backlog_epochs.is_some()).count();
-        let report_count = self.relays.iter().filter(|other| other.unreachable_ids.contains(&relay.id)).count();
-        report_count > 1 && 2 * report_count >= answer_count
+        ["unreachable", "incompatible"].contains(&relay.state) || self.ignored_ids.contains(&relay.id)
     }
 
     fn list_relay_reasons(&self) -> Vec<String> {
         let (mut reasons, mut absent_names) = (Vec::new(), Vec::new());
-        if !self.relays.iter().any(|relay| relay.replica.as_deref() == Some("leader")) {
+        if !self.input.relays.iter().any(|relay| relay.replica.as_deref() == Some("leader")) {
             reasons.push("the registry has no leader".into());
         }
-        for relay in self.relays {
+        for relay in self.input.relays {
             let RelayReport { name, roster, replica, state, repair_backlog_epochs, .. } = relay;
             let is_absent = self.is_absent(relay);
             match (replica.as_deref(), repair_backlog_epochs) {
@@ -95,12 +136,12 @@ impl CheckInput<'_> {
 
     /// Names the first roster, from the current one on, that has no relay to spare.
     fn find_roster_reason(&self) -> Option<String> {
-        let changes = self.directory.relays().flat_map(|relay| [Some(relay.first_epoch), relay.end_epoch]).flatten();
-        let epochs: BTreeSet<_> = changes.filter(|&epoch| epoch > self.epoch).chain([self.epoch]).collect();
-        epochs.into_iter().find_map(|epoch| {
-            let roster = self.directory.get_roster(epoch)?;
-            let absent_relays =
-                self.relays.iter().filter(|relay| self.is_absent(relay) && roster.get_position(relay.id).is_some());
+        self.input.list_rosters().find_map(|(epoch, roster)| {
+            let absent_relays = self
+                .input
+                .relays
+                .iter()
+                .filter(|relay| self.is_absent(relay) && roster.get_position(relay.id).is_some());
             let absent_names: Vec<_> = absent_relays.map(|relay| relay.name.as_str()).collect();
             (absent_names.len() >= count_spare_relays(roster)).then(|| {
                 let (relay_count, names) = (roster.relays().len(), absent_names.join(", "));
@@ -110,15 +151,16 @@ impl CheckInput<'_> {
     }
 
     fn list_custody_reasons(&self) -> impl Iterator<Item = String> {
-        let present_relays = self.relays.iter().filter(|relay| !self.is_absent(relay) && !self.allows_lost_epochs);
+        let present_relays =
+            self.input.relays.iter().filter(|relay| !self.is_absent(relay) && !self.input.allows_lost_epochs);
         let losses = present_relays.filter_map(|relay| {
             let epoch_count = relay.lost_epochs.filter(|&epoch_count| epoch_count > 0)?;
             Some(format!("{} has {epoch_count} lost epoch(s)", relay.name))
         });
-        let handovers = (self.departures.iter())
+        let handovers = (self.input.departures.iter())
             .filter(|departure| match departure.handover {
-                Handover::Pending => departure.end_epoch <= self.epoch.0,
-                Handover::PendingShares => !self.ignored_names.contains(&departure.name),
+                Handover::Pending => departure.end_epoch <= self.input.epoch.0,
+                Handover::PendingShares => !self.ignored_ids.contains(&departure.id),
                 Handover::Missing | Handover::Unreachable | Handover::Done => false,
             })
             .map(|departure| format!("the handover from {} is pending", departure.name));
@@ -159,6 +201,13 @@ mod tests {
                 relays.push(relay);
             }
             Self { entries, relays, ignored_names: Vec::new(), handover: None, allows_lost_epochs: false }
+        }
+
+        fn cut_link(&mut self, left_index: usize, right_index: usize) {
+            for (index, peer_index) in [(left_index, right_index), (right_index, left_index)] {
+                let peer_id = self.relays[peer_index].id;
+                self.relays[index].unreachable_ids.push(peer_id);
+            }
         }
 
         fn list_reasons(&self) -> String {
@@ -213,9 +262,64 @@ mod tests {
         let mut fixture = Fixture::new(9);
         let ids = Vec::from_iter(fixture.relays.iter().map(|relay| relay.id));
         fixture.relays[7..].iter_mut().for_each(|relay| relay.unreachable_ids = ids[..7].to_vec());
-        assert_eq!(fixture.list_reasons(), "");
+        assert_eq!(fixture.list_reasons(), "too many relays are absent: 7, 8");
         fixture.relays[..7].iter_mut().for_each(|relay| relay.unreachable_ids = ids[7..].to_vec());
         assert_eq!(fixture.list_reasons(), "too many relays are absent: 7, 8");
+    }
+
+    #[test]
+    fn two_sites_of_replicas_that_only_the_leader_connects_fail_the_check() {
+        for relay_count in [5, 9, 40] {
+            let mut fixture = Fixture::new(relay_count);
+            [(1, 3), (1, 4), (2, 3), (2, 4)].into_iter().for_each(|(left, right)| fixture.cut_link(left, right));
+            assert_ne!(fixture.list_reasons(), "", "relay_count = {relay_count}");
+        }
+    }
+
+    #[test]
+    fn one_broken_link_or_one_relay_that_denies_its_links_passes_the_check() {
+        for relay_count in [6, 9, 40] {
+            let mut fixture = Fixture::new(relay_count);
+            fixture.cut_link(0, 5);
+            assert_eq!(fixture.list_reasons(), "", "relay_count = {relay_count}");
+            fixture.relays[5].unreachable_ids = fixture.relays.iter().map(|relay| relay.id).collect();
+            assert_eq!(fixture.list_reasons(), "", "relay_count = {relay_count}");
+        }
+    }
+
+    #[test]
+    fn link_graph_that_passes_leaves_five_of_seven_relays_a_vote_quorum_without_any_one() {
+        let mut fixture = Fixture::new(7);
+        let links = Vec::from_iter((5..7).flat_map(|left| (0..left).map(move |right| (left, right))));
+        for cut_mask in 0..1 << links.len() {
+            fixture.relays.iter_mut().for_each(|relay| relay.unreachable_ids.clear());
+            let cut_links = links.iter().enumerate().filter(|(bit, _)| cut_mask >> bit & 1 == 1);
+            cut_links.for_each(|(_, &(left, right))| fixture.cut_link(left, right));
+            if !fixture.list_reasons().is_empty() {
+                continue;
+            }
+            for stopped in &fixture.relays {
+                let running = || fixture.relays.iter().filter(|relay| relay.id != stopped.id);
+                let has_quorum = |relay: &&RelayReport| {
+                    running().filter(|peer| !relay.unreachable_ids.contains(&peer.id)).count() >= 5
+                };
+                assert!(running().filter(has_quorum).count() >= 5, "cut_mask = {cut_mask:b}");
+            }
+        }
+    }
+
+    #[test]
+    fn leaver_whose_name_is_reused_is_ignored_by_its_id() {
+        let mut fixture = Fixture { handover: Some(Handover::PendingShares), ..Fixture::new(9) };
+        let leaver_id = fixture.relays.pop().unwrap().id.to_string();
+        (fixture.entries[8].name, fixture.entries[8].end_epoch) = ("7".into(), Some(EPOCH.0));
+        fixture.ignored_names = vec![leaver_id.clone()];
+        assert_eq!(fixture.list_reasons(), "");
+        fixture.ignored_names = vec!["7".into()];
+        let reasons = fixture.list_reasons();
+        assert!(reasons.contains("names several relays") && reasons.contains(&leaver_id), "{reasons}");
+        (fixture.handover, fixture.relays[7].state) = (Some(Handover::Done), "not_ready");
+        assert_eq!(fixture.list_reasons(), "");
     }
 
     #[test]

@@ -3,6 +3,7 @@
 mod check;
 mod create;
 mod departures;
+mod links;
 mod registry_check;
 mod restore;
 mod status;
