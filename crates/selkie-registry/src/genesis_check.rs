@@ -1,29 +1,58 @@
-//! Finds a network file that no longer reproduces the published chain.
+//! Selects the network file that reproduces the published chain.
 //!
-//! A log without a snapshot is replayed from the file's roster, which every checkpoint's hash covers. This version saves a
-//! snapshot after its first checkpoint, but version 0.1.0 saved none for 10,000 entries.
+//! A log without a snapshot is replayed from the file's roster, which every checkpoint's hash covers. A replica saves a
+//! snapshot soon after its first checkpoint, and relies on a copy of the file until then. Earlier versions kept no copy, and
+//! 0.1.0 saved no snapshot for 10,000 entries.
 
 use std::io;
 use std::sync::Arc;
 
-use selkie_protocol::{Checkpoint, Network};
-use selkie_storage::Storage;
+use selkie_protocol::{Checkpoint, Network, RelayId};
+use selkie_storage::{SegmentId, Storage};
 
 use crate::raft::log_store::LogStore;
 use crate::raft::snapshot_store::SnapshotStore;
 use crate::raft::state_machine::StateMachine;
 
-/// Returns whether the replica in `storage` would derive another checkpoint from `network` than the one that
-/// `find_published` returns. Blocks.
-pub fn has_edited_genesis(
+/// Its record is the network file, as TOML, of the last start before the first checkpoint.
+const SEGMENT: SegmentId = SegmentId { kind: "registry-genesis-v1", number: 0 };
+
+/// Returns the network file for the replica of `relay_id` in `storage`: `network`, or its stored earlier version. Returns
+/// `None` if both would give another checkpoint than the one that `find_published` returns. Blocks.
+pub fn select_network_file(
     network: &Arc<Network>,
+    relay_id: RelayId,
     storage: &Storage,
     find_published: impl FnOnce() -> Option<Checkpoint>,
-) -> io::Result<bool> {
-    if !LogStore::exists(storage) || SnapshotStore::exists(storage)? {
-        return Ok(false);
+) -> io::Result<Option<Arc<Network>>> {
+    let is_genesis_replica = network.genesis.replicas().contains(relay_id);
+    if !(is_genesis_replica || LogStore::exists(storage)) || SnapshotStore::exists(storage)? {
+        return Ok(Some(network.clone()));
     }
-    let Some(published) = find_published() else { return Ok(false) };
+    let Some(published) = find_published() else {
+        storage.replace(SEGMENT, [network.to_toml()]).map_err(io::Error::other)?;
+        return Ok(Some(network.clone()));
+    };
+    if !LogStore::exists(storage) {
+        return Ok(Some(network.clone()));
+    }
+    let stored = read_stored_file(storage).filter(|stored| stored.id == network.id).map(Arc::new);
+    for candidate in stored.into_iter().chain([network.clone()]) {
+        // A log that cannot be replayed here, as after a bulk load, contradicts no file.
+        if !has_edited_genesis(&candidate, storage, &published).unwrap_or(false) {
+            return Ok(Some(candidate));
+        }
+    }
+    Ok(None)
+}
+
+fn read_stored_file(storage: &Storage) -> Option<Network> {
+    let (_, record) = storage.scan(SEGMENT).ok()?.pop()?;
+    Network::parse(str::from_utf8(&record).ok()?).ok()
+}
+
+/// Returns whether the log in `storage` would derive another checkpoint from `network` than `published`.
+fn has_edited_genesis(network: &Arc<Network>, storage: &Storage, published: &Checkpoint) -> io::Result<bool> {
     let storage = storage.clone().with_strict_reads(true);
     let (log, machine) =
         (LogStore::open(storage.clone())?, StateMachine::open(network.clone(), storage.clone(), None)?);

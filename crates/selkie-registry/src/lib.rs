@@ -20,7 +20,7 @@ mod state;
 mod testing;
 
 pub use bulk_load::write_bulk_load_file;
-pub use genesis_check::has_edited_genesis;
+pub use genesis_check::select_network_file;
 pub use http_server::serve_http;
 pub use panics::{exit_on_panic, exit_on_task_panic};
 pub use replica::{Clock, Outbound, Replica, ReplicaConfig};

@@ -112,7 +112,7 @@ async fn run_event_loop(
     let shared = Arc::new(Shared::new(&setup.keys, environment, inboxes, bandwidth));
     let (network, keys, verifier_threads) = (setup.network.clone(), setup.keys.clone(), setup.verifier_threads);
     let mut relay = Relay::new(setup, &storage, shared.read_clocks()).map_err(to_storage_error)?;
-    registry::check_network_file(&config, &network, &storage)?;
+    let replica_network = registry::check_network_file(&config, &network, shared.relay_id, &storage)?;
     if config.trust_wall_clock {
         warn!("trust_wall_clock is set; remove it once the network runs");
         relay.trust_wall_clock();
@@ -129,7 +129,7 @@ async fn run_event_loop(
     let is_replica = network.genesis.replicas().contains(shared.relay_id);
     let owner = data_owner::encode_owner(&network.id, &keys.public_key());
     let bulk_load_file = config.bulk_load_file.clone();
-    let registry = RegistryHost::start(&shared, network, keys, storage.clone(), bulk_load_file, is_first_start)
+    let registry = RegistryHost::start(&shared, replica_network, keys, storage.clone(), bulk_load_file, is_first_start)
         .map_err(RunError::Thread)?;
     start_listeners(&shared, listeners);
     shared.spawn(data_owner::scrub_owner(storage.clone(), owner));

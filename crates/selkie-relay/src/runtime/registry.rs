@@ -7,20 +7,23 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use selkie_protocol::{Network, RelayId, RelayKeys, Timestamp, wire};
-use selkie_registry::{Replica, ReplicaConfig, has_edited_genesis};
+use selkie_registry::{Replica, ReplicaConfig, select_network_file};
 use selkie_storage::Storage;
 use tokio::runtime::{Builder, Runtime};
 
 use super::{Input, RunError, Shared};
 use crate::{Config, list_stored_checkpoints};
 
-/// Refuses a network file with which the replica would fork the chain. The replica reports its own storage errors.
-pub(super) fn check_network_file(config: &Config, network: &Arc<Network>, storage: &Storage) -> Result<(), RunError> {
+/// Returns the network file for the replica, unless it would fork the chain. The replica reports its own storage errors.
+pub(super) fn check_network_file(
+    config: &Config,
+    network: &Arc<Network>,
+    relay_id: RelayId,
+    storage: &Storage,
+) -> Result<Arc<Network>, RunError> {
     let find_oldest = || list_stored_checkpoints(storage).ok()?.into_iter().min_by_key(|checkpoint| checkpoint.height);
-    match has_edited_genesis(network, storage, find_oldest) {
-        Ok(true) => Err(RunError::EditedGenesis(config.network_file.clone())),
-        Ok(false) | Err(_) => Ok(()),
-    }
+    let selected = select_network_file(network, relay_id, storage, find_oldest).unwrap_or(Some(network.clone()));
+    selected.ok_or_else(|| RunError::EditedGenesis(config.network_file.clone()))
 }
 
 /// Runs the replica on a thread of its own, so that consensus and tree hashing never delay a vote.

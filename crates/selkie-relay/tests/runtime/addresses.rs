@@ -9,11 +9,39 @@ use selkie_transport::{connect_as_phone, connect_tcp};
 use crate::cluster::{Cluster, RELAY_COUNT, RunningRelay};
 use crate::stop_relays;
 
+const SNAPSHOT_FILE: &str = "registry-state-0.seg";
+
 #[tokio::test]
 async fn relays_that_have_all_moved_link_through_the_corrected_network_file() {
     let mut cluster = Cluster::create(Ipv4Addr::new(127, 77, 1, 1));
     stop_relays(cluster.start_relays().await);
+    move_relays(&mut cluster);
+    stop_relays(cluster.start_relays().await);
+}
 
+#[tokio::test]
+async fn replicas_that_stopped_before_their_first_snapshot_accept_a_corrected_network_file() {
+    let mut cluster = Cluster::create(Ipv4Addr::new(127, 77, 1, 6));
+    stop_relays(cluster.start_relays().await);
+    remove_data_files(&cluster, SNAPSHOT_FILE);
+    move_relays(&mut cluster);
+    let mut relays = cluster.start_relays().await;
+    // A replica saves a snapshot once it has replayed the first checkpoint, and is not ready if that conflicts.
+    for (relay, config) in relays.iter_mut().zip(&cluster.configs) {
+        relay.wait_until(|status| status.is_ready && config.data_directory.join(SNAPSHOT_FILE).exists()).await;
+    }
+    stop_relays(relays);
+    stop_relays(cluster.start_relays().await);
+}
+
+fn remove_data_files(cluster: &Cluster, name: &str) {
+    for config in &cluster.configs {
+        _ = std::fs::remove_file(config.data_directory.join(name));
+    }
+}
+
+/// Gives each relay another address, in its configuration and in the network file.
+fn move_relays(cluster: &mut Cluster) {
     let mut file = cluster.network.network.file.clone();
     for index in 0..RELAY_COUNT {
         let address = match index {
@@ -23,7 +51,6 @@ async fn relays_that_have_all_moved_link_through_the_corrected_network_file() {
         (cluster.configs[index].listen_address, file.relays[index].address) = (address, address.to_string());
     }
     std::fs::write(&cluster.configs[0].network_file, Network::new(file).unwrap().to_toml()).unwrap();
-    stop_relays(cluster.start_relays().await);
 }
 
 #[tokio::test]
@@ -32,9 +59,8 @@ async fn replica_without_a_snapshot_refuses_an_edited_network_file() {
     let config = &cluster.configs[0];
     stop_relays(cluster.start_relays().await);
     // Version 0.1.0 left a young registry with a log only.
-    for config in &cluster.configs {
-        _ = std::fs::remove_file(config.data_directory.join("registry-state-0.seg"));
-    }
+    remove_data_files(&cluster, SNAPSHOT_FILE);
+    remove_data_files(&cluster, "registry-genesis-v1-0.seg");
 
     let mut file = cluster.network.network.file.clone();
     file.relays[1].address = "127.77.1.5:7400".into();
