@@ -34,6 +34,8 @@ const STALL_WARNING_RETRIES: u32 = 6;
 /// An epoch counts as unrecoverable after this many retries. They take about 15 s, in which a running departed relay
 /// has written its index and linked to a restarted store.
 const UNRECOVERABLE_RETRIES: u32 = 4;
+/// Or after this long without progress, because each recovery of a disk restarts the retries.
+const UNRECOVERABLE_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// The groups of an epoch that no merge of all reachable stores could complete.
 #[derive(Clone, Default, PartialEq)]
@@ -96,6 +98,8 @@ pub(super) struct Reconciler {
     /// The epochs whose incomplete groups are all unrecoverable. Each is retried until it expires.
     pub unrecoverable_epochs: UnrecoverableEpochs,
     pub unindexed_epochs: UnindexedEpochs,
+    /// The uptime since which merges of all custodians have neither completed an epoch nor added to it.
+    stall_times: BTreeMap<Epoch, Duration>,
     /// The epochs whose last job has merged every holder but this one.
     blocked_epochs: BTreeMap<Epoch, RelayId>,
     /// The incomplete epochs that no handover waits for.
@@ -192,6 +196,7 @@ impl Reconciler {
         for epoch in epochs {
             self.set_unrecoverable(epoch, None);
             self.unplanned_epochs.insert(epoch);
+            self.stall_times.remove(&epoch);
             self.merged_epochs.remove(&epoch);
             self.blocked_epochs.remove(&epoch);
             self.jobs.entry(epoch).and_modify(|job| job.is_outdated = true);
@@ -201,6 +206,7 @@ impl Reconciler {
 
     pub fn remove_expired(&mut self, first_retained_epoch: Epoch) {
         self.schedule.remove_expired(first_retained_epoch);
+        self.stall_times.retain(|&epoch, _| epoch >= first_retained_epoch);
         self.blocked_epochs.retain(|&epoch, _| epoch >= first_retained_epoch);
         self.merged_epochs.retain(|&epoch| epoch >= first_retained_epoch);
         self.unplanned_epochs.retain(|&epoch| epoch >= first_retained_epoch);
@@ -373,8 +379,13 @@ impl Reconciler {
         let has_failed = !has_succeeded || job.has_disk_failed || !job.failed_sources.is_empty();
         let is_complete = !has_failed && job.unrecoverable.positions.is_empty();
         let was_unrecoverable = self.unrecoverable_epochs.contains_key(&epoch);
+        if is_complete || job.has_copied || job.failed_sources.iter().any(|&id| !context.peers.is_reachable(id)) {
+            self.stall_times.remove(&epoch);
+        }
         let is_unrecoverable = !(is_complete || has_failed || job.is_outdated)
-            && (was_unrecoverable || job.failure_count >= UNRECOVERABLE_RETRIES);
+            && (was_unrecoverable
+                || job.failure_count >= UNRECOVERABLE_RETRIES
+                || context.uptime >= *self.stall_times.entry(epoch).or_insert(context.uptime) + UNRECOVERABLE_TIMEOUT);
         job.failed_sources.extend(&job.unrecoverable.missing_ids);
         let list_sources = || BTreeSet::from_iter(job.failed_sources.iter().map(RelayId::to_string));
         if has_failed && job.failure_count == STALL_WARNING_RETRIES {
@@ -390,10 +401,11 @@ impl Reconciler {
             });
         }
         // A custodian that is down was merged before the epoch became unrecoverable, so its absence changes nothing.
-        let has_only_failed_sources = has_failed && has_succeeded && !job.has_disk_failed;
-        if !has_only_failed_sources {
+        // Nor does a failure of this store's disk.
+        if !has_failed {
             self.set_unrecoverable(epoch, is_unrecoverable.then_some(job.unrecoverable));
         }
+        let has_only_failed_sources = has_failed && has_succeeded && !job.has_disk_failed;
         if has_only_failed_sources && !job.is_outdated && !job.needs_leavers {
             self.merged_epochs.insert(epoch);
         } else {

@@ -84,6 +84,29 @@ fn epoch_of_cut_off_relays_is_unrecoverable_until_they_return_after_their_depart
 }
 
 #[test]
+fn lost_epoch_is_reported_while_the_disk_of_a_successor_fails_intermittently() {
+    let (mut cluster, stores, successors) = start_cluster();
+    cluster.set_partition(&stores);
+    cluster.store_message(&stores[..4]);
+    cluster.run_until(END_EPOCH.start_time() - 30 * SECOND);
+    for cycle_index in 0..24 {
+        cluster.disks[&successors[0]].set_fault(Some(DiskFault::Full));
+        let message = cluster.make_message();
+        cluster.write_message(&message, &successors[..1]);
+        cluster.run_for(8 * SECOND);
+        cluster.disks[&successors[0]].set_fault(None);
+        for &store in successors.iter().filter(|_| cycle_index >= 18) {
+            assert!(is_unrecoverable(&mut cluster, store), "cycle_index = {cycle_index}");
+        }
+        cluster.run_for(2 * SECOND);
+    }
+    let count_lost = |cluster: &Cluster| cluster.get_relay(successors[1]).get_custody().unrecoverable_epochs;
+    let lost_count = count_lost(&cluster);
+    cluster.run_for(120 * SECOND);
+    assert_eq!(lost_count, count_lost(&cluster));
+}
+
+#[test]
 fn epoch_completes_when_four_of_its_stores_stop_at_their_departure_and_one_returns() {
     let departures = (0..4).map(|index| (index, END_EPOCH)).collect();
     let mut cluster = Cluster::start_with(ClusterPlan { relay_count: 12, departures, ..ClusterPlan::default() });
